@@ -1,0 +1,1 @@
+"""A control system and simulator that dispatches homes as one virtual power plant."""

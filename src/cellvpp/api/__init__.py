@@ -1,0 +1,1 @@
+"""The HTTP server, the Python client and the console."""

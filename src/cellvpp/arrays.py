@@ -1,0 +1,27 @@
+"""Array types and axis conventions."""
+
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+BoolArray = NDArray[np.bool_]
+UInt8Array = NDArray[np.uint8]
+Int16Array = NDArray[np.int16]
+Int32Array = NDArray[np.int32]
+Int64Array = NDArray[np.int64]
+Float32Array = NDArray[np.float32]
+Float64Array = NDArray[np.float64]
+
+# Rows of an envelope, shape (2, homes), and the first two rows of a grant. Both are magnitudes.
+EXPORT: Final = 0
+IMPORT: Final = 1
+
+# Device kinds in merit order. Each kind is one price band.
+BATTERY: Final = 0
+EV_CHARGER: Final = 1
+SOLAR: Final = 2
+KIND_COUNT: Final = 3
+
+# The largest envelope, device power or change of one home, so that each fits an int16.
+MAX_HOME_POWER_W: Final = 32_000

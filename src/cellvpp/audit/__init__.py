@@ -1,0 +1,1 @@
+"""Promise checkers that share no voltage or ledger code with the control system."""

@@ -1,0 +1,208 @@
+"""What the heads tell users. The HTTP API returns these structs as JSON."""
+
+from datetime import datetime
+
+import msgspec
+
+
+class View(msgspec.Struct, frozen=True, kw_only=True):
+    """A response body."""
+
+
+class ShortfallByCause(View, frozen=True):
+    """Magnitudes in MW that sum to the shortfall."""
+
+    capacity: float = 0.0  # homes cannot do more inside their envelopes
+    stale: float = 0.0  # an offer or a lease was out of date
+    unreachable: float = 0.0  # cells or homes are cut off
+    no_quorum: float = 0.0  # a group has no head, or could not commit
+    unconfirmed: float = 0.0  # power that may have moved, but that no home confirmed
+
+
+class Report(View, frozen=True):
+    """The outcome of one dispatch. Export is positive."""
+
+    sequence: int
+    request_id: str
+    issued_at: datetime
+    valid_for_s: float
+    target_mw: float  # change from the baseline
+    target_net_export_mw: float | None  # the absolute target, if the desk posted one
+    accepted_mw: float
+    delivered_mw: float
+    unconfirmed_mw: float
+    fallback_mw: float
+    shortfall_mw: float
+    overshoot_mw: float
+    shortfall_by_cause_mw: ShortfallByCause
+    unavailable_cell_count: int
+    affected_feeders: list[int]
+    baseline_mw: float
+    latency_ms: float
+    metered_mw: float | None = None
+    metered_net_export_mw: float | None = None
+
+
+class ReportPage(View, frozen=True):
+    """Reports in the order that was asked for."""
+
+    dispatches: list[Report]
+    next_cursor: int | None
+
+
+class BandCapacity(View, frozen=True):
+    """One price band. Up is more export."""
+
+    band: str
+    up_mw: float
+    down_mw: float
+
+
+class Capacity(View, frozen=True):
+    """What the reachable homes offer inside their envelopes."""
+
+    baseline_mw: float
+    up_mw: float
+    down_mw: float
+    bands: list[BandCapacity]
+    stored_mwh: float
+    storable_mwh: float
+    home_count: int
+    leased_home_count: int
+    unavailable_cell_count: int
+
+
+class FeederTable(View, frozen=True):
+    """Every feeder's newest figures, as columns indexed by feeder."""
+
+    is_fresh: list[bool]
+    net_export_mw: list[float]  # at the baseline
+    export_headroom_mw: list[float]
+    import_headroom_mw: list[float]
+    export_leased_mw: list[float]
+    import_leased_mw: list[float]
+    voltage_min_pu: list[float | None]
+    voltage_max_pu: list[float | None]
+    unavailable_cell_count: list[int]
+    alarm_cell_count: list[int]  # cells whose telemetry is outside the planning bounds
+    voltage_limits_pu: tuple[float, float]
+
+
+class GrantView(View, frozen=True):
+    """A cell's budgets and the terminal voltage band that its feeder guarantees."""
+
+    export_budget_w: int
+    import_budget_w: int
+    voltage_min_pu: float
+    voltage_max_pu: float
+
+
+class LeaseView(View, frozen=True):
+    """The newest lease, as the head that answers knows it."""
+
+    epoch: int
+    sequence: int
+    remaining_s: float
+
+
+class FeederCellView(View, frozen=True):
+    """A cell as its feeder sees it."""
+
+    id: int
+    home_count: int
+    is_reachable: bool
+    grant: GrantView
+    voltage_min_pu: float | None
+    voltage_max_pu: float | None
+
+
+class FeederView(View, frozen=True):
+    """A feeder. The pending headroom is set while live grants exceed a reduced rating."""
+
+    id: int
+    head: int
+    epoch: int
+    rating_factor: float
+    export_headroom_mw: float
+    import_headroom_mw: float
+    pending_export_headroom_mw: float | None
+    pending_import_headroom_mw: float | None
+    default_export_mw: float  # permanently reserved: no derate goes below it
+    default_import_mw: float
+    cells: list[FeederCellView]
+
+
+class EnvelopeView(View, frozen=True):
+    """A home's limits, both magnitudes."""
+
+    export_limit_w: int
+    import_limit_w: int
+
+
+class HomeView(View, frozen=True):
+    """A home as its cell's head knows it."""
+
+    id: int
+    name: str
+    cell: int
+    feeder: int
+    is_online: bool
+    voltage_pu: float | None
+    path_resistance_ohm: float  # from the cell's terminal: the x axis of a voltage profile
+    load_w: int
+    envelope: EnvelopeView
+    default: EnvelopeView
+    lease: LeaseView | None
+    binding_constraint: str
+    setpoints_w: dict[str, int]  # by device kind: the change from its baseline
+    confirmed_w: int | None
+
+
+class CellView(View, frozen=True):
+    """A cell. Without a lease, `grant` is its default grant."""
+
+    id: int
+    feeder: int
+    head: int
+    epoch: int
+    grant: GrantView
+    lease: LeaseView | None
+    export_charged_w: int
+    import_charged_w: int
+    dispatch_sequence: int
+    share_w: int
+    alarms: list[str]
+    homes: list[HomeView]
+
+
+class GroupStatus(View, frozen=True):
+    """One Raft group, as the answering node knows it."""
+
+    id: int
+    role: str
+    head: int | None
+    epoch: int
+    replicas: list[int]
+    state: str  # healthy, degraded, electing or waiting
+    detail: str  # what the group waits for, and what an operator can do
+
+
+class NodeStatus(View, frozen=True):
+    """One node, as the answering node knows it."""
+
+    id: int
+    pid: int | None
+    url: str
+    site: str
+    state: str  # up, catching_up, draining, drained or down
+    head_count: int
+    replica_count: int
+
+
+class Status(View, frozen=True):
+    """The cluster, as the answering node knows it. This needs no quorum."""
+
+    node: int
+    dispatcher_head: int | None
+    nodes: list[NodeStatus]
+    groups: list[GroupStatus]

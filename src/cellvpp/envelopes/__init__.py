@@ -1,0 +1,1 @@
+"""Voltage-safe limits: sensitivities, defaults, capacity curves and allocation."""

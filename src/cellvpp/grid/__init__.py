@@ -1,0 +1,1 @@
+"""Network arrays, their validation, the generator and the importers."""

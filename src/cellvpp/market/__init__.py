@@ -1,0 +1,1 @@
+"""Offers, merit-order clearing and setpoints. Nothing here knows about voltage."""

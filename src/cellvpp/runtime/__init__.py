@@ -1,0 +1,1 @@
+"""Sockets, disks, clocks and processes that drive the sans-IO state machines."""

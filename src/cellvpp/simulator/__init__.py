@@ -1,0 +1,1 @@
+"""Simulated homes, weather, physics and faults, in real or virtual time."""
