@@ -1,0 +1,68 @@
+"""The limits that envelopes keep, and the bounds on the network that they assume."""
+
+import math
+from typing import Literal, get_args
+
+import msgspec
+import numpy as np
+from numpy.typing import ArrayLike
+
+from cellvpp.arrays import MAX_HOME_POWER_W, Float64Array
+from cellvpp.errors import InputError
+
+Policy = Literal["proportional", "equal", "max-total"]
+
+_RANGES = {
+    "nominal_voltage_v": (50.0, 1000.0),
+    "voltage_min_pu": (0.8, 0.999),
+    "voltage_max_pu": (1.001, 1.2),
+    "source_tolerance_pu": (0.0, 0.1),
+    "load_kw": (0.0, 1000.0),
+    "load_diversity_kw": (0.0, 1000.0),
+    "power_factor": (0.5, 1.0),
+    "default_export_kw": (0.0, MAX_HOME_POWER_W / 1000),
+    "default_import_kw": (0.0, MAX_HOME_POWER_W / 1000),
+}
+
+
+class Planning(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A scenario's `[planning]` table. Every node of a cluster must use the same values."""
+
+    nominal_voltage_v: float = 230.0
+    voltage_min_pu: float = 0.94
+    voltage_max_pu: float = 1.10
+    # The band of every source. None: each source's own setpoint, +- `source_tolerance_pu`.
+    source_voltage_pu: tuple[float, float] | None = None
+    source_tolerance_pu: float = 0.005
+    # The n homes below a branch draw at most `load_kw * n + load_diversity_kw * sqrt(n)`.
+    load_kw: float = 1.7
+    load_diversity_kw: float = 7.2
+    power_factor: float = 0.95  # of uncontrolled load, lagging; devices run at unity
+    # The largest defaults. A cell gets less where these would not be safe.
+    default_export_kw: float = 1.5
+    default_import_kw: float = 1.5
+    policy: Policy = "proportional"
+    thermal_limits: bool = True
+
+    def __post_init__(self) -> None:
+        for name, (minimum, maximum) in _RANGES.items():
+            value = getattr(self, name)
+            if not minimum <= value <= maximum:
+                raise InputError(f"{name} must be from {minimum} to {maximum}, not {value}")
+        if self.policy not in get_args(Policy):
+            raise InputError(f"policy must be one of {get_args(Policy)}, not {self.policy!r}")
+        band_pu = self.source_voltage_pu
+        if band_pu is not None and not 0.8 <= band_pu[0] <= band_pu[1] <= 1.2:
+            raise InputError(
+                f"source_voltage_pu must be a minimum and a maximum from 0.8 to 1.2, not {band_pu}"
+            )
+
+    @property
+    def reactive_ratio(self) -> float:
+        """The var per watt of uncontrolled load."""
+        return math.tan(math.acos(self.power_factor))
+
+    def compute_load_bound_w(self, home_count: ArrayLike) -> Float64Array:
+        """Return the bound on the total uncontrolled load of `home_count` homes."""
+        count = np.asarray(home_count, np.float64)
+        return 1000 * (self.load_kw * count + self.load_diversity_kw * np.sqrt(count))
