@@ -1,0 +1,149 @@
+"""What the field-side checkers record about the true state of the homes.
+
+Each record covers one shard. `time_s` is scenario time: seconds since the first dispatch, and
+not positive before it. Indices are global, and export is positive.
+"""
+
+from typing import Final, Literal
+
+import msgspec
+
+from cellvpp.arrays import BoolArray, Float32Array, Float64Array, Int16Array, Int32Array, Int64Array
+
+CURTAILMENT_BIN_COUNT: Final = 10
+
+ViolationKind = Literal["voltage", "expired_lease", "dispatch_order"]
+
+
+class ShardRecord(msgspec.Struct, frozen=True, tag=True):
+    shard: int
+    time_s: float
+
+
+class Violation(ShardRecord, frozen=True):
+    """One failed check. `count` is in cells for `voltage`, and otherwise in homes."""
+
+    kind: ViolationKind
+    count: int
+    detail: str
+
+
+class Lapses(ShardRecord, frozen=True):
+    """Envelope leases that expired. A lapse is forced if the scenario impaired the home's links."""
+
+    forced_count: int
+    unforced_count: int
+
+
+class FeederRatings(ShardRecord, frozen=True):
+    """Recorded at start-up, and at the instant at which a derate starts or ends."""
+
+    first_feeder: int
+    rating_w: Float64Array  # (feeders,) before any derate; infinite without thermal limits
+    rating_factor: Float32Array  # (feeders,)
+    default_w: Int64Array  # (2, feeders) the sum of the defaults, which no derate reduces
+
+
+class HeldEnvelopes(ShardRecord, frozen=True):
+    """Recorded whenever a sum changes. A home without a lease counts with its default."""
+
+    first_feeder: int
+    held_w: Int64Array  # (2, feeders)
+
+
+class Confirmation(ShardRecord, frozen=True):
+    """Recorded with each `Acknowledgement`, and cumulative like it."""
+
+    epoch: int
+    sequence: int
+    requested_w: int  # the sum of the setpoints of the addressed cells
+    confirmed_w: int  # the sum of the answers that have reached the gateway
+    unaddressed_cell_count: int  # among the cells whose links the scenario has not impaired
+
+
+class Tracking(msgspec.Struct, frozen=True):
+    """Sums of changes from baseline.
+
+    A home is *cut off* while the scenario has it offline, rebooting or in a cut cell, and for one
+    envelope lease afterwards. Every other home is *reachable*.
+    """
+
+    true_w: int  # of all homes
+    reachable_w: int
+    reachable_minimum_w: int  # the feasible range of reachable homes inside their envelopes
+    reachable_maximum_w: int
+    uncertain_minimum_w: int  # cut-off homes: the range over baseline, last setpoints and default
+    uncertain_maximum_w: int
+    cut_off_confirmed_w: int  # the part of the newest `Confirmation` from homes now cut off
+    cut_off_home_count: int
+    lapsed_home_count: int  # reachable homes without a lease
+
+
+class DeviceTotals(msgspec.Struct, frozen=True):
+    """Sums over all homes. Every field adds across shards."""
+
+    load_w: int
+    solar_available_w: int
+    solar_w: int
+    battery_w: int
+    ev_charger_w: int
+    battery_energy_wh: float
+    battery_capacity_wh: float
+    ev_connected_count: int
+    ev_required_wh: float  # what the connected vehicles still need before departure
+    ev_departure_count: int  # since the start
+    ev_undercharged_count: int  # departures before the required energy was delivered
+
+
+class IntervalSample(ShardRecord, frozen=True):
+    """The state just before dispatch `interval + 1` is due. The first interval is 0."""
+
+    interval: int
+    sequence: int  # of the newest setpoints that the gateway has received; 0 if none
+    tracking: Tracking
+    devices: DeviceTotals
+    voltage_min_pu: float  # since the previous sample
+    voltage_max_pu: float
+
+
+class CellSummary(ShardRecord, frozen=True):
+    """Totals since the start, of shape (cells,). A shard's newest record replaces older ones."""
+
+    first_cell: int
+    voltage_min_pu: Float32Array
+    voltage_max_pu: Float32Array
+    solar_available_wh: Float64Array
+    curtailed_wh: Float64Array  # by envelopes and by dispatch
+    most_curtailed_home: Int32Array
+    most_curtailed_wh: Float32Array
+    binding_element: list[str]  # nearest to its limit when every home uses its export limit
+    curtailment_histogram: Int64Array  # solar homes by curtailed share, in equal bins from 0 to 1
+    worst_case_min_pu: float  # over every corner of the held envelopes that was checked
+    worst_case_max_pu: float
+    excused_voltage_count: int  # cell-steps beyond a limit with the source outside its band
+
+
+class FeederSample(ShardRecord, frozen=True):
+    """One feeder's homes at the end of an interval, for comparison with a central optimum."""
+
+    feeder: int
+    is_leased: BoolArray  # (homes,)
+    limits_w: Int16Array  # (2, homes) the envelope held, or the default
+    load_w: Int16Array  # (homes,)
+    preferred_w: Int16Array  # (KIND_COUNT, homes), as are the following; 0 for an absent device
+    minimum_w: Int16Array
+    maximum_w: Int16Array
+    power_w: Int16Array
+    source_voltage_pu: float
+
+
+FieldRecord = (
+    Violation
+    | Lapses
+    | FeederRatings
+    | HeldEnvelopes
+    | Confirmation
+    | IntervalSample
+    | CellSummary
+    | FeederSample
+)

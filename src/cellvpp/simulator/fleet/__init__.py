@@ -1,0 +1,1 @@
+"""A sans-IO gateway with the simulated homes behind it."""

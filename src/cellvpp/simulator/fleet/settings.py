@@ -1,0 +1,27 @@
+"""What a fleet is built from."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from cellvpp.control.timing import Timing
+from cellvpp.control.topology import Shard
+from cellvpp.envelopes.planning import Planning
+from cellvpp.grid.source import GridSource
+from cellvpp.simulator.field_events import FieldEvent
+
+
+@dataclass(frozen=True, kw_only=True)
+class FleetSettings:
+    boot_id: int  # new at each start
+    grid_source: GridSource
+    shards: Sequence[Shard]
+    planning: Planning
+    timing: Timing
+    seed: int
+    start_time_s: float = 12 * 3600.0  # local solar time of the first dispatch
+    events: Sequence[FieldEvent] = ()
+    interval_s: float = 4.0  # between the desk's scheduled posts
+    duration_s: float | None = None  # if set, the last interval also records the cell summaries
+    physics_step_s: float = 0.5
+    sampled_feeders: Sequence[int] = ()  # global indices of the feeders to record in full
+    feeder_sample_stride: int = 1  # in intervals
