@@ -4,9 +4,24 @@ Feeders, cells and homes are numbered so that a feeder's cells, and a cell's hom
 contiguous. A `Grid` holds a contiguous range of feeders, with indices local to that range.
 """
 
-from typing import NamedTuple
+from typing import Final, NamedTuple
+
+import numpy as np
+from numpy.typing import ArrayLike
 
 from cellvpp.arrays import Float32Array, Int32Array, UInt8Array
+
+# Rows of `Forest.fixed_power`.
+FIXED_LOAD_W: Final = 0
+FIXED_LOAD_VAR: Final = 1
+FIXED_GENERATION_W: Final = 2
+FIXED_GENERATION_VAR: Final = 3
+FIXED_ROW_COUNT: Final = 4
+
+
+def accumulate_starts(counts: ArrayLike) -> Int32Array:
+    """Return the first index of each of consecutive ranges of `counts` items, then the total."""
+    return np.cumulative_sum(np.asarray(counts), dtype=np.int32, include_initial=True)
 
 
 class Forest(NamedTuple):
@@ -18,7 +33,12 @@ class Forest(NamedTuple):
 
     `P` is the phase count, 1 (balanced) or 3. Impedances are in per unit on a base of 1 W: with
     `P` = 1, ohms / V_line_to_line**2, and power is the three-phase total; with `P` = 3,
-    ohms / V_line_to_neutral**2, and power and ratings are per phase.
+    ohms / V_line_to_neutral**2, and power and ratings are per phase. Element [i, j] is the
+    voltage on phase i per current in phase j, and the matrices need not be symmetric. Phases 0, 1
+    and 2 are at 0, -120 and +120 degrees. A phase that a branch lacks has zero impedance.
+
+    `fixed_power` bounds the uncontrolled power that belongs to no home, such as MV customers, wind
+    farms and cable capacitance. Each entry is a magnitude, and may be anywhere from 0 up to it.
     """
 
     bus_start: Int32Array  # (trees + 1,)
@@ -30,6 +50,8 @@ class Forest(NamedTuple):
     connection_start: Int32Array  # (trees + 1,)
     connection_bus: Int32Array  # (connections,) counted from the tree's first bus
     connection_phases: UInt8Array  # (connections,) bit mask; power divides equally among them
+    # (FIXED_ROW_COUNT, buses, P), or empty if there is none
+    fixed_power: Float32Array = np.zeros((FIXED_ROW_COUNT, 0, 1), np.float32)
 
 
 class Homes(NamedTuple):

@@ -78,7 +78,9 @@ class GridSpec(
 
         def resolve(key: str, scale: float, minimum: int = 0) -> int:
             count: int | None = getattr(self, key)
-            return max(minimum, int(round(getattr(preset, key) * scale))) if count is None else count
+            return (
+                max(minimum, int(round(getattr(preset, key) * scale))) if count is None else count
+            )
 
         homes = resolve("homes", 1.0)
         scale = homes / preset.homes

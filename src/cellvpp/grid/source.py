@@ -1,0 +1,61 @@
+"""One way to open a grid, generated or imported, and to build any range of its feeders."""
+
+from pathlib import Path
+from typing import Final, Protocol
+
+import msgspec
+import xxhash
+
+from cellvpp.grid.layout import generate_layout
+from cellvpp.grid.model import Grid, Layout
+from cellvpp.grid.spec import GridSpec
+
+# Raise this when a change makes the same spec generate another grid.
+GENERATOR_VERSION: Final = 1
+
+
+class GridSource(Protocol):
+    """The whole grid. `home` and `cell` are global indices; `bus` counts from the cell's first."""
+
+    layout: Layout
+    fingerprint: str  # equal for equal grids
+
+    def build(self, feeders: range) -> Grid: ...
+
+    def get_home_name(self, home: int) -> str: ...
+
+    def get_bus_name(self, cell: int, bus: int) -> str: ...
+
+
+class GeneratedGrid:
+    """A preset. Its trees and homes exist only once they are built."""
+
+    def __init__(self, spec: GridSpec) -> None:
+        self._seed = spec.seed
+        self.layout = generate_layout(spec)
+        digest = xxhash.xxh3_64(msgspec.json.encode([GENERATOR_VERSION, spec.seed]))
+        for array in self.layout:
+            digest.update(array.tobytes())
+        self.fingerprint = digest.hexdigest()
+
+    def build(self, feeders: range) -> Grid:
+        # Imported here because Numba loads slowly, and some processes need only the layout.
+        from cellvpp.grid.generator import generate_grid
+
+        return generate_grid(self._seed, self.layout, feeders)
+
+    def get_home_name(self, home: int) -> str:
+        return f"home-{home}"
+
+    def get_bus_name(self, cell: int, bus: int) -> str:
+        return f"cell-{cell}/bus-{bus}"
+
+
+def open_grid(spec: GridSpec) -> GridSource:
+    return GeneratedGrid(spec)
+
+
+def prepare_grid(
+    spec: GridSpec, directory: Path, nominal_voltage_v: float = 230.0, report=print
+) -> GridSpec:
+    return spec

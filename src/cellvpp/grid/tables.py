@@ -1,0 +1,170 @@
+"""The reader of CSV tables, in the forms that spreadsheets and people save them.
+
+It accepts comma, semicolon, tab and pipe delimiters, titles above the header, blank and comment
+rows, any order, case and spacing of column names, decimal commas and thousands separators.
+"""
+
+import csv
+import io
+import json
+import math
+import re
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Final, Generic, NamedTuple, TypeVar, get_args
+
+import msgspec
+
+from cellvpp.errors import InputError
+
+MAX_TABLE_BYTES: Final = 64_000_000
+
+_DELIMITERS: Final = ",;\t|"
+_MISSING_NUMBERS: Final = frozenset({"", "-", "na", "n/a", "#n/a", "null", "none"})
+_NUMBER_BY_DECIMAL_MARK: Final = {
+    mark: re.compile(
+        rf"[+-]?(?=[{mark}]?\d)([1-9]\d{{0,2}}([{separator}' ]\d{{3}})+|\d*)"
+        rf"([{mark}]\d*)?([eE][+-]?\d+)?"
+    )
+    for mark, separator in (".,", ",.")
+}
+_USUAL_DECIMAL_MARK: Final = {",": ".", ";": ","}
+
+Row = TypeVar("Row", bound=msgspec.Struct)
+
+
+@dataclass(frozen=True)
+class Table(Generic[Row]):
+    rows: list[Row]
+    line_numbers: list[int]  # of each row, for error messages
+    ignored_columns: list[str]
+
+
+class _Record(NamedTuple):
+    line_number: int
+    cells: list[str]
+
+
+def read_table(path: Path, row_type: type[Row]) -> Table[Row]:
+    """Read one `row_type` per row. Its fields, of type `str` or `float`, name the columns.
+
+    A field with a default is an optional column, and may be blank. Numbers are finite.
+    """
+    fields = msgspec.structs.fields(row_type)
+    required = [field.name for field in fields if field.required]
+    numeric = {field.name for field in fields if float in (field.type, *get_args(field.type))}
+    delimiter, header, records = _split_table(path, required)
+    columns = {
+        name: index for index, name in enumerate(header) if name in row_type.__struct_fields__
+    }
+    for name in columns:
+        if header.count(name) > 1:
+            raise InputError(f"{path}: column {name} appears more than once")
+    texts = [_select_cells(path, record, header, columns, numeric) for record in records]
+    numbers = {text for row in texts for name, text in row.items() if name in numeric}
+    marks = _infer_decimal_marks(numbers, delimiter)
+    values = {text: {_parse_number(text, mark) for mark in marks} for text in numbers}
+
+    rows = []
+    for record, row in zip(records, texts, strict=True):
+        location = f"{path}, line {record.line_number}"
+        if missing := [name for name in required if name not in row]:
+            raise InputError(f"{location}: no value for {', '.join(missing)}")
+        parsed = {
+            name: _get_only_value(values[text], f"{location}: {name} = {text!r}")
+            for name, text in row.items()
+            if name in numeric
+        }
+        rows.append(row_type(**(row | parsed)))
+    ignored = [name for name in header if name and name not in columns]
+    return Table(rows, [record.line_number for record in records], ignored)
+
+
+def _read_text(path: Path) -> str:
+    try:
+        with path.open("rb") as file:
+            data = file.read(MAX_TABLE_BYTES + 1)
+        if len(data) > MAX_TABLE_BYTES:
+            raise InputError(f"{path} is larger than the limit of {MAX_TABLE_BYTES:,} bytes")
+        return data.decode(json.detect_encoding(data))
+    except OSError as error:
+        raise InputError(f"cannot read {path}: {error.strerror}") from error
+    except UnicodeDecodeError as error:
+        raise InputError(f"{path} is not Unicode text ({error}); save it as CSV UTF-8") from error
+
+
+def _split_table(path: Path, required: list[str]) -> tuple[str, list[str], list[_Record]]:
+    """Return the delimiter, the column names and the data rows below the header."""
+    text = _read_text(path)
+    missing = required
+    lines = io.StringIO(text, newline=None)
+    try:
+        for line_number, line in enumerate(lines, start=1):
+            for delimiter in _DELIMITERS:
+                cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
+                header = [re.sub(r"[\W_]+", "_", cell.lower()).strip("_") for cell in cells]
+                missing = min(missing, [name for name in required if name not in header], key=len)
+                if not missing:
+                    return delimiter, header, _read_records(lines, delimiter, line_number)
+    except csv.Error as error:
+        raise InputError(f"{path} is not valid CSV: {error}") from error
+    raise InputError(f"{path}: the header row lacks the columns {', '.join(missing)}")
+
+
+def _read_records(lines: io.StringIO, delimiter: str, header_line_number: int) -> list[_Record]:
+    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True)
+    records = []
+    for row in reader:
+        cells = [" ".join(cell.split()) for cell in row]
+        if any(cells[1:]) or (any(cells) and not cells[0].startswith("#")):
+            records.append(_Record(header_line_number + reader.line_num, cells))
+    return records
+
+
+def _select_cells(
+    path: Path, record: _Record, header: list[str], columns: dict[str, int], numeric: set[str]
+) -> dict[str, str]:
+    """Return the record's non-blank cells by column name."""
+    if any(record.cells[len(header) :]):
+        raise InputError(
+            f"{path}, line {record.line_number}: {len(record.cells)} values for "
+            f"{len(header)} columns; quote any value that contains the delimiter"
+        )
+    cells = {
+        name: record.cells[index] for name, index in columns.items() if index < len(record.cells)
+    }
+    return {
+        name: text
+        for name, text in cells.items()
+        if text and not (name in numeric and text.lower() in _MISSING_NUMBERS)
+    }
+
+
+def _parse_number(text: str, decimal_mark: str) -> float | None:
+    text = text.replace("\N{MINUS SIGN}", "-")
+    if not _NUMBER_BY_DECIMAL_MARK[decimal_mark].fullmatch(text):
+        return None
+    value = float(re.sub(rf"[^\deE{decimal_mark}+-]", "", text).replace(",", "."))
+    return value if math.isfinite(value) else None
+
+
+def _infer_decimal_marks(numbers: set[str], delimiter: str) -> list[str]:
+    """Return the decimal mark that fits the most `numbers`, or both if the table cannot tell."""
+    fit_counts = {
+        mark: sum(_parse_number(text, mark) is not None for text in numbers) for mark in ".,"
+    }
+    used_marks = [mark for mark in ".," if any(mark in text for text in numbers)]
+    if used_marks == [_USUAL_DECIMAL_MARK.get(delimiter)] and fit_counts["."] == fit_counts[","]:
+        return used_marks
+    return [mark for mark, count in fit_counts.items() if count == max(fit_counts.values())]
+
+
+def _get_only_value(values: set[float | None], description: str) -> float:
+    if len(values) > 1:
+        raise InputError(
+            f"{description} is ambiguous; use one decimal mark and no thousands separator"
+        )
+    (value,) = values
+    if value is None:
+        raise InputError(f"{description} is not a finite number in this table's format")
+    return value
