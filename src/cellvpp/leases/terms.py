@@ -1,8 +1,12 @@
 """What every lease carries, and the clock arithmetic of rules 1 and 8."""
 
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import msgspec
+
+from cellvpp.arrays import Float64Array
+
+_Time = TypeVar("_Time", float, Float64Array)
 
 
 class Token(NamedTuple):
@@ -18,6 +22,17 @@ class LeaseId(NamedTuple):
     epoch: int
     sequence: int
 
+    def pack(self) -> int:
+        """Return an int64 that orders as this pair does."""
+        return self.epoch << 32 | self.sequence
+
+
+class LeaseRequest(NamedTuple):
+    """A token as the grantor holds it. The token was made before `received_s`."""
+
+    token: Token
+    received_s: float  # on the grantor's monotonic clock
+
 
 class LeaseMargins(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The bounds on clocks and devices that lease safety assumes."""
@@ -29,3 +44,19 @@ class LeaseMargins(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def rate_ratio(self) -> float:
         """The highest ratio between the rates of two clocks."""
         return (1 + self.clock_drift) / (1 - self.clock_drift)
+
+    def compute_expiry_s(self, received_s: float, duration_s: float) -> float:
+        """Return the grantor's time by which a holder has stopped acting on a lease."""
+        return received_s + duration_s * self.rate_ratio + self._padded_settle_s
+
+    def compute_duration_s(self, request: LeaseRequest, deadline_s: _Time) -> _Time:
+        """Return the longest lease that expires by `deadline_s` on the grantor's clock."""
+        return (deadline_s - request.received_s) / self.rate_ratio
+
+    def compute_settled_duration_s(self, request: LeaseRequest, deadline_s: _Time) -> _Time:
+        """Return the longest lease whose holder has also settled by `deadline_s` (rule 8)."""
+        return self.compute_duration_s(request, deadline_s - self._padded_settle_s)
+
+    @property
+    def _padded_settle_s(self) -> float:
+        return self.settle_s * (1 + self.clock_drift)

@@ -1,0 +1,159 @@
+"""The grantor's side of a lease: rules 5, 6 and 9.
+
+One ledger serves many parents (feeders or cells), each with a contiguous range of holders (cells
+or homes). Limits are int32 arrays of shape (rows, holders) in which a larger value is always more
+for the holder, so the narrowest voltage band is an elementwise maximum like any other charge.
+
+    issue_round -> live -> released by its holder, or expired -> forgotten
+"""
+
+from collections.abc import Callable
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from cellvpp.arrays import BoolArray, Float64Array, Int32Array
+from cellvpp.compiler import kernel
+from cellvpp.leases.image import LedgerImage
+from cellvpp.leases.terms import LeaseId, LeaseMargins
+
+# Says, for each of the given parents, whether the limits fit its newest grant. It must be monotone
+# in the limits, and true for the defaults.
+FitCheck = Callable[[Int32Array, Int32Array], BoolArray]
+
+_BISECTION_STEP_COUNT: Final = 6
+
+
+class Round(NamedTuple):
+    """One round of leases. Commit `image` before sending `image.limits` (rule 2)."""
+
+    lease_id: LeaseId
+    image: LedgerImage
+    fits: BoolArray  # (parents,) all charges fit the newest grant, so older grants can be released
+
+
+class _LiveRound(NamedTuple):
+    lease_id: LeaseId
+    limits: Int32Array  # the default for holders that have released it
+    expiry_s: float
+
+
+class Ledger:
+    """Every lease that a holder may still act on, for one head's epoch."""
+
+    def __init__(
+        self,
+        defaults: Int32Array,
+        holder_start: Int32Array,
+        duration_s: float,
+        margins: LeaseMargins,
+        epoch: int,
+    ) -> None:
+        self._defaults = defaults
+        self._holder_start = holder_start
+        self._duration_s = duration_s
+        self._margins = margins
+        self._parents = np.arange(len(holder_start) - 1, dtype=np.int32)
+        self._live_rounds: list[_LiveRound] = []
+        self.lease_id = LeaseId(epoch, 0)
+        self.limits = defaults  # of the newest round
+
+    def inherit(self, image: LedgerImage, now_s: float) -> None:
+        """Count the previous heads' charges as live for a full lease from `now_s` (rule 9)."""
+        self.limits = np.maximum(image.limits, self._defaults)
+        self._add_live_round(image.charges, now_s)
+
+    def release(self, held_id: LeaseId, has_released: BoolArray, first_holder: int = 0) -> None:
+        """Stop charging the marked holders for the rounds before `held_id`."""
+        self._live_rounds = [
+            live_round
+            for live_round in self._live_rounds
+            if live_round.lease_id >= held_id
+            or _clear_released(live_round.limits, self._defaults, has_released, first_holder)
+        ]
+
+    def compute_charges(self, now_s: float) -> Int32Array:
+        """Return the maximum of the default and every lease that may be live (rule 5)."""
+        self._live_rounds = [entry for entry in self._live_rounds if entry.expiry_s > now_s]
+        charges = self._defaults.copy()
+        for live_round in self._live_rounds:
+            np.maximum(charges, live_round.limits, out=charges)
+        return charges
+
+    def issue_round(
+        self, desired: Int32Array, is_requesting: BoolArray, check_fit: FitCheck, now_s: float
+    ) -> Round:
+        """Move toward `desired` as far as rule 6 allows, and charge the result.
+
+        The round may only be sent with tokens that were received by `now_s` (rule 3).
+        """
+        charges = self.compute_charges(now_s)
+        limits = np.where(is_requesting, np.maximum(desired, self._defaults), self._defaults)
+        new_charges = np.maximum(charges, limits)
+        fits = check_fit(new_charges, self._parents)
+        if not fits.all():
+            blocked = self._parents[~fits]
+            fits[blocked] = check_fit(charges, blocked)
+            self._scale_to_fit(self._defaults, limits, blocked, check_fit)
+            ceiling = np.maximum(charges, limits)
+            self._scale_to_fit(charges, ceiling, blocked[fits[blocked]], check_fit)
+            may_grow = np.repeat(fits, np.diff(self._holder_start))
+            limits = np.minimum(limits, np.where(may_grow, ceiling, self.limits))
+            new_charges = np.maximum(charges, limits)
+        self.lease_id = LeaseId(self.lease_id.epoch, self.lease_id.sequence + 1)
+        self.limits = limits
+        self._add_live_round(limits, now_s)
+        return Round(self.lease_id, LedgerImage(limits, new_charges), fits)
+
+    def _add_live_round(self, limits: Int32Array, now_s: float) -> None:
+        expiry_s = self._margins.compute_expiry_s(now_s, self._duration_s)
+        self._live_rounds.append(_LiveRound(self.lease_id, limits.copy(), expiry_s))
+
+    def _scale_to_fit(
+        self, lower: Int32Array, upper: Int32Array, parents: Int32Array, check_fit: FitCheck
+    ) -> None:
+        """Move `upper` toward `lower`, which fits, until it fits each of `parents`."""
+        parents = parents[~check_fit(upper, parents)]
+        if not len(parents):
+            return
+        fitting_fraction = np.zeros(len(parents))
+        trial = upper.copy()
+        for step in range(1, _BISECTION_STEP_COUNT + 1):
+            fraction = fitting_fraction + 0.5**step
+            _interpolate(lower, upper, self._holder_start, parents, fraction, trial)
+            fitting_fraction = np.where(check_fit(trial, parents), fraction, fitting_fraction)
+        _interpolate(lower, upper, self._holder_start, parents, fitting_fraction, upper)
+
+
+@kernel
+def _clear_released(
+    limits: Int32Array, defaults: Int32Array, has_released: BoolArray, first_holder: int
+) -> bool:
+    """Reset the marked holders' limits to the defaults, and return whether any limit is larger."""
+    has_charge = False
+    for row in range(len(limits)):
+        row_limits, row_defaults = limits[row], defaults[row]
+        range_limits, range_defaults = row_limits[first_holder:], row_defaults[first_holder:]
+        for index in range(len(has_released)):
+            limit, default = range_limits[index], range_defaults[index]
+            range_limits[index] = default if has_released[index] else limit
+        for holder in range(len(row_limits)):
+            has_charge |= row_limits[holder] > row_defaults[holder]
+    return has_charge
+
+
+@kernel
+def _interpolate(
+    lower: Int32Array,
+    upper: Int32Array,
+    holder_start: Int32Array,
+    parents: Int32Array,
+    fraction: Float64Array,
+    result: Int32Array,
+) -> None:
+    """result = lower + floor(fraction * (upper - lower)), for the holders of `parents`."""
+    for index in range(len(parents)):
+        for row in range(len(lower)):
+            for holder in range(holder_start[parents[index]], holder_start[parents[index] + 1]):
+                span = upper[row, holder] - lower[row, holder]
+                result[row, holder] = lower[row, holder] + int(fraction[index] * span)
