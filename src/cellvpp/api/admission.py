@@ -1,0 +1,96 @@
+"""Decides whether a request is served: authentication, authorisation and rate limits.
+
+Each token has a separate budget for each permission, and requests without a valid token have
+their own, so no volume of reads can use up the desk's.
+"""
+
+import asyncio
+import time
+from collections.abc import Callable
+from typing import Final
+
+import msgspec
+
+from cellvpp.api.credentials import ApiTokens, Permission
+from cellvpp.api.errors import ApiError
+
+# A refusal costs event-loop time too. Past `refusals_per_s`, each is delayed by this much, which
+# bounds the request rate of a client that retries in a tight loop.
+REFUSAL_DELAY_S: Final = 0.25
+
+
+class ApiLimits(msgspec.Struct, frozen=True):
+    """The limits of one node. A rate admits a burst of one second's requests."""
+
+    max_body_bytes: int = 4096
+    max_header_bytes: int = 16_384
+    max_connection_count: int = 512
+    reads_per_s: float = 500.0
+    writes_per_s: float = 200.0
+    refusals_per_s: float = 100.0
+
+
+class RateLimiter:
+    """A token bucket that holds one second's requests."""
+
+    def __init__(self, rate_per_s: float, clock: Callable[[], float]) -> None:
+        self._rate_per_s = rate_per_s
+        self._clock = clock
+        self._available = rate_per_s
+        self._updated_at_s = clock()
+
+    def try_acquire(self) -> bool:
+        now_s = self._clock()
+        refill = (now_s - self._updated_at_s) * self._rate_per_s
+        self._available = min(self._rate_per_s, self._available + refill)
+        self._updated_at_s = now_s
+        if self._available < 1:
+            return False
+        self._available -= 1
+        return True
+
+
+class AdmissionControl:
+    def __init__(
+        self, tokens: ApiTokens, limits: ApiLimits, clock: Callable[[], float] = time.monotonic
+    ) -> None:
+        self._tokens = tokens
+        self._limits = limits
+        self._clock = clock
+        self._limiters: dict[tuple[str, Permission | None], RateLimiter] = {}
+        self._refusal_limiter = RateLimiter(limits.refusals_per_s, clock)
+
+    async def admit_request(self, authorization: str, required: Permission | None) -> list[str]:
+        """Return the permissions of the `authorization` header, or raise `ApiError`."""
+        scheme, _, token = authorization.partition(" ")
+        permissions = self._tokens.get_permissions(token) if scheme.lower() == "bearer" else []
+        try:
+            _check_permission(permissions, required)
+            self._check_rate(token if permissions else "", required)
+        except ApiError:
+            await self.throttle_refusal()
+            raise
+        return permissions
+
+    async def throttle_refusal(self) -> None:
+        if not self._refusal_limiter.try_acquire():
+            await asyncio.sleep(REFUSAL_DELAY_S)
+
+    def _check_rate(self, token: str, required: Permission | None) -> None:
+        is_read = required in (None, "read")
+        rate_per_s = self._limits.reads_per_s if is_read else self._limits.writes_per_s
+        if (token, required) not in self._limiters:
+            self._limiters[token, required] = RateLimiter(rate_per_s, self._clock)
+        if not self._limiters[token, required].try_acquire():
+            raise ApiError(
+                "rate_limited",
+                f"more than {rate_per_s:g} {required or 'public'} requests per second",
+            )
+
+
+def _check_permission(permissions: list[str], required: Permission | None) -> None:
+    if required is None or required in permissions:
+        return
+    if permissions:
+        raise ApiError("forbidden", f"this route requires the {required} token")
+    raise ApiError("unauthorized", "the header `Authorization: Bearer TOKEN` is missing or invalid")

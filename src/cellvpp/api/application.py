@@ -1,0 +1,104 @@
+"""The ASGI application. Every request is admitted, then validated, then handled."""
+
+from dataclasses import dataclass
+from functools import partial
+from typing import Final
+
+import msgspec
+from starlette.applications import Starlette
+from starlette.middleware.cors import CORSMiddleware
+from starlette.requests import Request
+from starlette.responses import Response
+from starlette.routing import Route
+from starlette.types import ASGIApp
+
+from cellvpp.api.admission import AdmissionControl
+from cellvpp.api.connections import ConnectionTable
+from cellvpp.api.console_files import create_console_endpoints, create_static_endpoint
+from cellvpp.api.endpoint import JSON_MEDIA_TYPE, Call, Endpoint, Services, create_json_response
+from cellvpp.api.errors import ApiError
+from cellvpp.api.openapi import create_openapi_document
+from cellvpp.api.routes import dispatches, grid, monitoring, operations
+from cellvpp.api.schemas import ErrorBody
+from cellvpp.api.validation import parse_body, parse_parameters
+from cellvpp.errors import InputError
+
+# Routes are matched in order, so posting a target comes first.
+ENDPOINTS: Final = (
+    *dispatches.ENDPOINTS,
+    *monitoring.ENDPOINTS,
+    *grid.ENDPOINTS,
+    *operations.ENDPOINTS,
+)
+_ERROR_HEADERS: Final = {
+    401: {"www-authenticate": "Bearer"},
+    429: {"retry-after": "1"},
+    503: {"retry-after": "1"},
+}
+
+
+@dataclass(frozen=True)
+class RequestPipeline:
+    services: Services
+    admission: AdmissionControl
+    connections: ConnectionTable
+    max_body_bytes: int
+
+    async def handle_request(self, endpoint: Endpoint, request: Request) -> Response:
+        try:
+            response = await self._call_handler(endpoint, request)
+        except ApiError as error:
+            response = _create_error_response(error)
+        except InputError as error:
+            response = _create_error_response(ApiError("invalid_request", str(error)))
+        operation = endpoint.handler.__name__
+        self.services.metrics.responses.labels(operation, response.status_code).inc()
+        return response
+
+    async def _call_handler(self, endpoint: Endpoint, request: Request) -> Response:
+        authorization = request.headers.get("authorization", "")
+        permissions = await self.admission.admit_request(authorization, endpoint.permission)
+        if endpoint.permission in ("dispatch", "operate"):
+            self.connections.mark_as_writer(request.scope["client"])
+        parameters_type, body_type = endpoint.get_input_types()
+        parameters = parse_parameters(request, parameters_type)
+        body = await parse_body(request, body_type, self.max_body_bytes) if body_type else None
+        call = Call(self.services, parameters, body, request.headers, permissions)
+        return await endpoint.handler(call)
+
+    async def refuse_route(self, reason: str, request: Request, _: Exception) -> Response:
+        await self.admission.throttle_refusal()
+        message = f"no route {request.method} {request.scope['path']}; /openapi.json lists them"
+        return _create_error_response(ApiError(reason, message))
+
+
+def _create_error_response(error: ApiError) -> Response:
+    body = ErrorBody(error.reason, str(error), error.is_outcome_unknown)
+    response = create_json_response(body, error.status_code)
+    response.headers.update(_ERROR_HEADERS.get(error.status_code, {}))
+    return response
+
+
+def create_application(pipeline: RequestPipeline) -> ASGIApp:
+    openapi_json = msgspec.json.encode(create_openapi_document(ENDPOINTS))
+    endpoints = [
+        *ENDPOINTS,
+        create_static_endpoint("/openapi.json", openapi_json, JSON_MEDIA_TYPE),
+        *create_console_endpoints(),
+    ]
+    routes = [
+        Route(endpoint.path, partial(pipeline.handle_request, endpoint), methods=[endpoint.method])
+        for endpoint in endpoints
+    ]
+    exception_handlers = {
+        404: partial(pipeline.refuse_route, "not_found"),
+        405: partial(pipeline.refuse_route, "method_not_allowed"),
+    }
+    # A console that one node served calls the others. Any origin is safe, because the only
+    # credential is a bearer token, which a browser never attaches by itself.
+    return CORSMiddleware(
+        Starlette(routes=routes, exception_handlers=exception_handlers),
+        allow_origins=["*"],
+        allow_methods=["GET", "POST"],
+        allow_headers=["authorization", "cache-control"],
+    )

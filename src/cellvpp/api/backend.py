@@ -1,0 +1,43 @@
+"""What the API needs from the node that it runs in."""
+
+from collections.abc import Awaitable, Callable
+from typing import Protocol
+
+import msgspec
+from prometheus_client import CollectorRegistry
+
+from cellvpp.api.errors import ApiError
+from cellvpp.control.requests import ListReports, Refusal, Request, Response
+from cellvpp.control.views import ReportPage, Status
+
+# Starts a scenario event given as JSON, or raises `InputError`. Only simulations provide one.
+EventInjector = Callable[[bytes], Awaitable[None]]
+
+
+class Backend(Protocol):
+    async def submit(self, request: Request) -> Response:
+        """Forward `request` to the head that can answer it."""
+
+    def get_status(self) -> Status:
+        """Return the cluster as this node knows it."""
+
+
+class NodeBackend(Backend, Protocol):
+    @property
+    def registry(self) -> CollectorRegistry:
+        """The node's own metrics."""
+
+    def is_ready(self) -> bool:
+        """Return whether the node can serve a dispatch."""
+
+
+async def fetch_view_json(backend: Backend, request: Request) -> bytes:
+    """Return the answer to `request`. A refusal raises `ApiError`."""
+    response = await backend.submit(request)
+    if isinstance(response, Refusal):
+        raise ApiError(response.reason, response.message)
+    return response
+
+
+async def fetch_report_page(backend: Backend, query: ListReports) -> ReportPage:
+    return msgspec.json.decode(await fetch_view_json(backend, query), type=ReportPage)

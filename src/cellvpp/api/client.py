@@ -1,0 +1,181 @@
+"""The typed client of the HTTP API, with failover and safe retries."""
+
+import asyncio
+import contextlib
+import itertools
+import secrets
+from collections.abc import AsyncGenerator, AsyncIterator
+from datetime import datetime
+from typing import Any, Final, Self, TypeVar
+from urllib.parse import urlencode
+
+import msgspec
+
+from cellvpp.api import schemas
+from cellvpp.api.credentials import ClientConfig
+from cellvpp.api.errors import ApiError
+from cellvpp.api.failover import RETRY_DELAY_S
+from cellvpp.api.session import ClusterSession
+from cellvpp.control import views
+from cellvpp.errors import InputError
+
+HEAD_LOOKUP_DELAY_S: Final = 1.0  # after a report, so that the lookup falls between dispatches
+
+StructT = TypeVar("StructT", bound=msgspec.Struct)
+
+
+def _validate_input(input_type: type[StructT], **fields: Any) -> StructT:
+    """Check `fields` before they are encoded, because JSON encoding turns NaN into null."""
+    try:
+        return msgspec.convert(fields, input_type)
+    except msgspec.ValidationError as error:
+        values = ", ".join(
+            f"{name}={value!r}" for name, value in fields.items() if name in str(error)
+        )
+        raise InputError(f"invalid {values}: {error}") from error
+
+
+class Client:
+    """A connection to a cluster. Create it inside an event loop, as an async context manager.
+
+    Every call fails over between the nodes of `config.urls` for up to `timeout_s`, and then
+    raises `ApiError`. A node that is silent for `hedge_delay_s` is not waited for alone.
+    """
+
+    def __init__(
+        self, config: ClientConfig, *, timeout_s: float = 4.0, hedge_delay_s: float = 0.15
+    ) -> None:
+        self._session = ClusterSession(config, timeout_s, hedge_delay_s)
+        self._client_id = secrets.token_hex(8)
+        self._client_sequences = itertools.count(1)
+        self._unresolved_sequences: dict[str, int] = {}  # by the caller's request_id
+        self._head_lookup: asyncio.Task[None] | None = None
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        if self._head_lookup:
+            self._head_lookup.cancel()
+        await self._session.close()
+
+    async def post_target(
+        self,
+        export_change_mw: float | None = None,
+        *,
+        net_export_mw: float | None = None,
+        request_id: str | None = None,
+    ) -> views.Report:
+        """Dispatch a change from the baseline, or an absolute net export, and return the report.
+
+        All attempts carry one `request_id` and one `client_sequence`, so the target is dispatched
+        at most once and never replaces a later target of this client. That also holds if the
+        caller repeats a failed call with the same `request_id`.
+        """
+        client_sequence = next(self._client_sequences)
+        if request_id is not None:
+            client_sequence = self._unresolved_sequences.setdefault(request_id, client_sequence)
+        target = _validate_input(
+            schemas.Target,
+            request_id=f"{self._client_id}-{client_sequence}" if request_id is None else request_id,
+            export_change_mw=None if export_change_mw is None else float(export_change_mw),
+            net_export_mw=None if net_export_mw is None else float(net_export_mw),
+            client_id=self._client_id,
+            client_sequence=client_sequence,
+        )
+        report = await self._post("/v1/dispatches", target, views.Report)
+        self._unresolved_sequences.pop(target.request_id, None)
+        if self._head_lookup is None or self._head_lookup.done():
+            self._head_lookup = asyncio.create_task(self._connect_to_head_later())
+        return report
+
+    async def connect_to_head(self) -> None:
+        """Prefer the dispatcher's head, which saves a hop. This also runs after dispatches."""
+        status = await self.get_status()
+        for node in status.nodes:
+            if node.id == status.dispatcher_head != status.node and node.url in self._session.urls:
+                self._session.preferred_url = node.url
+                await self._session.send_request("/healthz")
+
+    async def get_report(self, sequence: int) -> views.Report:
+        return await self._get(f"/v1/dispatches/{sequence}", views.Report)
+
+    async def find_report(self, request_id: str) -> views.Report | None:
+        query = _validate_input(schemas.PageParameters, request_id=request_id)
+        return next(iter((await self._get_page(query)).dispatches), None)
+
+    async def iterate_reports(
+        self, since: datetime | None = None, until: datetime | None = None
+    ) -> AsyncIterator[views.Report]:
+        """Yield the stored reports with `since <= issued_at < until`, in sequence order."""
+        query = _validate_input(schemas.PageParameters, since=since, until=until, limit=250)
+        while True:
+            page = await self._get_page(query)
+            for report in page.dispatches:
+                yield report
+            if page.next_cursor is None:
+                return
+            query = msgspec.structs.replace(query, cursor=page.next_cursor)
+
+    async def stream_reports(self, cursor: int | None = None) -> AsyncGenerator[views.Report, None]:
+        """Yield each report after sequence `cursor` (default: the newest) once and in order.
+
+        The stream resumes at another node after a failure, and waits through an outage.
+        """
+        for url in itertools.cycle(self._session.order_urls()):
+            path = "/v1/dispatches/stream" + ("" if cursor is None else f"?cursor={cursor}")
+            try:
+                async with contextlib.aclosing(self._session.stream_lines(url, path)) as lines:
+                    async for line in lines:
+                        field, _, value = line.partition(b": ")
+                        if field == b"id":
+                            cursor = int(value)
+                        elif field == b"data":
+                            report = msgspec.json.decode(value, type=views.Report)
+                            cursor = report.sequence
+                            yield report
+            except ApiError as error:
+                if not error.is_retryable:
+                    raise
+            await asyncio.sleep(RETRY_DELAY_S)
+
+    async def get_capacity(self) -> views.Capacity:
+        return await self._get("/v1/capacity", views.Capacity)
+
+    async def list_feeders(self) -> views.FeederTable:
+        return await self._get("/v1/feeders", views.FeederTable)
+
+    async def get_feeder(self, feeder_id: int) -> views.FeederView:
+        return await self._get(f"/v1/feeders/{feeder_id}", views.FeederView)
+
+    async def get_cell(self, cell_id: int) -> views.CellView:
+        return await self._get(f"/v1/cells/{cell_id}", views.CellView)
+
+    async def get_home(self, home_id: int) -> views.HomeView:
+        return await self._get(f"/v1/homes/{home_id}", views.HomeView)
+
+    async def get_status(self) -> views.Status:
+        return await self._get("/v1/status", views.Status)
+
+    async def derate_feeder(self, feeder_id: int, factor: float) -> views.FeederView:
+        body = _validate_input(schemas.Derate, factor=float(factor))
+        return await self._post(f"/v1/feeders/{feeder_id}/derate", body, views.FeederView)
+
+    async def _connect_to_head_later(self) -> None:
+        await asyncio.sleep(HEAD_LOOKUP_DELAY_S)
+        with contextlib.suppress(ApiError):
+            await self.connect_to_head()
+
+    async def _get_page(self, query: schemas.PageParameters) -> views.ReportPage:
+        query_string = urlencode(msgspec.to_builtins(query))
+        return await self._get(f"/v1/dispatches?{query_string}", views.ReportPage)
+
+    async def _get(self, path: str, view_type: type[StructT]) -> StructT:
+        return msgspec.json.decode(await self._session.send_request(path), type=view_type)
+
+    async def _post(self, path: str, body: schemas.Input, view_type: type[StructT]) -> StructT:
+        content = await self._session.send_request(path, msgspec.json.encode(body))
+        return msgspec.json.decode(content, type=view_type)

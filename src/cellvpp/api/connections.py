@@ -1,0 +1,80 @@
+"""Bounds on connections and on the bytes that one connection can make the server buffer.
+
+uvicorn's own `limit_concurrency` refuses every client once it is reached, the desk included.
+Here a new connection is always accepted and evicts the oldest one that has only read.
+"""
+
+import asyncio
+from typing import Final
+
+from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
+
+MAX_PIPELINED_REQUEST_COUNT: Final = 16
+_PARSE_BLOCK_BYTES: Final = 4096
+
+Address = tuple[str, int] | None
+
+
+class ConnectionTable:
+    """The open connections by client address, oldest first."""
+
+    def __init__(self, max_count: int) -> None:
+        self._max_count = max_count
+        self._readers: dict[Address, asyncio.Transport] = {}
+        self._writers: dict[Address, asyncio.Transport] = {}
+
+    def add(self, address: Address, transport: asyncio.Transport) -> None:
+        if len(self._readers) + len(self._writers) >= self._max_count:
+            candidates = self._readers or self._writers
+            candidates.pop(next(iter(candidates))).abort()
+        self._readers[address] = transport
+
+    def mark_as_writer(self, address: Address) -> None:
+        """Record that the connection carried an authorised dispatch or operator request."""
+        if transport := self._readers.pop(address, None):
+            self._writers[address] = transport
+
+    def remove(self, address: Address) -> None:
+        self._readers.pop(address, None)
+        self._writers.pop(address, None)
+
+
+def create_protocol_class(table: ConnectionTable, max_header_bytes: int) -> type[asyncio.Protocol]:
+    """Return uvicorn's HTTP/1.1 protocol with bounds on connections, headers and pipelining."""
+
+    class BoundedHttpProtocol(HttpToolsProtocol):
+        _header_bytes = 0
+        _is_reading_body = False
+
+        def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
+            super().connection_made(transport)
+            table.add(self.client, transport)
+
+        def connection_lost(self, exc: Exception | None) -> None:
+            table.remove(self.client)
+            super().connection_lost(exc)
+
+        def data_received(self, data: bytes | memoryview) -> None:
+            for start in range(0, len(data), _PARSE_BLOCK_BYTES):
+                if not self.transport.is_closing():
+                    self._parse_block(data[start : start + _PARSE_BLOCK_BYTES])
+
+        def on_headers_complete(self) -> None:
+            self._header_bytes = 0
+            self._is_reading_body = True
+            super().on_headers_complete()
+
+        def on_message_complete(self) -> None:
+            self._is_reading_body = False
+            super().on_message_complete()
+
+        def _parse_block(self, block: bytes | memoryview) -> None:
+            if not self._is_reading_body:
+                self._header_bytes += len(block)
+            super().data_received(block)
+            if len(self.pipeline) > MAX_PIPELINED_REQUEST_COUNT:
+                self.transport.abort()
+            elif self._header_bytes >= max_header_bytes and not self.transport.is_closing():
+                self.send_400_response(f"request headers exceed {max_header_bytes} bytes")
+
+    return BoundedHttpProtocol

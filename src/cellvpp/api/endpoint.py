@@ -1,0 +1,77 @@
+"""The declaration of a route, from which both its validation and its OpenAPI entry derive."""
+
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from types import NoneType
+from typing import Any, Final, Generic, TypeVar, get_args
+
+import msgspec
+from starlette.datastructures import Headers
+from starlette.responses import Response
+
+from cellvpp.api.backend import Backend, EventInjector, NodeBackend, fetch_view_json
+from cellvpp.api.credentials import Permission
+from cellvpp.api.metrics import ApiMetrics
+from cellvpp.api.schemas import Input
+from cellvpp.control.requests import Request
+
+JSON_MEDIA_TYPE: Final = "application/json"
+
+ParametersT = TypeVar("ParametersT", bound=Input)
+BodyT = TypeVar("BodyT", bound=Input | None)
+
+
+@dataclass(frozen=True)
+class Services:
+    """What the handlers of one node share."""
+
+    backend: NodeBackend
+    console_cache: Backend
+    stream_cache: Backend
+    metrics: ApiMetrics
+    inject_event: EventInjector | None
+
+
+@dataclass
+class Call(Generic[ParametersT, BodyT]):
+    """An admitted and validated request."""
+
+    services: Services
+    parameters: ParametersT  # of the path and the query together
+    body: BodyT
+    headers: Headers
+    permissions: list[str]
+
+
+@dataclass(frozen=True)
+class Endpoint:
+    """A route. The handler's name and docstring are its OpenAPI identifier and description."""
+
+    method: str
+    path: str
+    handler: Callable[[Call[Any, Any]], Awaitable[Response]]
+    response: type | str  # the struct that is returned as JSON, or another media type
+    permission: Permission | None = "read"  # None needs no token
+
+    def get_input_types(self) -> tuple[type[Input], type[Input] | None]:
+        """Return the structs of the parameters and the body, from the handler's annotation."""
+        parameters_type, body_type = get_args(self.handler.__annotations__["call"])
+        return parameters_type, None if body_type is NoneType else body_type
+
+
+def create_json_response(content: bytes | msgspec.Struct, status_code: int = 200) -> Response:
+    """Return `content` as a response. Bytes are JSON already."""
+    encoded = content if isinstance(content, bytes) else msgspec.json.encode(content)
+    return Response(encoded, status_code, {"cache-control": "no-store"}, JSON_MEDIA_TYPE)
+
+
+async def forward_request(call: Call[Any, Any], request: Request) -> Response:
+    """Return the head's answer to `request`."""
+    return create_json_response(await fetch_view_json(call.services.backend, request))
+
+
+async def forward_read(call: Call[Any, Any], request: Request) -> Response:
+    """Like `forward_request`, but a caller that sends `Cache-Control: max-stale` shares answers."""
+    if call.headers.get("cache-control") != "max-stale":
+        return await forward_request(call, request)
+    return create_json_response(await fetch_view_json(call.services.console_cache, request))

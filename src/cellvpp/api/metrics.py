@@ -1,0 +1,79 @@
+"""Prometheus metrics of the API, the cluster and the newest dispatch."""
+
+from collections import Counter as Tally
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+from typing import Final
+
+import msgspec
+from prometheus_client import CollectorRegistry, Counter, Histogram, generate_latest
+from prometheus_client.core import GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from cellvpp.control.views import Capacity, Report, Status
+
+_LATENCY_BUCKETS_S: Final = (0.005, 0.01, 0.02, 0.03, 0.05, 0.1, 0.25, 0.5, 1.0, 2.0, 4.0)
+_REPORT_QUANTITIES: Final = ("target", "accepted", "delivered", "unconfirmed", "overshoot")
+
+
+def _create_gauge(name: str, description: str, label: str, values: Mapping[str, float]) -> Metric:
+    gauge = GaugeMetricFamily(f"cellvpp_{name}", description, labels=[label])
+    for label_value, value in values.items():
+        gauge.add_metric([label_value], value)
+    return gauge
+
+
+@dataclass(frozen=True)
+class ViewCollector(Collector):
+    """Gauges from views. Those of a view that is unavailable are absent, not zero."""
+
+    status: Status
+    capacity: Capacity | None
+    report: Report | None
+
+    def collect(self) -> Iterator[Metric]:
+        node_counts = Tally(node.state for node in self.status.nodes)
+        group_counts = Tally(group.state for group in self.status.groups)
+        yield _create_gauge("nodes", "Nodes, as this node sees them.", "state", node_counts)
+        yield _create_gauge("groups", "Raft groups, as this node sees them.", "state", group_counts)
+        if capacity := self.capacity:
+            offers_mw = {"up": capacity.up_mw, "down": capacity.down_mw}
+            leased_count = capacity.leased_home_count
+            home_counts = {"live": leased_count, "none": capacity.home_count - leased_count}
+            yield _create_gauge("capacity_mw", "Power on offer.", "direction", offers_mw)
+            yield _create_gauge("homes", "Homes by lease state.", "lease", home_counts)
+            yield GaugeMetricFamily(
+                "cellvpp_unavailable_cells", "Cells out of reach.", capacity.unavailable_cell_count
+            )
+        if report := self.report:
+            powers_mw = {name: getattr(report, f"{name}_mw") for name in _REPORT_QUANTITIES}
+            causes_mw = msgspec.structs.asdict(report.shortfall_by_cause_mw)
+            yield _create_gauge("dispatch_mw", "The newest report.", "quantity", powers_mw)
+            yield _create_gauge("shortfall_mw", "The newest shortfall.", "cause", causes_mw)
+            yield GaugeMetricFamily(
+                "cellvpp_dispatch_timestamp_seconds",
+                "When the newest dispatch was issued.",
+                report.issued_at.timestamp(),
+            )
+
+
+class ApiMetrics:
+    def __init__(self, node_registry: CollectorRegistry) -> None:
+        self._node_registry = node_registry
+        self._registry = CollectorRegistry()
+        self.responses = Counter(
+            "cellvpp_http_responses",
+            "HTTP responses of this node.",
+            ["operation", "status"],
+            registry=self._registry,
+        )
+        self.dispatch_duration = Histogram(
+            "cellvpp_http_dispatch_duration_seconds",
+            "Time from a target posted to this node to its report or refusal.",
+            buckets=_LATENCY_BUCKETS_S,
+            registry=self._registry,
+        )
+
+    def render_text(self, views: ViewCollector) -> bytes:
+        """Return the node's metrics, the API's, and the gauges of `views`."""
+        return b"".join(map(generate_latest, (self._node_registry, self._registry, views)))

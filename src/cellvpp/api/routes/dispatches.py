@@ -1,0 +1,103 @@
+"""Routes that post targets and read reports."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from datetime import UTC, datetime
+from typing import Final
+
+import msgspec
+from msgspec.structs import asdict, replace
+from starlette.responses import Response, StreamingResponse
+
+from cellvpp.api.backend import Backend, fetch_report_page
+from cellvpp.api.endpoint import Call, Endpoint, forward_read, forward_request
+from cellvpp.api.report_csv import CSV_HEADER, format_csv_rows
+from cellvpp.api.report_stream import fetch_newest_sequence, follow_reports
+from cellvpp.api.schemas import (
+    Input,
+    PageParameters,
+    PeriodParameters,
+    SequenceParameters,
+    StreamParameters,
+    Target,
+)
+from cellvpp.control.requests import GetReport, ListReports, PostTarget
+from cellvpp.control.views import Report, ReportPage
+
+_EXPORT_PAUSE_S: Final = 0.002  # between pages, so that an export never monopolises the loop
+
+
+async def post_dispatch(call: Call[Input, Target]) -> Response:
+    """Dispatch a target and return its report.
+
+    The same `request_id` returns the same dispatch, so a retry is safe. It is a 409 to reuse a
+    `request_id` with another target, or to post a `client_sequence` that is not the highest so
+    far for its `client_id`.
+    """
+    request = PostTarget(issued_at=datetime.now(UTC), **asdict(call.body))
+    with call.services.metrics.dispatch_duration.time():
+        return await forward_request(call, request)
+
+
+async def get_dispatch(call: Call[SequenceParameters, None]) -> Response:
+    """Return one report."""
+    return await forward_read(call, GetReport(call.parameters.sequence))
+
+
+async def list_dispatches(call: Call[PageParameters, None]) -> Response:
+    """Return a page of reports. More follow until `next_cursor` is null."""
+    return await forward_read(call, ListReports(**asdict(call.parameters)))
+
+
+async def export_dispatches(call: Call[PeriodParameters, None]) -> Response:
+    """Return the reports of a period as CSV."""
+    query = ListReports(**asdict(call.parameters))
+    first_page = await fetch_report_page(call.services.backend, query)
+    return StreamingResponse(
+        _generate_csv(call.services.backend, query, first_page),
+        headers={"content-disposition": 'attachment; filename="dispatches.csv"'},
+        media_type="text/csv",
+    )
+
+
+async def _generate_csv(
+    backend: Backend, query: ListReports, page: ReportPage
+) -> AsyncIterator[str]:
+    """Yield CSV text. A refusal aborts the response, so that it cannot pass for a whole file."""
+    yield CSV_HEADER + format_csv_rows(page.dispatches)
+    while page.next_cursor is not None:
+        await asyncio.sleep(_EXPORT_PAUSE_S)
+        page = await fetch_report_page(backend, replace(query, cursor=page.next_cursor))
+        yield format_csv_rows(page.dispatches)
+
+
+async def stream_dispatches(call: Call[StreamParameters, None]) -> Response:
+    """Stream reports in sequence order as server-sent events.
+
+    Without `cursor` the stream starts after the newest report. To resume at any node, pass the
+    last event id as `cursor`.
+    """
+    cursor = call.parameters.cursor
+    if cursor is None:
+        cursor = await fetch_newest_sequence(call.services.backend)
+    events = _generate_events(call.services.stream_cache, cursor)
+    return StreamingResponse(events, media_type="text/event-stream")
+
+
+async def _generate_events(backend: Backend, cursor: int) -> AsyncIterator[bytes]:
+    yield b"id: %d\n\n" % cursor
+    async for reports in follow_reports(backend, cursor):
+        events = b"".join(
+            b"data: %b\nid: %d\n\n" % (msgspec.json.encode(report), report.sequence)
+            for report in reports
+        )
+        yield events or b":\n"  # a comment, by which the client knows that this node is alive
+
+
+ENDPOINTS: Final = (
+    Endpoint("POST", "/v1/dispatches", post_dispatch, Report, "dispatch"),
+    Endpoint("GET", "/v1/dispatches", list_dispatches, ReportPage),
+    Endpoint("GET", "/v1/dispatches.csv", export_dispatches, "text/csv"),
+    Endpoint("GET", "/v1/dispatches/stream", stream_dispatches, "text/event-stream"),
+    Endpoint("GET", "/v1/dispatches/{sequence}", get_dispatch, Report),
+)

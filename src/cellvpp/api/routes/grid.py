@@ -1,0 +1,49 @@
+"""Routes for capacity, feeders, cells and homes."""
+
+from typing import Final
+
+from starlette.responses import Response
+
+from cellvpp.api.endpoint import Call, Endpoint, forward_read, forward_request
+from cellvpp.api.schemas import Derate, IdParameters, Input
+from cellvpp.control import requests, views
+
+
+async def get_capacity(call: Call[Input, None]) -> Response:
+    """Return the baseline, the power on offer by price band, and the stored energy behind it."""
+    return await forward_read(call, requests.GetCapacity())
+
+
+async def list_feeders(call: Call[Input, None]) -> Response:
+    """Return every feeder's headroom and voltage range, as columns indexed by feeder."""
+    return await forward_read(call, requests.ListFeeders())
+
+
+async def get_feeder(call: Call[IdParameters, None]) -> Response:
+    """Return a feeder's headroom, its epoch and its cells' grants."""
+    return await forward_read(call, requests.GetFeeder(call.parameters.id))
+
+
+async def derate_feeder(call: Call[IdParameters, Derate]) -> Response:
+    """Scale a feeder's ratings. A reduction is pending until the live grants fit it."""
+    return await forward_request(call, requests.DerateFeeder(call.parameters.id, call.body.factor))
+
+
+async def get_cell(call: Call[IdParameters, None]) -> Response:
+    """Return a cell's grant, lease, epoch and homes."""
+    return await forward_read(call, requests.GetCell(call.parameters.id))
+
+
+async def get_home(call: Call[IdParameters, None]) -> Response:
+    """Return a home's envelope, lease, binding constraint and setpoints."""
+    return await forward_read(call, requests.GetHome(call.parameters.id))
+
+
+ENDPOINTS: Final = (
+    Endpoint("GET", "/v1/capacity", get_capacity, views.Capacity),
+    Endpoint("GET", "/v1/feeders", list_feeders, views.FeederTable),
+    Endpoint("GET", "/v1/feeders/{id}", get_feeder, views.FeederView),
+    Endpoint("POST", "/v1/feeders/{id}/derate", derate_feeder, views.FeederView, "operate"),
+    Endpoint("GET", "/v1/cells/{id}", get_cell, views.CellView),
+    Endpoint("GET", "/v1/homes/{id}", get_home, views.HomeView),
+)

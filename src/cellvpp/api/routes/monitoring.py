@@ -1,0 +1,93 @@
+"""Routes for status, probes, metrics and the console's overview. All answer without a quorum."""
+
+import asyncio
+from typing import Any, Final
+
+import msgspec
+from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
+from starlette.responses import Response
+
+from cellvpp.api.backend import Backend, fetch_view_json
+from cellvpp.api.endpoint import Call, Endpoint, create_json_response
+from cellvpp.api.errors import ApiError
+from cellvpp.api.metrics import ViewCollector
+from cellvpp.api.schemas import Acknowledgement, Input
+from cellvpp.control.requests import GetCapacity, ListFeeders, ListReports, Request
+from cellvpp.control.views import Capacity, FeederTable, ReportPage, Status
+
+VIEW_TIMEOUT_S: Final = 0.25
+_NEWEST_REPORTS: Final = ListReports(limit=8, descending=True)
+
+
+class Overview(msgspec.Struct, frozen=True):
+    """The console's first screen. A view is null while the dispatcher does not answer."""
+
+    status: Status
+    capacity: Capacity | None
+    feeders: FeederTable | None
+    reports: ReportPage | None
+    permissions: list[str]
+    is_simulation: bool
+
+
+async def _fetch_view_or_null(backend: Backend, request: Request) -> Any:
+    """Return a view as `msgspec.Raw`, which encodes in place of its struct without parsing."""
+    try:
+        async with asyncio.timeout(VIEW_TIMEOUT_S):
+            return msgspec.Raw(await fetch_view_json(backend, request))
+    except (TimeoutError, ApiError):
+        return msgspec.Raw(b"null")
+
+
+async def get_overview(call: Call[Input, None]) -> Response:
+    """Return status, capacity, feeders and the newest reports, each at most a second old."""
+    cache = call.services.console_cache
+    overview = Overview(
+        capacity=await _fetch_view_or_null(cache, GetCapacity()),
+        feeders=await _fetch_view_or_null(cache, ListFeeders()),
+        reports=await _fetch_view_or_null(cache, _NEWEST_REPORTS),
+        status=cache.get_status(),
+        permissions=call.permissions,
+        is_simulation=call.services.inject_event is not None,
+    )
+    return create_json_response(overview)
+
+
+async def get_status(call: Call[Input, None]) -> Response:
+    """Return the nodes and Raft groups, as the answering node knows them."""
+    return create_json_response(call.services.backend.get_status())
+
+
+async def check_health(call: Call[Input, None]) -> Response:
+    """Succeed while the node's event loop runs."""
+    return create_json_response(Acknowledgement("alive"))
+
+
+async def check_readiness(call: Call[Input, None]) -> Response:
+    """Succeed if the node can serve a dispatch."""
+    if not call.services.backend.is_ready():
+        raise ApiError("unavailable", "the node is not ready; /v1/status shows why")
+    return create_json_response(Acknowledgement("ready"))
+
+
+async def get_metrics(call: Call[Input, None]) -> Response:
+    """Return metrics in the Prometheus text format."""
+    cache = call.services.console_cache
+    capacity_json = await _fetch_view_or_null(cache, GetCapacity())
+    page_json = await _fetch_view_or_null(cache, _NEWEST_REPORTS)
+    page = msgspec.json.decode(page_json, type=ReportPage | None)
+    views = ViewCollector(
+        status=cache.get_status(),
+        capacity=msgspec.json.decode(capacity_json, type=Capacity | None),
+        report=page.dispatches[0] if page and page.dispatches else None,
+    )
+    return Response(call.services.metrics.render_text(views), media_type=CONTENT_TYPE_PLAIN_0_0_4)
+
+
+ENDPOINTS: Final = (
+    Endpoint("GET", "/v1/overview", get_overview, Overview),
+    Endpoint("GET", "/v1/status", get_status, Status),
+    Endpoint("GET", "/healthz", check_health, Acknowledgement, permission=None),
+    Endpoint("GET", "/readyz", check_readiness, Acknowledgement, permission=None),
+    Endpoint("GET", "/metrics", get_metrics, "text/plain"),
+)

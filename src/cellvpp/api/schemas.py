@@ -1,0 +1,82 @@
+"""The parameters and bodies of HTTP requests, and the responses that the API itself creates."""
+
+from datetime import datetime
+from typing import Annotated, Any, Final
+
+import msgspec
+from msgspec import Meta
+
+MAX_TARGET_MW: Final = 1e6
+
+Index = Annotated[int, Meta(ge=0, le=2**53)]
+RequestId = Annotated[str, Meta(min_length=1, max_length=128)]
+TargetMw = Annotated[float, Meta(ge=-MAX_TARGET_MW, le=MAX_TARGET_MW)]
+Timestamp = Annotated[datetime, Meta(tz=True)]
+
+
+class Input(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """The parameters or the body of a request. Used as it is, it accepts no field."""
+
+
+class Target(Input, frozen=True):
+    """A target for the whole fleet, as a change from the baseline or as absolute net export."""
+
+    request_id: RequestId
+    export_change_mw: TargetMw | None = None
+    net_export_mw: TargetMw | None = None
+    client_id: Annotated[str, Meta(max_length=128)] = ""
+    client_sequence: Annotated[int, Meta(ge=0, le=2**63 - 1)] | None = None
+
+    def __post_init__(self) -> None:
+        if (self.export_change_mw is None) == (self.net_export_mw is None):
+            raise ValueError("exactly one of `export_change_mw` and `net_export_mw` is required")
+
+
+class Derate(Input, frozen=True):
+    """The fraction of its ratings that a feeder may use; 1 restores them."""
+
+    factor: Annotated[float, Meta(gt=0, le=1)]
+
+
+class SimulationEvent(Input, frozen=True):
+    """An event as in a scenario file, without `at_s`."""
+
+    event: dict[str, Any]
+
+
+class IdParameters(Input, frozen=True):
+    id: Index
+
+
+class SequenceParameters(Input, frozen=True):
+    sequence: Index
+
+
+class PeriodParameters(Input, frozen=True):
+    since: Annotated[Timestamp | None, Meta(description="Earliest issued_at, inclusive")] = None
+    until: Annotated[Timestamp | None, Meta(description="Latest issued_at, exclusive")] = None
+
+
+class PageParameters(PeriodParameters, frozen=True):
+    limit: Annotated[int, Meta(ge=1, le=1000)] = 100
+    cursor: Annotated[Index | None, Meta(description="next_cursor of the previous page")] = None
+    descending: bool = False
+    request_id: RequestId | None = None
+
+
+class StreamParameters(Input, frozen=True):
+    cursor: Annotated[Index | None, Meta(description="The last sequence already received")] = None
+
+
+class Acknowledgement(msgspec.Struct, frozen=True):
+    """A successful response that carries no view."""
+
+    message: str
+
+
+class ErrorBody(msgspec.Struct, frozen=True):
+    """Why a request failed. Unless `outcome_unknown` is set, it changed nothing."""
+
+    error: str
+    message: str
+    outcome_unknown: bool

@@ -1,0 +1,100 @@
+"""The client's HTTP connections to the nodes of one cluster."""
+
+import random
+import ssl
+from collections.abc import AsyncGenerator, AsyncIterator
+from contextlib import asynccontextmanager
+from typing import Final
+
+import aiohttp
+import msgspec
+
+from cellvpp.api.credentials import ClientConfig
+from cellvpp.api.errors import ApiError
+from cellvpp.api.failover import HedgedRequest
+from cellvpp.api.schemas import ErrorBody
+from cellvpp.errors import InputError
+
+KEEP_ALIVE_TIMEOUT_S: Final = 60.0  # below the server's, so that the client closes first
+STREAM_IDLE_TIMEOUT_S: Final = 2.0  # a live node writes to a stream several times a second
+
+
+def _create_tls_context(ca_file: str) -> ssl.SSLContext:
+    try:
+        return ssl.create_default_context(cafile=ca_file)
+    except OSError as error:
+        raise InputError(f"cannot load ca_file {ca_file}: {error}") from error
+
+
+def _decode_error(url: str, status_code: int, content: bytes) -> ApiError:
+    try:
+        body = msgspec.json.decode(content, type=ErrorBody)
+    except msgspec.DecodeError:
+        return ApiError("outcome_unknown", f"{url} answered with HTTP status {status_code}")
+    return ApiError(body.error, body.message)
+
+
+class ClusterSession:
+    """Sends requests to `preferred_url` first, which follows the node that answered last."""
+
+    def __init__(self, config: ClientConfig, timeout_s: float, hedge_delay_s: float) -> None:
+        self.urls = [url.rstrip("/") for url in config.urls]
+        self.preferred_url = self.urls[0]
+        self._timeout_s = timeout_s
+        self._hedge_delay_s = hedge_delay_s
+        self._http = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(
+                ssl=_create_tls_context(config.ca_file) if config.ca_file else True,
+                keepalive_timeout=KEEP_ALIVE_TIMEOUT_S,
+                limit=0,
+            ),
+            headers={"authorization": f"Bearer {config.token}", "content-type": "application/json"},
+            cookie_jar=aiohttp.DummyCookieJar(),
+        )
+
+    async def close(self) -> None:
+        await self._http.close()
+
+    def order_urls(self) -> list[str]:
+        """Return the preferred URL, then the others shuffled, as neighbours often share a site."""
+        others = [url for url in self.urls if url != self.preferred_url]
+        random.shuffle(others)
+        return [self.preferred_url, *others]
+
+    async def send_request(self, path: str, body: bytes | None = None) -> bytes:
+        """GET `path`, or POST `body` to it, with hedging and retries. It must be idempotent."""
+
+        async def send_attempt(url: str) -> bytes:
+            async with self._open_response(url, path, body) as response:
+                return await response.read()
+
+        urls = self.order_urls()
+        request = HedgedRequest(send_attempt, is_write=body is not None)
+        answering_url, content = await request.run(urls, self._hedge_delay_s, self._timeout_s)
+        if answering_url != urls[0]:
+            self.preferred_url = answering_url
+        return content
+
+    async def stream_lines(self, url: str, path: str) -> AsyncGenerator[bytes, None]:
+        """Yield the lines of one node's response. A silent node raises `ApiError`."""
+        async with self._open_response(url, path, None, STREAM_IDLE_TIMEOUT_S) as response:
+            async for line in response.content:
+                yield line
+
+    @asynccontextmanager
+    async def _open_response(
+        self, url: str, path: str, body: bytes | None, idle_timeout_s: float | None = None
+    ) -> AsyncIterator[aiohttp.ClientResponse]:
+        method = "GET" if body is None else "POST"
+        timeout = aiohttp.ClientTimeout(connect=idle_timeout_s, sock_read=idle_timeout_s)
+        try:
+            async with self._http.request(
+                method, url + path, data=body, timeout=timeout, allow_redirects=False
+            ) as response:
+                if response.status != 200:
+                    raise _decode_error(url, response.status, await response.read())
+                yield response
+        except aiohttp.ClientConnectorError as error:
+            raise ApiError("unavailable", f"cannot connect to {url}: {error.os_error}") from error
+        except aiohttp.ClientError as error:
+            raise ApiError("outcome_unknown", f"connection to {url} failed: {error}") from error

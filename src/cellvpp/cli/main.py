@@ -1,0 +1,56 @@
+"""The `cellvpp` command.
+
+Command NAME is the function `run_command` of the module `cellvpp.cli.NAME`. Only the invoked
+command's module is imported, so an API client or `--help` never waits for Numba to load.
+"""
+
+import sys
+from collections.abc import Sequence
+from importlib import import_module
+from typing import Final
+
+import typer
+
+from cellvpp.errors import InputError
+
+COMMAND_SUMMARIES: Final = {
+    "simulate": "Play a scenario on a cluster and a simulated fleet, and audit it.",
+    "up": "Run a cluster and a simulated fleet until interrupted.",
+    "dispatch": "Post a target to a running cluster and print the report.",
+    "status": "Print the nodes, groups and capacity of a running cluster.",
+    "export": "Write a running cluster's reports to a CSV file.",
+    "compare": "Set two runs side by side.",
+    "envelopes": "Compute envelopes for one network file, with no cluster.",
+    "init": "Write the cluster file, certificates and tokens for several machines.",
+    "node": "Run one node of a cluster.",
+    "fleet": "Run one gateway with its simulated homes.",
+    "desk": "Play a scenario's targets against a running cluster.",
+    "audit": "Check the collected records of a run against the promises.",
+}
+
+
+def create_app(invoked_command: str | None) -> typer.Typer:
+    """Return the application. Commands other than `invoked_command` only appear in its help."""
+    app = typer.Typer(
+        help="Dispatch millions of homes as one voltage-safe virtual power plant.",
+        add_completion=False,
+        no_args_is_help=True,
+        pretty_exceptions_enable=False,
+    )
+    for name, summary in COMMAND_SUMMARIES.items():
+        if name == invoked_command:
+            app.command(name)(import_module(f"cellvpp.cli.{name}").run_command)
+        else:
+            app.command(name, help=summary)(lambda: None)
+    return app
+
+
+def main(arguments: Sequence[str] | None = None) -> None:
+    """Run a command and raise `SystemExit`. The exit code is 2 for bad input."""
+    arguments = sys.argv[1:] if arguments is None else arguments
+    invoked_command = next((word for word in arguments if not word.startswith("-")), None)
+    try:
+        create_app(invoked_command)(arguments, prog_name="cellvpp")
+    except InputError as error:
+        typer.echo(f"error: {error}", err=True)
+        raise SystemExit(2) from None
