@@ -16,6 +16,7 @@ Float64Array = NDArray[np.float64]
 # Rows of an envelope, shape (2, homes), and the first two rows of a grant. Both are magnitudes.
 EXPORT: Final = 0
 IMPORT: Final = 1
+GRANT_ROW_COUNT: Final = 4  # the two budgets, then the two ends of the voltage band
 
 # Device kinds in merit order. Each kind is one price band.
 BATTERY: Final = 0

@@ -2,7 +2,9 @@
 
 import msgspec
 
+from cellvpp.errors import InputError
 from cellvpp.leases.terms import LeaseMargins
+from cellvpp.market.silence import SilenceTimeline
 
 
 class Timing(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -14,7 +16,43 @@ class Timing(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     retry_s: float = 0.5
     target_validity_s: float = 12.0
     dispatch_interval_s: float = 4.0
+    request_timeout_s: float = 3.5
     report_cutoff_s: float = 2.0
     report_grace_s: float = 0.01
     baseline_memory_s: float = 300.0  # how long a lapsed home's baseline keeps its last envelope
     margins: LeaseMargins = LeaseMargins()
+
+    def __post_init__(self) -> None:
+        for name, value in msgspec.structs.asdict(self).items():
+            if name != "margins" and not 0 < value <= 86_400:
+                raise InputError(f"{name} must be above 0 and at most 86400, not {value}")
+        if self.envelope_lease_s < 2 * self.renewal_s:
+            raise InputError(
+                f"envelope_lease_s must be at least twice renewal_s = {self.renewal_s}"
+            )
+        minimum_s = self.margins.compute_expiry_s(self.renewal_s, self.envelope_lease_s)
+        if self.grant_lease_s < minimum_s:
+            raise InputError(
+                f"grant_lease_s must be at least {minimum_s:.1f}, to cover renewal_s, "
+                f"envelope_lease_s and the margins, not {self.grant_lease_s}"
+            )
+
+    @property
+    def offer_validity_s(self) -> float:
+        """How long telemetry and offers stay in use: a renewal period, and time for a slow one."""
+        return 1.75 * self.renewal_s
+
+    @property
+    def home_silence(self) -> SilenceTimeline:
+        """What a home may do after its last lease."""
+        return SilenceTimeline(
+            setpoint_end_s=self.renewal_s + self.target_validity_s,
+            earliest_lapse_s=self.envelope_lease_s - self.renewal_s - self.dispatch_interval_s,
+            latest_lapse_s=self.margins.compute_expiry_s(0, self.envelope_lease_s),
+            baseline_memory_s=self.baseline_memory_s,
+        )
+
+    @property
+    def cell_silence(self) -> SilenceTimeline:
+        """What a cell may do after its last offer: it can renew leases until its grant expires."""
+        return self.home_silence._replace(latest_lapse_s=self.grant_lease_s)

@@ -91,6 +91,12 @@ class Topology:
     def get_shard(self, group: int) -> Shard:
         return self.shards[(group - 1) // 2]
 
+    def list_child_groups(self, group: int) -> list[int]:
+        """Return the groups that send their summaries to `group`."""
+        if group == DISPATCHER_GROUP:
+            return [shard.feeder_group for shard in self.shards]
+        return [self.get_shard(group).cell_group] if get_role(group) == "feeder" else []
+
     def find_shard(self, axis: Literal["feeders", "cells", "homes"], index: int) -> Shard | None:
         """Return the shard that holds feeder, cell or home `index`, if it exists."""
         position = bisect_right(self.shards, index, key=lambda shard: getattr(shard, axis).start)

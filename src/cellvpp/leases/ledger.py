@@ -105,6 +105,12 @@ class Ledger:
         self._add_live_round(limits, now_s)
         return Round(self.lease_id, LedgerImage(limits, new_charges), fits)
 
+    def reduce_to_fit(self, limits: Int32Array, check_fit: FitCheck) -> Int32Array:
+        """Return `limits`, moved toward the defaults for each parent that they do not fit."""
+        reduced = limits.copy()
+        self._scale_to_fit(self._defaults, reduced, self._parents, check_fit)
+        return reduced
+
     def _add_live_round(self, limits: Int32Array, now_s: float) -> None:
         expiry_s = self._margins.compute_expiry_s(now_s, self._duration_s)
         self._live_rounds.append(_LiveRound(self.lease_id, limits.copy(), expiry_s))

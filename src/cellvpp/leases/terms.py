@@ -5,6 +5,7 @@ from typing import NamedTuple, TypeVar
 import msgspec
 
 from cellvpp.arrays import Float64Array
+from cellvpp.errors import InputError
 
 _Time = TypeVar("_Time", float, Float64Array)
 
@@ -26,6 +27,10 @@ class LeaseId(NamedTuple):
         """Return an int64 that orders as this pair does."""
         return self.epoch << 32 | self.sequence
 
+    @classmethod
+    def unpack(cls, packed: int) -> "LeaseId":
+        return cls(*divmod(packed, 1 << 32))
+
 
 class LeaseRequest(NamedTuple):
     """A token as the grantor holds it. The token was made before `received_s`."""
@@ -39,6 +44,12 @@ class LeaseMargins(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     clock_drift: float = 0.01  # of any clock's rate, against true time
     settle_s: float = 1.0  # for a device to follow a lower limit
+
+    def __post_init__(self) -> None:
+        if not 0 <= self.clock_drift <= 0.1:
+            raise InputError(f"clock_drift must be from 0 to 0.1, not {self.clock_drift}")
+        if not 0 <= self.settle_s <= 3600:
+            raise InputError(f"settle_s must be from 0 to 3600, not {self.settle_s}")
 
     @property
     def rate_ratio(self) -> float:

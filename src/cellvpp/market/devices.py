@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import KIND_COUNT, Int32Array
+from cellvpp.arrays import KIND_COUNT, Int16Array, Int32Array
 from cellvpp.compiler import kernel
 
 
@@ -14,6 +14,14 @@ class DeviceTable(NamedTuple):
     home_start: Int32Array  # (cells + 1,) each cell's first home
     band_start: Int32Array  # (cells * KIND_COUNT + 1,) first device of each (cell, kind)
     home: Int32Array  # (devices,) the home of each device
+
+
+class DeviceRanges(NamedTuple):
+    """What each device would do and could do, were there no envelope. Shapes are (devices,)."""
+
+    preferred_w: Int16Array
+    minimum_w: Int16Array
+    maximum_w: Int16Array
 
 
 @kernel

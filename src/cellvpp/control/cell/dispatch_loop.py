@@ -1,0 +1,150 @@
+"""The dispatch loop of a shard's cells, which is the critical path and does no voltage math.
+
+shares -> commit (accepted) -> setpoints to homes -> acknowledgements -> outcome to feeders
+"""
+
+from dataclasses import dataclass
+from typing import Final
+
+import numpy as np
+
+from cellvpp.arrays import Int64Array
+from cellvpp.control.cell.field import Field, Gateway, check_lengths
+from cellvpp.control.cell.offering import CellOffering
+from cellvpp.control.cell.tally import tally_acknowledgement
+from cellvpp.control.cell_state import CellState
+from cellvpp.control.context import HeadContext
+from cellvpp.control.entries import AcceptedShares
+from cellvpp.control.gateway_protocol import Acknowledgement, Setpoints
+from cellvpp.control.messages import ACCEPTED, OUTCOME_COLUMN_COUNT, UNCONFIRMED, Outcome, Shares
+from cellvpp.control.share_link import Deadlines, read_deadlines
+from cellvpp.control.topology import Shard
+from cellvpp.leases.terms import LeaseId
+from cellvpp.market.setpoints import compute_setpoints
+
+_METERING_POINT: Final = 0.9  # of the dispatch interval
+
+
+@dataclass
+class ActiveDispatch:
+    """The newest accepted dispatch that this head has turned into setpoints."""
+
+    shares: AcceptedShares
+    lease_id: LeaseId
+    deadlines: Deadlines
+    power_w: Int64Array  # (cells, OUTCOME_COLUMN_COUNT)
+    has_failed: Int64Array  # (cells,) 1 while no home has answered
+    awaited_gateways: set[int]
+    acknowledgements: dict[int, Acknowledgement]
+
+
+class DispatchLoop:
+    """Accepts shares in increasing sequence. A retry never changes an accepted share."""
+
+    def __init__(
+        self,
+        context: HeadContext,
+        state: CellState,
+        shard: Shard,
+        field: Field,
+        offering: CellOffering,
+    ) -> None:
+        self._context = context
+        self._state = state
+        self._shard = shard
+        self._field = field
+        self._offering = offering
+        self._proposed_sequence = state.last_sequence
+        self.active: ActiveDispatch | None = None
+
+    def handle_shares(self, message: Shares) -> None:
+        deadlines = read_deadlines(self._context, message)
+        if deadlines is None or message.sequence < self._proposed_sequence:
+            return
+        accepted = self._state.shares
+        if message.sequence > self._proposed_sequence:
+            self._proposed_sequence = message.sequence
+            share_w = (message.share_w * message.present).astype(np.int32)
+            entry = AcceptedShares(message.sequence, message.present, share_w)
+            self._context.commit(entry, lambda: self._actuate(entry, deadlines))
+        elif self.active and self.active.shares.sequence == message.sequence:
+            self.active.deadlines = deadlines
+            self._send_setpoints(self.active)
+            self._send_outcome(self.active)
+        elif accepted and accepted.sequence == message.sequence:
+            self._actuate(accepted, deadlines)
+
+    def handle_acknowledgement(self, gateway: Gateway, frame: Acknowledgement) -> None:
+        check_lengths(frame, gateway.homes, "confirmed_w")
+        active = self.active
+        if not active or frame.lease_id != active.lease_id:
+            return
+        if gateway.id not in active.awaited_gateways:
+            return
+        active.acknowledgements[gateway.id] = frame
+        if frame.is_final:
+            active.awaited_gateways.remove(gateway.id)
+        tally_acknowledgement(
+            self._field.table,
+            gateway.cells.start,
+            self._offering.setpoints_w,
+            frame.confirmed_w,
+            active.power_w[gateway.cells],
+            active.has_failed[gateway.cells],
+        )
+        self._send_outcome(active)
+
+    def _actuate(self, shares: AcceptedShares, deadlines: Deadlines) -> None:
+        if self._context.now_s > deadlines.start_s:
+            return
+        offering = self._offering
+        share_w = shares.share_w.astype(np.int64)
+        offering.setpoints_w = compute_setpoints(
+            share_w,
+            offering.offers.available_w,
+            self._field.table.band_start,
+            offering.flexibility.device_w,
+        )
+        power_w = np.zeros((len(share_w), OUTCOME_COLUMN_COUNT), np.int64)
+        power_w[:, ACCEPTED] = power_w[:, UNCONFIRMED] = share_w
+        self.active = ActiveDispatch(
+            shares,
+            LeaseId(self._context.epoch, shares.sequence),
+            deadlines,
+            power_w,
+            has_failed=np.ones_like(share_w),
+            awaited_gateways={gateway.id for gateway, _ in self._field.list_requests()},
+            acknowledgements={},
+        )
+        self._send_setpoints(self.active)
+        if not self.active.awaited_gateways:
+            self._send_outcome(self.active)
+
+    def _send_setpoints(self, active: ActiveDispatch) -> None:
+        timing = self._context.timing
+        for gateway, request in self._field.list_requests():
+            if gateway.id in active.awaited_gateways:
+                frame = Setpoints(
+                    gateway.first_cell,
+                    gateway.cell_count,
+                    request.token,
+                    active.lease_id,
+                    timing.margins.compute_duration_s(request, active.deadlines.expiry_s),
+                    _METERING_POINT * timing.dispatch_interval_s,
+                    active.shares.addressed[gateway.cells].view(np.uint8),
+                    self._offering.setpoints_w[gateway.devices],
+                )
+                self._context.send_to_gateway(gateway.id, frame)
+
+    def _send_outcome(self, active: ActiveDispatch) -> None:
+        self._context.send_to_head(
+            Outcome(
+                self._shard.feeder_group,
+                self._shard.id,
+                active.shares.sequence,
+                not active.awaited_gateways,
+                active.shares.addressed,
+                active.power_w.copy(),
+                active.has_failed.copy(),
+            )
+        )

@@ -1,0 +1,123 @@
+"""The envelope loop of a shard's cells. One refresh runs at a time:
+
+    telemetry -> demand -> optimise -> commit a round -> envelopes to homes -> summary to feeders
+
+A new head first sends a summary of the envelopes that it inherited. That restores dispatch at
+once, and fetches the fresh grant that it needs before it can renew them.
+"""
+
+import math
+
+import numpy as np
+
+from cellvpp.control.cell.field import Field
+from cellvpp.control.cell.health import CellHealth, assess_cells
+from cellvpp.control.cell.issuer import EnvelopeIssuer
+from cellvpp.control.cell.offering import CellOffering
+from cellvpp.control.cell.planner import EnvelopePlanner
+from cellvpp.control.cell_state import CellState
+from cellvpp.control.context import HeadContext
+from cellvpp.control.gateway_protocol import LEASED
+from cellvpp.control.messages import GrantRequest, Grants, GridHealth, Summary
+from cellvpp.control.repeater import Repeater
+from cellvpp.control.scheduler import Task
+from cellvpp.control.shard_model import ShardModel
+from cellvpp.leases.image import is_empty
+
+
+class EnvelopeLoop:
+    """Keeps the homes' leases and the cells' offers current."""
+
+    def __init__(
+        self, context: HeadContext, state: CellState, model: ShardModel, field: Field
+    ) -> None:
+        self._context = context
+        self._model = model
+        self._field = field
+        self._has_inherited = not is_empty(state.ledger)
+        self._summary_sent_s = -math.inf
+        self._granted_token_s = -math.inf
+        self.issuer = EnvelopeIssuer(context, state, model.cells, field)
+        self.planner = EnvelopePlanner(model.cells, field, self.issuer.ledger.limits)
+        self.offering = CellOffering(
+            field, model.cells.default_limits_w, context.timing.home_silence
+        )
+        self.refresh = Repeater(context, self._run_refresh)
+
+    def handle_grants(self, message: Grants) -> None:
+        grants = self.issuer.grants
+        # Refresh at once if a cell could not have issued a full lease until now.
+        deadline_s = self._context.now_s + self._context.timing.envelope_lease_s
+        was_valid = grants.check_validity(deadline_s)
+        grants.accept(message)
+        if self._context.is_own_token(message.token):
+            self._granted_token_s = max(self._granted_token_s, message.token.time_s)
+        if (grants.check_validity(deadline_s) & ~was_valid).any():
+            self.refresh.request()
+
+    def resend_summary(self) -> None:
+        if self._summary_sent_s > -math.inf:
+            self._send_summary()
+
+    def assess_cells(self) -> CellHealth:
+        limits_w = self.issuer.ledger.limits
+        return assess_cells(
+            self._field, limits_w, self._model.cells, self._context.settings.planning
+        )
+
+    def _run_refresh(self) -> Task:
+        context, grants = self._context, self.issuer.grants
+        self._field.discard_older(context.now_s - context.timing.offer_validity_s)
+        has_grant = grants.check_validity(context.now_s).any()
+        if has_grant or not self._has_inherited:
+            # Under overload the deadline cuts the optimisation short, and the round only renews.
+            deadline_s = self.refresh.requested_s + context.timing.renewal_s / 2
+            self.planner.update_demand()
+            yield from self.planner.optimise(
+                grants.get_grants(context.now_s), lambda: context.now_s > deadline_s
+            )
+            yield
+        if has_grant:
+            self.issuer.start_round(
+                self.planner.desired_w, lambda: context.start_task(self._publish_offers())
+            )
+        else:
+            yield from self._publish_offers()
+
+    def _publish_offers(self) -> Task:
+        issuer, now_s = self.issuer, self._context.now_s
+        if issuer.is_leased is None:
+            is_offering = self._field.status >= LEASED
+        else:
+            is_offering = issuer.is_leased & self._field.expand_to_homes(issuer.expiry_s > now_s)
+        self.offering.update(issuer.ledger.limits, is_offering, now_s)
+        self._send_summary()
+        self.refresh.finish()
+        yield
+
+    def _send_summary(self) -> None:
+        context, issuer = self._context, self.issuer
+        health = self.assess_cells()
+        budget_w = issuer.grants.get_grants(context.now_s)[:2].T.astype(np.int64, order="C")
+        has_alarm = np.any(list(health.alarms.values()), axis=0)
+        context.send_to_head(
+            Summary(
+                self._model.shard.feeder_group,
+                self._model.shard.id,
+                context.epoch,
+                context.create_token(),
+                np.ones(len(budget_w), np.bool_),
+                self.offering.offers,
+                GridHealth(
+                    health.voltage_pu, budget_w, health.leased_w, has_alarm.astype(np.int64)
+                ),
+                GrantRequest(self.planner.get_curves(), issuer.released_id, issuer.has_released),
+            )
+        )
+        sent_s = self._summary_sent_s = context.now_s
+
+        def resend_unless_answered() -> None:
+            if self._granted_token_s < sent_s == self._summary_sent_s:
+                self._send_summary()
+
+        context.call_later(2 * context.timing.retry_s, resend_unless_answered)

@@ -1,0 +1,67 @@
+"""Voltage extremes, and alarms for telemetry that is outside the planning bounds."""
+
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from cellvpp.arrays import BoolArray, Float32Array, Int16Array, Int32Array, Int64Array, UInt8Array
+from cellvpp.compiler import kernel
+from cellvpp.control.cell.field import Field
+from cellvpp.control.gateway_protocol import OFFLINE
+from cellvpp.envelopes.models import CellModel
+from cellvpp.envelopes.planning import Planning
+
+_VOLTAGE_RESOLUTION_PU: Final = 0.001
+
+
+class CellHealth(NamedTuple):
+    """One row per cell."""
+
+    voltage_pu: Float32Array  # (cells, 2) lowest and highest; NaN if no home is online
+    leased_w: Int64Array  # (cells, 2) the sums of the limits
+    alarms: dict[str, BoolArray]
+
+
+def assess_cells(
+    field: Field, limits_w: Int32Array, model: CellModel, planning: Planning
+) -> CellHealth:
+    home_start = field.table.home_start
+    voltage_pu, load_w = _summarise(home_start, field.status, field.voltage_mpu, field.load_w)
+    tolerance_pu = _VOLTAGE_RESOLUTION_PU / 2
+    alarms = {
+        "voltage is below the limit": voltage_pu[:, 0] < planning.voltage_min_pu - tolerance_pu,
+        "voltage is above the limit": voltage_pu[:, 1] > planning.voltage_max_pu + tolerance_pu,
+        "uncontrolled load is above the planning bound": load_w > model.load_bound_w,
+    }
+    return CellHealth(voltage_pu, _sum_limits(home_start, limits_w), alarms)
+
+
+@kernel
+def _summarise(
+    home_start: Int32Array, status: UInt8Array, voltage_mpu: Int16Array, load_w: Int16Array
+) -> tuple[Float32Array, Int64Array]:
+    """Return each cell's voltage extremes and total load, over the homes that are online."""
+    cell_count = len(home_start) - 1
+    extremes_pu = np.empty((cell_count, 2), np.float32)
+    cell_load_w = np.empty(cell_count, np.int64)
+    for cell in range(cell_count):
+        lowest, highest, total_w = 32_767, 0, 0
+        for home in range(np.uint32(home_start[cell]), np.uint32(home_start[cell + 1])):
+            is_online, voltage = status[home] != OFFLINE, voltage_mpu[home]
+            lowest = min(lowest, voltage if is_online else 32_767)
+            highest = max(highest, voltage * is_online)
+            total_w += load_w[home] * is_online
+        scale = _VOLTAGE_RESOLUTION_PU if highest else np.nan
+        extremes_pu[cell, 0], extremes_pu[cell, 1] = lowest * scale, highest * scale
+        cell_load_w[cell] = total_w
+    return extremes_pu, cell_load_w
+
+
+@kernel
+def _sum_limits(home_start: Int32Array, limits_w: Int32Array) -> Int64Array:
+    totals_w = np.empty((len(home_start) - 1, 2), np.int64)
+    for cell in range(len(totals_w)):
+        for direction in range(2):
+            homes_w = limits_w[direction][home_start[cell] : home_start[cell + 1]]
+            totals_w[cell, direction] = homes_w.sum()
+    return totals_w

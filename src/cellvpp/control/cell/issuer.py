@@ -1,0 +1,93 @@
+"""Turns desired limits into envelope leases: rules 2, 3, 7 and 8 on the cell's side."""
+
+from collections.abc import Callable
+
+import numpy as np
+
+from cellvpp.arrays import EXPORT, IMPORT, BoolArray, Int32Array
+from cellvpp.control.cell.field import Field, Gateway
+from cellvpp.control.cell.grants import HeldGrants
+from cellvpp.control.cell_state import CellState
+from cellvpp.control.context import HeadContext
+from cellvpp.control.entries import LeaseRound
+from cellvpp.control.gateway_protocol import NO_LEASE, OFFLINE, Envelopes
+from cellvpp.envelopes.models import CellModel
+from cellvpp.leases.image import encode_change
+from cellvpp.leases.ledger import Ledger, Round
+from cellvpp.leases.terms import LeaseId, LeaseRequest
+
+
+class EnvelopeIssuer:
+    """Runs one round at a time, because each is logged as a change from the one before."""
+
+    def __init__(
+        self, context: HeadContext, state: CellState, model: CellModel, field: Field
+    ) -> None:
+        timing = context.timing
+        self._context = context
+        self._state = state
+        self._model = model
+        self._field = field
+        self.grants = HeldGrants(model.default_grants, context.boot_id)
+        self.ledger = Ledger(
+            model.default_limits_w,
+            field.table.home_start,
+            timing.envelope_lease_s,
+            timing.margins,
+            context.epoch,
+        )
+        self.ledger.inherit(state.ledger, context.now_s)
+        # As of the newest committed round:
+        self.released_id = LeaseId(0, 0)
+        self.has_released: BoolArray = np.zeros(len(field.home_counts), np.bool_)
+        self.is_leased: BoolArray | None = None  # (homes,)
+        self.expiry_s = np.full(len(field.home_counts), -np.inf)
+
+    def start_round(self, desired_w: Int32Array, on_sent: Callable[[], None]) -> None:
+        """Commit a round for the homes that have asked, send it, and then call `on_sent`."""
+        context, field = self._context, self._field
+        grants = self.grants.get_grants(context.now_s)
+        grant_id = self.grants.newest_id
+        holds_newest = self.grants.holders.lease_id == grant_id.pack()
+        has_grant = self.grants.check_validity(context.now_s + context.timing.margins.settle_s)
+        is_leased = (field.status != OFFLINE) & field.expand_to_homes(has_grant)
+        lease_round = self.ledger.issue_round(
+            desired_w,
+            is_leased,
+            lambda limits_w, cells: self._model.check_fit(limits_w, grants, cells),
+            context.now_s,
+        )
+        frames = [
+            (gateway, request, self._build_frame(gateway, request, lease_round, is_leased))
+            for gateway, request in field.list_requests()
+        ]
+
+        def send_round() -> None:
+            for gateway, request, frame in frames:
+                context.send_to_gateway(gateway.id, frame)
+                self.expiry_s[gateway.cells] = np.add(
+                    frame.duration_s, request.received_s, dtype=float
+                )
+            self.released_id, self.has_released = grant_id, lease_round.fits & holds_newest
+            self.is_leased = is_leased
+            on_sent()
+
+        context.commit(LeaseRound(encode_change(self._state.ledger, lease_round.image)), send_round)
+
+    def _build_frame(
+        self, gateway: Gateway, request: LeaseRequest, lease_round: Round, is_leased: BoolArray
+    ) -> Envelopes:
+        timing = self._context.timing
+        grant_expiry_s = self.grants.holders.expiry_s[gateway.cells]
+        longest_s = timing.margins.compute_settled_duration_s(request, grant_expiry_s)
+        limits_w = lease_round.image.limits[:, gateway.homes].astype(np.int16)
+        limits_w[EXPORT, ~is_leased[gateway.homes]] = NO_LEASE
+        return Envelopes(
+            gateway.first_cell,
+            gateway.cell_count,
+            request.token,
+            lease_round.lease_id,
+            longest_s.clip(0, timing.envelope_lease_s).astype(np.float32),
+            limits_w[EXPORT],
+            limits_w[IMPORT],
+        )

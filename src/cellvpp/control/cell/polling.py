@@ -1,0 +1,69 @@
+"""When a cell head asks its gateways for telemetry: on a schedule, never once per change."""
+
+from collections.abc import Callable
+from typing import Final
+
+from cellvpp.control.cell.field import Field, Gateway
+from cellvpp.control.context import HeadContext
+from cellvpp.control.gateway_protocol import Poll
+
+# Multiples of this, modulo 1, spread evenly however many shards a node heads.
+_GOLDEN_RATIO: Final = 0.6180339887
+# A shard is also polled in mid-period once this fraction of its homes has changed.
+_EARLY_POLL_FRACTION: Final = 0.25
+
+
+class Poller:
+    """Calls `on_telemetry` when a poll is answered or has timed out, and for each late answer."""
+
+    def __init__(
+        self, context: HeadContext, field: Field, on_telemetry: Callable[[], None]
+    ) -> None:
+        self._context = context
+        self._field = field
+        self._on_telemetry = on_telemetry
+        self._unanswered: dict[int, Gateway] = {}
+        self._is_overdue = False
+        self._poll_count = 0
+        self._changed_home_count = 0
+
+    def start(self, shard_id: int) -> None:
+        self._poll()
+        phase = 0.25 + shard_id * _GOLDEN_RATIO % 1
+        self._context.call_later(phase * self._context.timing.renewal_s, self._start_period)
+
+    def record_answer(self, gateway: Gateway) -> None:
+        if self._unanswered.pop(gateway.id, None) and (self._is_overdue or not self._unanswered):
+            self._on_telemetry()
+
+    def record_changes(self, home_count: int) -> None:
+        self._changed_home_count += home_count
+
+    def _start_period(self) -> None:
+        self._poll()
+        self._context.call_later(self._context.timing.renewal_s / 2, self._poll_if_changed)
+        self._context.call_later(self._context.timing.renewal_s, self._start_period)
+
+    def _poll_if_changed(self) -> None:
+        if self._changed_home_count > _EARLY_POLL_FRACTION * len(self._field.status):
+            self._poll()
+
+    def _poll(self) -> None:
+        self._poll_count += 1
+        self._changed_home_count = 0
+        self._is_overdue = False
+        self._unanswered = dict(self._field.gateways)
+        self._send_polls(self._poll_count)
+
+    def _send_polls(self, poll_number: int) -> None:
+        for gateway in self._unanswered.values():
+            self._context.send_to_gateway(gateway.id, Poll(gateway.first_cell, gateway.cell_count))
+        self._context.call_later(self._context.timing.retry_s, lambda: self._retry(poll_number))
+
+    def _retry(self, poll_number: int) -> None:
+        if poll_number != self._poll_count or not self._unanswered:
+            return
+        self._send_polls(poll_number)
+        if not self._is_overdue:
+            self._is_overdue = True
+            self._on_telemetry()

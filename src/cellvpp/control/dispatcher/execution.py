@@ -1,0 +1,102 @@
+"""One committed plan, from its shares going out to the moment that its report is due.
+
+The report is due when every addressed shard has given its final outcome; or a short grace after
+all have answered and little power is outstanding; or at the cutoff.
+"""
+
+from collections.abc import Callable
+from typing import Final
+
+import numpy as np
+
+from cellvpp.control.context import HeadContext
+from cellvpp.control.dispatcher.market import Market
+from cellvpp.control.entries import Plan
+from cellvpp.control.messages import DELIVERED, OUTCOME_COLUMN_COUNT, UNCONFIRMED, Outcome
+from cellvpp.control.share_link import Deadlines
+
+_OUTSTANDING_FRACTION: Final = 0.005  # of the target
+
+
+class Execution:
+    """Sends shares again, unchanged, until their shard has answered."""
+
+    def __init__(
+        self,
+        context: HeadContext,
+        market: Market,
+        plan: Plan,
+        deadlines: Deadlines,
+        on_due: Callable[["Execution"], None],
+    ) -> None:
+        self._context = context
+        self._market = market
+        self._deadlines = deadlines
+        self._on_due = on_due
+        self._is_due = False
+        self._is_in_grace = False
+        self._all_feeders = np.ones(len(plan.share_w), np.bool_)
+        self.plan = plan
+        self.share_w = plan.share_w.astype(np.int64)
+        self.power_w = np.zeros((len(plan.share_w), OUTCOME_COLUMN_COUNT), np.int64)
+        self.failed_cell_count = np.zeros(len(plan.share_w), np.int64)
+        self.has_answered = np.zeros(len(plan.share_w), np.bool_)
+        is_addressed = market.board.check_validity(context.now_s) | (self.share_w != 0)
+        market.board.record_shares(self.share_w, is_addressed)
+        first_feeders = [feeders.start for feeders in market.feeders]
+        self._unfinished_shards = set(
+            np.flatnonzero(np.logical_or.reduceat(is_addressed, first_feeders)).tolist()
+        )
+        self._silent_shards = set(self._unfinished_shards)
+
+    def start(self) -> None:
+        self._send_until_due()
+        self._context.call_later(self._deadlines.start_s - self._context.now_s, self._finish)
+        self._check_progress()
+
+    def send_shares(self, shard: int) -> None:
+        if shard in self._unfinished_shards and not self._is_due:
+            feeders = self._market.feeders[shard]
+            self._market.links[shard].send_shares(
+                self.plan.sequence,
+                self._deadlines,
+                self._all_feeders[feeders],
+                self.share_w[feeders],
+            )
+
+    def handle_outcome(self, outcome: Outcome) -> None:
+        if outcome.sequence != self.plan.sequence or outcome.shard not in self._unfinished_shards:
+            return
+        feeders = self._market.feeders[outcome.shard]
+        self.power_w[feeders] = outcome.power_w
+        self.failed_cell_count[feeders] = outcome.failed_cell_count
+        self.has_answered[feeders] = True
+        self._silent_shards.discard(outcome.shard)
+        if outcome.is_final:
+            self._unfinished_shards.remove(outcome.shard)
+        self._check_progress()
+
+    def _send_until_due(self) -> None:
+        if not self._is_due:
+            for shard in sorted(self._unfinished_shards):
+                self.send_shares(shard)
+            self._context.call_later(self._context.timing.retry_s, self._send_until_due)
+
+    def _check_progress(self) -> None:
+        if not self._unfinished_shards:
+            self._finish()
+        elif not self._silent_shards and not self._is_in_grace:
+            outstanding_w = np.abs(self.power_w[:, UNCONFIRMED]).sum()
+            if outstanding_w <= _OUTSTANDING_FRACTION * abs(self.plan.target_w):
+                self._is_in_grace = True
+                self._context.call_later(self._context.timing.report_grace_s, self._finish)
+
+    def _finish(self) -> None:
+        if self._is_due:
+            return
+        self._is_due = True
+        board = self._market.board
+        board.record_delivery(self.power_w[:, DELIVERED], self.has_answered)
+        for shard in self._silent_shards:
+            board.withdraw(self._market.feeders[shard])
+        self._on_due(self)

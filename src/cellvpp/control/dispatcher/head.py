@@ -1,0 +1,96 @@
+"""The head of the dispatcher: routes each message, and answers queries about reports."""
+
+from collections.abc import Callable
+from typing import Final
+
+from cellvpp.control.context import HeadContext, Respond
+from cellvpp.control.dispatcher.market import Market
+from cellvpp.control.dispatcher.sequencer import Sequencer
+from cellvpp.control.dispatcher_state import DispatcherState
+from cellvpp.control.entries import Barrier, Metered
+from cellvpp.control.formatting import convert_to_mega
+from cellvpp.control.messages import Beacon, Call, Metering, Outcome, RoleMessage, Summary
+from cellvpp.control.metering import MeterCollector
+from cellvpp.control.requests import (
+    GetCapacity,
+    GetReport,
+    ListFeeders,
+    ListReports,
+    PostTarget,
+    Refusal,
+)
+from cellvpp.control.views import Report
+
+_BEACON_PERIOD_S: Final = 0.5
+
+
+class DispatcherHead:
+    """Exists for one epoch, on the node that leads the dispatcher group."""
+
+    def __init__(self, context: HeadContext, state: DispatcherState) -> None:
+        self.context = context
+        self.state = state
+        self.market = Market(context)
+        self.sequencer = Sequencer(context, state, self.market)
+        # Readings of earlier dispatches may have gone to the previous head, so sums would be wrong.
+        self._first_metered_sequence = state.last_sequence + (0 if state.open_plan else 1)
+        self._meters = MeterCollector(
+            context, len(context.topology.shards), context.timing.report_cutoff_s, self._log_metered
+        )
+        self._send_beacons()
+
+    def handle_message(self, message: RoleMessage) -> None:
+        execution = self.sequencer.execution
+        match message:
+            case Outcome() if execution:
+                execution.handle_outcome(message)
+            case Summary():
+                is_new_head = message.epoch > self.market.links[message.shard].epoch
+                self.market.store_summary(message)
+                if is_new_head and execution:
+                    execution.send_shares(message.shard)
+                elif is_new_head:
+                    self.sequencer.start_next()
+            case Metering() if message.sequence >= self._first_metered_sequence:
+                self._meters.add(message.sequence, message.shard, message)
+
+    def handle_call(self, call: Call, respond: Respond) -> None:
+        archive = self.state.archive
+        match call.request:
+            case PostTarget() as request:
+                self.sequencer.submit(call, request, respond)
+            case GetCapacity():
+                respond(self.market.describe_capacity())
+            case ListFeeders():
+                respond(self.market.describe_feeders())
+            case GetReport(sequence):
+                is_found = archive.get(sequence) is not None
+                self._confirm_unless(is_found, lambda: respond(self._get_report(sequence)))
+            case ListReports() as query:
+                is_found = query.request_id is None or archive.find(query.request_id) is not None
+                self._confirm_unless(is_found, lambda: respond(archive.list_page(query)))
+
+    def handle_new_parent(self) -> None:
+        """The dispatcher has no parent."""
+
+    def _confirm_unless(self, is_found: bool, answer: Callable[[], None]) -> None:
+        """Before denying that a report exists, prove that no newer head has written it."""
+        if is_found:
+            answer()
+        else:
+            self.context.commit(Barrier(), answer)
+
+    def _get_report(self, sequence: int) -> Report | Refusal:
+        report = self.state.archive.get(sequence)
+        return report or Refusal("not_found", f"there is no report with sequence {sequence}")
+
+    def _log_metered(self, sequence: int, readings: dict[int, Metering]) -> None:
+        change_mw, net_export_mw = (
+            convert_to_mega(sum(reading.power_w[:, index].sum() for reading in readings.values()))
+            for index in range(2)
+        )
+        self.context.commit(Metered(sequence, change_mw, net_export_mw), lambda: None)
+
+    def _send_beacons(self) -> None:
+        self.context.broadcast(Beacon(self.context.epoch, self.context.create_token()))
+        self.context.call_later(_BEACON_PERIOD_S, self._send_beacons)

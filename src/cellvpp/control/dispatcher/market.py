@@ -1,0 +1,101 @@
+"""The dispatcher's view of the feeders' offers, and the plan that it makes from them."""
+
+import numpy as np
+
+from cellvpp.arrays import EXPORT, IMPORT
+from cellvpp.control.context import HeadContext
+from cellvpp.control.entries import Plan
+from cellvpp.control.formatting import convert_to_mega, round_voltage
+from cellvpp.control.messages import Summary, create_grid_health
+from cellvpp.control.requests import PostTarget
+from cellvpp.control.share_link import ShareLink
+from cellvpp.control.topology import Shard
+from cellvpp.control.views import BandCapacity, Capacity, FeederTable
+from cellvpp.market import offers as column
+from cellvpp.market.board import OfferBoard
+from cellvpp.market.clearing import clear_offers
+from cellvpp.market.offers import BAND_NAMES, DOWN, UP
+from cellvpp.market.shortfall import choose_silent_change_w
+
+
+class Market:
+    """Offers and their validity. The grid's health passes through here for display only."""
+
+    def __init__(self, context: HeadContext) -> None:
+        topology, timing = context.topology, context.timing
+        self._context = context
+        self.cell_counts = np.diff(topology.layout.cell_start).astype(np.int64)
+        self._feeder_bounds = np.array([0, len(self.cell_counts)], np.int32)
+        self._health = create_grid_health(len(self.cell_counts))
+        self.board = OfferBoard(self.cell_counts, timing.offer_validity_s, timing.cell_silence)
+        self.links = [ShareLink(context, shard.feeder_group) for shard in topology.shards]
+        self.feeders = [slice(shard.feeders.start, shard.feeders.stop) for shard in topology.shards]
+
+    def store_summary(self, summary: Summary) -> None:
+        if self.links[summary.shard].accept_summary(summary):
+            feeders = self.feeders[summary.shard]
+            self.board.post(feeders, summary.offers, summary.present, self._context.now_s)
+            for figures, new_figures in zip(self._health, summary.health, strict=True):
+                figures[feeders] = new_figures
+
+    def has_heard_from_all(self) -> bool:
+        return all(link.request for link in self.links)
+
+    def has_heads(self, shard: Shard) -> bool:
+        get_head = self._context.get_head
+        return get_head(shard.feeder_group) is not None and get_head(shard.cell_group) is not None
+
+    def create_plan(self, sequence: int, request: PostTarget) -> Plan:
+        """Clear the target, less what silent homes may contribute, against the valid offers."""
+        available_w, feeder_totals = self.board.get_offers(self._context.now_s)
+        totals = feeder_totals.sum(axis=0)
+        if request.net_export_mw is None:
+            target_w = round(1e6 * (request.export_change_mw or 0))
+        else:
+            target_w = round(1e6 * request.net_export_mw) - int(totals[column.BASELINE_W])
+        change_w = np.array([target_w - choose_silent_change_w(target_w, totals)])
+        share_w = clear_offers(change_w, available_w, self._feeder_bounds)
+        return Plan(sequence, request, target_w, share_w.astype(np.int32), totals)
+
+    def describe_capacity(self) -> Capacity:
+        offers = self.board.get_offers(self._context.now_s)
+        available_w, totals = offers.available_w.sum(axis=0), offers.totals.sum(axis=0).tolist()
+        return Capacity(
+            baseline_mw=convert_to_mega(totals[column.BASELINE_W]),
+            up_mw=convert_to_mega(available_w[UP].sum()),
+            down_mw=convert_to_mega(available_w[DOWN].sum()),
+            bands=[
+                BandCapacity(
+                    band=name,
+                    up_mw=convert_to_mega(available_w[UP, band]),
+                    down_mw=convert_to_mega(available_w[DOWN, band]),
+                )
+                for band, name in enumerate(BAND_NAMES)
+            ],
+            stored_mwh=convert_to_mega(totals[column.STORED_WH]),
+            storable_mwh=convert_to_mega(totals[column.STORABLE_WH]),
+            home_count=self._context.topology.shards[-1].homes.stop,
+            leased_home_count=totals[column.LEASED_HOME_COUNT],
+            unavailable_cell_count=totals[column.UNAVAILABLE_CELL_COUNT],
+        )
+
+    def describe_feeders(self) -> FeederTable:
+        now_s, health, planning = self._context.now_s, self._health, self._context.settings.planning
+        totals = self.board.get_offers(now_s).totals
+        headroom_mw, leased_mw = (
+            (health.headroom_w / 1e6).round(3),
+            (health.leased_w / 1e6).round(3),
+        )
+        return FeederTable(
+            is_fresh=self.board.check_validity(now_s).tolist(),
+            net_export_mw=(totals[:, column.BASELINE_W] / 1e6).round(3).tolist(),
+            export_headroom_mw=headroom_mw[:, EXPORT].tolist(),
+            import_headroom_mw=headroom_mw[:, IMPORT].tolist(),
+            export_leased_mw=leased_mw[:, EXPORT].tolist(),
+            import_leased_mw=leased_mw[:, IMPORT].tolist(),
+            voltage_min_pu=list(map(round_voltage, health.voltage_pu[:, 0].tolist())),
+            voltage_max_pu=list(map(round_voltage, health.voltage_pu[:, 1].tolist())),
+            unavailable_cell_count=totals[:, column.UNAVAILABLE_CELL_COUNT].tolist(),
+            alarm_cell_count=health.alarm_cell_count.tolist(),
+            voltage_limits_pu=(planning.voltage_min_pu, planning.voltage_max_pu),
+        )

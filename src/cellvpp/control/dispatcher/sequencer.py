@@ -1,0 +1,153 @@
+"""Takes the desk's targets and runs them one at a time, in the order of their arrival.
+
+    queued -> plan committed -> executing -> report committed -> answered
+
+A new head may inherit a plan without a report. It cannot tell how old that target is, so it sends
+the plan's shares again only if the desk retries. Otherwise it reports them as unconfirmed.
+"""
+
+from dataclasses import dataclass
+from typing import Final
+
+from cellvpp.control.context import HeadContext, Respond
+from cellvpp.control.dispatcher.execution import Execution
+from cellvpp.control.dispatcher.market import Market
+from cellvpp.control.dispatcher.reporting import build_report
+from cellvpp.control.dispatcher_state import DispatcherState
+from cellvpp.control.entries import Plan, Reported
+from cellvpp.control.messages import Call
+from cellvpp.control.requests import PostTarget, Refusal
+from cellvpp.control.share_link import Deadlines
+from cellvpp.control.views import Report
+
+MAX_QUEUED_TARGETS: Final = 16
+
+
+@dataclass
+class _Target:
+    request: PostTarget
+    posted_s: float  # no later than the desk's post
+    received_s: float
+    callers: dict[tuple[int, int], Respond]
+
+    def respond(self, response: Report | Refusal) -> None:
+        for respond in self.callers.values():
+            respond(response)
+
+
+class Sequencer:
+    """The first of `_targets` is the one that runs."""
+
+    def __init__(self, context: HeadContext, state: DispatcherState, market: Market) -> None:
+        self._context = context
+        self._state = state
+        self._market = market
+        self._targets: dict[str, _Target] = {}
+        self._is_busy = False
+        # A new head waits for offers until the first time, and for a retry until the second.
+        self._offers_due_s = context.now_s + context.timing.retry_s
+        self._retry_due_s = context.now_s + context.timing.request_timeout_s
+        self.execution: Execution | None = None
+        context.call_later(context.timing.retry_s, self.start_next)
+        context.call_later(context.timing.request_timeout_s, self.start_next)
+
+    def submit(self, call: Call, request: PostTarget, respond: Respond) -> None:
+        context = self._context
+        if not call.posted or not context.is_own_token(call.posted):
+            return
+        if response := self._find_response(request):
+            respond(response)
+            return
+        target = _Target(request, call.posted.time_s, context.now_s, {})
+        self._targets.setdefault(request.request_id, target).callers[call.call_id] = respond
+        self.start_next()
+
+    def start_next(self) -> None:
+        """Start the oldest target that is still current, unless one is running."""
+        now_s = self._context.now_s
+        if now_s < self._offers_due_s and not self._market.has_heard_from_all():
+            return
+        plan = self._state.open_plan
+        if plan and not self._is_busy and (self._targets or now_s >= self._retry_due_s):
+            self._finish_inherited(plan)
+        while self._targets and not self._is_busy:
+            self._start(next(iter(self._targets.values())))
+
+    def _find_response(self, request: PostTarget) -> Report | Refusal | None:
+        """Return the answer to a request that does not need to wait for a dispatch."""
+        report = self._state.archive.find(request.request_id)
+        queued, plan = self._targets.get(request.request_id), self._state.open_plan
+        if report:
+            known = report.target_mw, report.target_net_export_mw
+        elif queued:
+            known = queued.request.export_change_mw or 0, queued.request.net_export_mw
+        elif plan and plan.request.request_id == request.request_id:
+            known = plan.request.export_change_mw or 0, plan.request.net_export_mw
+        elif len(self._targets) >= MAX_QUEUED_TARGETS:
+            return Refusal("overloaded", f"{MAX_QUEUED_TARGETS} targets are already waiting")
+        else:
+            return None
+        if _has_target(request, *known):
+            return report
+        return Refusal("conflict", f"request_id {request.request_id!r} has another target")
+
+    def _start(self, target: _Target) -> None:
+        request = target.request
+        last_sequence = self._state.client_sequences.get(request.client_id, -1)
+        if self._is_expired(target):
+            # Its callers have timed out or will send it again, so silence is the true answer.
+            del self._targets[request.request_id]
+        elif request.client_sequence is not None and request.client_sequence <= last_sequence:
+            message = f"client_sequence {request.client_sequence} is not above {last_sequence}"
+            self._targets.pop(request.request_id).respond(Refusal("conflict", message))
+        else:
+            self._is_busy = True
+            plan = self._market.create_plan(self._state.last_sequence + 1, request)
+            self._context.commit(plan, lambda: self._execute(plan, target))
+
+    def _finish_inherited(self, plan: Plan) -> None:
+        self._is_busy = True
+        now_s = self._context.now_s
+        retry = self._targets.get(plan.request.request_id)
+        if retry and not self._is_expired(retry):
+            self._execute(plan, retry)
+        else:
+            target = _Target(plan.request, now_s, now_s, {})
+            target = self._targets.setdefault(plan.request.request_id, target)
+            self._report(self._create_execution(plan, target), target)
+
+    def _is_expired(self, target: _Target) -> bool:
+        return self._context.now_s > target.posted_s + self._context.timing.request_timeout_s
+
+    def _create_execution(self, plan: Plan, target: _Target) -> Execution:
+        context, timing = self._context, self._context.timing
+        deadlines = Deadlines(
+            context.now_s + timing.report_cutoff_s, target.posted_s + timing.target_validity_s
+        )
+        return Execution(
+            context, self._market, plan, deadlines, lambda due: self._report(due, target)
+        )
+
+    def _execute(self, plan: Plan, target: _Target) -> None:
+        self.execution = self._create_execution(plan, target)
+        self.execution.start()
+
+    def _report(self, execution: Execution, target: _Target) -> None:
+        report = build_report(
+            self._context, self._market, execution, target.request, target.received_s
+        )
+
+        def answer() -> None:
+            self._targets.pop(report.request_id).respond(report)
+            self._is_busy = False
+            self.start_next()
+
+        self.execution = None
+        self._context.commit(Reported(report), answer)
+
+
+def _has_target(request: PostTarget, change_mw: float, net_export_mw: float | None) -> bool:
+    """Compare to the watt, which is the resolution of a report."""
+    if request.export_change_mw is None or net_export_mw is not None:
+        return request.net_export_mw == net_export_mw
+    return round(1e6 * request.export_change_mw) == round(1e6 * change_mw)

@@ -1,0 +1,52 @@
+"""The replicated state of the dispatcher: the open plan and the reports."""
+
+from typing import Final
+
+from cellvpp.codec import ENCODER, create_decoder
+from cellvpp.control.entries import DispatcherEntry, DispatcherSnapshot, Metered, Plan, Reported
+from cellvpp.control.report_archive import ReportArchive
+
+MAX_CLIENT_COUNT: Final = 1024  # beyond it, the client that posted longest ago is forgotten
+
+_ENTRY_DECODER: Final = create_decoder(DispatcherEntry)
+_SNAPSHOT_DECODER: Final = create_decoder(DispatcherSnapshot)
+
+
+class DispatcherState:
+    """What every replica of the dispatcher holds. At most one plan is without a report."""
+
+    def __init__(self) -> None:
+        self.last_sequence = 0
+        self.open_plan: Plan | None = None
+        self.client_sequences: dict[str, int] = {}
+        self.archive = ReportArchive()
+
+    def apply(self, data: bytes) -> None:
+        match _ENTRY_DECODER.decode(data):
+            case Plan() as plan:
+                self._open(plan)
+            case Reported(report):
+                self.archive.add(report)
+                self.open_plan = None
+            case Metered(sequence, change_mw, net_export_mw):
+                self.archive.set_metered(sequence, change_mw, net_export_mw)
+
+    def create_snapshot(self) -> list[bytes]:
+        header = DispatcherSnapshot(self.last_sequence, self.open_plan, self.client_sequences)
+        return [ENCODER.encode(header), *self.archive.create_snapshot()]
+
+    def restore_snapshot(self, parts: list[bytes]) -> None:
+        header: DispatcherSnapshot = _SNAPSHOT_DECODER.decode(parts[0])
+        self.last_sequence = header.last_sequence
+        self.open_plan = header.open_plan
+        self.client_sequences = header.client_sequences
+        self.archive.restore_snapshot(parts[1:])
+
+    def _open(self, plan: Plan) -> None:
+        self.last_sequence = plan.sequence
+        self.open_plan = plan
+        if plan.request.client_sequence is not None:
+            self.client_sequences.pop(plan.request.client_id, None)
+            self.client_sequences[plan.request.client_id] = plan.request.client_sequence
+            if len(self.client_sequences) > MAX_CLIENT_COUNT:
+                del self.client_sequences[next(iter(self.client_sequences))]

@@ -1,0 +1,88 @@
+"""The log entries and snapshots of the three roles. These structs are stored formats."""
+
+import msgspec
+
+from cellvpp.arrays import BoolArray, Float32Array, Int32Array, Int64Array
+from cellvpp.control.requests import PostTarget
+from cellvpp.control.views import Report
+
+
+class Entry(msgspec.Struct, frozen=True, array_like=True):
+    """A log entry."""
+
+
+class LeaseRound(Entry, frozen=True, tag=1):
+    """A round of grants or envelopes, encoded by `cellvpp.leases.image`."""
+
+    change: bytes
+
+
+class AcceptedShares(Entry, frozen=True, tag=2):
+    """The cells' shares of one dispatch. They are accepted when this commits."""
+
+    sequence: int
+    addressed: BoolArray  # (cells,)
+    share_w: Int32Array  # (cells,) zero where not addressed
+
+
+class Derate(Entry, frozen=True, tag=3):
+    """A new rating factor for one feeder, by its index in the shard."""
+
+    feeder: int
+    factor: float
+
+
+class Plan(Entry, frozen=True, tag=4):
+    """A target, its sequence number and its division among the feeders."""
+
+    sequence: int
+    request: PostTarget
+    target_w: int
+    share_w: Int32Array  # (feeders,)
+    totals: Int64Array  # (TOTAL_COUNT,) of the offers that it was cleared against
+
+
+class Reported(Entry, frozen=True, tag=5):
+    """Closes the open plan."""
+
+    report: Report
+
+
+class Metered(Entry, frozen=True, tag=6):
+    """Adds metered power to a report."""
+
+    sequence: int
+    change_mw: float
+    net_export_mw: float
+
+
+class Barrier(Entry, frozen=True, tag=7):
+    """Changes nothing. Its commit proves that the head still knew every committed entry."""
+
+
+CellEntry = LeaseRound | AcceptedShares
+FeederEntry = LeaseRound | Derate
+DispatcherEntry = Plan | Reported | Metered | Barrier
+
+
+class CellSnapshot(msgspec.Struct, frozen=True):
+    """The only part of a cell group's snapshot."""
+
+    ledger: bytes
+    shares: AcceptedShares | None
+    history: list[tuple[int, int]]  # (sequence, total_w) of recent dispatches, in applied order
+
+
+class FeederSnapshot(msgspec.Struct, frozen=True):
+    """The only part of a feeder group's snapshot."""
+
+    ledger: bytes
+    rating_factor: Float32Array
+
+
+class DispatcherSnapshot(msgspec.Struct, frozen=True):
+    """The first part of the dispatcher's snapshot. The report archive's parts follow."""
+
+    last_sequence: int
+    open_plan: Plan | None
+    client_sequences: dict[str, int]

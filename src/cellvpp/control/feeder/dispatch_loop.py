@@ -1,0 +1,82 @@
+"""The dispatch loop of a shard's feeders: divides shares among cells, and sums the outcomes."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from cellvpp.arrays import BoolArray, Int64Array
+from cellvpp.control.context import HeadContext
+from cellvpp.control.messages import DELIVERED, UNREACHABLE, Outcome, Shares
+from cellvpp.control.shard_model import ShardModel
+from cellvpp.control.share_link import Deadlines, ShareLink, read_deadlines
+from cellvpp.control.topology import DISPATCHER_GROUP
+from cellvpp.market.board import OfferBoard
+from cellvpp.market.clearing import clear_offers
+from cellvpp.market.offers import sum_by_parent
+
+
+@dataclass
+class _Division:
+    sequence: int
+    deadlines: Deadlines
+    addressed: BoolArray  # (cells,)
+    share_w: Int64Array  # (cells,)
+
+
+class DispatchLoop:
+    """Logs nothing: after a failover, the cells keep whatever shares they had accepted."""
+
+    def __init__(self, context: HeadContext, model: ShardModel) -> None:
+        timing, cell_count = context.timing, len(model.shard.cells)
+        self._context = context
+        self._shard = model.shard
+        self._cell_start = model.grid.mv.connection_start
+        self._division: _Division | None = None
+        self.all_feeders = np.ones(len(model.shard.feeders), np.bool_)
+        self.link = ShareLink(context, model.shard.cell_group)
+        self.board = OfferBoard(
+            np.ones(cell_count, np.int64), timing.offer_validity_s, timing.cell_silence
+        )
+
+    def handle_shares(self, message: Shares) -> None:
+        deadlines = read_deadlines(self._context, message)
+        if deadlines is None or (self._division and message.sequence < self._division.sequence):
+            return
+        if self._division and message.sequence == self._division.sequence:
+            self._division.deadlines = deadlines
+        else:
+            now_s = self._context.now_s
+            available_w = self.board.get_offers(now_s).available_w
+            share_w = clear_offers(message.share_w, available_w, self._cell_start)
+            addressed = self.board.check_validity(now_s)
+            self.board.record_shares(share_w, addressed)
+            self._division = _Division(message.sequence, deadlines, addressed, share_w)
+        self.send_shares()
+
+    def send_shares(self) -> None:
+        division = self._division
+        if division and self._context.now_s < division.deadlines.start_s:
+            self.link.send_shares(
+                division.sequence, division.deadlines, division.addressed, division.share_w
+            )
+
+    def handle_outcome(self, message: Outcome) -> None:
+        division = self._division
+        if not division or message.sequence != division.sequence:
+            return
+        power_w = message.power_w * message.present[:, None]
+        power_w[:, UNREACHABLE] = division.share_w * ~message.present
+        has_answered = message.present & (message.failed_cell_count == 0)
+        self.board.record_delivery(power_w[:, DELIVERED], has_answered)
+        has_failed = (division.addressed & ~has_answered).astype(np.int64)
+        self._context.send_to_head(
+            Outcome(
+                DISPATCHER_GROUP,
+                self._shard.id,
+                message.sequence,
+                message.is_final,
+                self.all_feeders,
+                sum_by_parent(power_w, self._cell_start),
+                sum_by_parent(has_failed, self._cell_start),
+            )
+        )

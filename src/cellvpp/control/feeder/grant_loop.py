@@ -1,0 +1,88 @@
+"""The envelope loop of a shard's feeders. Each summary from the cells asks for one round:
+
+summary -> optimise -> commit a round -> publish the headroom -> grants to cells
+"""
+
+import numpy as np
+
+from cellvpp.arrays import BoolArray, Int32Array, Int64Array
+from cellvpp.control.context import HeadContext
+from cellvpp.control.entries import LeaseRound
+from cellvpp.control.feeder.planner import GrantPlanner
+from cellvpp.control.feeder_state import FeederState
+from cellvpp.control.messages import GrantRequest, Grants, Summary
+from cellvpp.control.records import HeadroomRecord
+from cellvpp.control.repeater import Repeater
+from cellvpp.control.scheduler import Task
+from cellvpp.control.shard_model import ShardModel
+from cellvpp.leases.image import encode_change
+from cellvpp.leases.ledger import Ledger
+from cellvpp.market.offers import sum_by_parent
+
+
+class GrantLoop:
+    """A feeder's headroom is the sum of the budgets that it has checked and still honours."""
+
+    def __init__(self, context: HeadContext, state: FeederState, model: ShardModel) -> None:
+        timing = context.timing
+        self._context = context
+        self._state = state
+        self._model = model
+        self._cell_start = model.grid.mv.connection_start
+        self._summary: Summary | None = None
+        self._rounds = Repeater(context, self._run_round)
+        self.ledger = Ledger(
+            model.feeders.default_grants,
+            self._cell_start,
+            timing.grant_lease_s,
+            timing.margins,
+            context.epoch,
+        )
+        self.ledger.inherit(state.ledger, context.now_s)
+        self._planner = GrantPlanner(model.feeders, self._cell_start, self.ledger.limits)
+
+    def handle_request(self, summary: Summary, request: GrantRequest) -> None:
+        self._summary = summary
+        self.ledger.release(request.held_id, request.has_released & summary.present)
+        if request.curves is not None:
+            self._planner.store_curves(request.curves, summary.present)
+        self._rounds.request()
+
+    def sum_budgets(self, grants: Int32Array) -> Int64Array:
+        """Return each feeder's export and import total, with shape (feeders, 2)."""
+        return sum_by_parent(grants[:2].T.astype(np.int64), self._cell_start)
+
+    def check_fit(self, grants: Int32Array, feeders: Int32Array) -> BoolArray:
+        return self._model.feeders.check_fit(grants, self._state.rating_factor, feeders)
+
+    def _run_round(self) -> Task:
+        yield from self._planner.optimise(self._state.rating_factor.copy())
+        if self._summary:
+            self._commit_round(self._summary)
+
+    def _commit_round(self, summary: Summary) -> None:
+        context, shard = self._context, self._model.shard
+        lease_id, image, _ = self.ledger.issue_round(
+            self._planner.desired, summary.present, self.check_fit, context.now_s
+        )
+        record = HeadroomRecord(
+            shard.feeders.start,
+            lease_id,
+            self.sum_budgets(image.charges).T,
+            self._state.rating_factor.copy(),
+        )
+        message = Grants(
+            shard.cell_group,
+            summary.token,
+            lease_id,
+            context.timing.grant_lease_s,
+            summary.present,
+            image.limits,
+        )
+
+        def send_round() -> None:
+            context.publish(record)
+            context.send_to_head(message)
+            self._rounds.finish()
+
+        context.commit(LeaseRound(encode_change(self._state.ledger, image)), send_round)

@@ -1,0 +1,147 @@
+"""The head of a shard's feeders: routes each message, and sums the cells' offers."""
+
+import numpy as np
+
+from cellvpp.control.context import HeadContext, Respond
+from cellvpp.control.entries import Derate
+from cellvpp.control.feeder.dispatch_loop import DispatchLoop
+from cellvpp.control.feeder.grant_loop import GrantLoop
+from cellvpp.control.feeder_state import FeederState
+from cellvpp.control.formatting import convert_to_mega, describe_grant, round_voltage
+from cellvpp.control.messages import (
+    Call,
+    GridHealth,
+    Metering,
+    Outcome,
+    RoleMessage,
+    Shares,
+    Summary,
+    create_grid_health,
+)
+from cellvpp.control.requests import DerateFeeder, GetFeeder
+from cellvpp.control.shard_model import ShardModel
+from cellvpp.control.topology import DISPATCHER_GROUP
+from cellvpp.control.views import FeederCellView, FeederView
+from cellvpp.market.offers import UNAVAILABLE_CELL_COUNT, Offers, sum_by_parent
+
+
+class FeederHead:
+    """Exists for one epoch, on the node that leads the shard's feeder group."""
+
+    def __init__(self, context: HeadContext, state: FeederState, model: ShardModel) -> None:
+        self.context = context
+        self.state = state
+        self.model = model
+        self.grants = GrantLoop(context, state, model)
+        self.dispatch = DispatchLoop(context, model)
+        self._cell_start = model.grid.mv.connection_start
+        self._cell_health = create_grid_health(len(model.shard.cells))
+
+    def handle_message(self, message: RoleMessage) -> None:
+        match message:
+            case Shares():
+                self.dispatch.handle_shares(message)
+            case Outcome():
+                self.dispatch.handle_outcome(message)
+            case Summary():
+                self._handle_summary(message)
+            case Metering(shard=shard, sequence=sequence):
+                power_w = sum_by_parent(
+                    message.power_w * message.present[:, None], self._cell_start
+                )
+                present = self.dispatch.all_feeders
+                self.context.send_to_head(
+                    Metering(DISPATCHER_GROUP, shard, sequence, present, power_w)
+                )
+
+    def handle_call(self, call: Call, respond: Respond) -> None:
+        first_feeder = self.model.shard.feeders.start
+        match call.request:
+            case GetFeeder(feeder_id):
+                respond(self._describe_feeder(feeder_id - first_feeder))
+            case DerateFeeder(feeder_id, factor):
+                entry = Derate(feeder_id - first_feeder, factor)
+                self.context.commit(entry, lambda: respond(self._describe_feeder(entry.feeder)))
+
+    def handle_new_parent(self) -> None:
+        request = self.dispatch.link.request
+        if (
+            request
+            and self.context.now_s < request.received_s + self.context.timing.offer_validity_s
+        ):
+            self._send_summary()
+
+    def _handle_summary(self, summary: Summary) -> None:
+        link = self.dispatch.link
+        is_new_head = summary.epoch > link.epoch
+        if summary.grant_request is None or not link.accept_summary(summary):
+            return
+        is_offering = summary.present & (summary.offers.totals[:, UNAVAILABLE_CELL_COUNT] == 0)
+        self.dispatch.board.post(slice(None), summary.offers, is_offering, self.context.now_s)
+        self._cell_health = summary.health
+        self.grants.handle_request(summary, summary.grant_request)
+        self._send_summary()
+        if is_new_head:
+            self.dispatch.send_shares()
+
+    def _send_summary(self) -> None:
+        context, cell_start, cells = self.context, self._cell_start, self._cell_health
+        available_w, totals = self.dispatch.board.get_offers(context.now_s)
+        lowest_pu = np.fmin.reduceat(cells.voltage_pu[:, 0], cell_start[:-1])
+        highest_pu = np.fmax.reduceat(cells.voltage_pu[:, 1], cell_start[:-1])
+        health = GridHealth(
+            np.column_stack([lowest_pu, highest_pu]),
+            self.grants.sum_budgets(self.grants.ledger.compute_charges(context.now_s)),
+            sum_by_parent(cells.leased_w, cell_start),
+            sum_by_parent(cells.alarm_cell_count, cell_start),
+        )
+        context.send_to_head(
+            Summary(
+                DISPATCHER_GROUP,
+                self.model.shard.id,
+                context.epoch,
+                context.create_token(),
+                self.dispatch.all_feeders,
+                Offers(sum_by_parent(available_w, cell_start), sum_by_parent(totals, cell_start)),
+                health,
+                grant_request=None,
+            )
+        )
+
+    def _describe_feeder(self, feeder: int) -> FeederView:
+        context, grants = self.context, self.grants
+        charges = grants.ledger.compute_charges(context.now_s)
+        headroom_mw, pending_mw, default_mw = (
+            [convert_to_mega(total_w) for total_w in grants.sum_budgets(cell_grants)[feeder]]
+            for cell_grants in (
+                charges,
+                grants.ledger.reduce_to_fit(grants.ledger.limits, grants.check_fit),
+                self.model.feeders.default_grants,
+            )
+        )
+        is_pending = not grants.check_fit(charges, np.array([feeder], np.int32))[0]
+        is_reachable = self.dispatch.board.check_validity(context.now_s)
+        home_counts = np.diff(self.model.grid.lv.connection_start)
+        return FeederView(
+            id=self.model.shard.feeders[feeder],
+            head=context.settings.node_id,
+            epoch=context.epoch,
+            rating_factor=round(float(self.state.rating_factor[feeder]), 6),
+            export_headroom_mw=headroom_mw[0],
+            import_headroom_mw=headroom_mw[1],
+            pending_export_headroom_mw=pending_mw[0] if is_pending else None,
+            pending_import_headroom_mw=pending_mw[1] if is_pending else None,
+            default_export_mw=default_mw[0],
+            default_import_mw=default_mw[1],
+            cells=[
+                FeederCellView(
+                    id=self.model.shard.cells[cell],
+                    home_count=int(home_counts[cell]),
+                    is_reachable=bool(is_reachable[cell]),
+                    grant=describe_grant(grants.ledger.limits, cell),
+                    voltage_min_pu=round_voltage(self._cell_health.voltage_pu[cell, 0]),
+                    voltage_max_pu=round_voltage(self._cell_health.voltage_pu[cell, 1]),
+                )
+                for cell in range(*self._cell_start[feeder : feeder + 2])
+            ],
+        )

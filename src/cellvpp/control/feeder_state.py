@@ -1,0 +1,37 @@
+"""The replicated state of a shard's feeders: the grant ledger and the derates."""
+
+from typing import Final
+
+import numpy as np
+
+from cellvpp.arrays import GRANT_ROW_COUNT, Float32Array
+from cellvpp.codec import ENCODER, create_decoder
+from cellvpp.control.entries import Derate, FeederEntry, FeederSnapshot, LeaseRound
+from cellvpp.control.topology import Shard
+from cellvpp.leases.image import apply_change, create_empty_image, decode_image, encode_image
+
+_ENTRY_DECODER: Final = create_decoder(FeederEntry)
+_SNAPSHOT_DECODER: Final = create_decoder(FeederSnapshot)
+
+
+class FeederState:
+    """What every replica of a feeder group holds."""
+
+    def __init__(self, shard: Shard) -> None:
+        self.ledger = create_empty_image((GRANT_ROW_COUNT, len(shard.cells)))
+        self.rating_factor: Float32Array = np.ones(len(shard.feeders), np.float32)
+
+    def apply(self, data: bytes) -> None:
+        match _ENTRY_DECODER.decode(data):
+            case LeaseRound(change):
+                apply_change(self.ledger, change)
+            case Derate(feeder, factor):
+                self.rating_factor[feeder] = factor
+
+    def create_snapshot(self) -> list[bytes]:
+        return [ENCODER.encode(FeederSnapshot(encode_image(self.ledger), self.rating_factor))]
+
+    def restore_snapshot(self, parts: list[bytes]) -> None:
+        snapshot: FeederSnapshot = _SNAPSHOT_DECODER.decode(parts[0])
+        self.ledger = decode_image(snapshot.ledger, self.ledger.limits.shape)
+        self.rating_factor = snapshot.rating_factor

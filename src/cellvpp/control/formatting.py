@@ -1,0 +1,26 @@
+"""Conversions from the heads' arrays to the units of the views."""
+
+import math
+
+from cellvpp.arrays import EXPORT, IMPORT, Int32Array
+from cellvpp.control.views import GrantView
+from cellvpp.envelopes.models import get_voltage_band_pu
+
+
+def convert_to_mega(value: float) -> float:
+    """Convert W to MW, or Wh to MWh."""
+    return float(value) / 1e6
+
+
+def round_voltage(voltage_pu: float) -> float | None:
+    return None if math.isnan(voltage_pu) else round(float(voltage_pu), 3)
+
+
+def describe_grant(grants: Int32Array, cell: int) -> GrantView:
+    minimum_pu, maximum_pu = get_voltage_band_pu(grants, cell)
+    return GrantView(
+        export_budget_w=int(grants[EXPORT, cell]),
+        import_budget_w=int(grants[IMPORT, cell]),
+        voltage_min_pu=float(minimum_pu),
+        voltage_max_pu=float(maximum_pu),
+    )

@@ -1,0 +1,195 @@
+"""One node of the cluster as a sans-IO state machine: messages and time in, `Output` out.
+
+A driver passes in whatever has arrived, each with the monotonic time read after its arrival, and
+then calls `advance`. It calls `advance` again by `wake_at_s`, and `run_background` when idle.
+"""
+
+import random
+from collections.abc import Callable
+from typing import NamedTuple
+
+import msgspec
+
+from cellvpp.consensus.host import ReplicaHost
+from cellvpp.consensus.storage import RecoveredState, WriteBatch
+from cellvpp.control.cell.head import CellHead
+from cellvpp.control.cell_state import CellState
+from cellvpp.control.context import HeadContext
+from cellvpp.control.dispatcher.head import DispatcherHead
+from cellvpp.control.dispatcher_state import DispatcherState
+from cellvpp.control.feeder.head import FeederHead
+from cellvpp.control.feeder_state import FeederState
+from cellvpp.control.gateway_protocol import FieldFrame, HeadFrame
+from cellvpp.control.messages import Beacon, Call, HeadMessage, NodeMessage, Reply, Shares
+from cellvpp.control.outbox import Outbox
+from cellvpp.control.records import HeadroomRecord
+from cellvpp.control.replica import Head, RoleReplica
+from cellvpp.control.requests import PostTarget, Refusal, Request, Response
+from cellvpp.control.router import Router
+from cellvpp.control.scheduler import Scheduler
+from cellvpp.control.settings import NodeSettings
+from cellvpp.control.shard_model import ShardModel, build_shard_model
+from cellvpp.control.status import describe_cluster
+from cellvpp.control.topology import DISPATCHER_GROUP, get_role
+from cellvpp.control.views import Status, View
+from cellvpp.errors import ProtocolError
+
+
+class Roles(NamedTuple):
+    """Builds the head of each role."""
+
+    dispatcher: Callable[[HeadContext, DispatcherState], DispatcherHead]
+    feeder: Callable[[HeadContext, FeederState, ShardModel], FeederHead]
+    cell: Callable[[HeadContext, CellState, ShardModel], CellHead]
+
+
+PRODUCTION_ROLES = Roles(DispatcherHead, FeederHead, CellHead)
+
+
+class Output(NamedTuple):
+    """What the driver must do next. It stores `records` before it sends anything."""
+
+    node_messages: dict[int, list[NodeMessage]]
+    gateway_frames: list[tuple[int, HeadFrame]]
+    write_batch: WriteBatch | None
+    records: list[HeadroomRecord]
+    wake_at_s: float
+    has_background_work: bool
+
+
+class ControlNode:
+    """Hosts the replicas that the placement gives this node, and routes messages to their heads."""
+
+    def __init__(
+        self,
+        settings: NodeSettings,
+        recovered: RecoveredState,
+        now_s: float,
+        roles: Roles = PRODUCTION_ROLES,
+    ) -> None:
+        self.settings = settings
+        self._roles = roles
+        self._nodes = {node.id: node for node in settings.nodes}
+        self._models: dict[int, ShardModel] = {}
+        self._scheduler = Scheduler(now_s)
+        self._outbox = Outbox(
+            settings.node_id, self._nodes, lambda group: self.replicas.get_leader(group)
+        )
+        self._router = Router(settings, self._scheduler, self._outbox)
+        self.role_replicas: dict[int, RoleReplica] = {}
+        self.replicas: ReplicaHost = ReplicaHost(
+            settings.node_id,
+            settings.boot_id,
+            settings.placement,
+            recovered,
+            self._create_replica,
+            random.Random(settings.boot_id),
+            settings.consensus_timing,
+            now_s,
+        )
+
+    def receive_from_node(self, sender: int, message: NodeMessage, now_s: float) -> None:
+        self._scheduler.now_s = now_s
+        match message:
+            case Call():
+                self._handle_call(message)
+            case HeadMessage():
+                if isinstance(message, Shares):
+                    self._scheduler.pause_tasks()
+                if head := self.get_head(message.group):
+                    head.handle_message(message)
+            case Reply():
+                self._router.handle_reply(message)
+            case Beacon():
+                self._router.handle_beacon(message)
+            case _:
+                self.replicas.receive(sender, message, now_s)
+
+    def receive_from_gateway(self, gateway_id: int, frame: FieldFrame, now_s: float) -> None:
+        """Raises `ProtocolError` for a frame that is malformed or covers another's cells."""
+        self._scheduler.now_s = now_s
+        shard = self.settings.topology.find_shard("cells", frame.first_cell)
+        if shard is None:
+            raise ProtocolError(f"there is no cell {frame.first_cell}")
+        head = self.get_head(shard.cell_group)
+        if isinstance(head, CellHead):
+            head.handle_frame(gateway_id, frame)
+
+    def submit(self, request: Request, respond: Callable[[Response], None], now_s: float) -> None:
+        self._scheduler.now_s = now_s
+        if isinstance(request, PostTarget):
+            self._scheduler.pause_tasks()
+        self._router.submit(request, respond)
+
+    def confirm_durable(self, batch_id: int, now_s: float) -> None:
+        self._scheduler.now_s = now_s
+        self.replicas.confirm_durable(batch_id, now_s)
+
+    def run_background(self, now_s: float) -> None:
+        """Do about a millisecond of envelope work."""
+        self._scheduler.now_s = now_s
+        self._scheduler.run_slice()
+
+    def advance(self, now_s: float) -> Output:
+        """Fire the timers that are due, deliver this node's messages to itself, and collect."""
+        raise NotImplementedError
+
+    def get_status(self, now_s: float) -> Status:
+        return describe_cluster(self.settings, self._nodes, self.replicas, now_s)
+
+    def get_head(self, group: int) -> Head | None:
+        """Return the head of `group` if it is on this node."""
+        replica = self.role_replicas.get(group)
+        return replica.head if replica else None
+
+    def _handle_call(self, call: Call) -> None:
+        def respond(result: View | Refusal) -> None:
+            response = result if isinstance(result, Refusal) else msgspec.json.encode(result)
+            self._outbox.send_to_node(call.caller, Reply(call.call_id, response))
+
+        if isinstance(call.request, PostTarget):
+            self._scheduler.pause_tasks()
+        if head := self.get_head(call.group):
+            head.handle_call(call, respond)
+
+    def _handle_new_head(self, group: int) -> None:
+        self._router.handle_new_head(group)
+        for child_group in self.settings.topology.list_child_groups(group):
+            if head := self.get_head(child_group):
+                head.handle_new_parent()
+
+    def _create_replica(self, group: int) -> RoleReplica:
+        roles = self._roles
+
+        def create_context(epoch: int) -> HeadContext:
+            propose = self.replicas.propose
+            return HeadContext(self.settings, self._scheduler, self._outbox, propose, group, epoch)
+
+        if group == DISPATCHER_GROUP:
+            state = DispatcherState()
+            replica = RoleReplica(
+                state, lambda epoch: roles.dispatcher(create_context(epoch), state)
+            )
+        elif get_role(group) == "feeder":
+            model = self._get_model(group)
+            feeders = FeederState(model.shard)
+            replica = RoleReplica(
+                feeders, lambda epoch: roles.feeder(create_context(epoch), feeders, model)
+            )
+        else:
+            model = self._get_model(group)
+            cells = CellState(model.shard)
+            replica = RoleReplica(
+                cells, lambda epoch: roles.cell(create_context(epoch), cells, model)
+            )
+        self.role_replicas[group] = replica
+        return replica
+
+    def _get_model(self, group: int) -> ShardModel:
+        settings = self.settings
+        shard = settings.topology.get_shard(group)
+        if shard.id not in self._models:
+            self._models[shard.id] = build_shard_model(
+                shard, settings.grid_source, settings.planning
+            )
+        return self._models[shard.id]

@@ -1,0 +1,129 @@
+"""Forwards users' requests to the right head, and sends them again through a failover."""
+
+import itertools
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from cellvpp.control.messages import Beacon, Call, Reply
+from cellvpp.control.outbox import Outbox
+from cellvpp.control.requests import (
+    DerateFeeder,
+    GetCell,
+    GetFeeder,
+    GetHome,
+    PostTarget,
+    Refusal,
+    Request,
+    Response,
+)
+from cellvpp.control.scheduler import Scheduler
+from cellvpp.control.settings import NodeSettings
+from cellvpp.control.topology import DISPATCHER_GROUP, Topology, get_role
+from cellvpp.leases.terms import Token
+
+
+@dataclass
+class _PendingCall:
+    group: int
+    request: Request
+    respond: Callable[[Response], None]
+    submitted_s: float
+    was_sent: bool = False
+
+
+class Router:
+    """Answers every request exactly once, by `request_timeout_s` at the latest."""
+
+    def __init__(self, settings: NodeSettings, scheduler: Scheduler, outbox: Outbox) -> None:
+        self._settings = settings
+        self._scheduler = scheduler
+        self._outbox = outbox
+        self._call_numbers = itertools.count()
+        self._calls: dict[tuple[int, int], _PendingCall] = {}
+        self._beacon: Beacon | None = None
+        self._beacon_received_s = 0.0
+
+    def submit(self, request: Request, respond: Callable[[Response], None]) -> None:
+        group = _find_group(self._settings.topology, request)
+        if isinstance(group, Refusal):
+            respond(group)
+            return
+        call_id = self._settings.boot_id, next(self._call_numbers)
+        self._calls[call_id] = _PendingCall(group, request, respond, self._scheduler.now_s)
+        self._send_until_answered(call_id)
+
+    def handle_reply(self, reply: Reply) -> None:
+        if call := self._calls.pop(reply.call_id, None):
+            call.respond(reply.response)
+
+    def handle_beacon(self, beacon: Beacon) -> None:
+        previous = self._beacon
+        if previous and (beacon.epoch, beacon.token) <= (previous.epoch, previous.token):
+            return
+        self._beacon, self._beacon_received_s = beacon, self._scheduler.now_s
+        if not previous or beacon.epoch > previous.epoch:
+            self.handle_new_head(DISPATCHER_GROUP)
+
+    def handle_new_head(self, group: int) -> None:
+        for call_id, call in self._calls.items():
+            if call.group == group:
+                self._send(call_id, call)
+
+    def _send_until_answered(self, call_id: tuple[int, int]) -> None:
+        call, timing, now_s = self._calls.get(call_id), self._settings.timing, self._scheduler.now_s
+        if call is None:
+            return
+        deadline_s = call.submitted_s + timing.request_timeout_s
+        if now_s >= deadline_s:
+            self._calls.pop(call_id).respond(_describe_timeout(call))
+            return
+        self._send(call_id, call)
+        retry_at_s = min(now_s + timing.retry_s, deadline_s)
+        self._scheduler.call_at(retry_at_s, None, lambda: self._send_until_answered(call_id))
+
+    def _send(self, call_id: tuple[int, int], call: _PendingCall) -> None:
+        posted = self._convert_to_dispatcher_time(call.submitted_s)
+        if self._outbox.get_head(call.group) is None:
+            return
+        if posted or not isinstance(call.request, PostTarget):
+            call.was_sent = True
+            node_id = self._settings.node_id
+            self._outbox.send_to_head(Call(call.group, node_id, call_id, call.request, posted))
+
+    def _convert_to_dispatcher_time(self, time_s: float) -> Token | None:
+        """Return a lower bound, so that a delay on the way can only shorten a target's life."""
+        if self._beacon is None:
+            return None
+        elapsed_s, ratio = (
+            time_s - self._beacon_received_s,
+            self._settings.timing.margins.rate_ratio,
+        )
+        boot_id, beacon_s = self._beacon.token
+        return Token(boot_id, beacon_s + min(elapsed_s / ratio, elapsed_s * ratio))
+
+
+def _find_group(topology: Topology, request: Request) -> int | Refusal:
+    last_shard = topology.shards[-1]
+    match request:
+        case GetFeeder(index) | DerateFeeder(index):
+            shard, name, count = (
+                topology.find_shard("feeders", index),
+                "feeder",
+                last_shard.feeders.stop,
+            )
+        case GetCell(index):
+            shard, name, count = topology.find_shard("cells", index), "cell", last_shard.cells.stop
+        case GetHome(index):
+            shard, name, count = topology.find_shard("homes", index), "home", last_shard.homes.stop
+        case _:
+            return DISPATCHER_GROUP
+    if shard is None:
+        return Refusal("not_found", f"there is no {name} {index}: ids run from 0 to {count - 1}")
+    return shard.feeder_group if name == "feeder" else shard.cell_group
+
+
+def _describe_timeout(call: _PendingCall) -> Refusal:
+    group = f"{get_role(call.group)} group {call.group}"
+    if call.was_sent and isinstance(call.request, PostTarget | DerateFeeder):
+        return Refusal("outcome_unknown", f"{group} did not answer; send the same request again")
+    return Refusal("unavailable", f"{group} has no head that this node can reach")

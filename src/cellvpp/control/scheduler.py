@@ -1,0 +1,64 @@
+"""A node's timers and background tasks, without a clock of their own."""
+
+import heapq
+import itertools
+import math
+from collections import deque
+from collections.abc import Callable, Iterator
+from typing import Final
+
+# A task does about a millisecond of work between yields.
+Task = Iterator[None]
+
+# Background work waits this long after a dispatch starts, at most once per period.
+_PAUSE_S: Final = 0.03
+_PAUSE_PERIOD_S: Final = 0.1
+
+
+class Scheduler:
+    """Each timer and task belongs to a group, and is cancelled when the node stops heading it."""
+
+    def __init__(self, now_s: float) -> None:
+        self.now_s = now_s
+        self._timers: list[tuple[float, int, int | None, Callable[[], None]]] = []
+        self._timer_ids = itertools.count()
+        self._tasks: deque[tuple[int, Task]] = deque()
+        self._paused_at_s = -math.inf
+
+    def call_at(self, time_s: float, group: int | None, callback: Callable[[], None]) -> None:
+        heapq.heappush(self._timers, (time_s, next(self._timer_ids), group, callback))
+
+    def start_task(self, group: int, task: Task) -> None:
+        self._tasks.append((group, task))
+
+    def cancel_group(self, group: int) -> None:
+        self._timers = sorted(timer for timer in self._timers if timer[2] != group)
+        self._tasks = deque(task for task in self._tasks if task[0] != group)
+
+    def pause_tasks(self) -> None:
+        """Keep the thread free for a dispatch that is passing through this node."""
+        if self.now_s > self._paused_at_s + _PAUSE_PERIOD_S:
+            self._paused_at_s = self.now_s
+
+    def fire_timers(self) -> None:
+        while self._timers and self._timers[0][0] <= self.now_s:
+            heapq.heappop(self._timers)[3]()
+
+    def run_slice(self) -> None:
+        """Advance the task that has waited longest to its next yield."""
+        if self.has_ready_task:
+            group, task = self._tasks.popleft()
+            if next(task, StopIteration) is None:
+                self._tasks.append((group, task))
+
+    @property
+    def has_ready_task(self) -> bool:
+        return bool(self._tasks) and self.now_s >= self._paused_at_s + _PAUSE_S
+
+    @property
+    def wake_at_s(self) -> float:
+        """The time of the next timer, or of the end of a pause that holds tasks back."""
+        timer_s = self._timers[0][0] if self._timers else math.inf
+        if self._tasks and not self.has_ready_task:
+            return min(timer_s, self._paused_at_s + _PAUSE_S)
+        return timer_s

@@ -1,0 +1,58 @@
+"""How shares pass from a head to the one below it without outliving their target."""
+
+from typing import NamedTuple
+
+from cellvpp.arrays import BoolArray, Int64Array
+from cellvpp.control.context import HeadContext
+from cellvpp.control.messages import Shares, Summary
+from cellvpp.leases.terms import LeaseRequest
+
+
+class Deadlines(NamedTuple):
+    """A dispatch's deadlines on the local clock."""
+
+    start_s: float  # the report's cutoff: no share is passed on or actuated after it
+    expiry_s: float  # the end of the target's validity
+
+
+def read_deadlines(context: HeadContext, message: Shares) -> Deadlines | None:
+    """Return the deadlines of `message`, or None if it is late or was meant for another head."""
+    token_s = message.token.time_s
+    deadlines = Deadlines(token_s + message.start_within_s, token_s + message.duration_s)
+    is_current = context.is_own_token(message.token) and context.now_s <= deadlines.start_s
+    return deadlines if is_current else None
+
+
+class ShareLink:
+    """Holds the newest token of the head of one group below."""
+
+    def __init__(self, context: HeadContext, group: int) -> None:
+        self._context = context
+        self._group = group
+        self.epoch = 0
+        self.request: LeaseRequest | None = None
+
+    def accept_summary(self, summary: Summary) -> bool:
+        """Take the token of `summary` and return True, unless a newer summary came before it."""
+        if self.request and (summary.epoch, summary.token) < (self.epoch, self.request.token):
+            return False
+        self.epoch = summary.epoch
+        self.request = LeaseRequest(summary.token, self._context.now_s)
+        return True
+
+    def send_shares(
+        self, sequence: int, deadlines: Deadlines, present: BoolArray, share_w: Int64Array
+    ) -> None:
+        if self.request:
+            margins = self._context.timing.margins
+            self._context.send_to_head(
+                Shares(
+                    self._group,
+                    sequence,
+                    self.request.token,
+                    margins.compute_duration_s(self.request, deadlines.start_s),
+                    margins.compute_duration_s(self.request, deadlines.expiry_s),
+                    present,
+                    share_w,
+                )
+            )

@@ -1,0 +1,76 @@
+"""One slot per child for its newest offer, so that nothing queues however fast offers change."""
+
+import numpy as np
+
+from cellvpp.arrays import BoolArray, Int64Array
+from cellvpp.market import offers as column
+from cellvpp.market.offers import DOWN, UP, Offers, create_offers
+from cellvpp.market.silence import SilenceTimeline, estimate_silent_change
+
+
+class OfferBoard:
+    """A feeder's view of its cells, or the dispatcher's view of the feeders."""
+
+    def __init__(
+        self, cell_counts: Int64Array, validity_s: float, timeline: SilenceTimeline
+    ) -> None:
+        child_count = len(cell_counts)
+        self._cell_counts = cell_counts
+        self._validity_s = validity_s
+        self._timeline = timeline
+        self._offers = create_offers(child_count)
+        self._received_s = np.full(child_count, -np.inf)
+        self._valid_until_s = np.full(child_count, -np.inf)
+        self._requested_w = np.zeros(child_count, np.int64)
+        self._confirmed_w = np.zeros(child_count, np.int64)
+
+    def post(self, children: slice, offers: Offers, is_offering: BoolArray, now_s: float) -> None:
+        """Replace the offers of the marked children, and treat the others in range as silent."""
+        self._offers.available_w[children][is_offering] = offers.available_w[is_offering]
+        self._offers.totals[children][is_offering] = offers.totals[is_offering]
+        self._received_s[children][is_offering] = now_s
+        self._valid_until_s[children] = np.where(is_offering, now_s + self._validity_s, -np.inf)
+
+    def withdraw(self, children: slice) -> None:
+        """Treat `children` as silent until they post again."""
+        self._valid_until_s[children] = -np.inf
+
+    def record_shares(self, share_w: Int64Array, is_addressed: BoolArray) -> None:
+        """Note what children were asked for, in case they fall silent."""
+        np.copyto(self._requested_w, share_w, where=is_addressed)
+
+    def record_delivery(self, delivered_w: Int64Array, has_answered: BoolArray) -> None:
+        """Note what children confirmed, in case they fall silent."""
+        np.copyto(self._confirmed_w, delivered_w, where=has_answered)
+
+    def check_validity(self, now_s: float) -> BoolArray:
+        return self._valid_until_s > now_s
+
+    def get_offers(self, now_s: float) -> Offers:
+        """Return the valid offers, with an estimate in place of each silent child's."""
+        is_valid = self.check_validity(now_s)
+        if is_valid.all():
+            return self._offers
+        available_w, totals = self._offers.available_w.copy(), self._offers.totals.copy()
+        totals[~is_valid] = self._estimate_totals(~is_valid, now_s)
+        available_w[~is_valid] = 0
+        return Offers(available_w, totals)
+
+    def _estimate_totals(self, is_silent: BoolArray, now_s: float) -> Int64Array:
+        totals = self._offers.totals[is_silent]
+        lost_w = self._offers.available_w[is_silent].sum(axis=2)
+        change = estimate_silent_change(
+            now_s - self._received_s[is_silent],
+            (self._requested_w[is_silent], self._confirmed_w[is_silent]),
+            totals[:, column.LAPSE_CHANGE_W] + totals[:, column.FALLBACK_W],
+            self._timeline,
+        )
+        estimate = np.zeros_like(totals)
+        estimate[:, column.BASELINE_W] = totals[:, column.BASELINE_W] + change.baseline_shift_w
+        estimate[:, column.FALLBACK_W] = change.fallback_w
+        estimate[:, column.SILENT_LOW_W] = change.low_w
+        estimate[:, column.SILENT_HIGH_W] = change.high_w
+        estimate[:, column.LOST_UP_W] = totals[:, column.LOST_UP_W] + lost_w[:, UP]
+        estimate[:, column.LOST_DOWN_W] = totals[:, column.LOST_DOWN_W] + lost_w[:, DOWN]
+        estimate[:, column.UNAVAILABLE_CELL_COUNT] = self._cell_counts[is_silent]
+        return estimate

@@ -1,0 +1,122 @@
+"""What each device can offer inside its home's envelope, and the sums for each cell."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from cellvpp.arrays import (
+    EXPORT,
+    IMPORT,
+    KIND_COUNT,
+    MAX_HOME_POWER_W,
+    BoolArray,
+    Int16Array,
+    Int32Array,
+)
+from cellvpp.compiler import kernel
+from cellvpp.market.devices import DeviceRanges, DeviceTable
+from cellvpp.market.home import clip_change, clip_to_envelope
+from cellvpp.market.offers import BASELINE_W, DOWN, LAPSE_CHANGE_W, LEASED_HOME_COUNT, UP, Offers
+
+
+class HomeLimits(NamedTuple):
+    """The homes' side of the offer computation."""
+
+    is_offering: BoolArray  # (homes,) reachable and leased
+    load_w: Int16Array  # (homes,)
+    limits_w: Int32Array  # (2, homes)
+    default_limits_w: Int32Array  # (2, homes)
+
+
+class Flexibility(NamedTuple):
+    """Per-device and per-home results. A home that does not offer keeps its last home values."""
+
+    device_w: Int16Array  # (2, devices) magnitudes, up and down from the baseline
+    baseline_w: Int32Array  # (homes,) net export
+    lapse_change_w: Int32Array  # (homes,) the change in export if its lease lapsed
+
+
+def create_flexibility(table: DeviceTable) -> Flexibility:
+    home_count = table.home_start[-1]
+    return Flexibility(
+        np.zeros((2, len(table.home)), np.int16),
+        np.zeros(home_count, np.int32),
+        np.zeros(home_count, np.int32),
+    )
+
+
+@kernel
+def compute_flexibility(
+    table: DeviceTable, powers: DeviceRanges, homes: HomeLimits, result: Flexibility, offers: Offers
+) -> None:
+    """Fill `result`, and the available power and home totals of `offers`.
+
+    With S the sum of a home's preferred powers, its baseline is B = clip(S, -import, export +
+    load). Its devices take up B - S in merit order. Then, again in merit order, each offers what
+    it can of the room that is left between B and the two limits.
+    """
+    home_count = len(homes.load_w)
+    shift_w = np.zeros(home_count, np.int32)
+    up_room_w = np.empty(home_count, np.int32)
+    down_room_w = np.empty(home_count, np.int32)
+    for device in range(len(table.home)):
+        shift_w[np.uint32(table.home[device])] -= powers.preferred_w[device]
+    _compute_baselines(table.home_start, homes, (shift_w, up_room_w, down_room_w), result, offers)
+
+    device_up_w, device_down_w = result.device_w[UP], result.device_w[DOWN]
+    for band in range(len(table.band_start) - 1):
+        band_up_w = band_down_w = 0
+        for device in range(
+            np.uint32(table.band_start[band]), np.uint32(table.band_start[band + 1])
+        ):
+            home = np.uint32(table.home[device])
+            minimum_w, maximum_w = powers.minimum_w[device], powers.maximum_w[device]
+            step_w = clip_change(shift_w[home], powers.preferred_w[device], minimum_w, maximum_w)
+            power_w = powers.preferred_w[device] + step_w
+            up_w = clip_change(up_room_w[home], power_w, minimum_w, maximum_w)
+            down_w = -clip_change(-down_room_w[home], power_w, minimum_w, maximum_w)
+            shift_w[home] -= step_w
+            up_room_w[home] -= up_w
+            down_room_w[home] -= down_w
+            device_up_w[device], device_down_w[device] = up_w, down_w
+            band_up_w += up_w
+            band_down_w += down_w
+        offers.available_w[band // KIND_COUNT, UP, band % KIND_COUNT] = band_up_w
+        offers.available_w[band // KIND_COUNT, DOWN, band % KIND_COUNT] = band_down_w
+
+
+@kernel
+def _compute_baselines(
+    home_start: Int32Array,
+    homes: HomeLimits,
+    work: tuple[Int32Array, Int32Array, Int32Array],
+    result: Flexibility,
+    offers: Offers,
+) -> None:
+    """Turn `work` = (-S, unset, unset) into (B - S, room above B, room below B)."""
+    shift_w, up_room_w, down_room_w = work
+    export_w, import_w = homes.limits_w[EXPORT], homes.limits_w[IMPORT]
+    default_export_w = homes.default_limits_w[EXPORT]
+    default_import_w = homes.default_limits_w[IMPORT]
+    for cell in range(len(home_start) - 1):
+        cell_baseline_w = cell_lapse_change_w = leased_count = 0
+        for home in range(np.uint32(home_start[cell]), np.uint32(home_start[cell + 1])):
+            if homes.is_offering[home]:
+                preferred_w, load_w = -shift_w[home], homes.load_w[home]
+                power_w = clip_to_envelope(preferred_w, load_w, export_w[home], import_w[home])
+                lapsed_w = clip_to_envelope(
+                    preferred_w, load_w, default_export_w[home], default_import_w[home]
+                )
+                shift_w[home] += power_w
+                up_room_w[home] = min(export_w[home] + load_w - power_w, MAX_HOME_POWER_W)
+                down_room_w[home] = min(power_w + import_w[home], MAX_HOME_POWER_W)
+                result.baseline_w[home] = power_w - load_w
+                result.lapse_change_w[home] = lapsed_w - power_w
+                cell_lapse_change_w += lapsed_w - power_w
+                leased_count += 1
+            else:
+                up_room_w[home] = down_room_w[home] = 0
+            cell_baseline_w += result.baseline_w[home]
+        offers.totals[cell, BASELINE_W] = cell_baseline_w
+        offers.totals[cell, LAPSE_CHANGE_W] = cell_lapse_change_w
+        offers.totals[cell, LEASED_HOME_COUNT] = leased_count

@@ -1,0 +1,50 @@
+"""What a cell or a feeder offers, as columns that add exactly from one tier to the next."""
+
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from cellvpp.arrays import KIND_COUNT, Int32Array, Int64Array
+
+UP: Final = 0  # more export
+DOWN: Final = 1
+
+BAND_NAMES: Final = ("battery", "ev_charger", "solar")
+
+# Columns of `Offers.totals`.
+BASELINE_W: Final = 0  # net export without a dispatch
+LAPSE_CHANGE_W: Final = 1  # how export would change if the offering homes fell to their defaults
+FALLBACK_W: Final = 2  # how export has changed through leases that have lapsed
+SILENT_LOW_W: Final = 3  # the range of the change that silent homes make
+SILENT_HIGH_W: Final = 4
+LOST_UP_W: Final = 5  # what silent cells last offered
+LOST_DOWN_W: Final = 6
+STORED_WH: Final = 7
+STORABLE_WH: Final = 8
+LEASED_HOME_COUNT: Final = 9
+UNAVAILABLE_CELL_COUNT: Final = 10
+TOTAL_COUNT: Final = 11
+
+
+class Offers(NamedTuple):
+    """The offers of a range of cells or feeders."""
+
+    available_w: Int64Array  # (offers, 2, KIND_COUNT) magnitudes, up and down, by price band
+    totals: Int64Array  # (offers, TOTAL_COUNT)
+
+
+def create_offers(offer_count: int) -> Offers:
+    """Return offers of nothing."""
+    return Offers(
+        np.zeros((offer_count, 2, KIND_COUNT), np.int64),
+        np.zeros((offer_count, TOTAL_COUNT), np.int64),
+    )
+
+
+def sum_by_parent(values: Int64Array, child_start: Int32Array) -> Int64Array:
+    """Sum the rows of each parent's children. Every parent has at least one child."""
+    return np.add.reduceat(values, child_start[:-1])
+
+
+def get_direction(change_w: float) -> int:
+    return UP if change_w > 0 else DOWN

@@ -1,0 +1,53 @@
+"""The last step of a dispatch: from each cell's share to a setpoint per device."""
+
+import numpy as np
+
+from cellvpp.arrays import KIND_COUNT, Int16Array, Int32Array, Int64Array
+from cellvpp.compiler import kernel
+from cellvpp.market.offers import DOWN, UP
+
+
+@kernel
+def compute_setpoints(
+    share_w: Int64Array, available_w: Int64Array, band_start: Int32Array, flexibility_w: Int16Array
+) -> Int16Array:
+    """Divide each cell's share among its devices: cheapest band first, pro rata in a band.
+
+    `share_w` has shape (cells,) and `flexibility_w` (2, devices). `available_w`, of shape
+    (cells, 2, KIND_COUNT), holds the sums of `flexibility_w`. A cell's setpoints sum exactly to
+    its share, or to everything on offer if that is less.
+    """
+    change_w = np.zeros(flexibility_w.shape[1], np.int16)
+    for cell in range(len(share_w)):
+        direction, sign = (UP, 1) if share_w[cell] > 0 else (DOWN, -1)
+        remaining_w = abs(share_w[cell])
+        for band in range(KIND_COUNT):
+            offered_w = available_w[cell, direction, band]
+            taken_w = min(remaining_w, offered_w)
+            if taken_w:
+                index = cell * KIND_COUNT + band
+                start, stop = band_start[index], band_start[index + 1]
+                band_w = flexibility_w[direction][start:stop]
+                _divide_pro_rata(taken_w, offered_w, sign, band_w, change_w[start:stop])
+                remaining_w -= taken_w
+    return change_w
+
+
+@kernel
+def _divide_pro_rata(
+    taken_w: int, offered_w: int, sign: int, flexibility_w: Int16Array, change_w: Int16Array
+) -> None:
+    """Round each part down in fixed point, which vectorises, then hand out the watts left over."""
+    fraction = np.int32((taken_w << 16) // offered_w)
+    assigned_w = 0
+    for device in range(len(change_w)):
+        part_w = np.int32(flexibility_w[device] * fraction) >> 16
+        change_w[device] = sign * part_w
+        assigned_w += part_w
+    while assigned_w < taken_w:
+        for device in range(len(change_w)):
+            if assigned_w == taken_w:
+                break
+            has_room = abs(change_w[device]) < flexibility_w[device]
+            change_w[device] += sign * has_room
+            assigned_w += has_room

@@ -1,0 +1,42 @@
+"""How far a dispatch fell short of its target or passed it, given the range of silent homes."""
+
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from cellvpp.arrays import Int64Array
+from cellvpp.market.offers import SILENT_HIGH_W, SILENT_LOW_W
+
+
+class Deviation(NamedTuple):
+    """Magnitudes. Each assumes the end of the silent range that makes it larger."""
+
+    shortfall_w: int
+    overshoot_w: int
+
+
+def choose_silent_change_w(target_w: int, totals: Int64Array) -> int:
+    """Return the end of the silent range that lies furthest in the direction of `target_w`."""
+    low_w, high_w = int(totals[SILENT_LOW_W]), int(totals[SILENT_HIGH_W])
+    if target_w == 0:
+        return (low_w + high_w) // 2
+    return high_w if target_w > 0 else low_w
+
+
+def compute_deviation(target_w: int, delivered_w: int, totals: Int64Array) -> Deviation:
+    most_w = delivered_w + choose_silent_change_w(target_w, totals)
+    if target_w == 0:
+        return Deviation(0, abs(most_w))
+    least_w = delivered_w + choose_silent_change_w(-target_w, totals)
+    sign = 1 if target_w > 0 else -1
+    return Deviation(max(sign * (target_w - least_w), 0), max(sign * (most_w - target_w), 0))
+
+
+def attribute_shortfall(
+    shortfall_w: int, limits_w: Mapping[str, int], other_cause: str
+) -> dict[str, int]:
+    """Give each cause in turn at most its limit, and `other_cause` what remains."""
+    parts_w = {}
+    for cause, limit_w in limits_w.items():
+        parts_w[cause] = min(max(limit_w, 0), shortfall_w)
+        shortfall_w -= parts_w[cause]
+    return parts_w | {other_cause: shortfall_w}
