@@ -17,7 +17,6 @@ from cellvpp.arrays import EV_CHARGER, SOLAR, Float32Array, Int32Array, Int64Arr
 from cellvpp.errors import InputError
 from cellvpp.grid.model import Layout
 
-
 Count = Annotated[int, msgspec.Meta(ge=1)]
 Fraction = Annotated[float, msgspec.Meta(ge=0, le=1)]
 Seconds = Annotated[float, msgspec.Meta(ge=0, le=sys.float_info.max)]

@@ -1,0 +1,193 @@
+"""Runs the field-side checkers over one shard, and turns their findings into records."""
+
+from collections.abc import Callable, Iterator
+
+import numpy as np
+
+from cellvpp.arrays import BoolArray, Float32Array, Int16Array, Int32Array, Int64Array
+from cellvpp.audit import records
+from cellvpp.audit.binding import find_binding_elements
+from cellvpp.audit.curtailment import CurtailmentMeter
+from cellvpp.audit.dispatches import DispatchObserver
+from cellvpp.audit.leases import LeaseChecker
+from cellvpp.audit.power_flow import PowerFlow, Solution, split_into_slices
+from cellvpp.audit.recorder import Recorder
+from cellvpp.audit.tracking import TrackingMeter
+from cellvpp.audit.true_state import ControllerState, HomePowers
+from cellvpp.audit.voltage import NetworkLimits, VoltageChecker
+from cellvpp.audit.worst_case import iterate_corners
+from cellvpp.compiler import kernel
+from cellvpp.control.gateway_protocol import Setpoints
+from cellvpp.control.timing import Timing
+from cellvpp.grid.model import Grid
+from cellvpp.market.devices import DeviceTable
+
+
+class FieldAudit:
+    def __init__(
+        self,
+        grid: Grid,
+        devices: DeviceTable,
+        limits: NetworkLimits,
+        timing: Timing,
+        powers: HomePowers,
+        state: ControllerState,
+        recorder: Recorder,
+    ) -> None:
+        self._grid, self._limits, self._recorder = grid, limits, recorder
+        self._powers, self._state = powers, state
+        self.leases = LeaseChecker(state.default_w, timing)
+        self.voltages = VoltageChecker(grid, limits)
+        self.curtailment = CurtailmentMeter(grid.lv.connection_start)
+        self.dispatches = DispatchObserver(devices, recorder)
+        self._tracking = TrackingMeter(powers, state, timing)
+        self._is_impaired = np.zeros(grid.home_count, np.bool_)
+        self._rating_factor = np.zeros(grid.feeder_count, np.float32)
+        self._corner_voltages = VoltageChecker(grid, limits)
+        self._feeder_home_start = grid.lv.connection_start[grid.mv.connection_start]
+        self._slices = split_into_slices(grid)
+        self._previous_held_w = np.full_like(state.held_w, -1)
+        self._held_sums_w = np.full((2, grid.feeder_count), -1)
+        self._unchecked_held_w: Int16Array | None = None
+
+    def set_link_faults(self, is_cut_off: BoolArray, is_impaired: BoolArray) -> None:
+        """Say which homes the scenario has cut off, and whose links it has impaired at all."""
+        self._tracking.is_cut_off, self._is_impaired = is_cut_off, is_impaired
+        self.dispatches.set_impaired_homes(is_impaired)
+
+    def check_homes(self, now_s: float) -> None:
+        for fault, count in self.leases.check_homes(self._powers, self._state, now_s).items():
+            self._record_violation("expired_lease", count, f"{count} homes {fault}")
+
+    def check_setpoint_order(self, frame: Setpoints, is_accepted: BoolArray) -> None:
+        count = self.leases.observe_setpoints(frame, is_accepted)
+        detail = f"{count} homes applied sequence {frame.lease_id.sequence} after a higher one"
+        self._record_violation("dispatch_order", count, detail)
+
+    def check_voltages(self, solution: Solution, feeders: range, source_pu: Float32Array) -> None:
+        finding = self.voltages.check_feeders(solution.extremes_pu, feeders, source_pu)
+        self._record_violation("voltage", *finding)
+
+    def observe_held_envelopes(self) -> None:
+        """Record the sums if they changed, and keep the envelopes for a check if any grew."""
+        held_w = self._state.held_w.copy()
+        if (held_w > self._previous_held_w).any():
+            unchecked_w = self._unchecked_held_w
+            self._unchecked_held_w = (
+                held_w if unchecked_w is None else np.maximum(unchecked_w, held_w)
+            )
+        self._previous_held_w = held_w
+        sums_w = _sum_by_feeder(held_w, self._feeder_home_start)
+        if (sums_w != self._held_sums_w).any():
+            self._held_sums_w = sums_w
+            header = self._recorder.create_header()
+            self._recorder.append(records.HeldEnvelopes(*header, self._grid.first_feeder, sums_w))
+
+    def start_worst_case_check(self) -> Iterator[None] | None:
+        """Return a job that checks the envelopes that have grown since the previous call.
+
+        It checks their elementwise maximum, so call this at least once per round of leases.
+        """
+        held_w, self._unchecked_held_w = self._unchecked_held_w, None
+        return None if held_w is None else self._check_corners(held_w)
+
+    def record_lapses(self, has_lapsed: BoolArray) -> None:
+        forced_count = int(np.count_nonzero(has_lapsed & self._is_impaired))
+        unforced_count = int(np.count_nonzero(has_lapsed)) - forced_count
+        header = self._recorder.create_header()
+        self._recorder.append(records.Lapses(*header, forced_count, unforced_count))
+
+    def record_ratings(self, rating_factor: Float32Array) -> None:
+        if np.array_equal(rating_factor, self._rating_factor):
+            return
+        mv, self._rating_factor = self._grid.mv, rating_factor
+        exit_va = mv.rating_va * (mv.parent < 0) * mv.resistance_pu.shape[1]
+        rating_w = np.add.reduceat(exit_va, mv.bus_start[:-1], dtype=np.float64)
+        self._recorder.append(
+            records.FeederRatings(
+                *self._recorder.create_header(),
+                first_feeder=self._grid.first_feeder,
+                rating_w=np.where(self._limits.thermal_limits, rating_w, np.inf),
+                rating_factor=rating_factor,
+                default_w=_sum_by_feeder(self._state.default_w, self._feeder_home_start),
+            )
+        )
+
+    def record_interval(self, interval: int, devices: records.DeviceTotals) -> None:
+        shard, time_s = self._recorder.create_header()
+        sequence = self.dispatches.sequence
+        tracking = self._tracking.measure_interval(sequence, self.dispatches.confirmed_w, time_s)
+        range_pu = self.voltages.pop_recent_range_pu()
+        self._recorder.append(
+            records.IntervalSample(shard, time_s, interval, sequence, tracking, devices, *range_pu)
+        )
+
+    def record_feeder(self, feeder: int, source_pu: Float32Array) -> None:
+        powers, state = self._powers, self._state
+        homes = slice(*self._feeder_home_start[feeder : feeder + 2])
+        self._recorder.append(
+            records.FeederSample(
+                *self._recorder.create_header(),
+                feeder=int(self._grid.first_feeder + feeder),
+                is_leased=state.is_leased[homes].copy(),
+                limits_w=state.held_w[:, homes].copy(),
+                load_w=powers.load_w[homes].copy(),
+                preferred_w=powers.preferred_w[:, homes].copy(),
+                minimum_w=powers.minimum_w[:, homes].copy(),
+                maximum_w=powers.maximum_w[:, homes].copy(),
+                power_w=powers.actual_w[:, homes].copy(),
+                source_voltage_pu=float(source_pu[feeder]),
+            )
+        )
+
+    def record_summary(self, get_bus_name: Callable[[int, int], str]) -> None:
+        grid, meter = self._grid, self.curtailment
+        export_corner = next(iterate_corners(grid, self._limits, self._state.held_w))
+        solution = PowerFlow(grid).solve_feeders(export_corner, range(grid.feeder_count))
+        starts = grid.lv.connection_start[:-1]
+        homes = meter.find_most_curtailed_homes()
+        self._recorder.append(
+            records.CellSummary(
+                *self._recorder.create_header(),
+                first_cell=grid.first_cell,
+                voltage_min_pu=self.voltages.minimum_pu.copy(),
+                voltage_max_pu=self.voltages.maximum_pu.copy(),
+                solar_available_wh=np.add.reduceat(meter.available_wh, starts, dtype=np.float64),
+                curtailed_wh=np.add.reduceat(meter.curtailed_wh, starts, dtype=np.float64),
+                most_curtailed_home=homes + np.int32(grid.first_home),
+                most_curtailed_wh=meter.curtailed_wh[homes],
+                binding_element=find_binding_elements(grid, self._limits, solution, get_bus_name),
+                curtailment_histogram=meter.compute_histogram(),
+                worst_case_min_pu=float(self._corner_voltages.minimum_pu.min()),
+                worst_case_max_pu=float(self._corner_voltages.maximum_pu.max()),
+                excused_voltage_count=self.voltages.excused_count,
+            )
+        )
+
+    def _check_corners(self, held_w: Int16Array) -> Iterator[None]:
+        for corner in iterate_corners(self._grid, self._limits, held_w):
+            power_flow = PowerFlow(self._grid)
+            for feeders in self._slices:
+                extremes_pu = power_flow.solve_feeders(corner, feeders).extremes_pu
+                count, detail = self._corner_voltages.check_feeders(
+                    extremes_pu, feeders, corner.source_pu
+                )
+                self._record_violation("voltage", count, f"worst case of held envelopes: {detail}")
+                yield
+
+    def _record_violation(self, kind: records.ViolationKind, count: int, detail: str) -> None:
+        if count:
+            header = self._recorder.create_header()
+            self._recorder.append(records.Violation(*header, kind, count, detail))
+
+
+@kernel
+def _sum_by_feeder(limits_w: Int16Array, home_start: Int32Array) -> Int64Array:
+    sums_w = np.empty((2, len(home_start) - 1), np.int64)
+    for direction in range(2):
+        for feeder in range(len(home_start) - 1):
+            total_w = 0
+            for home in range(np.uint32(home_start[feeder]), np.uint32(home_start[feeder + 1])):
+                total_w += limits_w[direction, home]
+            sums_w[direction, feeder] = total_w
+    return sums_w

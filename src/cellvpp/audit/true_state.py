@@ -1,0 +1,32 @@
+"""The state of a shard's homes. The simulator updates it in place, and the audit reads it."""
+
+from typing import NamedTuple
+
+from cellvpp.arrays import BoolArray, Int16Array
+from cellvpp.compiler import kernel
+
+
+class HomePowers(NamedTuple):
+    """Per-device arrays have shape (KIND_COUNT, homes), with 0 for an absent device."""
+
+    load_w: Int16Array  # (homes,) uncontrolled
+    preferred_w: Int16Array
+    minimum_w: Int16Array
+    maximum_w: Int16Array
+    actual_w: Int16Array
+
+
+class ControllerState(NamedTuple):
+    """What each home's controller acts on. Limits have shape (2, homes)."""
+
+    is_leased: BoolArray  # (homes,)
+    default_w: Int16Array
+    held_w: Int16Array  # the envelope while the lease is live, otherwise the default
+    applied_w: Int16Array  # above `held_w` while the devices settle
+    remembered_w: Int16Array  # the baseline's envelope: the last lease's, for a while after it
+    setpoint_w: Int16Array  # (KIND_COUNT, homes)
+
+
+@kernel
+def sum_devices(power_w: Int16Array, home: int) -> int:
+    return int(power_w[0, home] + power_w[1, home] + power_w[2, home])

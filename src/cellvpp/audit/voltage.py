@@ -1,0 +1,68 @@
+"""Checks voltages against the planning limits, and keeps each cell's extremes."""
+
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from cellvpp.arrays import Float32Array
+from cellvpp.audit.power_flow import MAXIMUM, MINIMUM
+from cellvpp.grid.model import Grid
+
+_SOLVER_TOLERANCE_PU: Final = 1e-4
+
+
+class NetworkLimits(NamedTuple):
+    """The limits to check, and the bounds within which the control system guarantees them."""
+
+    voltage_min_pu: float
+    voltage_max_pu: float
+    source_band_pu: Float32Array  # (2, feeders) minimum and maximum
+    load_bound_w: Float32Array  # (feeders,) per home, when every home of the feeder draws it
+    reactive_ratio: float  # var per watt of uncontrolled load
+    thermal_limits: bool
+
+
+class VoltageChecker:
+    def __init__(self, grid: Grid, limits: NetworkLimits) -> None:
+        self._grid = grid
+        self._limits = limits
+        self.minimum_pu = np.full(grid.cell_count, np.inf, np.float32)
+        self.maximum_pu = np.full(grid.cell_count, -np.inf, np.float32)
+        self.excused_count = 0
+        self._recent_pu = self._reported_pu = (np.inf, -np.inf)
+
+    def check_feeders(
+        self, extremes_pu: Float32Array, feeders: range, source_pu: Float32Array
+    ) -> tuple[int, str]:
+        """Return the number of cells of `feeders` that are beyond a limit, and the worst of them.
+
+        A cell whose source is outside the planning band counts in `excused_count` instead.
+        """
+        limits, cell_start = self._limits, self._grid.mv.connection_start
+        cells = slice(cell_start[feeders.start], cell_start[feeders.stop])
+        minimum_pu, maximum_pu = extremes_pu[MINIMUM, cells], extremes_pu[MAXIMUM, cells]
+        np.minimum(self.minimum_pu[cells], minimum_pu, out=self.minimum_pu[cells])
+        np.maximum(self.maximum_pu[cells], maximum_pu, out=self.maximum_pu[cells])
+        lowest_pu, highest_pu = float(minimum_pu.min()), float(maximum_pu.max())
+        self._recent_pu = (min(self._recent_pu[0], lowest_pu), max(self._recent_pu[1], highest_pu))
+        if limits.voltage_min_pu <= lowest_pu and highest_pu <= limits.voltage_max_pu:
+            return 0, ""
+
+        excess_pu = np.maximum(
+            limits.voltage_min_pu - minimum_pu, maximum_pu - limits.voltage_max_pu
+        )
+        is_beyond = ~(excess_pu <= _SOLVER_TOLERANCE_PU)  # true for NaN as well
+        is_in_band = np.isclose(source_pu.clip(*limits.source_band_pu), source_pu)
+        is_guaranteed = np.repeat(is_in_band, np.diff(cell_start))[cells]
+        self.excused_count += int(np.count_nonzero(is_beyond & ~is_guaranteed))
+        worst = int(np.where(is_guaranteed, excess_pu, -np.inf).argmax())
+        return int(np.count_nonzero(is_beyond & is_guaranteed)), (
+            f"cell {self._grid.first_cell + cells.start + worst} spans "
+            f"{minimum_pu[worst]:.4f} to {maximum_pu[worst]:.4f} pu"
+        )
+
+    def pop_recent_range_pu(self) -> tuple[float, float]:
+        """Return the range since the previous call, or the same again if nothing was checked."""
+        if self._recent_pu[0] < np.inf:
+            self._reported_pu, self._recent_pu = self._recent_pu, (np.inf, -np.inf)
+        return self._reported_pu

@@ -1,0 +1,123 @@
+"""How a home's controller turns its envelope and setpoints into device powers."""
+
+from typing import Final
+
+import numpy as np
+
+from cellvpp.arrays import (
+    EXPORT,
+    IMPORT,
+    MAX_HOME_POWER_W,
+    BoolArray,
+    Float32Array,
+    Int16Array,
+    Int32Array,
+)
+from cellvpp.audit.true_state import ControllerState, HomePowers, sum_devices
+from cellvpp.compiler import kernel
+from cellvpp.market.home import DevicePowers, clip_change, clip_to_envelope, shift_in_merit_order
+
+_DOWN: Final = 0
+_UP: Final = 1
+
+
+@kernel
+def _get_devices(power_w: Int16Array, home: int) -> DevicePowers:
+    return int(power_w[0, home] + 0), int(power_w[1, home] + 0), int(power_w[2, home] + 0)
+
+
+@kernel
+def _clip_total(power_w: Int16Array, load_w: Int16Array, limits_w: Int16Array, home: int) -> int:
+    total_w = sum_devices(power_w, home)
+    return clip_to_envelope(total_w, load_w[home], limits_w[EXPORT, home], limits_w[IMPORT, home])
+
+
+@kernel
+def actuate_devices(powers: HomePowers, state: ControllerState) -> None:
+    """Set `powers.actual_w` to the baseline plus the setpoints, inside the applied limits.
+
+    What a saturated device cannot take passes to the others in merit order.
+    """
+    for home in range(len(powers.load_w)):
+        envelope = (
+            powers.load_w[home],
+            state.applied_w[EXPORT, home],
+            state.applied_w[IMPORT, home],
+        )
+        minimum_w = _get_devices(powers.minimum_w, home)
+        battery_w, ev_charger_w, solar_w = _get_devices(powers.maximum_w, home)
+        # The import limit overrides the charging that a vehicle needs for its departure.
+        excess_w = max(-(battery_w + ev_charger_w + solar_w) - state.applied_w[IMPORT, home], 0)
+        maximum_w = (battery_w, ev_charger_w + excess_w, solar_w)
+
+        preferred_total_w = sum_devices(powers.preferred_w, home)
+        baseline_total_w = clip_to_envelope(preferred_total_w, *envelope)
+        battery_w, ev_charger_w, solar_w = shift_in_merit_order(
+            baseline_total_w - preferred_total_w,
+            _get_devices(powers.preferred_w, home),
+            minimum_w,
+            maximum_w,
+        )
+        setpoint_w = _get_devices(state.setpoint_w, home)
+        battery_w += clip_change(setpoint_w[0], battery_w, minimum_w[0], maximum_w[0])
+        ev_charger_w += clip_change(setpoint_w[1], ev_charger_w, minimum_w[1], maximum_w[1])
+        solar_w += clip_change(setpoint_w[2], solar_w, minimum_w[2], maximum_w[2])
+        total_w = clip_to_envelope(
+            baseline_total_w + sum_devices(state.setpoint_w, home), *envelope
+        )
+        powers.actual_w[0, home], powers.actual_w[1, home], powers.actual_w[2, home] = (
+            shift_in_merit_order(
+                total_w - (battery_w + ev_charger_w + solar_w),
+                (battery_w, ev_charger_w, solar_w),
+                minimum_w,
+                maximum_w,
+            )
+        )
+
+
+@kernel
+def compute_change_range(powers: HomePowers, state: ControllerState, range_w: Int16Array) -> None:
+    """Set the lowest and highest change, of shape (2, homes), that setpoints can achieve."""
+    for home in range(len(powers.load_w)):
+        baseline_w = _clip_total(powers.preferred_w, powers.load_w, state.held_w, home)
+        down_w = _clip_total(powers.minimum_w, powers.load_w, state.held_w, home) - baseline_w
+        up_w = _clip_total(powers.maximum_w, powers.load_w, state.held_w, home) - baseline_w
+        limit_w = MAX_HOME_POWER_W if state.is_leased[home] else 0
+        range_w[_DOWN, home], range_w[_UP, home] = max(down_w, -limit_w), min(up_w, limit_w)
+
+
+@kernel
+def confirm_setpoints(setpoint_w: Int16Array, range_w: Int16Array) -> Int16Array:
+    """Return the change, of shape (homes,), that `setpoint_w` achieves."""
+    confirmed_w = np.empty(range_w.shape[1], np.int16)
+    for home in range(len(confirmed_w)):
+        change_w = max(sum_devices(setpoint_w, home), range_w[_DOWN, home])
+        confirmed_w[home] = min(change_w, range_w[_UP, home])
+    return confirmed_w
+
+
+@kernel
+def compute_injections(powers: HomePowers, reactive_ratio: np.float32) -> Float32Array:
+    """Return each home's net active and reactive export, of shape (2, homes)."""
+    injections = np.empty((2, len(powers.load_w)), np.float32)
+    for home in range(len(powers.load_w)):
+        injections[0, home] = np.int32(sum_devices(powers.actual_w, home) - powers.load_w[home])
+        injections[1, home] = -reactive_ratio * np.float32(powers.load_w[home])
+    return injections
+
+
+@kernel
+def read_meters(
+    powers: HomePowers, state: ControllerState, home_start: Int32Array, is_reachable: BoolArray
+) -> Int32Array:
+    """Return the reachable homes' change from baseline and net export, of shape (2, cells)."""
+    sums_w = np.empty((2, len(home_start) - 1), np.int32)
+    for cell in range(len(home_start) - 1):
+        change_w = net_export_w = 0
+        for home in range(max(home_start[cell], 0), home_start[cell + 1]):
+            total_w = sum_devices(powers.actual_w, home)
+            baseline_w = _clip_total(powers.preferred_w, powers.load_w, state.remembered_w, home)
+            change_w += (total_w - baseline_w) * is_reachable[home]
+            net_export_w += (total_w - powers.load_w[home]) * is_reachable[home]
+        sums_w[0, cell], sums_w[1, cell] = change_w, net_export_w
+    return sums_w

@@ -1,0 +1,72 @@
+"""Home batteries: state of charge, conversion losses, the owner's reserve and self-consumption."""
+
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from cellvpp.arrays import BATTERY, SOLAR, Float32Array, Float64Array, Int32Array
+from cellvpp.audit.true_state import HomePowers
+from cellvpp.compiler import kernel
+from cellvpp.grid.model import Homes
+from cellvpp.simulator.fleet.daily import HOUR_S, interpolate_daily
+
+EFFICIENCY: Final = 0.95  # in each direction
+# Near full or near the reserve, power tapers to what could be sustained for this long.
+TAPER_S: Final = 300.0
+
+_INITIAL_CHARGE_BY_HOUR: Final = {0: 0.45, 6: 0.25, 8: 0.25, 10: 0.4, 12: 0.6, 16.5: 0.95, 20: 0.7}
+
+
+class Batteries(NamedTuple):
+    """Arrays of shape (batteries,)."""
+
+    home: Int32Array
+    rating_w: Float32Array
+    capacity_wh: Float32Array
+    reserve_wh: Float32Array
+    energy_wh: Float64Array
+
+
+def create_batteries(
+    homes: Homes, solar_time_s: float, generator: np.random.Generator
+) -> Batteries:
+    home = np.flatnonzero(homes.battery_w).astype(np.int32)
+    capacity_wh = homes.battery_wh[home].astype(np.float32)
+    reserve_wh = capacity_wh * generator.choice(np.float32([0.1, 0.2, 0.3]), len(home))
+    mean_charge = interpolate_daily(_INITIAL_CHARGE_BY_HOUR, solar_time_s)
+    charge = generator.beta(6 * mean_charge, 6 * (1 - mean_charge), len(home))
+    energy_wh = reserve_wh + charge * (capacity_wh - reserve_wh)
+    rating_w = homes.battery_w[home].astype(np.float32)
+    return Batteries(home, rating_w, capacity_wh, reserve_wh, energy_wh)
+
+
+@kernel
+def step_batteries(batteries: Batteries, powers: HomePowers, elapsed_s: float) -> None:
+    """Integrate the power over `elapsed_s`, then set each battery's range and preferred power."""
+    for battery in range(len(batteries.home)):
+        home = np.uint32(batteries.home[battery])
+        power_w = powers.actual_w[BATTERY, home]
+        drain_w = max(power_w * (1 / EFFICIENCY), power_w * EFFICIENCY)
+        energy_wh = batteries.energy_wh[battery] - drain_w * (min(elapsed_s, TAPER_S) / HOUR_S)
+        batteries.energy_wh[battery] = energy_wh
+        storable_wh = max(batteries.capacity_wh[battery] - energy_wh, 0.0)
+        usable_wh = max(energy_wh - batteries.reserve_wh[battery], 0.0) * EFFICIENCY
+        minimum_w = -int(min(batteries.rating_w[battery], storable_wh * (HOUR_S / TAPER_S)))
+        maximum_w = int(min(batteries.rating_w[battery], usable_wh * (HOUR_S / TAPER_S)))
+        deficit_w = powers.load_w[home] - powers.preferred_w[SOLAR, home]
+        powers.minimum_w[BATTERY, home] = minimum_w
+        powers.maximum_w[BATTERY, home] = maximum_w
+        powers.preferred_w[BATTERY, home] = min(max(deficit_w, minimum_w), maximum_w)
+
+
+@kernel
+def sum_energy_by_cell(batteries: Batteries, home_start: Int32Array) -> Int32Array:
+    """Return the energy above the reserves and the unused capacity, of shape (2, cells)."""
+    sums_wh = np.zeros((2, len(home_start) - 1), np.int32)
+    cell = 0
+    for battery in range(len(batteries.home)):
+        while batteries.home[battery] >= home_start[cell + 1]:
+            cell += 1
+        sums_wh[0, cell] += int(batteries.energy_wh[battery] - batteries.reserve_wh[battery])
+        sums_wh[1, cell] += int(batteries.capacity_wh[battery] - batteries.energy_wh[battery])
+    return sums_wh

@@ -1,0 +1,183 @@
+"""What the scenario's events impose on one shard at any scenario time."""
+
+from collections.abc import Sequence
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cellvpp.arrays import BoolArray, Float32Array, Int32Array
+from cellvpp.control.topology import Shard
+from cellvpp.grid.model import Layout
+from cellvpp.market.devices import DeviceTable
+from cellvpp.simulator import field_events
+from cellvpp.simulator.field_events import (
+    CloudEdge,
+    CutCells,
+    DerateFeeders,
+    EvSurge,
+    FieldEvent,
+    FieldLink,
+    RebootDevices,
+    SourceVoltage,
+)
+from cellvpp.simulator.fleet.link import Impairments
+from cellvpp.simulator.fleet.settings import FleetSettings
+
+# The share of `ramp_s` in which a cloud's edge passes over one cell.
+_EDGE_WIDTH: Final = 1 / 3
+
+# An event with the global indices of the cells, feeders or devices that it affects.
+Selection = tuple[FieldEvent, NDArray[np.integer]]
+
+
+def select_targets(event: FieldEvent, layout: Layout, seed: int) -> Selection:
+    match event:
+        case CloudEdge() | EvSurge():
+            return event, field_events.select_area(event, layout, seed)
+        case DerateFeeders() | SourceVoltage():
+            return event, field_events.select_feeders(event, layout, seed)
+        case CutCells() | FieldLink():
+            return event, field_events.select_cells(event, layout, seed)
+        case RebootDevices():
+            return event, field_events.select_devices(event, layout, seed)
+
+
+class Conditions:
+    def __init__(
+        self,
+        settings: FleetSettings,
+        selections: Sequence[Selection],
+        shard: Shard,
+        devices: DeviceTable,
+    ) -> None:
+        self._settings, self._shard, self._home_start = settings, shard, devices.home_start
+        self._clouds: list[tuple[CloudEdge, Int32Array, Float32Array]] = []
+        self._surges: list[tuple[EvSurge, Int32Array]] = []
+        self._source_steps: list[tuple[SourceVoltage, Int32Array]] = []
+        self._lossy_cells: list[tuple[FieldLink, Int32Array]] = []
+        self._cut_off_homes: list[tuple[FieldEvent, Int32Array]] = []
+        generator = np.random.default_rng([settings.seed, shard.cells.start, 1])
+        for event, indices in selections:
+            self._add_event(event, indices, devices, generator)
+
+    def _add_event(
+        self,
+        event: FieldEvent,
+        indices: NDArray[np.integer],
+        devices: DeviceTable,
+        generator: np.random.Generator,
+    ) -> None:
+        shard = self._shard
+        cells, ranks = _localise(indices, shard.cells)
+        match event:
+            case CloudEdge() if len(cells):
+                self._clouds.append((event, cells, ranks * (1 - _EDGE_WIDTH) * event.ramp_s))
+            case EvSurge() if len(cells):
+                self._surges.append((event, cells))
+            case SourceVoltage():
+                self._source_steps.append((event, _localise(indices, shard.feeders)[0]))
+            case CutCells() if len(cells):
+                self._cut_off_homes.append((event, self._list_homes(cells)))
+            case FieldLink() if len(cells):
+                homes = self._list_homes(cells)
+                self._lossy_cells.append((event, cells))
+                self._cut_off_homes.append(
+                    (event, homes[generator.random(len(homes)) < event.offline])
+                )
+            case RebootDevices():
+                first = self._settings.grid_source.layout.device_counts[: shard.cells.start].sum()
+                rebooted, _ = _localise(indices, range(first, first + shard.device_count))
+                self._cut_off_homes.append((event, np.unique(devices.home[rebooted])))
+
+    def list_transition_times_s(self) -> list[float]:
+        """Return the times at which anything but clouds and surges changes."""
+        recovery_s = self._settings.timing.envelope_lease_s
+        times_s = {
+            time_s
+            for event in self._settings.events
+            if not isinstance(event, CloudEdge | EvSurge)
+            for time_s in (event.at_s, event.end_s, event.end_s + recovery_s)
+        }
+        return sorted(times_s - {np.inf})
+
+    def compute_irradiance(self, time_s: float) -> Float32Array:
+        irradiance = np.ones(len(self._shard.cells), np.float32)
+        for event, cells, delay_s in self._clouds:
+            passage_s = max(_EDGE_WIDTH * event.ramp_s, 1e-6)
+            arrival = ((time_s - event.at_s - delay_s) / passage_s).clip(0, 1)
+            clearing = ((time_s - event.end_s - delay_s) / passage_s).clip(0, 1)
+            irradiance[cells] *= 1 - (1 - event.irradiance) * (arrival - clearing)
+        return irradiance
+
+    def compute_surge_fraction(self, time_s: float) -> Float32Array:
+        fraction = np.zeros(len(self._shard.cells), np.float32)
+        for event, cells in self._surges:
+            if event.is_active(time_s):
+                fraction[cells] += (time_s - event.at_s) / event.ramp_s if event.ramp_s else 1
+        return fraction
+
+    def compute_source_step_pu(self, time_s: float) -> Float32Array:
+        step_pu = np.zeros(len(self._shard.feeders), np.float32)
+        for event, feeders in self._source_steps:
+            step_pu[feeders] += event.step_pu * event.is_active(time_s)
+        return step_pu
+
+    def compute_rating_factor(self, time_s: float) -> Float32Array:
+        settings, feeders = self._settings, self._shard.feeders
+        return field_events.compute_rating_factors(
+            settings.events, settings.grid_source.layout, settings.seed, time_s
+        )[feeders.start : feeders.stop]
+
+    def compute_impairments(self, time_s: float) -> Impairments | None:
+        """Return None if every home's link is perfect."""
+        is_offline = np.zeros(len(self._shard.homes), np.bool_)
+        for event, homes in self._cut_off_homes:
+            if event.is_active(time_s) and getattr(event, "link", "devices") == "devices":
+                is_offline[homes] = True
+        loss, duplicate, max_delay_s = rates = np.zeros((3, len(self._shard.cells)), np.float32)
+        for link, cells in self._lossy_cells:
+            if link.is_active(time_s):
+                loss[cells] += (1 - loss[cells]) * link.loss
+                duplicate[cells] += (1 - duplicate[cells]) * link.duplicate
+                max_delay_s[cells] += link.delay_s
+        if is_offline.any() or rates.any():
+            return Impairments(self._home_start, is_offline, loss, duplicate, max_delay_s)
+        return None
+
+    def find_cut_off_homes(self, time_s: float) -> BoolArray:
+        """Mark the homes that are out of their head's reach, or were within the last lease."""
+        is_cut_off = np.zeros(len(self._shard.homes), np.bool_)
+        for event, homes in self._cut_off_homes:
+            is_cut_off[homes] |= self._is_recent(event, time_s)
+        return is_cut_off
+
+    def find_impaired_homes(self, time_s: float) -> BoolArray:
+        """Mark the homes that are cut off, and likewise those with a lossy link."""
+        is_impaired = self.find_cut_off_homes(time_s)
+        for event, cells in self._lossy_cells:
+            if (event.loss or event.delay_s) and self._is_recent(event, time_s):
+                is_impaired[self._list_homes(cells)] = True
+        return is_impaired
+
+    def list_reboots(self, time_s: float) -> list[Int32Array]:
+        return [
+            homes
+            for event, homes in self._cut_off_homes
+            if isinstance(event, RebootDevices) and event.at_s == time_s and len(homes)
+        ]
+
+    def _is_recent(self, event: FieldEvent, time_s: float) -> bool:
+        return event.at_s <= time_s < event.end_s + self._settings.timing.envelope_lease_s
+
+    def _list_homes(self, cells: Int32Array) -> Int32Array:
+        is_selected = np.zeros(len(self._shard.cells), np.bool_)
+        is_selected[cells] = True
+        return np.flatnonzero(np.repeat(is_selected, np.diff(self._home_start))).astype(np.int32)
+
+
+def _localise(indices: NDArray[np.integer], span: range) -> tuple[Int32Array, Float32Array]:
+    """Return the indices in `span`, counted from its start, and their positions from 0 to 1."""
+    positions = np.flatnonzero((indices >= span.start) & (indices < span.stop))
+    ranks = (positions / len(indices)).astype(np.float32)
+    return (indices[positions] - span.start).astype(np.int32), ranks

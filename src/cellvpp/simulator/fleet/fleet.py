@@ -1,0 +1,105 @@
+"""One gateway with the homes of whole shards: frames and time in, frames and records out."""
+
+import math
+from typing import NamedTuple
+
+from cellvpp.audit.recorder import Recorder
+from cellvpp.audit.records import FieldRecord
+from cellvpp.control.gateway_protocol import Envelopes, FieldFrame, HeadFrame, Setpoints
+from cellvpp.control.topology import Shard
+from cellvpp.errors import ProtocolError
+from cellvpp.simulator.fleet.conditions import select_targets
+from cellvpp.simulator.fleet.scheduler import Scheduler
+from cellvpp.simulator.fleet.settings import FleetSettings
+from cellvpp.simulator.fleet.shard import ShardSimulation
+from cellvpp.simulator.fleet.warm_up import compile_kernels
+
+
+class FleetOutput(NamedTuple):
+    frames: list[tuple[int, FieldFrame]]  # with the node to send each to
+    records: list[FieldRecord]
+    wake_at_s: float
+    has_background_work: bool
+
+
+class Fleet:
+    """Call `advance` after every other method, and again at `FleetOutput.wake_at_s`."""
+
+    def __init__(self, settings: FleetSettings, now_s: float) -> None:
+        compile_kernels()
+        self._scheduler = scheduler = Scheduler(float(now_s))
+        self._frames: list[tuple[int, FieldFrame]] = []
+        self._records: list[FieldRecord] = []
+        layout = settings.grid_source.layout
+        selections = [select_targets(event, layout, settings.seed) for event in settings.events]
+        self.simulations: dict[int, ShardSimulation] = {}  # by first cell
+        for shard in settings.shards:
+            recorder = Recorder(shard.id, scheduler.get_scenario_time_s, self._records.append)
+            self.simulations[shard.cells.start] = ShardSimulation(
+                settings, selections, shard, scheduler, recorder, self._send_frame
+            )
+            scheduler.run_all_jobs()
+
+    def start_scenario(self, origin_s: float) -> None:
+        """Start the time of day, the events and the samples at local time `origin_s`."""
+        self._scheduler.origin_s = origin_s
+        for simulation in self.simulations.values():
+            simulation.start_scenario()
+
+    def receive(self, node_id: int, frame: HeadFrame, now_s: float) -> None:
+        """Raise `ProtocolError` unless `frame` is well-formed and covers one of our shards."""
+        simulation = self.simulations.get(frame.first_cell)
+        if simulation is None or frame.cell_count != len(simulation.shard.cells):
+            raise ProtocolError(
+                f"first_cell = {frame.first_cell} and cell_count = {frame.cell_count} "
+                "match no shard of this gateway"
+            )
+        _check_frame(frame, simulation.shard)
+        self._scheduler.fire_timers(now_s)
+        simulation.gateway.receive_frame(node_id, frame)
+
+    def run_background(self, now_s: float) -> None:
+        """Run one slice of physics or auditing."""
+        self._scheduler.fire_timers(now_s)
+        self._scheduler.run_slice()
+
+    def record_summaries(self, now_s: float) -> None:
+        """Finish the pending checks, and record a `CellSummary` for each shard."""
+        self._scheduler.fire_timers(now_s)
+        self._scheduler.run_all_jobs()
+        for simulation in self.simulations.values():
+            simulation.record_summary()
+
+    def advance(self, now_s: float) -> FleetOutput:
+        scheduler = self._scheduler
+        scheduler.fire_timers(now_s)
+        output = FleetOutput(
+            self._frames.copy(),
+            self._records.copy(),
+            scheduler.wake_at_s,
+            scheduler.has_runnable_job,
+        )
+        self._frames.clear()
+        self._records.clear()
+        return output
+
+    def _send_frame(self, node_id: int, frame: FieldFrame) -> None:
+        self._frames.append((node_id, frame))
+
+
+def _check_frame(frame: HeadFrame, shard: Shard) -> None:
+    lengths = {}
+    if isinstance(frame, Envelopes):
+        lengths = dict.fromkeys(("export_limit_w", "import_limit_w"), len(shard.homes))
+        lengths["duration_s"] = frame.cell_count
+    elif isinstance(frame, Setpoints):
+        lengths = {"addressed": frame.cell_count, "change_w": shard.device_count}
+        if not math.isfinite(frame.duration_s + frame.meter_after_s):
+            raise ProtocolError(
+                f"duration_s = {frame.duration_s} and meter_after_s = {frame.meter_after_s} "
+                "must be finite"
+            )
+    for field, length in lengths.items():
+        shape = getattr(frame, field).shape
+        if shape != (length,):
+            raise ProtocolError(f"{field} has shape {shape}, expected ({length},)")

@@ -1,0 +1,250 @@
+"""Each home's own envelope lease, setpoint lease, clock and boot.
+
+Times are kept in true time. A home whose clock runs at rate r ends a lease of duration d after
+d / r true seconds.
+"""
+
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from cellvpp.arrays import (
+    EXPORT,
+    IMPORT,
+    KIND_COUNT,
+    BoolArray,
+    Float32Array,
+    Float64Array,
+    Int16Array,
+    Int32Array,
+    UInt8Array,
+)
+from cellvpp.audit.true_state import ControllerState
+from cellvpp.compiler import kernel
+from cellvpp.control.gateway_protocol import LAPSED, LEASED, OFFLINE, SETTLED, Envelopes, Setpoints
+from cellvpp.control.timing import Timing
+from cellvpp.leases.holder import Holders, accept_lease, create_holders
+from cellvpp.leases.terms import LeaseId
+
+# Keeps the drawn clock rates inside the drift bound after rounding to float32.
+_DRIFT_SHARE: Final = 0.99
+
+
+class _Clocks(NamedTuple):
+    home_start: Int32Array  # (cells + 1,)
+    true_s_per_local_s: Float32Array
+    booted_at_s: Float64Array
+    token_s: Float64Array  # of the newest request that the gateway has forwarded
+
+
+class HomeLeases:
+    def __init__(
+        self,
+        default_w: Int16Array,
+        home_start: Int32Array,
+        timing: Timing,
+        now_s: float,
+        generator: np.random.Generator,
+    ) -> None:
+        count = default_w.shape[1]
+        self.state = ControllerState(
+            is_leased=np.zeros(count, np.bool_),
+            default_w=default_w,
+            held_w=default_w.copy(),
+            applied_w=default_w.copy(),
+            remembered_w=default_w.copy(),
+            setpoint_w=np.zeros((KIND_COUNT, count), np.int16),
+        )
+        self._timing = timing
+        rates = 1 + _DRIFT_SHARE * timing.margins.clock_drift * generator.uniform(-1, 1, count)
+        self._clocks = _Clocks(
+            home_start,
+            (1 / rates).astype(np.float32),
+            np.full(count, now_s),
+            np.full(count, -np.inf),
+        )
+        self._envelopes, self._setpoints = create_holders(count), create_holders(count)
+        self._settle_s = generator.random(count, np.float32) * np.float32(timing.margins.settle_s)
+        self._settled_at_s = np.full(count, np.inf)
+        self._last_boot_s = now_s
+        self._oldest_token_s = -np.inf
+        # Lower bounds on the next change of each kind, so that most updates cost nothing.
+        self.next_lapse_s = self._next_forget_s = self._next_setpoint_expiry_s = np.inf
+        self._is_settling = False
+
+    def record_tokens(self, has_answered: BoolArray, token_s: float) -> None:
+        tokens_s = self._clocks.token_s
+        np.maximum(tokens_s, token_s, out=tokens_s, where=has_answered)
+        self._oldest_token_s = float(tokens_s.min())
+
+    def reboot_homes(self, homes: Int32Array, now_s: float) -> None:
+        state = self.state
+        self._clocks.booted_at_s[homes] = self._last_boot_s = now_s
+        for holders in (self._envelopes, self._setpoints):
+            holders.lease_id[homes] = 0
+            holders.expiry_s[homes] = np.minimum(holders.expiry_s[homes], now_s)
+        state.is_leased[homes] = False
+        state.held_w[:, homes] = state.applied_w[:, homes] = state.default_w[:, homes]
+        state.setpoint_w[:, homes] = 0
+        self._next_forget_s = min(self._next_forget_s, now_s + self._timing.baseline_memory_s)
+
+    def accept_envelopes(
+        self, frame: Envelopes, is_delivered: BoolArray, now_s: float
+    ) -> BoolArray:
+        is_offered = is_delivered & (frame.export_limit_w >= 0) & (frame.import_limit_w >= 0)
+        is_accepted = self._offer_lease(self._envelopes, frame, frame.duration_s, is_offered, now_s)
+        limits_w = np.stack((frame.export_limit_w, frame.import_limit_w))
+        _copy_accepted(limits_w, is_accepted, self.state.held_w)
+        _copy_accepted(limits_w, is_accepted, self.state.remembered_w)
+        self.state.is_leased[:] |= is_accepted
+        self.next_lapse_s = _find_earliest_s(self._envelopes.expiry_s, now_s)
+        self._settle_devices(now_s)
+        return is_accepted
+
+    def will_accept_setpoints(self, frame: Setpoints, now_s: float) -> bool:
+        """Return True only if every home would find the token of `frame` valid and unexpired."""
+        token_s = min(frame.token.time_s, self._oldest_token_s)
+        shortest_s = frame.duration_s / (1 + self._timing.margins.clock_drift)
+        return token_s >= self._last_boot_s and now_s < token_s + shortest_s
+
+    def accept_setpoints(
+        self, frame: Setpoints, setpoint_w: Int16Array, is_delivered: BoolArray, now_s: float
+    ) -> BoolArray:
+        # Rounded down, so that the conversion to float32 never extends the lease.
+        duration_s = np.full(frame.cell_count, np.nextafter(np.float32(frame.duration_s), 0))
+        is_offered = is_delivered & self.state.is_leased
+        is_accepted = self._offer_lease(self._setpoints, frame, duration_s, is_offered, now_s)
+        _copy_accepted(setpoint_w, is_accepted, self.state.setpoint_w)
+        self._next_setpoint_expiry_s = _find_earliest_s(self._setpoints.expiry_s, now_s)
+        return is_accepted
+
+    def find_setpoint_holders(self, lease_id: LeaseId) -> BoolArray:
+        return np.equal(self._setpoints.lease_id, lease_id.pack())
+
+    def expire_leases(self, now_s: float) -> BoolArray | None:
+        """Apply everything that is due by `now_s`. Return the homes that lapsed, if any did."""
+        state, has_lapsed = self.state, None
+        if now_s >= self.next_lapse_s:
+            self._next_forget_s = min(
+                self._next_forget_s, self.next_lapse_s + self._timing.baseline_memory_s
+            )
+            has_lapsed = state.is_leased & (self._envelopes.expiry_s <= now_s)
+            state.is_leased[:] &= ~has_lapsed
+            state.setpoint_w[:] *= state.is_leased
+            _copy_accepted(state.default_w, has_lapsed, state.held_w)
+            self.next_lapse_s = _find_earliest_s(self._envelopes.expiry_s, now_s)
+            self._is_settling = True
+        if now_s >= self._next_setpoint_expiry_s:
+            state.setpoint_w[:] *= self._setpoints.expiry_s > now_s
+            self._next_setpoint_expiry_s = _find_earliest_s(self._setpoints.expiry_s, now_s)
+        if now_s >= self._next_forget_s:
+            self._forget_envelopes(now_s)
+        if self._is_settling:
+            self._settle_devices(now_s)
+        return has_lapsed
+
+    def compute_status(self, has_answered: BoolArray, lease_id: LeaseId) -> UInt8Array:
+        return _compute_status(self.state, self._envelopes, has_answered, lease_id.pack())
+
+    def _offer_lease(
+        self,
+        holders: Holders,
+        frame: Envelopes | Setpoints,
+        duration_s: Float32Array,
+        is_offered: BoolArray,
+        now_s: float,
+    ) -> BoolArray:
+        lease = (frame.lease_id.pack(), float(frame.token.time_s))
+        return _offer_lease(self._clocks, holders, lease, duration_s, is_offered, now_s)
+
+    def _forget_envelopes(self, now_s: float) -> None:
+        memory_s, expiry_s = self._timing.baseline_memory_s, self._envelopes.expiry_s
+        _copy_accepted(self.state.default_w, expiry_s <= now_s - memory_s, self.state.remembered_w)
+        self._next_forget_s = _find_earliest_s(expiry_s, now_s - memory_s) + memory_s
+
+    def _settle_devices(self, now_s: float) -> None:
+        self._is_settling = _settle_devices(
+            self.state, self._envelopes.expiry_s, self._settle_s, self._settled_at_s, now_s
+        )
+
+
+@kernel
+def _offer_lease(
+    clocks: _Clocks,
+    holders: Holders,
+    lease: tuple[int, float],
+    duration_s: Float32Array,
+    is_offered: BoolArray,
+    now_s: float,
+) -> BoolArray:
+    """Each home times the lease from its own token, and ignores one that has already expired."""
+    lease_id, gateway_token_s = lease
+    is_accepted = np.empty(len(is_offered), np.bool_)
+    for cell in range(len(duration_s)):
+        local_s = np.float64(duration_s[cell])
+        for home in range(max(clocks.home_start[cell], 0), clocks.home_start[cell + 1]):
+            token_s = min(clocks.token_s[home], gateway_token_s)
+            true_s = local_s * clocks.true_s_per_local_s[home]
+            is_valid = (token_s >= clocks.booted_at_s[home]) & (now_s < token_s + true_s)
+            is_accepted[home] = accept_lease(
+                holders, home, lease_id, is_offered[home] & is_valid, token_s, true_s
+            )
+    return is_accepted
+
+
+@kernel
+def _copy_accepted(source_w: Int16Array, is_accepted: BoolArray, target_w: Int16Array) -> None:
+    for row in range(len(source_w)):
+        for home in range(len(is_accepted)):
+            new_w, old_w = source_w[row, home], target_w[row, home]
+            target_w[row, home] = new_w if is_accepted[home] else old_w
+
+
+@kernel
+def _find_earliest_s(times_s: Float64Array, after_s: float) -> float:
+    earliest_s = np.inf
+    for index in range(len(times_s)):
+        if after_s < times_s[index] < earliest_s:
+            earliest_s = times_s[index]
+    return earliest_s
+
+
+@kernel
+def _is_settling(state: ControllerState, home: int) -> bool:
+    return bool(
+        (state.applied_w[EXPORT, home] > state.held_w[EXPORT, home])
+        | (state.applied_w[IMPORT, home] > state.held_w[IMPORT, home])
+    )
+
+
+@kernel
+def _settle_devices(
+    state: ControllerState,
+    expiry_s: Float64Array,
+    settle_s: Float32Array,
+    settled_at_s: Float64Array,
+    now_s: float,
+) -> bool:
+    """Apply higher limits at once and lower ones after `settle_s`. Return whether any remain."""
+    remaining_count = 0
+    for home in range(len(settle_s)):
+        due_s = min(settled_at_s[home], min(now_s, expiry_s[home]) + settle_s[home])
+        is_waiting = _is_settling(state, home) & (now_s < due_s)
+        settled_at_s[home] = due_s if is_waiting else np.inf
+        remaining_count += is_waiting
+        for direction in range(2):
+            previous_w = state.applied_w[direction, home] * is_waiting
+            state.applied_w[direction, home] = max(state.held_w[direction, home], previous_w)
+    return remaining_count > 0
+
+
+@kernel
+def _compute_status(
+    state: ControllerState, holders: Holders, has_answered: BoolArray, lease_id: int
+) -> UInt8Array:
+    statuses = np.empty(len(has_answered), np.uint8)
+    for home in range(len(statuses)):
+        is_settled = (holders.lease_id[home] == lease_id) & (not _is_settling(state, home))
+        status = (SETTLED if is_settled else LEASED) if state.is_leased[home] else LAPSED
+        statuses[home] = status if has_answered[home] else OFFLINE
+    return statuses

@@ -1,0 +1,130 @@
+"""The lossy link between the gateway and its homes.
+
+The gateway sends a request to every home, and repeats it to those that have not answered. The
+fate of every message is drawn when the exchange starts, and rounded up to a few *ticks*, at which
+the messages are delivered in bulk.
+"""
+
+from collections.abc import Callable
+from functools import partial
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from cellvpp.arrays import BoolArray, Float32Array, Float64Array, Int32Array, UInt8Array
+from cellvpp.compiler import kernel
+from cellvpp.simulator.fleet.scheduler import Scheduler
+
+ATTEMPT_OFFSETS_S: Final = (0.0, 0.004, 0.008, 0.012, 0.016, 0.032, 0.048, 0.064)
+
+_PROMPT_TICKS_S: Final = (0.0, 0.008, 0.064)
+_DELAYED_TICK_COUNT: Final = 16
+_NEVER: Final = 255
+_DELIVERY: Final = 0
+_DUPLICATE: Final = 1
+_ANSWER: Final = 2
+
+
+class Impairments(NamedTuple):
+    home_start: Int32Array  # (cells + 1,)
+    is_offline: BoolArray  # (homes,)
+    loss: Float32Array  # (cells,) per message, as are the following
+    duplicate: Float32Array
+    max_delay_s: Float32Array
+
+
+class Exchange(NamedTuple):
+    """One request to the homes. Masks have shape (homes,)."""
+
+    deliver: Callable[[BoolArray], None]  # given the homes that receive a copy now
+    # Given every home that has answered so far, and whether the gateway stops waiting.
+    collect: Callable[[BoolArray, bool], None]
+    is_awaited: BoolArray
+    timeout_s: float
+
+
+def start_exchange(
+    exchange: Exchange, impairments: Impairments, scheduler: Scheduler, seed: int
+) -> None:
+    """Call `exchange.collect` at each tick, with a true flag at exactly one of them."""
+    last_answer_s = ATTEMPT_OFFSETS_S[-1] + 2 * float(impairments.max_delay_s.max())
+    delayed_ticks_s = np.geomspace(ATTEMPT_OFFSETS_S[-1], last_answer_s, _DELAYED_TICK_COUNT)
+    ticks_s = np.unique(np.round([*_PROMPT_TICKS_S, *delayed_ticks_s], 6))
+    ticks, has_event = _draw_ticks(impairments, ticks_s, np.uint64(seed))
+    timeout_tick = int(np.searchsorted(ticks_s, exchange.timeout_s, side="right")) - 1
+    final_tick = min(int((ticks[_ANSWER] * exchange.is_awaited).max()), timeout_tick)
+    has_event[final_tick] = True
+
+    def run_tick(tick: int) -> None:
+        is_delivered = (ticks[_DELIVERY] == tick) | (ticks[_DUPLICATE] == tick)
+        if is_delivered.any():
+            exchange.deliver(is_delivered)
+        exchange.collect(ticks[_ANSWER] <= tick, tick == final_tick)
+
+    for tick in np.flatnonzero(has_event[: len(ticks_s)]).tolist():
+        scheduler.call_at(scheduler.now_s + float(ticks_s[tick]), partial(run_tick, tick))
+
+
+@kernel
+def _draw_uniform(counter: np.uint64) -> tuple[float, float, float, float]:
+    """Return four numbers in [0, 1) from the SplitMix64 output for `counter`."""
+    bits = counter * np.uint64(0x9E3779B97F4A7C15)
+    bits = (bits ^ bits >> np.uint64(30)) * np.uint64(0xBF58476D1CE4E5B9)
+    bits = (bits ^ bits >> np.uint64(27)) * np.uint64(0x94D049BB133111EB)
+    signed = int(np.int64(bits ^ bits >> np.uint64(31)))
+    return (
+        (signed & 0xFFFF) * 2.0**-16,
+        (signed >> 16 & 0xFFFF) * 2.0**-16,
+        (signed >> 32 & 0xFFFF) * 2.0**-16,
+        (signed >> 48 & 0xFFFF) * 2.0**-16,
+    )
+
+
+@kernel
+def _draw_arrivals_s(
+    counter: np.uint64, loss: float, duplicate: float, max_delay_s: float
+) -> tuple[float, float, float]:
+    """Return when the first copy, the last of several copies and the first answer arrive."""
+    first_s, last_s, answer_s = np.inf, -np.inf, np.inf
+    for attempt in range(len(ATTEMPT_OFFSETS_S)):
+        sent_s = ATTEMPT_OFFSETS_S[attempt]
+        if answer_s <= sent_s:
+            break
+        request, answer, request_delay, answer_delay = _draw_uniform(counter + np.uint64(attempt))
+        if request >= loss:
+            arrival_s = sent_s + request_delay * max_delay_s
+            first_s, last_s = min(first_s, arrival_s), max(last_s, arrival_s)
+            if answer >= loss:
+                answer_s = min(answer_s, arrival_s + answer_delay * max_delay_s)
+    if duplicate > 0:
+        chance, delay, _, _ = _draw_uniform(counter + np.uint64(len(ATTEMPT_OFFSETS_S)))
+        if chance < duplicate:
+            last_s = max(last_s, first_s + ATTEMPT_OFFSETS_S[1] + delay * max_delay_s)
+    return first_s, last_s if last_s > first_s else np.inf, answer_s
+
+
+@kernel
+def _draw_ticks(
+    impairments: Impairments, ticks_s: Float64Array, seed: np.uint64
+) -> tuple[UInt8Array, BoolArray]:
+    """Return the ticks of the three arrivals, of shape (3, homes), and a mask of those used."""
+    ticks = np.full((3, len(impairments.is_offline)), _NEVER, np.uint8)
+    has_event = np.zeros(_NEVER + 1, np.bool_)
+    for cell in range(len(impairments.loss)):
+        for home in range(impairments.home_start[cell], impairments.home_start[cell + 1]):
+            if impairments.is_offline[home]:
+                continue
+            arrivals_s = _draw_arrivals_s(
+                seed + np.uint64(home * (len(ATTEMPT_OFFSETS_S) + 1)),
+                impairments.loss[cell],
+                impairments.duplicate[cell],
+                impairments.max_delay_s[cell],
+            )
+            for row in range(3):
+                if arrivals_s[row] < np.inf:
+                    tick = 0
+                    while tick < len(ticks_s) - 1 and ticks_s[tick] < arrivals_s[row]:
+                        tick += 1
+                    ticks[row, home] = tick
+                    has_event[tick] = True
+    return ticks, has_event

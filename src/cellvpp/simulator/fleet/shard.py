@@ -1,0 +1,163 @@
+"""Plays the scenario for one shard: physics steps, event transitions and interval samples."""
+
+import math
+from collections.abc import Callable, Iterator, Sequence
+from functools import partial
+from typing import Final
+
+import numpy as np
+
+from cellvpp.audit.field import FieldAudit
+from cellvpp.audit.power_flow import Injections, split_into_slices
+from cellvpp.audit.recorder import Recorder
+from cellvpp.audit.voltage import NetworkLimits
+from cellvpp.control.gateway_protocol import FieldFrame
+from cellvpp.control.topology import Shard
+from cellvpp.envelopes.models import build_models
+from cellvpp.envelopes.planning import Planning
+from cellvpp.grid.model import Grid
+from cellvpp.simulator.fleet.actuation import compute_injections
+from cellvpp.simulator.fleet.conditions import Conditions, Selection
+from cellvpp.simulator.fleet.equipment import Equipment
+from cellvpp.simulator.fleet.gateway import ShardGateway
+from cellvpp.simulator.fleet.home_leases import HomeLeases
+from cellvpp.simulator.fleet.homes import SimulatedHomes
+from cellvpp.simulator.fleet.scheduler import Scheduler
+from cellvpp.simulator.fleet.settings import FleetSettings
+
+# Samples are staggered from 1.5 to 0.5 times this long before each scheduled post.
+_SAMPLE_LEAD_S: Final = 0.1
+_GOLDEN_RATIO: Final = (1 + math.sqrt(5)) / 2
+
+
+class ShardSimulation:
+    def __init__(
+        self,
+        settings: FleetSettings,
+        selections: Sequence[Selection],
+        shard: Shard,
+        scheduler: Scheduler,
+        recorder: Recorder,
+        send: Callable[[int, FieldFrame], None],
+    ) -> None:
+        self._settings, self.shard, self._scheduler = settings, shard, scheduler
+        self._grid = settings.grid_source.build(shard.feeders)
+        self.homes = _create_homes(settings, self._grid, scheduler, recorder)
+        self.gateway = ShardGateway(settings, shard, self.homes, scheduler, send)
+        self._conditions = Conditions(settings, selections, shard, self.homes.equipment.table)
+        self._slices = split_into_slices(self._grid)
+        self._stagger = shard.id * _GOLDEN_RATIO % 1
+        self._source_pu = self._grid.source_voltage_pu
+        self._apply_transition(-math.inf)
+        self._step_due_s = scheduler.now_s - self._stagger * settings.physics_step_s
+        self._start_step()
+
+    def start_scenario(self) -> None:
+        for time_s in self._conditions.list_transition_times_s():
+            transition = partial(self._apply_transition, time_s)
+            self._scheduler.call_at(self._scheduler.origin_s + time_s, transition)
+        self._schedule_sample(0)
+
+    def record_summary(self) -> None:
+        self.homes.audit.record_summary(self._settings.grid_source.get_bus_name)
+
+    def _apply_transition(self, time_s: float) -> None:
+        homes, conditions = self.homes, self._conditions
+        homes.expire_leases()
+        homes.audit.set_link_faults(
+            conditions.find_cut_off_homes(time_s), conditions.find_impaired_homes(time_s)
+        )
+        homes.audit.record_ratings(conditions.compute_rating_factor(time_s))
+        self.gateway.impairments = conditions.compute_impairments(time_s)
+        self._source_pu = self._grid.source_voltage_pu + conditions.compute_source_step_pu(time_s)
+        for rebooted in conditions.list_reboots(time_s):
+            homes.reboot_homes(rebooted)
+
+    def _start_step(self) -> None:
+        self._scheduler.add_job(self._run_step())
+
+    def _run_step(self) -> Iterator[None]:
+        homes, step_s = self.homes, self._settings.physics_step_s
+        self._step_homes()
+        reactive_ratio = np.float32(self._settings.planning.reactive_ratio)
+        active_w, reactive_var = compute_injections(homes.equipment.powers, reactive_ratio)
+        injections = Injections(active_w, reactive_var, self._source_pu, fixed_shares=(0.5, 0.5))
+        for feeders in self._slices:
+            yield
+            solution = homes.equipment.network.solve_feeders(injections, feeders)
+            homes.audit.check_voltages(solution, feeders, injections.source_pu)
+        # An overloaded process skips steps instead of queueing them.
+        missed_count = math.floor((self._scheduler.now_s - self._step_due_s) / step_s)
+        self._step_due_s += (missed_count + 1) * step_s
+        self._scheduler.call_at(self._step_due_s, self._start_step)
+
+    def _step_homes(self) -> None:
+        homes, scheduler, equipment = self.homes, self._scheduler, self.homes.equipment
+        solar_time_s = self._settings.start_time_s + scheduler.get_scenario_time_s()
+        event_time_s = max(scheduler.now_s - scheduler.origin_s, -1.0)
+        homes.audit.curtailment.accumulate_energy(
+            equipment.powers, solar_time_s - equipment.solar_time_s
+        )
+        equipment.advance_to(
+            solar_time_s,
+            self._conditions.compute_irradiance(event_time_s),
+            self._conditions.compute_surge_fraction(event_time_s),
+        )
+        homes.actuate_devices()
+        homes.update_change_range()
+        self.gateway.send_change_notice()
+
+    def _schedule_sample(self, interval: int) -> None:
+        interval_s = self._settings.interval_s
+        lead_s = min(_SAMPLE_LEAD_S, interval_s / 4) * (0.5 + self._stagger)
+        due_s = self._scheduler.origin_s + (interval + 1) * interval_s - lead_s
+        self._scheduler.call_at(due_s, partial(self._take_sample, interval))
+
+    def _take_sample(self, interval: int) -> None:
+        homes, settings = self.homes, self._settings
+        homes.actuate_devices()
+        homes.audit.record_interval(interval, homes.equipment.sum_devices())
+        if (interval + 1) % settings.feeder_sample_stride == 0:
+            for feeder in settings.sampled_feeders:
+                if feeder in self.shard.feeders:
+                    homes.audit.record_feeder(feeder - self.shard.feeders.start, self._source_pu)
+        if (
+            settings.duration_s is None
+            or (interval + 1) * settings.interval_s < settings.duration_s
+        ):
+            self._schedule_sample(interval + 1)
+        else:
+            end_s = self._scheduler.origin_s + (interval + 1) * settings.interval_s
+            self._scheduler.call_at(end_s, self.record_summary)
+
+
+def _create_homes(
+    settings: FleetSettings, grid: Grid, scheduler: Scheduler, recorder: Recorder
+) -> SimulatedHomes:
+    generator = np.random.default_rng([settings.seed, grid.first_cell])
+    position_km = settings.grid_source.layout.position_km[grid.first_cell :][: grid.cell_count]
+    equipment = Equipment(grid, position_km, settings.start_time_s, generator)
+    default_w = build_models(grid, settings.planning)[1].default_limits_w.astype(np.int16)
+    leases = HomeLeases(
+        default_w, grid.lv.connection_start, settings.timing, scheduler.now_s, generator
+    )
+    limits = derive_network_limits(grid, settings.planning)
+    audit = FieldAudit(
+        grid, equipment.table, limits, settings.timing, equipment.powers, leases.state, recorder
+    )
+    return SimulatedHomes(equipment, leases, audit, scheduler)
+
+
+def derive_network_limits(grid: Grid, planning: Planning) -> NetworkLimits:
+    band_pu = grid.source_voltage_pu + planning.source_tolerance_pu * np.array([[-1], [1]])
+    if planning.source_voltage_pu is not None:
+        band_pu[0], band_pu[1] = planning.source_voltage_pu
+    home_counts = np.diff(grid.lv.connection_start[grid.mv.connection_start]).clip(min=1)
+    return NetworkLimits(
+        voltage_min_pu=planning.voltage_min_pu,
+        voltage_max_pu=planning.voltage_max_pu,
+        source_band_pu=band_pu.astype(np.float32),
+        load_bound_w=(planning.compute_load_bound_w(home_counts) / home_counts).astype(np.float32),
+        reactive_ratio=planning.reactive_ratio,
+        thermal_limits=planning.thermal_limits,
+    )

@@ -1,0 +1,53 @@
+"""Loads or compiles every kernel of the fleet, so that no frame waits for the compiler."""
+
+from functools import cache
+
+import numpy as np
+
+from cellvpp.audit.recorder import Recorder
+from cellvpp.control.gateway_protocol import Envelopes, Poll, Setpoints
+from cellvpp.control.timing import Timing
+from cellvpp.control.topology import split_into_shards
+from cellvpp.envelopes.planning import Planning
+from cellvpp.grid.source import open_grid
+from cellvpp.grid.spec import GridSpec
+from cellvpp.leases.terms import LeaseId, Token
+from cellvpp.simulator.field_events import FieldLink
+from cellvpp.simulator.fleet.conditions import select_targets
+from cellvpp.simulator.fleet.scheduler import Scheduler
+from cellvpp.simulator.fleet.settings import FleetSettings
+from cellvpp.simulator.fleet.shard import ShardSimulation
+
+
+@cache
+def compile_kernels() -> None:
+    """Play one interval on a grid of one cell, and discard the output."""
+    source = open_grid(GridSpec(homes=10, cells=1, feeders=1))
+    (shard,) = split_into_shards(source.layout, 1)
+    event = FieldLink(at_s=0, duplicate=1)
+    settings = FleetSettings(
+        boot_id=1,
+        grid_source=source,
+        shards=[shard],
+        planning=Planning(),
+        timing=Timing(),
+        seed=0,
+        events=[event],
+    )
+    scheduler = Scheduler(0.0)
+    scheduler.origin_s = 0.0
+    recorder = Recorder(shard.id, scheduler.get_scenario_time_s, lambda _: None)
+    selections = [select_targets(event, source.layout, settings.seed)]
+    simulation = ShardSimulation(settings, selections, shard, scheduler, recorder, lambda *_: None)
+    simulation.start_scenario()
+    scheduler.run_all_jobs()
+    lease = (0, 1, Token(settings.boot_id, 0.0), LeaseId(1, 1))
+    limit_w, change_w = np.zeros(len(shard.homes), np.int16), np.zeros(shard.device_count, np.int16)
+    for frame in (
+        Poll(0, 1),
+        Envelopes(*lease, np.ones(1, np.float32), limit_w, limit_w),
+        Setpoints(*lease, 1.0, 1.0, np.ones(1, np.uint8), change_w),
+    ):
+        simulation.gateway.receive_frame(0, frame)
+        scheduler.fire_timers(0.0)
+    scheduler.fire_timers(settings.interval_s)
