@@ -2,6 +2,7 @@
 
 from typing import Final
 
+import msgspec
 from starlette.responses import Response
 
 from cellvpp.api.endpoint import Call, Endpoint, create_json_response

@@ -1,0 +1,83 @@
+"""`cellvpp dispatch`: post a target, once or repeatedly."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable
+from typing import Annotated, Final
+
+import msgspec
+import typer
+
+from cellvpp.api.client import Client
+from cellvpp.api.errors import ApiError
+from cellvpp.cli.api_client import (
+    DataDirectory,
+    describe_error,
+    print_next_command,
+    run_with_client,
+)
+from cellvpp.control.views import Report
+from cellvpp.errors import InputError
+
+RENEWAL_INTERVAL_S: Final = 4.0
+
+
+def run_command(
+    data_directory: DataDirectory,
+    export_change_mw: Annotated[
+        float | None, typer.Option(help="Change from the baseline. Export is positive.")
+    ] = None,
+    net_export_mw: Annotated[
+        float | None, typer.Option(help="Absolute net export, instead of a change.")
+    ] = None,
+    hold_s: Annotated[
+        float, typer.Option(help="Renew the target every 4 s for this long; inf until Ctrl-C.")
+    ] = 0.0,
+    as_json: Annotated[bool, typer.Option("--json", help="Print reports as JSON lines.")] = False,
+) -> None:
+    """Post a target to a running cluster and print the report."""
+    if (export_change_mw is None) == (net_export_mw is None):
+        raise InputError("exactly one of --export-change-mw and --net-export-mw is required")
+    if not hold_s >= 0:
+        raise InputError(f"--hold-s must be at least 0, got {hold_s}")
+
+    async def post_target(client: Client) -> None:
+        report = await client.post_target(export_change_mw, net_export_mw=net_export_mw)
+        typer.echo(msgspec.json.encode(report).decode() if as_json else format_report(report))
+
+    run_with_client(data_directory, lambda client: hold_target(lambda: post_target(client), hold_s))
+    if not as_json:
+        print_next_command("status", data_directory)
+
+
+async def hold_target(post_target: Callable[[], Awaitable[None]], hold_s: float) -> None:
+    """Post every `RENEWAL_INTERVAL_S` for `hold_s`. An outage raises only in the last post."""
+    started_at_s = time.monotonic()
+    next_offset_s = 0.0
+    while True:
+        next_offset_s += RENEWAL_INTERVAL_S
+        try:
+            await post_target()
+        except ApiError as error:
+            if next_offset_s >= hold_s or not error.is_retryable:
+                raise
+            typer.echo(f"warning: {describe_error(error)}", err=True)
+        if next_offset_s >= hold_s:
+            return
+        elapsed_s = time.monotonic() - started_at_s
+        next_offset_s = max(next_offset_s, elapsed_s)
+        await asyncio.sleep(next_offset_s - elapsed_s)
+
+
+def format_report(report: Report) -> str:
+    causes = ", ".join(
+        f"{cause} {power_mw:,.3f}"
+        for cause, power_mw in msgspec.structs.asdict(report.shortfall_by_cause_mw).items()
+        if round(power_mw, 3)
+    )
+    return (
+        f"Dispatch {report.sequence}: target {report.target_mw:+,.3f} MW, "
+        f"delivered {report.delivered_mw:+,.3f} MW, shortfall {report.shortfall_mw:,.3f} MW"
+        + (f" ({causes})" if causes else "")
+        + f", {report.latency_ms:.1f} ms, valid for {report.valid_for_s:g} s"
+    )

@@ -1,0 +1,57 @@
+"""`cellvpp export`: a running cluster's reports as a CSV file."""
+
+import tempfile
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Annotated, Final
+
+import typer
+
+from cellvpp.api.client import Client
+from cellvpp.api.report_csv import CSV_HEADER, format_csv_rows
+from cellvpp.cli.api_client import DataDirectory, print_next_command, run_with_client
+from cellvpp.errors import InputError
+
+_TIME_HELP: Final = "ISO 8601; UTC unless it has an offset."
+
+
+def parse_timestamp(text: str) -> datetime:
+    timestamp = datetime.fromisoformat(text)
+    return timestamp if timestamp.tzinfo else timestamp.replace(tzinfo=UTC)
+
+
+Timestamp = Annotated[
+    datetime | None, typer.Option(parser=parse_timestamp, metavar="TIME", help=_TIME_HELP)
+]
+
+
+def run_command(
+    data_directory: DataDirectory,
+    output_path: Annotated[Path, typer.Option("--output", help="The CSV file to write.")],
+    since: Timestamp = None,
+    until: Timestamp = None,
+) -> None:
+    """Write a running cluster's reports, from --since and before --until, to a CSV file."""
+    if output_path.exists() and not output_path.is_file():
+        raise InputError(f"--output {output_path} is not a regular file")
+
+    async def write_reports(client: Client, path: Path) -> int:
+        report_count = 0
+        with path.open("w", encoding="utf-8", newline="") as file:
+            file.write(CSV_HEADER)
+            async for report in client.iterate_reports(since, until):
+                file.write(format_csv_rows([report]))
+                report_count += 1
+        return report_count
+
+    try:
+        with tempfile.TemporaryDirectory(dir=output_path.resolve().parent) as staging_directory:
+            staging_path = Path(staging_directory, "dispatches.csv")
+            count = run_with_client(
+                data_directory, lambda client: write_reports(client, staging_path)
+            )
+            staging_path.replace(output_path.resolve())
+    except OSError as error:
+        raise InputError(f"cannot write --output {output_path}: {error.strerror}") from error
+    typer.echo(f"Wrote {count:,} reports to {output_path}")
+    print_next_command("status", data_directory)

@@ -1,0 +1,64 @@
+"""`cellvpp status`: the nodes, the groups and the capacity of a running cluster."""
+
+from collections import Counter
+from typing import Annotated
+
+import msgspec
+import typer
+from rich.console import Console
+from rich.table import Table
+
+from cellvpp.api.client import Client
+from cellvpp.cli.api_client import DataDirectory, print_next_command, run_with_client
+from cellvpp.control.views import Capacity, Status
+
+
+def run_command(
+    data_directory: DataDirectory,
+    as_json: Annotated[bool, typer.Option("--json", help="Print the status as JSON.")] = False,
+) -> None:
+    """Print the nodes, groups and capacity of a running cluster."""
+
+    async def print_status(client: Client) -> None:
+        status = await client.get_status()
+        if as_json:
+            typer.echo(msgspec.json.encode(status).decode())
+            return
+        Console(markup=False, emoji=False).print(create_node_table(status))
+        typer.echo(format_groups(status))
+        if status.dispatcher_head is not None:
+            typer.echo(format_capacity(await client.get_capacity()))
+        print_next_command("export --output dispatches.csv", data_directory)
+
+    run_with_client(data_directory, print_status)
+
+
+def create_node_table(status: Status) -> Table:
+    table = Table("node", "state", "site", "heads", "replicas", "pid", "url", box=None)
+    for node in status.nodes:
+        values = (node.id, node.state, node.site, node.head_count, node.replica_count)
+        style = None if node.state == "up" else "yellow"
+        table.add_row(*map(str, values), str(node.pid or "-"), node.url, style=style)
+    return table
+
+
+def format_groups(status: Status) -> str:
+    """Return the group counts by state, and one line for each distinct problem."""
+    state_counts = Counter(group.state for group in status.groups)
+    counts = ", ".join(f"{count} {state}" for state, count in state_counts.most_common())
+    head = "none" if status.dispatcher_head is None else f"node {status.dispatcher_head}"
+    ids_by_problem: dict[str, list[str]] = {}
+    for group in status.groups:
+        if group.state != "healthy":
+            ids_by_problem.setdefault(f"{group.state}: {group.detail}", []).append(str(group.id))
+    lines = [f"  {problem} (groups {', '.join(ids)})" for problem, ids in ids_by_problem.items()]
+    return "\n".join([f"Groups: {counts}. Dispatcher head: {head}.", *lines])
+
+
+def format_capacity(capacity: Capacity) -> str:
+    return (
+        f"Homes: {capacity.leased_home_count:,} of {capacity.home_count:,} hold a lease, "
+        f"{capacity.unavailable_cell_count:,} cells unavailable.\n"
+        f"Capacity: baseline {capacity.baseline_mw:+,.3f} MW, up {capacity.up_mw:,.3f} MW, "
+        f"down {capacity.down_mw:,.3f} MW, {capacity.stored_mwh:,.3f} MWh stored."
+    )
