@@ -1,0 +1,105 @@
+"""Keeps a node's memory and disk bounded.
+
+In memory, a log keeps only a short tail of applied entries, because a snapshot can be taken on
+demand. On disk, a pass rewrites every group as a checkpoint, one chunk per tick, after which the
+log store deletes the older segments.
+"""
+
+from collections.abc import Iterator
+from typing import Final
+
+from cellvpp.consensus.log import ENTRY_OVERHEAD_BYTES, count_fitting_entries
+from cellvpp.consensus.outbox import Outbox
+from cellvpp.consensus.peers import Peers
+from cellvpp.consensus.replica import Replica
+from cellvpp.consensus.snapshots import ChunkReader
+from cellvpp.consensus.storage import (
+    DrainRecord,
+    EntriesRecord,
+    TombstoneRecord,
+    WriteBatch,
+)
+
+RETAINED_BYTES: Final = 256 << 10
+RETAINED_ENTRY_COUNT: Final = 64
+# A pass starts once the entries since the last one are this many times its size, so checkpoints
+# add at most a quarter to the bytes written.
+LOG_TO_CHECKPOINT_RATIO: Final = 4
+MIN_LOG_BYTES: Final = 16 << 20
+
+
+class Checkpointer:
+    """Applies the followers' entries off the critical path, and then compacts."""
+
+    def __init__(
+        self,
+        replicas: dict[int, Replica],
+        tombstones: dict[int, TombstoneRecord],
+        peers: Peers,
+        outbox: Outbox,
+        log_bytes: int,
+    ) -> None:
+        self.active_groups: set[int] = set()  # whose commit index may have advanced
+        self.written_batches: list[WriteBatch] = []
+        self._replicas = replicas
+        self._tombstones = tombstones
+        self._peers = peers
+        self._outbox = outbox
+        self._log_bytes = log_bytes
+        self._checkpoint_bytes = 0
+        self._pass: Iterator[int] = iter(())
+        self._group_being_written: int | None = None
+        for replica in replicas.values():
+            _trim_log(replica)
+
+    def handle_tick(self) -> None:
+        for group in self.active_groups:
+            if replica := self._replicas.get(group):
+                replica.apply_entries()
+                if group != self._group_being_written:
+                    _trim_log(replica)
+        self.active_groups.clear()
+        self._log_bytes += sum(map(_estimate_log_bytes, self.written_batches))
+        self.written_batches.clear()
+        limit_bytes = max(MIN_LOG_BYTES, LOG_TO_CHECKPOINT_RATIO * self._checkpoint_bytes)
+        if self._group_being_written is None and self._log_bytes > limit_bytes:
+            self._pass = self._write_checkpoints()
+        self._group_being_written = next(self._pass, None)
+
+    def _write_checkpoints(self) -> Iterator[int]:
+        """Rewrite all durable state. Yield the group after each chunk."""
+        self._log_bytes = self._checkpoint_bytes = 0
+        self._outbox.records += [DrainRecord(self._peers.drain_counts), *self._tombstones.values()]
+        for group in list(self._replicas):
+            if replica := self._replicas.get(group):
+                log, reader = replica.log, ChunkReader(replica.create_snapshot())
+                self._checkpoint_bytes += sum(map(len, reader.snapshot.parts))
+                has_more = True
+                # A tombstone or an installed snapshot supersedes the checkpoint.
+                while has_more and self._replicas.get(group) is replica and replica.log is log:
+                    has_more = replica.write_chunk(reader)
+                    yield group
+
+
+def _estimate_log_bytes(batch: WriteBatch) -> int:
+    return sum(
+        sum(entry.size_bytes for entry in record.entries)
+        if isinstance(record, EntriesRecord)
+        else ENTRY_OVERHEAD_BYTES
+        for record in batch.records
+    )
+
+
+def _trim_log(replica: Replica) -> None:
+    """Discard old applied entries, except those that a follower's catch-up will need."""
+    log = replica.log
+    newest_first = log.entries[: -RETAINED_ENTRY_COUNT - 1 : -1]
+    limits = [
+        replica.applied_index,
+        log.last_index - count_fitting_entries(newest_first, RETAINED_BYTES),
+    ]
+    if replica.leader:
+        followers = replica.leader.followers.values()
+        limits += [progress.sent_index for progress in followers if not progress.is_paused]
+    if min(limits) > log.base.log_index:
+        log.discard_prefix(min(limits))

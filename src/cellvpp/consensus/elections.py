@@ -1,0 +1,163 @@
+"""Decides when a node's replicas campaign, and among which voters.
+
+The live voters of a group without a leader campaign in the order of its placement, a few ticks
+apart. So votes do not split, and a dead node's groups spread as the placement spreads them.
+"""
+
+from dataclasses import dataclass
+from random import Random
+from typing import Final
+
+from cellvpp.consensus.directory import Directory
+from cellvpp.consensus.membership import Membership, create_unanimous_membership
+from cellvpp.consensus.messages import VoteRequest
+from cellvpp.consensus.peers import DISTANT_PERIOD_TICKS, Peers
+from cellvpp.consensus.replica import Replica
+from cellvpp.consensus.timing import ConsensusTiming
+
+TICKS_PER_RANK: Final = 2
+MAX_BACKOFF_FACTOR: Final = 16
+RECOVERY_VALIDITY_S: Final = 10.0
+# The lost nodes may have used terms that no survivor has seen.
+RECOVERY_TERM_STEP: Final = 1000
+
+
+@dataclass(slots=True)
+class _Timer:
+    """The state of one group's election. No campaign starts while `candidate` has time left."""
+
+    waited_ticks: int = 0
+    candidate: int | None = None
+    deadline_tick: int = 0
+    backoff_factor: int = 1
+    has_stepped_term: bool = False
+
+
+class Elections:
+    """Holds a timer for each hosted group that has no leader, and nothing for the others."""
+
+    def __init__(
+        self,
+        replicas: dict[int, Replica],
+        peers: Peers,
+        directory: Directory,
+        random: Random,
+        timing: ConsensusTiming,
+    ) -> None:
+        self._replicas = replicas
+        self._peers = peers
+        self._directory = directory
+        self._random = random
+        self._timing = timing
+        self._timers = {group: _Timer() for group in replicas}
+        self._initial_placement = directory.targets
+        self._lost_nodes: frozenset[int] = frozenset()
+        self._recovery_deadline_tick = 0
+
+    def watch_group(self, group: int) -> _Timer | None:
+        """Start or cancel the timer of `group`, after its leader may have changed."""
+        replica = self._replicas.get(group)
+        if (
+            replica is None
+            or replica.leader
+            or self._directory.find_leader(group, replica.term) is not None
+        ):
+            self._timers.pop(group, None)
+            return None
+        # A leader that steps down has usually chosen a successor, which goes before rank 0.
+        return self._timers.setdefault(group, _Timer(-TICKS_PER_RANK))
+
+    def handle_peer_change(self) -> None:
+        """Campaign at once for each group that has lost its leader, if this node ranks first."""
+        for group, replica in self._replicas.items():
+            if timer := self.watch_group(group):
+                timer.waited_ticks = max(timer.waited_ticks, 0)
+                self._run_timer(replica, timer)
+
+    def handle_tick(self) -> None:
+        if self._peers.tick_count > self._recovery_deadline_tick:
+            self._lost_nodes = frozenset()
+        for group in list(self._timers):
+            if timer := self.watch_group(group):
+                self._run_timer(self._replicas[group], timer)
+                timer.waited_ticks += 1
+
+    def await_candidate(self, group: int, candidate: int) -> None:
+        """Give the node that this one has voted for the time to win."""
+        if timer := self.watch_group(group):
+            timeout_ticks = max(self._timing.count_ticks(self._timing.election_timeout_s), 2)
+            timeout_ticks *= timer.backoff_factor
+            jitter_ticks = self._random.randint(0, timeout_ticks // 2)
+            timer.candidate = candidate
+            timer.deadline_tick = self._peers.tick_count + timeout_ticks + jitter_ticks
+            timer.backoff_factor = min(2 * timer.backoff_factor, MAX_BACKOFF_FACTOR)
+
+    def admit_pre_vote(self, request: VoteRequest) -> bool:
+        """Return False while the group has a working leader, so that no peer can depose it."""
+        leader = self._directory.find_leader(request.group, request.term)
+        return leader is None or self._peers.is_overdue(leader)
+
+    def handle_pre_vote(self, replica: Replica, request: VoteRequest) -> None:
+        """Campaign ahead of this node's rank if the only other live voter has a shorter log."""
+        if (
+            request.last < replica.log.last
+            and len(self._peers.list_live_voters(replica.log.membership)) == 2
+            and (timer := self.watch_group(replica.group))
+        ):
+            timer.waited_ticks = max(timer.waited_ticks, TICKS_PER_RANK)
+            self._run_timer(replica, timer)
+
+    def permit_recovery(self, lost_nodes: frozenset[int]) -> None:
+        self._lost_nodes = lost_nodes
+        validity_ticks = self._timing.count_ticks(RECOVERY_VALIDITY_S)
+        self._recovery_deadline_tick = self._peers.tick_count + validity_ticks
+
+    def _run_timer(self, replica: Replica, timer: _Timer) -> None:
+        peers = self._peers
+        if (
+            timer.candidate is not None
+            and peers.is_reachable(timer.candidate)
+            and peers.tick_count < timer.deadline_tick
+        ):
+            replica.request_votes()
+            return
+        electorate = self._choose_electorate(replica)
+        if electorate is None:
+            timer.waited_ticks = 0
+        elif timer.waited_ticks >= TICKS_PER_RANK * self._get_rank(replica.group, electorate):
+            is_forced = len(electorate.nodes) < len(self._list_nodes(replica))
+            if is_forced and not timer.has_stepped_term:
+                timer.has_stepped_term = True
+                replica.observe_term(replica.term + RECOVERY_TERM_STEP)
+            campaign = replica.campaign
+            if campaign and campaign.is_pre_vote and campaign.membership == electorate:
+                replica.request_votes()
+            else:
+                replica.start_campaign(electorate)
+
+    def _choose_electorate(self, replica: Replica) -> Membership | None:
+        """Return a configuration in which this node can win now, if there is one."""
+        peers, electorate = self._peers, replica.log.membership
+        if not peers.has_quorum(electorate):
+            nodes = self._list_nodes(replica)
+            missing = {node for node in nodes if not peers.is_reachable(node)}
+            if not missing <= self._lost_nodes or not self._has_heard_cluster():
+                return None
+            electorate = create_unanimous_membership(peers.list_reachable_members(nodes))
+        return electorate if peers.identity in electorate.voters else None
+
+    def _list_nodes(self, replica: Replica) -> tuple[int, ...]:
+        return replica.log.membership.nodes or tuple(self._initial_placement[replica.group])
+
+    def _has_heard_cluster(self) -> bool:
+        """Return whether a leader on a node that this one's disk omits has had time to claim."""
+        return self._peers.tick_count > 2 * DISTANT_PERIOD_TICKS or all(
+            peer.received_version for peer in self._peers.by_node.values()
+        )
+
+    def _get_rank(self, group: int, electorate: Membership) -> int:
+        live_nodes = self._peers.list_live_voters(electorate)
+        preferred = dict.fromkeys([*self._directory.targets[group], *live_nodes])
+        order = [node for node in preferred if node in live_nodes]
+        order.sort(key=lambda node: not self._peers.accepts_heads(node))
+        return order.index(self._peers.identity.node)

@@ -1,0 +1,98 @@
+"""The state of every group and node, from what one node has heard. It needs no quorum."""
+
+from collections import Counter
+from collections.abc import Iterable, Mapping
+from typing import Literal, NamedTuple
+
+from cellvpp.consensus.directory import Directory
+from cellvpp.consensus.membership import Membership
+from cellvpp.consensus.peers import Peers
+from cellvpp.consensus.replica import Replica
+
+GroupState = Literal["healthy", "degraded", "electing", "waiting"]
+NodeState = Literal["up", "catching_up", "draining", "drained", "down"]
+
+
+class GroupHealth(NamedTuple):
+    """`detail` says what the group waits for, and what an operator can do."""
+
+    head: int | None
+    epoch: int
+    replicas: list[int]
+    state: GroupState
+    detail: str
+
+
+class NodeHealth(NamedTuple):
+    """A node is catching up while it is a learner in any of its groups."""
+
+    state: NodeState
+    head_count: int
+    replica_count: int
+
+
+class ClusterHealth(NamedTuple):
+    """Both are ordered by id."""
+
+    groups: dict[int, GroupHealth]
+    nodes: dict[int, NodeHealth]
+
+
+def describe_cluster(
+    replicas: Mapping[int, Replica], peers: Peers, directory: Directory
+) -> ClusterHealth:
+    groups = {}
+    learner_nodes: set[int] = set()
+    for group, claim in sorted(directory.claims.items()):
+        head, term, membership = directory.serving_nodes.get(group), claim.term, claim.membership
+        replica = replicas.get(group)
+        if head is None and replica and replica.log.last.term > term:
+            term, membership = replica.log.last.term, replica.log.membership
+        non_voters = set(membership.nodes).difference(peers.list_live_voters(membership))
+        learner_nodes |= non_voters
+        state, detail = _describe_group(head, membership, non_voters, peers)
+        groups[group] = GroupHealth(head, term, list(membership.nodes), state, detail)
+    head_counts = Counter(directory.serving_nodes.values())
+    replica_counts = Counter(node for health in groups.values() for node in health.replicas)
+    nodes = {
+        node: NodeHealth(
+            _get_node_state(node, replica_counts[node], node in learner_nodes, peers),
+            head_counts[node],
+            replica_counts[node],
+        )
+        for node in sorted([peers.identity.node, *peers.by_node])
+    }
+    return ClusterHealth(groups, nodes)
+
+
+def _describe_group(
+    head: int | None, membership: Membership, non_voters: set[int], peers: Peers
+) -> tuple[GroupState, str]:
+    if head is not None and not non_voters:
+        return "healthy", ""
+    down_nodes = {node for node in non_voters if not peers.is_reachable(node)}
+    if down_nodes and not peers.has_quorum(membership):
+        return "waiting", (
+            f"no quorum: start or reconnect {_format_nodes(down_nodes)}; after a permanent loss, "
+            "`cellvpp recover` continues from the remaining logs and may lose accepted dispatches"
+        )
+    if head is None:
+        return "electing", "enough replicas are reachable to elect a head"
+    causes = {"down": down_nodes, "catching up": non_voters - down_nodes}
+    return "degraded", "; ".join(
+        f"{_format_nodes(nodes)} {cause}" for cause, nodes in causes.items() if nodes
+    )
+
+
+def _get_node_state(node: int, replica_count: int, is_learner: bool, peers: Peers) -> NodeState:
+    if peers.is_drained(node) and not replica_count:
+        return "drained"
+    if not peers.is_reachable(node):
+        return "down"
+    if peers.is_drained(node) or not peers.accepts_heads(node):
+        return "draining"
+    return "catching_up" if is_learner else "up"
+
+
+def _format_nodes(nodes: Iterable[int]) -> str:
+    return ", ".join(f"node {node}" for node in sorted(nodes))

@@ -1,0 +1,239 @@
+"""All replicas of one node as a sans-IO state machine: messages and time in, `Ready` out.
+
+A driver passes in whatever has arrived and then calls `advance`, and again by `wake_at_s`. It
+sends `Ready.messages` at once, writes `Ready.write_batch` meanwhile, and calls `confirm_durable`
+after the fsync. Messages that depend on a write are held back here until then.
+"""
+
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from random import Random
+from typing import NamedTuple
+
+from cellvpp.consensus.checkpoints import Checkpointer
+from cellvpp.consensus.directory import Directory
+from cellvpp.consensus.elections import Elections
+from cellvpp.consensus.health import ClusterHealth, describe_cluster
+from cellvpp.consensus.machine import StateMachine
+from cellvpp.consensus.maintenance import Maintenance
+from cellvpp.consensus.membership import Member
+from cellvpp.consensus.messages import (
+    ConsensusMessage,
+    ForceRecovery,
+    Heartbeat,
+    StaleTerm,
+    VoteRequest,
+)
+from cellvpp.consensus.outbox import Outbox
+from cellvpp.consensus.peers import DISTANT_PERIOD_TICKS, Peers
+from cellvpp.consensus.replica_table import ReplicaTable
+from cellvpp.consensus.storage import RecoveredState, WriteBatch
+from cellvpp.consensus.timing import ConsensusTiming
+from cellvpp.errors import SafetyError
+
+
+class Ready(NamedTuple):
+    """What the driver must do next."""
+
+    messages: dict[int, list[ConsensusMessage]]
+    write_batch: WriteBatch | None
+    wake_at_s: float
+    leader_changes: list[int]  # groups, hosted or not, whose serving leader or term has changed
+    removed_groups: list[int]  # groups whose replica and state machine this node has dropped
+
+
+class ReplicaHost:
+    """`placement` is the same on every node and at every start. `incarnation` never repeats."""
+
+    def __init__(
+        self,
+        node_id: int,
+        incarnation: int,
+        placement: Mapping[int, Sequence[int]],
+        recovered: RecoveredState,
+        create_machine: Callable[[int], StateMachine],
+        random: Random,
+        timing: ConsensusTiming,
+        now_s: float,
+    ) -> None:
+        self._node_id = node_id
+        self._timing = timing
+        self._next_tick_s = now_s
+        self._write_ticks = 0
+        self._has_storage_failed = False
+        self._is_withdrawn = False
+        self._outbox = outbox = Outbox(Member(node_id, incarnation))
+        self._table = ReplicaTable(placement, recovered, create_machine, outbox)
+        self.replicas = replicas = self._table.replicas
+        self.peers = peers = Peers(outbox, timing, recovered.drain_counts)
+        for node in sorted({node for nodes in placement.values() for node in nodes}):
+            peers.add_node(node)
+        self._directory = Directory(placement, peers)
+        self._elections = Elections(replicas, peers, self._directory, random, timing)
+        self._maintenance = Maintenance(replicas, peers, self._directory, timing)
+        self._checkpointer = Checkpointer(
+            replicas, self._table.tombstones, peers, outbox, recovered.log_bytes
+        )
+
+    def receive(self, sender: int, message: ConsensusMessage, now_s: float) -> None:
+        if self._is_withdrawn:
+            return
+        if isinstance(message, Heartbeat):
+            self._handle_heartbeat(sender, message)
+        elif isinstance(message, ForceRecovery):
+            if message.incarnation == self.peers.identity.incarnation:
+                self._elections.permit_recovery(message.lost_nodes)
+        elif isinstance(message, VoteRequest) and message.is_pre_vote:
+            self._handle_pre_vote(sender, message)
+        elif replica := self._table.find_receiver(message):
+            replica.handle_message(sender, message)
+            self._checkpointer.active_groups.add(message.group)
+
+    def propose(self, group: int, data: bytes) -> int:
+        """Append a command to a group that this node leads, and return its log index."""
+        leader = self.replicas[group].leader
+        if leader is None or not leader.is_serving:
+            raise SafetyError(f"node {self._node_id} does not lead group {group}")
+        return leader.append_entry(data)
+
+    def confirm_durable(self, batch_id: int, now_s: float) -> None:
+        self._outbox.confirm_batch(batch_id)
+        self._write_ticks, self._is_withdrawn = 0, self._has_storage_failed
+        self._deliver_own_messages(now_s)
+
+    def advance(self, now_s: float) -> Ready:
+        """Fire the timers that are due, and collect the effects of all calls since the last."""
+        outbox = self._outbox
+        if now_s >= self._next_tick_s:
+            self._next_tick_s = now_s + self._timing.heartbeat_s
+            self._handle_tick()
+        while outbox.unsent_groups or self._node_id in outbox.messages:
+            self._send_entries()
+            self._deliver_own_messages(now_s)
+        if outbox.changed_groups or outbox.supported_candidates or self.peers.is_announcement_stale:
+            self._publish_changes()
+        if batch := outbox.take_batch():
+            self._checkpointer.written_batches.append(batch)
+        return Ready(
+            outbox.take_messages(),
+            batch,
+            self._next_tick_s,
+            self._directory.take_changes(),
+            self._table.take_removed_groups(),
+        )
+
+    def get_leader(self, group: int) -> int | None:
+        """Return the reachable node that serves `group`, which need not be hosted here."""
+        return self._directory.serving_nodes.get(group)
+
+    def has_quorum(self, group: int) -> bool:
+        """Return whether a quorum of `group` has been heard within the failure timeout."""
+        return self.peers.has_quorum(self._directory.claims[group].membership)
+
+    def describe_cluster(self) -> ClusterHealth:
+        return describe_cluster(self.replicas, self.peers, self._directory)
+
+    def report_disconnect(self, node: int) -> None:
+        """Suspect `node` at once, because its connection has closed."""
+        self.peers.suspect_node(node)
+        self._handle_peer_changes()
+
+    def report_storage_failure(self) -> None:
+        """Leave every group until the process restarts, because a write or an fsync has failed."""
+        self._has_storage_failed = True
+        self._withdraw_node()
+
+    def begin_shutdown(self) -> None:
+        """Hand off every head, and accept one only if no other node can lead."""
+        self.peers.is_stopping = self.peers.is_announcement_stale = True
+        self._maintenance.unsettled_groups.update(self.replicas)
+
+    def set_targets(self, targets: Mapping[int, Sequence[int]]) -> None:
+        """Move the groups that this node leads, step by step, to their nodes in `targets`."""
+        self._directory.targets = targets
+        self._maintenance.unsettled_groups.update(self.replicas)
+
+    def set_drained(self, node: int, is_drained: bool) -> None:
+        """Set a flag that every node learns and stores."""
+        if self.peers.is_drained(node) != is_drained:
+            self.peers.merge_drain_counts({node: self.peers.drain_counts.get(node, 0) + 1})
+
+    def force_recovery(self, lost_nodes: Iterable[int]) -> None:
+        """Let groups without a quorum re-form without `lost_nodes`. Commits may be lost."""
+        lost = frozenset(lost_nodes)
+        for member in self.peers.list_reachable_members([self._node_id, *self.peers.by_node]):
+            self._outbox.send_message(member.node, ForceRecovery(member.incarnation, lost))
+
+    def _handle_tick(self) -> None:
+        self._write_ticks += self._outbox.is_writing
+        if (self._write_ticks - 1) * self._timing.heartbeat_s > self._timing.disk_timeout_s:
+            self._withdraw_node()
+        if self.peers.tick_count % DISTANT_PERIOD_TICKS == 0:
+            self.peers.neighbours = self._table.find_neighbours()
+        self.peers.handle_tick()
+        self._elections.handle_tick()
+        self._handle_peer_changes()
+        self._maintenance.handle_tick()
+        if not self._is_withdrawn:
+            self._checkpointer.handle_tick()
+
+    def _handle_heartbeat(self, sender: int, heartbeat: Heartbeat) -> None:
+        if announcement := self.peers.handle_heartbeat(sender, heartbeat):
+            for claim in announcement.claims:
+                self._table.handle_claim(claim)
+                known_term = self._directory.claims[claim.group].term
+                if claim.term < known_term:
+                    self._outbox.send_message(sender, StaleTerm(claim.group, known_term))
+            claimant = Member(sender, heartbeat.incarnation)
+            for group in self._directory.replace_claims(claimant, announcement.claims):
+                self._elections.watch_group(group)
+        self._handle_peer_changes()
+
+    def _handle_pre_vote(self, sender: int, request: VoteRequest) -> None:
+        if self._elections.admit_pre_vote(request) and (
+            replica := self._table.find_receiver(request)
+        ):
+            replica.handle_message(sender, request)
+            self._elections.handle_pre_vote(replica, request)
+
+    def _handle_peer_changes(self) -> None:
+        if self.peers.changed_nodes:
+            for node in self.peers.changed_nodes:
+                self._directory.refresh_node(node)
+                self._maintenance.handle_peer_change(node)
+            self.peers.changed_nodes.clear()
+            self._elections.handle_peer_change()
+
+    def _withdraw_node(self) -> None:
+        """Stop hearing the peers. The next heartbeat tells them, and they elect other leaders."""
+        self._is_withdrawn = True
+        for replica in self.replicas.values():
+            replica.step_down()
+        for node in self.peers.by_node:
+            self.peers.suspect_node(node)
+        self._handle_peer_changes()
+
+    def _send_entries(self) -> None:
+        groups = self._outbox.unsent_groups
+        for group in groups:
+            if (replica := self.replicas.get(group)) and replica.leader:
+                replica.leader.send_entries()
+        self._maintenance.replicating_groups |= groups
+        groups.clear()
+
+    def _deliver_own_messages(self, now_s: float) -> None:
+        for message in self._outbox.messages.pop(self._node_id, ()):
+            self.receive(self._node_id, message, now_s)
+
+    def _publish_changes(self) -> None:
+        outbox = self._outbox
+        if self._table.update_claims(outbox.changed_groups) or self.peers.is_announcement_stale:
+            claims = list(self._table.claims.values())
+            self._directory.replace_claims(outbox.identity, claims)
+            self.peers.announce_claims(claims)
+        for group in outbox.changed_groups:
+            self._elections.watch_group(group)
+        for group, candidate in outbox.supported_candidates.items():
+            self._elections.await_candidate(group, candidate)
+        self._maintenance.unsettled_groups |= outbox.changed_groups
+        outbox.changed_groups.clear()
+        outbox.supported_candidates.clear()

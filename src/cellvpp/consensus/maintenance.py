@@ -1,0 +1,142 @@
+"""A node's periodic duties as a leader: resend, check the quorum, reconfigure and hand off."""
+
+from collections import Counter
+from typing import Final
+
+from cellvpp.consensus.directory import Directory
+from cellvpp.consensus.leader import Leader
+from cellvpp.consensus.peers import Peers
+from cellvpp.consensus.reconfiguration import list_steps
+from cellvpp.consensus.replica import Replica
+from cellvpp.consensus.timing import ConsensusTiming
+
+# These bound the catch-up work, and so the delay to a dispatch, that one tick can start.
+RESUMES_PER_PEER_PER_TICK: Final = 4
+ADD_NODE_INTERVAL_TICKS: Final = 10
+
+
+class Maintenance:
+    """Visits only the groups that have work left, so an idle group costs nothing."""
+
+    def __init__(
+        self,
+        replicas: dict[int, Replica],
+        peers: Peers,
+        directory: Directory,
+        timing: ConsensusTiming,
+    ) -> None:
+        self.replicating_groups: set[int] = set()  # where a follower may lack entries
+        self.unsettled_groups: set[int] = set()  # which may differ from their target
+        self._replicas = replicas
+        self._peers = peers
+        self._directory = directory
+        self._timing = timing
+        self._ticks_without_quorum: Counter[int] = Counter()
+        self._next_move_tick = 0
+        self._next_addition_tick = 0
+
+    def handle_peer_change(self, node: int) -> None:
+        """Stop sending to a node that is gone. One that is back is probed at a limited rate."""
+        incarnation = self._peers.get_incarnation(node)
+        for group, replica in self._replicas.items():
+            if replica.leader and (progress := replica.leader.followers.get(node)):
+                if incarnation is None or incarnation != progress.incarnation:
+                    progress.pause_sending()
+                self.replicating_groups.add(group)
+                self.unsettled_groups.add(group)
+
+    def handle_tick(self) -> None:
+        resume_counts: Counter[int] = Counter()
+        for group in sorted(self.replicating_groups):
+            replica = self._replicas.get(group)
+            if not (replica and self._repair_followers(replica, resume_counts)):
+                self.replicating_groups.remove(group)
+        for group in sorted(self.unsettled_groups):
+            replica = self._replicas.get(group)
+            if replica is None or replica.leader is None or self._is_settled(replica):
+                self.unsettled_groups.remove(group)
+                del self._ticks_without_quorum[group]
+            elif self._check_quorum(replica) and replica.leader.is_membership_committed:
+                self._approach_target(replica, replica.leader)
+
+    def _repair_followers(self, replica: Replica, resume_counts: Counter[int]) -> bool:
+        """Return whether a reachable follower still lacks entries."""
+        if replica.leader is None:
+            return False
+        is_behind = False
+        for node, progress in replica.leader.followers.items():
+            if not progress.is_paused and progress.match_index == replica.log.last_index:
+                continue
+            if not self._peers.is_reachable(node):
+                progress.pause_sending()
+                continue
+            is_behind = True
+            progress.handle_tick()
+            if progress.is_paused and resume_counts[node] < RESUMES_PER_PEER_PER_TICK:
+                resume_counts[node] += 1
+                progress.resume_sending()
+        return is_behind
+
+    def _is_settled(self, replica: Replica) -> bool:
+        membership, target = replica.log.membership, self._directory.targets[replica.group]
+        return (
+            target[0] == self._peers.identity.node
+            and not self._peers.is_stopping
+            and set(target) == set(membership.nodes)
+            and len(self._peers.list_live_voters(membership)) == len(target)
+        )
+
+    def _check_quorum(self, replica: Replica) -> bool:
+        """Step down once the quorum has been unreachable for a second failure timeout."""
+        if self._peers.has_quorum(replica.log.membership):
+            del self._ticks_without_quorum[replica.group]
+            return True
+        self._ticks_without_quorum[replica.group] += 1
+        if self._ticks_without_quorum[replica.group] > self._timing.missed_heartbeat_limit:
+            replica.step_down()
+        return False
+
+    def _approach_target(self, replica: Replica, leader: Leader) -> None:
+        peers, membership = self._peers, replica.log.membership
+        successor = self._choose_successor(replica, leader)
+        if successor is not None:
+            interval_ticks = self._timing.count_ticks(self._timing.head_move_interval_s)
+            self._next_move_tick = peers.tick_count + interval_ticks
+            replica.transfer_leadership(successor)
+            return
+        target = self._directory.targets[replica.group]
+        reachable_nodes = set(filter(peers.is_reachable, [*target, *membership.nodes]))
+        followers = leader.list_current_followers()
+        steps = list_steps(membership, target, peers.identity.node, followers, reachable_nodes)
+        step = next(filter(peers.has_quorum, steps), None)
+        if step is None:
+            return
+        if len(step.nodes) > len(membership.nodes):
+            if peers.tick_count < self._next_addition_tick:
+                return
+            self._next_addition_tick = peers.tick_count + ADD_NODE_INTERVAL_TICKS
+        leader.change_membership(step)
+
+    def _choose_successor(self, replica: Replica, leader: Leader) -> int | None:
+        """Return the voter that should lead instead of this node, if it is time to hand off."""
+        peers, log = self._peers, replica.log
+        if not peers.is_stopping and peers.tick_count < self._next_move_tick:
+            return None
+        candidates = [
+            member.node
+            for member in leader.list_current_followers()
+            if member in log.membership.voters and peers.accepts_heads(member.node)
+        ]
+        target = self._directory.targets[replica.group]
+        if peers.is_stopping:
+            return next((node for node in [*target, *candidates] if node in candidates), None)
+        for node in target:
+            if node == peers.identity.node:
+                break
+            if (
+                node in candidates
+                and leader.followers[node].match_index >= log.commit_index
+                and peers.get_state_age_s(node) >= self._timing.head_return_s
+            ):
+                return node
+        return None

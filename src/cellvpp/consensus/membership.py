@@ -1,0 +1,42 @@
+"""Which processes form a group, and how many of them make a quorum."""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import msgspec
+
+
+class Member(NamedTuple):
+    """One run of a node's process. A restarted node is a different member."""
+
+    node: int
+    incarnation: int
+
+
+class Membership(msgspec.Struct, frozen=True, array_like=True):
+    """A group's configuration. It takes effect as soon as it is in a replica's log.
+
+    Every node in `nodes` receives the log. One whose present incarnation is not in `voters` is a
+    learner. `is_unanimous` marks the first configuration after a re-formation.
+    """
+
+    nodes: tuple[int, ...] = ()
+    voters: tuple[Member, ...] = ()
+    is_unanimous: bool = False
+
+    @property
+    def quorum_size(self) -> int:
+        """A majority of the voters, and at least half of the nodes while there are enough voters.
+
+        The second bound keeps an entry on 3 of 5 disks while two restarted voters are replaced.
+        """
+        voter_count = len(self.voters)
+        if self.is_unanimous:
+            return voter_count
+        return max(voter_count // 2 + 1, min((len(self.nodes) + 1) // 2, voter_count))
+
+
+def create_unanimous_membership(members: Iterable[Member]) -> Membership:
+    """Return the configuration with which `members` re-form a group that has lost its quorum."""
+    voters = tuple(sorted(members))
+    return Membership(tuple(voter.node for voter in voters), voters, is_unanimous=True)

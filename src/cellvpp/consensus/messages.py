@@ -1,0 +1,136 @@
+"""What replicas and their hosts send. Any message may be lost, delayed, repeated or reordered."""
+
+import msgspec
+
+from cellvpp.consensus.log import Entry, Position
+from cellvpp.consensus.membership import Membership
+from cellvpp.consensus.snapshots import Chunk
+
+
+class GroupMessage(msgspec.Struct, frozen=True, tag=True, array_like=True, gc=False):
+    """A message between two replicas. `term` is the sender's current term, in a pre-vote too."""
+
+    group: int
+    term: int
+
+
+class Append(GroupMessage, frozen=True):
+    """The leader's entries after the given one. Without entries it is a probe."""
+
+    previous_term: int
+    previous_index: int
+    entries: tuple[Entry, ...]
+    commit_index: int
+    is_catch_up: bool = False
+
+
+class AppendAccepted(GroupMessage, frozen=True):
+    """The sender's disk holds the leader's log up to `match_index`."""
+
+    incarnation: int
+    match_index: int
+
+
+class AppendRejected(GroupMessage, frozen=True):
+    """The `Append` with `previous_index` does not fit the sender's log."""
+
+    incarnation: int
+    previous_index: int
+    last: Position
+    committed: Position
+
+
+class InstallChunk(GroupMessage, frozen=True):
+    """A chunk of the leader's snapshot. `AppendAccepted` answers the last one."""
+
+    chunk: Chunk
+
+
+class ChunkReceived(GroupMessage, frozen=True):
+    """The sender holds the first `chunk_count` chunks of the snapshot at `position`."""
+
+    position: Position
+    chunk_count: int
+
+
+class VoteRequest(GroupMessage, frozen=True):
+    """Only the process with `voter_incarnation` may answer."""
+
+    candidate_incarnation: int
+    voter_incarnation: int
+    last: Position
+    is_pre_vote: bool
+
+
+class VoteGranted(GroupMessage, frozen=True):
+    """A vote. A refusal is not sent."""
+
+    candidate_incarnation: int
+    is_pre_vote: bool
+
+
+class TimeoutNow(GroupMessage, frozen=True):
+    """The leader has stepped down, and asks the receiver to campaign without a pre-vote."""
+
+
+class StaleTerm(GroupMessage, frozen=True):
+    """The receiver has acted in a term below `term`."""
+
+
+class Claim(msgspec.Struct, frozen=True, array_like=True):
+    """A node leads `group`. `membership_index` is None until `membership` is committed."""
+
+    group: int
+    term: int
+    is_serving: bool
+    membership: Membership
+    membership_index: int | None
+
+
+class Announcement(msgspec.Struct, frozen=True, array_like=True):
+    """All that a node tells the cluster. It replaces the node's lower versions.
+
+    `drain_counts` is how often each node's drain flag has been toggled: odd means drained.
+    """
+
+    version: int
+    claims: list[Claim]
+    is_stopping: bool
+    drain_counts: dict[int, int]
+
+
+class Heartbeat(msgspec.Struct, frozen=True, tag=True, array_like=True):
+    """One for each peer, whatever the number of groups."""
+
+    incarnation: int
+    sequence: int
+    period_ticks: int
+    heard_incarnation: int | None  # the receiver's, if the sender hears it
+    heard_version: int  # of the receiver's announcement
+    announcement: Announcement | None  # repeated until the receiver confirms its version
+
+
+class ForceRecovery(msgspec.Struct, frozen=True, tag=True, array_like=True):
+    """An operator lets the process with `incarnation` re-form its groups without `lost_nodes`."""
+
+    incarnation: int
+    lost_nodes: frozenset[int]
+
+
+ReplicaMessage = (
+    Append
+    | AppendAccepted
+    | AppendRejected
+    | InstallChunk
+    | ChunkReceived
+    | VoteRequest
+    | VoteGranted
+    | TimeoutNow
+    | StaleTerm
+)
+ConsensusMessage = ReplicaMessage | Heartbeat | ForceRecovery
+
+
+def is_bulk(message: ConsensusMessage) -> bool:
+    """Return whether `message` is catch-up traffic, which every other message should overtake."""
+    return message.is_catch_up if type(message) is Append else type(message) is InstallChunk

@@ -1,0 +1,172 @@
+"""The failure detector: one heartbeat per peer, which also carries the node's announcement."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import Final
+
+from cellvpp.consensus.membership import Member, Membership
+from cellvpp.consensus.messages import Announcement, Claim, Heartbeat
+from cellvpp.consensus.outbox import Outbox
+from cellvpp.consensus.storage import DrainRecord
+from cellvpp.consensus.timing import ConsensusTiming
+
+# No election depends on a peer that shares no group, so it gets fewer heartbeats.
+DISTANT_PERIOD_TICKS: Final = 10
+
+
+@dataclass(slots=True)
+class Peer:
+    """Another node. It is reachable while each side hears the other."""
+
+    changed_at_tick: int  # when `is_reachable` last changed
+    incarnation: int | None = None
+    is_heard: bool = False
+    is_reachable: bool = False
+    is_stopping: bool = False
+    silent_ticks: int = 0
+    period_ticks: int = 1
+    sequence: int = 0
+    received_version: int = 0  # of its announcement
+    confirmed_version: int = 0  # of this node's announcement
+
+
+class Peers:
+    """The other nodes as this one sees them. Queries about this node itself are valid too."""
+
+    def __init__(
+        self, outbox: Outbox, timing: ConsensusTiming, drain_counts: dict[int, int]
+    ) -> None:
+        self.identity = outbox.identity
+        self.by_node: dict[int, Peer] = {}
+        self.neighbours: set[int] = set()  # the nodes that share a group with this one
+        self.changed_nodes: set[int] = set()  # whose reachability or incarnation has changed
+        self.tick_count = 0
+        self.drain_counts = drain_counts
+        self.is_stopping = False
+        self.is_announcement_stale = False
+        self._outbox = outbox
+        self._timing = timing
+        self._announcement = Announcement(1, [], False, drain_counts)
+        self._sequence = 0
+
+    def add_node(self, node: int) -> None:
+        if node != self.identity.node and node not in self.by_node:
+            self.by_node[node] = Peer(self.tick_count)
+
+    def get_incarnation(self, node: int) -> int | None:
+        """Return the present incarnation of `node`, or None if it is unreachable."""
+        if peer := self.by_node.get(node):
+            return peer.incarnation if peer.is_reachable else None
+        return self.identity.incarnation if node == self.identity.node else None
+
+    def is_reachable(self, node: int) -> bool:
+        return self.get_incarnation(node) is not None
+
+    def is_overdue(self, node: int) -> bool:
+        """Return whether `node` is so late that another node may have found it unreachable."""
+        peer = self.by_node.get(node)
+        limit = self._timing.missed_heartbeat_limit
+        return peer is not None and 2 * peer.silent_ticks > limit * peer.period_ticks
+
+    def is_drained(self, node: int) -> bool:
+        return self.drain_counts.get(node, 0) % 2 == 1
+
+    def accepts_heads(self, node: int) -> bool:
+        peer = self.by_node.get(node)
+        return not (peer.is_stopping if peer else self.is_stopping)
+
+    def get_state_age_s(self, node: int) -> float:
+        """Return for how long `node` has been reachable, or unreachable."""
+        peer = self.by_node.get(node)
+        return (self.tick_count - (peer.changed_at_tick if peer else 0)) * self._timing.heartbeat_s
+
+    def list_reachable_members(self, nodes: Iterable[int]) -> list[Member]:
+        return [
+            Member(node, incarnation)
+            for node in nodes
+            if (incarnation := self.get_incarnation(node)) is not None
+        ]
+
+    def list_live_voters(self, membership: Membership) -> list[int]:
+        """Return the nodes of the voters that are reachable and have not restarted."""
+        voters = membership.voters
+        return [node for node, incarnation in voters if self.get_incarnation(node) == incarnation]
+
+    def has_quorum(self, membership: Membership) -> bool:
+        return len(self.list_live_voters(membership)) >= membership.quorum_size
+
+    def merge_drain_counts(self, counts: dict[int, int]) -> None:
+        known = self.drain_counts
+        if newer := {node: count for node, count in counts.items() if count > known.get(node, 0)}:
+            self.drain_counts = known | newer
+            self._outbox.records.append(DrainRecord(self.drain_counts))
+            self.is_announcement_stale = True
+
+    def announce_claims(self, claims: list[Claim]) -> None:
+        version = self._announcement.version + 1
+        self._announcement = Announcement(version, claims, self.is_stopping, self.drain_counts)
+        self.is_announcement_stale = False
+        for node, peer in self.by_node.items():
+            if peer.is_heard:
+                self._send_heartbeat(node, peer)
+
+    def handle_tick(self) -> None:
+        for node, peer in self.by_node.items():
+            peer.silent_ticks += 1
+            if peer.silent_ticks > self._timing.missed_heartbeat_limit * peer.period_ticks:
+                self.suspect_node(node)
+            if (self.tick_count + node) % self._get_period_ticks(node) == 0:
+                self._send_heartbeat(node, peer)
+        self.tick_count += 1
+
+    def suspect_node(self, node: int) -> None:
+        """Count `node` as unreachable until its next heartbeat."""
+        if peer := self.by_node.get(node):
+            peer.is_heard = False
+            self._set_reachable(node, peer, False)
+
+    def handle_heartbeat(self, node: int, heartbeat: Heartbeat) -> Announcement | None:
+        """Return the sender's announcement if it is new."""
+        self.add_node(node)
+        peer = self.by_node[node]
+        if heartbeat.incarnation != peer.incarnation:
+            peer = self.by_node[node] = Peer(self.tick_count, heartbeat.incarnation)
+            self.changed_nodes.add(node)
+        elif heartbeat.sequence <= peer.sequence:
+            return None
+        peer.sequence, peer.silent_ticks = heartbeat.sequence, 0
+        peer.period_ticks, peer.confirmed_version = heartbeat.period_ticks, heartbeat.heard_version
+        previous_state = peer.is_heard, peer.is_reachable
+        peer.is_heard = True
+        self._set_reachable(node, peer, heartbeat.heard_incarnation == self.identity.incarnation)
+        if previous_state != (peer.is_heard, peer.is_reachable):
+            self._send_heartbeat(node, peer)
+        announcement = heartbeat.announcement
+        if announcement is None or announcement.version <= peer.received_version:
+            return None
+        peer.received_version, peer.is_stopping = announcement.version, announcement.is_stopping
+        self.merge_drain_counts(announcement.drain_counts)
+        return announcement
+
+    def _set_reachable(self, node: int, peer: Peer, is_reachable: bool) -> None:
+        if peer.is_reachable != is_reachable:
+            peer.is_reachable, peer.changed_at_tick = is_reachable, self.tick_count
+            self.changed_nodes.add(node)
+
+    def _get_period_ticks(self, node: int) -> int:
+        return 1 if node in self.neighbours else DISTANT_PERIOD_TICKS
+
+    def _send_heartbeat(self, node: int, peer: Peer) -> None:
+        self._sequence += 1
+        needs_announcement = peer.is_heard and not (
+            peer.is_reachable and peer.confirmed_version == self._announcement.version
+        )
+        heartbeat = Heartbeat(
+            self.identity.incarnation,
+            self._sequence,
+            self._get_period_ticks(node),
+            peer.incarnation if peer.is_heard else None,
+            peer.received_version,
+            self._announcement if needs_announcement else None,
+        )
+        self._outbox.send_message(node, heartbeat)

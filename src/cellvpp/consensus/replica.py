@@ -1,0 +1,251 @@
+"""One group's Raft state machine on one node. It has no timers: its host decides when to act.
+
+    follower --start_campaign--> pre-candidate --quorum--> candidate --quorum--> leader
+        ^------------- a higher term, or an append of the same term -------------'
+
+A campaign names the incarnations whose votes it needs: the voters in the candidate's log or, to
+re-form a group whose majority has restarted, the present incarnations of all its nodes.
+"""
+
+from dataclasses import dataclass, field
+
+from cellvpp.consensus.leader import Leader
+from cellvpp.consensus.log import Log
+from cellvpp.consensus.machine import StateMachine
+from cellvpp.consensus.membership import Member, Membership
+from cellvpp.consensus.messages import (
+    Append,
+    AppendAccepted,
+    AppendRejected,
+    ChunkReceived,
+    InstallChunk,
+    ReplicaMessage,
+    StaleTerm,
+    TimeoutNow,
+    VoteGranted,
+    VoteRequest,
+)
+from cellvpp.consensus.outbox import Outbox
+from cellvpp.consensus.snapshots import ChunkAssembler, ChunkReader, Snapshot
+from cellvpp.consensus.storage import ChunkRecord, EntriesRecord, StoredGroup, TermRecord
+
+
+@dataclass
+class Campaign:
+    """An election among the voters of `membership`."""
+
+    membership: Membership
+    is_pre_vote: bool
+    votes: set[int] = field(default_factory=set)
+
+
+class Replica:
+    """A leader applies entries as they commit. A follower's host calls `apply_entries` later."""
+
+    def __init__(
+        self, group: int, stored: StoredGroup, machine: StateMachine, outbox: Outbox
+    ) -> None:
+        self.group = group
+        self.term = stored.term
+        self.log = stored.log
+        self.vote_floor = stored.vote_floor
+        self.machine = machine
+        self.applied_index = self.log.base.log_index
+        self.leader: Leader | None = None
+        self.campaign: Campaign | None = None
+        self._outbox = outbox
+        self._identity = outbox.identity
+        self._vote: Member | None = self._identity  # a vote in the stored term may have been cast
+        self._assembler = ChunkAssembler()
+        if stored.snapshot_parts is not None:
+            machine.restore_snapshot(stored.snapshot_parts)
+        self.apply_entries()
+
+    def handle_message(self, sender: int, message: ReplicaMessage) -> None:
+        if message.term < self.term:
+            if isinstance(message, Append | InstallChunk | VoteRequest):
+                self._outbox.send_message(sender, StaleTerm(self.group, self.term))
+            return
+        self.observe_term(message.term)
+        if self.leader:
+            self._handle_as_leader(self.leader, sender, message)
+            return
+        match message:
+            case Append():
+                self._handle_append(sender, message)
+            case InstallChunk():
+                self._handle_chunk(sender, message)
+            case VoteRequest():
+                self._handle_vote_request(sender, message)
+            case VoteGranted():
+                self._handle_vote(sender, message)
+            case TimeoutNow():
+                self.start_campaign(self.log.membership, is_pre_vote=False)
+
+    def observe_term(self, term: int) -> None:
+        """Become a follower in `term` if it is above the current one."""
+        if term > self.term:
+            self.step_down()
+            self.term, self._vote = term, None
+            self._assembler.discard_chunks()
+            self._outbox.records.append(TermRecord(self.group, term))
+
+    def step_down(self) -> None:
+        leader, self.leader, self.campaign = self.leader, None, None
+        self._outbox.changed_groups.add(self.group)
+        if leader and leader.is_serving:
+            self.machine.stop_leading()
+
+    def transfer_leadership(self, node: int) -> None:
+        """Step down, and let `node` campaign as soon as it has received the last entry."""
+        if self.leader:
+            self.leader.send_entries()
+            self.step_down()
+            self._outbox.send_message(node, TimeoutNow(self.group, self.term))
+            self._outbox.supported_candidates[self.group] = node
+
+    def start_campaign(self, membership: Membership, is_pre_vote: bool = True) -> None:
+        if self._identity not in membership.voters or self.log.last < self.vote_floor:
+            return
+        if not is_pre_vote:
+            self.observe_term(self.term + 1)
+        self.campaign = Campaign(membership, is_pre_vote)
+        self._grant_vote(self._identity, is_pre_vote)
+        self.request_votes()
+
+    def request_votes(self) -> None:
+        """Ask each voter that has not yet answered the present campaign, if there is one."""
+        if campaign := self.campaign:
+            for node, incarnation in campaign.membership.voters:
+                if node != self._identity.node and node not in campaign.votes:
+                    request = VoteRequest(
+                        self.group,
+                        self.term,
+                        self._identity.incarnation,
+                        incarnation,
+                        self.log.last,
+                        campaign.is_pre_vote,
+                    )
+                    self._outbox.send_message(node, request)
+
+    def apply_entries(self) -> None:
+        log = self.log
+        while self.applied_index < log.commit_index:
+            self.applied_index += 1
+            payload = log.get_entry(self.applied_index).payload
+            if isinstance(payload, bytes):
+                self.machine.apply(self.applied_index, payload)
+
+    def create_snapshot(self) -> Snapshot:
+        log, index = self.log, self.applied_index
+        parts = self.machine.create_snapshot()
+        return Snapshot(log.get_position(index), log.find_membership(index), parts)
+
+    def write_chunk(self, reader: ChunkReader) -> bool:
+        """Write the next chunk of a checkpoint, and return whether more remain."""
+        chunk = reader.read_chunk()
+        entries = self.log.list_entries_after(chunk.position.log_index) if chunk.is_last else []
+        record = ChunkRecord(self.group, self.term, self.vote_floor, chunk, tuple(entries))
+        self._outbox.records.append(record)
+        return not chunk.is_last
+
+    def _handle_as_leader(self, leader: Leader, sender: int, message: ReplicaMessage) -> None:
+        if isinstance(message, AppendAccepted):
+            if leader.handle_acceptance(sender, message):
+                self.apply_entries()
+                if not leader.is_serving:
+                    self._start_serving(leader)
+        elif progress := leader.followers.get(sender):
+            if isinstance(message, AppendRejected):
+                progress.handle_rejection(message)
+            elif isinstance(message, ChunkReceived):
+                progress.handle_chunk_receipt(message)
+
+    def _start_serving(self, leader: Leader) -> None:
+        """Serve, unless a re-formation has first to commit its return to majority quorums."""
+        membership = self.log.membership
+        if membership.is_unanimous:
+            leader.change_membership(Membership(membership.nodes, membership.voters))
+        else:
+            leader.is_serving = True
+            self.machine.start_leading(self.term)
+
+    def _handle_append(self, sender: int, message: Append) -> None:
+        self.campaign = None
+        log, entries = self.log, message.entries
+        term, index = message.previous_term, message.previous_index
+        if not log.merge_entries(term, index, entries, message.commit_index):
+            committed = log.get_position(log.commit_index)
+            rejection = AppendRejected(
+                self.group, self.term, self._identity.incarnation, index, log.last, committed
+            )
+            self._outbox.send_message(sender, rejection)
+            return
+        if entries:
+            record = EntriesRecord(self.group, self.term, term, index, entries, log.commit_index)
+            self._outbox.records.append(record)
+        self._acknowledge_entries(sender, index + len(entries))
+
+    def _handle_chunk(self, sender: int, message: InstallChunk) -> None:
+        self.campaign = None
+        position = message.chunk.position
+        if position <= self.log.base or self.log.has_entry(*position):
+            self._acknowledge_entries(sender, position.log_index)
+        elif snapshot := self._assembler.add_chunk(message.chunk):
+            self._install_snapshot(snapshot)
+            self._acknowledge_entries(sender, position.log_index)
+        else:
+            count = self._assembler.count_chunks(position)
+            self._outbox.send_message(sender, ChunkReceived(self.group, self.term, position, count))
+
+    def _install_snapshot(self, snapshot: Snapshot) -> None:
+        self.machine.restore_snapshot(snapshot.parts)
+        self.log = Log(snapshot.position, snapshot.membership)
+        self.applied_index = snapshot.position.log_index
+        reader = ChunkReader(snapshot)
+        while self.write_chunk(reader):
+            pass
+
+    def _acknowledge_entries(self, leader: int, match_index: int) -> None:
+        message = AppendAccepted(self.group, self.term, self._identity.incarnation, match_index)
+        self._outbox.send_when_durable(leader, message)
+
+    def _handle_vote_request(self, sender: int, request: VoteRequest) -> None:
+        candidate = Member(sender, request.candidate_incarnation)
+        if (
+            request.voter_incarnation == self._identity.incarnation
+            and request.last >= max(self.log.last, self.vote_floor)
+            and (request.is_pre_vote or self._vote in (None, candidate))
+        ):
+            self._grant_vote(candidate, request.is_pre_vote)
+
+    def _grant_vote(self, candidate: Member, is_pre_vote: bool) -> None:
+        vote = VoteGranted(self.group, self.term, candidate.incarnation, is_pre_vote)
+        if is_pre_vote:
+            self._outbox.send_message(candidate.node, vote)
+            return
+        self._vote = candidate
+        if candidate != self._identity:
+            self.campaign = None
+        self._outbox.supported_candidates[self.group] = candidate.node
+        self._outbox.send_when_durable(candidate.node, vote)
+
+    def _handle_vote(self, sender: int, vote: VoteGranted) -> None:
+        campaign = self.campaign
+        if (
+            campaign is None
+            or vote.is_pre_vote != campaign.is_pre_vote
+            or vote.candidate_incarnation != self._identity.incarnation
+        ):
+            return
+        campaign.votes.add(sender)
+        membership = campaign.membership
+        if len(campaign.votes) < membership.quorum_size:
+            return
+        if campaign.is_pre_vote:
+            self.start_campaign(membership, is_pre_vote=False)
+        else:
+            self.campaign = None
+            self.leader = Leader(
+                self.group, self.term, membership, self.log, self._outbox, self.create_snapshot
+            )

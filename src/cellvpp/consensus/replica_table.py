@@ -1,0 +1,101 @@
+"""Creates a node's replicas as groups arrive, and drops them as groups move away."""
+
+from collections.abc import Callable, Iterable, Mapping, Sequence
+
+from cellvpp.consensus.log import Position
+from cellvpp.consensus.machine import StateMachine
+from cellvpp.consensus.messages import Append, Claim, InstallChunk, ReplicaMessage, VoteRequest
+from cellvpp.consensus.outbox import Outbox
+from cellvpp.consensus.replica import Replica
+from cellvpp.consensus.storage import RecoveredState, StoredGroup, TombstoneRecord
+from cellvpp.errors import ProtocolError
+
+
+class ReplicaTable:
+    """A dropped replica leaves a tombstone, so that a group's former nodes cannot re-form it."""
+
+    def __init__(
+        self,
+        placement: Mapping[int, Sequence[int]],
+        recovered: RecoveredState,
+        create_machine: Callable[[int], StateMachine],
+        outbox: Outbox,
+    ) -> None:
+        self.replicas: dict[int, Replica] = {}
+        self.tombstones: dict[int, TombstoneRecord] = {}
+        self.claims: dict[int, Claim] = {}  # of the groups that this node leads
+        self._placement = placement
+        self._create_machine = create_machine
+        self._outbox = outbox
+        self._removed_groups: list[int] = []
+        for group, nodes in placement.items():
+            stored = recovered.groups.get(group)
+            if stored and stored.is_tombstone:
+                self._write_tombstone(TombstoneRecord(group, stored.term, stored.vote_floor))
+            elif stored or outbox.identity.node in nodes:
+                self._create_replica(group, stored or StoredGroup())
+
+    def find_receiver(self, message: ReplicaMessage) -> Replica | None:
+        """Return the replica for `message`. A leader's or a candidate's request creates it."""
+        replica = self.replicas.get(message.group)
+        if replica or not isinstance(message, Append | InstallChunk | VoteRequest):
+            return replica
+        self._check_group(message.group)
+        stored = StoredGroup()
+        if tombstone := self.tombstones.get(message.group):
+            is_outdated = isinstance(message, VoteRequest) and message.last < tombstone.vote_floor
+            if is_outdated or message.term < tombstone.vote_floor.term:
+                return None
+            stored = StoredGroup(tombstone.term, tombstone.vote_floor)
+            del self.tombstones[message.group]
+        return self._create_replica(message.group, stored)
+
+    def handle_claim(self, claim: Claim) -> None:
+        """Adopt another leader's term, and drop the replica if that leader has removed it."""
+        self._check_group(claim.group)
+        replica = self.replicas.get(claim.group)
+        if replica is None:
+            return
+        replica.observe_term(claim.term)
+        if claim.membership_index is None or self._outbox.identity.node in claim.membership.nodes:
+            return
+        removed_at = Position(claim.term, claim.membership_index)
+        if replica.log.last < removed_at:  # otherwise the node has been added again since
+            del self.replicas[claim.group]
+            self._removed_groups.append(claim.group)
+            vote_floor = max(removed_at, replica.vote_floor)
+            self._write_tombstone(TombstoneRecord(claim.group, replica.term, vote_floor))
+
+    def update_claims(self, groups: Iterable[int]) -> bool:
+        """Refresh this node's claims to `groups`, and return whether any has changed."""
+        previous = self.claims.copy()
+        for group in groups:
+            if (replica := self.replicas.get(group)) and replica.leader:
+                self.claims[group] = replica.leader.create_claim()
+            else:
+                self.claims.pop(group, None)
+        return self.claims != previous
+
+    def find_neighbours(self) -> set[int]:
+        """Return the nodes that share a group with this one."""
+        return {
+            node
+            for group, replica in self.replicas.items()
+            for node in replica.log.membership.nodes or self._placement[group]
+        }
+
+    def take_removed_groups(self) -> list[int]:
+        groups, self._removed_groups = self._removed_groups, []
+        return groups and [group for group in groups if group not in self.replicas]
+
+    def _check_group(self, group: int) -> None:
+        if group not in self._placement:
+            raise ProtocolError(f"there is no group {group}")
+
+    def _create_replica(self, group: int, stored: StoredGroup) -> Replica:
+        self.replicas[group] = Replica(group, stored, self._create_machine(group), self._outbox)
+        return self.replicas[group]
+
+    def _write_tombstone(self, tombstone: TombstoneRecord) -> None:
+        self.tombstones[tombstone.group] = tombstone
+        self._outbox.records.append(tombstone)

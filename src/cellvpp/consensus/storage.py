@@ -1,0 +1,123 @@
+"""The records that a node writes, and their replay after a restart.
+
+Each record is checked against the state that it extends. So any subset of the records, in order,
+replays to a valid and possibly old state, and a damaged disk is no worse than a stale one.
+"""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import msgspec
+
+from cellvpp.consensus.log import ORIGIN, Entry, Log, Position
+from cellvpp.consensus.membership import Membership
+from cellvpp.consensus.snapshots import Chunk, ChunkAssembler
+
+
+class GroupRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A change to one replica, whose current term is `term`."""
+
+    group: int
+    term: int
+
+
+class TermRecord(GroupRecord, frozen=True, tag=1):
+    """A new term. The vote is not stored: no process votes in a term that it read from disk."""
+
+
+class EntriesRecord(GroupRecord, frozen=True, tag=2):
+    """The arguments of `Log.merge_entries`."""
+
+    previous_term: int
+    previous_index: int
+    entries: tuple[Entry, ...]
+    commit_index: int
+
+
+class ChunkRecord(GroupRecord, frozen=True, tag=3):
+    """A chunk of a checkpoint. The last chunk carries the `entries` that follow the snapshot."""
+
+    vote_floor: Position
+    chunk: Chunk
+    entries: tuple[Entry, ...]
+
+
+class TombstoneRecord(GroupRecord, frozen=True, tag=4):
+    """The configuration committed at `vote_floor` excludes this node, which drops its replica."""
+
+    vote_floor: Position
+
+
+class DrainRecord(msgspec.Struct, frozen=True, array_like=True, tag=5):
+    """The cluster's drain flags, as in `Announcement`."""
+
+    drain_counts: dict[int, int]
+
+
+Record = TermRecord | EntriesRecord | ChunkRecord | TombstoneRecord | DrainRecord
+
+
+class WriteBatch(NamedTuple):
+    """Records to write with one fsync. The next batch follows `confirm_durable(id)`."""
+
+    id: int
+    records: list[Record]
+
+
+@dataclass
+class StoredGroup:
+    """One replica's durable state. `snapshot_parts` is the state at `log.base`.
+
+    The replica never votes for a log that ends before `vote_floor`: it may have acknowledged
+    entries up to there and dropped them since.
+    """
+
+    term: int = 0
+    vote_floor: Position = ORIGIN
+    snapshot_parts: list[bytes] | None = None
+    log: Log = field(default_factory=lambda: Log(ORIGIN, Membership()))
+
+    @property
+    def is_tombstone(self) -> bool:
+        return self.log.last < self.vote_floor
+
+    def list_commands(self) -> list[tuple[int, int, bytes]]:
+        """Return the index, term and data of each command after the snapshot, committed or not."""
+        return [
+            (index, entry.term, entry.payload)
+            for index, entry in enumerate(self.log.entries, self.log.base.log_index + 1)
+            if isinstance(entry.payload, bytes)
+        ]
+
+
+class RecoveredState:
+    """What a node's disk holds. A new instance stands for an empty disk."""
+
+    def __init__(self) -> None:
+        self.groups: dict[int, StoredGroup] = {}
+        self.drain_counts: dict[int, int] = {}
+        self.log_bytes = 0
+        self.damaged_bytes = 0  # skipped between valid frames; a torn tail does not count
+        self._assemblers: defaultdict[int, ChunkAssembler] = defaultdict(ChunkAssembler)
+
+    def replay_record(self, record: Record) -> None:
+        if isinstance(record, DrainRecord):
+            self.drain_counts = record.drain_counts
+            return
+        if record.group not in self.groups:
+            self.groups[record.group] = StoredGroup()
+        stored = self.groups[record.group]
+        stored.term = max(stored.term, record.term)
+        match record:
+            case EntriesRecord():
+                stored.log.merge_entries(
+                    record.previous_term, record.previous_index, record.entries, record.commit_index
+                )
+            case ChunkRecord():
+                if snapshot := self._assemblers[record.group].add_chunk(record.chunk):
+                    stored.vote_floor, stored.snapshot_parts = record.vote_floor, snapshot.parts
+                    stored.log = Log(snapshot.position, snapshot.membership)
+                    stored.log.merge_entries(*snapshot.position, record.entries, 0)
+            case TombstoneRecord():
+                self.groups[record.group] = StoredGroup(stored.term, record.vote_floor)
