@@ -11,8 +11,9 @@ from typing import Final
 
 import msgspec
 
-from cellvpp.api.credentials import ApiTokens, Permission
+from cellvpp.api.credentials import Permission, get_permissions
 from cellvpp.api.errors import ApiError
+from cellvpp.runtime.cluster_directory import Tokens
 
 # A refusal costs event-loop time too. Past `refusals_per_s`, each is delayed by this much, which
 # bounds the request rate of a client that retries in a tight loop.
@@ -52,7 +53,7 @@ class RateLimiter:
 
 class AdmissionControl:
     def __init__(
-        self, tokens: ApiTokens, limits: ApiLimits, clock: Callable[[], float] = time.monotonic
+        self, tokens: Tokens, limits: ApiLimits, clock: Callable[[], float] = time.monotonic
     ) -> None:
         self._tokens = tokens
         self._limits = limits
@@ -60,10 +61,12 @@ class AdmissionControl:
         self._limiters: dict[tuple[str, Permission | None], RateLimiter] = {}
         self._refusal_limiter = RateLimiter(limits.refusals_per_s, clock)
 
-    async def admit_request(self, authorization: str, required: Permission | None) -> list[str]:
+    async def admit_request(
+        self, authorization: str, required: Permission | None
+    ) -> list[Permission]:
         """Return the permissions of the `authorization` header, or raise `ApiError`."""
         scheme, _, token = authorization.partition(" ")
-        permissions = self._tokens.get_permissions(token) if scheme.lower() == "bearer" else []
+        permissions = get_permissions(self._tokens, token) if scheme.lower() == "bearer" else []
         try:
             _check_permission(permissions, required)
             self._check_rate(token if permissions else "", required)
@@ -88,7 +91,7 @@ class AdmissionControl:
             )
 
 
-def _check_permission(permissions: list[str], required: Permission | None) -> None:
+def _check_permission(permissions: list[Permission], required: Permission | None) -> None:
     if required is None or required in permissions:
         return
     if permissions:

@@ -7,11 +7,12 @@ import msgspec
 from prometheus_client import CollectorRegistry
 
 from cellvpp.api.errors import ApiError
+from cellvpp.api.schemas import SimulationEventKind
 from cellvpp.control.requests import ListReports, Refusal, Request, Response
 from cellvpp.control.views import ReportPage, Status
 
-# Starts a scenario event given as JSON, or raises `InputError`. Only simulations provide one.
-EventInjector = Callable[[bytes], Awaitable[None]]
+# Starts a disturbance and returns a sentence that describes it. Only simulations provide one.
+EventInjector = Callable[[SimulationEventKind], Awaitable[str]]
 
 
 class Backend(Protocol):

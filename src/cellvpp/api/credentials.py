@@ -1,57 +1,42 @@
-"""Bearer tokens, and the file that tells a client where a cluster is."""
+"""What a bearer token permits, and the file that tells a client where a cluster is."""
 
 import hmac
-import tempfile
 from pathlib import Path
 from typing import Annotated, Final, Literal
 from urllib.parse import quote
 
 import msgspec
+from msgspec import Meta
 
 from cellvpp.errors import InputError
-
-CLIENT_FILE_NAME: Final = "client.json"
+from cellvpp.runtime import cluster_directory
 
 Permission = Literal["read", "dispatch", "operate"]
+_PERMISSIONS: Final[list[Permission]] = ["read", "dispatch", "operate"]
 
 
-class ApiTokens(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """One token per permission. Every token may read; one string may serve as several tokens."""
+class ClientConfig(cluster_directory.ClientConfig, frozen=True):
+    """The content of `client.json`, with the checks that a file from a user needs."""
 
-    read: str
-    dispatch: str
-    operate: str
-
-    def __post_init__(self) -> None:
-        if not (self.read and self.dispatch and self.operate):
-            raise InputError("the read, dispatch and operate tokens must not be empty")
-
-    def get_permissions(self, token: str) -> list[str]:
-        """Return what `token` permits, comparing in constant time. Empty if it is unknown."""
-        matches = {
-            permission
-            for permission in self.__struct_fields__
-            if hmac.compare_digest(token.encode(), getattr(self, permission).encode())
-        }
-        return sorted(matches | {"read"}) if matches else []
-
-
-class ClientConfig(msgspec.Struct, frozen=True, omit_defaults=True):
-    """The content of `client.json`. A relative `ca_file` is relative to that file."""
-
-    urls: Annotated[
-        list[Annotated[str, msgspec.Meta(pattern="^https?://")]], msgspec.Meta(min_length=1)
-    ]
-    token: Annotated[str, msgspec.Meta(pattern=r"^[!-~]+\Z")]
-    ca_file: str | None = None
+    urls: Annotated[list[Annotated[str, Meta(pattern="^https?://")]], Meta(min_length=1)]
+    token: Annotated[str, Meta(pattern=r"^[!-~]+\Z")]
 
     def get_console_url(self) -> str:
         """Return the console's link. Browsers do not send the fragment, which has the token."""
         return f"{self.urls[0]}/#token={quote(self.token, safe='')}"
 
 
+def get_permissions(tokens: cluster_directory.Tokens, token: str) -> list[Permission]:
+    """Return the permission of `token` and all lower ones, or none if it is unknown."""
+    granted_count = 0
+    for count, permission in enumerate(_PERMISSIONS, start=1):
+        if token and hmac.compare_digest(token.encode(), getattr(tokens, permission).encode()):
+            granted_count = count
+    return _PERMISSIONS[:granted_count]
+
+
 def read_client_config(data_directory: Path) -> ClientConfig:
-    path = data_directory / CLIENT_FILE_NAME
+    path = cluster_directory.ClusterDirectory(data_directory).client_file
     try:
         config = msgspec.json.decode(path.read_bytes(), type=ClientConfig)
     except OSError as error:
@@ -62,10 +47,3 @@ def read_client_config(data_directory: Path) -> ClientConfig:
         raise InputError(f"{path} is invalid: {error}") from error
     ca_file = config.ca_file and str(data_directory / config.ca_file)
     return msgspec.structs.replace(config, ca_file=ca_file)
-
-
-def write_client_config(data_directory: Path, config: ClientConfig) -> Path:
-    """Write `client.json` atomically, with mode 0600, and return its path."""
-    with tempfile.NamedTemporaryFile(dir=data_directory, delete=False) as file:
-        file.write(msgspec.json.format(msgspec.json.encode(config)) + b"\n")
-    return Path(file.name).replace(data_directory / CLIENT_FILE_NAME)

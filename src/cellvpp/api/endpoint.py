@@ -40,7 +40,7 @@ class Call(Generic[ParametersT, BodyT]):
     parameters: ParametersT  # of the path and the query together
     body: BodyT
     headers: Headers
-    permissions: list[str]
+    permissions: list[Permission]
 
 
 @dataclass(frozen=True)

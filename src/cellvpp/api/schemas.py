@@ -1,7 +1,7 @@
 """The parameters and bodies of HTTP requests, and the responses that the API itself creates."""
 
 from datetime import datetime
-from typing import Annotated, Any, Final
+from typing import Annotated, Final, Literal
 
 import msgspec
 from msgspec import Meta
@@ -12,6 +12,7 @@ Index = Annotated[int, Meta(ge=0, le=2**53)]
 RequestId = Annotated[str, Meta(min_length=1, max_length=128)]
 TargetMw = Annotated[float, Meta(ge=-MAX_TARGET_MW, le=MAX_TARGET_MW)]
 Timestamp = Annotated[datetime, Meta(tz=True)]
+SimulationEventKind = Literal["start_cloud", "kill_head", "cut_cells"]
 
 
 class Input(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -39,9 +40,9 @@ class Derate(Input, frozen=True):
 
 
 class SimulationEvent(Input, frozen=True):
-    """An event as in a scenario file, without `at_s`."""
+    """A disturbance to start in a simulation."""
 
-    event: dict[str, Any]
+    kind: SimulationEventKind
 
 
 class IdParameters(Input, frozen=True):

@@ -13,11 +13,11 @@ from cellvpp.api.admission import AdmissionControl, ApiLimits
 from cellvpp.api.application import RequestPipeline, create_application
 from cellvpp.api.backend import EventInjector, NodeBackend
 from cellvpp.api.connections import ConnectionTable, create_protocol_class
-from cellvpp.api.credentials import ApiTokens
 from cellvpp.api.endpoint import Services
 from cellvpp.api.metrics import ApiMetrics
 from cellvpp.api.read_cache import ReadCache
 from cellvpp.api.report_stream import POLL_INTERVAL_S
+from cellvpp.runtime.cluster_directory import Tokens
 
 KEEP_ALIVE_TIMEOUT_S: Final = 75
 SHUTDOWN_TIMEOUT_S: Final = 0.5
@@ -44,7 +44,7 @@ class _EmbeddedServer(uvicorn.Server):
 async def serve_api(
     backend: NodeBackend,
     listening_socket: socket.socket,
-    tokens: ApiTokens,
+    tokens: Tokens,
     tls: ssl.SSLContext | None = None,
     *,
     inject_event: EventInjector | None = None,

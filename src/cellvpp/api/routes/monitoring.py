@@ -1,6 +1,7 @@
 """Routes for status, probes, metrics and the console's overview. All answer without a quorum."""
 
 import asyncio
+from datetime import UTC, datetime
 from typing import Any, Final
 
 import msgspec
@@ -8,6 +9,7 @@ from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 from starlette.responses import Response
 
 from cellvpp.api.backend import Backend, fetch_view_json
+from cellvpp.api.credentials import Permission
 from cellvpp.api.endpoint import Call, Endpoint, create_json_response
 from cellvpp.api.errors import ApiError
 from cellvpp.api.metrics import ViewCollector
@@ -22,11 +24,12 @@ _NEWEST_REPORTS: Final = ListReports(limit=8, descending=True)
 class Overview(msgspec.Struct, frozen=True):
     """The console's first screen. A view is null while the dispatcher does not answer."""
 
+    created_at: datetime
     status: Status
     capacity: Capacity | None
     feeders: FeederTable | None
     reports: ReportPage | None
-    permissions: list[str]
+    permissions: list[Permission]
     is_simulation: bool
 
 
@@ -47,6 +50,7 @@ async def get_overview(call: Call[Input, None]) -> Response:
         feeders=await _fetch_view_or_null(cache, ListFeeders()),
         reports=await _fetch_view_or_null(cache, _NEWEST_REPORTS),
         status=cache.get_status(),
+        created_at=datetime.now(UTC),
         permissions=call.permissions,
         is_simulation=call.services.inject_event is not None,
     )

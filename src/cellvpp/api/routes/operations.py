@@ -2,7 +2,6 @@
 
 from typing import Final
 
-import msgspec
 from starlette.responses import Response
 
 from cellvpp.api.endpoint import Call, Endpoint, create_json_response
@@ -11,11 +10,11 @@ from cellvpp.api.schemas import Acknowledgement, Input, SimulationEvent
 
 
 async def start_simulation_event(call: Call[Input, SimulationEvent]) -> Response:
-    """Start a scenario event now. Outside a simulation this is a 404."""
+    """Start a cloud, kill a head or cut cells off. Outside a simulation this is a 404."""
     if call.services.inject_event is None:
         raise ApiError("not_found", "this cluster is not a simulation")
-    await call.services.inject_event(msgspec.json.encode(call.body.event))
-    return create_json_response(Acknowledgement("event started"))
+    description = await call.services.inject_event(call.body.kind)
+    return create_json_response(Acknowledgement(description))
 
 
 ENDPOINTS: Final = (

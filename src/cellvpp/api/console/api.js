@@ -1,0 +1,93 @@
+// Calls the cluster's API, and fails over to the other nodes that its status lists.
+
+const HEDGE_DELAY_MS = 1000;
+const REQUEST_TIMEOUT_MS = 5000;
+
+export class ApiError extends Error {
+  constructor(status, { message, outcome_unknown }) {
+    super(message);
+    this.status = status;
+    this.isOutcomeUnknown = outcome_unknown;
+  }
+}
+
+export class ClusterApi {
+  #urls = [location.origin]; // the node that answered last comes first
+
+  constructor(token) {
+    this.token = token;
+  }
+
+  addNodes(nodes) {
+    this.#urls = [...new Set([...this.#urls, ...nodes.map((node) => node.url)])];
+  }
+
+  /** Prefer the next node, because this one answers but may be cut off from the others. */
+  rotateNodes() {
+    this.#urls.push(this.#urls.shift());
+  }
+
+  /** Return the JSON at `path`, which may come from the node's cache. */
+  get(path) {
+    return this.#sendHedged(path, { headers: { "cache-control": "max-stale" } }, this.#urls);
+  }
+
+  /** Post `body` and return the response. Only an idempotent request goes to several nodes. */
+  post(path, body, { isIdempotent }) {
+    const urls = isIdempotent ? this.#urls : this.#urls.slice(0, 1);
+    return this.#sendHedged(path, { method: "POST", body: JSON.stringify(body) }, urls);
+  }
+
+  async download(path) {
+    return (await this.#send(this.#urls[0] + path, {})).blob();
+  }
+
+  async #send(url, options) {
+    const headers = { ...options.headers, authorization: `Bearer ${this.token}` };
+    const response = await fetch(url, { ...options, headers });
+    if (!response.ok) throw new ApiError(response.status, await response.json());
+    return response;
+  }
+
+  /** Try each node once its predecessor has failed or has been silent for `HEDGE_DELAY_MS`. */
+  async #sendHedged(path, options, urls) {
+    const controller = new AbortController();
+    const timer = setTimeout(() => controller.abort(), REQUEST_TIMEOUT_MS);
+    const sendAttempt = async (url) => {
+      try {
+        const response = await this.#send(url + path, { ...options, signal: controller.signal });
+        return { url, content: await response.json() };
+      } catch (error) {
+        if (error.status < 500) return { url, refusal: error };
+        throw error;
+      }
+    };
+    let started = Promise.resolve();
+    const attempts = urls.map((url) => {
+      const attempt = started.then(() => sendAttempt(url));
+      const delay = started.then(() => sleep(HEDGE_DELAY_MS));
+      started = Promise.race([delay, attempt.then(() => delay, () => {})]);
+      return attempt;
+    });
+    const { url, content, refusal } = await Promise.any(attempts).catch(({ errors }) => ({
+      url: urls[0],
+      refusal: combineFailures(errors),
+    }));
+    clearTimeout(timer);
+    controller.abort();
+    if (url !== urls[0]) this.#urls = [...new Set([url, ...this.#urls])];
+    if (refusal) throw refusal;
+    return content;
+  }
+}
+
+function combineFailures(errors) {
+  return new ApiError(503, {
+    message: errors.find((error) => error instanceof ApiError)?.message ?? "no node answers",
+    outcome_unknown: errors.some((error) => error.isOutcomeUnknown ?? true),
+  });
+}
+
+export function sleep(durationMs) {
+  return new Promise((resolve) => setTimeout(resolve, durationMs));
+}

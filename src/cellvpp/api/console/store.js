@@ -1,0 +1,46 @@
+// The newest data that the console has, which outlives a failed refresh.
+
+const HISTORY_LENGTH = 225; // 15 minutes at one dispatch every 4 s
+
+export class ClusterStore {
+  status = null;
+  capacity = null;
+  feeders = null;
+  reports = []; // in sequence order
+  permissions = [];
+  isSimulation = false;
+  serverTimeMs = 0;
+  statusReceivedAtMs = Date.now();
+  dataReceivedAtMs = Date.now();
+
+  constructor(api) {
+    this.api = api;
+  }
+
+  async refresh() {
+    const overview = await this.api.get("/v1/overview");
+    this.api.addNodes(overview.status.nodes);
+    this.status = overview.status;
+    this.permissions = overview.permissions;
+    this.isSimulation = overview.is_simulation;
+    this.serverTimeMs = Date.parse(overview.created_at);
+    this.statusReceivedAtMs = Date.now();
+    if (!(overview.capacity && overview.feeders && overview.reports)) return this.api.rotateNodes();
+    this.capacity = overview.capacity;
+    this.feeders = overview.feeders;
+    await this.#mergeReports(overview.reports);
+    this.dataReceivedAtMs = Date.now();
+  }
+
+  /** Merge a descending page of the newest reports. Load the history if it leaves a gap. */
+  async #mergeReports({ dispatches, next_cursor }) {
+    const oldestSequence = dispatches.at(-1)?.sequence;
+    const overlapIndex = this.reports.findIndex((report) => report.sequence === oldestSequence);
+    if (overlapIndex < 0 && next_cursor !== null) {
+      const path = `/v1/dispatches?descending=true&limit=${HISTORY_LENGTH}`;
+      ({ dispatches } = await this.api.get(path));
+    }
+    const older = this.reports.slice(0, Math.max(overlapIndex, 0));
+    this.reports = [...older, ...dispatches.reverse()].slice(-HISTORY_LENGTH);
+  }
+}

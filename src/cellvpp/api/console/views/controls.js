@@ -1,0 +1,103 @@
+// The desk's form for a target, and the controls that only a simulation has.
+
+import { createElement, createHeading, createText } from "../elements.js";
+import { formatMw } from "../format.js";
+
+const RENEWAL_INTERVAL_MS = 4000;
+const EVENT_LABELS = { start_cloud: "Start a cloud", kill_head: "Kill a head", cut_cells: "Cut cells" };
+
+async function showOutcome(output, performAction) {
+  try {
+    output.replaceChildren(await performAction());
+  } catch (error) {
+    const prefix = error.isOutcomeUnknown ? "Outcome unknown" : "Refused";
+    output.replaceChildren(createText("bad", `${prefix}: ${error.message}`));
+  }
+}
+
+function createTargetForm(api) {
+  const clientId = `console-${crypto.getRandomValues(new BigUint64Array(1))[0].toString(36)}`;
+  let clientSequence = 0;
+  let renewalTimer;
+
+  const field = createElement(
+    "select",
+    { ariaLabel: "Kind of target" },
+    new Option("Export change", "export_change_mw"),
+    new Option("Net export", "net_export_mw"),
+  );
+  const power = createElement("input", {
+    type: "number",
+    step: "any",
+    required: true,
+    placeholder: "MW",
+    ariaLabel: "Target in MW",
+  });
+  const renewal = createElement("input", {
+    type: "checkbox",
+    onchange: () => clearInterval(renewalTimer),
+  });
+  const output = createElement("p", { className: "note", role: "status" });
+
+  async function postTarget(target) {
+    clientSequence += 1;
+    const body = {
+      ...target,
+      request_id: `${clientId}-${clientSequence}`,
+      client_id: clientId,
+      client_sequence: clientSequence,
+    };
+    const report = await api.post("/v1/dispatches", body, { isIdempotent: true });
+    const [delivered, shortfall] = [report.delivered_mw, report.shortfall_mw].map(formatMw);
+    return `Dispatch ${report.sequence}: delivered ${delivered}, shortfall ${shortfall}.`;
+  }
+
+  function submitForm(event) {
+    event.preventDefault();
+    const target = { [field.value]: power.valueAsNumber };
+    const sendTarget = () => showOutcome(output, () => postTarget(target));
+    clearInterval(renewalTimer);
+    if (renewal.checked) renewalTimer = setInterval(sendTarget, RENEWAL_INTERVAL_MS);
+    sendTarget();
+  }
+
+  const form = createElement(
+    "form",
+    { className: "controls", onsubmit: submitForm },
+    field,
+    power,
+    createElement("button", { className: "primary" }, "Post target"),
+    createElement("label", {}, renewal, " After posting, renew every 4 s"),
+  );
+  const heading = createHeading("Post a target", "export is positive");
+  return createElement("div", { className: "subsection", hidden: true }, heading, form, output);
+}
+
+function createSimulationPanel(api) {
+  const output = createElement("p", { className: "note", role: "status" });
+  const startEvent = async (kind) =>
+    (await api.post("/v1/simulation/events", { kind }, { isIdempotent: false })).message;
+  const buttons = Object.entries(EVENT_LABELS).map(([kind, label]) =>
+    createElement("button", { onclick: () => showOutcome(output, () => startEvent(kind)) }, label),
+  );
+  return createElement(
+    "div",
+    { className: "subsection", hidden: true },
+    createHeading("Simulation"),
+    createElement("div", { className: "controls" }, ...buttons),
+    output,
+  );
+}
+
+export function createControls(api) {
+  const targetForm = createTargetForm(api);
+  const simulationPanel = createSimulationPanel(api);
+  return {
+    targetForm,
+    simulationPanel,
+    render({ permissions, isSimulation }) {
+      targetForm.hidden = !permissions.includes("dispatch");
+      simulationPanel.hidden = !(isSimulation && permissions.includes("operate"));
+    },
+  };
+}
