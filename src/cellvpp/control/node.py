@@ -14,6 +14,7 @@ from cellvpp.consensus.host import ReplicaHost
 from cellvpp.consensus.storage import RecoveredState, WriteBatch
 from cellvpp.control.cell.head import CellHead
 from cellvpp.control.cell_state import CellState
+from cellvpp.control.cluster import Cluster
 from cellvpp.control.context import HeadContext
 from cellvpp.control.dispatcher.head import DispatcherHead
 from cellvpp.control.dispatcher_state import DispatcherState
@@ -24,12 +25,11 @@ from cellvpp.control.messages import Beacon, Call, HeadMessage, NodeMessage, Rep
 from cellvpp.control.outbox import Outbox
 from cellvpp.control.records import HeadroomRecord
 from cellvpp.control.replica import Head, RoleReplica
-from cellvpp.control.requests import PostTarget, Refusal, Request, Response
+from cellvpp.control.requests import OperatorRequest, PostTarget, Refusal, Request, Response
 from cellvpp.control.router import Router
 from cellvpp.control.scheduler import Scheduler
 from cellvpp.control.settings import NodeSettings
 from cellvpp.control.shard_model import ShardModel, build_shard_model
-from cellvpp.control.status import describe_cluster
 from cellvpp.control.topology import DISPATCHER_GROUP, get_role
 from cellvpp.control.views import Status, View
 from cellvpp.errors import ProtocolError
@@ -69,13 +69,8 @@ class ControlNode:
     ) -> None:
         self.settings = settings
         self._roles = roles
-        self._nodes = {node.id: node for node in settings.nodes}
         self._models: dict[int, ShardModel] = {}
         self._scheduler = Scheduler(now_s)
-        self._outbox = Outbox(
-            settings.node_id, self._nodes, lambda group: self.replicas.get_leader(group)
-        )
-        self._router = Router(settings, self._scheduler, self._outbox)
         self.role_replicas: dict[int, RoleReplica] = {}
         self.replicas: ReplicaHost = ReplicaHost(
             settings.node_id,
@@ -87,6 +82,9 @@ class ControlNode:
             settings.consensus_timing,
             now_s,
         )
+        self.cluster = Cluster(settings, self.replicas)
+        self._outbox = Outbox(settings.node_id, self.cluster.nodes, self.replicas.get_leader)
+        self._router = Router(settings, self._scheduler, self._outbox)
 
     def receive_from_node(self, sender: int, message: NodeMessage, now_s: float) -> None:
         self._scheduler.now_s = now_s
@@ -117,9 +115,24 @@ class ControlNode:
 
     def submit(self, request: Request, respond: Callable[[Response], None], now_s: float) -> None:
         self._scheduler.now_s = now_s
-        if isinstance(request, PostTarget):
-            self._scheduler.pause_tasks()
-        self._router.submit(request, respond)
+        if isinstance(request, OperatorRequest):
+            respond(_encode_response(self.cluster.handle_request(request)))
+        else:
+            self._router.submit(request, respond)
+
+    def register_node(self, node: NodeInfo, now_s: float) -> None:
+        """Learn of a node that has connected, which may be new to the cluster."""
+        self._scheduler.now_s = now_s
+        self.cluster.register_node(node)
+
+    def report_disconnect(self, node_id: int, now_s: float) -> None:
+        self._scheduler.now_s = now_s
+        self.replicas.report_disconnect(node_id)
+
+    def begin_shutdown(self, now_s: float) -> None:
+        """Start to hand off every head."""
+        self._scheduler.now_s = now_s
+        self.replicas.begin_shutdown()
 
     def confirm_durable(self, batch_id: int, now_s: float) -> None:
         self._scheduler.now_s = now_s
@@ -132,20 +145,50 @@ class ControlNode:
 
     def advance(self, now_s: float) -> Output:
         """Fire the timers that are due, deliver this node's messages to itself, and collect."""
-        raise NotImplementedError
+        scheduler, outbox = self._scheduler, self._outbox
+        scheduler.now_s = now_s
+        scheduler.fire_timers()
+        write_batch = None
+        while True:
+            while outbox.local_messages:
+                self.receive_from_node(
+                    self.settings.node_id, outbox.local_messages.popleft(), now_s
+                )
+            ready = self.replicas.advance(now_s)
+            write_batch = write_batch or ready.write_batch
+            self._handle_ready(ready)
+            if not outbox.local_messages:
+                break
+        output = Output(
+            outbox.node_messages,
+            outbox.gateway_frames,
+            write_batch,
+            outbox.records,
+            min(ready.wake_at_s, scheduler.wake_at_s),
+            scheduler.has_ready_task,
+        )
+        outbox.clear()
+        return output
 
     def get_status(self, now_s: float) -> Status:
-        return describe_cluster(self.settings, self._nodes, self.replicas, now_s)
+        return self.cluster.get_status()
 
     def get_head(self, group: int) -> Head | None:
         """Return the head of `group` if it is on this node."""
         replica = self.role_replicas.get(group)
         return replica.head if replica else None
 
+    def _handle_ready(self, ready: Ready) -> None:
+        for node_id, messages in ready.messages.items():
+            self._outbox.node_messages[node_id].extend(messages)
+        for group in ready.leader_changes:
+            self._handle_new_head(group)
+        for group in ready.removed_groups:
+            self._remove_replica(group)
+
     def _handle_call(self, call: Call) -> None:
         def respond(result: View | Refusal) -> None:
-            response = result if isinstance(result, Refusal) else msgspec.json.encode(result)
-            self._outbox.send_to_node(call.caller, Reply(call.call_id, response))
+            self._outbox.send_to_node(call.caller, Reply(call.call_id, _encode_response(result)))
 
         if isinstance(call.request, PostTarget):
             self._scheduler.pause_tasks()
@@ -185,6 +228,15 @@ class ControlNode:
         self.role_replicas[group] = replica
         return replica
 
+    def _remove_replica(self, group: int) -> None:
+        if group not in self.replicas.replicas:
+            self.role_replicas.pop(group, None)
+        self._models = {
+            shard_id: model
+            for shard_id, model in self._models.items()
+            if {model.shard.feeder_group, model.shard.cell_group} & self.role_replicas.keys()
+        }
+
     def _get_model(self, group: int) -> ShardModel:
         settings = self.settings
         shard = settings.topology.get_shard(group)
@@ -193,3 +245,7 @@ class ControlNode:
                 shard, settings.grid_source, settings.planning
             )
         return self._models[shard.id]
+
+
+def _encode_response(result: View | Refusal) -> Response:
+    return result if isinstance(result, Refusal) else msgspec.json.encode(result)

@@ -71,7 +71,21 @@ class GetHome(BaseRequest, frozen=True):
     id: int
 
 
-Request = (
+class DrainNode(BaseRequest, frozen=True):
+    """Moves a node's heads and replicas away, or lets them return. Answered by a `Status`."""
+
+    id: int
+    is_drained: bool = True
+
+
+class RecoverGroups(BaseRequest, frozen=True):
+    """Re-forms the groups that have lost their majority for good. Answered by a `Status`."""
+
+    lost_nodes: list[int]
+
+
+OperatorRequest = DrainNode | RecoverGroups
+HeadRequest = (
     PostTarget
     | GetReport
     | ListReports
@@ -82,6 +96,7 @@ Request = (
     | GetCell
     | GetHome
 )
+Request = HeadRequest | OperatorRequest
 
 
 class Refusal(msgspec.Struct, frozen=True):

@@ -18,6 +18,7 @@ class NodeInfo(NamedTuple):
     site: str
     host: str
     url: str
+    pid: int | None = None  # known once the node has connected
 
 
 @dataclass(frozen=True)
