@@ -1,0 +1,27 @@
+"""Preparing a scenario's grid for the cluster."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+from cellvpp.envelopes.planning import Planning
+from cellvpp.grid.spec import GridSpec
+from cellvpp.grid.stored import ARCHIVE_SUFFIX
+
+
+def prepare_grid(
+    spec: GridSpec, planning: Planning, directory: Path, report: Callable[[str], object] = print
+) -> GridSpec:
+    """Return a spec for `open_grid`. A user's network is first imported into `directory`.
+
+    `report` gets one line per assumption and warning. An invalid network raises `InputError`
+    before anything is written.
+    """
+    if spec.network is None or spec.network.endswith(ARCHIVE_SUFFIX):
+        return spec
+    # Imported here because Numba loads slowly, and a preset needs none of this.
+    from cellvpp.envelopes.network_import import import_cluster_grid
+
+    imported = import_cluster_grid(Path(spec.network), spec, planning)
+    for line in imported.notes:
+        report(line)
+    return GridSpec(seed=spec.seed, network=str(imported.source.save(directory).resolve()))
