@@ -22,8 +22,12 @@ COMMAND_SUMMARIES: Final = {
     "compare": "Set two runs side by side.",
     "envelopes": "Compute envelopes for one network file, with no cluster.",
     "init": "Write the cluster file, certificates and tokens for several machines.",
+    "host": "Run every node and fleet of one machine.",
     "node": "Run one node of a cluster.",
     "fleet": "Run one gateway with its simulated homes.",
+    "grow": "Add hosts to a running cluster.",
+    "rekey": "Renew the certificates, replace the tokens, or revoke a node.",
+    "wait": "Wait until every group has all of its replicas.",
     "desk": "Play a scenario's targets against a running cluster.",
     "audit": "Check the collected records of a run against the promises.",
 }

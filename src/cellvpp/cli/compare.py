@@ -1,0 +1,48 @@
+"""`cellvpp compare`: two runs side by side, in the terminal and as one HTML file."""
+
+import shlex
+from pathlib import Path
+from typing import Annotated, Final
+
+import typer
+from rich.console import Console
+from rich.table import Table
+from rich.text import Text
+
+from cellvpp.errors import InputError
+from cellvpp.simulator.report.figures import PROMISES, judge_promise, list_figures
+from cellvpp.simulator.report.page import render_page
+from cellvpp.simulator.report.run import Run, read_run
+
+_STYLE_BY_SEVERITY: Final = {"good": "green", "warning": "yellow", "bad": "red"}
+
+
+def run_command(
+    first_directory: Annotated[Path, typer.Argument(metavar="A", help="A run's output directory.")],
+    second_directory: Annotated[Path, typer.Argument(metavar="B", help="Another one.")],
+    output_path: Annotated[
+        Path | None, typer.Option("--output", help="The HTML file.", show_default="B/compare.html")
+    ] = None,
+) -> None:
+    """Set two runs side by side, such as a flaw and its fix."""
+    runs = [read_run(first_directory), read_run(second_directory)]
+    output_path = output_path or second_directory / "compare.html"
+    try:
+        output_path.write_text(render_page(runs), encoding="utf-8")
+    except OSError as error:
+        raise InputError(f"cannot write --output {output_path}: {error.strerror}") from error
+    Console(markup=False, emoji=False).print(create_comparison_table(*runs))
+    typer.echo(f"Wrote {output_path}")
+    typer.echo(f"Next: python3 -m webbrowser {shlex.quote(output_path.resolve().as_uri())}")
+
+
+def create_comparison_table(first: Run, second: Run) -> Table:
+    table = Table("", f"A: {first.title}", f"B: {second.title}", box=None)
+    for promise in PROMISES:
+        verdicts = (judge_promise(run.summary, promise) for run in (first, second))
+        cells = (Text(text, _STYLE_BY_SEVERITY[severity]) for text, severity in verdicts)
+        table.add_row(promise.name, *cells)
+    second_figures = list_figures(second)
+    for label, value in list_figures(first).items():
+        table.add_row(label, value, second_figures[label])
+    return table

@@ -1,0 +1,1 @@
+"""Single-file HTML reports of one run, or of two side by side."""

@@ -1,0 +1,89 @@
+"""A run's verdicts and figures as text, for the HTML report and for `cellvpp compare`."""
+
+from collections.abc import Mapping
+from typing import Final, NamedTuple
+
+from cellvpp.simulator.report.performance import compute_performance_score
+from cellvpp.simulator.report.run import Run
+from cellvpp.simulator.summary import Summary
+
+_MISSING: Final = "n/a"
+
+
+class Promise(NamedTuple):
+    name: str
+    statement: str
+    counters: tuple[str, ...]  # keys of `Summary.violations`
+
+
+PROMISES: Final = (
+    Promise(
+        "P1 Lease",
+        "Devices act only on live leases, and voltages stay within limits.",
+        ("expired_lease", "voltage"),
+    ),
+    Promise("P2 Headroom", "Live envelopes never exceed a feeder's headroom.", ("headroom",)),
+    Promise(
+        "P3 Log",
+        "Accepted dispatches survive and apply in order.",
+        ("lost_dispatch", "dispatch_order"),
+    ),
+    Promise("P4 Shortfall", "Reports state what was not delivered.", ("false_report",)),
+)
+
+
+class Verdict(NamedTuple):
+    text: str
+    severity: str  # a CSS class: good, warning or bad
+
+
+def judge_promise(summary: Summary, promise: Promise) -> Verdict:
+    counts = [
+        f"{count:,} {counter.replace('_', ' ')}"
+        for counter, count in summary.violations.items()
+        if count and counter in promise.counters
+    ]
+    if counts:
+        return Verdict(f"broken: {', '.join(counts)}", "bad")
+    if summary.failures:
+        return Verdict("not verified: the run failed", "warning")
+    return Verdict("held", "good")
+
+
+def _format_number(value: float | None, template: str) -> str:
+    return _MISSING if value is None else template.format(value)
+
+
+def _format_range(range_pu: Mapping[str, float | None]) -> str:
+    return _MISSING if range_pu["min"] is None else "{min:.3f} to {max:.3f} pu".format(**range_pu)
+
+
+def list_figures(run: Run) -> dict[str, str]:
+    """Return the formatted figures by label. An interval without records scores as no response."""
+    summary = run.summary
+    score = compute_performance_score(
+        [interval.target_mw for interval in run.intervals],
+        [interval.true_mw or 0.0 for interval in run.intervals],
+        summary.interval_s,
+    )
+    return {
+        "Intervals on target": f"{summary.on_target_count:,} of {summary.dispatch_count:,}",
+        "Requested target met": (
+            f"{summary.requested_target_met_count:,} of {summary.dispatch_count:,}"
+        ),
+        "Missed deadlines": f"{summary.missed_deadline_count:,}",
+        "Unforced lapses": f"{summary.unforced_lapse_count:,}",
+        "PJM-style score": _format_number(score.composite if score else None, "{:.3f}"),
+        "Correlation score": _format_number(score.correlation if score else None, "{:.3f}"),
+        "Delay score": _format_number(score.delay if score else None, "{:.3f}"),
+        "Precision score": _format_number(score.precision if score else None, "{:.3f}"),
+        "Voltage range": _format_range(summary.voltage_pu),
+        "Worst case of held envelopes": _format_range(summary.worst_case_voltage_pu),
+        "Latency p50": _format_number(summary.latency_ms["p50"], "{:,.1f} ms"),
+        "Latency p99": _format_number(summary.latency_ms["p99"], "{:,.1f} ms"),
+        "Latency maximum": _format_number(summary.latency_ms["max"], "{:,.1f} ms"),
+        "Shortfall": f"{summary.shortfall_mwh:,.3f} MWh",
+        "Solar curtailed": f"{summary.curtailed_mwh:,.3f} of {summary.solar_available_mwh:,.3f} MWh",
+        "Control CPU": _format_number(summary.cpu_s["control"], "{:,.1f} s"),
+        "Peak memory": _format_number(summary.peak_rss_mb, "{:,.0f} MB"),
+    }

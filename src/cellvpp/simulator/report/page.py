@@ -1,0 +1,60 @@
+"""Renders runs as one HTML file, with the console's styles and chart code inlined."""
+
+import heapq
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any, Final
+
+import jinja2
+import msgspec
+
+from cellvpp.api.console_files import CONSOLE_DIRECTORY
+from cellvpp.simulator.report.charts import list_charts
+from cellvpp.simulator.report.figures import PROMISES, judge_promise, list_figures
+from cellvpp.simulator.report.run import Run, read_run
+
+LISTED_CELL_COUNT: Final = 10
+
+
+def write_run_report(output_directory: Path) -> Path:
+    """Write `report.html` from the other files of `output_directory`, and return its path."""
+    path = output_directory / "report.html"
+    path.write_text(render_page([read_run(output_directory)]), encoding="utf-8")
+    return path
+
+
+def render_page(runs: Sequence[Run]) -> str:
+    """Return the report of one run, or of two runs side by side."""
+    environment = jinja2.Environment(
+        loader=jinja2.FileSystemLoader(Path(__file__).parent),
+        autoescape=True,
+        undefined=jinja2.StrictUndefined,
+    )
+    return environment.get_template("report.html.jinja").render(
+        runs=[_create_context(run) for run in runs],
+        read_console_file=lambda name: (CONSOLE_DIRECTORY / name).read_text(encoding="utf-8"),
+    )
+
+
+def _create_context(run: Run) -> dict[str, Any]:
+    curtailed_cells = (cell for cell in run.cells if cell.curtailed_kwh > 0)
+    events = sorted(run.summary.events, key=lambda event: event["at_s"])
+    numbers_by_time: dict[float, list[str]] = {}
+    for number, event in enumerate(events, start=1):
+        numbers_by_time.setdefault(event["at_s"], []).append(str(number))
+    return {
+        "title": run.title,
+        "summary": run.summary,
+        "figures": list_figures(run),
+        "verdicts": [(promise, judge_promise(run.summary, promise)) for promise in PROMISES],
+        "cells": heapq.nlargest(LISTED_CELL_COUNT, curtailed_cells, lambda row: row.curtailed_kwh),
+        "events": events,
+        "plot": {
+            "times_s": [interval.at_s for interval in run.intervals],
+            "markers": [
+                {"x": at_s, "label": ", ".join(numbers)}
+                for at_s, numbers in numbers_by_time.items()
+            ],
+            "charts": msgspec.to_builtins(list_charts(run)),
+        },
+    }
