@@ -7,7 +7,28 @@ import numba
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 
+_INNER_OPTIONS = {
+    "error_model": "numpy",
+    "no_cpython_wrapper": True,
+    "no_cfunc_wrapper": True,
+    "_nrt": False,
+}
+
 
 def kernel(function: _Function) -> _Function:
     """Compile `function` with Numba on first use, and cache the machine code on disk."""
     return cast(_Function, numba.njit(cache=True, nogil=True, error_model="numpy")(function))
+
+
+def inner_kernel(function: _Function) -> _Function:
+    """Compile a function that only kernels call, and that allocates nothing.
+
+    It gets no Python wrappers, which dominate the compile time for tuples of many arrays, and no
+    reference counting, which dominates a short call and prevents vectorisation.
+    """
+    return cast(_Function, numba.njit(**_INNER_OPTIONS)(function))
+
+
+def inline_kernel(function: _Function) -> _Function:
+    """Compile an `inner_kernel` that is always inlined, so that the calling loop can vectorise."""
+    return cast(_Function, numba.njit(forceinline=True, **_INNER_OPTIONS)(function))
