@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from cellvpp.consensus.host import ReplicaHost
+from cellvpp.consensus.host import Ready, ReplicaHost
 from cellvpp.consensus.storage import RecoveredState, WriteBatch
 from cellvpp.control.cell.head import CellHead
 from cellvpp.control.cell_state import CellState
@@ -28,7 +28,7 @@ from cellvpp.control.replica import Head, RoleReplica
 from cellvpp.control.requests import OperatorRequest, PostTarget, Refusal, Request, Response
 from cellvpp.control.router import Router
 from cellvpp.control.scheduler import Scheduler
-from cellvpp.control.settings import NodeSettings
+from cellvpp.control.settings import NodeInfo, NodeSettings
 from cellvpp.control.shard_model import ShardModel, build_shard_model
 from cellvpp.control.topology import DISPATCHER_GROUP, get_role
 from cellvpp.control.views import Status, View

@@ -35,8 +35,8 @@ class Market:
         if self.links[summary.shard].accept_summary(summary):
             feeders = self.feeders[summary.shard]
             self.board.post(feeders, summary.offers, summary.present, self._context.now_s)
-            for figures, new_figures in zip(self._health, summary.health, strict=True):
-                figures[feeders] = new_figures
+            for name, figures in self._health._asdict().items():
+                figures[feeders] = getattr(summary.health, name)
 
     def has_heard_from_all(self) -> bool:
         return all(link.request for link in self.links)
