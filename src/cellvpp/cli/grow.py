@@ -1,0 +1,18 @@
+"""`cellvpp grow`: more hosts for a running cluster."""
+
+import typer
+
+from cellvpp.cli.host_options import HostsPath, OperatorPath, print_hosts
+from cellvpp.runtime.cluster_directory import ClusterDirectory
+from cellvpp.runtime.cluster_file import read_toml_file
+from cellvpp.runtime.hosts import HostsFile
+from cellvpp.runtime.provisioning import add_hosts
+
+
+def run_command(hosts_path: HostsPath, operator_path: OperatorPath) -> None:
+    """Add hosts to a cluster. The running nodes need no restart."""
+    hosts = read_toml_file(hosts_path, HostsFile).hosts
+    config = add_hosts(ClusterDirectory(operator_path), hosts)
+    typer.echo("Copy each of these directories to its host:")
+    print_hosts(config, [host.name for host in hosts], operator_path)
+    typer.echo("Next, on each new host: cellvpp host --data-dir DIRECTORY")

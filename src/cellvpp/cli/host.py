@@ -1,0 +1,65 @@
+"""`cellvpp host`: every node and simulated fleet of one machine."""
+
+import logging
+import signal
+import time
+from typing import Final
+
+import typer
+
+from cellvpp.cli.host_options import FieldScenario, HostPath, StartAt, load_field_plan
+from cellvpp.errors import InputError
+from cellvpp.runtime.cluster_directory import ClusterDirectory
+from cellvpp.runtime.handshake import Peer
+from cellvpp.runtime.logs import configure_logging
+from cellvpp.runtime.supervisor import Supervisor
+from cellvpp.simulator.field_plan import write_field_plan
+
+RESTART_INTERVAL_S: Final = 1.0
+_BAD_INPUT_STATUS: Final = 2
+
+_logger = logging.getLogger(__name__)
+
+
+def run_command(
+    host_path: HostPath, scenario_name: FieldScenario = None, start_at: StartAt = None
+) -> None:
+    """Run this machine's nodes and fleets until SIGINT or SIGTERM, and restart any that exits."""
+    directory = ClusterDirectory(host_path)
+    peers = directory.list_local_peers()
+    if not peers:
+        raise InputError(f"{host_path} has no node and no simulated fleet to run")
+    plan = load_field_plan(directory.load_config(), scenario_name, start_at)
+    with directory.lock("host"), Supervisor(log_directory=None) as supervisor:
+        write_field_plan(directory, plan)
+        configure_logging("host")
+        signal.signal(signal.SIGTERM, signal.default_int_handler)
+        try:
+            _supervise_processes(supervisor, directory, peers)
+        except KeyboardInterrupt:
+            supervisor.stop()
+
+
+def _supervise_processes(
+    supervisor: Supervisor, directory: ClusterDirectory, peers: list[Peer]
+) -> None:
+    for peer in peers:
+        _start_process(supervisor, directory, peer)
+    while True:
+        time.sleep(RESTART_INTERVAL_S)
+        for peer in peers:
+            status = supervisor.processes[peer.name].poll()
+            if status == _BAD_INPUT_STATUS:  # the child printed the cause, which a restart keeps
+                supervisor.stop()
+                raise typer.Exit(status)
+            if status is not None:
+                _logger.error("process exited", extra={"child": peer.name, "status": status})
+                _start_process(supervisor, directory, peer)
+
+
+def _start_process(supervisor: Supervisor, directory: ClusterDirectory, peer: Peer) -> None:
+    path, process_id = str(directory.path), str(peer.id)
+    if peer.kind == "node":
+        supervisor.start(peer.name, "cellvpp", "node", "--data-dir", path, "--id", process_id)
+    else:
+        supervisor.start(peer.name, "cellvpp.simulator.fleet_process", path, process_id)

@@ -1,0 +1,28 @@
+"""`cellvpp rekey`: new certificates, and optionally new tokens."""
+
+from typing import Annotated
+
+import typer
+
+from cellvpp.cli.host_options import OperatorPath, print_hosts
+from cellvpp.runtime.cluster_directory import ClusterDirectory
+from cellvpp.runtime.provisioning import list_host_names, renew_secrets
+
+
+def run_command(
+    operator_path: OperatorPath,
+    replace_tokens: Annotated[
+        bool, typer.Option("--tokens", help="Also replace the API tokens.")
+    ] = False,
+    revoked_node_ids: Annotated[
+        list[int] | None,
+        typer.Option("--revoke-node", help="Refuse this node for good. Drain it first."),
+    ] = None,
+) -> None:
+    """Renew every certificate, replace the tokens, or revoke a node."""
+    operator = ClusterDirectory(operator_path)
+    renew_secrets(operator, replace_tokens, revoked_node_ids or ())
+    config = operator.load_config()
+    typer.echo("Copy each of these directories over its host's:")
+    print_hosts(config, list_host_names(config), operator_path)
+    typer.echo("Next, on one host at a time: systemctl restart cellvpp")

@@ -1,0 +1,57 @@
+"""`cellvpp wait`: the gate between the steps of a rolling operation."""
+
+import asyncio
+import time
+from typing import Annotated, Final
+
+import typer
+
+from cellvpp.api.client import Client
+from cellvpp.api.errors import ApiError
+from cellvpp.cli.api_client import DataDirectory, print_next_command, run_with_client
+
+POLL_INTERVAL_S: Final = 0.2
+REQUIRED_HEALTHY_POLLS: Final = 5  # a node's view of the others lags by a few heartbeats
+
+
+def run_command(
+    data_directory: DataDirectory,
+    timeout_s: Annotated[int, typer.Option(min=1, help="Exit with 1 after this time.")] = 300,
+) -> None:
+    """Wait until every group has all of its replicas, so that one more host can stop."""
+    run_with_client(data_directory, lambda client: wait_until_healthy(client, timeout_s))
+    typer.echo("Every group is healthy.")
+    print_next_command("status", data_directory)
+
+
+async def wait_until_healthy(
+    client: Client, timeout_s: float, drained_node_id: int | None = None
+) -> None:
+    """Return once the cluster is healthy and `drained_node_id` has no replica, or exit with 1."""
+    deadline_s = time.monotonic() + timeout_s
+    healthy_poll_count = 0
+    while healthy_poll_count < REQUIRED_HEALTHY_POLLS:
+        await asyncio.sleep(POLL_INTERVAL_S)
+        problem = await _find_problem(client, drained_node_id)
+        healthy_poll_count = 0 if problem else healthy_poll_count + 1
+        if problem and time.monotonic() > deadline_s:
+            typer.echo(f"error: after {timeout_s:g} s, {problem}", err=True)
+            raise typer.Exit(1)
+
+
+async def _find_problem(client: Client, drained_node_id: int | None) -> str | None:
+    try:
+        status = await client.get_status()
+    except ApiError as error:
+        if not error.is_retryable:
+            raise
+        return str(error)
+    for node in status.nodes:
+        if node.id == drained_node_id and node.replica_count:
+            return f"node {node.id} still has {node.replica_count} replicas"
+        if node.replica_count and node.state in ("down", "catching_up"):
+            return f"node {node.id} is {node.state}"
+    for group in status.groups:
+        if group.state != "healthy":
+            return f"group {group.id} is {group.state}: {group.detail}"
+    return None

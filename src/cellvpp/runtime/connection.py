@@ -1,0 +1,116 @@
+"""One framed TCP connection with a bounded send queue and a keepalive."""
+
+import asyncio
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from typing import Final, cast
+
+from cellvpp.errors import ProtocolError
+from cellvpp.runtime.framing import KEEPALIVE_FRAME, MAX_FRAME_BYTES, FrameReader, encode_frames
+from cellvpp.runtime.handshake import MAX_HELLO_BYTES
+
+MAX_QUEUE_BYTES: Final = 64 << 20
+KEEPALIVE_INTERVAL_S: Final = 0.5
+SILENCE_TIMEOUT_S: Final = 3.0
+
+
+@dataclass(slots=True)
+class TrafficCounters:
+    """Totals over all connections of a process."""
+
+    sent_bytes: int = 0
+    received_bytes: int = 0
+    dropped_batches: int = 0
+    protocol_errors: int = 0
+    failed_handshakes: int = 0
+
+
+class Connection(asyncio.BufferedProtocol):
+    """Passes each frame to a handler. A `ProtocolError` from the handler closes the connection."""
+
+    def __init__(
+        self, handle_hello: Callable[["Connection", memoryview], None], counters: TrafficCounters
+    ) -> None:
+        self.handshake_ended = asyncio.Event()
+        self.closed = asyncio.Event()
+        self.is_established = False
+        self.error: Exception | None = None
+        self._handle_frame: Callable[[memoryview], None] = lambda frame: handle_hello(self, frame)
+        self._handle_close: Callable[[], None] = lambda: None
+        self._counters = counters
+        self._reader = FrameReader(MAX_HELLO_BYTES)
+        self._transport: asyncio.Transport | None = None
+        self._has_sent = False
+        self._silence_s = 0.0
+
+    def establish(
+        self, handle_frame: Callable[[memoryview], None], handle_close: Callable[[], None]
+    ) -> None:
+        """End the handshake and accept frames of full size."""
+        self._handle_frame, self._handle_close = handle_frame, handle_close
+        self._reader.max_frame_bytes = MAX_FRAME_BYTES
+        self.is_established = True
+        self.handshake_ended.set()
+
+    def get_certificate_name(self) -> str | None:
+        """Return the common name in the peer's verified certificate, if there is one."""
+        certificate = self._transport.get_extra_info("peercert") if self._transport else None
+        subject = certificate["subject"] if certificate else ()
+        return dict[str, str](attributes[0] for attributes in subject).get("commonName")
+
+    def send_messages(self, messages: Iterable[object]) -> None:
+        """Write `messages` with one system call, or drop them all if the send queue is full."""
+        transport = self._transport
+        if (
+            transport is None
+            or transport.is_closing()
+            or transport.get_write_buffer_size() > MAX_QUEUE_BYTES
+        ):
+            self._counters.dropped_batches += 1
+            return
+        frames = encode_frames(messages) or KEEPALIVE_FRAME
+        transport.write(memoryview(frames))  # uvloop would copy the unsent part of a bytearray
+        self._counters.sent_bytes += len(frames)
+        self._has_sent = True
+
+    def check_liveness(self) -> None:
+        """Send a keepalive if idle, and close if silent. Call it every `KEEPALIVE_INTERVAL_S`.
+
+        Silence is counted in calls, so a stall of this process does not count against the peer.
+        """
+        if not self._has_sent:
+            self.send_messages(())
+        self._has_sent = False
+        self._silence_s += KEEPALIVE_INTERVAL_S
+        if self._silence_s > SILENCE_TIMEOUT_S:
+            self.abort(TimeoutError(f"nothing received for {SILENCE_TIMEOUT_S} s"))
+
+    def abort(self, error: Exception | None = None) -> None:
+        self.error = self.error or error
+        if self._transport is not None:
+            self._transport.abort()
+            self._transport = None
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)  # uvloop has set TCP_NODELAY
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.error = self.error or exc
+        self._transport = None
+        self.handshake_ended.set()
+        self.closed.set()
+        self._handle_close()
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return self._reader.get_free_buffer()
+
+    def buffer_updated(self, nbytes: int) -> None:
+        self._silence_s = 0.0
+        self._counters.received_bytes += nbytes
+        self._reader.commit_bytes(nbytes)
+        try:
+            while self._transport and (payload := self._reader.read_frame()):
+                self._handle_frame(payload)
+        except ProtocolError as error:
+            self._counters.protocol_errors += 1
+            self.abort(error)

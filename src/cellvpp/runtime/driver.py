@@ -1,0 +1,153 @@
+"""Runs a sans-IO state machine on the event loop.
+
+A step calls the machine's `advance` once for all the input that one poll of the sockets delivered,
+so replies to a burst share one write per peer and one log batch. A step that follows an empty poll
+first runs a slice of background work.
+"""
+
+import asyncio
+import math
+import signal
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Coroutine, Iterable
+from typing import Any, Final, Protocol
+
+from cellvpp.errors import ProtocolError
+from cellvpp.runtime.clock import Clock
+
+STALL_THRESHOLD_S: Final = 0.05
+MAX_BACKGROUND_DELAY_S: Final = 0.02  # under continuous input
+_MIN_SLEEP_S: Final = 0.001  # the resolution of the event loop's timers
+_MAX_SLEEP_S: Final = 0.5  # the loop's own clock can stop during suspend
+
+
+class Schedule(Protocol):
+    """When a machine needs its next step."""
+
+    @property
+    def wake_at_s(self) -> float: ...
+
+    @property
+    def has_background_work(self) -> bool: ...
+
+
+class Driver(ABC):
+    """Any exception from the machine, other than `ProtocolError`, stops it for good."""
+
+    def __init__(self, clock: Clock) -> None:
+        self.clock = clock
+        self.stop_requested = asyncio.Event()
+        self._loop = asyncio.get_running_loop()
+        self._outcome: asyncio.Future[None] = self._loop.create_future()
+        self._has_input = False
+        self._has_background_work = False
+        self._is_step_scheduled = False
+        self._last_step_s = self._last_slice_s = clock()
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_at_s = math.inf
+
+    @abstractmethod
+    def run_background(self, now_s: float) -> None:
+        """Run one slice of the machine's background work."""
+
+    @abstractmethod
+    def flush_output(self, now_s: float) -> Schedule:
+        """Advance the machine and perform the I/O that it asks for."""
+
+    @abstractmethod
+    async def shut_down(self) -> None:
+        """Finish the machine's work after a stop was requested. The services still run."""
+
+    async def run_until_stopped(self, services: Iterable[Coroutine[Any, Any, None]]) -> None:
+        """Run with `services` until `stop_requested`. Raises the first failure of any of them."""
+
+        async def run_service(service: Coroutine[Any, Any, None]) -> None:
+            try:
+                await service
+            except Exception as error:
+                self.stop_with_error(error)
+
+        async def stop_on_request() -> None:
+            await self.stop_requested.wait()
+            await self.shut_down()
+            self._outcome.set_result(None)
+
+        tasks = [asyncio.create_task(run_service(each)) for each in (*services, stop_on_request())]
+        self._schedule_step()
+        try:
+            await self._outcome
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.wait(tasks)
+
+    def handle_stop_signals(self) -> None:
+        for signal_number in (signal.SIGINT, signal.SIGTERM):
+            self._loop.add_signal_handler(signal_number, self.stop_requested.set)
+
+    def deliver_input(self, method: Callable[..., object], *arguments: object) -> None:
+        """Call the machine's `method` with `arguments` and the time, and schedule a step."""
+        if self._outcome.done():
+            return
+        self._has_input = True
+        self._schedule_step()
+        try:
+            method(*arguments, self.clock())
+        except ProtocolError:
+            raise
+        except Exception as error:
+            self.stop_with_error(error)
+
+    def stop_with_error(self, error: BaseException) -> None:
+        if not self._outcome.done():
+            self._outcome.set_exception(error)
+
+    def _schedule_step(self) -> None:
+        if not self._is_step_scheduled:
+            self._is_step_scheduled = True
+            self._loop.call_soon(self._run_step)
+
+    def _run_step(self) -> None:
+        self._is_step_scheduled = False
+        if self._outcome.done():
+            return
+        previous_step_s, self._last_step_s = self._last_step_s, self.clock()
+        if self._last_step_s - previous_step_s > STALL_THRESHOLD_S:
+            # Poll once more, so that unread heartbeats arrive before an election timer fires.
+            self._schedule_step()
+            return
+        try:
+            schedule = self._advance_machine(self._last_step_s)
+        except Exception as error:
+            self.stop_with_error(error)
+            return
+        self._has_background_work = schedule.has_background_work
+        if schedule.has_background_work:
+            self._schedule_step()
+        elif schedule.wake_at_s < self._timer_at_s:
+            self._set_timer(schedule.wake_at_s)
+
+    def _advance_machine(self, now_s: float) -> Schedule:
+        has_input, self._has_input = self._has_input, False
+        if not self._has_background_work:
+            self._last_slice_s = now_s
+        elif not has_input or now_s - self._last_slice_s > MAX_BACKGROUND_DELAY_S:
+            self._last_slice_s = now_s
+            self.run_background(now_s)
+        # `now_s` predates the slice, so a slice that stalls fires no timer before the next poll.
+        return self.flush_output(now_s)
+
+    def _set_timer(self, wake_at_s: float) -> None:
+        delay_s = wake_at_s - self.clock()
+        if delay_s <= 0:
+            self._schedule_step()
+            return
+        if self._timer is not None:
+            self._timer.cancel()
+        self._timer_at_s = wake_at_s
+        delay_s = min(max(delay_s, _MIN_SLEEP_S), _MAX_SLEEP_S)
+        self._timer = self._loop.call_later(delay_s, self._handle_timer)
+
+    def _handle_timer(self) -> None:
+        self._timer, self._timer_at_s = None, math.inf
+        self._schedule_step()

@@ -1,0 +1,64 @@
+"""A process's network identity, loaded from its data directory."""
+
+import socket
+import ssl
+from collections.abc import Collection, Mapping
+from typing import NamedTuple
+
+from cellvpp.errors import InputError
+from cellvpp.runtime.cluster_directory import ClusterDirectory
+from cellvpp.runtime.cluster_file import ClusterConfig
+from cellvpp.runtime.handshake import Hello, Peer
+
+
+class TlsContexts(NamedTuple):
+    """`server` and `client` are mutual. Clients of `api` authenticate with a token instead."""
+
+    server: ssl.SSLContext
+    client: ssl.SSLContext
+    api: ssl.SSLContext
+
+
+class Endpoint(NamedTuple):
+    """Who a process is, and whom it dials."""
+
+    hello: Hello
+    dial_addresses: Mapping[Peer, tuple[str, int]]
+    listener: socket.socket | None = None
+    tls: TlsContexts | None = None
+    revoked_peers: Collection[Peer] = ()
+
+
+def load_endpoint(directory: ClusterDirectory, config: ClusterConfig, local: Peer) -> Endpoint:
+    hello = config.create_hello(local)
+    addresses = {
+        Peer("node", node.id): (node.address, node.port)
+        for node in config.active_nodes
+        if local.kind == "gateway" or node.id < local.id
+    }
+    tls = load_tls_contexts(directory, local.name) if config.tls else None
+    revoked_peers = {Peer("node", node_id) for node_id in config.revoked_nodes}
+    return Endpoint(hello, addresses, tls=tls, revoked_peers=revoked_peers)
+
+
+def load_tls_contexts(directory: ClusterDirectory, name: str) -> TlsContexts:
+    """Return contexts that present the certificate of `name` and trust only the cluster's CA."""
+    contexts = TlsContexts(
+        server=ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER),
+        client=ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT),
+        api=ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER),
+    )
+    key_file = directory.get_key_file(name)
+    try:
+        for context in contexts:
+            context.load_cert_chain(key_file)
+        for context in (contexts.server, contexts.client):
+            context.minimum_version = ssl.TLSVersion.TLSv1_3
+            context.verify_mode = ssl.CERT_REQUIRED
+            context.load_verify_locations(directory.ca_file)
+    except OSError as error:
+        raise InputError(
+            f"cannot load {key_file} with {directory.ca_file}: {error}; "
+            f"{name} must run in the directory that `cellvpp init` wrote for its host"
+        ) from error
+    return contexts

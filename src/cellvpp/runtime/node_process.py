@@ -1,0 +1,115 @@
+"""The node process: it claims its ports and directory, recovers its log, and serves."""
+
+import logging
+import os
+import secrets
+import socket
+import ssl
+from collections.abc import Callable, Coroutine, Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+import uvloop
+
+from cellvpp.control.node import PRODUCTION_ROLES, ControlNode, Roles
+from cellvpp.control.settings import NodeInfo, NodeSettings
+from cellvpp.runtime.clock import Clock, read_monotonic_s
+from cellvpp.runtime.cluster_directory import ClusterDirectory, Tokens
+from cellvpp.runtime.cluster_file import ClusterConfig
+from cellvpp.runtime.endpoint import load_endpoint
+from cellvpp.runtime.file_system import FileSystem, LocalFileSystem
+from cellvpp.runtime.handshake import Peer
+from cellvpp.runtime.log_store import LogStore
+from cellvpp.runtime.logs import configure_logging
+from cellvpp.runtime.node_runtime import MessageFilter, NodeRuntime
+from cellvpp.runtime.records import RecordWriter
+from cellvpp.runtime.sockets import bind_socket
+from cellvpp.runtime.tuning import tune_interpreter
+
+Service = Coroutine[Any, Any, None]
+ApiServer = Callable[[NodeRuntime, socket.socket, Tokens, ssl.SSLContext | None], Service]
+
+_logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class NodeEnvironment:
+    """What a node runs on. The defaults are for production; the simulator replaces them."""
+
+    clock: Clock = read_monotonic_s
+    file_system: FileSystem = field(default_factory=LocalFileSystem)
+    message_filter: MessageFilter | None = None
+    roles: Roles = PRODUCTION_ROLES
+    tasks: Sequence[Callable[[NodeRuntime], Service]] = ()
+
+
+def run_node(
+    directory: ClusterDirectory,
+    node_id: int,
+    serve_api: ApiServer,
+    environment: NodeEnvironment | None = None,
+) -> None:
+    """Run the node until SIGINT or SIGTERM. An `InputError` leaves its directory unchanged."""
+    uvloop.run(_serve_node(directory, node_id, serve_api, environment or NodeEnvironment()))
+
+
+async def _serve_node(
+    directory: ClusterDirectory, node_id: int, serve_api: ApiServer, environment: NodeEnvironment
+) -> None:
+    config = directory.load_config()
+    local = Peer("node", node_id)
+    endpoint = load_endpoint(directory, config, local)
+    tokens = directory.load_tokens()
+    settings = _create_settings(config, node_id)
+    node_config = config.nodes[node_id]
+    address = node_config.bind_address or node_config.address
+    with (
+        directory.lock(local.name),
+        bind_socket(address, node_config.port) as peer_socket,
+        bind_socket(address, node_config.api_port) as api_socket,
+    ):
+        store = LogStore(directory.claim_node_directory(config, node_id), environment.file_system)
+        configure_logging(local.name)
+        recovered = store.recover()
+        if recovered.damaged_bytes:
+            _logger.warning("log is damaged", extra={"damaged_bytes": recovered.damaged_bytes})
+        runtime = NodeRuntime(
+            ControlNode(settings, recovered, environment.clock(), environment.roles),
+            endpoint._replace(listener=peer_socket),
+            store.write,
+            RecordWriter(directory.records, local.name),
+            environment.clock,
+            environment.message_filter,
+        )
+        del recovered  # its snapshots would stay in memory for the life of the process
+        services = [
+            runtime.transport.run(),
+            runtime.metrics.sample_loop_lag(),
+            serve_api(runtime, api_socket, tokens, endpoint.tls.api if endpoint.tls else None),
+            *(create_task(runtime) for create_task in environment.tasks),
+        ]
+        runtime.handle_stop_signals()
+        tune_interpreter()
+        _logger.info("started", extra={"url": endpoint.hello.url, "pid": settings.pid})
+        try:
+            await runtime.run_until_stopped(services)
+        finally:
+            runtime.close()
+
+
+def _create_settings(config: ClusterConfig, node_id: int) -> NodeSettings:
+    source = config.open_grid()
+    return NodeSettings(
+        node_id=node_id,
+        boot_id=secrets.randbits(63),
+        pid=os.getpid(),
+        nodes=[
+            NodeInfo(each.id, each.site, each.host, config.get_url(each))
+            for each in config.active_nodes
+        ],
+        placement=dict(enumerate(config.placement)),
+        topology=config.create_topology(source.layout),
+        grid_source=source,
+        planning=config.planning,
+        timing=config.timing,
+    )

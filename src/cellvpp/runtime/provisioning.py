@@ -1,0 +1,121 @@
+"""The directories of a cluster on several hosts.
+
+The operator's directory holds the certificate authority's key. Below it, `hosts/NAME` is the data
+directory to copy to each host, with only the secrets of that host's processes.
+"""
+
+from collections.abc import Iterable, Sequence
+from typing import Final
+
+from msgspec.structs import replace
+
+from cellvpp.errors import InputError
+from cellvpp.runtime.certificates import create_authority, extract_certificate, issue_certificate
+from cellvpp.runtime.cluster_directory import (
+    ClusterDirectory,
+    HostIdentity,
+    generate_tokens,
+    write_file_atomically,
+)
+from cellvpp.runtime.cluster_file import ClusterConfig, ClusterSpec, encode_toml
+from cellvpp.runtime.hosts import Host, create_cluster_config, import_network, list_nodes
+
+_AUTHORITY_NAME: Final = "authority"
+
+
+def get_host_directory(operator: ClusterDirectory, host_name: str) -> ClusterDirectory:
+    return ClusterDirectory(operator.path / "hosts" / host_name)
+
+
+def list_host_names(config: ClusterConfig) -> list[str]:
+    names = [node.host for node in config.active_nodes]
+    names += [gateway.host for gateway in config.gateways]
+    return list(dict.fromkeys(names))
+
+
+def initialise_cluster(
+    operator: ClusterDirectory, spec: ClusterSpec, hosts: Sequence[Host]
+) -> ClusterConfig:
+    """Write a new cluster into `operator`, which must be absent or empty."""
+    if operator.path.exists() and (not operator.path.is_dir() or any(operator.path.iterdir())):
+        raise InputError(f"{operator.path} exists and is not an empty directory")
+    with import_network(spec) as spec:
+        config = create_cluster_config(spec, hosts, tls=True)
+        with operator.lock():
+            operator.path.chmod(0o700)
+            operator.save_config(config)
+            operator.save_tokens(generate_tokens())
+            authority = create_authority(config.cluster_id)
+            write_file_atomically(operator.get_key_file(_AUTHORITY_NAME), authority, 0o600)
+            write_file_atomically(operator.ca_file, extract_certificate(authority))
+            _write_host_directories(operator, authority, list_host_names(config))
+    return operator.load_config()
+
+
+def add_hosts(operator: ClusterDirectory, hosts: Sequence[Host]) -> ClusterConfig:
+    """Add the nodes of `hosts`, and write those hosts' directories."""
+    authority = _read_authority(operator)
+    with operator.lock():
+        config = operator.load_config()
+        for host in hosts:
+            if host.name in list_host_names(config):
+                raise InputError(f"host {host.name} is already in the cluster")
+            if host.fleets or host.gateways or not host.nodes:
+                raise InputError(
+                    f"host {host.name} must have nodes only: `init` fixed the gateways"
+                )
+        config = replace(config, nodes=config.nodes + list_nodes(hosts, len(config.nodes)))
+        operator.save_config(config)
+        _write_host_directories(operator, authority, [host.name for host in hosts])
+    return config
+
+
+def renew_secrets(
+    operator: ClusterDirectory, replace_tokens: bool, revoked_node_ids: Sequence[int]
+) -> None:
+    """Give every process a new key and certificate, except the revoked nodes."""
+    authority = _read_authority(operator)
+    with operator.lock():
+        config = operator.load_config()
+        revoked_nodes = tuple(sorted({*config.revoked_nodes, *revoked_node_ids}))
+        operator.save_config(replace(config, revoked_nodes=revoked_nodes))
+        if replace_tokens:
+            operator.save_tokens(generate_tokens())
+        _write_host_directories(operator, authority, list_host_names(config))
+
+
+def _read_authority(operator: ClusterDirectory) -> bytes:
+    path = operator.get_key_file(_AUTHORITY_NAME)
+    try:
+        return path.read_bytes()
+    except OSError as error:
+        raise InputError(
+            f"cannot read {path}: {error.strerror}; pass the output directory of `cellvpp init`"
+        ) from error
+
+
+def _write_host_directories(
+    operator: ClusterDirectory, authority: bytes, rekeyed_host_names: Iterable[str]
+) -> None:
+    """Update the cluster file of every host, and the secrets of `rekeyed_host_names`."""
+    config = operator.load_config()
+    for host_name in rekeyed_host_names:
+        directory = get_host_directory(operator, host_name)
+        write_file_atomically(directory.host_file, encode_toml(HostIdentity(host_name)))
+        write_file_atomically(directory.ca_file, extract_certificate(authority))
+        for peer in config.list_peers(host_name):
+            address = config.nodes[peer.id].address if peer.kind == "node" else None
+            certificate = issue_certificate(authority, peer.name, address)
+            write_file_atomically(directory.get_key_file(peer.name), certificate, 0o600)
+            if peer.kind == "node":
+                directory.save_tokens(operator.load_tokens())
+    for host_name in list_host_names(config):
+        get_host_directory(operator, host_name).save_config(config)
+    for gateway in config.gateways:
+        if gateway.is_external:
+            # Imported here because Numba loads slowly, and simulated fleets need no manifest.
+            from cellvpp.runtime.manifest import encode_manifest
+
+            path = get_host_directory(operator, gateway.host).path / f"gateway-{gateway.id}.json"
+            write_file_atomically(path, encode_manifest(config, gateway))
+    operator.write_client_file()

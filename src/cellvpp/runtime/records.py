@@ -1,0 +1,160 @@
+"""Append-only files of timestamped audit records.
+
+A process's records are in segments `NAME.INDEX.records`. A segment starts with `_MAGIC` and holds
+one frame `[time_s, record]` per record. Each start of the process opens a new segment, so a torn
+frame can only be a segment's last.
+"""
+
+import logging
+import os
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from io import FileIO
+from pathlib import Path
+from typing import Any, Final
+
+from cellvpp.codec import create_decoder
+from cellvpp.errors import InputError, ProtocolError
+from cellvpp.runtime.clock import read_monotonic_s
+from cellvpp.runtime.framing import HEADER, decode_payload, encode_frames
+
+SEGMENT_BYTES: Final = 32 << 20
+MAX_RECORD_BYTES: Final = 1 << 30  # per process
+
+_MAGIC: Final = b"cellvpp records 1\n"
+
+_logger = logging.getLogger(__name__)
+
+
+def _read_boot_id() -> str:
+    if sys.platform == "linux":
+        return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    command = ["/usr/sbin/sysctl", "-n", "kern.bootsessionuuid"]
+    return subprocess.check_output(command, text=True).strip()
+
+
+class AuditClock:
+    """Unix time that never steps: the monotonic clock plus one offset per boot of the host.
+
+    The first process to use `directory` after a boot stores the offset there. Processes on one
+    host therefore agree exactly, and hosts agree as well as their wall clocks did at that moment.
+    """
+
+    def __init__(self, directory: Path) -> None:
+        directory.mkdir(parents=True, exist_ok=True)
+        path = directory / f"{_read_boot_id()}.offset"
+        with tempfile.NamedTemporaryFile("w", dir=directory) as draft, suppress(FileExistsError):
+            print(time.time() - read_monotonic_s(), file=draft, flush=True)
+            os.link(draft.name, path)
+        self.offset_s = float(path.read_text())
+
+    def read_s(self) -> float:
+        return read_monotonic_s() + self.offset_s
+
+
+def _get_segment_index(path: Path) -> int:
+    return int(path.name.rsplit(".", 2)[1])
+
+
+def _list_segments(directory: Path, name: str) -> list[Path]:
+    return sorted(directory.glob(f"{name}.*.records"), key=_get_segment_index)
+
+
+def list_record_names(directory: Path) -> list[str]:
+    """Return the names of the processes that have records in `directory`."""
+    return sorted({path.name.rsplit(".", 2)[0] for path in directory.glob("*.*.records")})
+
+
+class RecordWriter:
+    """Appends one process's records, and deletes its oldest segments beyond `max_bytes`.
+
+    Records reach the kernel before `append` returns, so they survive SIGKILL. They are not synced.
+    """
+
+    def __init__(
+        self,
+        directory: Path,
+        name: str,
+        segment_bytes: int = SEGMENT_BYTES,
+        max_bytes: int = MAX_RECORD_BYTES,
+    ) -> None:
+        self.clock = AuditClock(directory)
+        self._directory = directory
+        self._name = name
+        self._segment_bytes = segment_bytes
+        self._max_bytes = max_bytes
+        self._segment: FileIO | None = None
+
+    def append(self, records: Sequence[object]) -> None:
+        """Write `records` with the present time. A disk error loses them and is only logged."""
+        time_s = self.clock.read_s()
+        frames = encode_frames((time_s, record) for record in records)
+        try:
+            self._segment = self._segment or self._open_segment()
+            if self._segment.write(frames) != len(frames):
+                raise OSError(f"short write to {self._segment.name}")
+            if self._segment.tell() >= self._segment_bytes:
+                self.close()
+        except OSError as error:
+            _logger.error("audit records lost", extra={"reason": repr(error)})
+            self.close()
+
+    def close(self) -> None:
+        if self._segment is not None:
+            self._segment.close()
+            self._segment = None
+
+    def _open_segment(self) -> FileIO:
+        paths = _list_segments(self._directory, self._name)
+        index = _get_segment_index(paths[-1]) + 1 if paths else 0
+        total_bytes = self._segment_bytes
+        for path in reversed(paths):
+            size_bytes = path.stat().st_size
+            total_bytes += size_bytes
+            if total_bytes > self._max_bytes or size_bytes <= len(_MAGIC):
+                path.unlink()
+        self._segment = FileIO(self._directory / f"{self._name}.{index:06}.records", "xb")
+        self._segment.write(_MAGIC)
+        return self._segment
+
+
+class RecordReader:
+    """Reads one process's records, also while that process appends to them."""
+
+    def __init__(self, directory: Path, name: str, record_type: Any) -> None:
+        self._directory = directory
+        self._name = name
+        self._decoder = create_decoder(tuple[float, record_type])
+        self._segment_index = -1
+        self._offset = 0
+
+    def read_new(self) -> Iterator[tuple[float, Any]]:
+        """Yield `(time_s, record)` for each complete record that no earlier call has yielded."""
+        for path in _list_segments(self._directory, self._name):
+            index = _get_segment_index(path)
+            if index > self._segment_index:
+                self._segment_index, self._offset = index, len(_MAGIC)
+            if index == self._segment_index:
+                yield from self._read_segment(path)
+
+    def _read_segment(self, path: Path) -> Iterator[tuple[float, Any]]:
+        with path.open("rb") as segment:
+            if not _MAGIC.startswith(segment.read(len(_MAGIC)).rstrip(b"\0")):
+                raise InputError(f"{path} is not a record file of format version 1")
+            segment.seek(self._offset)
+            while len(header := segment.read(HEADER.size)) == HEADER.size:
+                (length,) = HEADER.unpack(header)
+                if length == 0 or len(payload := segment.read(length)) < length:
+                    return
+                try:
+                    record = decode_payload(self._decoder, payload)
+                except ProtocolError as error:
+                    if not any(payload[-1:] + segment.read()):
+                        return  # a power loss left the unsynced tail as zeros
+                    raise InputError(f"{path}, byte {self._offset}: {error}") from error
+                self._offset = segment.tell()
+                yield record

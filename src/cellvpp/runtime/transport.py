@@ -1,0 +1,235 @@
+"""A process's connections to its peers.
+
+A gateway dials every node, and a node dials every node with a lower id. A node that is added later
+has a higher id, so the running nodes need no configuration for it. Each pair has two connections,
+or lanes, so that an urgent message never waits behind a bulk one in a socket buffer. Messages are
+ordered within a lane, and dropped while the peer is disconnected.
+"""
+
+import asyncio
+import logging
+import socket
+import ssl
+from collections.abc import Callable, Mapping, Sequence
+from functools import partial
+from typing import Any, Final, Protocol, get_args
+
+import msgspec
+
+from cellvpp.codec import create_decoder
+from cellvpp.control.gateway_protocol import ChangeNotice, Envelopes, GatewayFrame, Telemetry
+from cellvpp.errors import ProtocolError
+from cellvpp.runtime.connection import KEEPALIVE_INTERVAL_S, Connection, TrafficCounters
+from cellvpp.runtime.endpoint import Endpoint
+from cellvpp.runtime.framing import decode_payload
+from cellvpp.runtime.handshake import Hello, Lane, Peer, PeerKind, Rejection, decode_hello
+from cellvpp.runtime.sockets import LISTEN_BACKLOG, connect_socket
+
+HANDSHAKE_TIMEOUT_S: Final = 3.0
+MAX_PENDING_HANDSHAKES: Final = 512
+REDIAL_DELAY_S: Final = 0.1
+REDIAL_DELAY_AFTER_REJECTION_S: Final = 2.0
+
+_logger = logging.getLogger(__name__)
+
+
+def is_bulk_frame(frame: GatewayFrame) -> bool:
+    return isinstance(frame, Telemetry | ChangeNotice | Envelopes)
+
+
+class Receiver(Protocol):
+    """Receives a transport's events. A `ProtocolError` closes the connection."""
+
+    def handle_connect(self, hello: Hello) -> None: ...
+
+    def handle_message(self, peer: Peer, message: Any) -> None: ...
+
+    def handle_disconnect(self, peer: Peer) -> None: ...
+
+
+class Transport:
+    """Accepts, dials, authenticates and monitors connections while `run` is running."""
+
+    def __init__(
+        self,
+        endpoint: Endpoint,
+        receiver: Receiver,
+        message_types: Mapping[PeerKind, Any],
+        is_bulk: Mapping[PeerKind, Callable[[Any], bool]],
+    ) -> None:
+        """`message_types` is what each kind of peer may send. Other kinds cannot connect."""
+        self.counters = TrafficCounters()
+        self._endpoint = endpoint
+        self._decoders = {kind: create_decoder(union) for kind, union in message_types.items()}
+        self._is_bulk = is_bulk
+        self._receiver = receiver
+        self._connections: dict[Lane, dict[Peer, Connection]] = {"urgent": {}, "bulk": {}}
+
+    def list_peers(self) -> list[Peer]:
+        return list(self._connections["urgent"])
+
+    def send_messages(self, peer: Peer, messages: Sequence[Any]) -> None:
+        """Send `messages` as one batch per lane. The bulk lane is optional for a peer."""
+        urgent_connection = self._connections["urgent"].get(peer)
+        if urgent_connection is None:
+            self.counters.dropped_batches += 1
+            return
+        is_bulk = self._is_bulk[peer.kind]
+        urgent: list[Any] = []
+        bulk: list[Any] = []
+        for message in messages:
+            (bulk if is_bulk(message) else urgent).append(message)
+        if urgent:
+            urgent_connection.send_messages(urgent)
+        if bulk:
+            self._connections["bulk"].get(peer, urgent_connection).send_messages(bulk)
+
+    async def run(self) -> None:
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                if self._endpoint.listener is not None:
+                    tasks.create_task(self._accept_connections(self._endpoint.listener, tasks))
+                for peer in self._endpoint.dial_addresses:
+                    for lane in get_args(Lane):
+                        tasks.create_task(self._maintain_connection(peer, lane))
+                while True:
+                    await asyncio.sleep(KEEPALIVE_INTERVAL_S)
+                    for connection in self._list_connections():
+                        connection.check_liveness()
+        finally:
+            for connection in self._list_connections():
+                connection.abort()
+
+    def _list_connections(self) -> list[Connection]:
+        return [each for by_peer in self._connections.values() for each in by_peer.values()]
+
+    async def _accept_connections(self, listener: socket.socket, tasks: asyncio.TaskGroup) -> None:
+        loop = asyncio.get_running_loop()
+        listener.listen(LISTEN_BACKLOG)
+        pending: dict[asyncio.Task[None], None] = {}  # in order of arrival
+        while True:
+            try:
+                accepted, address = await loop.sock_accept(listener)
+            except OSError as error:
+                _logger.warning("accept failed", extra={"reason": repr(error)})
+                await asyncio.sleep(REDIAL_DELAY_S)
+                continue
+            if len(pending) >= MAX_PENDING_HANDSHAKES:
+                # Evicting the oldest keeps idle connections from locking out real peers.
+                oldest = next(iter(pending))
+                del pending[oldest]
+                oldest.cancel()
+            task = tasks.create_task(self._accept_connection(accepted, address[0]))
+            pending[task] = None
+            task.add_done_callback(lambda done: pending.pop(done, None))
+
+    async def _accept_connection(self, accepted: socket.socket, address: str) -> None:
+        tls = self._endpoint.tls
+        connection = Connection(self._answer_hello, self.counters)
+        try:
+            async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
+                await asyncio.get_running_loop().connect_accepted_socket(
+                    lambda: connection, accepted, ssl=tls.server if tls else None
+                )
+                await connection.handshake_ended.wait()
+        except OSError as error:
+            connection.abort(error)
+        finally:
+            self._end_handshake(connection, address)
+
+    async def _maintain_connection(self, peer: Peer, lane: Lane) -> None:
+        while True:
+            delay_s = REDIAL_DELAY_S
+            if connected := await connect_socket(*self._endpoint.dial_addresses[peer]):
+                connection = await self._start_handshake(connected, peer, lane)
+                if connection.is_established:
+                    await connection.closed.wait()
+                elif isinstance(connection.error, ProtocolError | ssl.SSLError):
+                    delay_s = REDIAL_DELAY_AFTER_REJECTION_S
+            await asyncio.sleep(delay_s)
+
+    async def _start_handshake(
+        self, connected: socket.socket, peer: Peer, lane: Lane
+    ) -> Connection:
+        tls = self._endpoint.tls
+        connection = Connection(partial(self._check_answer, peer, lane), self.counters)
+        try:
+            async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
+                await asyncio.get_running_loop().create_connection(
+                    lambda: connection,
+                    sock=connected,
+                    ssl=tls.client if tls else None,
+                    server_hostname=peer.name if tls else None,
+                )
+                self._send_hello(connection, lane)
+                await connection.handshake_ended.wait()
+        except OSError as error:
+            connection.abort(error)
+        finally:
+            self._end_handshake(connection, peer.name)
+        return connection
+
+    def _end_handshake(self, connection: Connection, peer_name: str) -> None:
+        if not connection.is_established:
+            connection.abort()
+            self.counters.failed_handshakes += 1
+            reason = repr(connection.error) if connection.error else "closed"
+            _logger.warning("handshake failed", extra={"peer": peer_name, "reason": reason})
+
+    def _send_hello(self, connection: Connection, lane: Lane) -> None:
+        connection.send_messages([msgspec.structs.replace(self._endpoint.hello, lane=lane)])
+
+    def _answer_hello(self, connection: Connection, payload: memoryview) -> None:
+        try:
+            hello = self._authenticate_peer(connection, payload)
+        except ProtocolError as error:
+            connection.send_messages([Rejection(f"{error!s:.500}")])
+            raise
+        self._send_hello(connection, hello.lane)
+        self._register_connection(connection, hello)
+
+    def _check_answer(
+        self, peer: Peer, lane: Lane, connection: Connection, payload: memoryview
+    ) -> None:
+        hello = self._authenticate_peer(connection, payload)
+        if (hello.peer, hello.lane) != (peer, lane):
+            raise ProtocolError(f"dialled {peer.name}, but {hello.peer.name} answered")
+        self._register_connection(connection, hello)
+
+    def _authenticate_peer(self, connection: Connection, payload: memoryview) -> Hello:
+        endpoint = self._endpoint
+        hello = decode_hello(payload, endpoint.hello)
+        name = hello.peer.name
+        if hello.kind not in self._decoders or hello.peer == endpoint.hello.peer:
+            raise ProtocolError(f"{name} cannot connect to {endpoint.hello.peer.name}")
+        if endpoint.tls and (certificate_name := connection.get_certificate_name()) != name:
+            raise ProtocolError(f"the certificate names {certificate_name}, not {name}")
+        if hello.peer in endpoint.revoked_peers:
+            raise ProtocolError(f"{name} is revoked")
+        return hello
+
+    def _register_connection(self, connection: Connection, hello: Hello) -> None:
+        peer, by_peer = hello.peer, self._connections[hello.lane]
+        decoder, handle_message = self._decoders[peer.kind], self._receiver.handle_message
+        if replaced := by_peer.get(peer):
+            replaced.abort()
+        by_peer[peer] = connection
+        connection.establish(
+            lambda payload: handle_message(peer, decode_payload(decoder, payload)),
+            partial(self._unregister_connection, connection, hello),
+        )
+        if hello.lane == "urgent":
+            _logger.info("connected", extra={"peer": peer.name})
+        self._receiver.handle_connect(hello)
+
+    def _unregister_connection(self, connection: Connection, hello: Hello) -> None:
+        by_peer = self._connections[hello.lane]
+        if by_peer.get(hello.peer) is not connection:
+            return
+        del by_peer[hello.peer]
+        fields = {"peer": hello.peer.name, "lane": hello.lane}
+        if connection.error:
+            _logger.warning("connection failed", extra=fields | {"reason": repr(connection.error)})
+        if hello.lane == "urgent":
+            _logger.info("disconnected", extra={"peer": hello.peer.name})
+            self._receiver.handle_disconnect(hello.peer)

@@ -1,0 +1,32 @@
+"""Interpreter and allocator settings for node and fleet processes.
+
+`journal/process-tuning.md` gives the gain of each.
+"""
+
+import gc
+import resource
+import sys
+from typing import Final
+
+# Libraries read these when they load, so the parent process must set them.
+TUNED_ENVIRONMENT: Final = {
+    "OPENBLAS_NUM_THREADS": "1",
+    "OMP_NUM_THREADS": "1",
+    "VECLIB_MAXIMUM_THREADS": "1",
+    # glibc: reuse the memory of large arrays instead of unmapping it and faulting it in again.
+    "MALLOC_MMAP_THRESHOLD_": str(8 << 20),
+    "MALLOC_TRIM_THRESHOLD_": str(32 << 20),
+}
+
+_SWITCH_INTERVAL_S: Final = 50e-6
+_DESCRIPTOR_LIMIT: Final = 8192
+
+
+def tune_interpreter() -> None:
+    """Prepare this process for low latency. Call it once its long-lived objects exist."""
+    gc.collect()
+    gc.freeze()  # a full collection would otherwise traverse every object of Numba and FastAPI
+    sys.setswitchinterval(_SWITCH_INTERVAL_S)  # bounds the log writer's wait for the GIL
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if soft_limit < _DESCRIPTOR_LIMIT <= hard_limit:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (_DESCRIPTOR_LIMIT, hard_limit))

@@ -1,0 +1,45 @@
+"""The part of a scenario that fleet processes play, as a file in their data directory."""
+
+from typing import Final
+
+import msgspec
+
+from cellvpp.runtime.cluster_directory import ClusterDirectory, write_file_atomically
+from cellvpp.simulator.field_events import FieldEvent
+from cellvpp.simulator.scenario import Scenario
+
+_FILE_NAME: Final = "field-plan.json"
+
+
+class FieldPlan(msgspec.Struct, frozen=True, kw_only=True):
+    """Every field but `origin_s` is that of `FleetSettings`."""
+
+    origin_s: float | None = None  # the first dispatch on the audit clock; fleets wait for it
+    seed: int = 0
+    start_time_s: float = 12 * 3600.0
+    events: list[FieldEvent] = msgspec.field(default_factory=list)
+    interval_s: float = 4.0
+    duration_s: float | None = None
+    sampled_feeders: list[int] = msgspec.field(default_factory=list)
+    feeder_sample_stride: int = 1
+
+
+def create_field_plan(scenario: Scenario, origin_s: float | None = None) -> FieldPlan:
+    return FieldPlan(
+        origin_s=origin_s,
+        seed=scenario.seed,
+        start_time_s=scenario.start_time_s,
+        events=scenario.field_events,
+        interval_s=scenario.desk.interval_s,
+        duration_s=scenario.duration_s,
+    )
+
+
+def write_field_plan(directory: ClusterDirectory, plan: FieldPlan) -> None:
+    write_file_atomically(directory.path / _FILE_NAME, msgspec.json.encode(plan))
+
+
+def read_field_plan(directory: ClusterDirectory) -> FieldPlan:
+    """Return the stored plan. Without one, the homes stay at noon and no event plays."""
+    path = directory.path / _FILE_NAME
+    return msgspec.json.decode(path.read_bytes(), type=FieldPlan) if path.exists() else FieldPlan()

@@ -1,0 +1,128 @@
+"""A `Fleet` on sockets: one simulated gateway as a process."""
+
+import asyncio
+import logging
+import secrets
+import sys
+from collections import defaultdict
+from pathlib import Path
+from typing import Any, Final
+
+import msgspec
+import uvloop
+
+from cellvpp.control.gateway_protocol import FieldFrame, HeadFrame
+from cellvpp.errors import InputError
+from cellvpp.runtime.clock import read_monotonic_s
+from cellvpp.runtime.cluster_directory import ClusterDirectory
+from cellvpp.runtime.cluster_file import ClusterConfig
+from cellvpp.runtime.driver import Driver
+from cellvpp.runtime.endpoint import Endpoint, load_endpoint
+from cellvpp.runtime.handshake import Hello, Peer
+from cellvpp.runtime.logs import configure_logging
+from cellvpp.runtime.records import RecordWriter
+from cellvpp.runtime.transport import Transport, is_bulk_frame
+from cellvpp.runtime.tuning import tune_interpreter
+from cellvpp.simulator.field_plan import FieldPlan, read_field_plan, write_field_plan
+from cellvpp.simulator.fleet.fleet import Fleet, FleetOutput
+from cellvpp.simulator.fleet.settings import FleetSettings
+
+ORIGIN_POLL_INTERVAL_S: Final = 0.05
+EVENT_POLL_INTERVAL_S: Final = 0.25
+
+_logger = logging.getLogger("cellvpp.fleet")
+
+
+class FleetRuntime(Driver):
+    """Connects a `Fleet` to the nodes and to its record file."""
+
+    def __init__(self, fleet: Fleet, endpoint: Endpoint, records: RecordWriter) -> None:
+        super().__init__(read_monotonic_s)
+        self.transport = Transport(endpoint, self, {"node": HeadFrame}, {"node": is_bulk_frame})
+        self._fleet = fleet
+        self._records = records
+
+    async def follow_plan(self, directory: ClusterDirectory, event_count: int) -> None:
+        """Start the scenario once the plan has an origin. Play the events after `event_count`."""
+        while (origin_s := read_field_plan(directory).origin_s) is None:
+            await asyncio.sleep(ORIGIN_POLL_INTERVAL_S)
+        local_origin_s = origin_s - self._records.clock.offset_s
+        self.deliver_input(lambda _now_s: self._fleet.start_scenario(local_origin_s))
+        while True:
+            for event in read_field_plan(directory).events[event_count:]:
+                self.deliver_input(lambda event, _now_s: self._fleet.add_event(event), event)
+                event_count += 1
+            await asyncio.sleep(EVENT_POLL_INTERVAL_S)
+
+    def handle_message(self, peer: Peer, message: Any) -> None:
+        self.deliver_input(self._fleet.receive, peer.id, message)
+
+    def handle_connect(self, hello: Hello) -> None:
+        """Heads poll, so a gateway has nothing to announce."""
+
+    def handle_disconnect(self, peer: Peer) -> None:
+        """Leases expire by time alone."""
+
+    def run_background(self, now_s: float) -> None:
+        self._fleet.run_background(now_s)
+
+    def flush_output(self, now_s: float) -> FleetOutput:
+        output = self._fleet.advance(now_s)
+        frames_by_node = defaultdict[int, list[FieldFrame]](list)
+        for node_id, frame in output.frames:
+            frames_by_node[node_id].append(frame)
+        for node_id, frames in frames_by_node.items():
+            self.transport.send_messages(Peer("node", node_id), frames)
+        if output.records:
+            self._records.append(output.records)
+        return output
+
+    async def shut_down(self) -> None:
+        self._fleet.record_summaries(self.clock())
+        self.flush_output(self.clock())
+        self._records.close()
+
+
+def _create_settings(config: ClusterConfig, gateway_id: int, plan: FieldPlan) -> FleetSettings:
+    gateway = config.gateways[gateway_id]
+    if gateway.is_external:
+        raise InputError(f"gateway {gateway_id} is external, so no simulated fleet can run it")
+    source = config.open_grid()
+    cells = range(gateway.first_cell, gateway.first_cell + gateway.cell_count)
+    shards = config.create_topology(source.layout).shards
+    plan_fields = msgspec.structs.asdict(plan)
+    del plan_fields["origin_s"]
+    return FleetSettings(
+        boot_id=secrets.randbits(63),
+        grid_source=source,
+        shards=[shard for shard in shards if shard.cells.start in cells],
+        planning=config.planning,
+        timing=config.timing,
+        **plan_fields,
+    )
+
+
+def run_fleet(directory: ClusterDirectory, gateway_id: int, plan: FieldPlan | None = None) -> None:
+    """Run the gateway until SIGINT or SIGTERM. `plan` replaces the directory's field plan."""
+    config = directory.load_config()
+    local = Peer("gateway", gateway_id)
+    endpoint = load_endpoint(directory, config, local)
+    settings = _create_settings(config, gateway_id, plan or read_field_plan(directory))
+
+    async def serve_fleet(fleet: Fleet) -> None:
+        runtime = FleetRuntime(fleet, endpoint, RecordWriter(directory.records, local.name))
+        runtime.handle_stop_signals()
+        tune_interpreter()
+        _logger.info("started", extra={"shard_count": len(settings.shards)})
+        plan_follower = runtime.follow_plan(directory, len(settings.events))
+        await runtime.run_until_stopped([runtime.transport.run(), plan_follower])
+
+    with directory.lock(local.name):
+        if plan is not None:
+            write_field_plan(directory, plan)
+        configure_logging(local.name)
+        uvloop.run(serve_fleet(Fleet(settings, read_monotonic_s())))
+
+
+if __name__ == "__main__":
+    run_fleet(ClusterDirectory(Path(sys.argv[1])), int(sys.argv[2]))

@@ -1,0 +1,68 @@
+import signal
+import subprocess
+import sys
+
+import psutil
+import pytest
+
+from cellvpp.runtime.supervisor import Supervisor
+from tests.runtime.support import block_until
+
+BLOCKING_MODULE = "json.tool"  # waits for its standard input
+
+
+def is_alive(process):
+    try:
+        return process.status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False
+
+
+@pytest.fixture
+def signal_ignoring_module(tmp_path, monkeypatch):
+    (tmp_path / "ignore_signals.py").write_text(
+        "import signal, time\n"
+        "signal.signal(signal.SIGHUP, signal.SIG_IGN)\n"
+        "signal.signal(signal.SIGTERM, signal.SIG_IGN)\n"
+        "print('ready', flush=True)\n"
+        "time.sleep(120)\n"
+    )
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    return "ignore_signals"
+
+
+def test_running_and_stopped_children_die_with_a_killed_launcher(signal_ignoring_module):
+    script = (
+        "import signal\n"
+        "from cellvpp.runtime.supervisor import Supervisor\n"
+        "with Supervisor(None) as supervisor:\n"
+        f"    for name in 'ab': supervisor.start(name, '{signal_ignoring_module}')\n"
+        "    signal.pause()\n"
+    )
+    with subprocess.Popen([sys.executable, "-c", script], stderr=subprocess.PIPE) as launcher:
+        assert launcher.stderr.read(12).count(b"ready") == 2
+        children = psutil.Process(launcher.pid).children()
+        next(each for each in children if signal_ignoring_module in each.cmdline()).suspend()
+        launcher.kill()
+    assert len(children) == 3
+    block_until(lambda: not any(map(is_alive, children)))
+
+
+def test_stop_escalates_from_sigterm_to_sigkill(tmp_path, signal_ignoring_module):
+    with Supervisor(tmp_path) as supervisor:
+        paused = supervisor.start("paused", BLOCKING_MODULE)
+        paused.send_signal(signal.SIGSTOP)
+        ignoring = supervisor.start("ignoring", signal_ignoring_module)
+        block_until((tmp_path / "ignoring.log").read_text)
+        supervisor.stop(timeout_s=1.0)
+    assert (paused.returncode, ignoring.returncode) == (-signal.SIGTERM, -signal.SIGKILL)
+
+
+def test_restart_replaces_a_child_and_appends_to_its_log(tmp_path, signal_ignoring_module):
+    with Supervisor(tmp_path) as supervisor:
+        first = supervisor.start("node", signal_ignoring_module)
+        block_until(lambda: (tmp_path / "node.log").read_text() == "ready\n")
+        second = supervisor.start("node", signal_ignoring_module)
+        block_until(lambda: (tmp_path / "node.log").read_text() == "ready\n" * 2)
+        assert (first.poll(), second.poll()) == (-signal.SIGKILL, None)
+    assert second.returncode == -signal.SIGKILL

@@ -1,0 +1,260 @@
+import asyncio
+import contextlib
+import ssl
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from cellvpp.errors import ProtocolError
+from cellvpp.runtime import connection, transport
+from cellvpp.runtime.certificates import create_authority, extract_certificate, issue_certificate
+from cellvpp.runtime.cluster_directory import ClusterDirectory, write_file_atomically
+from cellvpp.runtime.endpoint import Endpoint, load_tls_contexts
+from cellvpp.runtime.framing import HEADER, MAX_FRAME_BYTES, encode_frames
+from cellvpp.runtime.handshake import MAX_HELLO_BYTES, Hello, Peer
+from cellvpp.runtime.sockets import LOOPBACK_ADDRESS, bind_socket, reserve_port
+from tests.runtime.support import TIMEOUT_S, run_async, wait_until
+
+SERVER, NODE, GATEWAY = Peer("node", 0), Peer("node", 1), Peer("gateway", 0)
+
+
+class Vote(msgspec.Struct, tag=True):
+    term: int
+
+
+class Blob(msgspec.Struct, tag=True):
+    data: bytes
+
+
+def create_hello(peer):
+    return Hello(cluster_id="cluster", fingerprint="grid", kind=peer.kind, id=peer.id)
+
+
+class Process:
+    """A transport with a record of its events. Gateways may send only blobs, which are bulk."""
+
+    def __init__(self, endpoint):
+        self.messages, self.lanes, self.disconnects = [], [], []
+        is_bulk = dict.fromkeys(["node", "gateway"], lambda message: isinstance(message, Blob))
+        message_types = {"node": Vote | Blob, "gateway": Blob}
+        self.transport = transport.Transport(endpoint, self, message_types, is_bulk)
+        self._listener = endpoint.listener
+
+    async def __aenter__(self):
+        self._task = asyncio.create_task(self.transport.run())
+        await asyncio.sleep(0.001)
+        return self
+
+    async def __aexit__(self, *_):
+        self._task.cancel()
+        with contextlib.suppress(asyncio.CancelledError):
+            await self._task
+        if self._listener:
+            self._listener.close()
+
+    def handle_connect(self, hello):
+        self.lanes.append((hello.peer, hello.lane))
+
+    def handle_message(self, peer, message):
+        if message == Blob(b"foreign cells"):
+            raise ProtocolError("foreign cells")
+        self.messages.append((peer, message))
+
+    def handle_disconnect(self, peer):
+        self.disconnects.append(peer)
+
+
+@pytest.fixture
+def port():
+    with reserve_port() as reservation:
+        yield reservation.getsockname()[1]
+
+
+@pytest.fixture
+def create_tls(tmp_path):
+    trusted_authority = create_authority("cluster")
+
+    def create_contexts(peer, authority=trusted_authority):
+        directory = ClusterDirectory(tmp_path)
+        address = LOOPBACK_ADDRESS if peer.kind == "node" else None
+        certificate = issue_certificate(authority, peer.name, address)
+        write_file_atomically(directory.get_key_file(peer.name), certificate)
+        write_file_atomically(directory.ca_file, extract_certificate(trusted_authority))
+        return load_tls_contexts(directory, peer.name)
+
+    return create_contexts
+
+
+@pytest.fixture
+def short_timeouts(monkeypatch):
+    """Run the liveness checks 25 times as often."""
+    monkeypatch.setattr(transport, "KEEPALIVE_INTERVAL_S", 0.02)
+
+
+def create_server(port, **options):
+    listener = bind_socket(LOOPBACK_ADDRESS, port)
+    listener.listen()
+    return Process(Endpoint(create_hello(SERVER), {}, listener, **options))
+
+
+def create_client(port, peer=NODE, **options):
+    return Process(Endpoint(create_hello(peer), {SERVER: (LOOPBACK_ADDRESS, port)}, **options))
+
+
+async def exchange_bytes(port, data, **options):
+    """Send `data` and return all that arrives until the server closes the connection."""
+    received = b""
+    async with asyncio.timeout(TIMEOUT_S):
+        with contextlib.suppress(ConnectionError, ssl.SSLError):
+            reader, writer = await asyncio.open_connection(LOOPBACK_ADDRESS, port, **options)
+            with contextlib.closing(writer):
+                writer.write(data)
+                while chunk := await reader.read(4096):
+                    received += chunk
+    return received
+
+
+@pytest.mark.parametrize("uses_tls", [False, True])
+@run_async
+async def test_lanes_keep_order_and_urgent_messages_overtake_bulk(port, create_tls, uses_tls):
+    server_tls, client_tls = (create_tls(peer) if uses_tls else None for peer in (SERVER, NODE))
+    async with (
+        create_server(port, tls=server_tls) as server,
+        create_client(port, tls=client_tls) as client,
+    ):
+        await wait_until(lambda: len(client.lanes) == 2)
+        blobs = [Blob(bytes([index]) * (8 << 20)) for index in range(4)]
+        votes = [Vote(term) for term in range(100)]
+        client.transport.send_messages(SERVER, blobs + votes)
+        server.transport.send_messages(NODE, [Vote(7)])
+        await wait_until(lambda: len(server.messages) == 104 and client.messages)
+    received = [message for _, message in server.messages]
+    assert [each for each in received if isinstance(each, Vote)] == votes
+    assert [each for each in received if isinstance(each, Blob)] == blobs
+    assert received[-1] == blobs[-1]
+    assert client.messages == [(SERVER, Vote(7))]
+
+
+@run_async
+async def test_client_drops_messages_while_disconnected_and_redials(port):
+    async with create_client(port) as client:
+        for term in (1, 2):
+            client.transport.send_messages(SERVER, [Vote(0)])
+            async with create_server(port) as server:
+                await wait_until(client.transport.list_peers)
+                client.transport.send_messages(SERVER, [Vote(term)])
+                await wait_until(lambda: server.messages)
+            assert server.messages == [(NODE, Vote(term))]
+            await wait_until(lambda: not client.transport.list_peers())
+    assert client.disconnects == [SERVER, SERVER]
+    assert client.transport.counters.dropped_batches == 2
+
+
+@run_async
+async def test_silent_peer_is_closed_and_idle_peer_is_kept(port, short_timeouts):
+    async with create_server(port) as server, create_client(port) as client:
+        await wait_until(lambda: len(client.lanes) == 2)
+        for _ in range(3):
+            assert b"Hello" in await exchange_bytes(port, encode_frames([create_hello(GATEWAY)]))
+        await wait_until(lambda: len(server.disconnects) == 3)
+        assert server.disconnects == [GATEWAY] * 3
+        assert len(client.lanes) == 2
+
+
+@run_async
+async def test_send_queue_to_a_peer_that_does_not_read_is_bounded(port, monkeypatch):
+    monkeypatch.setattr(connection, "MAX_QUEUE_BYTES", 1 << 20)
+    async with create_server(port) as server, create_client(port) as client:
+        await wait_until(lambda: len(client.lanes) == 2)
+        for _ in range(100):  # without yielding, so the server cannot read
+            client.transport.send_messages(SERVER, [Blob(bytes(1 << 20))])
+        client.transport.send_messages(SERVER, [Vote(1)])
+        await wait_until(lambda: (NODE, Vote(1)) in server.messages)
+    assert client.transport.counters.dropped_batches > 50
+
+
+@pytest.mark.parametrize(
+    ("changes", "reason"),
+    [
+        ({"version": 2}, b"incompatible releases"),
+        ({"cluster_id": "other"}, b"different clusters"),
+        ({"fingerprint": "other"}, b"cluster files differ"),
+        ({"id": 0}, b"node-0 cannot connect to node-0"),
+        ({"id": 5}, b"node-5 is revoked"),
+    ],
+)
+@run_async
+async def test_incompatible_hello_is_rejected_with_a_reason(port, changes, reason):
+    async with create_server(port, revoked_peers={Peer("node", 5)}) as server:
+        frames = encode_frames([replace(create_hello(NODE), **changes), Vote(1)])
+        assert reason in await exchange_bytes(port, frames)
+    assert server.messages == server.lanes == []
+
+
+@pytest.mark.parametrize(
+    "data",
+    [
+        b"GET / HTTP/1.1\r\n\r\n",
+        HEADER.pack(MAX_HELLO_BYTES + 1),
+        encode_frames([Vote(1)]),
+        encode_frames([create_hello(GATEWAY)]) + HEADER.pack(MAX_FRAME_BYTES + 1),
+        encode_frames([create_hello(GATEWAY)]) + HEADER.pack(1) + b"\xc1",
+        encode_frames([create_hello(GATEWAY), Vote(1), Blob(b"later")]),
+        encode_frames([create_hello(GATEWAY), Blob(b"foreign cells"), Blob(b"later")]),
+    ],
+    ids=["http", "long-hello", "no-hello", "oversized", "malformed", "node-message", "foreign"],
+)
+@run_async
+async def test_bad_frame_closes_only_its_connection(port, data):
+    async with create_server(port) as server, create_client(port) as client:
+        await wait_until(client.transport.list_peers)
+        await exchange_bytes(port, data)
+        client.transport.send_messages(SERVER, [Vote(2)])
+        await wait_until(lambda: server.messages)
+    assert server.messages == [(NODE, Vote(2))]
+    assert server.transport.counters.protocol_errors == 1
+
+
+@run_async
+async def test_idle_connections_do_not_lock_out_a_peer(port, monkeypatch):
+    monkeypatch.setattr(transport, "MAX_PENDING_HANDSHAKES", 4)
+    monkeypatch.setattr(transport, "HANDSHAKE_TIMEOUT_S", 2 * TIMEOUT_S)
+    async with create_server(port):
+        streams = [await asyncio.open_connection(LOOPBACK_ADDRESS, port) for _ in range(10)]
+        async with create_client(port) as client:
+            await wait_until(client.transport.list_peers)
+        await wait_until(lambda: sum(reader.at_eof() for reader, _ in streams) >= 6)
+        for _, writer in streams:
+            writer.close()
+
+
+@pytest.mark.parametrize("case", ["plaintext", "no-certificate", "other-authority", "other-name"])
+@run_async
+async def test_peer_without_its_own_certificate_is_refused(port, create_tls, tmp_path, case):
+    async with create_server(port, tls=create_tls(SERVER)) as server:
+        context = {
+            "plaintext": None,
+            "no-certificate": ssl.create_default_context(cafile=tmp_path / "ca.pem"),
+            "other-authority": create_tls(NODE, create_authority("cluster")).client,
+            "other-name": create_tls(GATEWAY).client,
+        }[case]
+        frames = encode_frames([create_hello(NODE), Vote(1)])
+        server_name = SERVER.name if context else None
+        answer = await exchange_bytes(port, frames, ssl=context, server_hostname=server_name)
+        await wait_until(lambda: server.transport.counters.failed_handshakes == 1)
+    assert server.messages == server.lanes == []
+    assert (b"names gateway-0, not node-1" in answer) == (case == "other-name")
+
+
+@pytest.mark.parametrize("certificate_owner", [Peer("node", 2), GATEWAY])
+@run_async
+async def test_client_refuses_a_server_with_another_certificate(
+    port, create_tls, certificate_owner
+):
+    async with (
+        create_server(port, tls=create_tls(certificate_owner)),
+        create_client(port, tls=create_tls(NODE)) as client,
+    ):
+        await wait_until(lambda: client.transport.counters.failed_handshakes >= 2)
+    assert client.lanes == []
