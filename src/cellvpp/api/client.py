@@ -38,8 +38,8 @@ def _validate_input(input_type: type[StructT], **fields: Any) -> StructT:
 class Client:
     """A connection to a cluster. Create it inside an event loop, as an async context manager.
 
-    Every call fails over between the nodes of `config.urls` for up to `timeout_s`, and then
-    raises `ApiError`. A node that is silent for `hedge_delay_s` is not waited for alone.
+    Targets and reads go to one more node of `config.urls` every `hedge_delay_s` until one answers,
+    and raise `ApiError` after `timeout_s`. Operator commands are sent once, to one live node.
     """
 
     def __init__(
@@ -86,11 +86,11 @@ class Client:
             client_id=self._client_id,
             client_sequence=client_sequence,
         )
-        report = await self._post("/v1/dispatches", target, views.Report)
+        content = await self._session.send_request("/v1/dispatches", msgspec.json.encode(target))
         self._unresolved_sequences.pop(target.request_id, None)
         if self._head_lookup is None or self._head_lookup.done():
             self._head_lookup = asyncio.create_task(self._connect_to_head_later())
-        return report
+        return msgspec.json.decode(content, type=views.Report)
 
     async def connect_to_head(self) -> None:
         """Prefer the dispatcher's head, which saves a hop. This also runs after dispatches."""
@@ -164,6 +164,16 @@ class Client:
         body = _validate_input(schemas.Derate, factor=float(factor))
         return await self._post(f"/v1/feeders/{feeder_id}/derate", body, views.FeederView)
 
+    async def drain_node(self, node_id: int) -> views.Status:
+        return await self._post(f"/v1/nodes/{node_id}/drain", schemas.Drain(True), views.Status)
+
+    async def undrain_node(self, node_id: int) -> views.Status:
+        return await self._post(f"/v1/nodes/{node_id}/drain", schemas.Drain(False), views.Status)
+
+    async def recover_groups(self, lost_nodes: list[int]) -> views.Status:
+        body = _validate_input(schemas.Recovery, lost_nodes=lost_nodes)
+        return await self._post("/v1/recovery", body, views.Status)
+
     async def _connect_to_head_later(self) -> None:
         await asyncio.sleep(HEAD_LOOKUP_DELAY_S)
         with contextlib.suppress(ApiError):
@@ -177,5 +187,5 @@ class Client:
         return msgspec.json.decode(await self._session.send_request(path), type=view_type)
 
     async def _post(self, path: str, body: schemas.Input, view_type: type[StructT]) -> StructT:
-        content = await self._session.send_request(path, msgspec.json.encode(body))
+        content = await self._session.post_once(path, msgspec.json.encode(body))
         return msgspec.json.decode(content, type=view_type)

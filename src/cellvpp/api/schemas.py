@@ -39,6 +39,18 @@ class Derate(Input, frozen=True):
     factor: Annotated[float, Meta(gt=0, le=1)]
 
 
+class Drain(Input, frozen=True):
+    """Whether a node should give up its heads and replicas, or take them back."""
+
+    is_drained: bool
+
+
+class Recovery(Input, frozen=True):
+    """The nodes that will never return with their data."""
+
+    lost_nodes: Annotated[list[Index], Meta(min_length=1)]
+
+
 class SimulationEvent(Input, frozen=True):
     """A disturbance to start in a simulation."""
 

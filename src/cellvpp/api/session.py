@@ -75,6 +75,13 @@ class ClusterSession:
             self.preferred_url = answering_url
         return content
 
+    async def post_once(self, path: str, body: bytes) -> bytes:
+        """POST to one live node, with no retry: a late duplicate could undo a newer command."""
+        await self.send_request("/healthz")
+        url = self.preferred_url
+        async with self._open_response(url, path, body, self._timeout_s) as response:
+            return await response.read()
+
     async def stream_lines(self, url: str, path: str) -> AsyncGenerator[bytes, None]:
         """Yield the lines of one node's response. A silent node raises `ApiError`."""
         async with self._open_response(url, path, None, STREAM_IDLE_TIMEOUT_S) as response:

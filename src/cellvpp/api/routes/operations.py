@@ -4,9 +4,28 @@ from typing import Final
 
 from starlette.responses import Response
 
-from cellvpp.api.endpoint import Call, Endpoint, create_json_response
+from cellvpp.api.endpoint import Call, Endpoint, create_json_response, forward_request
 from cellvpp.api.errors import ApiError
-from cellvpp.api.schemas import Acknowledgement, Input, SimulationEvent
+from cellvpp.api.schemas import (
+    Acknowledgement,
+    Drain,
+    IdParameters,
+    Input,
+    Recovery,
+    SimulationEvent,
+)
+from cellvpp.control.requests import DrainNode, RecoverGroups
+from cellvpp.control.views import Status
+
+
+async def drain_node(call: Call[IdParameters, Drain]) -> Response:
+    """Start to move a node's heads and replicas away, or let them return."""
+    return await forward_request(call, DrainNode(call.parameters.id, call.body.is_drained))
+
+
+async def recover_groups(call: Call[Input, Recovery]) -> Response:
+    """Re-form the groups that lost their majority. Entries only on `lost_nodes` are lost."""
+    return await forward_request(call, RecoverGroups(call.body.lost_nodes))
 
 
 async def start_simulation_event(call: Call[Input, SimulationEvent]) -> Response:
@@ -18,5 +37,7 @@ async def start_simulation_event(call: Call[Input, SimulationEvent]) -> Response
 
 
 ENDPOINTS: Final = (
+    Endpoint("POST", "/v1/nodes/{id}/drain", drain_node, Status, "operate"),
+    Endpoint("POST", "/v1/recovery", recover_groups, Status, "operate"),
     Endpoint("POST", "/v1/simulation/events", start_simulation_event, Acknowledgement, "operate"),
 )

@@ -55,7 +55,8 @@ def _format_number(value: float | None, template: str) -> str:
 
 
 def _format_range(range_pu: Mapping[str, float | None]) -> str:
-    return _MISSING if range_pu["min"] is None else "{min:.3f} to {max:.3f} pu".format(**range_pu)
+    minimum_pu, maximum_pu = range_pu["min"], range_pu["max"]
+    return _MISSING if minimum_pu is None else f"{minimum_pu:.3f} to {maximum_pu:.3f} pu"
 
 
 def list_figures(run: Run) -> dict[str, str]:
@@ -83,7 +84,9 @@ def list_figures(run: Run) -> dict[str, str]:
         "Latency p99": _format_number(summary.latency_ms["p99"], "{:,.1f} ms"),
         "Latency maximum": _format_number(summary.latency_ms["max"], "{:,.1f} ms"),
         "Shortfall": f"{summary.shortfall_mwh:,.3f} MWh",
-        "Solar curtailed": f"{summary.curtailed_mwh:,.3f} of {summary.solar_available_mwh:,.3f} MWh",
+        "Solar curtailed": (
+            f"{summary.curtailed_mwh:,.3f} of {summary.solar_available_mwh:,.3f} MWh"
+        ),
         "Control CPU": _format_number(summary.cpu_s["control"], "{:,.1f} s"),
         "Peak memory": _format_number(summary.peak_rss_mb, "{:,.0f} MB"),
     }

@@ -1,0 +1,141 @@
+"""API servers on loopback sockets, in front of an in-memory dispatcher."""
+
+import asyncio
+import contextlib
+import functools
+import socket
+from datetime import UTC, datetime, timedelta
+
+import aiohttp
+import msgspec
+import uvloop
+from prometheus_client import CollectorRegistry
+
+from cellvpp.api.credentials import ClientConfig
+from cellvpp.api.server import serve_api
+from cellvpp.control import requests, views
+from cellvpp.control.report_archive import ReportArchive
+from cellvpp.runtime.cluster_directory import Tokens
+
+TOKENS = Tokens("read-token", "dispatch-token", "operate-token")
+START_TIME = datetime(2030, 1, 1, tzinfo=UTC)
+
+
+def create_report(sequence, **overrides):
+    fields = {name: 0.0 for name in views.Report.__struct_fields__ if name.endswith("_mw")} | {
+        "sequence": sequence,
+        "request_id": f"request-{sequence}",
+        "issued_at": START_TIME + timedelta(seconds=4 * sequence),
+        "valid_for_s": 12.0,
+        "shortfall_by_cause_mw": views.ShortfallByCause(),
+        "unavailable_cell_count": 0,
+        "affected_feeders": [],
+        "latency_ms": 10.0,
+    }
+    return views.Report(**fields | overrides)
+
+
+def run_in_event_loop(test):
+    @functools.wraps(test)
+    def run_test(**fixtures):
+        uvloop.run(asyncio.wait_for(test(**fixtures), 60))
+
+    return run_test
+
+
+class FakeNode:
+    """Records requests. It answers with `refusal` if that is set, and never while frozen."""
+
+    def __init__(self, node_id, cluster):
+        self.id = node_id
+        self.cluster = cluster
+        self.socket = socket.create_server(("127.0.0.1", 0))
+        self.address = self.socket.getsockname()
+        self.url = f"http://127.0.0.1:{self.address[1]}"
+        self.registry = CollectorRegistry()
+        self.requests = []
+        self.refusal = None
+        self.is_frozen = False
+        self.server_task = None
+
+    async def submit(self, request):
+        self.requests.append(request)
+        if self.is_frozen:
+            await asyncio.Event().wait()
+        return self.refusal or msgspec.json.encode(self._create_view(request))
+
+    def _create_view(self, request):
+        archive = self.cluster.archive
+        match request:
+            case requests.PostTarget(request_id=request_id, export_change_mw=target_mw):
+                return archive.find(request_id) or self.cluster.add_report(
+                    request_id=request_id, target_mw=target_mw or 0.0
+                )
+            case requests.ListReports():
+                return archive.list_page(request)
+            case requests.GetReport(sequence):
+                return archive.get(sequence)
+            case requests.GetCapacity():
+                fields = dict.fromkeys(views.Capacity.__struct_fields__, 7)
+                return views.Capacity(**fields | {"bands": []})
+        return self.get_status()
+
+    def get_status(self):
+        nodes = [
+            views.NodeStatus(
+                id=node.id,
+                pid=1,
+                url=node.url,
+                site="[a]",
+                state="up",
+                head_count=1,
+                replica_count=1,
+            )
+            for node in self.cluster.nodes
+        ]
+        return views.Status(node=self.id, dispatcher_head=self.cluster.head, nodes=nodes, groups=[])
+
+    def is_ready(self):
+        return self.refusal is None
+
+    async def stop_server(self):
+        self.server_task.cancel()
+        with contextlib.suppress(asyncio.CancelledError):
+            await self.server_task
+
+
+class FakeCluster:
+    def __init__(self, node_count, http):
+        self.http = http
+        self.archive = ReportArchive()
+        self.last_sequence = 0
+        self.head = 0
+        self.nodes = [FakeNode(node_id, self) for node_id in range(node_count)]
+        self.config = ClientConfig([node.url for node in self.nodes], TOKENS.operate)
+
+    def add_report(self, **overrides):
+        self.last_sequence += 1
+        report = create_report(self.last_sequence, **overrides)
+        self.archive.add(report)
+        return report
+
+    async def send_request(self, method, path, token=TOKENS.operate, headers=(), **options):
+        """Call node 0, and return the status code and the body, parsed if it is JSON."""
+        headers = dict(headers) | ({"authorization": f"Bearer {token}"} if token else {})
+        url = self.nodes[0].url + path
+        async with self.http.request(method, url, headers=headers, **options) as response:
+            is_json = response.content_type == "application/json"
+            return response.status, await (response.json() if is_json else response.text())
+
+
+@contextlib.asynccontextmanager
+async def start_fake_cluster(node_count=1, **server_options):
+    async with aiohttp.ClientSession() as http:
+        cluster = FakeCluster(node_count, http)
+        for node in cluster.nodes:
+            server = serve_api(node, node.socket, TOKENS, **server_options)
+            node.server_task = asyncio.create_task(server)
+        try:
+            yield cluster
+        finally:
+            await asyncio.gather(*(node.stop_server() for node in cluster.nodes))

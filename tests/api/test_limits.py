@@ -1,0 +1,85 @@
+import asyncio
+
+import pytest
+
+from cellvpp.api.admission import AdmissionControl, ApiLimits
+from cellvpp.api.errors import ApiError
+from cellvpp.api.read_cache import ReadCache
+from cellvpp.control.requests import GetCapacity, GetHome
+from tests.api.support import TOKENS, run_in_event_loop, start_fake_cluster
+
+HEALTH_REQUEST = b"GET /healthz HTTP/1.1\r\nhost: a\r\n\r\n"
+DRAIN_REQUEST = (
+    b"POST /v1/nodes/0/drain HTTP/1.1\r\nhost: a\r\nauthorization: Bearer operate-token\r\n"
+    b'content-length: 19\r\n\r\n{"is_drained":true}'
+)
+
+
+async def exchange_bytes(connection, request, terminator):
+    reader, writer = connection
+    writer.write(request)
+    return await reader.readuntil(terminator)
+
+
+@run_in_event_loop
+async def test_exhausted_read_budget_leaves_the_other_budgets_intact():
+    now_s = 0.0
+    admission = AdmissionControl(TOKENS, ApiLimits(reads_per_s=2), lambda: now_s)
+    header = f"Bearer {TOKENS.operate}"
+    for _ in range(2):
+        await admission.admit_request(header, "read")
+    with pytest.raises(ApiError, match="more than 2 read requests per second"):
+        await admission.admit_request(header, "read")
+    assert await admission.admit_request(header, "dispatch")
+    assert await admission.admit_request(f"Bearer {TOKENS.dispatch}", "read")
+    now_s = 0.5
+    assert await admission.admit_request(header, "read")
+
+
+@run_in_event_loop
+async def test_oversized_body_is_refused_with_or_without_a_content_length():
+    async def generate_chunks():
+        for _ in range(5):
+            yield b" " * 1000
+
+    async with start_fake_cluster() as cluster:
+        for body in (b" " * 5000, generate_chunks()):
+            status, error = await cluster.send_request("POST", "/v1/dispatches", data=body)
+            assert (status, error["message"]) == (413, "the request body exceeds 4096 bytes")
+
+
+@run_in_event_loop
+async def test_oversized_header_is_refused_before_it_ends():
+    async with start_fake_cluster() as cluster:
+        connection = await asyncio.open_connection(*cluster.nodes[0].address)
+        request = b"GET / HTTP/1.1\r\nname: " + b"v" * 20_000
+        response = await exchange_bytes(connection, request, b"exceed 16384 bytes")
+        assert response.startswith(b"HTTP/1.1 400")
+
+
+@run_in_event_loop
+async def test_connection_limit_evicts_the_oldest_reader_and_keeps_writers():
+    async with start_fake_cluster(limits=ApiLimits(max_connection_count=3)) as cluster:
+        operator = await asyncio.open_connection(*cluster.nodes[0].address)
+        await exchange_bytes(operator, DRAIN_REQUEST, b"[]}")
+        readers = []
+        for _ in range(3):
+            readers.append(await asyncio.open_connection(*cluster.nodes[0].address))
+            await exchange_bytes(readers[-1], HEALTH_REQUEST, b"}")
+        assert await readers[0][0].read() == b""
+        assert (await exchange_bytes(operator, DRAIN_REQUEST, b"[]}")).startswith(b"HTTP/1.1 200")
+        target = {"request_id": "a", "export_change_mw": 1}
+        assert (await cluster.send_request("POST", "/v1/dispatches", json=target))[0] == 200
+
+
+@pytest.mark.parametrize(("max_age_s", "expected_count"), [(3600, 1), (0, 2)])
+@run_in_event_loop
+async def test_read_cache_shares_equal_requests_until_they_expire(max_age_s, expected_count):
+    async with start_fake_cluster() as cluster:
+        (node,) = cluster.nodes
+        cache = ReadCache(node, max_age_s)
+        await asyncio.gather(*(cache.submit(GetCapacity()) for _ in range(50)))
+        await cache.submit(GetHome(1))
+        await cache.submit(GetCapacity())
+    assert node.requests.count(GetCapacity()) == expected_count
+    assert GetHome(1) in node.requests

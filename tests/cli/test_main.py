@@ -1,0 +1,22 @@
+import subprocess
+import sys
+
+import pytest
+
+from cellvpp.cli.main import COMMAND_SUMMARIES, main
+
+
+@pytest.mark.parametrize("command", COMMAND_SUMMARIES)
+def test_every_listed_command_loads(command, capsys):
+    with pytest.raises(SystemExit) as raised:
+        main([command, "--help"])
+    assert raised.value.code == 0
+    assert f"cellvpp {command}" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize("arguments", [["--help"], ["status", "--help"]])
+def test_light_commands_do_not_import_numba(arguments):
+    command = [sys.executable, "-X", "importtime", "-m", "cellvpp", *arguments]
+    import_log = subprocess.run(command, capture_output=True, text=True, check=True).stderr
+    assert "typer" in import_log
+    assert "numba" not in import_log

@@ -1,0 +1,34 @@
+import numpy as np
+import pytest
+
+from cellvpp.simulator.report.performance import compute_performance_score
+
+SIGNAL_MW = np.random.default_rng(1).uniform(-800, 800, 360)
+
+
+def test_exact_response_scores_one():
+    assert compute_performance_score(SIGNAL_MW, SIGNAL_MW, 4) == pytest.approx((1, 1, 1))
+
+
+def test_half_response_loses_only_precision():
+    score = compute_performance_score(SIGNAL_MW, SIGNAL_MW / 2, 4)
+    assert (*score, score.composite) == pytest.approx((0.5, 1, 1, 2.5 / 3))
+
+
+def test_response_60_s_late_loses_a_fifth_of_the_delay_score():
+    score = compute_performance_score(SIGNAL_MW, np.roll(SIGNAL_MW, 15), 4)
+    assert (score.correlation, score.delay) == pytest.approx((1, 0.8))
+
+
+def test_no_response_scores_zero():
+    assert compute_performance_score(SIGNAL_MW, 0 * SIGNAL_MW, 4) == (0, 0, 0)
+
+
+def test_constant_signal_is_scored_by_precision_alone():
+    score = compute_performance_score([-800] * 30, [-600] * 30, 4)
+    assert (*score, score.composite) == (0.75, None, None, 0.75)
+
+
+@pytest.mark.parametrize("targets_mw", [[], [0, 0, 0]])
+def test_empty_or_zero_signal_has_no_score(targets_mw):
+    assert compute_performance_score(targets_mw, targets_mw, 4) is None
