@@ -1,6 +1,7 @@
 """Time one hop between two processes through the driver and transport, against a raw socket.
 
-Run `python -m benchmarks.transport_hop`. A hop is half of a round trip.
+Run `python -m benchmarks.transport_hop`. A hop lasts from the input that causes a batch to the
+receipt of its last message. For the raw socket it is half of a round trip.
 """
 
 import asyncio
@@ -36,6 +37,7 @@ IDLE = SimpleNamespace(wake_at_s=float("inf"), has_background_work=False)
 
 class Ping(msgspec.Struct, tag=True):
     values: Int16Array
+    received_at_s: float = 0.0
 
 
 class Bulk(msgspec.Struct, tag=True):
@@ -50,7 +52,7 @@ class HopDriver(Driver):
         is_bulk = {"node": lambda message: uses_bulk_lane and isinstance(message, Bulk)}
         self.transport = Transport(endpoint, self, {"node": Ping | Bulk}, is_bulk)
         self.outbox = []
-        self.handle_ping = lambda ping, now_s: self.outbox.append(ping)
+        self.handle_ping = lambda ping, now_s: self.outbox.append(Ping(ping.values, now_s))
         self.lane_count = 0
         self._remote = remote
 
@@ -103,7 +105,7 @@ def time_raw_socket(byte_count):
             start_s = time.perf_counter()
             client.sendall(buffer)
             client.recv_into(buffer, byte_count, socket.MSG_WAITALL)
-            durations_s.append(time.perf_counter() - start_s)
+            durations_s.append((time.perf_counter() - start_s) / 2)
     return durations_s
 
 
@@ -130,7 +132,7 @@ def time_transport(messages, uses_tls=False, uses_bulk_lane=True):
 
     async def send_pings(driver):
         arrivals_s = asyncio.Queue()
-        driver.handle_ping = lambda ping, now_s: arrivals_s.put_nowait(now_s)
+        driver.handle_ping = lambda ping, now_s: arrivals_s.put_nowait(ping.received_at_s)
         while driver.lane_count < 2:
             await asyncio.sleep(0.01)
         for _ in range(ROUND_TRIP_COUNT):
@@ -151,8 +153,8 @@ def time_transport(messages, uses_tls=False, uses_bulk_lane=True):
     return durations_s
 
 
-def print_hop(label, round_trips_s):
-    p50_us, p99_us = np.percentile(round_trips_s, [50, 99]) / 2 * 1e6
+def print_hop(label, durations_s):
+    p50_us, p99_us = np.percentile(durations_s, [50, 99]) * 1e6
     print(f"{label:<42} p50 {p50_us:7.0f} us   p99 {p99_us:7.0f} us", flush=True)
 
 

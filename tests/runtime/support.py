@@ -25,8 +25,14 @@ async def wait_until(predicate):
             await asyncio.sleep(0.005)
 
 
-def block_until(predicate):
+def block_until(predicate, poll_interval_s=0.05):
     deadline_s = time.monotonic() + TIMEOUT_S
     while not predicate():
         assert time.monotonic() < deadline_s, "timed out"
-        time.sleep(0.01)
+        time.sleep(poll_interval_s)
+
+
+def read_tree(directory):
+    """Return the content of every file that is not empty, which leaves out the lock files."""
+    paths = (path for path in directory.rglob("*") if path.is_file())
+    return {path: content for path in paths if (content := path.read_bytes())}

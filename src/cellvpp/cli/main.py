@@ -26,6 +26,8 @@ COMMAND_SUMMARIES: Final = {
     "node": "Run one node of a cluster.",
     "fleet": "Run one gateway with its simulated homes.",
     "grow": "Add hosts to a running cluster.",
+    "drain": "Move every replica off a node.",
+    "recover": "Continue after a majority of replicas is lost for good.",
     "rekey": "Renew the certificates, replace the tokens, or revoke a node.",
     "wait": "Wait until every group has all of its replicas.",
     "desk": "Play a scenario's targets against a running cluster.",

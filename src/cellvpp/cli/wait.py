@@ -12,12 +12,12 @@ from cellvpp.cli.api_client import DataDirectory, print_next_command, run_with_c
 
 POLL_INTERVAL_S: Final = 0.2
 REQUIRED_HEALTHY_POLLS: Final = 5  # a node's view of the others lags by a few heartbeats
+DEFAULT_TIMEOUT_S: Final = 600
+
+Timeout = Annotated[int, typer.Option(min=1, help="Stop waiting and exit with 1 after this time.")]
 
 
-def run_command(
-    data_directory: DataDirectory,
-    timeout_s: Annotated[int, typer.Option(min=1, help="Exit with 1 after this time.")] = 300,
-) -> None:
+def run_command(data_directory: DataDirectory, timeout_s: Timeout = DEFAULT_TIMEOUT_S) -> None:
     """Wait until every group has all of its replicas, so that one more host can stop."""
     run_with_client(data_directory, lambda client: wait_until_healthy(client, timeout_s))
     typer.echo("Every group is healthy.")

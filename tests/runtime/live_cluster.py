@@ -1,0 +1,109 @@
+"""A cluster of real processes with TLS on loopback, operated through the CLI."""
+
+import asyncio
+import contextlib
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import msgspec
+
+from cellvpp.api.client import Client
+from cellvpp.api.credentials import read_client_config
+from cellvpp.cli.main import main
+from cellvpp.runtime.cluster_directory import ClusterDirectory
+from cellvpp.runtime.provisioning import get_host_directory
+from cellvpp.runtime.sockets import LOOPBACK_ADDRESS, reserve_port
+from cellvpp.runtime.supervisor import Supervisor
+from cellvpp.simulator.live.waiting import wait_until_ready
+
+START_TIMEOUT_S = 400  # includes compiling every kernel on a busy machine
+
+
+def run_cli(*arguments):
+    """Return the command's exit status."""
+    try:
+        main([str(argument) for argument in arguments])
+    except SystemExit as result:
+        return result.code
+
+
+class LiveCluster(contextlib.ExitStack):
+    def __init__(self, path):
+        super().__init__()
+        self.path = path
+        self.operator = ClusterDirectory(path / "operator")
+        self.supervisor = self.enter_context(Supervisor(path / "logs"))
+
+    def create_host(self, name, **fields):
+        port, api_port = (self.enter_context(reserve_port()).getsockname()[1] for _ in range(2))
+        return dict(name=name, address=LOOPBACK_ADDRESS, port=port, api_port=api_port, **fields)
+
+    def initialise_cluster(self, scenario, hosts):
+        scenario_path = self._write_toml("scenario", scenario)
+        hosts_path = self._write_toml("hosts", {"hosts": hosts})
+        options = ["--scenario", scenario_path, "--output", self.operator.path]
+        assert run_cli("init", hosts_path, *options) == 0
+
+    def grow_cluster(self, hosts):
+        assert self.run_command("grow", self._write_toml("hosts", {"hosts": hosts})) == 0
+        self.start_hosts(*(host["name"] for host in hosts))
+
+    def start_hosts(self, *names):
+        for name in names:
+            path = get_host_directory(self.operator, name).path
+            self.supervisor.start(name, "cellvpp", "host", "--data-dir", str(path))
+
+    def stop_host(self, name):
+        process = self.supervisor.processes[name]
+        process.terminate()
+        assert process.wait() == 0
+
+    def restart_host(self, name):
+        self.stop_host(name)
+        self.start_hosts(name)
+        assert self.run_command("wait", "--timeout-s", 120) == 0
+
+    def run_command(self, *arguments):
+        return run_cli(*arguments, "--data-dir", self.operator.path)
+
+    def call_api(self, operation):
+        async def run_operation():
+            async with Client(read_client_config(self.operator.path), timeout_s=60) as client:
+                return await operation(client)
+
+        return asyncio.run(run_operation())
+
+    def get_status(self):
+        return self.call_api(Client.get_status)
+
+    def wait_until_ready(self):
+        self.call_api(lambda client: wait_until_ready(client, START_TIMEOUT_S))
+
+    def read_log(self, name):
+        return (self.path / "logs" / f"{name}.log").read_text()
+
+    @contextlib.contextmanager
+    def run_desk(self, target_mw, interval_s):
+        """Post targets in the background. Yields the growing list of (report, latency_s)."""
+        results, stop_requested = [], threading.Event()
+
+        async def post_targets(client):
+            while not stop_requested.is_set():
+                start_s = time.monotonic()
+                report = await client.post_target(target_mw)
+                results.append((report, time.monotonic() - start_s))
+                await asyncio.sleep(interval_s)
+
+        with ThreadPoolExecutor() as executor:
+            desk = executor.submit(self.call_api, post_targets)
+            try:
+                yield results
+            finally:
+                stop_requested.set()
+                desk.result()
+
+    def _write_toml(self, name, table):
+        path = self.path / f"{name}.toml"
+        path.write_bytes(msgspec.toml.encode(table))
+        return path

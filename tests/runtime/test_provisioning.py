@@ -1,0 +1,114 @@
+import msgspec
+import pytest
+
+from cellvpp.runtime.cluster_directory import ClusterDirectory
+from cellvpp.runtime.endpoint import load_endpoint
+from cellvpp.runtime.handshake import Peer
+from cellvpp.runtime.provisioning import get_host_directory
+from tests.runtime.live_cluster import run_cli
+from tests.runtime.support import read_tree
+
+NODE_HOSTS = [{"name": site, "site": site, "nodes": 2} for site in ("north", "south", "west")]
+HOSTS = [*NODE_HOSTS, {"name": "field", "nodes": 0, "fleets": 2}]
+
+
+def write_hosts(tmp_path, hosts):
+    path = tmp_path / "hosts.toml"
+    path.write_bytes(msgspec.toml.encode({"hosts": hosts}))
+    return path
+
+
+def run_init(tmp_path, hosts):
+    output = tmp_path / "operator"
+    return run_cli("init", write_hosts(tmp_path, hosts), "--scenario", "town", "--output", output)
+
+
+def create_gateway_host(*ranges):
+    gateways = [{"first_cell": first, "cell_count": count} for first, count in ranges]
+    return {"name": "substation", "nodes": 0, "gateways": gateways}
+
+
+@pytest.fixture
+def operator(tmp_path):
+    assert run_init(tmp_path, HOSTS) == 0
+    return ClusterDirectory(tmp_path / "operator")
+
+
+def test_each_host_gets_only_its_own_secrets(operator):
+    def list_secrets(host_name):
+        return {path.name for path in operator.path.glob(f"hosts/{host_name}/secrets/*")}
+
+    assert list_secrets("south") == {"node-2.pem", "node-3.pem", "tokens.toml"}
+    assert list_secrets("field") == {"gateway-0.pem", "gateway-1.pem"}
+    token = operator.load_tokens().operate.encode()
+    for path, content in read_tree(operator.path).items():
+        is_secret = b"PRIVATE KEY" in content or token in content
+        assert is_secret == (path.parent.name == "secrets" or path == operator.client_file)
+        assert is_secret == (path.stat().st_mode & 0o777 == 0o600)
+
+
+def test_every_group_spans_all_sites(operator):
+    config = get_host_directory(operator, "west").load_config()
+    assert config == operator.load_config()
+    assert config.urls[:2] == ["https://north:8400", "https://north:8401"]
+    assert len(config.placement) == 1 + 2 * config.shard_count
+    for replicas in config.placement:
+        assert len({config.nodes[node].site for node in replicas}) == 3
+
+
+@pytest.mark.parametrize(
+    ("hosts", "message"),
+    [
+        (HOSTS[2:], "exceeds the node count of 2"),
+        (NODE_HOSTS, "either `fleets` or `gateways`"),
+        ([*HOSTS, {"name": "north"}], "listed twice"),
+        ([*HOSTS, {"name": "../east"}], "hosts[4].name"),
+        ([*HOSTS, {"name": "east", "node": 1}], "unknown field `node`"),
+        ([*HOSTS, {"name": "east", "address": "north"}], "port 7400 on north is assigned twice"),
+        ([*HOSTS, {"name": "east", "port": 65_535, "nodes": 2}], "above 65535"),
+        ([*NODE_HOSTS, create_gateway_host((0, 10), (11, 139))], "a gap at cell 10"),
+        ([*NODE_HOSTS, create_gateway_host((0, 10), (9, 141))], "overlap or excess at cell 9"),
+    ],
+)
+def test_invalid_hosts_are_refused_before_anything_is_written(tmp_path, capsys, hosts, message):
+    assert run_init(tmp_path, hosts) == 2
+    assert message in capsys.readouterr().err
+    assert not (tmp_path / "operator").exists()
+
+
+def test_refused_commands_leave_a_cluster_unchanged(operator, tmp_path):
+    expected = read_tree(operator.path)
+    north = get_host_directory(operator, "north").path
+    assert run_init(tmp_path, HOSTS) == 2
+    assert run_cli("grow", write_hosts(tmp_path, HOSTS[:1]), "--data-dir", operator.path) == 2
+    assert run_cli("grow", write_hosts(tmp_path, [{"name": "east"}]), "--data-dir", north) == 2
+    assert run_cli("rekey", "--revoke-node", 6, "--data-dir", operator.path) == 2
+    assert run_cli("host", "--data-dir", operator.path) == 2
+    assert run_cli("host", "--data-dir", north, "--scenario", "town", "--start-at", "12:00") == 2
+    assert run_cli("node", "--data-dir", north) == 2
+    assert read_tree(operator.path) == expected
+
+
+def test_added_node_is_compatible_with_the_running_ones_and_dials_them_all(operator, tmp_path):
+    original = operator.load_config()
+    north_secrets = read_tree(get_host_directory(operator, "north").path / "secrets")
+    hosts_path = write_hosts(tmp_path, [{"name": "east"}])
+    assert run_cli("grow", hosts_path, "--data-dir", operator.path) == 0
+    east = get_host_directory(operator, "east")
+    [local] = east.list_local_peers()
+    endpoint = load_endpoint(east, east.load_config(), local)
+    assert endpoint.hello.fingerprint == original.compute_fingerprint()
+    assert [peer.id for peer in endpoint.dial_addresses] == list(range(6))
+    assert north_secrets.items() <= read_tree(operator.path).items()
+
+
+def test_rekey_replaces_keys_and_tokens_and_withholds_them_from_revoked_nodes(operator):
+    north, west = (get_host_directory(operator, name) for name in ("north", "west"))
+    original = read_tree(operator.path)
+    options = ["--tokens", "--revoke-node", 4, "--revoke-node", 5]
+    assert run_cli("rekey", *options, "--data-dir", operator.path) == 0
+    changed = {path for path, _ in read_tree(operator.path).items() - original.items()}
+    assert {north.get_key_file("node-0"), north.tokens_file, operator.client_file} <= changed
+    assert not {north.ca_file, west.get_key_file("node-4"), west.tokens_file} & changed
+    endpoint = load_endpoint(north, north.load_config(), Peer("node", 0))
+    assert endpoint.revoked_peers == {Peer("node", 4), Peer("node", 5)}
