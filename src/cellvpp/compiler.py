@@ -32,3 +32,13 @@ def inner_kernel(function: _Function) -> _Function:
 def inline_kernel(function: _Function) -> _Function:
     """Compile an `inner_kernel` that is always inlined, so that the calling loop can vectorise."""
     return cast(_Function, numba.njit(forceinline=True, **_INNER_OPTIONS)(function))
+
+
+def borrowing_kernel(function: _Function) -> _Function:
+    """Compile a `kernel` without reference counting, so it allocates and returns no array.
+
+    Only such a kernel may call an `inner_kernel` that returns views: a counting caller would
+    release references that the callee never took.
+    """
+    compile_function = numba.njit(cache=True, nogil=True, error_model="numpy", _nrt=False)
+    return cast(_Function, compile_function(function))
