@@ -13,7 +13,7 @@ from cellvpp.audit.leases import LeaseChecker
 from cellvpp.audit.power_flow import PowerFlow, Solution, split_into_slices
 from cellvpp.audit.recorder import Recorder
 from cellvpp.audit.tracking import TrackingMeter
-from cellvpp.audit.true_state import ControllerState, HomePowers
+from cellvpp.audit.true_state import ControllerState, HomePowers, get_span
 from cellvpp.audit.voltage import NetworkLimits, VoltageChecker
 from cellvpp.audit.worst_case import iterate_corners
 from cellvpp.compiler import kernel
@@ -40,7 +40,7 @@ class FieldAudit:
         self.voltages = VoltageChecker(grid, limits)
         self.curtailment = CurtailmentMeter(grid.lv.connection_start)
         self.dispatches = DispatchObserver(devices, recorder)
-        self._tracking = TrackingMeter(powers, state, timing)
+        self._tracking = TrackingMeter(powers, state, self.dispatches, timing)
         self._is_impaired = np.zeros(grid.home_count, np.bool_)
         self._rating_factor = np.zeros(grid.feeder_count, np.float32)
         self._corner_voltages = VoltageChecker(grid, limits)
@@ -52,7 +52,9 @@ class FieldAudit:
 
     def set_link_faults(self, is_cut_off: BoolArray, is_impaired: BoolArray) -> None:
         """Say which homes the scenario has cut off, and whose links it has impaired at all."""
-        self._tracking.is_cut_off, self._is_impaired = is_cut_off, is_impaired
+        self._is_impaired = is_impaired
+        time_s = self._recorder.get_time_s()
+        self._tracking.set_cut_off_homes(is_cut_off, time_s)
         self.dispatches.set_impaired_homes(is_impaired)
 
     def check_homes(self, now_s: float) -> None:
@@ -84,7 +86,7 @@ class FieldAudit:
             self._recorder.append(records.HeldEnvelopes(*header, self._grid.first_feeder, sums_w))
 
     def start_worst_case_check(self) -> Iterator[None] | None:
-        """Return a job that checks the envelopes that have grown since the previous call.
+        """Return a task that checks the envelopes that have grown since the previous call.
 
         It checks their elementwise maximum, so call this at least once per round of leases.
         """
@@ -116,7 +118,7 @@ class FieldAudit:
     def record_interval(self, interval: int, devices: records.DeviceTotals) -> None:
         shard, time_s = self._recorder.create_header()
         sequence = self.dispatches.sequence
-        tracking = self._tracking.measure_interval(sequence, self.dispatches.confirmed_w, time_s)
+        tracking = self._tracking.measure_interval(time_s)
         range_pu = self.voltages.pop_recent_range_pu()
         self._recorder.append(
             records.IntervalSample(shard, time_s, interval, sequence, tracking, devices, *range_pu)
@@ -187,7 +189,7 @@ def _sum_by_feeder(limits_w: Int16Array, home_start: Int32Array) -> Int64Array:
     for direction in range(2):
         for feeder in range(len(home_start) - 1):
             total_w = 0
-            for home in range(np.uint32(home_start[feeder]), np.uint32(home_start[feeder + 1])):
+            for home in get_span(home_start, feeder):
                 total_w += limits_w[direction, home]
             sums_w[direction, feeder] = total_w
     return sums_w

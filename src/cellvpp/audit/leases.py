@@ -17,8 +17,8 @@ from cellvpp.arrays import (
     Int32Array,
     Int64Array,
 )
-from cellvpp.audit.true_state import ControllerState, HomePowers, sum_devices
-from cellvpp.compiler import kernel
+from cellvpp.audit.true_state import ControllerState, HomePowers, get_span, sum_devices
+from cellvpp.compiler import inline_kernel, kernel
 from cellvpp.control.gateway_protocol import Envelopes, Setpoints
 from cellvpp.control.timing import Timing
 
@@ -85,7 +85,7 @@ class LeaseChecker:
         }
 
 
-@kernel
+@inline_kernel
 def _get_permitted_w(permissions: _Permissions, direction: int, home: int, now_s: float) -> int:
     settled_s = now_s - permissions.settle_s
     deadline_s = permissions.deadline_s[home]
@@ -109,7 +109,7 @@ def _record_envelopes(
     now_s: float,
 ) -> None:
     for cell in range(len(deadline_s)):
-        for home in range(np.uint32(home_start[cell]), np.uint32(home_start[cell + 1])):
+        for home in get_span(home_start, cell):
             if is_accepted[home]:
                 permissions.replaced_w[EXPORT, home] = _get_permitted_w(
                     permissions, EXPORT, home, now_s

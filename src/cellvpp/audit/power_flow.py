@@ -17,7 +17,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cellvpp.arrays import Float32Array, Int16Array, Int32Array
-from cellvpp.compiler import kernel
+from cellvpp.audit.true_state import get_span
+from cellvpp.compiler import inline_kernel, kernel
 from cellvpp.grid.model import (
     FIXED_GENERATION_VAR,
     FIXED_GENERATION_W,
@@ -108,12 +109,12 @@ def split_into_slices(grid: Grid) -> list[range]:
     return [range(start, stop) for start, stop in pairwise([*starts, grid.feeder_count])]
 
 
-@kernel
+@inline_kernel
 def _square_magnitude(value: np.complex64) -> np.float32:
     return value.real * value.real + value.imag * value.imag
 
 
-@kernel
+@inline_kernel
 def _get_phase_share(phase_mask: int, phase: int, phase_count: int) -> np.float32:
     if phase_count == 1:
         return np.float32(1)
@@ -121,7 +122,7 @@ def _get_phase_share(phase_mask: int, phase: int, phase_count: int) -> np.float3
     return np.float32((phase_mask >> phase & 1) / connected_count)
 
 
-@kernel
+@inline_kernel
 def _compute_current(
     active_w: np.float32, reactive_var: np.float32, voltage_pu: np.complex64
 ) -> np.complex64:
@@ -130,7 +131,7 @@ def _compute_current(
     return np.complex64(complex(active_w * scale, -reactive_var * scale)) * voltage_pu
 
 
-@kernel
+@inline_kernel
 def _add_fixed_currents(fixed_power: Float32Array, start: int, stop: int, flow: Flow) -> None:
     load, generation = flow.fixed_shares
     phase_count = fixed_power.shape[2]
@@ -145,7 +146,7 @@ def _add_fixed_currents(fixed_power: Float32Array, start: int, stop: int, flow: 
             )
 
 
-@kernel
+@inline_kernel
 def _sweep_backward(forest: Forest, phasors: Phasors, tree: int, flow: Flow) -> complex:
     """Compute the tree's currents. Return its complex export per unit of source voltage."""
     phase_count = len(phasors)
@@ -153,8 +154,8 @@ def _sweep_backward(forest: Forest, phasors: Phasors, tree: int, flow: Flow) -> 
     parents = forest.parent[start:stop]
     voltage_pu = flow.voltage_pu[start * phase_count : stop * phase_count]
     current_pu = flow.current_pu[start * phase_count : stop * phase_count]
-    for node in range(len(current_pu)):
-        current_pu[node] = 0
+    for index in range(len(current_pu)):
+        current_pu[index] = 0
     first, last = forest.connection_start[tree], forest.connection_start[tree + 1]
     buses, phase_masks = forest.connection_bus[first:last], forest.connection_phases[first:last]
     active_w, reactive_var = flow.active_w[first:last], flow.reactive_var[first:last]
@@ -179,7 +180,7 @@ def _sweep_backward(forest: Forest, phasors: Phasors, tree: int, flow: Flow) -> 
     return complex(export * forest.voltage_ratio[tree])
 
 
-@kernel
+@inline_kernel
 def _sweep_forward(
     forest: Forest, phasors: Phasors, tree: int, source_pu: float, flow: Flow
 ) -> tuple[float, float, float]:
@@ -210,7 +211,7 @@ def _sweep_forward(
     return math.sqrt(change), math.sqrt(lowest), math.sqrt(highest)
 
 
-@kernel
+@inline_kernel
 def _measure_voltage_pu(
     voltage_pu: ComplexArray, bus: int, phase_mask: int, phase_count: int
 ) -> float:
@@ -262,7 +263,7 @@ def _solve_feeders(
 def _measure_voltages_mpu(lv: Forest, phasors: Phasors, voltage_pu: ComplexArray) -> Int16Array:
     voltages_mpu = np.empty(len(lv.connection_bus), np.int16)
     for cell in range(len(lv.bus_start) - 1):
-        for home in range(lv.connection_start[cell], lv.connection_start[cell + 1]):
+        for home in get_span(lv.connection_start, cell):
             bus = lv.bus_start[cell] + lv.connection_bus[home]
             mean_pu = _measure_voltage_pu(voltage_pu, bus, lv.connection_phases[home], len(phasors))
             voltages_mpu[home] = min(1000 * mean_pu + 0.5, 32_000)

@@ -13,20 +13,21 @@ from cellvpp.arrays import (
     Int16Array,
     Int32Array,
 )
-from cellvpp.audit.true_state import ControllerState, HomePowers, sum_devices
-from cellvpp.compiler import kernel
+from cellvpp.audit.true_state import ControllerState, HomePowers, get_span, sum_devices
+from cellvpp.compiler import inline_kernel, kernel
+from cellvpp.market.devices import DeviceTable
 from cellvpp.market.home import DevicePowers, clip_change, clip_to_envelope, shift_in_merit_order
 
 _DOWN: Final = 0
 _UP: Final = 1
 
 
-@kernel
+@inline_kernel
 def _get_devices(power_w: Int16Array, home: int) -> DevicePowers:
     return int(power_w[0, home] + 0), int(power_w[1, home] + 0), int(power_w[2, home] + 0)
 
 
-@kernel
+@inline_kernel
 def _clip_total(power_w: Int16Array, load_w: Int16Array, limits_w: Int16Array, home: int) -> int:
     total_w = sum_devices(power_w, home)
     return clip_to_envelope(total_w, load_w[home], limits_w[EXPORT, home], limits_w[IMPORT, home])
@@ -87,12 +88,14 @@ def compute_change_range(powers: HomePowers, state: ControllerState, range_w: In
 
 
 @kernel
-def confirm_setpoints(setpoint_w: Int16Array, range_w: Int16Array) -> Int16Array:
-    """Return the change, of shape (homes,), that `setpoint_w` achieves."""
-    confirmed_w = np.empty(range_w.shape[1], np.int16)
+def confirm_setpoints(table: DeviceTable, change_w: Int16Array, range_w: Int16Array) -> Int16Array:
+    """Return the change, of shape (homes,), that `change_w`, of shape (devices,), achieves."""
+    total_w = np.zeros(range_w.shape[1], np.int32)
+    for device in range(len(change_w)):
+        total_w[np.uint32(table.home[device])] += change_w[device]
+    confirmed_w = np.empty(len(total_w), np.int16)
     for home in range(len(confirmed_w)):
-        change_w = max(sum_devices(setpoint_w, home), range_w[_DOWN, home])
-        confirmed_w[home] = min(change_w, range_w[_UP, home])
+        confirmed_w[home] = min(max(total_w[home], range_w[_DOWN, home]), range_w[_UP, home])
     return confirmed_w
 
 
@@ -114,7 +117,7 @@ def read_meters(
     sums_w = np.empty((2, len(home_start) - 1), np.int32)
     for cell in range(len(home_start) - 1):
         change_w = net_export_w = 0
-        for home in range(max(home_start[cell], 0), home_start[cell + 1]):
+        for home in get_span(home_start, cell):
             total_w = sum_devices(powers.actual_w, home)
             baseline_w = _clip_total(powers.preferred_w, powers.load_w, state.remembered_w, home)
             change_w += (total_w - baseline_w) * is_reachable[home]

@@ -14,6 +14,7 @@ EFFICIENCY: Final = 0.95  # in each direction
 # Near full or near the reserve, power tapers to what could be sustained for this long.
 TAPER_S: Final = 300.0
 
+_RESERVE_SHARES: Final = np.array([0.1, 0.2, 0.3], np.float32)
 _INITIAL_CHARGE_BY_HOUR: Final = {0: 0.45, 6: 0.25, 8: 0.25, 10: 0.4, 12: 0.6, 16.5: 0.95, 20: 0.7}
 
 
@@ -32,7 +33,7 @@ def create_batteries(
 ) -> Batteries:
     home = np.flatnonzero(homes.battery_w).astype(np.int32)
     capacity_wh = homes.battery_wh[home].astype(np.float32)
-    reserve_wh = capacity_wh * generator.choice(np.float32([0.1, 0.2, 0.3]), len(home))
+    reserve_wh = capacity_wh * generator.choice(_RESERVE_SHARES, len(home))
     mean_charge = interpolate_daily(_INITIAL_CHARGE_BY_HOUR, solar_time_s)
     charge = generator.beta(6 * mean_charge, 6 * (1 - mean_charge), len(home))
     energy_wh = reserve_wh + charge * (capacity_wh - reserve_wh)

@@ -1,6 +1,5 @@
 """What the scenario's events impose on one shard at any scenario time."""
 
-from collections.abc import Sequence
 from typing import Final
 
 import numpy as np
@@ -27,47 +26,39 @@ from cellvpp.simulator.fleet.settings import FleetSettings
 # The share of `ramp_s` in which a cloud's edge passes over one cell.
 _EDGE_WIDTH: Final = 1 / 3
 
-# An event with the global indices of the cells, feeders or devices that it affects.
-Selection = tuple[FieldEvent, NDArray[np.integer]]
 
-
-def select_targets(event: FieldEvent, layout: Layout, seed: int) -> Selection:
+def select_targets(event: FieldEvent, layout: Layout, seed: int) -> NDArray[np.integer]:
+    """Return the global indices of the cells, feeders or devices that `event` affects."""
     match event:
         case CloudEdge() | EvSurge():
-            return event, field_events.select_area(event, layout, seed)
+            return field_events.select_area(event, layout, seed)
         case DerateFeeders() | SourceVoltage():
-            return event, field_events.select_feeders(event, layout, seed)
+            return field_events.select_feeders(event, layout, seed)
         case CutCells() | FieldLink():
-            return event, field_events.select_cells(event, layout, seed)
+            return field_events.select_cells(event, layout, seed)
         case RebootDevices():
-            return event, field_events.select_devices(event, layout, seed)
+            return field_events.select_devices(event, layout, seed)
 
 
 class Conditions:
     def __init__(
         self,
         settings: FleetSettings,
-        selections: Sequence[Selection],
         shard: Shard,
         devices: DeviceTable,
     ) -> None:
         self._settings, self._shard, self._home_start = settings, shard, devices.home_start
+        self._device_home = devices.home
+        self._generator = np.random.default_rng([settings.seed, shard.cells.start, 1])
         self._clouds: list[tuple[CloudEdge, Int32Array, Float32Array]] = []
         self._surges: list[tuple[EvSurge, Int32Array]] = []
         self._source_steps: list[tuple[SourceVoltage, Int32Array]] = []
+        self._derates: list[DerateFeeders] = []
         self._lossy_cells: list[tuple[FieldLink, Int32Array]] = []
         self._cut_off_homes: list[tuple[FieldEvent, Int32Array]] = []
-        generator = np.random.default_rng([settings.seed, shard.cells.start, 1])
-        for event, indices in selections:
-            self._add_event(event, indices, devices, generator)
 
-    def _add_event(
-        self,
-        event: FieldEvent,
-        indices: NDArray[np.integer],
-        devices: DeviceTable,
-        generator: np.random.Generator,
-    ) -> None:
+    def add_event(self, event: FieldEvent, indices: NDArray[np.integer]) -> None:
+        """Add `event`, with the `indices` that `select_targets` returns for it."""
         shard = self._shard
         cells, ranks = _localise(indices, shard.cells)
         match event:
@@ -75,6 +66,8 @@ class Conditions:
                 self._clouds.append((event, cells, ranks * (1 - _EDGE_WIDTH) * event.ramp_s))
             case EvSurge() if len(cells):
                 self._surges.append((event, cells))
+            case DerateFeeders():
+                self._derates.append(event)
             case SourceVoltage():
                 self._source_steps.append((event, _localise(indices, shard.feeders)[0]))
             case CutCells() if len(cells):
@@ -83,23 +76,12 @@ class Conditions:
                 homes = self._list_homes(cells)
                 self._lossy_cells.append((event, cells))
                 self._cut_off_homes.append(
-                    (event, homes[generator.random(len(homes)) < event.offline])
+                    (event, homes[self._generator.random(len(homes)) < event.offline])
                 )
             case RebootDevices():
                 first = self._settings.grid_source.layout.device_counts[: shard.cells.start].sum()
                 rebooted, _ = _localise(indices, range(first, first + shard.device_count))
-                self._cut_off_homes.append((event, np.unique(devices.home[rebooted])))
-
-    def list_transition_times_s(self) -> list[float]:
-        """Return the times at which anything but clouds and surges changes."""
-        recovery_s = self._settings.timing.envelope_lease_s
-        times_s = {
-            time_s
-            for event in self._settings.events
-            if not isinstance(event, CloudEdge | EvSurge)
-            for time_s in (event.at_s, event.end_s, event.end_s + recovery_s)
-        }
-        return sorted(times_s - {np.inf})
+                self._cut_off_homes.append((event, np.unique(self._device_home[rebooted])))
 
     def compute_irradiance(self, time_s: float) -> Float32Array:
         irradiance = np.ones(len(self._shard.cells), np.float32)
@@ -126,7 +108,7 @@ class Conditions:
     def compute_rating_factor(self, time_s: float) -> Float32Array:
         settings, feeders = self._settings, self._shard.feeders
         return field_events.compute_rating_factors(
-            settings.events, settings.grid_source.layout, settings.seed, time_s
+            self._derates, settings.grid_source.layout, settings.seed, time_s
         )[feeders.start : feeders.stop]
 
     def compute_impairments(self, time_s: float) -> Impairments | None:
@@ -160,12 +142,8 @@ class Conditions:
                 is_impaired[self._list_homes(cells)] = True
         return is_impaired
 
-    def list_reboots(self, time_s: float) -> list[Int32Array]:
-        return [
-            homes
-            for event, homes in self._cut_off_homes
-            if isinstance(event, RebootDevices) and event.at_s == time_s and len(homes)
-        ]
+    def get_rebooted_homes(self, reboot: RebootDevices) -> Int32Array:
+        return next(homes for event, homes in self._cut_off_homes if event is reboot)
 
     def _is_recent(self, event: FieldEvent, time_s: float) -> bool:
         return event.at_s <= time_s < event.end_s + self._settings.timing.envelope_lease_s

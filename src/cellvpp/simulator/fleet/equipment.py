@@ -13,7 +13,7 @@ from cellvpp.arrays import (
 )
 from cellvpp.audit.power_flow import PowerFlow
 from cellvpp.audit.records import DeviceTotals
-from cellvpp.audit.true_state import HomePowers
+from cellvpp.audit.true_state import HomePowers, get_span
 from cellvpp.compiler import kernel
 from cellvpp.grid.model import Grid
 from cellvpp.market.devices import DeviceTable, build_device_table
@@ -89,9 +89,7 @@ def gather_devices(table: DeviceTable, by_home_w: Int16Array) -> Int16Array:
     by_device_w = np.empty(len(table.home), np.int16)
     for band in range(len(table.band_start) - 1):
         row_w = by_home_w[band % KIND_COUNT]
-        for device in range(
-            np.uint32(table.band_start[band]), np.uint32(table.band_start[band + 1])
-        ):
+        for device in get_span(table.band_start, band):
             by_device_w[device] = row_w[np.uint32(table.home[device])]
     return by_device_w
 
@@ -102,8 +100,6 @@ def scatter_devices(table: DeviceTable, by_device_w: Int16Array) -> Int16Array:
     by_home_w = np.zeros((KIND_COUNT, table.home_start[-1]), np.int16)
     for band in range(len(table.band_start) - 1):
         row_w = by_home_w[band % KIND_COUNT]
-        for device in range(
-            np.uint32(table.band_start[band]), np.uint32(table.band_start[band + 1])
-        ):
+        for device in get_span(table.band_start, band):
             row_w[np.uint32(table.home[device])] = by_device_w[device]
     return by_home_w

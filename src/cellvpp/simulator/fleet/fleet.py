@@ -8,8 +8,9 @@ from cellvpp.audit.records import FieldRecord
 from cellvpp.control.gateway_protocol import Envelopes, FieldFrame, HeadFrame, Setpoints
 from cellvpp.control.topology import Shard
 from cellvpp.errors import ProtocolError
+from cellvpp.simulator.field_events import FieldEvent
 from cellvpp.simulator.fleet.conditions import select_targets
-from cellvpp.simulator.fleet.scheduler import Scheduler
+from cellvpp.simulator.fleet.scheduler import ScenarioScheduler
 from cellvpp.simulator.fleet.settings import FleetSettings
 from cellvpp.simulator.fleet.shard import ShardSimulation
 from cellvpp.simulator.fleet.warm_up import compile_kernels
@@ -27,24 +28,31 @@ class Fleet:
 
     def __init__(self, settings: FleetSettings, now_s: float) -> None:
         compile_kernels()
-        self._scheduler = scheduler = Scheduler(float(now_s))
+        self._scheduler = scheduler = ScenarioScheduler(float(now_s))
         self._frames: list[tuple[int, FieldFrame]] = []
         self._records: list[FieldRecord] = []
-        layout = settings.grid_source.layout
-        selections = [select_targets(event, layout, settings.seed) for event in settings.events]
+        self._settings = settings
         self.simulations: dict[int, ShardSimulation] = {}  # by first cell
         for shard in settings.shards:
             recorder = Recorder(shard.id, scheduler.get_scenario_time_s, self._records.append)
             self.simulations[shard.cells.start] = ShardSimulation(
-                settings, selections, shard, scheduler, recorder, self._send_frame
+                settings, shard, scheduler, recorder, self._send_frame
             )
-            scheduler.run_all_jobs()
+            scheduler.finish_tasks()
 
     def start_scenario(self, origin_s: float) -> None:
         """Start the time of day, the events and the samples at local time `origin_s`."""
         self._scheduler.origin_s = origin_s
         for simulation in self.simulations.values():
-            simulation.start_scenario()
+            simulation.start_sampling()
+        for event in self._settings.events:
+            self.add_event(event)
+
+    def add_event(self, event: FieldEvent) -> None:
+        """Play one more event. Call this after `start_scenario`."""
+        indices = select_targets(event, self._settings.grid_source.layout, self._settings.seed)
+        for simulation in self.simulations.values():
+            simulation.add_event(event, indices)
 
     def receive(self, node_id: int, frame: HeadFrame, now_s: float) -> None:
         """Raise `ProtocolError` unless `frame` is well-formed and covers one of our shards."""
@@ -55,29 +63,29 @@ class Fleet:
                 "match no shard of this gateway"
             )
         _check_frame(frame, simulation.shard)
-        self._scheduler.fire_timers(now_s)
+        self._scheduler.advance_to(now_s)
         simulation.gateway.receive_frame(node_id, frame)
 
     def run_background(self, now_s: float) -> None:
         """Run one slice of physics or auditing."""
-        self._scheduler.fire_timers(now_s)
+        self._scheduler.advance_to(now_s)
         self._scheduler.run_slice()
 
     def record_summaries(self, now_s: float) -> None:
         """Finish the pending checks, and record a `CellSummary` for each shard."""
-        self._scheduler.fire_timers(now_s)
-        self._scheduler.run_all_jobs()
+        self._scheduler.advance_to(now_s)
+        self._scheduler.finish_tasks()
         for simulation in self.simulations.values():
             simulation.record_summary()
 
     def advance(self, now_s: float) -> FleetOutput:
         scheduler = self._scheduler
-        scheduler.fire_timers(now_s)
+        scheduler.advance_to(now_s)
         output = FleetOutput(
             self._frames.copy(),
             self._records.copy(),
             scheduler.wake_at_s,
-            scheduler.has_runnable_job,
+            scheduler.has_ready_task,
         )
         self._frames.clear()
         self._records.clear()

@@ -8,7 +8,7 @@ from typing import Final
 import numpy as np
 
 from cellvpp.arrays import EV_CHARGER, SOLAR, BoolArray, Int16Array, Int32Array
-from cellvpp.audit.true_state import HomePowers
+from cellvpp.audit.true_state import HomePowers, get_span
 from cellvpp.compiler import kernel
 from cellvpp.control.gateway_protocol import (
     NO_ANSWER,
@@ -28,7 +28,7 @@ from cellvpp.simulator.fleet.actuation import read_meters
 from cellvpp.simulator.fleet.equipment import gather_devices
 from cellvpp.simulator.fleet.homes import SimulatedHomes
 from cellvpp.simulator.fleet.link import Exchange, Impairments, start_exchange
-from cellvpp.simulator.fleet.scheduler import Scheduler
+from cellvpp.simulator.fleet.scheduler import ScenarioScheduler
 from cellvpp.simulator.fleet.settings import FleetSettings
 
 CHANGE_THRESHOLD_W: Final = 100
@@ -49,7 +49,7 @@ class ShardGateway:
         settings: FleetSettings,
         shard: Shard,
         homes: SimulatedHomes,
-        scheduler: Scheduler,
+        scheduler: ScenarioScheduler,
         send: Callable[[int, FieldFrame], None],
     ) -> None:
         self._settings, self._homes, self._scheduler, self._send = settings, homes, scheduler, send
@@ -126,7 +126,7 @@ class ShardGateway:
         )
 
     def _receive_setpoints(self, node_id: int, frame: Setpoints) -> None:
-        self._scheduler.postpone_jobs()
+        self._scheduler.pause_tasks()
         is_addressed = self._every_home
         if not frame.addressed.all():
             is_addressed = np.repeat(frame.addressed != 0, np.diff(self._home_start))
@@ -148,7 +148,7 @@ class ShardGateway:
             dispatch.frame, is_delivered & dispatch.is_addressed
         )
         if dispatch.confirmed_w is not None:
-            confirmed_w = np.where(is_delivered, confirmed_w, dispatch.confirmed_w)
+            confirmed_w = _select_answers(is_delivered, confirmed_w, dispatch.confirmed_w)
         dispatch.confirmed_w = confirmed_w
 
     def _send_acknowledgement(
@@ -161,7 +161,9 @@ class ShardGateway:
             confirmed_w = np.zeros(len(has_answered), np.int16)
         has_answered = has_answered & dispatch.is_addressed
         if not has_answered.all():
-            confirmed_w = np.where(has_answered, confirmed_w, np.int16(NO_ANSWER))
+            confirmed_w = _select_answers(
+                has_answered, confirmed_w, np.full_like(confirmed_w, NO_ANSWER)
+            )
         self._send(
             dispatch.node_id, Acknowledgement(*self._cells, frame.lease_id, is_final, confirmed_w)
         )
@@ -175,7 +177,7 @@ class ShardGateway:
             self._send_meter_reading(previous.frame.lease_id)
         self._unmetered = dispatch
         due_s = self._scheduler.now_s + dispatch.frame.meter_after_s
-        self._scheduler.call_at(due_s, partial(self._send_meter_reading, lease_id))
+        self._scheduler.call_at(due_s, None, partial(self._send_meter_reading, lease_id))
 
     def _send_meter_reading(self, lease_id: LeaseId) -> None:
         if not self._unmetered or self._unmetered.frame.lease_id != lease_id:
@@ -190,6 +192,15 @@ class ShardGateway:
 
 
 @kernel
+def _select_answers(is_new: BoolArray, new_w: Int16Array, old_w: Int16Array) -> Int16Array:
+    """`np.where` without its branch, which a random mask mispredicts."""
+    answers_w = np.empty(len(is_new), np.int16)
+    for home in range(len(is_new)):
+        answers_w[home] = old_w[home] + is_new[home] * (new_w[home] - old_w[home])
+    return answers_w
+
+
+@kernel
 def _count_changes(
     powers: HomePowers, home_start: Int32Array, is_online: BoolArray, noticed_w: Int16Array
 ) -> Int32Array:
@@ -197,7 +208,7 @@ def _count_changes(
     counts = np.empty(len(home_start) - 1, np.int32)
     for cell in range(len(counts)):
         count = 0
-        for home in range(max(home_start[cell], 0), home_start[cell + 1]):
+        for home in get_span(home_start, cell):
             power_w = powers.preferred_w[SOLAR, home] + powers.preferred_w[EV_CHARGER, home]
             previous_w = noticed_w[home]
             has_changed = is_online[home] & (abs(power_w - previous_w) > CHANGE_THRESHOLD_W)

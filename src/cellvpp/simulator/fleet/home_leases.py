@@ -19,8 +19,8 @@ from cellvpp.arrays import (
     Int32Array,
     UInt8Array,
 )
-from cellvpp.audit.true_state import ControllerState
-from cellvpp.compiler import kernel
+from cellvpp.audit.true_state import ControllerState, get_span
+from cellvpp.compiler import inline_kernel, kernel
 from cellvpp.control.gateway_protocol import LAPSED, LEASED, OFFLINE, SETTLED, Envelopes, Setpoints
 from cellvpp.control.timing import Timing
 from cellvpp.leases.holder import Holders, accept_lease, create_holders
@@ -46,7 +46,7 @@ class HomeLeases:
         now_s: float,
         generator: np.random.Generator,
     ) -> None:
-        count = default_w.shape[1]
+        count: int = default_w.shape[1]
         self.state = ControllerState(
             is_leased=np.zeros(count, np.bool_),
             default_w=default_w,
@@ -67,7 +67,7 @@ class HomeLeases:
         self._settle_s = generator.random(count, np.float32) * np.float32(timing.margins.settle_s)
         self._settled_at_s = np.full(count, np.inf)
         self._last_boot_s = now_s
-        self._oldest_token_s = -np.inf
+        self._oldest_token_s = -np.inf  # among the leased homes
         # Lower bounds on the next change of each kind, so that most updates cost nothing.
         self.next_lapse_s = self._next_forget_s = self._next_setpoint_expiry_s = np.inf
         self._is_settling = False
@@ -75,7 +75,7 @@ class HomeLeases:
     def record_tokens(self, has_answered: BoolArray, token_s: float) -> None:
         tokens_s = self._clocks.token_s
         np.maximum(tokens_s, token_s, out=tokens_s, where=has_answered)
-        self._oldest_token_s = float(tokens_s.min())
+        self._oldest_token_s = _find_oldest_token_s(tokens_s, self.state.is_leased)
 
     def reboot_homes(self, homes: Int32Array, now_s: float) -> None:
         state = self.state
@@ -97,12 +97,13 @@ class HomeLeases:
         _copy_accepted(limits_w, is_accepted, self.state.held_w)
         _copy_accepted(limits_w, is_accepted, self.state.remembered_w)
         self.state.is_leased[:] |= is_accepted
+        self._oldest_token_s = _find_oldest_token_s(self._clocks.token_s, self.state.is_leased)
         self.next_lapse_s = _find_earliest_s(self._envelopes.expiry_s, now_s)
         self._settle_devices(now_s)
         return is_accepted
 
     def will_accept_setpoints(self, frame: Setpoints, now_s: float) -> bool:
-        """Return True only if every home would find the token of `frame` valid and unexpired."""
+        """Return True only if the token of `frame` is valid and unexpired at every leased home."""
         token_s = min(frame.token.time_s, self._oldest_token_s)
         shortest_s = frame.duration_s / (1 + self._timing.margins.clock_drift)
         return token_s >= self._last_boot_s and now_s < token_s + shortest_s
@@ -115,11 +116,13 @@ class HomeLeases:
         is_offered = is_delivered & self.state.is_leased
         is_accepted = self._offer_lease(self._setpoints, frame, duration_s, is_offered, now_s)
         _copy_accepted(setpoint_w, is_accepted, self.state.setpoint_w)
-        self._next_setpoint_expiry_s = _find_earliest_s(self._setpoints.expiry_s, now_s)
+        self._expire_setpoints(now_s)
         return is_accepted
 
     def find_setpoint_holders(self, lease_id: LeaseId) -> BoolArray:
-        return np.equal(self._setpoints.lease_id, lease_id.pack())
+        """Mark the homes that accepted `lease_id` and have not dropped its setpoints."""
+        has_accepted: BoolArray = self._setpoints.lease_id == lease_id.pack()
+        return has_accepted & self.state.setpoint_w.any(axis=0)
 
     def expire_leases(self, now_s: float) -> BoolArray | None:
         """Apply everything that is due by `now_s`. Return the homes that lapsed, if any did."""
@@ -135,8 +138,7 @@ class HomeLeases:
             self.next_lapse_s = _find_earliest_s(self._envelopes.expiry_s, now_s)
             self._is_settling = True
         if now_s >= self._next_setpoint_expiry_s:
-            state.setpoint_w[:] *= self._setpoints.expiry_s > now_s
-            self._next_setpoint_expiry_s = _find_earliest_s(self._setpoints.expiry_s, now_s)
+            self._expire_setpoints(now_s)
         if now_s >= self._next_forget_s:
             self._forget_envelopes(now_s)
         if self._is_settling:
@@ -156,6 +158,11 @@ class HomeLeases:
     ) -> BoolArray:
         lease = (frame.lease_id.pack(), float(frame.token.time_s))
         return _offer_lease(self._clocks, holders, lease, duration_s, is_offered, now_s)
+
+    def _expire_setpoints(self, now_s: float) -> None:
+        if now_s >= self._next_setpoint_expiry_s:
+            self.state.setpoint_w[:] *= self._setpoints.expiry_s > now_s
+        self._next_setpoint_expiry_s = _find_earliest_s(self._setpoints.expiry_s, now_s)
 
     def _forget_envelopes(self, now_s: float) -> None:
         memory_s, expiry_s = self._timing.baseline_memory_s, self._envelopes.expiry_s
@@ -182,7 +189,7 @@ def _offer_lease(
     is_accepted = np.empty(len(is_offered), np.bool_)
     for cell in range(len(duration_s)):
         local_s = np.float64(duration_s[cell])
-        for home in range(max(clocks.home_start[cell], 0), clocks.home_start[cell + 1]):
+        for home in get_span(clocks.home_start, cell):
             token_s = min(clocks.token_s[home], gateway_token_s)
             true_s = local_s * clocks.true_s_per_local_s[home]
             is_valid = (token_s >= clocks.booted_at_s[home]) & (now_s < token_s + true_s)
@@ -210,6 +217,15 @@ def _find_earliest_s(times_s: Float64Array, after_s: float) -> float:
 
 
 @kernel
+def _find_oldest_token_s(tokens_s: Float64Array, is_leased: BoolArray) -> float:
+    oldest_s = np.inf
+    for home in range(len(tokens_s)):
+        if is_leased[home] and tokens_s[home] < oldest_s:
+            oldest_s = tokens_s[home]
+    return oldest_s
+
+
+@inline_kernel
 def _is_settling(state: ControllerState, home: int) -> bool:
     return bool(
         (state.applied_w[EXPORT, home] > state.held_w[EXPORT, home])
@@ -232,8 +248,9 @@ def _settle_devices(
         is_waiting = _is_settling(state, home) & (now_s < due_s)
         settled_at_s[home] = due_s if is_waiting else np.inf
         remaining_count += is_waiting
-        for direction in range(2):
-            previous_w = state.applied_w[direction, home] * is_waiting
+    for direction in range(2):
+        for home in range(len(settle_s)):
+            previous_w = state.applied_w[direction, home] * (settled_at_s[home] < np.inf)
             state.applied_w[direction, home] = max(state.held_w[direction, home], previous_w)
     return remaining_count > 0
 

@@ -1,7 +1,5 @@
 """One shard's homes: equipment, leases and actuation, with the audit watching every change."""
 
-from collections.abc import Callable
-from functools import partial
 from typing import Final
 
 import numpy as np
@@ -18,7 +16,7 @@ from cellvpp.simulator.fleet.actuation import (
 from cellvpp.simulator.fleet.equipment import Equipment, scatter_devices
 from cellvpp.simulator.fleet.home_leases import HomeLeases
 from cellvpp.simulator.fleet.link import ATTEMPT_OFFSETS_S
-from cellvpp.simulator.fleet.scheduler import Scheduler
+from cellvpp.simulator.fleet.scheduler import ScenarioScheduler
 
 # The longest that a lapse goes unrecorded, whatever the physics step.
 _LAPSE_RESOLUTION_S: Final = 0.25
@@ -28,22 +26,24 @@ class SimulatedHomes:
     """State is evaluated lazily: each method first applies what is due by the scheduler's time."""
 
     def __init__(
-        self, equipment: Equipment, leases: HomeLeases, audit: FieldAudit, scheduler: Scheduler
+        self,
+        equipment: Equipment,
+        leases: HomeLeases,
+        audit: FieldAudit,
+        scheduler: ScenarioScheduler,
     ) -> None:
         self.equipment, self.leases, self.audit = equipment, leases, audit
         self._scheduler = scheduler
         self._range_w = np.zeros_like(leases.state.held_w)
         self._newest_setpoint_id = self._delivered_envelope_id = LeaseId(0, 0)
-        self._deferred_delivery: Callable[[], None] | None = None
+        self._deferred_deliveries: list[tuple[Setpoints, BoolArray, float]] = []
         self._lapse_timer_s = np.inf
         self._observe_envelope_change()
 
     def expire_leases(self) -> None:
-        if self._deferred_delivery:
-            self._deferred_delivery()
-            self._deferred_delivery = None
+        self._store_setpoints()
         has_lapsed = self.leases.expire_leases(self._scheduler.now_s)
-        if has_lapsed is not None:
+        if has_lapsed is not None and has_lapsed.any():
             self.audit.record_lapses(has_lapsed)
             self._observe_envelope_change()
 
@@ -73,37 +73,37 @@ class SimulatedHomes:
 
     def deliver_setpoints(self, frame: Setpoints, is_delivered: BoolArray) -> Int16Array:
         """Return the change that each home in `is_delivered` confirms."""
-        now_s = self._scheduler.now_s
-        self.expire_leases()
-        setpoint_w = scatter_devices(self.equipment.table, frame.change_w)
-        deliver = partial(self._store_setpoints, frame, setpoint_w, is_delivered, now_s)
-        is_newest = frame.lease_id > self._newest_setpoint_id
+        now_s, deferred = self._scheduler.now_s, self._deferred_deliveries
+        if now_s >= self.leases.next_lapse_s:
+            self.expire_leases()
+        is_retry = bool(deferred) and deferred[-1][0] is frame
+        is_newest = is_retry or frame.lease_id > self._newest_setpoint_id
         self._newest_setpoint_id = max(self._newest_setpoint_id, frame.lease_id)
-        if is_newest and self.leases.will_accept_setpoints(frame, now_s):
-            # Every leased home accepts, so the answer need not wait for the per-home bookkeeping.
-            self._deferred_delivery = deliver
-            return confirm_setpoints(setpoint_w, self._range_w)
-        deliver()
-        confirmed_w = confirm_setpoints(self.leases.state.setpoint_w, self._range_w)
-        confirmed_w *= self.leases.find_setpoint_holders(frame.lease_id)
+        deferred.append((frame, is_delivered, now_s))
+        confirmed_w = confirm_setpoints(self.equipment.table, frame.change_w, self._range_w)
+        # If every leased home accepts, the answer need not wait for the per-home bookkeeping.
+        if not (is_newest and self.leases.will_accept_setpoints(frame, now_s)):
+            self._store_setpoints()
+            confirmed_w *= self.leases.find_setpoint_holders(frame.lease_id)
         return confirmed_w
 
-    def _store_setpoints(
-        self, frame: Setpoints, setpoint_w: Int16Array, is_delivered: BoolArray, now_s: float
-    ) -> None:
-        is_accepted = self.leases.accept_setpoints(frame, setpoint_w, is_delivered, now_s)
-        self.audit.check_setpoint_order(frame, is_accepted)
+    def _store_setpoints(self) -> None:
+        for frame, is_delivered, time_s in self._deferred_deliveries:
+            setpoint_w = scatter_devices(self.equipment.table, frame.change_w)
+            is_accepted = self.leases.accept_setpoints(frame, setpoint_w, is_delivered, time_s)
+            self.audit.check_setpoint_order(frame, is_accepted)
+        self._deferred_deliveries.clear()
 
     def _observe_envelope_change(self) -> None:
         scheduler = self._scheduler
         self.update_change_range()
         self.audit.observe_held_envelopes()
         # One check after the last retry covers all the deliveries of a round.
-        scheduler.call_at(scheduler.now_s + 2 * ATTEMPT_OFFSETS_S[-1], self._check_worst_case)
+        scheduler.call_at(scheduler.now_s + 2 * ATTEMPT_OFFSETS_S[-1], None, self._check_worst_case)
         if self.leases.next_lapse_s not in (self._lapse_timer_s, np.inf):
             self._lapse_timer_s = self.leases.next_lapse_s
-            scheduler.call_at(self._lapse_timer_s + _LAPSE_RESOLUTION_S, self.expire_leases)
+            scheduler.call_at(self._lapse_timer_s + _LAPSE_RESOLUTION_S, None, self.expire_leases)
 
     def _check_worst_case(self) -> None:
-        if job := self.audit.start_worst_case_check():
-            self._scheduler.add_job(job)
+        if task := self.audit.start_worst_case_check():
+            self._scheduler.start_task(0, task)

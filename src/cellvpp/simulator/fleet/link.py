@@ -6,19 +6,21 @@ the messages are delivered in bulk.
 """
 
 from collections.abc import Callable
-from functools import partial
+from functools import lru_cache, partial
 from typing import Final, NamedTuple
 
 import numpy as np
 
 from cellvpp.arrays import BoolArray, Float32Array, Float64Array, Int32Array, UInt8Array
-from cellvpp.compiler import kernel
-from cellvpp.simulator.fleet.scheduler import Scheduler
+from cellvpp.audit.true_state import get_span
+from cellvpp.compiler import inline_kernel, kernel
+from cellvpp.simulator.fleet.scheduler import ScenarioScheduler
 
 ATTEMPT_OFFSETS_S: Final = (0.0, 0.004, 0.008, 0.012, 0.016, 0.032, 0.048, 0.064)
 
 _PROMPT_TICKS_S: Final = (0.0, 0.008, 0.064)
 _DELAYED_TICK_COUNT: Final = 16
+_COUNTERS_PER_HOME: Final = np.uint64(len(ATTEMPT_OFFSETS_S) + 1)
 _NEVER: Final = 255
 _DELIVERY: Final = 0
 _DUPLICATE: Final = 1
@@ -44,12 +46,10 @@ class Exchange(NamedTuple):
 
 
 def start_exchange(
-    exchange: Exchange, impairments: Impairments, scheduler: Scheduler, seed: int
+    exchange: Exchange, impairments: Impairments, scheduler: ScenarioScheduler, seed: int
 ) -> None:
     """Call `exchange.collect` at each tick, with a true flag at exactly one of them."""
-    last_answer_s = ATTEMPT_OFFSETS_S[-1] + 2 * float(impairments.max_delay_s.max())
-    delayed_ticks_s = np.geomspace(ATTEMPT_OFFSETS_S[-1], last_answer_s, _DELAYED_TICK_COUNT)
-    ticks_s = np.unique(np.round([*_PROMPT_TICKS_S, *delayed_ticks_s], 6))
+    ticks_s = _list_ticks_s(float(impairments.max_delay_s.max()))
     ticks, has_event = _draw_ticks(impairments, ticks_s, np.uint64(seed))
     timeout_tick = int(np.searchsorted(ticks_s, exchange.timeout_s, side="right")) - 1
     final_tick = min(int((ticks[_ANSWER] * exchange.is_awaited).max()), timeout_tick)
@@ -61,11 +61,18 @@ def start_exchange(
             exchange.deliver(is_delivered)
         exchange.collect(ticks[_ANSWER] <= tick, tick == final_tick)
 
-    for tick in np.flatnonzero(has_event[: len(ticks_s)]).tolist():
-        scheduler.call_at(scheduler.now_s + float(ticks_s[tick]), partial(run_tick, tick))
+    for tick in np.flatnonzero(has_event).tolist():
+        scheduler.call_at(scheduler.now_s + float(ticks_s[tick]), None, partial(run_tick, tick))
 
 
-@kernel
+@lru_cache
+def _list_ticks_s(max_delay_s: float) -> Float64Array:
+    last_attempt_s = ATTEMPT_OFFSETS_S[-1]
+    delayed_s = np.geomspace(last_attempt_s, last_attempt_s + 2 * max_delay_s, _DELAYED_TICK_COUNT)
+    return np.unique(np.round([*_PROMPT_TICKS_S, *delayed_s], 6))
+
+
+@inline_kernel
 def _draw_uniform(counter: np.uint64) -> tuple[float, float, float, float]:
     """Return four numbers in [0, 1) from the SplitMix64 output for `counter`."""
     bits = counter * np.uint64(0x9E3779B97F4A7C15)
@@ -80,7 +87,7 @@ def _draw_uniform(counter: np.uint64) -> tuple[float, float, float, float]:
     )
 
 
-@kernel
+@inline_kernel
 def _draw_arrivals_s(
     counter: np.uint64, loss: float, duplicate: float, max_delay_s: float
 ) -> tuple[float, float, float]:
@@ -103,28 +110,39 @@ def _draw_arrivals_s(
     return first_s, last_s if last_s > first_s else np.inf, answer_s
 
 
+@inline_kernel
+def _find_tick(ticks_s: Float64Array, time_s: float) -> int:
+    tick = 0
+    while tick < len(ticks_s) - 1 and ticks_s[tick] < time_s:
+        tick += 1
+    return tick
+
+
 @kernel
 def _draw_ticks(
     impairments: Impairments, ticks_s: Float64Array, seed: np.uint64
 ) -> tuple[UInt8Array, BoolArray]:
     """Return the ticks of the three arrivals, of shape (3, homes), and a mask of those used."""
-    ticks = np.full((3, len(impairments.is_offline)), _NEVER, np.uint8)
-    has_event = np.zeros(_NEVER + 1, np.bool_)
+    ticks = np.empty((3, len(impairments.is_offline)), np.uint8)
+    has_event = np.zeros(len(ticks_s), np.bool_)
+    has_event[0] = True
     for cell in range(len(impairments.loss)):
-        for home in range(impairments.home_start[cell], impairments.home_start[cell + 1]):
-            if impairments.is_offline[home]:
-                continue
-            arrivals_s = _draw_arrivals_s(
-                seed + np.uint64(home * (len(ATTEMPT_OFFSETS_S) + 1)),
-                impairments.loss[cell],
-                impairments.duplicate[cell],
-                impairments.max_delay_s[cell],
-            )
-            for row in range(3):
-                if arrivals_s[row] < np.inf:
-                    tick = 0
-                    while tick < len(ticks_s) - 1 and ticks_s[tick] < arrivals_s[row]:
-                        tick += 1
-                    ticks[row, home] = tick
-                    has_event[tick] = True
+        loss, duplicate = impairments.loss[cell], impairments.duplicate[cell]
+        max_delay_s = impairments.max_delay_s[cell]
+        # Most first attempts succeed at once. This loop vectorises, and the next one cannot.
+        for home in get_span(impairments.home_start, cell):
+            request, answer, _, _ = _draw_uniform(seed + home * _COUNTERS_PER_HOME)
+            is_prompt = (min(request, answer) >= loss) & (max_delay_s + duplicate == 0)
+            tick = 0 if is_prompt & (not impairments.is_offline[home]) else _NEVER
+            ticks[_DELIVERY, home] = ticks[_ANSWER, home] = tick
+            ticks[_DUPLICATE, home] = _NEVER
+        for home in get_span(impairments.home_start, cell):
+            if ticks[_ANSWER, home] == _NEVER and not impairments.is_offline[home]:
+                counter = seed + home * _COUNTERS_PER_HOME
+                for row, time_s in enumerate(
+                    _draw_arrivals_s(counter, loss, duplicate, max_delay_s)
+                ):
+                    if time_s < np.inf:
+                        tick = ticks[row, home] = _find_tick(ticks_s, time_s)
+                        has_event[tick] = True
     return ticks, has_event

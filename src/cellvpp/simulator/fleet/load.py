@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cellvpp.arrays import Float32Array, Int16Array
-from cellvpp.compiler import kernel
+from cellvpp.compiler import inline_kernel, kernel
 from cellvpp.simulator.fleet.daily import interpolate_daily
 
 
@@ -44,14 +44,14 @@ class Loads:
         _compute_load(self._seeds, self._sizes, int(solar_time_s), activity, load_w)
 
 
-@kernel
+@inline_kernel
 def _hash_integer(value: np.uint32) -> np.uint32:
     value = np.uint32((value ^ value >> np.uint32(16)) * np.uint32(0x85EBCA6B))
     value = np.uint32((value ^ value >> np.uint32(13)) * np.uint32(0xC2B2AE35))
     return np.uint32(value ^ value >> np.uint32(16))
 
 
-@kernel
+@inline_kernel
 def _compute_appliance_w(
     appliance: _Appliance, seed: np.uint32, time_s: int, activity: np.float32
 ) -> np.float32:

@@ -1,11 +1,12 @@
 """Plays the scenario for one shard: physics steps, event transitions and interval samples."""
 
 import math
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Final
 
 import numpy as np
+from numpy.typing import NDArray
 
 from cellvpp.audit.field import FieldAudit
 from cellvpp.audit.power_flow import Injections, split_into_slices
@@ -16,13 +17,14 @@ from cellvpp.control.topology import Shard
 from cellvpp.envelopes.models import build_models
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.model import Grid
+from cellvpp.simulator.field_events import CloudEdge, EvSurge, FieldEvent, RebootDevices
 from cellvpp.simulator.fleet.actuation import compute_injections
-from cellvpp.simulator.fleet.conditions import Conditions, Selection
+from cellvpp.simulator.fleet.conditions import Conditions
 from cellvpp.simulator.fleet.equipment import Equipment
 from cellvpp.simulator.fleet.gateway import ShardGateway
 from cellvpp.simulator.fleet.home_leases import HomeLeases
 from cellvpp.simulator.fleet.homes import SimulatedHomes
-from cellvpp.simulator.fleet.scheduler import Scheduler
+from cellvpp.simulator.fleet.scheduler import ScenarioScheduler
 from cellvpp.simulator.fleet.settings import FleetSettings
 
 # Samples are staggered from 1.5 to 0.5 times this long before each scheduled post.
@@ -34,9 +36,8 @@ class ShardSimulation:
     def __init__(
         self,
         settings: FleetSettings,
-        selections: Sequence[Selection],
         shard: Shard,
-        scheduler: Scheduler,
+        scheduler: ScenarioScheduler,
         recorder: Recorder,
         send: Callable[[int, FieldFrame], None],
     ) -> None:
@@ -44,7 +45,7 @@ class ShardSimulation:
         self._grid = settings.grid_source.build(shard.feeders)
         self.homes = _create_homes(settings, self._grid, scheduler, recorder)
         self.gateway = ShardGateway(settings, shard, self.homes, scheduler, send)
-        self._conditions = Conditions(settings, selections, shard, self.homes.equipment.table)
+        self._conditions = Conditions(settings, shard, self.homes.equipment.table)
         self._slices = split_into_slices(self._grid)
         self._stagger = shard.id * _GOLDEN_RATIO % 1
         self._source_pu = self._grid.source_voltage_pu
@@ -52,11 +53,24 @@ class ShardSimulation:
         self._step_due_s = scheduler.now_s - self._stagger * settings.physics_step_s
         self._start_step()
 
-    def start_scenario(self) -> None:
-        for time_s in self._conditions.list_transition_times_s():
-            transition = partial(self._apply_transition, time_s)
-            self._scheduler.call_at(self._scheduler.origin_s + time_s, transition)
+    def start_sampling(self) -> None:
         self._schedule_sample(0)
+
+    def add_event(self, event: FieldEvent, indices: NDArray[np.integer]) -> None:
+        scheduler = self._scheduler
+        self._conditions.add_event(event, indices)
+        if isinstance(event, CloudEdge | EvSurge):
+            return
+        recovered_s = event.end_s + self._settings.timing.envelope_lease_s
+        for time_s in (event.at_s, event.end_s, recovered_s):
+            if time_s < math.inf:
+                transition = partial(
+                    self._apply_transition, max(time_s, scheduler.get_scenario_time_s())
+                )
+                scheduler.call_at(scheduler.origin_s + time_s, None, transition)
+        if isinstance(event, RebootDevices):
+            reboot = partial(self.homes.reboot_homes, self._conditions.get_rebooted_homes(event))
+            scheduler.call_at(scheduler.origin_s + event.at_s, None, reboot)
 
     def record_summary(self) -> None:
         self.homes.audit.record_summary(self._settings.grid_source.get_bus_name)
@@ -70,11 +84,9 @@ class ShardSimulation:
         homes.audit.record_ratings(conditions.compute_rating_factor(time_s))
         self.gateway.impairments = conditions.compute_impairments(time_s)
         self._source_pu = self._grid.source_voltage_pu + conditions.compute_source_step_pu(time_s)
-        for rebooted in conditions.list_reboots(time_s):
-            homes.reboot_homes(rebooted)
 
     def _start_step(self) -> None:
-        self._scheduler.add_job(self._run_step())
+        self._scheduler.start_task(0, self._run_step())
 
     def _run_step(self) -> Iterator[None]:
         homes, step_s = self.homes, self._settings.physics_step_s
@@ -89,7 +101,7 @@ class ShardSimulation:
         # An overloaded process skips steps instead of queueing them.
         missed_count = math.floor((self._scheduler.now_s - self._step_due_s) / step_s)
         self._step_due_s += (missed_count + 1) * step_s
-        self._scheduler.call_at(self._step_due_s, self._start_step)
+        self._scheduler.call_at(self._step_due_s, None, self._start_step)
 
     def _step_homes(self) -> None:
         homes, scheduler, equipment = self.homes, self._scheduler, self.homes.equipment
@@ -111,7 +123,7 @@ class ShardSimulation:
         interval_s = self._settings.interval_s
         lead_s = min(_SAMPLE_LEAD_S, interval_s / 4) * (0.5 + self._stagger)
         due_s = self._scheduler.origin_s + (interval + 1) * interval_s - lead_s
-        self._scheduler.call_at(due_s, partial(self._take_sample, interval))
+        self._scheduler.call_at(due_s, None, partial(self._take_sample, interval))
 
     def _take_sample(self, interval: int) -> None:
         homes, settings = self.homes, self._settings
@@ -128,11 +140,11 @@ class ShardSimulation:
             self._schedule_sample(interval + 1)
         else:
             end_s = self._scheduler.origin_s + (interval + 1) * settings.interval_s
-            self._scheduler.call_at(end_s, self.record_summary)
+            self._scheduler.call_at(end_s, None, self.record_summary)
 
 
 def _create_homes(
-    settings: FleetSettings, grid: Grid, scheduler: Scheduler, recorder: Recorder
+    settings: FleetSettings, grid: Grid, scheduler: ScenarioScheduler, recorder: Recorder
 ) -> SimulatedHomes:
     generator = np.random.default_rng([settings.seed, grid.first_cell])
     position_km = settings.grid_source.layout.position_km[grid.first_cell :][: grid.cell_count]

@@ -6,6 +6,7 @@ from typing import Final
 import numpy as np
 
 from cellvpp.arrays import Float32Array, Int16Array, Int32Array
+from cellvpp.audit.true_state import get_span
 from cellvpp.compiler import kernel
 from cellvpp.simulator.fleet.daily import DAY_S
 
@@ -77,7 +78,7 @@ def _compute_available(
     equator = np.float32((1 - _DIFFUSE_SHARE) * sun[1] * math.sin(_ROOF_TILT))
     up = np.float32((1 - _DIFFUSE_SHARE) * sun[2] * math.cos(_ROOF_TILT))
     for cell in range(len(intensity)):
-        for home in range(np.uint32(home_start[cell]), np.uint32(home_start[cell + 1])):
+        for home in get_span(home_start, cell):
             sine = eastward[home]
             direct = east * sine + equator * np.sqrt(np.float32(1) - sine * sine) + up
             share = np.float32(_DIFFUSE_SHARE) + max(direct, np.float32(0))

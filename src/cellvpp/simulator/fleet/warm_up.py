@@ -14,7 +14,7 @@ from cellvpp.grid.spec import GridSpec
 from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.simulator.field_events import FieldLink
 from cellvpp.simulator.fleet.conditions import select_targets
-from cellvpp.simulator.fleet.scheduler import Scheduler
+from cellvpp.simulator.fleet.scheduler import ScenarioScheduler
 from cellvpp.simulator.fleet.settings import FleetSettings
 from cellvpp.simulator.fleet.shard import ShardSimulation
 
@@ -32,15 +32,14 @@ def compile_kernels() -> None:
         planning=Planning(),
         timing=Timing(),
         seed=0,
-        events=[event],
     )
-    scheduler = Scheduler(0.0)
+    scheduler = ScenarioScheduler(0.0)
     scheduler.origin_s = 0.0
     recorder = Recorder(shard.id, scheduler.get_scenario_time_s, lambda _: None)
-    selections = [select_targets(event, source.layout, settings.seed)]
-    simulation = ShardSimulation(settings, selections, shard, scheduler, recorder, lambda *_: None)
-    simulation.start_scenario()
-    scheduler.run_all_jobs()
+    simulation = ShardSimulation(settings, shard, scheduler, recorder, lambda *_: None)
+    simulation.start_sampling()
+    simulation.add_event(event, select_targets(event, source.layout, settings.seed))
+    scheduler.finish_tasks()
     lease = (0, 1, Token(settings.boot_id, 0.0), LeaseId(1, 1))
     limit_w, change_w = np.zeros(len(shard.homes), np.int16), np.zeros(shard.device_count, np.int16)
     for frame in (
@@ -49,5 +48,5 @@ def compile_kernels() -> None:
         Setpoints(*lease, 1.0, 1.0, np.ones(1, np.uint8), change_w),
     ):
         simulation.gateway.receive_frame(0, frame)
-        scheduler.fire_timers(0.0)
-    scheduler.fire_timers(settings.interval_s)
+        scheduler.advance_to(0.0)
+    scheduler.advance_to(settings.interval_s)
