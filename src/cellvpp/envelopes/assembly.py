@@ -1,85 +1,141 @@
-"""Joins the MV and LV networks of a grid, and reserves defaults in both."""
+"""Builds the models of a grid: joins its MV and LV networks, and reserves defaults in both."""
 
+import msgspec
 import numpy as np
 
 from cellvpp.arrays import EXPORT, IMPORT, Float64Array, Int32Array
-from cellvpp.envelopes.cell_kernels import CellArrays, compute_least_grants
+from cellvpp.envelopes.calibration import calibrate_unbalance
+from cellvpp.envelopes.cell_kernels import CellArrays
 from cellvpp.envelopes.cell_losses import bound_cell_losses
-from cellvpp.envelopes.feeder_kernels import FeederArrays, FeederState, check_grants
-from cellvpp.envelopes.grants import GRANT_ROW_COUNT
+from cellvpp.envelopes.feeder_kernels import FeederArrays
+from cellvpp.envelopes.grants import GRANT_ROW_COUNT, Demand
+from cellvpp.envelopes.hierarchy import CellModel, FeederModel, allocate_hierarchy
 from cellvpp.envelopes.network import PHASE_SHARE, Network, build_network, get_connection_buses
 from cellvpp.envelopes.planning import Planning
-from cellvpp.errors import InputError
+from cellvpp.envelopes.problem import create_scratch
+from cellvpp.envelopes.violations import UnsafeNetworkError, list_violations
 from cellvpp.grid.model import FIXED_LOAD_VAR, FIXED_LOAD_W, FIXED_ROW_COUNT, Grid
 
 
-def assemble_arrays(grid: Grid, planning: Planning) -> tuple[FeederArrays, CellArrays]:
+def build_models(grid: Grid, planning: Planning) -> tuple[FeederModel, CellModel]:
+    """Build both models. Raise `UnsafeNetworkError` if `grid` is unsafe with no device power."""
+    homes = grid.homes
+    installed_w = homes.battery_w + np.stack([homes.solar_w, homes.ev_charger_w])
+    arrays = _assemble_arrays(grid, planning, installed_w)
+    arrays = _reserve_defaults(grid, planning, *arrays, arrays[1].default_limits_w)
+    defaults_w = _compute_defaults(planning, *arrays, installed_w)
+    feeder_arrays, cell_arrays = _reserve_defaults(grid, planning, *arrays, defaults_w)
+    return FeederModel(feeder_arrays, planning), CellModel(cell_arrays, planning)
+
+
+def _compute_defaults(
+    planning: Planning,
+    feeder_arrays: FeederArrays,
+    cell_arrays: CellArrays,
+    installed_w: Int32Array,
+) -> Int32Array:
+    """Return a share of each cell's largest safe equal limit, up to the configured defaults.
+
+    Defaults are reserved for ever, so they must leave most of the capacity to be allocated.
+    """
+    divisor = 20 if planning.policy == "max-total" else 2
+    ceiling_w = [
+        [round(1000 * planning.default_export_kw)],
+        [round(1000 * planning.default_import_kw)],
+    ]
+    request_w = divisor * np.minimum(installed_w, np.array(ceiling_w, np.int32))
+    equal = msgspec.structs.replace(planning, policy="equal")
+    limits_w, _ = allocate_hierarchy(
+        FeederModel(feeder_arrays, equal),
+        CellModel(cell_arrays, equal),
+        Demand(request_w, request_w),
+    )
+    limits_w //= divisor
+    return limits_w
+
+
+def _reserve_defaults(
+    grid: Grid,
+    planning: Planning,
+    feeder_arrays: FeederArrays,
+    cell_arrays: CellArrays,
+    limits_w: Int32Array,
+) -> tuple[FeederArrays, CellArrays]:
+    """Make `limits_w` the defaults, and the least grants that they need the default grants."""
+    cells = np.arange(grid.cell_count, dtype=np.int32)
+    feeders = np.arange(grid.feeder_count, dtype=np.int32)
+    grants = CellModel(cell_arrays, planning).compute_least_grants(limits_w, cells).astype(np.int32)
+    fits, bands, root_va = FeederModel(feeder_arrays, planning).compute_loading(
+        grants, np.ones(len(feeders), np.float32), feeders
+    )
+    feeder_arrays = feeder_arrays._replace(default_grants=grants, default_root_va=root_va)
+    cell_arrays = cell_arrays._replace(
+        default_limits_w=limits_w, default_grants=grants, narrowest_bands=bands
+    )
+    if not fits.all():
+        raise UnsafeNetworkError(list_violations(feeder_arrays, cell_arrays, feeders[~fits]), grid)
+    return feeder_arrays, cell_arrays
+
+
+def _assemble_arrays(
+    grid: Grid, planning: Planning, installed_w: Int32Array
+) -> tuple[FeederArrays, CellArrays]:
     """Build the arrays of both models, with every default at zero."""
     source_pu = _get_source_band_pu(grid, planning) * grid.mv.voltage_ratio
+    terminal_pu = np.repeat(source_pu, np.diff(grid.mv.connection_start), axis=1)
     ratio = grid.lv.voltage_ratio.astype(np.float64)
-    lv_pu = np.repeat(source_pu, np.diff(grid.mv.connection_start), axis=1) * ratio
-    lv = build_network(grid.lv, np.ones(grid.home_count, np.int32), lv_pu[IMPORT], planning)
-    limits_w = np.zeros((2, grid.home_count), np.int32)
+    lv = build_network(grid.lv, None, terminal_pu[IMPORT] * ratio, planning)
     grants = np.zeros((GRANT_ROW_COUNT, grid.cell_count), np.int32)
+    limits_w = np.zeros((2, grid.home_count), np.int32)
+    cell_arrays = CellArrays(lv, *create_scratch(lv), ratio**2, limits_w, grants, grants[:2])
+    if grid.lv.resistance_pu.shape[1] > 1:
+        calibrate_unbalance(grid.lv, planning, cell_arrays, terminal_pu, installed_w)
+    mv = _build_mv_network(grid, planning, lv, source_pu, terminal_pu * ratio)
     feeder_arrays = FeederArrays(
-        network=_build_mv_network(grid, planning, lv, source_pu, lv_pu),
+        mv,
+        *create_scratch(mv),
         source_squares=source_pu**2 * [[-1.0], [1.0]],
-        home_counts=np.diff(grid.lv.connection_start),
         default_grants=grants,
         root_rating_va=grid.mv.rating_va[grid.mv.bus_start[:-1]].astype(np.float64),
         default_root_va=np.zeros((2, grid.feeder_count)),
     )
-    cell_arrays = CellArrays(lv, ratio**2, limits_w, grants, grants[:2])
-    return reserve_defaults(feeder_arrays, cell_arrays, limits_w)
-
-
-def reserve_defaults(
-    feeder_arrays: FeederArrays, cell_arrays: CellArrays, limits_w: Int32Array
-) -> tuple[FeederArrays, CellArrays]:
-    """Make `limits_w` the defaults, and the least grants that they need the default grants."""
-    cells = np.arange(len(cell_arrays.squared_ratio), dtype=np.int32)
-    feeders = np.arange(len(feeder_arrays.root_rating_va), dtype=np.int32)
-    grants = compute_least_grants(cell_arrays.network, cell_arrays.squared_ratio, limits_w, cells)
-    state = FeederState(np.empty_like(grants[:2]), np.empty((2, len(feeders))))
-    fits = check_grants(feeder_arrays, grants, np.ones(len(feeders), np.float32), feeders, state)
-    if not fits.all():
-        raise InputError(f"feeders {feeders[~fits]} are unsafe with no controllable power")
-    return (
-        feeder_arrays._replace(default_grants=grants, default_root_va=state.root_va),
-        cell_arrays._replace(
-            default_limits_w=limits_w, default_grants=grants, narrowest_bands=state.narrowest_bands
-        ),
-    )
+    return feeder_arrays, cell_arrays
 
 
 def _get_source_band_pu(grid: Grid, planning: Planning) -> Float64Array:
     """Return each feeder's highest (row EXPORT) and lowest (row IMPORT) source voltage."""
     if planning.source_voltage_pu is not None:
         return np.outer(planning.source_voltage_pu[::-1], np.ones(grid.feeder_count))
-    tolerance_pu = np.array([[planning.source_tolerance_pu], [-planning.source_tolerance_pu]])
+    tolerance_pu = np.array(
+        [[planning.source_tolerance_pu], [-planning.source_tolerance_pu]], np.float64
+    )
     return grid.source_voltage_pu + tolerance_pu
 
 
 def _build_mv_network(
     grid: Grid, planning: Planning, lv: Network, source_pu: Float64Array, lv_pu: Float64Array
 ) -> Network:
-    """Build the MV network, with each cell's losses attached to its bus."""
+    """Build the MV network, with each cell's fixed power and losses attached to its bus."""
     mv = grid.mv
     bus_count, phase_count, _ = mv.resistance_pu.shape
-    headroom = np.stack(
-        [lv.max_squared_pu - lv_pu[EXPORT] ** 2, lv_pu[IMPORT] ** 2 - lv.min_squared_pu]
-    )
-    base_losses, factors = bound_cell_losses(lv, np.zeros((2, grid.home_count), np.int32), headroom)
-    buses = get_connection_buses(mv)
-    share = PHASE_SHARE[mv.connection_phases - 1] if phase_count > 1 else np.ones(1)
+    rise, drop = lv.max_squared_pu - lv_pu[EXPORT] ** 2, lv_pu[IMPORT] ** 2 - lv.min_squared_pu
+    base_losses, factors = bound_cell_losses(lv, np.stack([rise, drop]))
+    cell_power = np.zeros((FIXED_ROW_COUNT, grid.cell_count))
+    cell_power[[FIXED_LOAD_W, FIXED_LOAD_VAR]] = base_losses
+    if grid.lv.fixed_power.size:
+        cell_power += np.add.reduceat(grid.lv.fixed_power.sum(axis=2), lv.bus_start[:-1], axis=1)
     fixed_power = np.zeros((FIXED_ROW_COUNT, bus_count, phase_count), np.float32)
     if mv.fixed_power.size:
         fixed_power += mv.fixed_power
-    for row, loss in zip((FIXED_LOAD_W, FIXED_LOAD_VAR), base_losses.T, strict=True):
-        np.add.at(fixed_power[row], buses, loss[:, None] * share)
-    cell_losses = np.zeros((bus_count, factors.shape[1]), np.float32)
-    np.maximum.at(cell_losses, buses, factors)
+    buses = get_connection_buses(mv)
+    share = PHASE_SHARE[mv.connection_phases - 1] if phase_count > 1 else np.ones(1)
+    np.add.at(fixed_power, (slice(None), buses), cell_power[..., None] * share)
+    cell_losses = np.zeros(bus_count, factors.dtype)
+    for name in factors.dtype.names or ():
+        np.maximum.at(cell_losses[name], buses, factors[name])
+    # A feeder's rating is also published as power, so it takes no credit for a high voltage.
+    rating_voltage_pu = np.minimum(source_pu[IMPORT], 1.0)
     home_counts = np.diff(grid.lv.connection_start)
     forest = mv._replace(fixed_power=fixed_power)
-    network = build_network(forest, home_counts, source_pu[IMPORT], planning)
+    network = build_network(forest, home_counts, rating_voltage_pu, planning)
     return network._replace(cell_losses=cell_losses)

@@ -2,7 +2,7 @@
 
 import math
 
-from cellvpp.envelopes.compiler import inner_kernel
+from cellvpp.compiler import inner_kernel
 from cellvpp.envelopes.grants import BAND_UNIT_PU
 
 

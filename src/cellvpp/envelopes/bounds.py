@@ -1,28 +1,18 @@
 """Bounds on the AC voltages and flows of one tree, over a whole box of powers.
 
-Two sweeps apply sign-split LinDistFlow and add margins for what it omits. Every bound is a
-non-decreasing function of every limit, and none depends on the source voltage. The margins assume
-that no voltage is under the lower limit, so the bounds are valid whenever they confirm that.
+Two sweeps apply sign-split LinDistFlow and add margins for what it omits. Every bound is a sum of
+non-decreasing functions of the limits, and none depends on the source voltage. The loss margins
+assume that no voltage is under the lower limit, so they are valid whenever the result confirms it.
 """
 
 import math
-from typing import Final, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, Float64Array, Int32Array
-from cellvpp.compiler import kernel
-from cellvpp.envelopes.compiler import inner_kernel
-from cellvpp.envelopes.network import (
-    ACTIVE_LOSS,
-    EXPORT_ANGLE,
-    PHASE_SHARE,
-    REACTIVE_LOSS,
-    TRANSFORMER_REACTANCE,
-    Network,
-    get_phase_set,
-    split_by_sign,
-)
+from cellvpp.arrays import EXPORT, IMPORT, Int32Array
+from cellvpp.compiler import inline_kernel, inner_kernel
+from cellvpp.envelopes.network import EXCURSION, PHASE_SHARE, Network, Record, RecordArray
 from cellvpp.grid.model import (
     FIXED_GENERATION_VAR,
     FIXED_GENERATION_W,
@@ -30,164 +20,201 @@ from cellvpp.grid.model import (
     FIXED_LOAD_W,
 )
 
-# Columns of `Bounds.usage`. Add the direction: the rise of squared voltage belongs to EXPORT and
-# its drop to IMPORT.
-DEVIATION: Final = 0
-SQUARED_FLOW: Final = 2
-USAGE_COUNT: Final = 4
+
+class Tree(NamedTuple):
+    """One tree's part of a `Network`."""
+
+    branches: RecordArray
+    buses: RecordArray  # one more than `branches`: the last is the source
+    cell_losses: RecordArray
+    rating_voltage_pu: float
+    unbalance_margin: tuple[float, float]
+    min_squared_pu: float
 
 
-class Bounds(NamedTuple):
-    """Scratch arrays for one tree, indexed by bus from the tree's first."""
-
-    power_w: Float64Array  # (buses, K, 2) limits at each bus, and after the sweeps below it
-    losses: Float64Array  # (buses, P, 3) ACTIVE_LOSS, REACTIVE_LOSS and EXPORT_ANGLE below each bus
-    usage: Float64Array  # (buses, P, USAGE_COUNT)
-
-
-@kernel
-def create_bounds(network: Network) -> Bounds:
-    """Allocate for the largest tree. The extra last row, index -1, stands for the source."""
-    row_count = network.max_bus_count + 1
-    _, phase_count, set_count = network.resistance_pu.shape
-    return Bounds(
-        np.zeros((row_count, set_count, 2)),
-        np.zeros((row_count, phase_count, 3)),
-        np.zeros((row_count, phase_count, USAGE_COUNT)),
+@inner_kernel
+def load_tree(network: Network, index: int, limits_w: Int32Array) -> Tree:
+    """Select a tree, and sum the first two rows of `limits_w` into each bus's `power_w`."""
+    start, stop = network.bus_start[index], network.bus_start[index + 1]
+    buses = network.buses[: stop - start + 1]
+    for bus in buses:
+        for phase_set in range(len(bus.power_w)):
+            bus.power_w[phase_set, EXPORT] = bus.power_w[phase_set, IMPORT] = 0.0
+    first = np.uint32(network.connection_start[index])
+    for connection in range(first, np.uint32(network.connection_start[index + 1])):
+        power_w = buses[np.uint32(network.connection_bus[connection])].power_w
+        power_w[network.connection_set[connection], EXPORT] += limits_w[EXPORT, connection]
+        power_w[network.connection_set[connection], IMPORT] += limits_w[IMPORT, connection]
+    return Tree(
+        network.branches[start:stop],
+        buses,
+        network.cell_losses[start:stop],
+        network.rating_voltage_pu[index],
+        (network.unbalance_margin[index, EXPORT], network.unbalance_margin[index, IMPORT]),
+        network.min_squared_pu,
     )
 
 
 @inner_kernel
-def load_limits(network: Network, tree: int, limits_w: Int32Array, power_w: Float64Array) -> None:
-    """Sum the first two rows of `limits_w`, one column per connection, into `power_w` by bus."""
-    phase_count = len(network.phases)
-    for bus in range(network.bus_start[tree + 1] - network.bus_start[tree]):
-        for phase_set in range((1 << phase_count) - 1):
-            power_w[bus, phase_set, EXPORT] = power_w[bus, phase_set, IMPORT] = 0.0
-    for connection in range(network.connection_start[tree], network.connection_start[tree + 1]):
-        bus = network.connection_bus[connection]
-        phase_set = get_phase_set(network.connection_phases[connection], phase_count)
-        power_w[bus, phase_set, EXPORT] += limits_w[EXPORT, connection]
-        power_w[bus, phase_set, IMPORT] += limits_w[IMPORT, connection]
+def compute_bounds(tree: Tree) -> None:
+    """Compute each bus's `deviation` and `squared_flow` from the `power_w` at each bus."""
+    branches, buses = tree.branches, tree.buses
+    for bus in buses:
+        for phase in range(len(bus.loss_w)):
+            bus.loss_w[phase] = bus.loss_var[phase] = bus.export_angle[phase] = 0.0
+    for index in range(len(tree.cell_losses)):
+        _add_cell_losses(tree.cell_losses[index], buses[index])
+    for index in range(len(branches) - 1, -1, -1):
+        branch, bus = branches[index], buses[index]
+        parent = buses[branch.parent]
+        for phase in range(len(bus.deviation)):
+            flows_w = _apply_linear_model(branch, bus, phase)
+            _add_losses(branch, bus, parent, phase, flows_w, 1.0 / tree.min_squared_pu)
+        for phase_set in range(len(bus.power_w)):
+            parent.power_w[phase_set, EXPORT] += bus.power_w[phase_set, EXPORT]
+            parent.power_w[phase_set, IMPORT] += bus.power_w[phase_set, IMPORT]
+    for index in range(1, len(branches)):
+        deviation, above = buses[index].deviation, buses[branches[index].parent].deviation
+        for phase in range(len(deviation)):
+            for column in range(3 if len(deviation) > 1 else 2):
+                deviation[phase, column] += above[phase, column]
+    if len(buses[0].deviation) > 1:
+        _add_unbalance_margins(buses, tree.unbalance_margin)
 
 
-@inner_kernel
-def compute_bounds(network: Network, tree: int, bounds: Bounds) -> None:
-    """Compute `bounds.usage` from the limits at each bus in `bounds.power_w`."""
-    phase_count = len(network.phases)
-    root = network.bus_start[tree]
-    bus_count = network.bus_start[tree + 1] - root
-    power_w, losses, usage = bounds
-    for bus in range(-1, bus_count):
-        for phase in range(phase_count):
-            for column in range(3):
-                losses[bus, phase, column] = 0.0
-    if len(network.cell_losses):
-        _add_cell_losses(network, root, bus_count, bounds)
-    for bus in range(bus_count - 1, -1, -1):
-        for phase in range(phase_count):
-            _bound_branch(network, root + bus, bus, phase, bounds)
-        if bus:
-            parent = network.parent[root + bus]
-            for phase_set in range((1 << phase_count) - 1):
-                power_w[parent, phase_set, EXPORT] += power_w[bus, phase_set, EXPORT]
-                power_w[parent, phase_set, IMPORT] += power_w[bus, phase_set, IMPORT]
-    for bus in range(1, bus_count):
-        parent = network.parent[root + bus]
-        for phase in range(phase_count):
-            usage[bus, phase, DEVIATION + EXPORT] += usage[parent, phase, DEVIATION + EXPORT]
-            usage[bus, phase, DEVIATION + IMPORT] += usage[parent, phase, DEVIATION + IMPORT]
+@inline_kernel
+def _add_cell_losses(factors: Record, bus: Record) -> None:
+    for phase in range(len(bus.loss_w)):
+        bus.export_angle[phase] = factors.export_angle
+        for phase_set in range(len(bus.power_w)):
+            import_w = bus.power_w[phase_set, IMPORT]
+            reactive_ratio = factors.reactive_ratio + factors.transformer_pu * import_w
+            bus.loss_w[phase] += factors.active_ratio * PHASE_SHARE[phase_set, phase] * import_w
+            bus.loss_var[phase] += reactive_ratio * PHASE_SHARE[phase_set, phase] * import_w
+            bus.export_angle[phase] += factors.transformer_pu * bus.power_w[phase_set, EXPORT]
 
 
-@inner_kernel
-def _add_cell_losses(network: Network, root: int, bus_count: int, bounds: Bounds) -> None:
-    """Start each MV bus with the LV losses that its cells' budgets can cause."""
-    for bus in range(bus_count):
-        factors = network.cell_losses[root + bus]
-        for phase in range(len(network.phases)):
-            bounds.losses[bus, phase, EXPORT_ANGLE] = factors[EXPORT_ANGLE]
-            for phase_set in range(bounds.power_w.shape[1]):
-                export_w = bounds.power_w[bus, phase_set, EXPORT]
-                import_w = bounds.power_w[bus, phase_set, IMPORT]
-                phase_w = PHASE_SHARE[phase_set, phase] * import_w
-                reactive_ratio = factors[REACTIVE_LOSS] + factors[TRANSFORMER_REACTANCE] * import_w
-                bounds.losses[bus, phase, ACTIVE_LOSS] += factors[ACTIVE_LOSS] * phase_w
-                bounds.losses[bus, phase, REACTIVE_LOSS] += reactive_ratio * phase_w
-                bounds.losses[bus, phase, EXPORT_ANGLE] += factors[TRANSFORMER_REACTANCE] * export_w
-
-
-@inner_kernel
-def _bound_branch(network: Network, branch: int, bus: int, phase: int, bounds: Bounds) -> None:
-    """Bound one branch by DistFlow, and pass its losses to its parent.
-
-    With S = P + jQ drawn at the lower end, the squared voltage falls by 2 (R P + X Q) + |Z I|^2,
-    and the branch consumes Z |I|^2, where |I| <= |S| / V_min.
-    """
-    power_w, losses, usage = bounds
-    all_phases = (1 << len(network.phases)) - 2
-    flow = network.uncontrolled_flow
-    export_w = 1.0 * flow[branch, phase, FIXED_GENERATION_W]
-    import_w = 1.0 * flow[branch, phase, FIXED_LOAD_W]
-    rise = 1.0 * network.uncontrolled_deviation[branch, phase, EXPORT]
-    drop = 1.0 * network.uncontrolled_deviation[branch, phase, IMPORT]
-    for phase_set in range(all_phases + 1):
-        set_export_w, set_import_w = power_w[bus, phase_set, 0], power_w[bus, phase_set, 1]
-        sensitivity = 2.0 * network.resistance_pu[branch, phase, phase_set]
-        set_rise, set_drop = split_by_sign(sensitivity, set_export_w, set_import_w)
-        rise += set_rise
-        drop += set_drop
+@inline_kernel
+def _apply_linear_model(branch: Record, bus: Record, phase: int) -> tuple[float, float]:
+    """Set the range of 2 (R P + X Q) on one branch, and return its largest export and import."""
+    export_w = 1.0 * branch.flow[phase, FIXED_GENERATION_W]
+    import_w = 1.0 * branch.flow[phase, FIXED_LOAD_W]
+    rise = 1.0 * branch.deviation[phase, EXPORT]
+    drop = 1.0 * branch.deviation[phase, IMPORT]
+    excursion = 1.0 * branch.deviation[phase, EXCURSION]
+    for phase_set in range(len(bus.power_w)):
+        set_export_w, set_import_w = bus.power_w[phase_set, EXPORT], bus.power_w[phase_set, IMPORT]
+        sensitivity = 2.0 * branch.resistance_pu[phase, phase_set]
+        rise += sensitivity * (set_export_w if sensitivity >= 0.0 else -set_import_w)
+        drop += sensitivity * (set_import_w if sensitivity >= 0.0 else -set_export_w)
+        excursion += get_impedance_pu(branch, phase, phase_set) * (set_export_w + set_import_w)
         export_w += PHASE_SHARE[phase_set, phase] * set_export_w
         import_w += PHASE_SHARE[phase_set, phase] * set_import_w
+    bus.deviation[phase, EXPORT], bus.deviation[phase, IMPORT] = rise, drop
+    if len(bus.deviation) > 1:
+        bus.deviation[phase, EXCURSION] = excursion
+    return export_w, import_w
 
-    resistance = abs(1.0 * network.resistance_pu[branch, phase, all_phases]) * len(network.phases)
-    reactance = abs(1.0 * network.reactance_pu[branch, phase, all_phases]) * len(network.phases)
-    loss_w, loss_var = losses[bus, phase, ACTIVE_LOSS], losses[bus, phase, REACTIVE_LOSS]
-    angle = losses[bus, phase, EXPORT_ANGLE]
-    load_var = flow[branch, phase, FIXED_LOAD_VAR]
-    generation_var = 1.0 * flow[branch, phase, FIXED_GENERATION_VAR]
-    import_var = max(load_var + loss_var, generation_var)
-    export_var = max(load_var + angle * export_w, generation_var)
+
+@inline_kernel
+def get_impedance_pu(branch: Record, phase: int, phase_set: int) -> float:
+    resistance = 1.0 * branch.resistance_pu[phase, phase_set]
+    reactance = 1.0 * branch.reactance_pu[phase, phase_set]
+    return math.sqrt(resistance * resistance + reactance * reactance)
+
+
+@inline_kernel
+def _add_losses(
+    branch: Record,
+    bus: Record,
+    parent: Record,
+    phase: int,
+    flows_w: tuple[float, float],
+    inverse_min_squared: float,
+) -> None:
+    """Complete one branch's bounds by DistFlow, and pass its losses to `parent`.
+
+    With S = P + jQ drawn at the lower end, the squared voltage falls by 2 (R P + X Q) + |Z I|^2,
+    and the branch consumes Z |I|^2, where |I| <= |S| / V_min and Z is the positive sequence.
+    """
+    export_w, import_w = flows_w
+    resistance = abs(1.0 * branch.resistance_pu[phase, -1]) * len(bus.loss_w)
+    reactance = abs(1.0 * branch.reactance_pu[phase, -1]) * len(bus.loss_w)
+    loss_w, loss_var, angle = bus.loss_w[phase], bus.loss_var[phase], bus.export_angle[phase]
+    load_var = 1.0 * branch.flow[phase, FIXED_LOAD_VAR]
+    generation_var = 1.0 * branch.flow[phase, FIXED_GENERATION_VAR]
+    import_var = get_larger(load_var + loss_var, generation_var)
+    export_var = get_larger(load_var + angle * export_w, generation_var)
     squared_import = (import_w + loss_w) * (import_w + loss_w) + import_var * import_var
-    inverse_min = 1.0 / network.min_squared_pu
-    squared_current = squared_import * inverse_min
-    drop += 2.0 * (resistance * loss_w + reactance * loss_var)
+    squared_current = squared_import * inverse_min_squared
+    drop = 2.0 * (resistance * loss_w + reactance * loss_var)
     drop += (resistance * resistance + reactance * reactance) * squared_current
     # Export lowers the voltage only where its reactive loss outweighs its rise: X * angle > R.
-    own_angle = reactance * export_w * inverse_min
-    drop += max(reactance * (2.0 * angle + own_angle) - 2.0 * resistance, 0.0) * export_w
+    own_angle = reactance * export_w * inverse_min_squared
+    drop += get_larger(reactance * (2.0 * angle + own_angle) - 2.0 * resistance, 0.0) * export_w
+    bus.deviation[phase, IMPORT] += drop
+    bus.squared_flow[phase, EXPORT] = export_w * export_w + export_var * export_var
+    bus.squared_flow[phase, IMPORT] = squared_import
+    parent.loss_w[phase] += loss_w + resistance * squared_current
+    parent.loss_var[phase] += loss_var + reactance * squared_current
+    parent.export_angle[phase] = get_larger(parent.export_angle[phase], angle + own_angle)
 
-    usage[bus, phase, DEVIATION + EXPORT] = rise
-    usage[bus, phase, DEVIATION + IMPORT] = drop
-    usage[bus, phase, SQUARED_FLOW + EXPORT] = export_w * export_w + export_var * export_var
-    usage[bus, phase, SQUARED_FLOW + IMPORT] = squared_import
-    parent = network.parent[branch]
-    losses[parent, phase, ACTIVE_LOSS] += loss_w + resistance * squared_current
-    losses[parent, phase, REACTIVE_LOSS] += loss_var + reactance * squared_current
-    parent_angle = losses[parent, phase, EXPORT_ANGLE]
-    losses[parent, phase, EXPORT_ANGLE] = max(parent_angle, angle + own_angle)
+
+@inline_kernel
+def _add_unbalance_margins(buses: RecordArray, margin: tuple[float, float]) -> None:
+    """Cover the second-order coupling of the phases, with factors from `calibration`."""
+    for bus in buses:
+        for phase in range(len(bus.deviation)):
+            squared_excursion = bus.deviation[phase, EXCURSION] ** 2
+            bus.deviation[phase, EXPORT] += margin[EXPORT] * squared_excursion
+            bus.deviation[phase, IMPORT] += margin[IMPORT] * squared_excursion
+
+
+@inline_kernel
+def get_larger(first: float, second: float) -> float:
+    """`max` in one instruction: the built-in also orders NaN."""
+    return first if first > second else second
 
 
 @inner_kernel
-def compute_required_headroom(network: Network, tree: int, bounds: Bounds) -> tuple[float, float]:
+def get_total_w(tree: Tree, direction: int) -> float:
+    """Return the sum of the limits at the last `compute_bounds`."""
+    total_w = 0.0
+    for phase_set in range(len(tree.buses[0].power_w)):
+        total_w += tree.buses[0].power_w[phase_set, direction]
+    return total_w
+
+
+@inner_kernel
+def compute_required_headroom(tree: Tree) -> tuple[float, float]:
     """Return how far the squared no-load voltage must be from the upper and the lower limit.
 
     A rating limits current, so a branch that imports near its rating needs more than V_min. The
     result is infinite in a direction in which a flow exceeds its rating at any voltage.
     """
-    root = network.bus_start[tree]
-    squared_export_pu = network.export_voltage_pu[tree] * network.export_voltage_pu[tree]
+    squared_rating_pu = tree.rating_voltage_pu * tree.rating_voltage_pu
     rise = drop = 0.0
-    for bus in range(network.bus_start[tree + 1] - root):
-        squared_rating = 1.0 * network.rating_va[root + bus] * network.rating_va[root + bus]
-        for phase in range(len(network.phases)):
-            bus_drop = bounds.usage[bus, phase, DEVIATION + IMPORT]
-            squared_import = bounds.usage[bus, phase, SQUARED_FLOW + IMPORT]
-            if squared_import > squared_rating:
+    for index in range(len(tree.branches)):
+        bus, rating_va = tree.buses[index], 1.0 * tree.branches[index].rating_va
+        squared_rating = rating_va * rating_va
+        for phase in range(len(bus.deviation)):
+            bus_drop = bus.deviation[phase, IMPORT]
+            if bus.squared_flow[phase, IMPORT] > squared_rating * squared_rating_pu:
                 bus_drop = math.inf
-            elif squared_import > squared_rating * network.min_squared_pu:
-                bus_drop += squared_import / squared_rating - network.min_squared_pu
-            if bounds.usage[bus, phase, SQUARED_FLOW + EXPORT] > squared_rating * squared_export_pu:
+            elif bus.squared_flow[phase, IMPORT] > squared_rating * tree.min_squared_pu:
+                bus_drop += bus.squared_flow[phase, IMPORT] / squared_rating - tree.min_squared_pu
+            if bus.squared_flow[phase, EXPORT] > squared_rating * squared_rating_pu:
                 rise = math.inf
-            rise = max(rise, bounds.usage[bus, phase, DEVIATION + EXPORT])
-            drop = max(drop, bus_drop)
+            rise = get_larger(rise, bus.deviation[phase, EXPORT])
+            drop = get_larger(drop, bus_drop)
     return rise, drop
+
+
+@inline_kernel
+def get_loading_va(tree: Tree, bus: Record, phase: int, direction: int, headroom: float) -> float:
+    """Return the rating that a branch needs, if the squared voltage may drop by `headroom`."""
+    squared_pu = tree.rating_voltage_pu * tree.rating_voltage_pu
+    if direction == IMPORT:
+        unused = get_larger(headroom - bus.deviation[phase, IMPORT], 0.0)
+        squared_pu = min(tree.min_squared_pu + unused, squared_pu)
+    return math.sqrt(bus.squared_flow[phase, direction] / squared_pu)

@@ -8,16 +8,9 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import Float64Array
-from cellvpp.envelopes.compiler import inner_kernel
-
-# Tiers of demand: what homes need without a dispatch, the rest of their requests, and a reserve
-# for requests yet to come.
-NEED: Final = 0
-FLEXIBILITY: Final = 1
-SPARE: Final = 2
-TIER_COUNT: Final = 3
-PRIORITY: Final = np.array([32.0, 1.0, 1 / 32])
+from cellvpp.arrays import Float32Array
+from cellvpp.compiler import inner_kernel
+from cellvpp.envelopes.problem import SPARE
 
 # The voltage headroom at each point, as a fraction of the curve's extent.
 POINT_FRACTIONS: Final = np.array([0.15, 0.4, 0.7, 1.0])
@@ -31,25 +24,14 @@ CURVE_SIZE: Final = 2 * HALF_SIZE
 
 
 @inner_kernel
-def interpolate_headroom(points_w: Float64Array, power_w: float) -> float:
-    """Return the least fraction of the extent at which the curve reaches `power_w`."""
-    start_w = fraction = 0.0
+def interpolate_curve(half: Float32Array, tier: int, headroom: float) -> float:
+    """Return the watts of one tier, with the band `headroom` inside the default band."""
+    if tier == SPARE:
+        return float(half[SPARE_W])
+    start = power_w = 0.0
     for point in range(POINT_COUNT):
-        if power_w <= start_w:
-            break
-        part = min((power_w - start_w) / (points_w[point] - start_w), 1.0)
-        fraction += part * (POINT_FRACTIONS[point] - fraction)
-        start_w = points_w[point]
-    return fraction
-
-
-@inner_kernel
-def choose_power(points_w: Float64Array, weight: float, price: float, extent_price: float) -> float:
-    """Return the power at which weight / power equals the marginal price of power and headroom."""
-    power_w = start_w = start_fraction = 0.0
-    for point in range(POINT_COUNT):
-        if points_w[point] > start_w:
-            slope = (POINT_FRACTIONS[point] - start_fraction) / (points_w[point] - start_w)
-            power_w = max(power_w, min(points_w[point], weight / (price + extent_price * slope)))
-        start_w, start_fraction = points_w[point], POINT_FRACTIONS[point]
+        stop, stop_w = POINT_FRACTIONS[point] * half[EXTENT], 1.0 * half[tier * POINT_COUNT + point]
+        if headroom < stop and stop > start:
+            return power_w + (stop_w - power_w) * max(headroom - start, 0.0) / (stop - start)
+        start, power_w = stop, stop_w
     return power_w

@@ -5,59 +5,64 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from cellvpp.arrays import EXPORT, IMPORT, BoolArray, Float32Array, Float64Array, Int32Array
-from cellvpp.compiler import kernel
+from cellvpp.compiler import borrowing_kernel, inner_kernel
 from cellvpp.envelopes.bands import round_band_down, square_band
 from cellvpp.envelopes.bounds import (
-    DEVIATION,
-    SQUARED_FLOW,
-    Bounds,
+    Tree,
     compute_bounds,
     compute_required_headroom,
-    create_bounds,
-    load_limits,
+    get_loading_va,
+    load_tree,
 )
-from cellvpp.envelopes.compiler import inner_kernel
-from cellvpp.envelopes.curves import (
-    EXTENT,
-    HALF_SIZE,
-    POINT_COUNT,
-    PRIORITY,
-    SPARE,
-    SPARE_W,
-    TIER_COUNT,
-)
+from cellvpp.envelopes.curves import EXTENT, HALF_SIZE, SPARE_W, interpolate_curve
 from cellvpp.envelopes.grants import BAND
-from cellvpp.envelopes.network import UNLIMITED, Network, get_phase_set
-from cellvpp.envelopes.problem import Limits, Problem, create_problem, evaluate_claims
-from cellvpp.envelopes.solver import Method, solve_claims
+from cellvpp.envelopes.network import UNLIMITED, Network, RecordArray
+from cellvpp.envelopes.prices import respond_to_prices
+from cellvpp.envelopes.problem import (
+    TIER_COUNT,
+    VOLTAGE,
+    Limits,
+    Method,
+    Problem,
+    define_constraint,
+    evaluate_claims,
+    list_constraints,
+    load_defaults,
+)
+from cellvpp.envelopes.solver import adjust_prices, repair_claims, start_prices
 
 # Squared voltage, about 0.01 pu, that a band includes beyond a curve's extent if it is free. A new
 # EV at the far end of a circuit needs about that much.
 _SPARE_HEADROOM: Final = 0.02
+_HOME_CLAIM_W: Final = 3000.0  # a cell's claim has the weight of one home's per this much power
+_DAMPING: Final = 0.3
+_SLOPE_WIDTH: Final = 0.1  # of a curve's extent; makes the slope continuous at its points
 
 
 class FeederArrays(NamedTuple):
     network: Network
+    claims: RecordArray  # scratch space
+    constraints: RecordArray  # scratch space
     source_squares: Float64Array  # (2, feeders) -V_max^2 and V_min^2 of the buses at no load
-    home_counts: Int32Array  # (cells,)
     default_grants: Int32Array
     root_rating_va: Float64Array  # (feeders,) also when thermal limits are off
-    default_root_va: Float64Array  # (2, feeders) the rating that the default grants use
+    default_root_va: Float64Array  # (2, feeders) the rating that the default grants need
 
 
-class FeederState(NamedTuple):
+class FeederLoading(NamedTuple):
     """What a set of budgets does to the feeders."""
 
+    fits: BoolArray  # (feeders,)
     narrowest_bands: Int32Array  # (2, cells) with every cell at its full budget
     root_va: Float64Array  # (2, feeders) the rating that the first branch needs
 
 
 @inner_kernel
-def _get_limits(arrays: FeederArrays, rating_factor: Float32Array, feeder: int) -> Limits:
+def _get_limits(arrays: FeederArrays, rating_factor: float, feeder: int) -> Limits:
     network = arrays.network
-    rating_va = 1.0 * network.rating_va[network.bus_start[feeder]]
-    if rating_factor[feeder] < 1.0:
-        rating_va = rating_factor[feeder] * arrays.root_rating_va[feeder]
+    rating_va = 1.0 * network.branches[network.bus_start[feeder]].rating_va
+    if rating_factor < 1.0:
+        rating_va = rating_factor * arrays.root_rating_va[feeder]
     return Limits(
         (
             arrays.source_squares[EXPORT, feeder] + network.max_squared_pu,
@@ -72,88 +77,48 @@ def _get_limits(arrays: FeederArrays, rating_factor: Float32Array, feeder: int) 
 
 
 @inner_kernel
-def _get_narrowest_band(
-    arrays: FeederArrays, bounds: Bounds, feeder: int, cell: int, direction: int
-) -> int:
-    bus = arrays.network.connection_bus[cell]
+def _get_narrowest_band(tree: Tree, bus: int, direction: int, source_square: float) -> int:
     deviation = 0.0
-    for phase in range(len(arrays.network.phases)):
-        deviation = max(deviation, bounds.usage[bus, phase, DEVIATION + direction])
-    return round_band_down(arrays.source_squares[direction, feeder] - deviation)
+    for phase in range(len(tree.buses[bus].deviation)):
+        deviation = max(deviation, tree.buses[bus].deviation[phase, direction])
+    return round_band_down(source_square - deviation)
 
 
-@kernel
+@borrowing_kernel
 def check_grants(
     arrays: FeederArrays,
     grants: Int32Array,
     rating_factor: Float32Array,
     feeders: Int32Array,
-    state: FeederState,
-) -> BoolArray:
-    """Return whether each feeder can honour `grants`, and fill in its part of `state`."""
-    network = arrays.network
-    fits = np.empty(len(feeders), np.bool_)
-    bounds = create_bounds(network)
+    loading: FeederLoading,
+) -> None:
+    """Write the part of `loading` that belongs to `feeders`."""
+    network, cell_start = arrays.network, arrays.network.connection_start
     for index in range(len(feeders)):
         feeder = np.int64(feeders[index])
-        load_limits(network, feeder, grants, bounds.power_w)
-        compute_bounds(network, feeder, bounds)
-        limits = _get_limits(arrays, rating_factor, feeder)
-        required = compute_required_headroom(network, feeder, bounds)
-        is_safe = True
+        tree = load_tree(network, feeder, grants)
+        compute_bounds(tree)
+        headroom, _, root_rating_va = _get_limits(arrays, rating_factor[feeder], feeder)
+        required = compute_required_headroom(tree)
+        fits = True
         for direction in range(2):
-            root_va = 0.0
-            for phase in range(len(network.phases)):
-                square = arrays.source_squares[IMPORT, feeder]
-                square -= bounds.usage[0, phase, DEVIATION + IMPORT] if direction == IMPORT else 0.0
-                square = min(max(square, network.min_squared_pu), 1.0)
+            root, root_va = tree.buses[0], 0.0
+            for phase in range(len(root.deviation)):
                 root_va = max(
-                    root_va, (bounds.usage[0, phase, SQUARED_FLOW + direction] / square) ** 0.5
+                    root_va, get_loading_va(tree, root, phase, direction, headroom[IMPORT])
                 )
-            state.root_va[direction, feeder] = root_va
-            is_safe &= root_va <= limits.root_rating_va[direction]
-            is_safe &= required[direction] <= limits.headroom[direction]
-            for cell in range(
-                network.connection_start[feeder], network.connection_start[feeder + 1]
-            ):
-                band = _get_narrowest_band(arrays, bounds, feeder, cell, direction)
-                state.narrowest_bands[direction, cell] = band
-                is_safe &= grants[BAND + direction, cell] <= band
-        fits[index] = is_safe
-    return fits
+            loading.root_va[direction, feeder] = root_va
+            fits &= root_va <= root_rating_va[direction]
+            fits &= required[direction] <= headroom[direction]
+            source = arrays.source_squares[direction, feeder]
+            for cell in range(cell_start[feeder], cell_start[feeder + 1]):
+                band = _get_narrowest_band(tree, network.connection_bus[cell], direction, source)
+                loading.narrowest_bands[direction, cell] = band
+                fits &= grants[BAND + direction, cell] <= band
+        loading.fits[feeder] = fits
 
 
-@inner_kernel
-def _load_claims(arrays: FeederArrays, curves: Float32Array, feeder: int, problem: Problem) -> int:
-    """List every tier of every cell, even an empty one: its curve guards the default band."""
-    network = arrays.network
-    load_limits(network, feeder, arrays.default_grants, problem.base_w)
-    count = 0
-    for cell in range(network.connection_start[feeder], network.connection_start[feeder + 1]):
-        for direction in range(2):
-            half = curves[cell, direction * HALF_SIZE :]
-            default_square = square_band(arrays.default_grants[BAND + direction, cell])
-            for tier in range(TIER_COUNT):
-                claim, curve = problem.claims[count], problem.curves[count]
-                curve.max_deviation = arrays.source_squares[direction, feeder] - default_square
-                curve.extent = 0.0 if tier == SPARE else half[EXTENT]
-                span_w = 0.0
-                for point in range(POINT_COUNT):
-                    column = SPARE_W if tier == SPARE else tier * POINT_COUNT + point
-                    curve.points_w[point] = span_w = max(span_w, 1.0 * half[column])
-                claim.connection, claim.direction = cell, direction
-                claim.bus = network.connection_bus[cell]
-                claim.phase_set = get_phase_set(
-                    network.connection_phases[cell], len(network.phases)
-                )
-                claim.power_w = claim.span_w = int(span_w)
-                claim.priority = PRIORITY[tier]
-                claim.weight = PRIORITY[tier] * span_w / 3000.0 + 1e-9
-                count += 1
-    return count
-
-
-@kernel
+@borrowing_kernel
 def allocate_grants(
     arrays: FeederArrays,
     method: Method,
@@ -162,24 +127,85 @@ def allocate_grants(
     feeders: Int32Array,
     grants: Int32Array,
 ) -> None:
-    network, defaults = arrays.network, arrays.default_grants
-    problem = create_problem(network)
+    network, cell_start = arrays.network, arrays.network.connection_start
     for index in range(len(feeders)):
         feeder = np.int64(feeders[index])
-        claims = problem.claims[: _load_claims(arrays, curves, feeder, problem)]
-        limits = _get_limits(arrays, rating_factor, feeder)
-        solve_claims(network, feeder, problem, claims, limits, method)
-        evaluate_claims(network, feeder, problem, claims)
-        for cell in range(network.connection_start[feeder], network.connection_start[feeder + 1]):
+        problem = _load_problem(arrays, method, curves, rating_factor[feeder], feeder)
+        start_prices(problem)
+        respond_to_prices(problem, method.equalize)
+        for iteration in range(method.iteration_count):
+            adjust_prices(problem, method, iteration / method.iteration_count)
+            _follow_curves(problem, curves)
+        repair_claims(problem, method)
+        for cell in range(cell_start[feeder], cell_start[feeder + 1]):
             for direction in range(2):
                 half = curves[cell, direction * HALF_SIZE :]
-                default_band = defaults[BAND + direction, cell]
+                default_band = arrays.default_grants[BAND + direction, cell]
                 extent = half[EXTENT] + (_SPARE_HEADROOM if half[SPARE_W] > 0.0 else 0.0)
+                bus, source = network.connection_bus[cell], arrays.source_squares[direction, feeder]
                 band = min(
                     round_band_down(square_band(default_band) + extent),
-                    _get_narrowest_band(arrays, problem.bounds, feeder, cell, direction),
+                    _get_narrowest_band(problem.tree, bus, direction, source),
                 )
                 grants[BAND + direction, cell] = max(band, default_band)
-                grants[direction, cell] = defaults[direction, cell]
-        for claim in claims:
+                grants[direction, cell] = arrays.default_grants[direction, cell]
+        for claim in problem.claims:
             grants[claim.direction, claim.connection] += int(claim.power_w)
+
+
+@inner_kernel
+def _load_problem(
+    arrays: FeederArrays, method: Method, curves: Float32Array, rating_factor: float, feeder: int
+) -> Problem:
+    """List, for each cell and direction, a claim per tier and a default band limit per phase."""
+    network, claims, constraints = arrays.network, arrays.claims, arrays.constraints
+    tree = load_defaults(network, feeder, arrays.default_grants)
+    claim_count = count = 0
+    for cell in range(network.connection_start[feeder], network.connection_start[feeder + 1]):
+        bus = np.int64(network.connection_bus[cell])
+        for direction in range(2):
+            capacity = arrays.source_squares[direction, feeder]
+            capacity -= square_band(arrays.default_grants[BAND + direction, cell])
+            for phase in range(len(tree.buses[bus].deviation)):
+                define_constraint(constraints[count], (VOLTAGE, direction, bus, phase), capacity)
+                count += 1
+            for tier in range(TIER_COUNT):
+                claim = claims[claim_count]
+                claim.connection, claim.direction, claim.tier = cell, direction, tier
+                claim.bus, claim.phase_set = bus, network.connection_set[cell]
+                span_w = interpolate_curve(curves[cell, direction * HALF_SIZE :], tier, UNLIMITED)
+                claim.power_w = claim.span_w = span_w
+                claim.weight = method.priorities[tier] * span_w / _HOME_CLAIM_W
+                claim_count += 1
+    evaluate_claims(tree, claims[:claim_count])
+    limits = _get_limits(arrays, rating_factor, feeder)
+    count += list_constraints(tree, limits, constraints[count:])
+    return Problem(tree, claims[:claim_count], constraints[:count], limits.headroom[IMPORT])
+
+
+@inner_kernel
+def _follow_curves(problem: Problem, curves: Float32Array) -> None:
+    """Move each span toward what the cell can use at its present terminal voltage.
+
+    A cell that its curve holds back charges its neighbours for moving that voltage: the surcharge
+    is its surplus per watt times the curve's slope.
+    """
+    tree, claims, constraints, _ = problem
+    phase_count = len(tree.buses[0].deviation)
+    for index in range(len(claims) // TIER_COUNT):
+        bands = constraints[index * phase_count : (index + 1) * phase_count]
+        headroom, surcharge = UNLIMITED, 0.0
+        for band in bands:
+            headroom = min(headroom, band.capacity - band.usage)
+        for tier in range(TIER_COUNT - 1):
+            claim = claims[index * TIER_COUNT + tier]
+            half = curves[claim.connection, claim.direction * HALF_SIZE :]
+            claim.span_w += _DAMPING * (interpolate_curve(half, tier, headroom) - claim.span_w)
+            width = _SLOPE_WIDTH * half[EXTENT] + 1e-9
+            gain_w = interpolate_curve(half, tier, headroom + width)
+            gain_w -= interpolate_curve(half, tier, headroom - width)
+            price = tree.buses[claim.bus].power_price[claim.phase_set, claim.direction]
+            surplus = claim.weight / (claim.span_w + 1.0) - price
+            surcharge += max(surplus, 0.0) * max(gain_w, 0.0) / (2.0 * width)
+        for band in bands:
+            band.surcharge += _DAMPING * (surcharge / phase_count - band.surcharge)

@@ -1,176 +1,222 @@
-"""The coefficients of the voltage model, derived once from an MV or an LV forest."""
+"""The coefficients of the voltage model, derived once from an MV or an LV forest.
 
-from typing import Final, NamedTuple
+A forest has `P` phases and `K = 2**P - 1` phase sets. Both are part of the record types, so Numba
+compiles each kernel for constant loop counts, and balanced grids pay nothing for three phases.
+"""
+
+from functools import cache
+from typing import Any, Final, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
-from cellvpp.arrays import Float32Array, Float64Array, Int32Array, UInt8Array
+from cellvpp.arrays import EXPORT, IMPORT, Float32Array, Float64Array, Int32Array, UInt8Array
 from cellvpp.compiler import kernel
 from cellvpp.envelopes.planning import Planning
-from cellvpp.grid.model import (
-    FIXED_GENERATION_VAR,
-    FIXED_GENERATION_W,
-    FIXED_LOAD_VAR,
-    FIXED_LOAD_W,
-    FIXED_ROW_COUNT,
-    Forest,
-)
+from cellvpp.grid.model import FIXED_LOAD_VAR, FIXED_LOAD_W, FIXED_ROW_COUNT, Forest
 
+Record = Any  # one element of a structured array
+RecordArray = NDArray[Any]
+FloatArray = NDArray[np.floating[Any]]
+
+PHASORS: Final = np.exp(-2j * np.pi / 3 * np.arange(3))
 # A phase set is a connection's phase mask minus 1. This is its share of power on each phase.
 PHASE_SHARE: Final = np.array(
     [[(mask >> phase & 1) / mask.bit_count() for phase in range(3)] for mask in range(1, 8)]
 )
 UNLIMITED: Final = 1e12  # a rating or a budget that never binds
 
-# Columns of `Network.cell_losses`: bounds per watt of the budgets of the cells at an MV bus.
-ACTIVE_LOSS: Final = 0
-REACTIVE_LOSS: Final = 1  # in the lines
-EXPORT_ANGLE: Final = 2  # the same under export
-TRANSFORMER_REACTANCE: Final = 3  # over the squared minimum voltage
+# A deviation has three columns: the rise of squared voltage (EXPORT), its drop (IMPORT), and the
+# distance over which the voltage phasor can move.
+EXCURSION: Final = 2
+
+# Bounds on the LV losses that the budgets of the cells at an MV bus can cause.
+CELL_LOSSES: Final = np.dtype(
+    [
+        ("active_ratio", np.float32),  # watts per watt of import
+        ("reactive_ratio", np.float32),  # var per watt of import
+        ("export_angle", np.float32),  # var per watt of export
+        ("transformer_pu", np.float32),  # var per squared watt, in either direction
+    ]
+)
 
 
-class Network(NamedTuple):
-    """A forest with `P` phases and `K = 2**P - 1` phase sets."""
-
-    phases: tuple[int, ...]  # a tuple, so that kernels are compiled for a constant `P`
-    bus_start: Int32Array
-    parent: Int32Array
-    connection_start: Int32Array
-    connection_bus: Int32Array
-    connection_phases: UInt8Array
-    resistance_pu: Float32Array  # (buses, P, K) rise of a phase's voltage per watt on a phase set
-    reactance_pu: Float32Array  # (buses, P, K) the same per var
-    rating_va: Float32Array  # (buses,)
-    uncontrolled_flow: Float32Array  # (buses, P, FIXED_ROW_COUNT) bounds on each branch
-    uncontrolled_deviation: Float32Array  # (buses, P, 2) its rise and drop of squared voltage
-    cell_losses: Float32Array  # (buses, 4) on the MV side, (0, 4) on the LV side
-    export_voltage_pu: Float64Array  # (trees,) the voltage at which ratings apply to export
-    min_squared_pu: float
-    max_squared_pu: float
-    max_bus_count: int  # of any tree
-    max_connection_count: int
-
-
-def build_network(
-    forest: Forest, home_counts: Int32Array, no_load_voltage_pu: Float64Array, planning: Planning
-) -> Network:
-    """Build the model of `forest`, whose connections each supply `home_counts` homes."""
-    bus_count, phase_count, _ = forest.resistance_pu.shape
-    resistance_pu, reactance_pu = _rotate_impedances(forest)
-    share = PHASE_SHARE[: 2**phase_count - 1, :phase_count].astype(np.float32)
-    flow = _bound_uncontrolled_flows(forest, home_counts, planning)
-    unlimited_va = np.full(bus_count, UNLIMITED, np.float32)
-    return Network(
-        phases=tuple(range(phase_count)),
-        bus_start=forest.bus_start,
-        parent=forest.parent,
-        connection_start=forest.connection_start,
-        connection_bus=forest.connection_bus,
-        connection_phases=forest.connection_phases,
-        resistance_pu=resistance_pu,
-        reactance_pu=reactance_pu,
-        rating_va=forest.rating_va if planning.thermal_limits else unlimited_va,
-        uncontrolled_flow=np.einsum("bkr,kp->bpr", flow, share, order="C"),
-        uncontrolled_deviation=_bound_deviations(resistance_pu, reactance_pu, flow),
-        cell_losses=np.zeros((0, 4), np.float32),
-        export_voltage_pu=np.minimum(no_load_voltage_pu, 1.0),
-        min_squared_pu=planning.voltage_min_pu**2,
-        max_squared_pu=planning.voltage_max_pu**2,
-        max_bus_count=int(np.diff(forest.bus_start).max()),
-        max_connection_count=int(np.diff(forest.connection_start).max()),
+@cache
+def _get_branch_dtype(phase_count: int) -> np.dtype[Any]:
+    return np.dtype(
+        [
+            ("parent", np.uint32),  # of the first bus: the tree's bus count, for its source
+            ("is_leaf", np.uint32),
+            ("rating_va", np.float32),
+            # The rise of a phase's voltage per watt and per var that a phase set injects.
+            ("resistance_pu", np.float32, (phase_count, 2**phase_count - 1)),
+            ("reactance_pu", np.float32, (phase_count, 2**phase_count - 1)),
+            # Bounds on the uncontrolled flow, and on the deviation that it causes on this branch.
+            ("flow", np.float32, (phase_count, FIXED_ROW_COUNT)),
+            ("deviation", np.float32, (phase_count, 3)),
+        ]
     )
 
 
-def get_connection_buses(network: Network | Forest) -> Int32Array:
+@cache
+def _get_bus_dtype(phase_count: int) -> np.dtype[Any]:
+    by_set = (2**phase_count - 1, 2)
+    return np.dtype(
+        [
+            ("default_w", np.float64, by_set),
+            ("power_w", np.float64, by_set),  # limits at the bus; after the sweeps, also below it
+            ("loss_w", np.float64, (phase_count,)),  # below the bus
+            ("loss_var", np.float64, (phase_count,)),
+            ("export_angle", np.float64, (phase_count,)),  # reactive loss per exported watt
+            ("deviation", np.float64, (phase_count, 3)),
+            ("squared_flow", np.float64, (phase_count, 2)),
+            ("deviation_price", np.float64, (phase_count, 3)),
+            ("flow_price", np.float64, (phase_count, 2)),
+            ("power_price", np.float64, by_set),
+        ]
+    )
+
+
+class Network(NamedTuple):
+    """A `Forest` as the kernels use it."""
+
+    bus_start: Int32Array
+    connection_start: Int32Array
+    connection_bus: Int32Array
+    connection_set: UInt8Array
+    branches: RecordArray  # (buses,)
+    buses: RecordArray  # scratch space for the largest tree and its source
+    cell_losses: RecordArray  # (buses,) on the MV side, empty on the LV side
+    rating_voltage_pu: Float64Array  # (trees,) the highest voltage for which a rating takes credit
+    unbalance_margin: Float64Array  # (trees, 2) rise and drop per squared excursion
+    min_squared_pu: float
+    max_squared_pu: float
+
+
+def build_network(
+    forest: Forest,
+    home_counts: Int32Array | None,
+    rating_voltage_pu: Float64Array,
+    planning: Planning,
+) -> Network:
+    """Model `forest`, whose connections each supply `home_counts` homes, or else one."""
+    bus_count, phase_count, _ = forest.resistance_pu.shape
+    bus_counts = np.diff(forest.bus_start)
+    connection_set = (forest.connection_phases - 1) * np.uint8(phase_count > 1)
+    branches = np.zeros(bus_count, _get_branch_dtype(phase_count))
+    branches["parent"] = forest.parent
+    branches["parent"][forest.bus_start[:-1]] = bus_counts
+    parents = np.repeat(forest.bus_start[:-1], bus_counts) + forest.parent
+    branches["is_leaf"] = np.bincount(parents[forest.parent >= 0], minlength=bus_count) == 0
+    branches["rating_va"] = forest.rating_va if planning.thermal_limits else UNLIMITED
+    branches["resistance_pu"], branches["reactance_pu"] = _rotate_impedances(forest)
+    _add_home_load(branches, _count_homes(forest, connection_set, home_counts), planning)
+    if forest.fixed_power.size:
+        _add_fixed_power(branches, forest)
+    return Network(
+        bus_start=forest.bus_start,
+        connection_start=forest.connection_start,
+        connection_bus=forest.connection_bus,
+        connection_set=connection_set,
+        branches=branches,
+        buses=np.zeros(bus_counts.max() + 1, _get_bus_dtype(phase_count)),
+        cell_losses=np.zeros(0, CELL_LOSSES),
+        rating_voltage_pu=rating_voltage_pu,
+        unbalance_margin=np.zeros((len(bus_counts), 2)),
+        min_squared_pu=planning.voltage_min_pu**2,
+        max_squared_pu=planning.voltage_max_pu**2,
+    )
+
+
+def get_connection_buses(forest: Forest) -> Int32Array:
     """Return each connection's bus, counted from the first bus of the forest."""
-    roots = np.repeat(network.bus_start[:-1], np.diff(network.connection_start))
-    return roots + network.connection_bus
-
-
-@kernel
-def get_phase_set(phase_mask: int, phase_count: int) -> int:
-    return phase_mask - 1 if phase_count > 1 else 0
+    roots = np.repeat(forest.bus_start[:-1], np.diff(forest.connection_start))
+    return roots + forest.connection_bus
 
 
 def _rotate_impedances(forest: Forest) -> tuple[Float32Array, Float32Array]:
     """Refer each current to the phase whose voltage it moves, and average over each phase set."""
     if forest.resistance_pu.shape[1] == 1:
         return forest.resistance_pu, forest.reactance_pu
-    phasors = np.exp(-2j * np.pi / 3 * np.arange(3))
-    rotation = np.outer(phasors.conj(), phasors)
+    rotation = np.outer(PHASORS.conj(), PHASORS)
     impedance_pu = ((forest.resistance_pu + 1j * forest.reactance_pu) * rotation) @ PHASE_SHARE.T
     return impedance_pu.real.astype(np.float32), impedance_pu.imag.astype(np.float32)
 
 
-def _bound_uncontrolled_flows(
-    forest: Forest, home_counts: Int32Array, planning: Planning
+def _count_homes(
+    forest: Forest, connection_set: UInt8Array, home_counts: Int32Array | None
 ) -> Float32Array:
-    """Return the load bound plus the fixed power below each branch, (buses, K, FIXED_ROW_COUNT)."""
+    """Return the number of homes below each branch, of shape (buses, K)."""
     bus_count, phase_count, _ = forest.resistance_pu.shape
     set_count = 2**phase_count - 1
-    counts = np.zeros((bus_count, set_count), np.float32)
-    _count_homes(forest, home_counts, counts)
-    _sum_subtrees(forest.bus_start, forest.parent, counts)
-    flow = np.zeros((bus_count, set_count, FIXED_ROW_COUNT), np.float32)
-    if forest.fixed_power.size:
-        flow[:, 2 ** np.arange(phase_count) - 1] = forest.fixed_power.transpose(1, 2, 0)
-        _sum_subtrees(forest.bus_start, forest.parent, flow.reshape(bus_count, -1))
-    load_w = planning.compute_load_bound_w(counts)
-    flow[..., FIXED_LOAD_W] += load_w
-    flow[..., FIXED_LOAD_VAR] += planning.reactive_ratio * load_w
-    return flow
+    slots = get_connection_buses(forest) * set_count + connection_set
+    counts = np.bincount(slots, home_counts, bus_count * set_count).astype(np.float32)
+    _sum_subtrees(forest.bus_start, forest.parent, counts.reshape(1, bus_count, set_count))
+    return counts.reshape(bus_count, set_count)
 
 
-@kernel
-def _count_homes(forest: Forest, home_counts: Int32Array, counts: Float32Array) -> None:
-    """Add each connection's `home_counts` to `counts`, of shape (buses, K)."""
-    phase_count = forest.resistance_pu.shape[1]
-    for tree in range(len(forest.bus_start) - 1):
-        for connection in range(forest.connection_start[tree], forest.connection_start[tree + 1]):
-            bus = forest.bus_start[tree] + forest.connection_bus[connection]
-            phase_set = get_phase_set(forest.connection_phases[connection], phase_count)
-            counts[bus, phase_set] += home_counts[connection]
+def compute_load_effect(per_w: FloatArray, per_var: FloatArray, planning: Planning) -> FloatArray:
+    """Return how much a watt of load can add to a deviation, given the effects of drawn power.
+
+    Where drawn watts help, a home's devices may cancel them, but not the load's reactive power.
+    """
+    return np.maximum(np.maximum(per_w, 0) + planning.reactive_ratio * per_var, 0)
+
+
+def spread_worst_load_w(effect: FloatArray, counts: FloatArray, planning: Planning) -> Float64Array:
+    """Return the loads, on groups of `counts` homes along the last axis, with the most effect.
+
+    The load bound is concave, so the groups take its increments in order of falling `effect`.
+    """
+    if effect.shape[-1] == 1:
+        return planning.compute_load_bound_w(counts * (effect > 0))
+    order = np.argsort(-effect, kind="stable")
+    cumulative_counts = np.take_along_axis(counts * (effect > 0), order, -1).cumsum(axis=-1)
+    load_w = np.diff(planning.compute_load_bound_w(cumulative_counts), prepend=0.0)
+    return np.take_along_axis(load_w, np.argsort(order), -1)
+
+
+def _add_home_load(branches: RecordArray, counts: Float32Array, planning: Planning) -> None:
+    """Add the flow and the range of 2 (R P + X Q) of load on `counts` homes, shape (buses, K)."""
+    resistance_pu, reactance_pu = branches["resistance_pu"].copy(), branches["reactance_pu"].copy()
+    _, phase_count, set_count = resistance_pu.shape
+
+    def bound(effect: FloatArray) -> Float64Array:
+        return np.sum(effect * spread_worst_load_w(effect, counts[:, None], planning), axis=2)
+
+    load_w = bound(np.broadcast_to(PHASE_SHARE.T[:phase_count, :set_count], resistance_pu.shape))
+    branches["flow"][..., FIXED_LOAD_W] = load_w
+    branches["flow"][..., FIXED_LOAD_VAR] = planning.reactive_ratio * load_w
+    for direction, sign in ((EXPORT, -2), (IMPORT, 2)):
+        effect = compute_load_effect(sign * resistance_pu, sign * reactance_pu, planning)
+        branches["deviation"][..., direction] = bound(effect)
+    if phase_count > 1:
+        branches["deviation"][..., EXCURSION] = bound(np.hypot(resistance_pu, reactance_pu))
+
+
+def _add_fixed_power(branches: RecordArray, forest: Forest) -> None:
+    flow = forest.fixed_power.copy()
+    _sum_subtrees(forest.bus_start, forest.parent, flow)
+    branches["flow"] += flow.transpose(1, 2, 0)
+    load_w, load_var, generation_w, generation_var = flow[:, :, None]
+    single_phases = 2 ** np.arange(flow.shape[2]) - 1
+    resistance_pu = branches["resistance_pu"][..., single_phases]
+    reactance_pu = branches["reactance_pu"][..., single_phases]
+    for direction, sign in ((EXPORT, 2), (IMPORT, -2)):
+        active = np.maximum(sign * resistance_pu * generation_w, -sign * resistance_pu * load_w)
+        reactive = np.maximum(sign * reactance_pu * generation_var, -sign * reactance_pu * load_var)
+        branches["deviation"][..., direction] += (active + reactive).sum(axis=2)
+    range_va = np.hypot(load_w + generation_w, load_var + generation_var)
+    excursion = np.hypot(resistance_pu, reactance_pu) * range_va
+    branches["deviation"][..., EXCURSION] += excursion.sum(axis=2)
 
 
 @kernel
 def _sum_subtrees(bus_start: Int32Array, parent: Int32Array, values: Float32Array) -> None:
-    """Add to each row of `values`, of shape (buses, columns), the rows of the buses below it."""
-    for tree in range(len(bus_start) - 1):
-        root = bus_start[tree]
-        for bus in range(bus_start[tree + 1] - 1, root, -1):
-            for column in range(values.shape[1]):
-                values[root + parent[bus], column] += values[bus, column]
-
-
-@kernel
-def split_by_sign(sensitivity: float, injected: float, drawn: float) -> tuple[float, float]:
-    """Return the largest rise and drop of `sensitivity * power`, for power in [-drawn, injected]."""
-    return (
-        max(sensitivity * injected, -sensitivity * drawn),
-        max(sensitivity * drawn, -sensitivity * injected),
-    )
-
-
-@kernel
-def _bound_deviations(
-    resistance_pu: Float32Array, reactance_pu: Float32Array, flow: Float32Array
-) -> Float32Array:
-    """Return the range of 2 * (R * P + X * Q) on each branch, of shape (buses, P, 2)."""
-    bus_count, phase_count, set_count = resistance_pu.shape
-    deviation = np.zeros((bus_count, phase_count, 2), np.float32)
-    for bus in range(bus_count):
-        for phase in range(phase_count):
-            for phase_set in range(set_count):
-                active = split_by_sign(
-                    2.0 * resistance_pu[bus, phase, phase_set],
-                    1.0 * flow[bus, phase_set, FIXED_GENERATION_W],
-                    1.0 * flow[bus, phase_set, FIXED_LOAD_W],
-                )
-                reactive = split_by_sign(
-                    2.0 * reactance_pu[bus, phase, phase_set],
-                    1.0 * flow[bus, phase_set, FIXED_GENERATION_VAR],
-                    1.0 * flow[bus, phase_set, FIXED_LOAD_VAR],
-                )
-                for direction in range(2):
-                    deviation[bus, phase, direction] += active[direction] + reactive[direction]
-    return deviation
+    """Add to each bus's `values`, of shape (rows, buses, K), those of the buses below it."""
+    for row in range(len(values)):
+        for tree in range(len(bus_start) - 1):
+            root = bus_start[tree]
+            for bus in range(bus_start[tree + 1] - 1, root, -1):
+                for phase_set in range(values.shape[2]):
+                    values[row, root + parent[bus], phase_set] += values[row, bus, phase_set]

@@ -1,0 +1,86 @@
+"""Names the constraint that keeps each home under its request."""
+
+from collections.abc import Callable, Iterator
+from typing import Final
+
+import numpy as np
+
+from cellvpp.arrays import EXPORT, Float64Array, Int32Array
+from cellvpp.envelopes.cell_kernels import CellArrays
+from cellvpp.envelopes.extremes import compute_extremes
+from cellvpp.envelopes.grants import Demand, get_voltage_band_pu
+from cellvpp.envelopes.network import PHASE_SHARE
+from cellvpp.envelopes.paths import compute_sensitivity_row, trace_path
+
+_DIRECTION_NAMES: Final = ("export", "import")
+_VOLTAGE_NAMES: Final = ("maximum voltage", "minimum voltage")
+_MAX_CANDIDATE_COUNT: Final = 32  # per kind and direction; bounds the time for a large cell
+_TOLERANCE: Final = 0.01  # of a constraint's capacity: the slack that allocation may leave on it
+
+# A constraint's name, and the fraction of its slack that one more watt uses, shape (2, homes).
+_Candidate = tuple[str, Float64Array]
+
+
+def describe_binding_constraints(
+    arrays: CellArrays,
+    demand: Demand,
+    limits_w: Int32Array,
+    grants: Int32Array,
+    cell: int,
+    get_bus_name: Callable[[int], str],
+) -> list[str]:
+    """Name, for each curtailed direction of each home, the first limit that growth would reach."""
+    homes = slice(*arrays.network.connection_start[cell : cell + 2])
+    is_curtailed = limits_w[:, homes] < demand.request_w[:, homes]
+    slack_w = (1 + _TOLERANCE) * grants[:2, cell] - limits_w[:, homes].sum(axis=1)
+    budget_rate = np.ones(is_curtailed.shape) / np.maximum(slack_w, 1.0)[:, None]
+    candidates = [("the feeder's budget for the cell", budget_rate)]
+    if is_curtailed.any():
+        candidates += _list_candidates(arrays, limits_w, grants, cell, get_bus_name)
+    binding = np.argmax([rate for _, rate in candidates], axis=0)
+    return [
+        "; ".join(
+            f"{name}: {candidates[index][0]}"
+            for name, index, is_listed in zip(_DIRECTION_NAMES, indices, flags, strict=True)
+            if is_listed
+        )
+        or "request"
+        for indices, flags in zip(binding.T.tolist(), is_curtailed.T.tolist(), strict=True)
+    ]
+
+
+def _list_candidates(
+    arrays: CellArrays,
+    limits_w: Int32Array,
+    grants: Int32Array,
+    cell: int,
+    get_bus_name: Callable[[int], str],
+) -> Iterator[_Candidate]:
+    network = arrays.network
+    branches = network.branches[slice(*network.bus_start[cell : cell + 2])]
+    homes = slice(*network.connection_start[cell : cell + 2])
+    no_load_pu = np.sqrt(arrays.squared_ratio[cell]) * np.flip(get_voltage_band_pu(grants, cell))
+    _, loading, deviation = compute_extremes(network, cell, limits_w, no_load_pu)
+    headroom = abs(no_load_pu**2 - [network.max_squared_pu, network.min_squared_pu]) + 1e-9
+    suffixes = [" on phase A", " on phase B", " on phase C"] if loading.shape[2] > 1 else [""]
+    for direction in range(2):
+        usage = deviation[direction] * branches["is_leaf"][:, None] / headroom[direction]
+        signs = np.array([[2.0], [-2.0]]) * (1 if direction == EXPORT else -1)
+        for bus, phase, slack in _list_most_used(usage):
+            sensitivity = signs * compute_sensitivity_row(network, cell, bus)[phase].real
+            name = f"{_VOLTAGE_NAMES[direction]} at {get_bus_name(bus)}{suffixes[phase]}"
+            yield name, sensitivity / (slack * headroom[direction])
+        for bus, phase, slack in _list_most_used(loading[direction]):
+            path, junctions = trace_path(branches["parent"].astype(np.int32), bus)
+            is_below = junctions[network.connection_bus[homes]] == len(path) - 1
+            share = is_below * PHASE_SHARE[network.connection_set[homes], phase]
+            name = f"rating of the branch to {get_bus_name(bus)}{suffixes[phase]}"
+            yield name, np.outer(np.eye(2)[direction], share) / (slack * branches["rating_va"][bus])
+
+
+def _list_most_used(usage: Float64Array) -> Iterator[tuple[int, int, float]]:
+    """Yield the bus, phase and relative slack of the nearly full entries of `usage`, (buses, P)."""
+    for index in np.argsort(-usage, axis=None)[:_MAX_CANDIDATE_COUNT].tolist():
+        bus, phase = divmod(index, usage.shape[1])
+        if usage[bus, phase] > 0.9:
+            yield bus, phase, max(1.0 - usage[bus, phase], 0.0) + _TOLERANCE

@@ -1,0 +1,133 @@
+"""The two tiers of allocation: curves go up, grants come down, and limits fill the grants.
+
+`cells` and `feeders` are int32 arrays of local indices, and outputs are written for those alone.
+Equal arguments give equal results. A model has scratch space, so it serves one thread at a time.
+"""
+
+from collections.abc import Callable
+from typing import Final
+
+import numpy as np
+
+from cellvpp.arrays import BoolArray, Float32Array, Int32Array, Int64Array
+from cellvpp.envelopes import cell_kernels, feeder_kernels
+from cellvpp.envelopes.binding import describe_binding_constraints
+from cellvpp.envelopes.cell_kernels import CellArrays
+from cellvpp.envelopes.curves import CURVE_SIZE
+from cellvpp.envelopes.feeder_kernels import FeederArrays, FeederLoading
+from cellvpp.envelopes.grants import GRANT_ROW_COUNT, Demand
+from cellvpp.envelopes.planning import Planning, Policy
+from cellvpp.envelopes.problem import Method
+
+_FAIR_PRIORITIES: Final = (32.0, 1.0, 1 / 32)
+_TOTAL_PRIORITIES: Final = (1.2, 1.0, 0.1)
+_CELL_METHODS: Final[dict[Policy, Method]] = {
+    "proportional": Method(_FAIR_PRIORITIES, 8, 3),
+    "equal": Method(_FAIR_PRIORITIES, 8, 3, equalize=True),
+    "max-total": Method(_TOTAL_PRIORITIES, 100, 40, maximize=True),
+}
+_FEEDER_METHODS: Final[dict[Policy, Method]] = {
+    "proportional": Method(_FAIR_PRIORITIES, 30),
+    "equal": Method(_FAIR_PRIORITIES, 30),
+    "max-total": Method(_TOTAL_PRIORITIES, 200, maximize=True),
+}
+
+
+class CellModel:
+    """Keeps a cell's LV network within limits for any terminal voltage in its granted band."""
+
+    def __init__(self, arrays: CellArrays, planning: Planning) -> None:
+        self.arrays = arrays
+        self.method = _CELL_METHODS[planning.policy]
+        self.default_limits_w = arrays.default_limits_w
+        self.default_grants = arrays.default_grants
+        self.load_bound_w = planning.compute_load_bound_w(np.diff(arrays.network.connection_start))
+
+    def compute_curves(self, demand: Demand, cells: Int32Array, curves: Float32Array) -> None:
+        """Write each cell's row of `curves`, of shape (cells, CURVE_SIZE)."""
+        cell_kernels.trace_curves(self.arrays, self.method, demand, cells, curves)
+
+    def allocate(
+        self, demand: Demand, grants: Int32Array, cells: Int32Array, limits_w: Int32Array
+    ) -> None:
+        """Write limits that fit `grants`, from each default up to max(default, request)."""
+        cell_kernels.allocate_limits(self.arrays, self.method, demand, grants, cells, limits_w)
+
+    def compute_least_grants(self, limits_w: Int32Array, cells: Int32Array) -> Int64Array:
+        """Return the least grants under which `limits_w` are safe, of shape (4, len(cells))."""
+        grants = np.empty((GRANT_ROW_COUNT, len(cells)), np.int64)
+        network, squared_ratio = self.arrays.network, self.arrays.squared_ratio
+        cell_kernels.compute_least_grants(network, squared_ratio, limits_w, cells, grants)
+        return grants
+
+    def check_fit(self, limits_w: Int32Array, grants: Int32Array, cells: Int32Array) -> BoolArray:
+        """Return whether every combination of powers within `limits_w` is safe under `grants`."""
+        rows_fit = self.compute_least_grants(limits_w, cells) <= grants.take(cells, axis=1)
+        return np.asarray(rows_fit.all(axis=0))
+
+    def find_binding_constraints(
+        self,
+        demand: Demand,
+        limits_w: Int32Array,
+        grants: Int32Array,
+        cell: int,
+        get_bus_name: Callable[[int], str],
+    ) -> list[str]:
+        """Name what keeps each home of `cell` under its request."""
+        return describe_binding_constraints(
+            self.arrays, demand, limits_w, grants, cell, get_bus_name
+        )
+
+
+class FeederModel:
+    """Keeps each cell's terminal voltage in its band with every cell at its full budget."""
+
+    def __init__(self, arrays: FeederArrays, planning: Planning) -> None:
+        self.arrays = arrays
+        self.method = _FEEDER_METHODS[planning.policy]
+        self.default_grants = arrays.default_grants
+
+    def allocate(
+        self,
+        curves: Float32Array,
+        rating_factor: Float32Array,
+        feeders: Int32Array,
+        grants: Int32Array,
+    ) -> None:
+        """Write grants that fit, each at least the default grant."""
+        feeder_kernels.allocate_grants(
+            self.arrays, self.method, curves, rating_factor, feeders, grants
+        )
+
+    def compute_loading(
+        self, grants: Int32Array, rating_factor: Float32Array, feeders: Int32Array
+    ) -> FeederLoading:
+        """Return arrays over all feeders and cells, of which the part of `feeders` is set."""
+        loading = FeederLoading(
+            np.zeros(len(rating_factor), np.bool_),
+            np.empty((2, grants.shape[1]), np.int32),
+            np.empty((2, len(rating_factor))),
+        )
+        feeder_kernels.check_grants(self.arrays, grants, rating_factor, feeders, loading)
+        return loading
+
+    def check_fit(
+        self, grants: Int32Array, rating_factor: Float32Array, feeders: Int32Array
+    ) -> BoolArray:
+        """Return whether each feeder can honour all its `grants` at once."""
+        return self.compute_loading(grants, rating_factor, feeders).fits[feeders]
+
+
+def allocate_hierarchy(
+    feeder_model: FeederModel, cell_model: CellModel, demand: Demand
+) -> tuple[Int32Array, Int32Array]:
+    """Return the limits and the grants that the envelope loop converges to for `demand`."""
+    grants = feeder_model.default_grants.copy()
+    limits_w = np.empty_like(cell_model.default_limits_w)
+    cells = np.arange(grants.shape[1], dtype=np.int32)
+    feeders = np.arange(len(feeder_model.arrays.root_rating_va), dtype=np.int32)
+    curves = np.empty((len(cells), CURVE_SIZE), np.float32)
+    cell_model.compute_curves(demand, cells, curves)
+    feeder_model.allocate(curves, np.ones(len(feeders), np.float32), feeders, grants)
+    cell_model.allocate(demand, grants, cells, limits_w)
+    return limits_w, grants

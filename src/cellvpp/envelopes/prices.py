@@ -1,0 +1,83 @@
+"""From the constraints' prices to the power that each claim takes."""
+
+from typing import Final
+
+from cellvpp.arrays import EXPORT, IMPORT
+from cellvpp.compiler import inline_kernel, inner_kernel
+from cellvpp.envelopes.bounds import Tree, get_impedance_pu
+from cellvpp.envelopes.network import EXCURSION, PHASE_SHARE, Record, RecordArray
+from cellvpp.envelopes.problem import THERMAL, VOLTAGE, Problem
+
+_MIN_PRICE: Final = 1e-30
+
+
+@inner_kernel
+def respond_to_prices(problem: Problem, equalize: bool) -> None:
+    """Set each bus's `power_price` by the transposed sweeps, and then each claim's `power_w`."""
+    tree, claims, constraints, _ = problem
+    branches, buses = tree.branches, tree.buses
+    _assign_prices(tree, constraints)
+    for index in range(len(branches) - 1, 0, -1):
+        price, above = buses[index].deviation_price, buses[branches[index].parent].deviation_price
+        for phase in range(len(price)):
+            for column in range(3 if len(price) > 1 else 2):
+                above[phase, column] += price[phase, column]
+    for index in range(len(branches)):
+        _add_branch_price(branches[index], buses[index], buses[branches[index].parent])
+    if equalize:
+        _equalize_prices(buses, claims)
+    for claim in claims:
+        power_w = claim.weight / buses[claim.bus].power_price[claim.phase_set, claim.direction]
+        claim.power_w = power_w if power_w < claim.span_w else claim.span_w
+
+
+@inline_kernel
+def _assign_prices(tree: Tree, constraints: RecordArray) -> None:
+    """Put each constraint's price on its bus, and the budgets' prices on the source."""
+    for bus in tree.buses:
+        for phase in range(len(bus.flow_price)):
+            bus.flow_price[phase, EXPORT] = bus.flow_price[phase, IMPORT] = 0.0
+            for column in range(3):
+                bus.deviation_price[phase, column] = 0.0
+    for constraint in constraints:
+        bus, phase, direction = tree.buses[constraint.bus], constraint.phase, constraint.direction
+        price = constraint.price + constraint.surcharge
+        if constraint.kind == VOLTAGE:
+            slope = 2.0 * tree.unbalance_margin[direction] * bus.deviation[phase, EXCURSION]
+            bus.deviation_price[phase, direction] += price
+            bus.deviation_price[phase, EXCURSION] += price * slope
+        elif constraint.kind == THERMAL:
+            bus.flow_price[phase, direction] += price
+        else:
+            for phase_set in range(len(bus.power_price)):
+                tree.buses[-1].power_price[phase_set, direction] = price + _MIN_PRICE
+
+
+@inline_kernel
+def _add_branch_price(branch: Record, bus: Record, parent: Record) -> None:
+    for phase_set in range(len(bus.power_price)):
+        export_price = import_price = 0.0
+        for phase in range(len(bus.flow_price)):
+            sensitivity = 2.0 * branch.resistance_pu[phase, phase_set]
+            rise_price = bus.deviation_price[phase, EXPORT]
+            drop_price = bus.deviation_price[phase, IMPORT]
+            export_price += sensitivity * (rise_price if sensitivity >= 0.0 else -drop_price)
+            import_price += sensitivity * (drop_price if sensitivity >= 0.0 else -rise_price)
+            export_price += PHASE_SHARE[phase_set, phase] * bus.flow_price[phase, EXPORT]
+            import_price += PHASE_SHARE[phase_set, phase] * bus.flow_price[phase, IMPORT]
+            if len(bus.flow_price) > 1:
+                impedance_pu = get_impedance_pu(branch, phase, phase_set)
+                export_price += impedance_pu * bus.deviation_price[phase, EXCURSION]
+                import_price += impedance_pu * bus.deviation_price[phase, EXCURSION]
+        bus.power_price[phase_set, EXPORT] = parent.power_price[phase_set, EXPORT] + export_price
+        bus.power_price[phase_set, IMPORT] = parent.power_price[phase_set, IMPORT] + import_price
+
+
+@inline_kernel
+def _equalize_prices(buses: RecordArray, claims: RecordArray) -> None:
+    highest = buses[-1].power_price
+    for claim in claims:
+        price = buses[claim.bus].power_price[claim.phase_set, claim.direction]
+        highest[0, claim.direction] = max(highest[0, claim.direction], price)
+    for claim in claims:
+        buses[claim.bus].power_price[claim.phase_set, claim.direction] = highest[0, claim.direction]
