@@ -10,18 +10,19 @@ from cellvpp.grid.stored import ARCHIVE_SUFFIX
 
 def prepare_grid(
     spec: GridSpec, planning: Planning, directory: Path, report: Callable[[str], object] = print
-) -> GridSpec:
-    """Return a spec for `open_grid`. A user's network is first imported into `directory`.
+) -> tuple[GridSpec, Planning]:
+    """Return a spec for `open_grid`, and the planning values to run it with.
 
-    `report` gets one line per assumption and warning. An invalid network raises `InputError`
-    before anything is written.
+    A user's network is imported into `directory`, and `report` gets one line per assumption and
+    warning. An invalid network raises `InputError` before anything is written.
     """
     if spec.network is None or spec.network.endswith(ARCHIVE_SUFFIX):
-        return spec
+        return spec, planning
     # Imported here because Numba loads slowly, and a preset needs none of this.
     from cellvpp.envelopes.network_import import import_cluster_grid
 
     imported = import_cluster_grid(Path(spec.network), spec, planning)
     for line in imported.notes:
         report(line)
-    return GridSpec(seed=spec.seed, network=str(imported.source.save(directory).resolve()))
+    path = imported.source.save(directory).resolve()
+    return GridSpec(seed=spec.seed, network=str(path)), imported.planning

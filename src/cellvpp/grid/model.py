@@ -18,6 +18,8 @@ FIXED_GENERATION_W: Final = 2
 FIXED_GENERATION_VAR: Final = 3
 FIXED_ROW_COUNT: Final = 4
 
+UNRATED_VA: Final = 1e9  # the rating of a branch that has none
+
 
 def accumulate_starts(counts: ArrayLike) -> Int32Array:
     """Return the first index of each of consecutive ranges of `counts` items, then the total."""

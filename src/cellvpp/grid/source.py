@@ -9,6 +9,7 @@ import xxhash
 from cellvpp.grid.layout import generate_layout
 from cellvpp.grid.model import Grid, Layout
 from cellvpp.grid.spec import GridSpec
+from cellvpp.grid.stored import StoredGrid
 
 # Raise this when a change makes the same spec generate another grid.
 GENERATOR_VERSION: Final = 1
@@ -52,10 +53,5 @@ class GeneratedGrid:
 
 
 def open_grid(spec: GridSpec) -> GridSource:
-    return GeneratedGrid(spec)
-
-
-def prepare_grid(
-    spec: GridSpec, directory: Path, nominal_voltage_v: float = 230.0, report=print
-) -> GridSpec:
-    return spec
+    """Open a preset, or a network that `prepare_grid` has imported."""
+    return GeneratedGrid(spec) if spec.network is None else StoredGrid.load(Path(spec.network))

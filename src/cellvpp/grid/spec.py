@@ -58,6 +58,7 @@ class GridSpec(
     battery_penetration: float | None = None
     ev_penetration: float | None = None
     skip_invalid_cells: bool = False
+    reduce_load_bound: bool = True  # if the network cannot carry the default bound
 
     def __post_init__(self) -> None:
         if not 0 <= self.seed < 2**63:
@@ -79,7 +80,7 @@ class GridSpec(
         def resolve(key: str, scale: float, minimum: int = 0) -> int:
             count: int | None = getattr(self, key)
             return (
-                max(minimum, int(round(getattr(preset, key) * scale))) if count is None else count
+                max(minimum, round(float(getattr(preset, key) * scale))) if count is None else count
             )
 
         homes = resolve("homes", 1.0)

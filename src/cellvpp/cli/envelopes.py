@@ -1,0 +1,191 @@
+"""`cellvpp envelopes`: limits for one network file."""
+
+import csv
+import shlex
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import product
+from pathlib import Path
+from typing import Annotated, Any, Final
+
+import msgspec
+import numpy as np
+import typer
+
+from cellvpp.api.report_csv import escape_formula
+from cellvpp.envelopes.planning import Planning, Policy
+from cellvpp.envelopes.study import (
+    DEFAULT_PLANNING,
+    DEFAULT_REQUEST_KW,
+    Envelope,
+    Study,
+    study_network,
+)
+from cellvpp.errors import InputError
+from cellvpp.grid.importers.formats import list_network_files
+
+MAX_SENSITIVITY_COUNT: Final = 20_000_000
+
+
+class _PlanningFile(msgspec.Struct):
+    planning: dict[str, Any]
+
+
+def run_command(
+    network: Annotated[
+        Path,
+        typer.Argument(
+            help="An OpenDSS master file, pandapower JSON or a directory of CSV tables."
+        ),
+    ],
+    output: Annotated[Path, typer.Option(help="The CSV file to write.")] = Path("envelopes.csv"),
+    export_kw: Annotated[
+        float, typer.Option(help="Export requested by each home.")
+    ] = DEFAULT_REQUEST_KW,
+    import_kw: Annotated[
+        float, typer.Option(help="Import requested by each home.")
+    ] = DEFAULT_REQUEST_KW,
+    load_kw: Annotated[
+        float | None,
+        typer.Option(help="Uncontrolled load per home. Default: a bound with diversity."),
+    ] = None,
+    power_factor: Annotated[
+        float | None, typer.Option(help="Of uncontrolled load, lagging. Default: 0.95.")
+    ] = None,
+    source_voltage_pu: Annotated[
+        tuple[float, float] | None,
+        typer.Option(metavar="MIN MAX", help="On the source's own base. Default: the file's."),
+    ] = None,
+    nominal_voltage_v: Annotated[
+        float | None, typer.Option(help="The line-to-neutral base of the limits. Default: 230.")
+    ] = None,
+    policy: Annotated[Policy | None, typer.Option(help="Default: proportional.")] = None,
+    thermal_limits: Annotated[
+        bool | None, typer.Option(help="Keep to line and transformer ratings. Default: on.")
+    ] = None,
+    planning: Annotated[
+        Path | None,
+        typer.Option(
+            "--planning",
+            "--scenario",
+            help="A TOML file with a planning table. Options override it.",
+        ),
+    ] = None,
+    skip_invalid_cells: Annotated[
+        bool,
+        typer.Option("--skip-invalid-cells", help="Keep invalid cells as uncontrolled load."),
+    ] = False,
+    reduce_load_bound: Annotated[
+        bool, typer.Option(help="Reduce the default load bound if the network cannot carry it.")
+    ] = True,
+    reserve_large_loads: Annotated[
+        bool,
+        typer.Option(
+            "--reserve-large-loads",
+            help="Reserve capacity for loads and devices too large for a home, as a cluster does.",
+        ),
+    ] = False,
+    sensitivities: Annotated[
+        Path | None, typer.Option(help="Also write voltage sensitivities to this CSV file.")
+    ] = None,
+) -> None:
+    """Compute envelopes for one network file, with no cluster."""
+    options = {
+        "load_kw": load_kw,
+        "load_diversity_kw": None if load_kw is None else 0.0,
+        "power_factor": power_factor,
+        "source_voltage_pu": source_voltage_pu,
+        "nominal_voltage_v": nominal_voltage_v,
+        "policy": policy,
+        "thermal_limits": thermal_limits,
+    }
+    outputs = [path for path in (output, sensitivities) if path]
+    _validate_outputs(outputs, [*list_network_files(network), *filter(None, [planning])])
+    study = study_network(
+        network,
+        export_kw=export_kw,
+        import_kw=import_kw,
+        planning=_resolve_planning(planning, options),
+        skip_invalid_cells=skip_invalid_cells,
+        reduce_load_bound=reduce_load_bound,
+        reserve_large_loads=reserve_large_loads,
+    )
+    typer.echo("\n".join(study.notes))
+    if sensitivities:
+        _validate_sensitivity_count(study)
+        header = ("bus", "phase", "connection_point", "voltage_pu_per_kw")
+        _write_table(sensitivities, header, _list_sensitivities(study))
+    _write_table(output, Envelope._fields, study.envelopes)
+    typer.echo(_summarise_study(study))
+    typer.echo(f"Wrote {' and '.join(map(str, outputs))}")
+    typer.echo(f"Next: cellvpp up --network {shlex.quote(str(network))} --data-dir cluster")
+
+
+def _resolve_planning(path: Path | None, options: dict[str, Any]) -> Planning:
+    values = msgspec.structs.asdict(DEFAULT_PLANNING)
+    try:
+        if path:
+            values |= msgspec.toml.decode(path.read_text("utf-8-sig"), type=_PlanningFile).planning
+    except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
+        raise InputError(f"cannot read the planning table of {path}: {error}") from error
+    values |= {name: value for name, value in options.items() if value is not None}
+    try:
+        return msgspec.convert(values, Planning)
+    except msgspec.ValidationError as error:
+        raise InputError(f"invalid planning value: {error}") from error
+
+
+def _validate_outputs(outputs: list[Path], inputs: list[Path]) -> None:
+    used = {path.resolve() for path in inputs}
+    for path in outputs:
+        if path.resolve() in used:
+            raise InputError(f"writing {path} would overwrite an input or the other output")
+        if path.is_dir() or not path.parent.is_dir():
+            raise InputError(f"cannot write {path}: it must be a file in an existing directory")
+        used.add(path.resolve())
+
+
+def _validate_sensitivity_count(study: Study) -> None:
+    lv = study.source.grid.lv
+    bus_counts = np.diff(lv.bus_start).astype(np.int64)
+    count = lv.resistance_pu.shape[1] * bus_counts @ np.diff(lv.connection_start)
+    if count > MAX_SENSITIVITY_COUNT:
+        raise InputError(
+            f"--sensitivities would write {count:,} rows; the limit is {MAX_SENSITIVITY_COUNT:,}. "
+            "Use Study.compute_sensitivities in Python, one cell at a time."
+        )
+
+
+def _list_sensitivities(study: Study) -> Iterator[tuple[object, ...]]:
+    for cell in range(study.source.grid.cell_count):
+        buses, connection_points, matrix = study.compute_sensitivities(cell)
+        phases = ["ABC"] if matrix.shape[1] == 1 else list("ABC")
+        labels = product(buses, phases, connection_points)
+        for label, value in zip(labels, matrix.round(10).ravel().tolist(), strict=True):
+            yield *label, value
+
+
+def _write_table(path: Path, header: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+    try:
+        with path.open("w", newline="", encoding="utf-8") as file:
+            writer = csv.writer(file)
+            writer.writerow(header)
+            writer.writerows(
+                [escape_formula(value) if isinstance(value, str) else value for value in row]
+                for row in rows
+            )
+    except OSError as error:
+        raise InputError(f"cannot write {path}: {error.strerror}") from error
+
+
+def _summarise_study(study: Study) -> str:
+    grid = study.source.grid
+    lines = [f"Connection points: {grid.home_count:,}; cells: {grid.cell_count:,}"]
+    for direction, limits_kw in (
+        ("Export", [envelope.export_limit_kw for envelope in study.envelopes]),
+        ("Import", [envelope.import_limit_kw for envelope in study.envelopes]),
+    ):
+        lines.append(
+            f"{direction} limits: {sum(limits_kw):,.1f} kW in total; {min(limits_kw):.2f} to "
+            f"{max(limits_kw):.2f} kW each, median {np.median(limits_kw):.2f} kW"
+        )
+    return "\n".join(lines)

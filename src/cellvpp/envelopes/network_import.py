@@ -1,0 +1,180 @@
+"""The import pipeline: read, validate, assemble, and check safety with no controllable power."""
+
+from contextlib import suppress
+from pathlib import Path
+from typing import Final, NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from cellvpp.envelopes.assembly import assemble_arrays
+from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.violations import UnsafeNetworkError
+from cellvpp.errors import InputError
+from cellvpp.grid.importers.assembly import assemble_grid
+from cellvpp.grid.importers.connections import Connections, is_too_large
+from cellvpp.grid.importers.formats import read_network
+from cellvpp.grid.importers.network import Findings, ImportOptions, Network
+from cellvpp.grid.importers.penetration import add_drawn_devices, resolve_penetrations
+from cellvpp.grid.importers.validation import SKIP_HINT, validate_network
+from cellvpp.grid.spec import GridSpec
+from cellvpp.grid.stored import StoredGrid
+
+# The default load bound describes large Australian homes, and many real networks cannot carry it.
+# These pairs of load_kw and load_diversity_kw are tried in turn; the last is a home's mean load.
+REDUCED_LOAD_BOUNDS_KW: Final = ((0.85, 3.6), (0.6, 1.8), (0.5, 0.0))
+
+_MAX_ASSUMPTION_NAME_COUNT: Final = 3
+
+
+class ImportedGrid(NamedTuple):
+    source: StoredGrid
+    planning: Planning  # with the load bound that applies
+    is_too_large: list[bool]  # for a home, by connection point
+    notes: list[str]  # assumptions, then warnings
+
+
+def import_cluster_grid(path: Path, spec: GridSpec, planning: Planning) -> ImportedGrid:
+    """Import a network with the devices that the cluster will control."""
+    network = read_network(path)
+    for source in network.sources:
+        if (
+            planning.source_voltage_pu is None
+            and source.imbalance_pu > planning.source_tolerance_pu + 1e-9
+        ):
+            raise InputError(
+                f"{source.name} is unbalanced by {source.imbalance_pu:.4f} pu; "
+                "set planning.source_tolerance_pu to at least that"
+            )
+    penetrations = resolve_penetrations(spec, network)
+    options = ImportOptions(
+        skip_invalid_cells=spec.skip_invalid_cells,
+        reduce_load_bound=spec.reduce_load_bound,
+        reserve_large_loads=True,
+        replaced_kinds=tuple(penetrations),
+    )
+    imported = import_network(network, planning, options)
+    grid = add_drawn_devices(imported.source.grid, penetrations, spec.seed)
+    return imported._replace(source=StoredGrid(grid, imported.source.names))
+
+
+def import_network(network: Network, planning: Planning, options: ImportOptions) -> ImportedGrid:
+    """Return a grid that is safe with no controllable power, or raise `InputError`."""
+
+    def compute_load_bound_va(home_count: int) -> complex:
+        return float(planning.compute_load_bound_w(home_count)) * (1 + 1j * planning.reactive_ratio)
+
+    nominal_v = planning.nominal_voltage_v
+    radial, skipped_roots = validate_network(network, nominal_v, options.skip_invalid_cells)
+    while True:
+        connections = Connections(network, radial, skipped_roots, compute_load_bound_va, options)
+        if not connections.loads:
+            lines = [f"- {line}" for line in network.warnings.format_lines()]
+            raise InputError("\n".join(["no valid cell has a low-voltage load", *lines]))
+        source = assemble_grid(network, radial, connections, nominal_v)
+        candidates = _list_load_bounds(planning) if options.reduce_load_bound else [planning]
+        try:
+            selected = _select_safe_planning(source, candidates)
+            break
+        except UnsafeNetworkError as error:
+            cells = _skip_unsafe_cells(
+                error, source, network, candidates[-1], options.skip_invalid_cells
+            )
+            skipped_roots |= {radial.get_bus(source.get_bus_name(cell, 0)) for cell in cells}
+    if selected != planning:
+        network.warnings.add(
+            f"the network is unsafe if {_describe_load_bound(planning)}, which is the default "
+            f"bound. Limits hold only while {_describe_load_bound(selected)}. State your own bound "
+            "with --load-kw (planning.load_kw and planning.load_diversity_kw in a scenario)"
+        )
+    notes = _list_notes(network, connections, selected, source)
+    return ImportedGrid(source, selected, list(map(is_too_large, connections.loads)), notes)
+
+
+def _list_load_bounds(planning: Planning) -> list[Planning]:
+    """Return `planning`, followed by the reduced bounds if it has the default one."""
+    default = Planning()
+    if (planning.load_kw, planning.load_diversity_kw) != (
+        default.load_kw,
+        default.load_diversity_kw,
+    ):
+        return [planning]
+    return [planning] + [
+        replace(planning, load_kw=load_kw, load_diversity_kw=diversity_kw)
+        for load_kw, diversity_kw in REDUCED_LOAD_BOUNDS_KW
+    ]
+
+
+def _select_safe_planning(source: StoredGrid, candidates: list[Planning]) -> Planning:
+    """Return the first safe candidate, or raise the `UnsafeNetworkError` of the last."""
+    for planning in candidates[:-1]:
+        with suppress(UnsafeNetworkError):
+            assemble_arrays(source.grid, planning)
+            return planning
+    assemble_arrays(source.grid, candidates[-1])
+    return candidates[-1]
+
+
+def _skip_unsafe_cells(
+    error: UnsafeNetworkError,
+    source: StoredGrid,
+    network: Network,
+    planning: Planning,
+    skip_invalid_cells: bool,
+) -> set[int]:
+    """Return the unsafe cells and warn of them, or raise an error that has the user's names."""
+    findings = Findings()
+    for violation in error.violations:
+        if violation.level == "lv":
+            bus = source.get_bus_name(violation.tree, violation.bus)
+        else:
+            bus = source.names.mv_buses[source.grid.mv.bus_start[violation.tree] + violation.bus]
+        if violation.kind == "overload":
+            findings.add("overload of the branch to bus", f"{bus} ({violation.value:.0%})")
+        else:
+            findings.add(f"{violation.kind} at bus", f"{bus} ({violation.value:.3f} pu)")
+    cells = {violation.tree for violation in error.violations if violation.level == "lv"}
+    is_skippable = 0 < len(cells) < source.grid.cell_count
+    if is_skippable and skip_invalid_cells:
+        for statement, names in findings.names_by_statement.items():
+            network.warnings.add(f"skipped, {statement}", *names)
+        return cells
+    lines = [
+        "the network is unsafe before any dispatch:",
+        *(f"- {line}" for line in findings.format_lines()),
+        f"This assumes that {_describe_load_bound(planning)}. Check --load-kw, "
+        "--source-voltage-pu and --no-thermal-limits (the [planning] table in a scenario).",
+    ]
+    raise InputError("\n".join(lines + [SKIP_HINT] * is_skippable)) from error
+
+
+def _describe_load_bound(planning: Planning) -> str:
+    diversity = f" + {planning.load_diversity_kw:g} sqrt(n)" if planning.load_diversity_kw else ""
+    return (
+        f"n homes draw up to {planning.load_kw:g} n{diversity} kW "
+        f"at power factor {planning.power_factor:g}"
+    )
+
+
+def _list_notes(
+    network: Network, connections: Connections, planning: Planning, source: StoredGrid
+) -> list[str]:
+    grid, nominal_v = source.grid, planning.nominal_voltage_v
+    source_min_pu, source_max_pu = planning.source_voltage_pu or (
+        grid.source_voltage_pu.min() - planning.source_tolerance_pu,
+        grid.source_voltage_pu.max() + planning.source_tolerance_pu,
+    )
+    no_load_v = nominal_v * np.sort(grid.lv.voltage_ratio)
+    assumptions = [
+        f"voltage limits {planning.voltage_min_pu:g} to {planning.voltage_max_pu:g} pu of "
+        f"{nominal_v:g} V; thermal limits {'on' if planning.thermal_limits else 'off'}",
+        f"source voltage {source_min_pu:.4f} to {source_max_pu:.4f} pu of its own base, so "
+        f"{source_min_pu * no_load_v[0]:.1f} to {source_max_pu * no_load_v[-1]:.1f} V at no load",
+        f"{_describe_load_bound(planning)}, whatever their load in the file",
+        f"{planning.policy} policy; devices at unity power factor; defaults of up to "
+        f"{planning.default_export_kw:g} kW export and {planning.default_import_kw:g} kW import",
+        *network.assumptions.format_lines(_MAX_ASSUMPTION_NAME_COUNT),
+        *connections.assumptions.format_lines(_MAX_ASSUMPTION_NAME_COUNT),
+    ]
+    warnings = network.warnings.format_lines() + connections.warnings.format_lines()
+    return [f"assumed: {line}" for line in assumptions] + [f"warning: {line}" for line in warnings]

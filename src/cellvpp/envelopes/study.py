@@ -1,0 +1,125 @@
+"""Envelopes for one network file, with no cluster: `cellvpp envelopes` as a function."""
+
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import Final, NamedTuple
+
+import msgspec
+import numpy as np
+
+from cellvpp.arrays import EXPORT, IMPORT
+from cellvpp.envelopes.models import Demand, allocate_hierarchy, build_models
+from cellvpp.envelopes.network_import import import_network
+from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.sensitivities import Sensitivities, compute_sensitivities, find_feeder
+from cellvpp.errors import InputError
+from cellvpp.grid.importers.formats import read_network
+from cellvpp.grid.importers.network import ALL_PHASES, ImportOptions, list_phases
+from cellvpp.grid.model import Homes
+from cellvpp.grid.stored import StoredGrid
+
+DEFAULT_REQUEST_KW: Final = 10.0
+MAX_REQUEST_KW: Final = 1000.0
+
+# A study takes the source voltage from the file as it is.
+DEFAULT_PLANNING: Final = Planning(source_tolerance_pu=0.0)
+
+
+class Envelope(NamedTuple):
+    """One connection point's limits: a row of the output table."""
+
+    connection_point: str
+    export_limit_kw: float
+    import_limit_kw: float
+    default_export_kw: float
+    default_import_kw: float
+    binding_constraint: str
+    cell: int
+    bus: str
+    phases: str
+    warning: str
+
+
+@dataclass(frozen=True)
+class Study:
+    envelopes: list[Envelope]
+    notes: list[str]  # every assumption and warning
+    source: StoredGrid
+    planning: Planning
+
+    def compute_sensitivities(self, cell: int) -> Sensitivities:
+        """Return one cell's sensitivities, with the source at the middle of its band."""
+        setpoint_pu = self.source.grid.source_voltage_pu[find_feeder(self.source, cell)]
+        voltage_pu = float(np.mean(self.planning.source_voltage_pu or setpoint_pu))
+        return compute_sensitivities(self.source, cell, voltage_pu)
+
+
+def study_network(
+    path: Path | str,
+    *,
+    export_kw: float = DEFAULT_REQUEST_KW,
+    import_kw: float = DEFAULT_REQUEST_KW,
+    planning: Planning = DEFAULT_PLANNING,
+    skip_invalid_cells: bool = False,
+    reduce_load_bound: bool = True,
+    reserve_large_loads: bool = False,
+) -> Study:
+    """Compute limits when every connection point requests `export_kw` and `import_kw`.
+
+    Raises `InputError`, naming the elements, if the network is invalid or unsafe.
+    """
+    for name, value in (("export_kw", export_kw), ("import_kw", import_kw)):
+        if not 0 <= value <= MAX_REQUEST_KW:
+            raise InputError(f"{name} must be from 0 to {MAX_REQUEST_KW:g}, not {value}")
+    network = read_network(Path(path))
+    imbalance_pu = max((source.imbalance_pu for source in network.sources), default=0.0)
+    tolerance_pu = max(planning.source_tolerance_pu, float(imbalance_pu))
+    planning = msgspec.structs.replace(planning, source_tolerance_pu=tolerance_pu)
+    options = ImportOptions(skip_invalid_cells, reduce_load_bound, reserve_large_loads)
+    source, planning, is_too_large, notes = import_network(network, planning, options)
+    request = f"assumed: each home requests {export_kw:g} kW export and {import_kw:g} kW import"
+    envelopes = _list_envelopes(source, is_too_large, planning, (export_kw, import_kw))
+    return Study(envelopes, [request, *notes], source, planning)
+
+
+def _list_envelopes(
+    source: StoredGrid,
+    is_too_large: list[bool],
+    planning: Planning,
+    request_kw: tuple[float, float],
+) -> list[Envelope]:
+    lv = source.grid.lv
+    request_w = np.rint(np.outer(request_kw, np.full(source.grid.home_count, 1000))).astype(
+        np.int32
+    )
+    no_device = np.zeros_like(request_w[EXPORT])
+    homes = Homes(request_w[EXPORT], no_device, no_device, request_w[IMPORT])
+    demand = Demand(need_w=np.zeros_like(request_w), request_w=request_w)
+    feeder_model, cell_model = build_models(source.grid._replace(homes=homes), planning)
+    limits_w, grants = allocate_hierarchy(feeder_model, cell_model, demand)
+    limits_kw = (np.vstack([limits_w, cell_model.default_limits_w]).T / 1000).tolist()
+    is_balanced = lv.resistance_pu.shape[1] == 1
+    envelopes = []
+    for cell in range(source.grid.cell_count):
+        get_bus_name = partial(source.get_bus_name, cell)
+        constraints = cell_model.find_binding_constraints(
+            demand, limits_w, grants, cell, get_bus_name
+        )
+        for home, constraint in enumerate(constraints, start=lv.connection_start[cell]):
+            phases = list_phases(ALL_PHASES if is_balanced else lv.connection_phases[home])
+            export_limit_kw, import_limit_kw, default_export_kw, default_import_kw = limits_kw[home]
+            envelope = Envelope(
+                connection_point=source.get_home_name(home),
+                export_limit_kw=export_limit_kw,
+                import_limit_kw=import_limit_kw,
+                default_export_kw=default_export_kw,
+                default_import_kw=default_import_kw,
+                binding_constraint=constraint,
+                cell=cell,
+                bus=get_bus_name(lv.connection_bus[home]),
+                phases="".join("ABC"[phase] for phase in phases),
+                warning="too large for a home" if is_too_large[home] else "",
+            )
+            envelopes.append(envelope)
+    return envelopes

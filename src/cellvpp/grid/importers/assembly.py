@@ -1,0 +1,184 @@
+"""Conversion of a traced network into per-unit `Grid` arrays.
+
+Each source is one feeder. Above low voltage, a bus's base is its own no-load voltage, which
+absorbs the ratio and tap of every transformer upstream. In a cell, the base is the nominal
+voltage.
+"""
+
+from typing import Final, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cellvpp.arrays import Float64Array, Int32Array
+from cellvpp.grid.importers.connections import Connections
+from cellvpp.grid.importers.network import ALL_PHASES, SEQUENCE_PROJECTORS, ComplexArray, Network
+from cellvpp.grid.importers.radial import RadialNetwork
+from cellvpp.grid.model import UNRATED_VA, Forest, Grid, accumulate_starts
+from cellvpp.grid.stored import Names, StoredGrid
+
+IndexArray = NDArray[np.intp]
+
+_ZERO_SEQUENCE: Final = 0
+_POSITIVE_SEQUENCE: Final = 1
+
+
+class _BusTable(NamedTuple):
+    """Every traced bus, then one ideal bus per source. Parents index this table."""
+
+    parent: Int32Array
+    source: Int32Array
+    cell_root: Int32Array
+    voltage_ratio: Float64Array  # no-load voltage over base voltage
+    impedance_pu: ComplexArray  # (buses, 3, 3)
+    rating_va: Float64Array  # per phase
+    fixed_power: Float64Array  # (rows, buses, 3)
+
+
+def assemble_grid(
+    network: Network, radial: RadialNetwork, connections: Connections, nominal_voltage_v: float
+) -> StoredGrid:
+    """Return the feeders and cells that have homes."""
+    table = _tabulate_buses(radial, connections.fixed_power, nominal_voltage_v)
+    cell_roots, home_cell = np.unique(table.cell_root[connections.home_bus], return_inverse=True)
+    sources, cell_feeder = np.unique(table.source[cell_roots], return_inverse=True)
+    _move_fixed_power_upstream(table, cell_roots)
+    if network.phase_count == 3:
+        _add_upstream_imbalance(table, radial, connections.home_bus, cell_roots)
+
+    ideal_buses = table.parent[cell_roots][table.parent[cell_roots] >= len(radial.buses)]
+    is_mv = (table.cell_root < 0) & np.isin(table.source, sources)
+    mv_buses: IndexArray = np.r_[np.flatnonzero(is_mv[: len(radial.buses)]), ideal_buses]
+    mv_buses = mv_buses[np.argsort(table.source[mv_buses], kind="stable")]
+    lv_buses = np.flatnonzero(np.isin(table.cell_root, cell_roots))
+    mv = _Selection(
+        buses=mv_buses,
+        bus_tree=np.searchsorted(sources, table.source[mv_buses]),
+        connection_bus=table.parent[cell_roots],
+        connection_tree=cell_feeder,
+        connection_phases=[ALL_PHASES] * len(cell_roots),
+    )
+    lv = _Selection(
+        buses=lv_buses,
+        bus_tree=np.searchsorted(cell_roots, table.cell_root[lv_buses]),
+        connection_bus=connections.home_bus,
+        connection_tree=home_cell,
+        connection_phases=[load.phases for load in connections.loads],
+    )
+    grid = Grid(
+        first_feeder=0,
+        first_cell=0,
+        first_home=0,
+        mv=_build_forest(table, mv, network.phase_count),
+        lv=_build_forest(table, lv, network.phase_count),
+        homes=connections.homes,
+        source_voltage_pu=np.array([network.sources[i].voltage_pu for i in sources], np.float32),
+    )
+    source_names = [bus.name for bus in radial.buses if bus.parent < 0]
+    bus_names = np.array([bus.name for bus in radial.buses] + source_names)
+    home_names = np.array([load.name for load in connections.loads])
+    return StoredGrid(grid, Names(home_names, bus_names[lv_buses], bus_names[mv_buses]))
+
+
+def _tabulate_buses(
+    radial: RadialNetwork, fixed_power: Float64Array, nominal_voltage_v: float
+) -> _BusTable:
+    """A source at low voltage is its cell's first branch, so its feeder is one ideal bus."""
+    buses = list(radial.buses)
+    for index, bus in enumerate(radial.buses):
+        if bus.parent < 0:
+            if bus.cell_root >= 0:
+                buses[index] = bus._replace(parent=len(buses))
+            branch = bus.branch._replace(impedance_ohm=0 * bus.branch.impedance_ohm)
+            buses.append(bus._replace(branch=branch, cell_root=-1))
+    cell_root = np.array([bus.cell_root for bus in buses], np.int32)
+    voltage_v = np.array([bus.voltage_v for bus in buses])
+    base_v = np.where(cell_root < 0, voltage_v, nominal_voltage_v)
+    impedance_ohm = np.array([bus.branch.impedance_ohm for bus in buses])
+    return _BusTable(
+        parent=np.array([bus.parent for bus in buses], np.int32),
+        source=np.array([bus.source for bus in buses], np.int32),
+        cell_root=cell_root,
+        voltage_ratio=voltage_v / base_v,
+        impedance_pu=impedance_ohm / base_v[:, None, None] ** 2,
+        rating_va=np.array([bus.branch.rating_a for bus in buses]) * base_v,
+        fixed_power=np.pad(fixed_power, ((0, 0), (0, len(buses) - len(radial.buses)), (0, 0))),
+    )
+
+
+def _move_fixed_power_upstream(table: _BusTable, cell_roots: Int32Array) -> None:
+    """Add the fixed power of each cell that is not in `cell_roots` to the bus that supplies it."""
+    buses = np.flatnonzero((table.cell_root >= 0) & ~np.isin(table.cell_root, cell_roots))
+    for power in table.fixed_power:
+        np.add.at(power, table.parent[table.cell_root[buses]], power[buses])
+
+
+def _compute_sequence_impedances(impedance: ComplexArray) -> ComplexArray:
+    """Return the zero, positive and negative sequence of (buses, 3, 3), as (buses, 3)."""
+    return np.asarray(np.einsum("sij,bji->bs", SEQUENCE_PROJECTORS, impedance))
+
+
+def _add_upstream_imbalance(
+    table: _BusTable, radial: RadialNetwork, home_bus: Int32Array, cell_roots: Int32Array
+) -> None:
+    """Add to each cell's first branch the upstream impedance that its imbalance flows through.
+
+    A feeder sees only a cell's total power: the positive sequence. The negative sequence, and the
+    zero sequence up to the first delta winding, flow through the same branches. A branch that
+    supplies n homes adds its impedance times n / m to a cell of m homes, as if every neighbour
+    were as unbalanced as the cell itself, in the same direction.
+    """
+    home_counts = np.bincount(home_bus, minlength=len(table.parent))
+    for index in reversed(range(len(radial.buses))):
+        if table.parent[index] >= 0:
+            home_counts[table.parent[index]] += home_counts[index]
+    path_pu = _compute_sequence_impedances(table.impedance_pu) * home_counts[:, None]
+    path_pu[:, _POSITIVE_SEQUENCE] = 0
+    upstream_pu = np.zeros_like(path_pu)
+    for index, bus in enumerate(radial.buses):
+        if bus.parent >= 0 and bus.cell_root in (-1, index):
+            upstream_pu[index] = path_pu[bus.parent]
+            upstream_pu[index, _ZERO_SEQUENCE] *= not bus.branch.blocks_zero_sequence
+            path_pu[index] += upstream_pu[index]
+    scale = table.voltage_ratio[cell_roots] ** 2 / home_counts[cell_roots]
+    table.impedance_pu[cell_roots] += np.einsum(
+        "c,cs,sij->cij", scale, upstream_pu[cell_roots], SEQUENCE_PROJECTORS
+    )
+
+
+class _Selection(NamedTuple):
+    """The rows of a `_BusTable` that make one forest, in order, and their connections."""
+
+    buses: IndexArray
+    bus_tree: IndexArray
+    connection_bus: Int32Array
+    connection_tree: IndexArray
+    connection_phases: list[int]
+
+
+def _build_forest(table: _BusTable, selection: _Selection, phase_count: int) -> Forest:
+    buses = selection.buses
+    bus_start = accumulate_starts(np.bincount(selection.bus_tree))
+    local_index = np.full(len(table.parent) + 1, -1, np.int32)  # the last entry maps -1 to itself
+    local_index[buses] = np.arange(len(buses)) - bus_start[selection.bus_tree]
+    impedance_pu, rating_va = table.impedance_pu[buses], table.rating_va[buses]
+    fixed_power = table.fixed_power[:, buses]
+    phases = np.array(selection.connection_phases, np.uint8)
+    if phase_count == 1:
+        positive_pu = _compute_sequence_impedances(impedance_pu)[:, _POSITIVE_SEQUENCE]
+        impedance_pu, rating_va = positive_pu[:, None, None] / 3, 3 * rating_va
+        fixed_power, phases = fixed_power.sum(axis=2, keepdims=True), np.ones_like(phases)
+    forest = Forest(
+        bus_start=bus_start,
+        parent=local_index[table.parent[buses]],
+        resistance_pu=np.ascontiguousarray(impedance_pu.real, np.float32),
+        reactance_pu=np.ascontiguousarray(impedance_pu.imag, np.float32),
+        rating_va=np.minimum(rating_va, UNRATED_VA).astype(np.float32),
+        voltage_ratio=table.voltage_ratio[buses[bus_start[:-1]]].astype(np.float32),
+        connection_start=accumulate_starts(np.bincount(selection.connection_tree)),
+        connection_bus=local_index[selection.connection_bus],
+        connection_phases=phases,
+    )
+    if not fixed_power.any():
+        return forest
+    return forest._replace(fixed_power=np.ascontiguousarray(fixed_power, np.float32))

@@ -1,0 +1,160 @@
+"""Sorting a network's loads and devices into homes and uncontrolled power."""
+
+from collections import defaultdict
+from collections.abc import Callable, Collection
+from typing import Final
+
+import numpy as np
+
+from cellvpp.arrays import BATTERY, EV_CHARGER, KIND_COUNT, MAX_HOME_POWER_W, SOLAR
+from cellvpp.grid.importers.network import (
+    Device,
+    Findings,
+    ImportOptions,
+    Load,
+    Network,
+    list_phases,
+)
+from cellvpp.grid.importers.radial import RadialNetwork
+from cellvpp.grid.model import (
+    FIXED_GENERATION_VAR,
+    FIXED_GENERATION_W,
+    FIXED_LOAD_VAR,
+    FIXED_LOAD_W,
+    FIXED_ROW_COUNT,
+    Homes,
+)
+
+MAX_HOME_LOAD_W: Final = 20_000
+_DEFAULT_BATTERY_HOURS: Final = 2
+_RANGE_PER_RATING: Final = {BATTERY: 2, EV_CHARGER: 1, SOLAR: 1}
+_UNCONTROLLED: Final = "not a home, so uncontrolled, anywhere from 0 to its size in the file"
+
+
+class Connections:
+    """What is connected to each traced bus.
+
+    `loads` are the homes, ordered by bus. `fixed_power`, of shape (rows, buses, 3), is everything
+    else.
+    """
+
+    def __init__(
+        self,
+        network: Network,
+        radial: RadialNetwork,
+        skipped_roots: Collection[int],
+        compute_load_bound_va: Callable[[int], complex],
+        options: ImportOptions,
+    ) -> None:
+        self._radial = radial
+        self._options = options
+        self.assumptions, self.warnings = Findings(), Findings()
+        self.fixed_power = np.zeros((FIXED_ROW_COUNT, len(radial.buses), 3))
+        self.loads: list[Load] = []
+        loads_by_root = defaultdict(list)
+        for load in network.loads:
+            loads_by_root[radial.find_cell_root(load.bus)].append(load)
+        for load in (*loads_by_root.pop(-1, ()), *network.fixed_loads):
+            self.assumptions.add(_UNCONTROLLED, load.name)
+            self._add_fixed_load(load)
+        for root, loads in loads_by_root.items():
+            if root is not None and root in skipped_roots:
+                self._reserve_skipped_cell(root, loads, compute_load_bound_va(len(loads)))
+            elif root is not None:
+                self.loads += loads
+        self.loads.sort(key=lambda load: radial.get_bus(load.bus))
+        self.home_bus = np.array([radial.get_bus(load.bus) for load in self.loads], np.int32)
+        self._flag_large_loads()
+        self.homes = self._attach_devices(network.devices)
+        self._add_shunts(network)
+
+    def _add_fixed_load(self, load: Load) -> None:
+        if (bus := self._radial.find_bus(load.bus)) is None:
+            return
+        phases, power_va = list_phases(load.phases), load.power_va
+        active_row = FIXED_LOAD_W if power_va.real > 0 else FIXED_GENERATION_W
+        reactive_row = FIXED_LOAD_VAR if power_va.imag > 0 else FIXED_GENERATION_VAR
+        for phase in phases:
+            self.fixed_power[active_row, bus, phase] += abs(power_va.real) / len(phases)
+            self.fixed_power[reactive_row, bus, phase] += abs(power_va.imag) / len(phases)
+
+    def _add_shunts(self, network: Network) -> None:
+        for shunt in network.shunts:
+            if (bus := self._radial.find_bus(shunt.bus)) is not None:
+                phase_power_va = (
+                    self._radial.buses[bus].voltage_v ** 2 * shunt.admittance_s.conjugate()
+                )
+                power_va = shunt.phases.bit_count() * phase_power_va
+                self._add_fixed_load(Load("", shunt.bus, power_va, shunt.phases))
+
+    def _reserve_skipped_cell(self, root: int, loads: list[Load], load_bound_va: complex) -> None:
+        bus = self._radial.buses[root]
+        file_load_va = sum(load.power_va for load in loads if load.power_va.real > 0)
+        self._add_fixed_load(Load("", bus.name, max(load_bound_va, file_load_va, key=abs)))
+        name = f"{bus.branch.name} ({len(loads)} connection points)"
+        self.warnings.add("skipped cells get no envelopes and count as uncontrolled load", name)
+
+    def _flag_large_loads(self) -> None:
+        consequence = (
+            "its load in the file is reserved as uncontrolled load"
+            if self._options.reserve_large_loads
+            else "limits hold only while it keeps to the load bound (see --reserve-large-loads)"
+        )
+        for load in filter(is_too_large, self.loads):
+            name = f"{load.name} ({load.power_va.real / 1000:.0f} kW)"
+            self.warnings.add(f"too large for a home; {consequence}", name)
+            if self._options.reserve_large_loads:
+                self._add_fixed_load(load)
+
+    def _attach_devices(self, devices: list[Device]) -> Homes:
+        homes_by_bus: dict[int | None, list[int]] = defaultdict(list)
+        for home, bus in enumerate(self.home_bus.tolist()):
+            homes_by_bus[bus].append(home)
+        rating_w = np.zeros((KIND_COUNT, len(self.loads)), np.int32)
+        battery_wh = np.zeros(len(self.loads), np.int32)
+        free_range_w = np.full(len(self.loads), MAX_HOME_POWER_W)
+        for device in devices:
+            candidates = [
+                home
+                for home in homes_by_bus[self._radial.find_bus(device.bus)]
+                if self.loads[home].phases == device.phases
+                and device.home in (None, self.loads[home].name)
+            ]
+            if not candidates:
+                self.assumptions.add(_UNCONTROLLED, device.name)
+                self._reserve_device(device, device.power_w)
+                continue
+            if device.kind in self._options.replaced_kinds:
+                self.assumptions.add("replaced by the stated penetration", device.name)
+                continue
+            home = candidates[rating_w[device.kind, candidates].argmin()]
+            power_w = min(
+                round(device.power_w), free_range_w[home] // _RANGE_PER_RATING[device.kind]
+            )
+            free_range_w[home] -= power_w * _RANGE_PER_RATING[device.kind]
+            rating_w[device.kind, home] += power_w
+            if device.kind == BATTERY and power_w:
+                battery_wh[home] += round(power_w * self._compute_battery_hours(device))
+            if self._options.reserve_large_loads and (excess_w := round(device.power_w) - power_w):
+                statement = (
+                    f"power beyond a home's control range of {MAX_HOME_POWER_W:,} W is uncontrolled"
+                )
+                self.warnings.add(statement, device.name)
+                self._reserve_device(device, excess_w)
+        return Homes(rating_w[SOLAR], rating_w[BATTERY], battery_wh, rating_w[EV_CHARGER])
+
+    def _compute_battery_hours(self, device: Device) -> float:
+        if device.energy_wh:
+            return min(device.energy_wh / device.power_w, 1000)  # keeps watt-hours within 32 bits
+        self.assumptions.add(f"no capacity, taken as {_DEFAULT_BATTERY_HOURS} hours", device.name)
+        return _DEFAULT_BATTERY_HOURS
+
+    def _reserve_device(self, device: Device, power_w: float) -> None:
+        if device.kind != SOLAR:
+            self._add_fixed_load(Load(device.name, device.bus, power_w, device.phases))
+        if device.kind != EV_CHARGER:
+            self._add_fixed_load(Load(device.name, device.bus, -power_w, device.phases))
+
+
+def is_too_large(load: Load) -> bool:
+    return abs(load.power_va.real) > MAX_HOME_LOAD_W

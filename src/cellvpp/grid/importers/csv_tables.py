@@ -1,0 +1,161 @@
+"""The reader of a directory with `buses.csv`, `branches.csv` and `homes.csv`."""
+
+import math
+import re
+from pathlib import Path
+from typing import Final, TypeVar
+
+import msgspec
+import numpy as np
+
+from cellvpp.arrays import BATTERY, EV_CHARGER, SOLAR
+from cellvpp.grid.importers.network import (
+    ALL_PHASES,
+    Branch,
+    Defect,
+    Device,
+    Load,
+    Network,
+    Source,
+    build_phase_mask,
+    build_phase_matrix,
+)
+from cellvpp.grid.tables import read_table
+
+_PHASE_BY_LABEL: Final = {"a": 0, "b": 1, "c": 2, "1": 0, "2": 1, "3": 2}
+
+
+class _NamedRow(msgspec.Struct):
+    name: str
+
+
+class _BusRow(_NamedRow):
+    voltage_kv: float  # line to line
+    source_voltage_pu: float | None = None
+    load_kw: float = 0.0
+    load_kvar: float = 0.0
+    generation_kw: float = 0.0
+
+    @property
+    def phase_voltage_v(self) -> float:
+        return 1000 * self.voltage_kv / math.sqrt(3)
+
+
+class _BranchRow(_NamedRow):
+    from_bus: str
+    to_bus: str
+    resistance_ohm: float
+    reactance_ohm: float
+    rating_kva: float | None = None
+    zero_sequence_resistance_ohm: float | None = None
+    zero_sequence_reactance_ohm: float | None = None
+
+
+class _HomeRow(_NamedRow):
+    bus: str
+    phases: str = "abc"
+    solar_kw: float = 0.0
+    battery_kw: float = 0.0
+    battery_kwh: float = 0.0
+    ev_charger_kw: float = 0.0
+
+
+_Row = TypeVar("_Row", bound=_NamedRow)
+
+
+def read_network(path: Path) -> Network:
+    """Read the tables in directory `path`, or beside file `path`."""
+    directory = path if path.is_dir() else path.parent
+    network = Network()
+    buses = {row.name: row for row in _read_rows(network, directory / "buses.csv", _BusRow)}
+    for bus in buses.values():
+        _add_bus(network, bus)
+    for home in _read_rows(network, directory / "homes.csv", _HomeRow):
+        _add_home(network, home)
+    if any(load.phases != ALL_PHASES for load in network.loads):
+        network.phase_count = 3
+    for branch in _read_rows(network, directory / "branches.csv", _BranchRow):
+        ends = branch.from_bus, branch.to_bus
+        if unknown := [f"{bus} ({branch.name})" for bus in ends if bus not in buses]:
+            network.defects += [Defect("not in buses.csv", name, ()) for name in unknown]
+        else:
+            _add_branch(network, branch, [buses[bus] for bus in ends])
+    return network
+
+
+def _read_rows(network: Network, path: Path, row_type: type[_Row]) -> list[_Row]:
+    table = read_table(path, row_type)
+    if table.ignored_columns:
+        network.warnings.add(f"unknown columns of {path.name} are ignored", *table.ignored_columns)
+    names = set()
+    for row, line_number in zip(table.rows, table.line_numbers, strict=True):
+        if row.name in names:
+            element = f"{row.name} (line {line_number})"
+            network.defects.append(Defect(f"repeated name in {path.name}", element, ()))
+        names.add(row.name)
+    return table.rows
+
+
+def _add_bus(network: Network, bus: _BusRow) -> None:
+    if bus.voltage_kv <= 0:
+        network.defects.append(Defect("voltage_kv must be positive", bus.name, ()))
+    if bus.source_voltage_pu is not None:
+        impedance_ohm = np.zeros((3, 3), np.complex128)
+        network.sources.append(
+            Source(bus.name, bus.name, bus.phase_voltage_v, bus.source_voltage_pu, impedance_ohm)
+        )
+    for power_kva in (complex(bus.load_kw, bus.load_kvar), -bus.generation_kw):
+        if power_kva:
+            network.fixed_loads.append(Load(bus.name, bus.name, 1000 * power_kva))
+
+
+def _add_home(network: Network, home: _HomeRow) -> None:
+    labels = re.sub(r"[\Wl]", "", home.phases.lower())
+    if labels and set(labels) <= _PHASE_BY_LABEL.keys():
+        phases = build_phase_mask(_PHASE_BY_LABEL[label] for label in labels)
+    else:
+        phases = ALL_PHASES
+        cause = "phases must be letters from A, B and C, or the phase numbers 1, 2 and 3"
+        network.defects.append(Defect(cause, f"{home.name} ({home.phases})", ()))
+    if labels.isdigit():
+        network.assumptions.add("a digit in phases is a phase number, not a count", home.name)
+    network.loads.append(Load(home.name, home.bus, 0, phases))
+    for kind, column, power_kw, energy_kwh in (
+        (BATTERY, "battery_kw", home.battery_kw, home.battery_kwh),
+        (EV_CHARGER, "ev_charger_kw", home.ev_charger_kw, 0.0),
+        (SOLAR, "solar_kw", home.solar_kw, 0.0),
+    ):
+        if power_kw:
+            name, size = f"{column} of {home.name}", (1000 * power_kw, 1000 * energy_kwh)
+            network.devices.append(Device(name, home.bus, kind, *size, phases, home.name))
+
+
+def _add_branch(network: Network, row: _BranchRow, ends: list[_BusRow]) -> None:
+    """Add a line, or a delta-wye transformer if the two buses differ in voltage."""
+    high, low = sorted(ends, key=lambda bus: -bus.voltage_kv)
+    if low.voltage_kv <= 0:
+        return
+    positive = complex(row.resistance_ohm, row.reactance_ohm)
+    resistance_ohm = row.zero_sequence_resistance_ohm
+    reactance_ohm = row.zero_sequence_reactance_ohm
+    zero = complex(
+        positive.real if resistance_ohm is None else resistance_ohm,
+        positive.imag if reactance_ohm is None else reactance_ohm,
+    )
+    if network.phase_count == 3 and None in (resistance_ohm, reactance_ohm):
+        network.assumptions.add("zero-sequence impedance = positive-sequence", row.name)
+    if row.rating_kva is None:
+        network.assumptions.add("no rating, so no thermal limit", row.name)
+    rating_va = math.inf if row.rating_kva is None else 1000 * row.rating_kva
+    is_transformer = high.voltage_kv != low.voltage_kv
+    network.branches.append(
+        Branch(
+            row.name,
+            high.name,
+            low.name,
+            impedance_ohm=build_phase_matrix(zero, positive, positive),
+            rating_a=rating_va / (3 * low.phase_voltage_v),
+            turns_ratio=low.voltage_kv / high.voltage_kv if is_transformer else None,
+            blocks_zero_sequence=is_transformer,
+        )
+    )

@@ -1,0 +1,47 @@
+"""The choice of reader for a network file."""
+
+from importlib import import_module
+from pathlib import Path
+from typing import Final
+
+from cellvpp.errors import InputError
+from cellvpp.grid.importers.network import Network
+
+MAX_FILE_BYTES: Final = 500_000_000
+
+# Modules by file suffix. Each is imported on demand, because its library is optional and slow.
+_READER_BY_SUFFIX: Final = {
+    ".dss": "opendss",
+    ".txt": "opendss",
+    ".json": "pandapower_json",
+    ".csv": "csv_tables",
+}
+
+
+def list_network_files(path: Path) -> list[Path]:
+    """Return the files that `path` stands for, without those that an OpenDSS script includes."""
+    directory = path if path.is_dir() else path.parent
+    tables = [directory / f"{name}.csv" for name in ("buses", "branches", "homes")]
+    return [path, *filter(Path.exists, tables)]
+
+
+def read_network(path: Path) -> Network:
+    if not path.exists():
+        raise InputError(f"network {path} does not exist")
+    if path.stat().st_size > MAX_FILE_BYTES:
+        raise InputError(f"{path} is larger than the limit of {MAX_FILE_BYTES:,} bytes")
+    reader_name = _READER_BY_SUFFIX.get(".csv" if path.is_dir() else path.suffix.lower())
+    if reader_name is None or (path.is_dir() and not (path / "buses.csv").exists()):
+        raise InputError(
+            f"{path} is not an OpenDSS master file (.dss, .txt), a pandapower file (.json) "
+            "or a directory with buses.csv, branches.csv and homes.csv"
+        )
+    try:
+        reader = import_module(f"{__package__}.{reader_name}")
+    except ModuleNotFoundError as error:
+        raise InputError(
+            f"reading {path} needs the package {error.name}; "
+            "in the project's directory, run: pip install '.[opendss,pandapower]'"
+        ) from error
+    network: Network = reader.read_network(path)
+    return network

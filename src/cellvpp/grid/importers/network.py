@@ -1,0 +1,142 @@
+"""A network as named elements in SI units: what every file reader produces."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+from typing import Final, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+ComplexArray = NDArray[np.complex128]
+
+ALL_PHASES: Final = 0b111
+UNIT_PHASORS: Final = np.exp(-2j * np.pi / 3 * np.arange(3))
+
+# Projectors onto the zero, positive and negative sequence.
+SEQUENCE_PROJECTORS: Final = np.array(
+    [np.outer(UNIT_PHASORS**order, UNIT_PHASORS**-order) / 3 for order in range(3)]
+)
+
+
+def build_phase_matrix(zero: complex, positive: complex, negative: complex) -> ComplexArray:
+    """Return the 3 x 3 phase impedance that has these sequence impedances."""
+    return np.asarray(np.dot([zero, positive, negative], SEQUENCE_PROJECTORS.swapaxes(0, 1)))
+
+
+def list_phases(mask: int) -> list[int]:
+    return [phase for phase in range(3) if mask >> phase & 1]
+
+
+def build_phase_mask(phases: Iterable[int]) -> int:
+    return sum({1 << int(phase) for phase in phases})
+
+
+class Source(NamedTuple):
+    name: str
+    bus: str
+    base_voltage_v: float  # line to neutral
+    voltage_pu: float
+    impedance_ohm: ComplexArray  # (3, 3)
+    imbalance_pu: float = 0.0  # the most that a phase differs from a balanced supply
+
+
+class Branch(NamedTuple):
+    """A line, closed switch or transformer. Impedance and rating are on the `to_bus` side."""
+
+    name: str
+    from_bus: str
+    to_bus: str
+    impedance_ohm: ComplexArray  # (3, 3)
+    rating_a: float
+    phases: int = ALL_PHASES
+    turns_ratio: float | None = None  # of a transformer: `to_bus` over `from_bus` voltage
+    blocks_zero_sequence: bool = False
+
+
+class Load(NamedTuple):
+    """Consumed power, in total over `phases`. Generation is negative."""
+
+    name: str
+    bus: str
+    power_va: complex
+    phases: int = ALL_PHASES
+
+
+class Shunt(NamedTuple):
+    bus: str
+    admittance_s: complex  # of each phase to ground
+    phases: int = ALL_PHASES
+
+
+class Device(NamedTuple):
+    name: str
+    bus: str
+    kind: int
+    power_w: float
+    energy_wh: float = 0.0
+    phases: int = ALL_PHASES
+    home: str | None = None  # the name of its connection point, if the file says
+
+
+class Defect(NamedTuple):
+    """A reason to refuse the network, or to skip the cells that contain `buses`."""
+
+    cause: str
+    element: str
+    buses: tuple[str, ...]
+
+
+class ImportOptions(NamedTuple):
+    skip_invalid_cells: bool = False  # keep them as uncontrolled load instead of refusing
+    reduce_load_bound: bool = True  # if the network cannot carry the default bound
+    # Count a load too large for a home, and a device beyond its control range, as fixed power.
+    reserve_large_loads: bool = False
+    replaced_kinds: tuple[int, ...] = ()  # the kinds of home device to leave out
+
+
+class Findings:
+    """Element names, grouped by what there is to say about them."""
+
+    def __init__(self) -> None:
+        self.names_by_statement: dict[str, list[str]] = defaultdict(list)
+
+    def add(self, statement: str, *names: str) -> None:
+        self.names_by_statement[statement].extend(names)
+
+    def format_lines(self, max_name_count: int | None = None) -> list[str]:
+        return [
+            f"{statement}: {join_names(names, max_name_count)}" if names else statement
+            for statement, names in self.names_by_statement.items()
+        ]
+
+
+def join_names(names: Sequence[str], max_name_count: int | None) -> str:
+    shown = names[:max_name_count]
+    hidden_count = len(names) - len(shown)
+    return ", ".join(shown) + (f" and {hidden_count:,} more" if hidden_count else "")
+
+
+@dataclass
+class Network:
+    phase_count: int = 1
+    sources: list[Source] = field(default_factory=list)
+    branches: list[Branch] = field(default_factory=list)
+    loads: list[Load] = field(default_factory=list)  # connection points, where they are at LV
+    fixed_loads: list[Load] = field(default_factory=list)  # never connection points
+    shunts: list[Shunt] = field(default_factory=list)
+    devices: list[Device] = field(default_factory=list)
+    defects: list[Defect] = field(default_factory=list)
+    assumptions: Findings = field(default_factory=Findings)  # values that the file leaves open
+    warnings: Findings = field(default_factory=Findings)  # elements that get no envelope
+
+    def add_unmodelled(self, description: str, element: str, *buses: str) -> None:
+        self.defects.append(Defect(f"{description} is not modelled", element, buses))
+
+    def add_unmodelled_branch(
+        self, description: str, name: str, buses: tuple[str, str], turns_ratio: float | None = None
+    ) -> None:
+        """Record the defect, and keep the connection so that the buses below have a supply."""
+        self.add_unmodelled(description, name, *(buses if turns_ratio is None else buses[1:]))
+        impedance_ohm = build_phase_matrix(1e-6, 1e-6, 1e-6)
+        self.branches.append(Branch(name, *buses, impedance_ohm, np.inf, turns_ratio=turns_ratio))

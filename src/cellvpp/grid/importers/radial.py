@@ -1,0 +1,159 @@
+"""Tracing a network from its sources into trees, with the topology defects found on the way."""
+
+import math
+from collections import defaultdict
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from cellvpp.grid.importers.network import (
+    ALL_PHASES,
+    Branch,
+    ComplexArray,
+    Defect,
+    Network,
+    Source,
+    build_phase_mask,
+    join_names,
+    list_phases,
+)
+
+MAX_LOW_VOLTAGE_V: Final = 1100.0  # line to neutral
+_MAX_LOOP_NAME_COUNT: Final = 12
+
+
+class TracedBus(NamedTuple):
+    name: str
+    parent: int  # -1 at a source
+    branch: Branch  # from the parent to this bus
+    phases: int  # those with a supply
+    voltage_v: float  # line to neutral, with no load and the source at 1 pu
+    source: int  # index into `Network.sources`
+    cell_root: int  # the first bus of its cell; -1 above low voltage
+
+
+class RadialNetwork:
+    """The supplied buses in depth-first order. Buses joined with no impedance count as one."""
+
+    def __init__(self, network: Network) -> None:
+        self.buses: list[TracedBus] = []
+        self.defects: list[Defect] = []
+        self._index_by_name: dict[str, int] = {}
+        self._fused_into: dict[str, str] = {}
+        self._outgoing: dict[str, dict[str, list[Branch]]] = defaultdict(lambda: defaultdict(list))
+        self._connect_branches(network)
+        for source_index, source in enumerate(network.sources):
+            if (bus := self.find_bus(source.bus)) is None:
+                self._trace_source(source_index, source)
+            else:
+                names = f"{network.sources[self.buses[bus].source].name} and {source.name}"
+                self.defects.append(Defect("two sources supply one network (a mesh)", names, ()))
+
+    def find_bus(self, name: str) -> int | None:
+        """Return the index of a bus, or None if it has no supply."""
+        return self._index_by_name.get(self._resolve_name(name))
+
+    def get_bus(self, name: str) -> int:
+        """Return the index of a supplied bus."""
+        return self._index_by_name[self._resolve_name(name)]
+
+    def find_cell_root(self, name: str) -> int | None:
+        """Return `cell_root` of a bus, or None if it has no supply."""
+        bus = self.find_bus(name)
+        return None if bus is None else self.buses[bus].cell_root
+
+    def _resolve_name(self, name: str) -> str:
+        while name in self._fused_into:
+            name = self._fused_into[name]
+        return name
+
+    def _connect_branches(self, network: Network) -> None:
+        branches = []
+        for branch in network.branches:
+            start, end = self._resolve_name(branch.from_bus), self._resolve_name(branch.to_bus)
+            if branch.turns_ratio is not None or branch.impedance_ohm.any():
+                branches.append(branch)
+            elif start != end:
+                self._fused_into[end] = start
+        for branch in branches:
+            start, end = self._resolve_name(branch.from_bus), self._resolve_name(branch.to_bus)
+            if start == end:
+                network.assumptions.add("both ends on one bus, so left out", branch.name)
+                continue
+            self._outgoing[start][end].append(branch)
+            self._outgoing[end][start].append(_reverse_branch(branch))
+
+    def _trace_source(self, source_index: int, source: Source) -> None:
+        name = self._resolve_name(source.bus)
+        supply = Branch(source.name, name, name, source.impedance_ohm, math.inf)
+        origin = TracedBus(name, -1, supply, ALL_PHASES, source.base_voltage_v, source_index, -1)
+        pending = [(-1, name, [supply])]
+        while pending:
+            parent, name, parallel = pending.pop()
+            if name in self._index_by_name:
+                self._report_loop(parallel[0], parent, self._index_by_name[name])
+                continue
+            index = self._index_by_name[name] = len(self.buses)
+            above = self.buses[parent] if parent >= 0 else origin
+            branch = self._merge_parallel(parallel)
+            voltage_v = above.voltage_v * (branch.turns_ratio or 1.0)
+            starts_cell = above.cell_root < 0 and voltage_v <= MAX_LOW_VOLTAGE_V
+            cell_root = index if starts_cell else above.cell_root
+            phases = above.phases & branch.phases
+            self.buses.append(
+                TracedBus(name, parent, branch, phases, voltage_v, source_index, cell_root)
+            )
+            pending.extend(
+                (index, neighbour, branches)
+                for neighbour, branches in reversed(self._outgoing[name].items())
+                if neighbour not in self._index_by_name
+            )
+
+    def _report_loop(self, closing_branch: Branch, first: int, second: int) -> None:
+        names = [closing_branch.name]
+        buses = []
+        while first != second:
+            first, second = sorted((first, second))
+            names.append(self.buses[second].branch.name)
+            buses.append(self.buses[second].name)
+            second = self.buses[second].parent
+        loop = f"({join_names(names, _MAX_LOOP_NAME_COUNT)})"
+        cause = "the network is meshed; open one branch of each loop"
+        self.defects.append(Defect(cause, loop, (*buses, self.buses[first].name)))
+
+    def _merge_parallel(self, branches: list[Branch]) -> Branch:
+        """Return the equivalent branch, rated for the current at which one part is full."""
+        first = branches[0]
+        if len(branches) == 1:
+            return first
+        name = " + ".join(branch.name for branch in branches)
+        ratios = [branch.turns_ratio or 1.0 for branch in branches]
+        if not math.isclose(min(ratios), max(ratios), rel_tol=1e-6):
+            cause = "parallel branches with different voltage ratios are not modelled"
+            self.defects.append(Defect(cause, name, (first.to_bus,)))
+        phases = build_phase_mask(p for branch in branches for p in list_phases(branch.phases))
+        admittances = [_invert_phases(branch.impedance_ohm, branch.phases) for branch in branches]
+        impedance_ohm = _invert_phases(np.sum(admittances, axis=0), phases)
+        shares = [np.abs(np.diag(admittance @ impedance_ohm)).max() for admittance in admittances]
+        rating_a = min(part.rating_a / share for part, share in zip(branches, shares, strict=True))
+        return first._replace(
+            name=name, impedance_ohm=impedance_ohm, rating_a=rating_a, phases=phases
+        )
+
+
+def _reverse_branch(branch: Branch) -> Branch:
+    reverse = branch._replace(from_bus=branch.to_bus, to_bus=branch.from_bus)
+    if (ratio := branch.turns_ratio) is None:
+        return reverse
+    return reverse._replace(
+        impedance_ohm=branch.impedance_ohm / ratio**2,
+        rating_a=branch.rating_a * ratio,
+        turns_ratio=1 / ratio,
+    )
+
+
+def _invert_phases(matrix: ComplexArray, phases: int) -> ComplexArray:
+    block = np.ix_(list_phases(phases), list_phases(phases))
+    inverse = np.zeros((3, 3), np.complex128)
+    inverse[block] = np.linalg.pinv(matrix[block])
+    return inverse

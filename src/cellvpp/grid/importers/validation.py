@@ -1,0 +1,123 @@
+"""Validation of an imported network. It lists every defect, by element name, in one error."""
+
+import cmath
+import math
+from collections.abc import Iterator
+from typing import Final
+
+import numpy as np
+
+from cellvpp.errors import InputError
+from cellvpp.grid.importers.network import Branch, Defect, Device, Findings, Load, Network
+from cellvpp.grid.importers.radial import RadialNetwork
+
+# A cell whose no-load voltage is further than this from nominal has another nominal voltage.
+_MAX_NOMINAL_DEVIATION_PU: Final = 0.15
+
+SKIP_HINT: Final = (
+    "To continue without the affected cells, use --skip-invalid-cells "
+    "(grid.skip_invalid_cells in a scenario)."
+)
+
+
+def validate_network(
+    network: Network, nominal_voltage_v: float, skip_invalid_cells: bool
+) -> tuple[RadialNetwork, set[int]]:
+    """Return the traced network and the root buses of the cells to skip, or raise `InputError`."""
+    defects = [*network.defects, *_find_invalid_values(network), *_find_invalid_powers(network)]
+    network.branches = [_replace_invalid_values(branch) for branch in network.branches]
+    radial = RadialNetwork(network)
+    defects += [
+        *radial.defects,
+        *_find_unsupplied_elements(network, radial),
+        *_find_voltage_level_defects(radial, nominal_voltage_v),
+    ]
+    cell_roots = {radial.find_cell_root(bus) for defect in defects for bus in defect.buses}
+    is_skippable = -1 not in cell_roots and all(defect.buses for defect in defects)
+    if defects and not (is_skippable and skip_invalid_cells):
+        findings = Findings()
+        for cause, element in dict.fromkeys(defect[:2] for defect in defects):
+            findings.add(cause, element)
+        lines = [f"- {line}" for line in findings.format_lines()]
+        raise InputError("\n".join(["invalid network:", *lines] + [SKIP_HINT] * is_skippable))
+    for defect in defects:
+        network.warnings.add(f"skipped, {defect.cause}", defect.element)
+    return radial, {root for root in cell_roots if root is not None}
+
+
+def _has_valid_values(branch: Branch) -> bool:
+    return bool(
+        np.isfinite(branch.impedance_ohm).all()
+        and branch.impedance_ohm.real.diagonal().min() >= -1e-9
+        and branch.rating_a > 0
+        and (branch.turns_ratio is None or 0 < branch.turns_ratio < math.inf)
+    )
+
+
+def _replace_invalid_values(branch: Branch) -> Branch:
+    """Keep the connection of an invalid branch, so that tracing finds the remaining defects."""
+    if _has_valid_values(branch):
+        return branch
+    ratio = branch.turns_ratio
+    return branch._replace(
+        impedance_ohm=np.eye(3, dtype=np.complex128),
+        rating_a=math.inf,
+        turns_ratio=ratio if ratio and 0 < ratio < math.inf else None,
+    )
+
+
+def _find_invalid_values(network: Network) -> Iterator[Defect]:
+    if not network.sources:
+        yield Defect("missing element", "a voltage source", ())
+    if not network.loads:
+        yield Defect("missing element", "a load", ())
+    for source in network.sources:
+        is_finite = np.isfinite(source.impedance_ohm).all()
+        if not (is_finite and source.base_voltage_v > 0 and 0.8 <= source.voltage_pu <= 1.2):
+            cause = "a source needs a base voltage, a finite impedance and 0.8 to 1.2 pu"
+            yield Defect(cause, source.name, ())
+    for branch in network.branches:
+        if not _has_valid_values(branch):
+            cause = "a branch needs a finite impedance, resistance >= 0, rating > 0 and ratio > 0"
+            yield Defect(cause, branch.name, (branch.to_bus,))
+
+
+def _find_invalid_powers(network: Network) -> Iterator[Defect]:
+    for load in (*network.loads, *network.fixed_loads):
+        if not cmath.isfinite(load.power_va):
+            yield Defect("power is not finite", load.name, ())
+    for shunt in network.shunts:
+        if not cmath.isfinite(shunt.admittance_s):
+            yield Defect("shunt admittance is not finite at bus", shunt.bus, ())
+    for device in network.devices:
+        if not (0 <= device.power_w < math.inf and 0 <= device.energy_wh < math.inf):
+            yield Defect("device size is negative or not finite", device.name, ())
+
+
+def _find_unsupplied_elements(network: Network, radial: RadialNetwork) -> Iterator[Defect]:
+    elements: list[Load | Device] = [*network.loads, *network.fixed_loads, *network.devices]
+    for element in elements:
+        bus = radial.find_bus(element.bus)
+        name = f"{element.name} (bus {element.bus})"
+        if bus is None:
+            yield Defect("no supply", name, (element.bus,))
+        elif element.phases & ~radial.buses[bus].phases:
+            yield Defect("no supply on a connected phase", name, (element.bus,))
+
+
+def _find_voltage_level_defects(
+    radial: RadialNetwork, nominal_voltage_v: float
+) -> Iterator[Defect]:
+    has_cells = any(bus.cell_root >= 0 for bus in radial.buses)
+    for index, bus in enumerate(radial.buses):
+        if bus.cell_root not in (-1, index) and bus.branch.turns_ratio is not None:
+            cause = "a transformer supplied from low voltage is not modelled"
+            yield Defect(cause, bus.branch.name, (bus.name,))
+        starts_cell = bus.cell_root == index if has_cells else bus.parent < 0
+        if starts_cell and abs(bus.voltage_v / nominal_voltage_v - 1) > _MAX_NOMINAL_DEVIATION_PU:
+            cause = (
+                f"the supply is {bus.voltage_v:,.0f} V line to neutral, far from the nominal "
+                f"{nominal_voltage_v:g} V; for a low-voltage network set --nominal-voltage-v "
+                "(planning.nominal_voltage_v in a scenario)"
+            )
+            yield Defect(cause, bus.branch.name, (bus.name,))
