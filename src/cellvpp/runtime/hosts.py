@@ -74,7 +74,8 @@ class HostsFile(Table, frozen=True):
 def import_network(spec: ClusterSpec) -> Iterator[ClusterSpec]:
     """Prepare the grid in a temporary directory, so that a later error leaves no file behind."""
     with tempfile.TemporaryDirectory() as directory:
-        yield replace(spec, grid=prepare_grid(spec.grid, spec.planning, Path(directory)))
+        grid, planning = prepare_grid(spec.grid, spec.planning, Path(directory))
+        yield replace(spec, grid=grid, planning=planning)
 
 
 def list_nodes(hosts: Sequence[Host], first_id: int = 0) -> tuple[NodeConfig, ...]:
