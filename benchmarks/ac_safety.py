@@ -20,7 +20,7 @@ from cellvpp.envelopes.study import DEFAULT_PLANNING, study_network
 from cellvpp.errors import InputError
 
 HEADER = """\
-| network | policy | thermal limits | export kW | import kW | min pu | max pu | max loading | of LP |
+| network | policy | thermal | export kW | import kW | min pu | max pu | max loading | of LP |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |"""
 
 
