@@ -14,16 +14,13 @@ from cellvpp.envelopes.network import PHASE_SHARE, Network, build_network, get_c
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.problem import create_scratch
 from cellvpp.envelopes.violations import UnsafeNetworkError, list_violations
-from cellvpp.grid.model import FIXED_LOAD_VAR, FIXED_LOAD_W, FIXED_ROW_COUNT, Grid
+from cellvpp.grid.model import FIXED_LOAD_VAR, FIXED_LOAD_W, FIXED_ROW_COUNT, Grid, Homes
 
 
 def build_models(grid: Grid, planning: Planning) -> tuple[FeederModel, CellModel]:
     """Build both models. Raise `UnsafeNetworkError` if `grid` is unsafe with no device power."""
-    homes = grid.homes
-    installed_w = homes.battery_w + np.stack([homes.solar_w, homes.ev_charger_w])
-    arrays = _assemble_arrays(grid, planning, installed_w)
-    arrays = _reserve_defaults(grid, planning, *arrays, arrays[1].default_limits_w)
-    defaults_w = _compute_defaults(planning, *arrays, installed_w)
+    arrays = assemble_arrays(grid, planning)
+    defaults_w = _compute_defaults(planning, *arrays, compute_installed_w(grid.homes))
     feeder_arrays, cell_arrays = _reserve_defaults(grid, planning, *arrays, defaults_w)
     return FeederModel(feeder_arrays, planning), CellModel(cell_arrays, planning)
 
@@ -77,10 +74,13 @@ def _reserve_defaults(
     return feeder_arrays, cell_arrays
 
 
-def _assemble_arrays(
-    grid: Grid, planning: Planning, installed_w: Int32Array
-) -> tuple[FeederArrays, CellArrays]:
-    """Build the arrays of both models, with every default at zero."""
+def compute_installed_w(homes: Homes) -> Int32Array:
+    """Return the most that each home's devices can export and import, of shape (2, homes)."""
+    return homes.battery_w + np.stack([homes.solar_w, homes.ev_charger_w])
+
+
+def assemble_arrays(grid: Grid, planning: Planning) -> tuple[FeederArrays, CellArrays]:
+    """Build the arrays of both models with every default at zero, or raise `UnsafeNetworkError`."""
     source_pu = _get_source_band_pu(grid, planning) * grid.mv.voltage_ratio
     terminal_pu = np.repeat(source_pu, np.diff(grid.mv.connection_start), axis=1)
     ratio = grid.lv.voltage_ratio.astype(np.float64)
@@ -89,7 +89,9 @@ def _assemble_arrays(
     limits_w = np.zeros((2, grid.home_count), np.int32)
     cell_arrays = CellArrays(lv, *create_scratch(lv), ratio**2, limits_w, grants, grants[:2])
     if grid.lv.resistance_pu.shape[1] > 1:
-        calibrate_unbalance(grid.lv, planning, cell_arrays, terminal_pu, installed_w)
+        calibrate_unbalance(
+            grid.lv, planning, cell_arrays, terminal_pu, compute_installed_w(grid.homes)
+        )
     mv = _build_mv_network(grid, planning, lv, source_pu, terminal_pu * ratio)
     feeder_arrays = FeederArrays(
         mv,
@@ -99,7 +101,7 @@ def _assemble_arrays(
         root_rating_va=grid.mv.rating_va[grid.mv.bus_start[:-1]].astype(np.float64),
         default_root_va=np.zeros((2, grid.feeder_count)),
     )
-    return feeder_arrays, cell_arrays
+    return _reserve_defaults(grid, planning, feeder_arrays, cell_arrays, limits_w)
 
 
 def _get_source_band_pu(grid: Grid, planning: Planning) -> Float64Array:

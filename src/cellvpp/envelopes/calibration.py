@@ -1,2 +1,133 @@
-def calibrate_unbalance(forest, planning, arrays, terminal_pu, installed_w):
-    arrays.network.unbalance_margin[:] = 0.5
+"""Computes each three-phase cell's margin for the nonlinear coupling of its phases.
+
+The margin is a factor times the squared excursion of the voltage phasor, so it is monotone and
+grows with the loading as the error does. The factor depends on the cell. It is fitted to AC worst
+corners of boxes of very different shapes, each as large as the model admits.
+"""
+
+from collections.abc import Iterator
+from typing import Final, get_args
+
+import msgspec
+import numpy as np
+
+from cellvpp.arrays import Float64Array, Int32Array
+from cellvpp.envelopes.cell_kernels import CellArrays
+from cellvpp.envelopes.corners import CornerSearch
+from cellvpp.envelopes.extremes import compute_extremes
+from cellvpp.envelopes.grants import BAND, BAND_UNIT_PU, Demand
+from cellvpp.envelopes.hierarchy import CellModel
+from cellvpp.envelopes.network import EXCURSION
+from cellvpp.envelopes.planning import Planning, Policy
+from cellvpp.errors import InputError
+from cellvpp.grid.model import Forest
+
+_INITIAL_FACTOR: Final = 0.25
+_SAFETY_FACTOR: Final = 1.2  # over the highest factor that any box needs
+_MIN_SAFETY_FACTOR: Final = 1.1
+_MAX_ROUND_COUNT: Final = 12
+_CORNERS_PER_PHASE: Final = 2
+
+
+def calibrate_unbalance(
+    forest: Forest,
+    planning: Planning,
+    arrays: CellArrays,
+    terminal_pu: Float64Array,
+    installed_w: Int32Array,
+) -> None:
+    """Set `arrays.network.unbalance_margin`, and lower any rating that a corner exceeds.
+
+    `terminal_pu`, of shape (2, cells), is each cell's voltage band with no flow on its feeder.
+    """
+    calibration = _Calibration(forest, planning, arrays, terminal_pu, installed_w)
+    for cell in range(terminal_pu.shape[1]):
+        calibration.fit_margin(cell)
+
+
+class _Calibration:
+    def __init__(
+        self,
+        forest: Forest,
+        planning: Planning,
+        arrays: CellArrays,
+        terminal_pu: Float64Array,
+        installed_w: Int32Array,
+    ) -> None:
+        self._forest, self._planning, self._network = forest, planning, arrays.network
+        self._models = {
+            policy: CellModel(arrays, msgspec.structs.replace(planning, policy=policy))
+            for policy in get_args(Policy)
+        }
+        self._no_load_pu = terminal_pu * forest.voltage_ratio
+        self._installed_w = installed_w
+        self._request_w = np.zeros_like(installed_w)
+        self._limits_w = np.zeros_like(installed_w)
+        self._grants = np.full_like(arrays.default_grants, np.iinfo(np.int32).max)
+        self._grants[BAND:] = terminal_pu * [[-1], [1]] / BAND_UNIT_PU
+
+    def fit_margin(self, cell: int) -> None:
+        """Iterate, because the boxes depend on the margin. After one round it can only grow."""
+        search = CornerSearch(self._forest, cell, self._planning)
+        margin = self._network.unbalance_margin[cell]
+        buses = slice(*self._network.bus_start[cell : cell + 2])
+        margin[:] = _INITIAL_FACTOR
+        for round_index in range(_MAX_ROUND_COUNT):
+            results = [self._measure_box(search, cell, box) for box in self._allocate_boxes(cell)]
+            required, current_va = (np.max(values, axis=0) for values in zip(*results, strict=True))
+            rating_va = self._forest.rating_va[buses] if self._planning.thermal_limits else np.inf
+            loading = current_va / rating_va
+            if (
+                round_index
+                and (_MIN_SAFETY_FACTOR * required <= margin).all()
+                and loading.max() <= 1
+            ):
+                return
+            proposed = np.minimum(_SAFETY_FACTOR * required, 4 * margin + _INITIAL_FACTOR)
+            margin[:] = np.maximum(proposed, margin if round_index else 0.0)
+            self._network.branches["rating_va"][buses] /= np.where(loading > 1, 1.005 * loading, 1)
+        raise InputError(
+            f"cell {cell} has no AC-safe margin after {_MAX_ROUND_COUNT} rounds of calibration; "
+            "check its impedances and the planning bounds"
+        )
+
+    def _allocate_boxes(self, cell: int) -> Iterator[Int32Array]:
+        """Yield limits for full requests under each policy, then for one-sided requests."""
+        homes = slice(*self._network.connection_start[cell : cell + 2])
+        phases = self._forest.connection_phases[homes]
+        shapes = [(policy, np.ones((2, 1))) for policy in self._models]
+        for policy in ("proportional", "max-total"):
+            shapes += [(policy, side[:, None]) for side in np.eye(2)]
+        for mask in range(1, 7):
+            exports = phases & mask > 0
+            shapes.append(("proportional", np.stack([exports, ~exports]).astype(np.float64)))
+        demand = Demand(self._request_w, self._request_w)
+        for policy, shape in shapes:
+            self._request_w[:, homes] = self._installed_w[:, homes] * shape
+            cells = np.array([cell], np.int32)
+            self._models[policy].allocate(demand, self._grants, cells, self._limits_w)
+            yield self._limits_w
+
+    def _measure_box(
+        self, search: CornerSearch, cell: int, limits_w: Int32Array
+    ) -> tuple[Float64Array, Float64Array]:
+        """Return the factors that the most loaded buses need, and each branch's highest current."""
+        network, no_load_pu = self._network, self._no_load_pu[:, cell]
+        box_w = limits_w[:, slice(*network.connection_start[cell : cell + 2])]
+        is_leaf = network.branches["is_leaf"][slice(*network.bus_start[cell : cell + 2])]
+        deviation = compute_extremes(network, cell, limits_w, no_load_pu).deviation
+        required, max_current_va = np.zeros(2), np.zeros(len(is_leaf))
+        squared_excursion = deviation[EXCURSION] ** 2
+        for direction, phase in np.ndindex(2, 3):
+            bound = (
+                deviation[direction] - network.unbalance_margin[cell, direction] * squared_excursion
+            )
+            for bus in np.argsort(-deviation[direction, :, phase] * is_leaf)[:_CORNERS_PER_PHASE]:
+                actual, current_va = search.find_worst_corner(
+                    box_w, no_load_pu[direction], direction, bus, phase
+                )
+                factor = (actual - bound[bus, phase]) / (squared_excursion[bus, phase] + 1e-6)
+                required[direction] = max(required[direction], factor)
+                max_current_va = np.maximum(max_current_va, current_va)
+        # Load that overloads a branch by itself is refused later, by the branch's name.
+        return required, max_current_va * box_w.any()

@@ -11,7 +11,7 @@ ComplexArray = NDArray[np.complex128]
 
 
 def compute_sensitivity_row(network: Network, tree: int, bus: int) -> ComplexArray:
-    """Return the rise of each phase's voltage at `bus`, in per unit at 1 pu, shape (P, connections).
+    """Return the rise of each phase's voltage at `bus`, in per unit, of shape (P, connections).
 
     The real part is per watt that a connection of `tree` exports, and the imaginary part per var.
     """
