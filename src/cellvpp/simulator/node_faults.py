@@ -1,0 +1,47 @@
+"""Cuts the link between cells and their feeders, on live and virtual nodes alike.
+
+The two heads often share a node, where their messages never reach the transport. So the filter
+sits in each head's context.
+"""
+
+from collections.abc import Iterable
+
+import numpy as np
+from msgspec.structs import replace
+
+from cellvpp.control.context import HeadContext
+from cellvpp.control.messages import Call, RoleMessage
+from cellvpp.control.node import Roles
+from cellvpp.control.topology import DISPATCHER_GROUP, Topology
+from cellvpp.simulator.field_events import CutCells, select_cells
+
+
+class FeederLinkFilter:
+    """Removes the cut cells from every message between a cell head and a feeder head."""
+
+    def __init__(self, seed: int) -> None:
+        self._seed = seed
+        self._cuts: list[CutCells] = []
+
+    def set_cuts(self, cuts: Iterable[CutCells]) -> None:
+        self._cuts = list(cuts)
+
+    def wrap_roles(self, roles: Roles) -> Roles:
+        return roles._replace(
+            feeder=lambda context, state, model: roles.feeder(self._attach(context), state, model),
+            cell=lambda context, state, model: roles.cell(self._attach(context), state, model),
+        )
+
+    def _attach(self, context: HeadContext) -> HeadContext:
+        send = context.send_to_head
+        context.send_to_head = lambda message: send(self._filter_message(message, context.topology))
+        return context
+
+    def _filter_message(
+        self, message: RoleMessage | Call, topology: Topology
+    ) -> RoleMessage | Call:
+        if not self._cuts or isinstance(message, Call) or message.group == DISPATCHER_GROUP:
+            return message
+        cut_cells = [select_cells(cut, topology.layout, self._seed) for cut in self._cuts]
+        is_cut = np.isin(topology.get_shard(message.group).cells, np.concatenate(cut_cells))
+        return replace(message, present=message.present & ~is_cut)

@@ -1,0 +1,213 @@
+"""A whole cluster and its fleet in one thread, for scenarios, seeds and scripted tests.
+
+cluster = VirtualCluster(Scenario(grid=GridSpec(homes=24, cells=4, feeders=2)))
+cluster.wait_until_ready()
+cluster.kill_node(cluster.find_head_node(DISPATCHER_GROUP))
+report = cluster.post_target(export_change_mw=-0.01)
+"""
+
+import dataclasses
+import itertools
+from collections.abc import Callable
+from datetime import UTC, datetime, timedelta
+from typing import Final, TypeVar
+
+import msgspec
+
+from cellvpp.consensus.timing import ConsensusTiming
+from cellvpp.control.node import PRODUCTION_ROLES, Roles
+from cellvpp.control.placement import place_groups
+from cellvpp.control.replica import Head
+from cellvpp.control.requests import GetCapacity, PostTarget, Refusal, Request, Response
+from cellvpp.control.settings import NodeInfo, NodeSettings
+from cellvpp.control.topology import GatewayRange, Topology, choose_shard_count
+from cellvpp.control.views import Capacity, Report, Status, View
+from cellvpp.grid.source import open_grid
+from cellvpp.simulator.fleet.fleet import Fleet
+from cellvpp.simulator.fleet.settings import FleetSettings
+from cellvpp.simulator.node_faults import FeederLinkFilter
+from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.virtual.environment import Environment
+from cellvpp.simulator.virtual.event_loop import DriftingClock
+from cellvpp.simulator.virtual.network import GATEWAY, LATENCY_S, Packet
+from cellvpp.simulator.virtual.node import NodeProcess, VirtualNode
+from cellvpp.simulator.virtual.process import FleetProcess
+
+_View = TypeVar("_View", bound=View)
+
+_WAIT_TIMEOUT_S: Final = 120.0
+_READY_POLL_S: Final = 0.25
+_START_DATE: Final = datetime(2000, 1, 1, tzinfo=UTC)
+
+
+class VirtualCluster:
+    """Starts every node and the fleet. The fleet plays the field events; see `FaultPlayer`."""
+
+    def __init__(
+        self,
+        scenario: Scenario,
+        roles: Roles = PRODUCTION_ROLES,
+        consensus_timing: ConsensusTiming | None = None,
+        physics_step_s: float = FleetSettings.physics_step_s,
+        shard_count: int | None = None,
+    ) -> None:
+        self.scenario = scenario
+        self.settings = _create_settings(
+            scenario, consensus_timing or ConsensusTiming(), shard_count
+        )
+        self.topology = self.settings.topology
+        self.environment = environment = Environment(scenario.seed, self._deliver_packet)
+        self.loop, self.network = environment.loop, environment.network
+        self.feeder_links = FeederLinkFilter(scenario.seed)
+        roles = self.feeder_links.wrap_roles(roles)
+        self.nodes = [
+            VirtualNode(environment, dataclasses.replace(self.settings, node_id=node.id), roles)
+            for node in self.settings.nodes
+        ]
+        fleet_settings = FleetSettings(
+            boot_id=1,
+            grid_source=self.settings.grid_source,
+            shards=self.topology.shards,
+            planning=scenario.planning,
+            timing=scenario.timing,
+            seed=scenario.seed,
+            start_time_s=scenario.start_time_s,
+            events=scenario.field_events,
+            interval_s=scenario.desk.interval_s,
+            duration_s=scenario.duration_s,
+            physics_step_s=physics_step_s,
+        )
+        true_clock = DriftingClock(self.loop, 0.0, 1.0)
+        self.fleet = FleetProcess(environment, GATEWAY, Fleet(fleet_settings, 0.0), true_clock)
+        self.origin_s = 0.0  # of the scenario, once it has started
+        self._request_numbers = itertools.count(1)
+        for node in self.nodes:
+            node.start()
+
+    def run_for(self, duration_s: float) -> None:
+        self.loop.run_until(self.loop.now_s + duration_s)
+
+    def wait_until(self, is_done: Callable[[], object], timeout_s: float = _WAIT_TIMEOUT_S) -> None:
+        """Run until the first step after which `is_done()` is true."""
+        if not self.loop.run_until(self.loop.now_s + timeout_s, is_done):
+            raise TimeoutError(f"the condition stayed false for {timeout_s:g} virtual seconds")
+
+    def wait_until_ready(self) -> None:
+        """Run until the dispatcher knows that every home holds a lease."""
+        deadline_s = self.loop.now_s + _WAIT_TIMEOUT_S
+        while self.loop.now_s < deadline_s:
+            capacity = self.send_request(GetCapacity(), Capacity)
+            if isinstance(capacity, Capacity) and capacity.leased_home_count == capacity.home_count:
+                return
+            self.run_for(_READY_POLL_S)
+        raise TimeoutError(f"the cluster was not ready in {_WAIT_TIMEOUT_S:g} virtual seconds")
+
+    def start_scenario(self) -> None:
+        """Make the present the time of the first dispatch, and start the field events."""
+        self.origin_s = self.loop.now_s
+        self.fleet.run_step(self.fleet.machine.start_scenario)
+        for node in self.nodes:
+            node.back_up_disk()
+
+    def submit_request(
+        self, node_id: int, request: Request, respond: Callable[[Response], None]
+    ) -> None:
+        """Hand `request` to a node. A node that is down refuses it, and a killed one never answers."""
+        if process := self.nodes[node_id].process:
+            process.submit_request(
+                request, lambda response: self.loop.call_later(0, respond, response)
+            )
+        else:
+            self.loop.call_later(0, respond, Refusal("unavailable", f"node {node_id} is down"))
+
+    def send_request(
+        self, request: Request, view_type: type[_View], node_id: int | None = None
+    ) -> _View | Refusal:
+        """Run until `node_id`, by default the first running node, has answered `request`."""
+        responses: list[Response] = []
+        if node_id is None:
+            node_id = self.list_running_processes()[0].machine.settings.node_id
+        self.submit_request(node_id, request, responses.append)
+        self.wait_until(lambda: responses)
+        (response,) = responses
+        return (
+            response
+            if isinstance(response, Refusal)
+            else msgspec.json.decode(response, type=view_type)
+        )
+
+    def create_target(self, export_change_mw: float, client_id: str = "desk") -> PostTarget:
+        number = next(self._request_numbers)
+        solar_time_s = self.scenario.start_time_s + self.loop.now_s - self.origin_s
+        return PostTarget(
+            f"{client_id}-{number}",
+            _START_DATE + timedelta(seconds=solar_time_s),
+            export_change_mw,
+            client_id=client_id,
+            client_sequence=number,
+        )
+
+    def post_target(self, export_change_mw: float, node_id: int | None = None) -> Report | Refusal:
+        return self.send_request(self.create_target(export_change_mw), Report, node_id)
+
+    def kill_node(self, node_id: int, discard_unsynced: bool = True) -> None:
+        """Cut a node's power, or else only kill its process, which closes its connections."""
+        self.nodes[node_id].kill(discard_unsynced)
+        for peer in () if discard_unsynced else self.list_running_processes():
+            self.loop.call_later(
+                2 * LATENCY_S, peer.run_step, peer.machine.report_disconnect, node_id
+            )
+
+    def list_running_processes(self) -> list[NodeProcess]:
+        return [node.process for node in self.nodes if node.process and node.process.is_running]
+
+    def list_heads(self, group: int) -> list[Head]:
+        """Return every head of `group` by rising epoch, deposed and paused ones included."""
+        heads = (node.process.machine.get_head(group) for node in self.nodes if node.process)
+        return sorted(filter(None, heads), key=lambda head: head.context.epoch)
+
+    def find_head_node(self, group: int) -> int:
+        """Run until `group` has a head, and return the node of the newest."""
+        self.wait_until(lambda: self.list_heads(group))
+        return self.list_heads(group)[-1].context.settings.node_id
+
+    def get_status(self) -> Status:
+        for process in self.list_running_processes():
+            return process.machine.get_status(process.clock.read_s())
+        return Status(node=0, dispatcher_head=None, nodes=[], groups=[])
+
+    def _deliver_packet(self, packet: Packet) -> None:
+        if packet.destination == GATEWAY:
+            self.fleet.receive_packet(packet)
+        elif process := self.nodes[packet.destination].process:
+            process.receive_packet(packet)
+
+
+def _create_settings(
+    scenario: Scenario, consensus_timing: ConsensusTiming, shard_count: int | None
+) -> NodeSettings:
+    """Return the settings that all nodes share, with placeholders for the identity."""
+    table, source = scenario.cluster, open_grid(scenario.grid)
+    node_count = table.nodes or max(table.replicas, table.sites)
+    scenario.check_events(source.layout, node_count)
+    nodes = [
+        NodeInfo(index, f"site-{index * table.sites // node_count}", f"host-{index}", url="")
+        for index in range(node_count)
+    ]
+    topology = Topology(
+        source.layout,
+        shard_count or choose_shard_count(source.layout, node_count, table.cells_per_group),
+        [GatewayRange(0, 0, len(source.layout.device_counts))],
+    )
+    return NodeSettings(
+        node_id=0,
+        boot_id=0,
+        pid=0,
+        nodes=nodes,
+        placement=place_groups(topology.shards, nodes, table.replicas, table.separate_heads),
+        topology=topology,
+        grid_source=source,
+        planning=scenario.planning,
+        timing=scenario.timing,
+        consensus_timing=consensus_timing,
+    )

@@ -1,0 +1,84 @@
+"""A desk client in virtual time, which hedges and retries as the Python client does."""
+
+from collections.abc import Callable
+from functools import partial
+from typing import Final
+
+import msgspec
+
+from cellvpp.api.failover import RETRY_DELAY_S
+from cellvpp.audit.run_records import DeskRecord
+from cellvpp.control.requests import Refusal, Request, Response
+from cellvpp.control.views import Report
+from cellvpp.simulator.virtual.cluster import VirtualCluster
+
+HEDGE_DELAY_S: Final = 0.15
+TIMEOUT_S: Final = 4.0
+
+
+def send_hedged_request(
+    cluster: VirtualCluster, request: Request, respond: Callable[[Response], None]
+) -> None:
+    """Try one more node every `HEDGE_DELAY_S`, and call `respond` once, by `TIMEOUT_S`."""
+    loop, node_count = cluster.loop, len(cluster.nodes)
+    is_answered = False
+
+    def finish(response: Response) -> None:
+        nonlocal is_answered
+        if not is_answered:
+            is_answered = True
+            respond(response)
+
+    def start_attempt(node_id: int) -> None:
+        if not is_answered:
+            cluster.submit_request(node_id, request, partial(handle_response, node_id))
+
+    def handle_response(node_id: int, response: Response) -> None:
+        if isinstance(response, Refusal) and response.reason not in ("conflict", "not_found"):
+            loop.call_later(RETRY_DELAY_S, start_attempt, node_id)
+        else:
+            finish(response)
+
+    first_node = cluster.environment.rng.randrange(node_count)
+    for offset in range(node_count):
+        loop.call_later(offset * HEDGE_DELAY_S, start_attempt, (first_node + offset) % node_count)
+    loop.call_later(
+        TIMEOUT_S, finish, Refusal("outcome_unknown", f"no result within {TIMEOUT_S:g} s")
+    )
+
+
+class VirtualDesk:
+    """Each of `observers` gets the record of every post as it completes."""
+
+    def __init__(self, cluster: VirtualCluster, client_id: str = "desk") -> None:
+        self._cluster = cluster
+        self._client_id = client_id
+        self.requests: list[Request] = []
+        self.records: list[DeskRecord] = []
+        self.observers: list[Callable[[DeskRecord], None]] = [self.records.append]
+        self.is_silent = False
+
+    def schedule_targets(self) -> None:
+        cluster = self._cluster
+        for index, target in enumerate(cluster.scenario.list_dispatch_targets()):
+            due_s = cluster.origin_s + target.at_s
+            cluster.loop.call_at(due_s, self.post_target, index, target.export_change_mw)
+
+    def post_target(self, index: int, target_mw: float) -> None:
+        respond = partial(self._record_response, index, self._cluster.loop.now_s, target_mw)
+        if self.is_silent:
+            respond(Refusal("unavailable", "the desk is silent"))
+            return
+        self.requests.append(self._cluster.create_target(target_mw, self._client_id))
+        send_hedged_request(self._cluster, self.requests[-1], respond)
+
+    def _record_response(
+        self, index: int, scheduled_s: float, target_mw: float, response: Response
+    ) -> None:
+        post = (index, scheduled_s, self._cluster.loop.now_s, target_mw)
+        if isinstance(response, Refusal):
+            record = DeskRecord(*post, error=f"{response.reason}: {response.message}")
+        else:
+            record = DeskRecord(*post, report=msgspec.json.decode(response, type=Report))
+        for observe in self.observers:
+            observe(record)

@@ -1,0 +1,74 @@
+"""A seeded network that can lose, delay, duplicate and reorder every message."""
+
+import random
+from collections import Counter
+from collections.abc import Callable
+from typing import Any, Final, NamedTuple
+
+GATEWAY: Final = -1  # the fleet's address; a node's address is its id
+LATENCY_S: Final = 0.0002
+
+
+class Packet(NamedTuple):
+    source: int
+    destination: int
+    message: Any  # a `NodeMessage`, `HeadFrame` or `FieldFrame`
+
+
+class LinkConditions(NamedTuple):
+    """The probability of each fault, per message. A delayed message is overtaken by later ones."""
+
+    loss: float = 0.0
+    duplication: float = 0.0
+    delay: float = 0.0
+    max_delay_s: float = 0.0
+
+
+class Network:
+    """`observers` see every packet as it is sent. It is lost if one of `drop_rules` matches it."""
+
+    def __init__(
+        self,
+        call_later: Callable[..., None],
+        deliver: Callable[[Packet], None],
+        rng: random.Random,
+        counters: Counter[str],
+    ) -> None:
+        self._call_later = call_later
+        self._rng = rng
+        self._counters = counters
+        self.deliver_packet = deliver
+        self.conditions = LinkConditions()
+        self.observers: list[Callable[[Packet], None]] = []
+        self.drop_rules: list[Callable[[Packet], bool]] = []
+
+    def send_packet(self, packet: Packet) -> None:
+        for observe in self.observers:
+            observe(packet)
+        for matches in self.drop_rules:
+            if matches(packet):
+                return
+        loss, duplication, delay, max_delay_s = self.conditions
+        draw, delay_s = self._rng.random, LATENCY_S
+        if loss and draw() < loss:
+            self._counters["message lost"] += 1
+            return
+        if duplication and draw() < duplication:
+            self._counters["message duplicated"] += 1
+            self._call_later(delay_s + max_delay_s * draw(), self.deliver_packet, packet)
+        if delay and draw() < delay:
+            self._counters["message delayed"] += 1
+            delay_s += max_delay_s * draw()
+        self._call_later(delay_s, self.deliver_packet, packet)
+
+    def hold_packets(self, matches: Callable[[Packet], bool]) -> list[Packet]:
+        """Add a drop rule that collects its packets, for a later `deliver_packet`."""
+        held: list[Packet] = []
+
+        def hold_if_matching(packet: Packet) -> bool:
+            if is_match := matches(packet):
+                held.append(packet)
+            return is_match
+
+        self.drop_rules.append(hold_if_matching)
+        return held

@@ -1,0 +1,147 @@
+"""One machine of a virtual cluster: its disk, and the node process while that runs."""
+
+from collections.abc import Callable, Collection
+from contextlib import suppress
+from dataclasses import replace
+from pathlib import Path
+from typing import Final, Literal
+
+from cellvpp.consensus.storage import RecoveredState, WriteBatch
+from cellvpp.control.node import ControlNode, Output, Roles
+from cellvpp.control.requests import Request, Response
+from cellvpp.control.settings import NodeSettings
+from cellvpp.runtime.log_store import LogStore
+from cellvpp.simulator.virtual.disk import VirtualDisk
+from cellvpp.simulator.virtual.environment import Environment
+from cellvpp.simulator.virtual.event_loop import DriftingClock
+from cellvpp.simulator.virtual.network import GATEWAY, Packet
+from cellvpp.simulator.virtual.process import Process
+
+FSYNC_S: Final = 0.0004
+
+DiskState = Literal["intact", "empty", "stale", "corrupt"]
+
+_LOG_DIRECTORY: Final = Path("log")
+_MAX_CLOCK_ORIGIN_S: Final = 100_000
+
+
+class VirtualNode:
+    """`process` is None while the node is down. Each boot has a clock with a new origin."""
+
+    def __init__(self, environment: Environment, settings: NodeSettings, roles: Roles) -> None:
+        self.environment = environment
+        self.settings = settings
+        self.roles = roles
+        self.disk = VirtualDisk()
+        self.backup_disk = VirtualDisk()  # what a stale disk rolls back to
+        self.disk_lost_at_s: float | None = None
+        self.fsync_s = FSYNC_S
+        self.process: NodeProcess | None = None
+        self._clock_rate = 1.0
+
+    def start(self) -> None:
+        """Boot from the disk. The node stays down if recovery fails, as a real one exits."""
+        environment = self.environment
+        origin_s = environment.rng.uniform(0, _MAX_CLOCK_ORIGIN_S)
+        clock = DriftingClock(environment.loop, origin_s, self._clock_rate)
+        with suppress(OSError):
+            self.process = self.process or NodeProcess(self, clock)
+
+    def kill(self, discard_unsynced: bool = True) -> None:
+        if self.process:
+            self.process.kill()
+            self.process = None
+        if discard_unsynced:
+            self.environment.counters["write torn"] += self.disk.lose_power(self.environment.rng)
+
+    def damage_disk(self, state: DiskState) -> None:
+        """Change the disk of a node that is down."""
+        match state:
+            case "intact":
+                return
+            case "corrupt":
+                self.disk.flip_bits(self.environment.rng, bit_count=3)
+            case "stale":
+                self.disk = self.backup_disk.copy_durable_files()
+            case "empty":
+                self.disk = VirtualDisk()
+        self.disk_lost_at_s = self.environment.loop.now_s
+        self.environment.counters[f"disk {state}"] += 1
+
+    def back_up_disk(self) -> None:
+        self.backup_disk = self.disk.copy_durable_files()
+
+    def set_clock_rate(self, rate: float) -> None:
+        if self.process and rate != self._clock_rate:
+            self.process.clock.set_rate(rate)
+        self._clock_rate = rate
+
+    def read_durable_state(self) -> RecoveredState:
+        """Return what the node would recover after a power loss now."""
+        return LogStore(_LOG_DIRECTORY, self.disk.copy_durable_files()).read_state()
+
+
+class NodeProcess(Process[ControlNode]):
+    """A batch reaches the log store when its fsync would return, or in part when it is killed."""
+
+    def __init__(self, node: VirtualNode, clock: DriftingClock) -> None:
+        environment = node.environment
+        self._node = node
+        self._store = LogStore(_LOG_DIRECTORY, node.disk)
+        self._pending_batch: WriteBatch | None = None
+        self.has_storage_failed = False
+        recovered = self._store.recover()
+        environment.counters["corrupt frame skipped"] += recovered.damaged_bytes > 0
+        settings = replace(node.settings, boot_id=environment.rng.getrandbits(63))
+        machine = ControlNode(settings, recovered, clock.read_s(), node.roles)
+        super().__init__(environment, settings.node_id, machine, clock)
+
+    def receive_packet(self, packet: Packet) -> None:
+        if packet.source == GATEWAY:
+            self.run_step(self.machine.receive_from_gateway, 0, packet.message)
+        else:
+            self.run_step(self.machine.receive_from_node, packet.source, packet.message)
+
+    def submit_request(self, request: Request, respond: Callable[[Response], None]) -> None:
+        def submit(now_s: float) -> None:
+            for observe in self._environment.request_observers:
+                observe(request)
+            self.machine.submit(request, respond, now_s)
+
+        self.run_step(submit)
+
+    def kill(self) -> None:
+        self.is_alive = False
+        if self._pending_batch:
+            disk = self._node.disk
+            failures: Collection[str] = disk.failures
+            disk.failures = (*failures, "fsync")
+            with suppress(OSError):
+                self._store.write(self._pending_batch)
+            disk.failures = failures
+
+    def _emit_output(self, output: Output) -> None:
+        send_packet = self._environment.network.send_packet
+        for record in output.records:
+            self._environment.headroom_records.append((self._loop.now_s, record))
+        for peer, messages in output.node_messages.items():
+            for message in messages:
+                send_packet(Packet(self._address, peer, message))
+        for _, frame in output.gateway_frames:
+            send_packet(Packet(self._address, GATEWAY, frame))
+        if output.write_batch:
+            self._pending_batch = output.write_batch
+            self._loop.call_later(self._node.fsync_s, self._finish_write, output.write_batch)
+
+    def _finish_write(self, batch: WriteBatch) -> None:
+        if not self.is_alive:
+            return
+        self._pending_batch = None
+        try:
+            self._store.write(batch)
+        except OSError:
+            self.has_storage_failed = True
+            self._environment.counters["write failed"] += 1
+            self.run_step(lambda _: self.machine.replicas.report_storage_failure())
+        else:
+            self.run_step(self.machine.confirm_durable, batch.id)

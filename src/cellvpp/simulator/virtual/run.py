@@ -1,0 +1,113 @@
+"""Plays a scenario in virtual time, and collects the same records as a live run."""
+
+import tempfile
+from collections.abc import Callable
+from pathlib import Path
+from typing import Final
+
+from msgspec.structs import replace
+
+from cellvpp.audit.replica_logs import parse_replica_logs
+from cellvpp.audit.run_records import DeskRecord, RunRecords
+from cellvpp.consensus.timing import ConsensusTiming
+from cellvpp.control.node import PRODUCTION_ROLES
+from cellvpp.control.requests import ListReports
+from cellvpp.control.topology import choose_shard_count
+from cellvpp.control.views import Report, ReportPage
+from cellvpp.envelopes.preparation import prepare_grid
+from cellvpp.grid.source import open_grid
+from cellvpp.simulator.flaws import FLAWS
+from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.virtual.cluster import VirtualCluster
+from cellvpp.simulator.virtual.desk import TIMEOUT_S, VirtualDesk
+from cellvpp.simulator.virtual.fault_player import FaultPlayer
+
+# A longer scenario is a study: see `_create_cluster`, and `journal/virtual-day.md` for the gains.
+MAX_DETAILED_DURATION_S: Final = 3600.0
+_MAX_STUDY_STEP_S: Final = 4.0
+_READ_ATTEMPT_COUNT: Final = 15
+
+
+class VirtualRun:
+    """One scenario on one cluster, from the first dispatch on."""
+
+    def __init__(self, cluster: VirtualCluster) -> None:
+        self.cluster = cluster
+        self.desk = VirtualDesk(cluster)
+        self.faults = FaultPlayer(cluster)
+        cluster.wait_until_ready()
+        cluster.start_scenario()
+        self.desk.schedule_targets()
+        self.faults.schedule_events()
+
+    def play_to_end(self) -> RunRecords:
+        """Play the remaining intervals, repair every fault, and read back what is stored."""
+        cluster, scenario = self.cluster, self.cluster.scenario
+        cluster.loop.run_until(
+            cluster.origin_s + scenario.dispatch_count * scenario.desk.interval_s
+        )
+        cluster.fleet.run_step(cluster.fleet.machine.record_summaries)
+        cluster.wait_until(lambda: len(self.desk.records) == scenario.dispatch_count, TIMEOUT_S)
+        field = cluster.environment.field_records.copy()
+        headroom = cluster.environment.headroom_records.copy()
+        self.faults.end_faults()
+        return RunRecords(
+            topology=cluster.topology,
+            timing=scenario.timing,
+            node_count=len(cluster.nodes),
+            placement=cluster.settings.placement,
+            origin_s=cluster.origin_s,
+            interval_s=scenario.desk.interval_s,
+            dispatch_count=scenario.dispatch_count,
+            desk=self.desk.records,
+            stored_reports=self._read_stored_reports(),
+            field=field,
+            headroom=headroom,
+            replica_logs=[
+                log
+                for node_id, node in enumerate(cluster.nodes)
+                for log in parse_replica_logs(node_id, node.read_durable_state())
+            ],
+            outages=self.faults.outages,
+        )
+
+    def _read_stored_reports(self) -> list[Report]:
+        """Return the reports that could be read. The audit counts the others as lost."""
+        reports: list[Report] = []
+        cursor, failure_count = None, 0
+        while failure_count < _READ_ATTEMPT_COUNT:
+            page = self.cluster.send_request(ListReports(cursor=cursor), ReportPage)
+            if not isinstance(page, ReportPage):
+                failure_count += 1
+                self.cluster.run_for(TIMEOUT_S)
+                continue
+            reports += page.dispatches
+            if (cursor := page.next_cursor) is None:
+                break
+        return reports
+
+
+def run_virtual(
+    scenario: Scenario, flaw: str | None, on_dispatch: Callable[[DeskRecord], None]
+) -> RunRecords:
+    with tempfile.TemporaryDirectory() as directory:
+        grid, planning = prepare_grid(scenario.grid, scenario.planning, Path(directory))
+        run = VirtualRun(_create_cluster(replace(scenario, grid=grid, planning=planning), flaw))
+        run.desk.observers.append(on_dispatch)
+        return run.play_to_end()
+
+
+def _create_cluster(scenario: Scenario, flaw: str | None) -> VirtualCluster:
+    """A study steps the physics once per interval.
+
+    If no node fails in it, it also has slow heartbeats, and no extra shards to balance the nodes.
+    """
+    roles = FLAWS[flaw] if flaw else PRODUCTION_ROLES
+    if scenario.duration_s <= MAX_DETAILED_DURATION_S:
+        return VirtualCluster(scenario, roles)
+    step_s = min(scenario.desk.interval_s, _MAX_STUDY_STEP_S)
+    if scenario.node_events:
+        return VirtualCluster(scenario, roles, physics_step_s=step_s)
+    layout = open_grid(scenario.grid).layout
+    shard_count = choose_shard_count(layout, 1, scenario.cluster.cells_per_group)
+    return VirtualCluster(scenario, roles, ConsensusTiming(heartbeat_s=step_s), step_s, shard_count)
