@@ -1,10 +1,12 @@
 """One node's view of the cluster's nodes, and the operator requests that it answers by itself."""
 
 from cellvpp.consensus.host import ReplicaHost
+from cellvpp.control.operations import ClusterOperations, UnknownNodeError
 from cellvpp.control.requests import DrainNode, OperatorRequest, RecoverGroups, Refusal
-from cellvpp.control.settings import NodeInfo, NodeSettings
+from cellvpp.control.settings import NodeSettings
 from cellvpp.control.topology import get_role
 from cellvpp.control.views import GroupStatus, NodeStatus, Status
+from cellvpp.errors import InputError
 
 
 class Cluster:
@@ -13,22 +15,21 @@ class Cluster:
     def __init__(self, settings: NodeSettings, replicas: ReplicaHost) -> None:
         self._settings = settings
         self._replicas = replicas
-        self.nodes = {node.id: node for node in settings.nodes}
+        self.operations = ClusterOperations(settings, replicas)
+        self.nodes = self.operations.nodes
         self.nodes[settings.node_id] = self.nodes[settings.node_id]._replace(pid=settings.pid)
 
-    def register_node(self, node: NodeInfo) -> None:
-        self.nodes[node.id] = node
-        self._replicas.peers.add_node(node.id)
-
     def handle_request(self, request: OperatorRequest) -> Status | Refusal:
-        node_ids = [request.id] if isinstance(request, DrainNode) else request.lost_nodes
-        if unknown_ids := set(node_ids) - set(self.nodes):
-            return Refusal("not_found", f"there is no node {min(unknown_ids)}")
-        match request:
-            case DrainNode(node_id, is_drained):
-                self._replicas.set_drained(node_id, is_drained)
-            case RecoverGroups(lost_nodes):
-                self._replicas.force_recovery(lost_nodes)
+        try:
+            match request:
+                case DrainNode(node_id, is_drained):
+                    self.operations.set_drained(node_id, is_drained)
+                case RecoverGroups(lost_nodes):
+                    self.operations.force_recovery(list(lost_nodes))
+        except UnknownNodeError as error:
+            return Refusal("not_found", str(error))
+        except InputError as error:
+            return Refusal("conflict", str(error))
         return self.get_status()
 
     def get_status(self) -> Status:

@@ -123,7 +123,7 @@ class ControlNode:
     def register_node(self, node: NodeInfo, now_s: float) -> None:
         """Learn of a node that has connected, which may be new to the cluster."""
         self._scheduler.now_s = now_s
-        self.cluster.register_node(node)
+        self.cluster.operations.register_node(node)
 
     def report_disconnect(self, node_id: int, now_s: float) -> None:
         self._scheduler.now_s = now_s
@@ -148,6 +148,7 @@ class ControlNode:
         scheduler, outbox = self._scheduler, self._outbox
         scheduler.now_s = now_s
         scheduler.fire_timers()
+        self.cluster.operations.review_placement(now_s)
         write_batch = None
         while True:
             while outbox.local_messages:

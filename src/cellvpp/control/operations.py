@@ -14,6 +14,10 @@ from cellvpp.errors import InputError
 REVIEW_INTERVAL_S: Final = 1.0
 
 
+class UnknownNodeError(InputError):
+    """A command names a node that the cluster does not have."""
+
+
 class ClusterOperations:
     """A command that raises `InputError` has changed nothing."""
 
@@ -91,7 +95,7 @@ class ClusterOperations:
 
     def _check_node(self, node: int) -> None:
         if node not in self.nodes and node not in self._initial_nodes:
-            raise InputError(f"there is no node {node}: the nodes are {sorted(self.nodes)}")
+            raise UnknownNodeError(f"there is no node {node}: the nodes are {sorted(self.nodes)}")
 
     def _list_eligible_nodes(self) -> list[int]:
         peers, timeout_s = self._peers, self._settings.consensus_timing.replace_after_s
