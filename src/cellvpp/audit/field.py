@@ -1,5 +1,6 @@
 """Runs the field-side checkers over one shard, and turns their findings into records."""
 
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 
 import numpy as np
@@ -44,6 +45,7 @@ class FieldAudit:
         self._is_impaired = np.zeros(grid.home_count, np.bool_)
         self._rating_factor = np.zeros(grid.feeder_count, np.float32)
         self._corner_voltages = VoltageChecker(grid, limits)
+        self._corner_flows: dict[int, PowerFlow] = defaultdict(lambda: PowerFlow(grid))
         self._feeder_home_start = grid.lv.connection_start[grid.mv.connection_start]
         self._slices = split_into_slices(grid)
         self._previous_held_w = np.full_like(state.held_w, -1)
@@ -167,8 +169,8 @@ class FieldAudit:
         )
 
     def _check_corners(self, held_w: Int16Array) -> Iterator[None]:
-        for corner in iterate_corners(self._grid, self._limits, held_w):
-            power_flow = PowerFlow(self._grid)
+        for index, corner in enumerate(iterate_corners(self._grid, self._limits, held_w)):
+            power_flow = self._corner_flows[index]
             for feeders in self._slices:
                 extremes_pu = power_flow.solve_feeders(corner, feeders).extremes_pu
                 count, detail = self._corner_voltages.check_feeders(

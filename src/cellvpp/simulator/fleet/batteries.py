@@ -8,12 +8,14 @@ from cellvpp.arrays import BATTERY, SOLAR, Float32Array, Float64Array, Int32Arra
 from cellvpp.audit.true_state import HomePowers
 from cellvpp.compiler import kernel
 from cellvpp.grid.model import Homes
-from cellvpp.simulator.fleet.daily import HOUR_S, interpolate_daily
+from cellvpp.simulator.fleet.daily import DAY_S, HOUR_S, interpolate_daily
 
 EFFICIENCY: Final = 0.95  # in each direction
 # Near full or near the reserve, power tapers to what could be sustained for this long.
 TAPER_S: Final = 300.0
 
+# A battery in a home without solar charges from the grid in these hours.
+_LOW_TARIFF_HOURS: Final = (10, 15)
 _RESERVE_SHARES: Final = np.array([0.1, 0.2, 0.3], np.float32)
 _INITIAL_CHARGE_BY_HOUR: Final = {0: 0.45, 6: 0.25, 8: 0.25, 10: 0.4, 12: 0.6, 16.5: 0.95, 20: 0.7}
 
@@ -25,6 +27,7 @@ class Batteries(NamedTuple):
     rating_w: Float32Array
     capacity_wh: Float32Array
     reserve_wh: Float32Array
+    tariff_charge_w: Int32Array
     energy_wh: Float64Array
 
 
@@ -38,12 +41,17 @@ def create_batteries(
     charge = generator.beta(6 * mean_charge, 6 * (1 - mean_charge), len(home))
     energy_wh = reserve_wh + charge * (capacity_wh - reserve_wh)
     rating_w = homes.battery_w[home].astype(np.float32)
-    return Batteries(home, rating_w, capacity_wh, reserve_wh, energy_wh)
+    tariff_h = _LOW_TARIFF_HOURS[1] - _LOW_TARIFF_HOURS[0]
+    tariff_charge_w = (capacity_wh / tariff_h * (homes.solar_w[home] == 0)).astype(np.int32)
+    return Batteries(home, rating_w, capacity_wh, reserve_wh, tariff_charge_w, energy_wh)
 
 
 @kernel
-def step_batteries(batteries: Batteries, powers: HomePowers, elapsed_s: float) -> None:
+def step_batteries(
+    batteries: Batteries, powers: HomePowers, solar_time_s: float, elapsed_s: float
+) -> None:
     """Integrate the power over `elapsed_s`, then set each battery's range and preferred power."""
+    is_low_tariff = _LOW_TARIFF_HOURS[0] <= solar_time_s % DAY_S / HOUR_S < _LOW_TARIFF_HOURS[1]
     for battery in range(len(batteries.home)):
         home = np.uint32(batteries.home[battery])
         power_w = powers.actual_w[BATTERY, home]
@@ -55,6 +63,8 @@ def step_batteries(batteries: Batteries, powers: HomePowers, elapsed_s: float) -
         minimum_w = -int(min(batteries.rating_w[battery], storable_wh * (HOUR_S / TAPER_S)))
         maximum_w = int(min(batteries.rating_w[battery], usable_wh * (HOUR_S / TAPER_S)))
         deficit_w = powers.load_w[home] - powers.preferred_w[SOLAR, home]
+        if is_low_tariff and batteries.tariff_charge_w[battery]:
+            deficit_w = -batteries.tariff_charge_w[battery]
         powers.minimum_w[BATTERY, home] = minimum_w
         powers.maximum_w[BATTERY, home] = maximum_w
         powers.preferred_w[BATTERY, home] = min(max(deficit_w, minimum_w), maximum_w)

@@ -56,7 +56,7 @@ class Equipment:
         self._loads.compute_power(solar_time_s, powers.load_w)
         self._solar.compute_power(solar_time_s, irradiance, powers.maximum_w[SOLAR])
         powers.preferred_w[SOLAR] = powers.maximum_w[SOLAR]
-        step_batteries(self._batteries, powers, elapsed_s)
+        step_batteries(self._batteries, powers, solar_time_s, elapsed_s)
         counts = step_vehicles(self._vehicles, powers, surge_fraction, solar_time_s, elapsed_s)
         self._departure_count += counts[0]
         self._undercharged_count += counts[1]

@@ -1,0 +1,103 @@
+import msgspec
+import numpy as np
+
+from cellvpp.audit.records import Violation
+from cellvpp.control.gateway_protocol import LAPSED, LEASED, NO_LEASE, SETTLED
+from cellvpp.leases.terms import LeaseId
+from cellvpp.simulator.field_events import CutCells, RebootDevices
+from tests.simulator.fleet.scripted_head import ScriptedHead
+
+
+def test_lease_is_timed_from_the_token_on_each_homes_own_clock():
+    head = ScriptedHead()
+    head.poll_homes(wait_s=10)
+    head.send_frame(head.create_envelopes(extra_w=100), wait_s=1.87)
+
+    lapsed_shares = [(head.poll_homes(wait_s=0.13).status == LAPSED).mean() for _ in range(3)]
+
+    assert lapsed_shares[0] == 0 and 0.4 < lapsed_shares[1] < 0.6 and lapsed_shares[2] == 1
+    assert np.array_equal(head.state.held_w, head.state.default_w)
+
+
+def test_home_that_missed_a_poll_times_the_lease_from_its_older_token():
+    head = ScriptedHead(CutCells(at_s=1, duration_s=5, cells=6))
+    head.poll_homes(wait_s=5)
+    head.poll_homes(wait_s=2)
+    head.send_frame(head.create_envelopes())
+    assert head.state.is_leased.all()
+
+    head.run_for(6)
+
+    assert not head.state.is_leased.any()
+
+
+def test_homes_ignore_lower_ids_foreign_tokens_and_absent_leases():
+    head = ScriptedHead()
+    head.poll_homes()
+    head.send_frame(head.create_envelopes(extra_w=100, lease_id=LeaseId(2, 5)))
+    expected_w = head.state.held_w.copy()
+    newer = head.create_envelopes(extra_w=300, lease_id=LeaseId(3, 1))
+
+    head.send_frame(head.create_envelopes(extra_w=300, lease_id=LeaseId(1, 9)))
+    head.send_frame(head.create_envelopes(extra_w=300, lease_id=LeaseId(2, 5)))
+    head.send_frame(msgspec.structs.replace(newer, token=head.token._replace(boot_id=1)))
+    head.send_frame(
+        msgspec.structs.replace(newer, export_limit_w=np.full(1200, NO_LEASE, np.int16))
+    )
+
+    assert np.array_equal(head.state.held_w, expected_w)
+
+
+def test_home_releases_a_larger_lease_only_after_it_has_settled():
+    head = ScriptedHead()
+    head.renew_leases(extra_w=300)
+    assert (head.poll_homes().status == SETTLED).all()
+
+    head.send_frame(head.create_envelopes(), wait_s=0.5)
+    halfway = head.poll_homes(wait_s=0.5).status
+
+    assert set(halfway) == {LEASED, SETTLED}
+    assert (head.poll_homes().status == SETTLED).all()
+    assert head.list_records(Violation) == []
+
+
+def test_rebooted_home_drops_everything_and_refuses_a_token_of_its_previous_boot():
+    head = ScriptedHead(RebootDevices(at_s=1, devices=100))
+    head.renew_leases(extra_w=100)
+    head.send_setpoints(head.create_setpoints((-100, 0, -100)))
+    head.run_for(1)
+    is_rebooted = ~head.state.is_leased
+    assert 90 < is_rebooted.sum() <= 100
+    assert not head.state.setpoint_w[:, is_rebooted].any()
+
+    head.send_frame(head.create_envelopes(extra_w=100))
+    assert np.array_equal(~head.state.is_leased, is_rebooted)
+
+    head.renew_leases(extra_w=100)
+    assert head.state.is_leased.all()
+    assert head.list_records(Violation) == []
+
+
+def test_setpoints_expire_while_the_envelope_is_live():
+    head = ScriptedHead()
+    head.renew_leases()
+    head.send_setpoints(head.create_setpoints((0, 0, -100), duration_s=3))
+    head.run_for(2)
+    assert head.state.setpoint_w.any()
+
+    head.run_for(1.5)
+
+    assert head.state.is_leased.all() and not head.state.setpoint_w.any()
+
+
+def test_new_lease_does_not_revive_setpoints_dropped_at_a_lapse():
+    head = ScriptedHead(physics_step_s=60)
+    head.renew_leases(duration_s=1)
+    frame = head.create_setpoints((0, 0, -100))
+    assert head.send_setpoints(frame).confirmed_w.any()
+    head.run_for(0.72)
+
+    head.renew_leases()
+
+    assert not head.state.setpoint_w.any()
+    assert not head.send_setpoints(frame).confirmed_w.any()
