@@ -4,12 +4,16 @@ from collections import deque
 from typing import Final
 
 from cellvpp.codec import ENCODER, create_decoder
-from cellvpp.control.entries import AcceptedShares, CellEntry, CellSnapshot, LeaseRound
+from cellvpp.control.entries import (
+    HISTORY_LENGTH,
+    AcceptedShares,
+    CellEntry,
+    CellSnapshot,
+    LeaseRound,
+)
 from cellvpp.control.topology import Shard
 from cellvpp.errors import SafetyError
 from cellvpp.leases.image import apply_change, create_empty_image, decode_image, encode_image
-
-HISTORY_LENGTH: Final = 4096
 
 _ENTRY_DECODER: Final = create_decoder(CellEntry)
 _SNAPSHOT_DECODER: Final = create_decoder(CellSnapshot)

@@ -1,10 +1,14 @@
 """The log entries and snapshots of the three roles. These structs are stored formats."""
 
+from typing import Final
+
 import msgspec
 
 from cellvpp.arrays import BoolArray, Float32Array, Int32Array, Int64Array
 from cellvpp.control.requests import PostTarget
 from cellvpp.control.views import Report
+
+HISTORY_LENGTH: Final = 4096  # of `CellSnapshot.history`
 
 
 class Entry(msgspec.Struct, frozen=True, array_like=True):

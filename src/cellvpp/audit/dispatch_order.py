@@ -1,0 +1,40 @@
+"""Checks the order half of P3 at the desk, in every replica's log and at the gateways."""
+
+from collections.abc import Iterator
+from itertools import pairwise
+
+from cellvpp.audit.records import Confirmation
+from cellvpp.audit.run_records import Finding, RunRecords
+
+
+def check_order(records: RunRecords) -> Iterator[Finding]:
+    details = [
+        *_find_desk_inversions(records),
+        *_find_log_inversions(records),
+        *_find_gateway_inversions(records),
+    ]
+    return (Finding("dispatch_order", detail) for detail in details)
+
+
+def _find_desk_inversions(records: RunRecords) -> Iterator[str]:
+    for (_, previous), (post, report) in pairwise(records.list_received_reports()):
+        if report.sequence <= previous.sequence:
+            yield f"post {post.index} got sequence {report.sequence} after {previous.sequence}"
+
+
+def _find_log_inversions(records: RunRecords) -> Iterator[str]:
+    for log in records.replica_logs:
+        location = f"the log of group {log.group} on node {log.node}"
+        for previous, share in pairwise(log.shares):
+            if share.sequence <= previous.sequence:
+                yield f"{location} has dispatch {share.sequence} after {previous.sequence}"
+
+
+def _find_gateway_inversions(records: RunRecords) -> Iterator[str]:
+    for shard in records.topology.shards:
+        for (_, previous), (_, record) in pairwise(records.list_shard_records(Confirmation, shard)):
+            if record.sequence < previous.sequence:
+                yield (
+                    f"at {record.time_s:.2f} s, shard {shard.id} applied dispatch "
+                    f"{record.sequence} after {previous.sequence}"
+                )

@@ -1,0 +1,104 @@
+"""Checks P2 at every change: held envelopes <= published headroom <= true rating."""
+
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cellvpp.arrays import Float64Array
+from cellvpp.audit.records import FeederRatings, HeldEnvelopes
+from cellvpp.audit.run_records import Finding, RunRecords
+from cellvpp.control.records import HeadroomRecord
+from cellvpp.control.timing import Timing
+from cellvpp.control.topology import Shard
+
+Step = tuple[float, NDArray[Any]]
+
+
+class StepFunction:
+    """An array of shape (2, feeders) that changes at given times. The first value has no start."""
+
+    def __init__(self, steps: Sequence[Step]) -> None:
+        self.change_times_s = np.array([time_s for time_s, _ in steps[1:]], np.float64)
+        self._values = np.array([value for _, value in steps], np.float64)
+
+    def get_values(self, start_s: float, end_s: float) -> Float64Array:
+        """Return every value that holds at some time from `start_s` to `end_s`."""
+        first, last = self.change_times_s.searchsorted((start_s, end_s), side="right")
+        return self._values[first : last + 1]
+
+
+def compute_pending_time_s(timing: Timing) -> float:
+    """Return how long a derate may be pending: the round in progress, and then its leases."""
+    margins = timing.margins
+    return timing.renewal_s + timing.grant_lease_s * margins.rate_ratio + margins.settle_s
+
+
+def check_headroom(records: RunRecords) -> Iterator[Finding]:
+    publications: dict[int, list[tuple[float, HeadroomRecord]]] = {}
+    for time_s, record in sorted(records.headroom, key=lambda item: item[0]):
+        history = publications.setdefault(record.first_feeder, [])
+        # A deposed head that resumes can record an old round after its successor's.
+        if not history or record.lease_id >= history[-1][1].lease_id:
+            history.append((time_s, record))
+    for shard in records.topology.shards:
+        history = publications.get(shard.feeders.start, [])
+        steps = [(time_s, record.headroom_w) for time_s, record in history]
+        yield from _check_shard(records, shard, steps)
+
+
+def _check_shard(records: RunRecords, shard: Shard, publications: list[Step]) -> Iterator[Finding]:
+    ratings = [record for _, record in records.list_shard_records(FeederRatings, shard)]
+    if not ratings:
+        return  # `find_missing_records` fails the run
+    defaults: Step = (-np.inf, ratings[0].default_w)
+    held_records = records.list_shard_records(HeldEnvelopes, shard)
+    held = StepFunction([defaults, *((time_s, record.held_w) for time_s, record in held_records)])
+    published = StepFunction([defaults, *publications])
+    rating = StepFunction(
+        [
+            (
+                records.origin_s + record.time_s,
+                np.maximum(record.rating_w * record.rating_factor, record.default_w),
+            )
+            for record in ratings
+        ]
+    )
+    error_s, pending_s = records.clock_error_s, compute_pending_time_s(records.timing)
+
+    def get_rating_w(time_s: float) -> Any:
+        return rating.get_values(time_s - pending_s, time_s + error_s).max(axis=0)
+
+    def compare(claim: str, time_s: float, value_w: Any, limit_w: Any) -> Iterator[Finding]:
+        return _compare_sums(claim, time_s - records.origin_s, shard, value_w, limit_w)
+
+    for time_s, headroom_w in publications:
+        yield from compare("headroom exceeds the rating", time_s, headroom_w, get_rating_w(time_s))
+
+    check_times_s = np.concatenate(
+        [held.change_times_s, published.change_times_s + error_s, rating.change_times_s + pending_s]
+    )
+    end_s = records.origin_s + records.duration_s
+    # Each check is just after its change, so that rounding cannot put it before.
+    for time_s in np.nextafter(np.unique(check_times_s[check_times_s <= end_s]), np.inf):
+        held_w = held.get_values(time_s, time_s)[0]
+        headroom_w = published.get_values(time_s - error_s, time_s + error_s).max(axis=0)
+        yield from compare("held envelopes exceed the headroom", time_s, held_w, headroom_w)
+        yield from compare("held envelopes exceed the rating", time_s, held_w, get_rating_w(time_s))
+
+
+def _compare_sums(
+    claim: str, at_s: float, shard: Shard, value_w: Float64Array, limit_w: Float64Array
+) -> Iterator[Finding]:
+    """Count the feeders whose `value_w` exceeds `limit_w`, and describe the worst."""
+    excess_w = value_w - np.ceil(limit_w)
+    if excess_w.max() > 0:
+        direction, feeder = np.unravel_index(excess_w.argmax(), excess_w.shape)
+        yield Finding(
+            "headroom",
+            f"at {at_s:.2f} s, feeder {shard.feeders[feeder]}: "
+            f"{('export', 'import')[direction]} {claim}, "
+            f"{value_w[direction, feeder]:,.0f} W > {limit_w[direction, feeder]:,.0f} W",
+            int((excess_w > 0).any(axis=0).sum()),
+        )

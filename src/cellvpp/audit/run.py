@@ -1,0 +1,41 @@
+"""Runs every run-level checker. This is a pure function of the records, real or virtual."""
+
+from typing import NamedTuple, get_args
+
+from cellvpp.audit.completeness import find_missing_records
+from cellvpp.audit.dispatch_order import check_order
+from cellvpp.audit.false_report import check_reports
+from cellvpp.audit.headroom import check_headroom
+from cellvpp.audit.lost_dispatch import check_durability
+from cellvpp.audit.records import Violation
+from cellvpp.audit.run_records import Counter, Finding, RunRecords
+from cellvpp.audit.scoring import IntervalScore, count_unforced_lapses, score_intervals
+
+
+class AuditResult(NamedTuple):
+    scores: list[IntervalScore]
+    findings: list[Finding]
+    missing_records: list[str]
+    unforced_lapse_count: int
+
+    def count_violations(self) -> dict[str, int]:
+        counts = dict.fromkeys(get_args(Counter), 0)
+        for finding in self.findings:
+            counts[finding.counter] += finding.count
+        return counts
+
+
+def audit_run(records: RunRecords) -> AuditResult:
+    violations = sorted(records.list_field_records(Violation), key=lambda record: record.time_s)
+    findings = [
+        Finding(violation.kind, f"at {violation.time_s:.2f} s, {violation.detail}", violation.count)
+        for violation in violations
+    ]
+    for check in (check_headroom, check_durability, check_order, check_reports):
+        findings += check(records)
+    return AuditResult(
+        score_intervals(records),
+        findings,
+        find_missing_records(records),
+        count_unforced_lapses(records).total(),
+    )

@@ -1,0 +1,124 @@
+"""Everything that the run-level checkers read. All times are on one true clock."""
+
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Any, Literal, NamedTuple, TypeVar
+
+import msgspec
+
+from cellvpp.audit.records import FieldRecord, ShardRecord
+from cellvpp.control.records import HeadroomRecord
+from cellvpp.control.timing import Timing
+from cellvpp.control.topology import Shard, Topology
+from cellvpp.control.views import Report
+
+RecordT = TypeVar("RecordT", bound=ShardRecord)
+
+Counter = Literal[
+    "voltage", "expired_lease", "headroom", "lost_dispatch", "dispatch_order", "false_report"
+]
+
+
+class Finding(msgspec.Struct, frozen=True):
+    """A broken promise. It adds `count` to one counter of the summary."""
+
+    counter: Counter
+    detail: str
+    count: int = 1
+
+
+class DeskRecord(msgspec.Struct, frozen=True, tag=True):
+    """One dispatch as the desk saw it. Exactly one of `report` and `error` is set."""
+
+    index: int
+    scheduled_s: float
+    completed_s: float
+    target_mw: float
+    report: Report | None = None
+    error: str | None = None
+
+    @property
+    def latency_s(self) -> float:
+        return self.completed_s - self.scheduled_s
+
+
+class NodeOutage(msgspec.Struct, frozen=True):
+    """A period in which the scenario kept a node out of its groups. `end_s` may be infinite."""
+
+    node: int
+    start_s: float
+    end_s: float
+    loses_disk: bool = False
+
+
+class LoggedShare(NamedTuple):
+    """The sum of a shard's cell shares in one dispatch."""
+
+    sequence: int
+    total_w: int
+
+
+class ReplicaLog(NamedTuple):
+    """The shares in one replica of a cell group, in log order, with its snapshot's first."""
+
+    node: int
+    group: int
+    last_term_and_index: tuple[int, int]
+    shares: list[LoggedShare]
+    first_sequence: int = 0  # the snapshot has dropped the shares before this one
+
+
+@dataclass(frozen=True, kw_only=True)
+class RunRecords:
+    topology: Topology
+    timing: Timing
+    node_count: int
+    placement: Mapping[int, Sequence[int]]  # each group's nodes at the start
+    origin_s: float  # the scheduled time of the first dispatch
+    interval_s: float
+    dispatch_count: int
+    desk: Sequence[DeskRecord]
+    stored_reports: Sequence[Report] | None  # after the run; None if they could not be read
+    field: Sequence[tuple[float, FieldRecord]]
+    headroom: Sequence[tuple[float, HeadroomRecord]]
+    replica_logs: Sequence[ReplicaLog]
+    outages: Sequence[NodeOutage] = ()
+    clock_error_s: float = 0.0  # between the machines that wrote the records
+
+    @property
+    def duration_s(self) -> float:
+        """From the first dispatch to the end of the last interval."""
+        return self.dispatch_count * self.interval_s
+
+    @cached_property
+    def _field_index(self) -> dict[tuple[type, int], list[tuple[float, Any]]]:
+        index = defaultdict(list)
+        for time_s, record in sorted(self.field, key=lambda item: item[0]):
+            index[type(record), record.shard].append((time_s, record))
+        return dict(index)
+
+    def list_shard_records(
+        self, record_type: type[RecordT], shard: Shard
+    ) -> list[tuple[float, RecordT]]:
+        """Return one shard's field records of one type with their times, oldest first."""
+        return self._field_index.get((record_type, shard.id), [])
+
+    def list_field_records(self, record_type: type[RecordT]) -> list[RecordT]:
+        """Return the field records of one type, by shard and then by time."""
+        return [
+            record
+            for shard in self.topology.shards
+            for _, record in self.list_shard_records(record_type, shard)
+        ]
+
+    def list_received_reports(self) -> list[tuple[DeskRecord, Report]]:
+        """Return the dispatches that got a report, in the order in which they were posted."""
+        ordered = sorted(self.desk, key=lambda post: post.index)
+        return [(post, post.report) for post in ordered if post.report is not None]
+
+    def list_replica_logs(self, shard: Shard) -> list[ReplicaLog]:
+        """Return the logs of a shard's cell group, the most advanced first."""
+        logs = [log for log in self.replica_logs if log.group == shard.cell_group]
+        return sorted(logs, key=lambda log: log.last_term_and_index, reverse=True)

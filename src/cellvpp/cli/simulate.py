@@ -1,0 +1,71 @@
+"""`cellvpp simulate`."""
+
+from enum import StrEnum
+from functools import partial
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from rich.progress import Progress
+
+from cellvpp.cli import run_support
+from cellvpp.cli.run_support import OutputOption, ScenarioArgument
+from cellvpp.simulator.live.plan import LaunchPlan, plan_launch
+from cellvpp.simulator.live.run import CompletedRun, run_live
+from cellvpp.simulator.run_output import write_run_output
+from cellvpp.simulator.scenario import load_scenario
+from cellvpp.simulator.summary import Execution
+
+
+class Flaw(StrEnum):
+    """The keys of `cellvpp.simulator.flaws.FLAWS`, which is slow to import."""
+
+    UNBOUNDED_FAN_IN = "unbounded-fan-in"
+    FORGET_LEASES = "forget-leases"
+    NOMINAL_NEIGHBOURS = "nominal-neighbours"
+
+
+def run_command(
+    scenario: ScenarioArgument,
+    output: OutputOption = None,
+    flaw: Annotated[Flaw | None, typer.Option(help="Run a naive design instead.")] = None,
+    virtual_time: Annotated[
+        bool, typer.Option("--virtual-time", help="Run in one process, without waiting.")
+    ] = False,
+) -> None:
+    """Play a scenario on a cluster and a simulated fleet, and audit it.
+
+    The exit code is 0 if every promise held, 1 if one broke or the run failed, and 2 for bad input.
+    """
+    run_support.check_output_directory(output)
+    with plan_launch(load_scenario(scenario), typer.echo) as plan:
+        output_directory = run_support.create_output_directory(output, plan.scenario.name)
+        plan = plan._replace(flaw=flaw.value if flaw else None)
+        try:
+            run = _run_virtual(plan) if virtual_time else _run_live(plan, output_directory)
+        except KeyboardInterrupt:
+            typer.echo(f"\nInterrupted, so nothing was audited. Output: {output_directory}")
+            raise typer.Exit(130) from None
+    summary = write_run_output(output_directory, *run)
+    run_support.print_summary(summary)
+    run_support.print_next_step(
+        output_directory / "report.html", "up", "--scenario", scenario, "--data-dir", "runs/live"
+    )
+    raise typer.Exit(0 if summary.has_passed else 1)
+
+
+def _run_live(plan: LaunchPlan, output_directory: Path) -> CompletedRun:
+    on_dispatch = partial(run_support.print_dispatch, interval_s=plan.scenario.desk.interval_s)
+    return run_support.run_until_signal(
+        run_live(plan, output_directory / "cluster", typer.echo, on_dispatch)
+    )
+
+
+def _run_virtual(plan: LaunchPlan) -> CompletedRun:
+    # Imported here because Numba loads slowly, and the launcher of a live run does not need it.
+    from cellvpp.simulator.virtual.run import run_virtual
+
+    with Progress() as progress:
+        task = progress.add_task("Dispatching in virtual time", total=plan.scenario.dispatch_count)
+        records = run_virtual(plan.scenario, plan.flaw, lambda _: progress.advance(task))
+    return CompletedRun(plan.scenario, records, Execution(flaw=plan.flaw, virtual_time=True))

@@ -1,0 +1,85 @@
+"""`cellvpp up`."""
+
+import asyncio
+import math
+from contextlib import suppress
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from msgspec.structs import replace
+
+from cellvpp.cli.run_support import print_next_step, run_until_signal
+from cellvpp.errors import InputError
+from cellvpp.grid.spec import PRESETS, GridSpec
+from cellvpp.runtime.cluster_directory import ClusterDirectory
+from cellvpp.simulator.live.cluster import launch_cluster
+from cellvpp.simulator.live.plan import LaunchPlan, plan_launch
+from cellvpp.simulator.live.session import Session
+from cellvpp.simulator.live.waiting import retry_request
+from cellvpp.simulator.scenario import Scenario, load_scenario
+
+
+def run_command(
+    data_dir: Annotated[Path, typer.Option(help="A new directory, or one to resume from.")],
+    preset: Annotated[
+        str | None, typer.Option(help=f"One of: {', '.join(PRESETS)}.", show_default="town")
+    ] = None,
+    network: Annotated[
+        Path | None, typer.Option(help="A network file, instead of a preset.")
+    ] = None,
+    scenario: Annotated[
+        str | None, typer.Option(help="Take the grid, the cluster and the events from this.")
+    ] = None,
+    nodes: Annotated[int | None, typer.Option(min=3, max=1000, help="The node count.")] = None,
+    port: Annotated[
+        int | None,
+        typer.Option(min=1, max=65_535, help="The API port of node 0. The others count up."),
+    ] = None,
+) -> None:
+    """Run a cluster, a simulated fleet and a scenario's events until SIGINT or SIGTERM.
+
+    Once the cluster is ready, DATA_DIR/client.json holds its URLs and token.
+    """
+    base = load_scenario(scenario) if scenario else _recall_scenario(ClusterDirectory(data_dir))
+    if preset and network:
+        raise InputError("--preset cannot be combined with --network")
+    if preset or network:
+        grid = GridSpec(seed=base.grid.seed, preset=preset, network=network and str(network))
+        base = replace(base, grid=grid)
+    if nodes:
+        base = replace(base, cluster=replace(base.cluster, nodes=nodes))
+    # Without an end, the fleet is audited for as long as it runs.
+    with plan_launch(replace(base, duration_s=math.inf), typer.echo) as plan:
+        if port and port + plan.counts.nodes > 65_536:
+            raise InputError(f"--port {port} leaves no port for node {65_536 - port}")
+        with suppress(KeyboardInterrupt):
+            run_until_signal(_serve_cluster(plan._replace(api_port=port), data_dir))
+    print_next_step(data_dir, "up", "--data-dir", data_dir)
+
+
+def _recall_scenario(directory: ClusterDirectory) -> Scenario:
+    """Return the settings of the cluster in `directory`, or the defaults if there is none."""
+    defaults = Scenario(name="Grid")
+    if not directory.cluster_file.exists():
+        return defaults
+    config = directory.load_config()
+    return replace(
+        defaults,
+        seed=config.grid.seed,
+        grid=config.grid,
+        planning=config.planning,
+        timing=config.timing,
+        cluster=replace(defaults.cluster, nodes=len(config.nodes), replicas=config.replicas),
+    )
+
+
+async def _serve_cluster(plan: LaunchPlan, data_directory: Path) -> None:
+    async with launch_cluster(plan, data_directory, typer.echo) as cluster:
+        capacity = await retry_request(cluster.client.get_capacity)
+        example = ("--export-change-mw", f"{-abs(capacity.down_mw) / 4:.4g}")
+        client_file = data_directory / cluster.directory.client_file.name
+        print_next_step(client_file, "dispatch", "--data-dir", data_directory, *example)
+        typer.echo("Press Ctrl-C to stop.")
+        async with Session(cluster, typer.echo, stops_on_exit=False).play_events():
+            await asyncio.Event().wait()

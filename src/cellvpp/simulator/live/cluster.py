@@ -1,0 +1,88 @@
+"""Starts and stops a cluster and its simulated fleet on this machine."""
+
+import asyncio
+from collections.abc import AsyncIterator, Callable
+from contextlib import AsyncExitStack, asynccontextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Final
+
+from cellvpp.api.client import Client
+from cellvpp.api.credentials import ClientConfig
+from cellvpp.grid.model import Layout
+from cellvpp.runtime.cluster_directory import ClusterDirectory
+from cellvpp.runtime.local_cluster import prepare_local_cluster
+from cellvpp.runtime.records import AuditClock
+from cellvpp.runtime.supervisor import Supervisor
+from cellvpp.simulator.field_plan import create_field_plan, write_field_plan
+from cellvpp.simulator.live.compilation import compile_kernels
+from cellvpp.simulator.live.fault_state import NodeOptions
+from cellvpp.simulator.live.plan import LaunchPlan
+from cellvpp.simulator.live.processes import ClusterProcesses
+from cellvpp.simulator.live.waiting import POLL_INTERVAL_S, wait_until_ready
+from cellvpp.simulator.node_events import KillNode
+from cellvpp.simulator.scenario import Scenario
+
+READY_TIMEOUT_S: Final = 300.0
+
+
+@dataclass
+class LiveCluster:
+    scenario: Scenario
+    layout: Layout
+    directory: ClusterDirectory
+    processes: ClusterProcesses
+    client: Client
+    clock: AuditClock
+
+    def write_field_plan(self, origin_s: float | None) -> None:
+        write_field_plan(self.directory, create_field_plan(self.scenario, origin_s))
+
+    async def wait_until_ready(self) -> None:
+        """Raise `RunError` as soon as a process exits."""
+        readiness = asyncio.create_task(wait_until_ready(self.client, READY_TIMEOUT_S))
+        try:
+            while not readiness.done():
+                await asyncio.wait([readiness], timeout=POLL_INTERVAL_S)
+                self.processes.check_processes()
+            readiness.result()
+        finally:
+            readiness.cancel()
+
+
+@asynccontextmanager
+async def launch_cluster(
+    plan: LaunchPlan, data_directory: Path, report_progress: Callable[[str], None]
+) -> AsyncIterator[LiveCluster]:
+    """Yield a ready cluster. `client.json` exists, and its processes run, only until the exit."""
+    scenario, counts, directory = plan.scenario, plan.counts, ClusterDirectory(data_directory)
+    discards_writes = any(
+        isinstance(event, KillNode) and event.discard_unsynced for event in scenario.events
+    )
+    async with AsyncExitStack() as resources:
+        spec = scenario.create_cluster_spec()
+        config = resources.enter_context(
+            prepare_local_cluster(directory, spec, *counts, scenario.cluster.sites, plan.api_port)
+        )
+        directory.client_file.unlink(missing_ok=True)
+        resources.callback(directory.client_file.unlink, missing_ok=True)
+        await compile_kernels(directory.logs, report_progress)
+
+        client_config = ClientConfig(config.urls, directory.load_tokens().operate)
+        supervisor = resources.enter_context(Supervisor(directory.logs))
+        options = NodeOptions(scenario.seed, plan.flaw, discards_writes)
+        cluster = LiveCluster(
+            scenario,
+            plan.layout,
+            directory,
+            ClusterProcesses(supervisor, directory, counts.nodes, options),
+            await resources.enter_async_context(Client(client_config)),
+            AuditClock(directory.records),
+        )
+        report_progress(f"Starting processes: {counts.nodes} nodes, {len(config.gateways)} fleet")
+        cluster.write_field_plan(None)
+        cluster.processes.start_processes(len(config.gateways))
+        await cluster.wait_until_ready()
+        directory.write_client_file()
+        report_progress(f"Every home holds a lease. Console: {client_config.get_console_url()}")
+        yield cluster

@@ -1,0 +1,114 @@
+"""Reads a live run's records and node logs from the data directories of its hosts."""
+
+import asyncio
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+from cellvpp.audit.records import CellSummary, FieldRecord
+from cellvpp.audit.replica_logs import parse_replica_logs
+from cellvpp.audit.run_records import DeskRecord, NodeOutage, ReplicaLog, RunRecords
+from cellvpp.control.records import HeadroomRecord
+from cellvpp.errors import InputError
+from cellvpp.runtime.cluster_directory import ClusterDirectory, NodeIdentity
+from cellvpp.runtime.cluster_file import ClusterConfig, read_toml_file
+from cellvpp.runtime.log_store import LogStore
+from cellvpp.runtime.records import RecordReader, list_record_names
+from cellvpp.simulator.live.desk import DESK_RECORD_NAME, DeskEntry, RunStart, StoredReports
+from cellvpp.simulator.live.event_player import OUTAGE_RECORD_NAME
+from cellvpp.simulator.live.processes import GATEWAY_PREFIX, NODE_PREFIX
+from cellvpp.simulator.live.waiting import POLL_INTERVAL_S
+from cellvpp.simulator.scenario import Scenario
+
+
+def collect_records(
+    scenario: Scenario, directories: Sequence[Path], clock_error_s: float = 0.0
+) -> RunRecords:
+    """Search `directories` recursively, and return the records of the desk's last run."""
+    config = _find_config(directories)
+    origin_s, desk, stored_reports = None, list[DeskRecord](), None
+    for _, entry in _read_records(directories, DESK_RECORD_NAME, DeskEntry):
+        match entry:
+            case RunStart():
+                origin_s, desk, stored_reports = entry.origin_s, [], None
+            case DeskRecord():
+                desk.append(entry)
+            case StoredReports():
+                stored_reports = entry.reports
+    if origin_s is None:
+        raise InputError("the directories hold no desk record; add the output of `cellvpp desk`")
+    outages = _read_records(directories, OUTAGE_RECORD_NAME, NodeOutage)
+    return RunRecords(
+        topology=config.create_topology(config.open_grid().layout),
+        timing=config.timing,
+        node_count=len(config.nodes),
+        placement=dict(enumerate(config.placement)),
+        origin_s=origin_s,
+        interval_s=scenario.desk.interval_s,
+        dispatch_count=scenario.dispatch_count,
+        desk=desk,
+        stored_reports=stored_reports,
+        field=_read_records(directories, GATEWAY_PREFIX, FieldRecord),
+        headroom=_read_records(directories, NODE_PREFIX, HeadroomRecord),
+        replica_logs=list(_read_replica_logs(directories, config)),
+        outages=list({(outage.node, outage.start_s): outage for _, outage in outages}.values()),
+        clock_error_s=clock_error_s,
+    )
+
+
+async def wait_for_summaries(directory: ClusterDirectory, timeout_s: float) -> None:
+    """Wait for every shard's last record. After a timeout, the audit reports it as missing."""
+    pending_shards = set(range(directory.load_config().shard_count))
+    readers = _open_readers([directory.path], GATEWAY_PREFIX, FieldRecord)
+    with suppress(TimeoutError):
+        async with asyncio.timeout(timeout_s):
+            while pending_shards:
+                await asyncio.sleep(POLL_INTERVAL_S)
+                records = (record for reader in readers for _, record in reader.read_new())
+                pending_shards -= {each.shard for each in records if isinstance(each, CellSummary)}
+
+
+def _find_files(directories: Sequence[Path], pattern: str) -> list[Path]:
+    return sorted(
+        {path.resolve() for directory in directories for path in directory.rglob(pattern)}
+    )
+
+
+def _find_config(directories: Sequence[Path]) -> ClusterConfig:
+    paths = _find_files(directories, "cluster.toml")
+    configs = [ClusterDirectory(path.parent).load_config() for path in paths]
+    if (cluster_count := len({config.cluster_id for config in configs})) != 1:
+        raise InputError(
+            f"expected the cluster.toml of one cluster below {', '.join(map(str, directories))}, "
+            f"but found {cluster_count} clusters"
+        )
+    return max(configs, key=lambda config: len(config.nodes))
+
+
+def _open_readers(directories: Sequence[Path], prefix: str, record_type: Any) -> list[RecordReader]:
+    return [
+        RecordReader(directory, name, record_type)
+        for directory in sorted({path.parent for path in _find_files(directories, "*.records")})
+        for name in list_record_names(directory)
+        if name.startswith(prefix)
+    ]
+
+
+def _read_records(
+    directories: Sequence[Path], prefix: str, record_type: Any
+) -> list[tuple[float, Any]]:
+    readers = _open_readers(directories, prefix, record_type)
+    records = (item for reader in readers for item in reader.read_new())
+    return sorted(records, key=lambda item: item[0])
+
+
+def _read_replica_logs(directories: Sequence[Path], config: ClusterConfig) -> Iterator[ReplicaLog]:
+    node_directories: dict[int, Path] = {}
+    for path in _find_files(directories, f"{NODE_PREFIX}*/identity.toml"):
+        identity = read_toml_file(path, NodeIdentity)
+        if identity.cluster_id != config.cluster_id:
+            raise InputError(f"{path.parent} belongs to another cluster")
+        if (first := node_directories.setdefault(identity.node_id, path.parent)) != path.parent:
+            raise InputError(f"both {first} and {path.parent} hold node {identity.node_id}")
+        yield from parse_replica_logs(identity.node_id, LogStore(path.parent).read_state())

@@ -1,0 +1,42 @@
+"""Events that a user starts from the console. A node passes each to the launcher as a file."""
+
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Final
+
+from cellvpp.api.schemas import SimulationEventKind
+from cellvpp.arrays import SOLAR
+from cellvpp.grid.model import Layout
+from cellvpp.simulator.field_events import CloudEdge, CutCells
+from cellvpp.simulator.node_events import KillNode
+from cellvpp.simulator.scenario import ScenarioEvent
+
+_SUFFIX: Final = ".event"
+_DESCRIPTIONS: Final[dict[SimulationEventKind, str]] = {
+    "start_cloud": "A cloud covers a sixth of the solar systems within 30 s, and clears after 60 s.",
+    "kill_head": "The node that heads the most cells is killed, and restarts after 20 s.",
+    "cut_cells": "One cell in 15 loses the link to its homes for 40 s.",
+}
+
+
+async def request_event(data_directory: Path, kind: SimulationEventKind) -> str:
+    """The API's `SimulationHook`, once `data_directory` is bound. Pending duplicates coalesce."""
+    (data_directory / f"{kind}{_SUFFIX}").touch()
+    return _DESCRIPTIONS[kind]
+
+
+def take_requested_events(
+    data_directory: Path, layout: Layout, at_s: float
+) -> Iterator[ScenarioEvent]:
+    """Remove the pending requests, and yield their events with the start time `at_s`."""
+    solar_count, cell_count = int(layout.device_counts[:, SOLAR].sum()), len(layout.device_counts)
+    events: dict[str, ScenarioEvent] = {
+        "start_cloud": CloudEdge(at_s=at_s, duration_s=60, solar_systems=max(1, solar_count // 6)),
+        "kill_head": KillNode(at_s=at_s, duration_s=20, node="cell_head"),
+        "cut_cells": CutCells(at_s=at_s, duration_s=40, cells=max(1, cell_count // 15)),
+    }
+    for kind, event in events.items():
+        path = data_directory / f"{kind}{_SUFFIX}"
+        if path.exists():
+            path.unlink()
+            yield event

@@ -1,0 +1,59 @@
+"""A real clock and a real disk, with the faults of a `FaultState` added."""
+
+import errno
+import os
+import time
+from collections import defaultdict
+from pathlib import Path
+
+from cellvpp.runtime.clock import Clock
+from cellvpp.runtime.file_system import LocalFileSystem
+from cellvpp.simulator.live.fault_state import FaultState
+
+
+class DriftingClock:
+    """A monotonic clock whose rate can change without a step."""
+
+    def __init__(self, true_clock: Clock) -> None:
+        self._true_clock = true_clock
+        self._rate = 1.0
+        self._true_base_s = self._base_s = true_clock()
+
+    def read_s(self) -> float:
+        return self._convert_time_s(self._true_clock())
+
+    def set_rate(self, rate: float) -> None:
+        true_s = self._true_clock()
+        self._base_s, self._true_base_s, self._rate = self._convert_time_s(true_s), true_s, rate
+
+    def _convert_time_s(self, true_s: float) -> float:
+        return self._base_s + self._rate * (true_s - self._true_base_s)
+
+
+class FaultyFileSystem(LocalFileSystem):
+    """With `buffers_unsynced_writes`, writes stay in memory until fsync, so SIGKILL drops them."""
+
+    def __init__(self, buffers_unsynced_writes: bool) -> None:
+        super().__init__()
+        self.faults = FaultState()
+        self._buffers_unsynced_writes = buffers_unsynced_writes
+        self._unsynced_writes = defaultdict[Path, list[tuple[int, bytes]]](list)
+
+    def write_file(self, path: Path, offset: int, data: bytes) -> None:
+        self._raise_failure("full", errno.ENOSPC, path)
+        if self._buffers_unsynced_writes:
+            self._unsynced_writes[path].append((offset, data))
+        else:
+            super().write_file(path, offset, data)
+
+    def sync_file(self, path: Path) -> None:
+        self._raise_failure("fsync", errno.EIO, path)
+        if delay_s := self.faults.fsync_s:
+            time.sleep(delay_s)
+        for offset, data in self._unsynced_writes.pop(path, ()):
+            super().write_file(path, offset, data)
+        super().sync_file(path)
+
+    def _raise_failure(self, failure: str, error_number: int, path: Path) -> None:
+        if failure in self.faults.disk_failures:
+            raise OSError(error_number, os.strerror(error_number), str(path))

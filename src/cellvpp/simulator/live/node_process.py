@@ -1,0 +1,84 @@
+"""A production node on a faulty clock, disk and network, which its standard input controls."""
+
+import asyncio
+import socket
+import ssl
+import sys
+from datetime import timedelta
+from functools import partial
+from pathlib import Path
+from typing import Any, BinaryIO
+
+import msgspec
+
+from cellvpp.api.server import serve_api
+from cellvpp.control.node import PRODUCTION_ROLES
+from cellvpp.control.requests import PostTarget, Request, Response
+from cellvpp.runtime.clock import read_monotonic_s
+from cellvpp.runtime.cluster_directory import ClusterDirectory, Tokens
+from cellvpp.runtime.handshake import Peer
+from cellvpp.runtime.node_process import NodeEnvironment, run_node
+from cellvpp.runtime.node_runtime import NodeRuntime
+from cellvpp.simulator.flaws import FLAWS
+from cellvpp.simulator.live.console_events import request_event
+from cellvpp.simulator.live.fault_state import FaultState, NodeOptions
+from cellvpp.simulator.live.faulty_devices import DriftingClock, FaultyFileSystem
+from cellvpp.simulator.node_faults import FeederLinkFilter
+
+
+class SimulatedNode:
+    """`commands` is an unbuffered pipe: one `NodeOptions`, then a `FaultState` per change."""
+
+    def __init__(self, directory: ClusterDirectory, commands: BinaryIO) -> None:
+        self._directory = directory
+        self._commands = commands
+        self._options = msgspec.json.decode(commands.readline(), type=NodeOptions)
+        self._clock = DriftingClock(read_monotonic_s)
+        self._file_system = FaultyFileSystem(self._options.buffers_unsynced_writes)
+        self._link_filter = FeederLinkFilter(self._options.seed)
+        self._read_fault_state()
+
+    def run_node(self, node_id: int) -> None:
+        flaw = self._options.flaw
+        environment = NodeEnvironment(
+            clock=self._clock.read_s,
+            file_system=self._file_system,
+            message_filter=self._filter_message,
+            roles=self._link_filter.wrap_roles(FLAWS[flaw] if flaw else PRODUCTION_ROLES),
+        )
+        run_node(self._directory, node_id, self._serve_api, environment)
+
+    def _read_fault_state(self) -> None:
+        self._faults = faults = msgspec.json.decode(self._commands.readline(), type=FaultState)
+        self._clock.set_rate(faults.clock_rate)
+        self._file_system.faults = faults
+        self._link_filter.set_cuts(faults.feeder_cuts)
+
+    def _filter_message(self, direction: str, peer: Peer, message: Any) -> Any:
+        is_unreachable = peer.kind == "node" and peer.id in self._faults.unreachable_nodes
+        return None if is_unreachable and direction == "send" else message
+
+    async def _serve_api(
+        self,
+        runtime: NodeRuntime,
+        listener: socket.socket,
+        tokens: Tokens,
+        tls: ssl.SSLContext | None,
+    ) -> None:
+        submit = runtime.submit
+
+        async def submit_with_offset(request: Request) -> Response:
+            if isinstance(request, PostTarget):  # the only use that control makes of the wall clock
+                offset = timedelta(seconds=self._faults.clock_offset_s)
+                request = msgspec.structs.replace(request, issued_at=request.issued_at + offset)
+            return await submit(request)
+
+        runtime.submit = submit_with_offset  # type: ignore[method-assign]
+        asyncio.get_running_loop().add_reader(self._commands, self._read_fault_state)
+        inject_event = partial(request_event, self._directory.path)
+        await serve_api(runtime, listener, tokens, tls, inject_event=inject_event)
+
+
+if __name__ == "__main__":
+    with open(sys.stdin.fileno(), "rb", buffering=0) as pipe:
+        SimulatedNode(ClusterDirectory(Path(sys.argv[1])), pipe).run_node(int(sys.argv[2]))

@@ -1,0 +1,74 @@
+"""Plays a whole scenario on a cluster of this machine."""
+
+import asyncio
+import time
+from collections.abc import Callable
+from contextlib import closing
+from pathlib import Path
+from typing import Final, NamedTuple
+
+from cellvpp.audit.run_records import DeskRecord, RunRecords
+from cellvpp.runtime.records import RecordWriter
+from cellvpp.simulator.live.cluster import LaunchPlan, LiveCluster, launch_cluster
+from cellvpp.simulator.live.collection import collect_records, wait_for_summaries
+from cellvpp.simulator.live.desk import DESK_RECORD_NAME, Desk
+from cellvpp.simulator.live.processes import GATEWAY_PREFIX, NODE_PREFIX
+from cellvpp.simulator.live.session import Session
+from cellvpp.simulator.live.waiting import RunError
+from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.summary import Execution
+
+SUMMARY_TIMEOUT_S: Final = 20.0
+METERING_DELAY_S: Final = 0.2  # for the last interval's meter readings to be logged
+READ_BACK_TIMEOUT_S: Final = 3.0
+RECOVERY_TIMEOUT_S: Final = 90.0
+
+
+class CompletedRun(NamedTuple):
+    scenario: Scenario  # with the events that were started from the console
+    records: RunRecords
+    execution: Execution
+
+
+async def run_live(
+    plan: LaunchPlan,
+    data_directory: Path,
+    report_progress: Callable[[str], None],
+    on_dispatch: Callable[[DeskRecord], None],
+) -> CompletedRun:
+    """Start the cluster, play the desk and the events, stop it and collect its records."""
+    launch_s = time.monotonic()
+    failures = []
+    async with launch_cluster(plan, data_directory, report_progress) as cluster:
+        session = Session(cluster, report_progress)
+        startup_s = time.monotonic() - launch_s + session.origin_s - cluster.clock.read_s()
+        with closing(RecordWriter(cluster.directory.records, DESK_RECORD_NAME)) as writer:
+            desk = Desk(cluster.client, writer, on_dispatch)
+            try:
+                async with session.play_events():
+                    await desk.play_targets(plan.scenario, session.origin_s)
+                    await asyncio.sleep(METERING_DELAY_S)
+                    await wait_for_summaries(cluster.directory, SUMMARY_TIMEOUT_S)
+            except* RunError as errors:
+                failures += [str(error) for error in errors.exceptions]
+            await _read_reports_back(cluster, session, desk, report_progress)
+    execution = Execution(
+        flaw=plan.flaw,
+        startup_s=round(startup_s, 2),
+        control_cpu_s=session.usage.sum_cpu_s(NODE_PREFIX),
+        fleet_cpu_s=session.usage.sum_cpu_s(GATEWAY_PREFIX),
+        peak_rss_mb=round(session.usage.peak_rss_bytes / 1e6),
+        failures=failures,
+    )
+    records = collect_records(cluster.scenario, [data_directory])
+    return CompletedRun(cluster.scenario, records, execution)
+
+
+async def _read_reports_back(
+    cluster: LiveCluster, session: Session, desk: Desk, report_progress: Callable[[str], None]
+) -> None:
+    cluster.processes.stop_processes(GATEWAY_PREFIX)
+    if not await desk.record_stored_reports(READ_BACK_TIMEOUT_S):
+        report_progress("Ending the remaining faults, to read the stored reports")
+        session.player.end_faults()
+        await desk.record_stored_reports(RECOVERY_TIMEOUT_S)

@@ -1,0 +1,80 @@
+"""What runs beside a live cluster from the first dispatch on: events and process monitoring."""
+
+import asyncio
+import itertools
+from collections.abc import AsyncIterator, Callable, Coroutine
+from contextlib import asynccontextmanager
+from typing import Final
+
+from msgspec.structs import replace
+
+from cellvpp.simulator.live.cluster import LiveCluster
+from cellvpp.simulator.live.console_events import take_requested_events
+from cellvpp.simulator.live.event_player import EventPlayer
+from cellvpp.simulator.live.usage import UsageMonitor
+from cellvpp.simulator.live.waiting import sleep_until
+from cellvpp.simulator.node_events import KillNode
+
+PLAN_DELAY_S: Final = 0.5  # for the fleet processes to read a new field plan
+MONITOR_INTERVAL_S: Final = 0.5
+
+
+class Session:
+    """One playing of the cluster's scenario. Its time zero is `origin_s` on the audit clock."""
+
+    def __init__(
+        self,
+        cluster: LiveCluster,
+        report_progress: Callable[[str], None],
+        stops_on_exit: bool = True,
+    ) -> None:
+        """Without `stops_on_exit`, a process that exits unexpectedly is only reported."""
+        events = cluster.scenario.events
+        if any(isinstance(event, KillNode) and event.disk == "stale" for event in events):
+            cluster.processes.back_up_disks()
+        self.origin_s = cluster.clock.read_s() + PLAN_DELAY_S
+        self.usage = UsageMonitor()
+        self.player = EventPlayer(cluster, self.origin_s, report_progress)
+        self._cluster = cluster
+        self._report_progress = report_progress
+        self._stops_on_exit = stops_on_exit
+        self._task_group = asyncio.TaskGroup()
+        self._tasks: list[asyncio.Task[None]] = []
+
+    @asynccontextmanager
+    async def play_events(self) -> AsyncIterator[None]:
+        """Play events for the duration of the block. A process that crashes interrupts it."""
+        self._cluster.write_field_plan(self.origin_s)
+        async with self._task_group:
+            for event in self._cluster.scenario.events:
+                self._start_task(self.player.play_event(event))
+            self._start_task(self.player.post_derates())
+            self._start_task(self._monitor_cluster())
+            yield
+            for task in self._tasks:
+                task.cancel()
+
+    def _start_task(self, coroutine: Coroutine[None, None, None]) -> None:
+        self._tasks.append(self._task_group.create_task(coroutine))
+
+    def _check_processes(self) -> None:
+        try:
+            self._cluster.processes.check_processes()
+        except RunError as error:
+            if self._stops_on_exit:
+                raise
+            self._report_progress(str(error))
+
+    async def _monitor_cluster(self) -> None:
+        cluster = self._cluster
+        # The half-interval offset keeps this work away from the desk's posts.
+        for at_s in itertools.count(-MONITOR_INTERVAL_S / 2, MONITOR_INTERVAL_S):
+            await sleep_until(cluster.clock, self.origin_s + at_s)
+            self._check_processes()
+            self.usage.sample_processes(cluster.processes.get_pids())
+            start_s = at_s + PLAN_DELAY_S
+            for event in take_requested_events(cluster.directory.path, cluster.layout, start_s):
+                events = (*cluster.scenario.events, event)
+                cluster.scenario = replace(cluster.scenario, events=events)
+                cluster.write_field_plan(self.origin_s)
+                self._start_task(self.player.play_event(event))

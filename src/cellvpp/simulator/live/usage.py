@@ -1,0 +1,36 @@
+"""Measures the CPU time and memory of a run's processes from outside."""
+
+import os
+from collections.abc import Mapping
+from contextlib import suppress
+
+import psutil
+
+
+class UsageMonitor:
+    """CPU time counts from the first sample. A process that has ended keeps its last sample."""
+
+    def __init__(self) -> None:
+        self.peak_rss_bytes = 0
+        self._initial_cpu_s: dict[tuple[str, int], float] = {}
+        self._cpu_s: dict[tuple[str, int], float] = {}
+
+    def sample_processes(self, pids: Mapping[str, int]) -> None:
+        """Sample this process and those in `pids`, which is keyed by name."""
+        rss_bytes = 0
+        for name, pid in {"launcher": os.getpid(), **pids}.items():
+            with suppress(psutil.NoSuchProcess):
+                process = psutil.Process(pid)
+                times = process.cpu_times()
+                self._cpu_s[name, pid] = times.user + times.system
+                rss_bytes += process.memory_info().rss
+        self.peak_rss_bytes = max(self.peak_rss_bytes, rss_bytes)
+        self._initial_cpu_s = self._initial_cpu_s or self._cpu_s.copy()
+
+    def sum_cpu_s(self, name_prefix: str) -> float:
+        used_s = (
+            cpu_s - self._initial_cpu_s.get((name, pid), 0.0)
+            for (name, pid), cpu_s in self._cpu_s.items()
+            if name.startswith(name_prefix)
+        )
+        return round(sum(used_s), 2)

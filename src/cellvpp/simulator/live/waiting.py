@@ -1,0 +1,58 @@
+"""Waits for a time on the audit clock, or for a cluster to answer."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from typing import Final, TypeVar
+
+from cellvpp.api.client import Client
+from cellvpp.api.errors import ApiError
+from cellvpp.runtime.records import AuditClock
+
+POLL_INTERVAL_S: Final = 0.1
+TIMER_RESOLUTION_S: Final = 0.002
+
+ResultT = TypeVar("ResultT")
+
+
+class RunError(Exception):
+    """A run cannot continue, for a reason other than its input."""
+
+
+async def sleep_until(clock: AuditClock, time_s: float) -> None:
+    """Return at `time_s` and never earlier. It polls for the part that timers cannot resolve."""
+    while (remaining_s := time_s - clock.read_s()) > 0:
+        # Linux may extend a timeout by 0.1% of its length, so no single sleep is long.
+        await asyncio.sleep(min(remaining_s - TIMER_RESOLUTION_S, 0.5))
+
+
+async def retry_request(send: Callable[[], Awaitable[ResultT]]) -> ResultT:
+    """Repeat `send` for as long as the cluster is unavailable."""
+    while True:
+        try:
+            return await send()
+        except ApiError as error:
+            if not error.is_retryable:
+                raise
+        await asyncio.sleep(POLL_INTERVAL_S)
+
+
+async def wait_until_ready(client: Client, timeout_s: float) -> None:
+    """Return once every node is up and every home holds a lease."""
+    state = "no node has answered"
+    try:
+        async with asyncio.timeout(timeout_s):
+            while state := await _describe_unready_state(client):
+                await asyncio.sleep(POLL_INTERVAL_S)
+    except TimeoutError:
+        raise RunError(f"the cluster is not ready after {timeout_s:g} s: {state}") from None
+
+
+async def _describe_unready_state(client: Client) -> str:
+    status = await retry_request(client.get_status)
+    for node in status.nodes:
+        if node.state in ("down", "catching_up"):
+            return f"node {node.id} is {node.state}"
+    capacity = await retry_request(client.get_capacity)
+    if capacity.leased_home_count < capacity.home_count:
+        return f"{capacity.leased_home_count:,} of {capacity.home_count:,} homes hold a lease"
+    return ""

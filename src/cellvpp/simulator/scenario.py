@@ -1,0 +1,191 @@
+"""The scenario file. `docs/scenarios.md` is the reference."""
+
+import math
+import tomllib
+from bisect import bisect_right
+from itertools import pairwise
+from pathlib import Path
+from typing import Annotated, Final, Literal
+
+import msgspec
+from msgspec.structs import replace
+
+from cellvpp.api.schemas import TargetMw
+from cellvpp.control.timing import Timing
+from cellvpp.control.topology import DEFAULT_CELLS_PER_GROUP
+from cellvpp.envelopes.planning import Planning
+from cellvpp.errors import InputError
+from cellvpp.grid.model import Layout
+from cellvpp.grid.spec import GridSpec
+from cellvpp.grid.tables import read_table
+from cellvpp.runtime.cluster_file import ClusterSpec
+from cellvpp.simulator.field_events import FieldEvent, Seconds, check_event
+from cellvpp.simulator.node_events import NodeEvent, NodeFault, check_node_event
+
+BUNDLED_DIRECTORY: Final = Path(__file__).with_name("scenarios")
+MAX_DURATION_S: Final = 31 * 86_400
+
+ScenarioEvent = FieldEvent | NodeEvent
+
+
+class Table(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """A table of the scenario file."""
+
+
+class Target(Table, frozen=True):
+    at_s: Seconds
+    export_change_mw: TargetMw
+
+
+class _TargetRow(msgspec.Struct):
+    at_s: float
+    export_change_mw: float
+
+
+class ClusterTable(Table, frozen=True):
+    """`nodes` and `fleets` are process counts. Their defaults depend on the machine."""
+
+    nodes: Annotated[int, msgspec.Meta(ge=3, le=1000)] | None = None
+    replicas: Literal[3, 5] = 3
+    sites: Annotated[int, msgspec.Meta(ge=1, le=1000)] = 1
+    fleets: Annotated[int, msgspec.Meta(ge=1, le=1000)] | None = None
+    cells_per_group: Annotated[int, msgspec.Meta(ge=1)] = DEFAULT_CELLS_PER_GROUP
+    separate_heads: bool = False  # a feeder's head runs on another node than its cells' head
+
+    def __post_init__(self) -> None:
+        for key in ("replicas", "sites"):
+            if self.nodes is not None and getattr(self, key) > self.nodes:
+                raise InputError(f"{key} = {getattr(self, key)} exceeds nodes = {self.nodes}")
+
+
+class DeskTable(Table, frozen=True):
+    """Each target is posted every `interval_s` until the next. Before the first, it is zero."""
+
+    interval_s: Annotated[float, msgspec.Meta(ge=0.25, le=3600)] = 4.0
+    targets: tuple[Target, ...] = ()
+    targets_file: str | None = None  # `load_scenario` moves its rows into `targets`
+
+    def __post_init__(self) -> None:
+        if self.targets and self.targets_file:
+            raise InputError("targets cannot be combined with targets_file")
+        for previous, target in pairwise(self.targets):
+            if target.at_s <= previous.at_s:
+                raise InputError(
+                    f"targets must have increasing at_s, but {target.at_s:g} "
+                    f"follows {previous.at_s:g}"
+                )
+
+
+class Scenario(Table, frozen=True):
+    name: str = "scenario"
+    seed: Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)] = 0
+    start_time: Annotated[str, msgspec.Meta(pattern=r"^([01]?\d|2[0-3])(:[0-5]\d){1,2}$")] = "12:00"
+    duration_s: Annotated[float, msgspec.Meta(gt=0, le=MAX_DURATION_S)] = 60.0
+    grid: GridSpec = GridSpec()
+    planning: Planning = Planning()
+    timing: Timing = Timing()
+    cluster: ClusterTable = ClusterTable()
+    desk: DeskTable = DeskTable()
+    events: tuple[ScenarioEvent, ...] = ()
+
+    @property
+    def start_time_s(self) -> float:
+        """The local solar time of the first dispatch, in seconds after midnight."""
+        parts = self.start_time.split(":")
+        return float(sum(int(part) * 60 ** (2 - index) for index, part in enumerate(parts)))
+
+    @property
+    def dispatch_count(self) -> int:
+        # Rounding keeps 2.1 / 0.7 = 3.0000000000000004 from adding a dispatch.
+        return max(1, math.ceil(round(self.duration_s / self.desk.interval_s, 9)))
+
+    @property
+    def field_events(self) -> list[FieldEvent]:
+        return [event for event in self.events if not isinstance(event, NodeFault)]
+
+    @property
+    def node_events(self) -> list[NodeEvent]:
+        return [event for event in self.events if isinstance(event, NodeFault)]
+
+    def list_dispatch_targets(self) -> list[Target]:
+        """Return the time and the target of every dispatch."""
+        start_times_s = [target.at_s for target in self.desk.targets]
+        values_mw = [0.0, *(target.export_change_mw for target in self.desk.targets)]
+        times_s = (round(index * self.desk.interval_s, 9) for index in range(self.dispatch_count))
+        return [Target(at_s, values_mw[bisect_right(start_times_s, at_s)]) for at_s in times_s]
+
+    def create_cluster_spec(self) -> ClusterSpec:
+        return ClusterSpec(
+            self.grid,
+            self.planning,
+            self.timing,
+            self.cluster.replicas,
+            cells_per_group=self.cluster.cells_per_group,
+            separate_heads=self.cluster.separate_heads,
+        )
+
+    def check_events(self, layout: Layout, node_count: int) -> None:
+        """Raise `InputError` if an event does not fit the grid or the cluster."""
+        for field_event in self.field_events:
+            check_event(field_event, layout)
+        for node_event in self.node_events:
+            check_node_event(node_event, node_count)
+
+
+def list_bundled_names() -> list[str]:
+    return sorted(path.stem for path in BUNDLED_DIRECTORY.glob("*.toml"))
+
+
+def load_scenario(name_or_path: str | Path) -> Scenario:
+    """Read a scenario file or a bundled scenario. Paths in a file are relative to that file."""
+    path = _find_scenario_file(name_or_path)
+    try:
+        table = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+        _refuse_non_finite(table, "$")
+        scenario = msgspec.convert({"name": path.stem} | table, Scenario)
+    except OSError as error:
+        raise InputError(f"cannot read {path}: {error.strerror}") from error
+    except (ValueError, msgspec.ValidationError) as error:
+        raise InputError(f"{path}: {error}") from error
+
+    grid, desk = scenario.grid, scenario.desk
+    if "seed" not in table.get("grid", {}):
+        grid = replace(grid, seed=scenario.seed)
+    if grid.network is not None:
+        grid = replace(grid, network=str((path.parent / grid.network).resolve()))
+    if desk.targets_file is not None:
+        desk = _read_targets_file(path.parent / desk.targets_file, desk.interval_s)
+    return replace(scenario, grid=grid, desk=desk)
+
+
+def _find_scenario_file(name_or_path: str | Path) -> Path:
+    if Path(name_or_path).is_file():
+        return Path(name_or_path)
+    if name_or_path in list_bundled_names():
+        return BUNDLED_DIRECTORY / f"{name_or_path}.toml"
+    raise InputError(
+        f"scenario {str(name_or_path)!r} is neither a file nor one of the bundled scenarios: "
+        + ", ".join(list_bundled_names())
+    )
+
+
+def _refuse_non_finite(value: object, location: str) -> None:
+    match value:
+        case float() if not math.isfinite(value):
+            raise InputError(f"Expected a finite number, got {value} - at `{location}`")
+        case dict():
+            for key, item in value.items():
+                _refuse_non_finite(item, f"{location}.{key}")
+        case list():
+            for index, item in enumerate(value):
+                _refuse_non_finite(item, f"{location}[{index}]")
+
+
+def _read_targets_file(path: Path, interval_s: float) -> DeskTable:
+    rows = msgspec.to_builtins(read_table(path, _TargetRow).rows)
+    if not rows:
+        raise InputError(f"{path} has no targets below its header")
+    try:
+        return msgspec.convert({"interval_s": interval_s, "targets": rows}, DeskTable)
+    except msgspec.ValidationError as error:
+        raise InputError(f"{path}: {error}") from error

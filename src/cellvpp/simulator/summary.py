@@ -1,0 +1,143 @@
+"""The content of `summary.json`."""
+
+from collections.abc import Sequence
+from typing import Any, Final
+
+import msgspec
+import numpy as np
+
+from cellvpp.audit.records import CURTAILMENT_BIN_COUNT, CellSummary
+from cellvpp.audit.run import AuditResult
+from cellvpp.audit.run_records import RunRecords
+from cellvpp.simulator.scenario import Scenario
+
+MAX_FINDINGS_PER_COUNTER: Final = 5
+
+
+class Execution(msgspec.Struct, frozen=True, kw_only=True):
+    """How a run was played, and what it used. A figure that was not measured is None."""
+
+    flaw: str | None = None
+    virtual_time: bool = False
+    startup_s: float | None = None
+    control_cpu_s: float | None = None
+    fleet_cpu_s: float | None = None
+    peak_rss_mb: float | None = None
+    failures: list[str] = []
+
+
+class Summary(msgspec.Struct, frozen=True, kw_only=True):
+    """`docs/audit.md` describes each field."""
+
+    name: str
+    seed: int
+    flaw: str | None
+    virtual_time: bool
+    start_time: str
+    duration_s: float
+    interval_s: float
+    home_count: int
+    device_count: int
+    node_count: int
+    dispatch_count: int
+    on_target_count: int
+    missed_deadline_count: int
+    unforced_lapse_count: int
+    latency_ms: dict[str, float | None]
+    voltage_pu: dict[str, float | None]
+    worst_case_voltage_pu: dict[str, float | None]
+    voltage_limits_pu: dict[str, float]
+    excused_voltage_count: int
+    violations: dict[str, int]
+    requested_target_met_count: int
+    shortfall_mwh: float
+    curtailed_mwh: float
+    solar_available_mwh: float
+    curtailment_histogram: list[int]
+    cpu_s: dict[str, float | None]
+    peak_rss_mb: float | None
+    startup_s: float | None
+    events: list[dict[str, Any]]
+    findings: list[str]
+    failures: list[str]
+
+    @property
+    def has_passed(self) -> bool:
+        return not self.failures and not any(self.violations.values())
+
+
+def summarize_run(
+    scenario: Scenario, records: RunRecords, result: AuditResult, execution: Execution
+) -> Summary:
+    scores, shards, planning = result.scores, records.topology.shards, scenario.planning
+    cells = list_cell_summaries(records)
+    latencies_ms = [score.desk_latency_ms for score in scores if score.desk_latency_ms is not None]
+    shortfall_mw = sum(score.true_shortfall_mw or 0.0 for score in scores)
+    histograms = [np.zeros(CURTAILMENT_BIN_COUNT, np.int64)]
+    histograms += [part.curtailment_histogram for part in cells]
+    return Summary(
+        name=scenario.name,
+        seed=scenario.seed,
+        flaw=execution.flaw,
+        virtual_time=execution.virtual_time,
+        start_time=scenario.start_time,
+        duration_s=scenario.duration_s,
+        interval_s=records.interval_s,
+        home_count=shards[-1].homes.stop,
+        device_count=sum(shard.device_count for shard in shards),
+        node_count=records.node_count,
+        dispatch_count=records.dispatch_count,
+        on_target_count=sum(score.on_target for score in scores),
+        missed_deadline_count=sum(score.missed_deadline for score in scores),
+        unforced_lapse_count=result.unforced_lapse_count,
+        latency_ms=_compute_percentiles(latencies_ms, p50=50, p99=99, max=100),
+        voltage_pu=_compute_range(
+            [(part.voltage_min_pu.min(), part.voltage_max_pu.max()) for part in cells]
+        ),
+        worst_case_voltage_pu=_compute_range(
+            [(part.worst_case_min_pu, part.worst_case_max_pu) for part in cells]
+        ),
+        voltage_limits_pu={"min": planning.voltage_min_pu, "max": planning.voltage_max_pu},
+        excused_voltage_count=sum(part.excused_voltage_count for part in cells),
+        violations=result.count_violations(),
+        requested_target_met_count=sum(score.requested_target_met for score in scores),
+        shortfall_mwh=round(shortfall_mw * records.interval_s / 3600, 6),
+        curtailed_mwh=round(sum(float(part.curtailed_wh.sum()) for part in cells) / 1e6, 6),
+        solar_available_mwh=round(
+            sum(float(part.solar_available_wh.sum()) for part in cells) / 1e6, 6
+        ),
+        curtailment_histogram=np.sum(histograms, axis=0).tolist(),
+        cpu_s={"control": execution.control_cpu_s, "fleet": execution.fleet_cpu_s},
+        peak_rss_mb=execution.peak_rss_mb,
+        startup_s=execution.startup_s,
+        events=[msgspec.to_builtins(event) for event in scenario.events],
+        findings=_select_findings(result),
+        failures=[*execution.failures, *result.missing_records],
+    )
+
+
+def list_cell_summaries(records: RunRecords) -> list[CellSummary]:
+    """Return each shard's newest summary, in cell order."""
+    return list({part.shard: part for part in records.list_field_records(CellSummary)}.values())
+
+
+def _compute_percentiles(values: Sequence[float], **percentiles: int) -> dict[str, float | None]:
+    """Use the nearest rank, so that each figure is one of `values`."""
+    return {
+        name: round(float(np.percentile(values, rank, method="inverted_cdf")), 5)
+        if values
+        else None
+        for name, rank in percentiles.items()
+    }
+
+
+def _compute_range(ranges: Sequence[tuple[Any, Any]]) -> dict[str, float | None]:
+    ends = [end for pair in ranges for end in pair if np.isfinite(end)]
+    return _compute_percentiles(ends, min=0, max=100)
+
+
+def _select_findings(result: AuditResult) -> list[str]:
+    details: dict[str, list[str]] = {}
+    for finding in result.findings:
+        details.setdefault(finding.counter, []).append(f"{finding.counter}: {finding.detail}")
+    return [line for lines in details.values() for line in lines[:MAX_FINDINGS_PER_COUNTER]]
