@@ -64,7 +64,7 @@ def _find_causes(
     uncleared_w = max(sign * (plan.target_w - int(execution.share_w.sum())) - silent_w, 0)
     lost_w = offers.totals[:, column.LOST_UP_W if sign > 0 else column.LOST_DOWN_W]
 
-    failed_w = {"no_quorum": 0, "stale": 0}
+    uncommitted_w = sign * int(execution.share_w[~execution.has_answered].sum())
     missing_w = {
         "no_quorum": 0,
         "stale": 0,
@@ -75,7 +75,6 @@ def _find_causes(
             if not execution.has_answered[feeders.start]:
                 cause = "stale" if market.has_heads(shard) else "no_quorum"
                 share_w = sign * int(execution.share_w[feeders].sum())
-                failed_w[cause] += share_w
                 # A shard that this head has never heard from might have covered everything.
                 has_offered = market.links[shard.id].request is not None
                 missing_w[cause] += (
@@ -84,7 +83,7 @@ def _find_causes(
     uncleared_parts_w = attribute_shortfall(uncleared_w, missing_w, "capacity")
     limits_w = {
         "unreachable": power_w[UNREACHABLE] + uncleared_parts_w["unreachable"],
-        "no_quorum": failed_w["no_quorum"] + uncleared_parts_w["no_quorum"],
+        "no_quorum": uncommitted_w + uncleared_parts_w["no_quorum"],
         "capacity": uncleared_parts_w["capacity"],
         "unconfirmed": power_w[UNCONFIRMED]
         + int(plan.totals[column.SILENT_HIGH_W] - plan.totals[column.SILENT_LOW_W]),

@@ -1,0 +1,41 @@
+"""A small cluster in virtual time, for directed tests of the roles."""
+
+from cellvpp.grid.spec import GridSpec
+from cellvpp.simulator.scenario import ClusterTable, Scenario
+from cellvpp.simulator.virtual.cluster import VirtualCluster
+
+
+def start_cluster(events=(), **cluster_options):
+    """Return a cluster of 1,800 homes in 9 cells on 3 feeders, with converged envelopes."""
+    scenario = Scenario(
+        grid=GridSpec(homes=1800, cells=9, feeders=3),
+        cluster=ClusterTable(**cluster_options),
+        events=list(events),
+    )
+    cluster = VirtualCluster(scenario)
+    cluster.wait_until_ready()
+    cluster.run_for(12)
+    cluster.start_scenario()
+    return cluster
+
+
+def record_messages(cluster, message_type):
+    """Return a list that collects each message of `message_type` sent from now on."""
+    messages = []
+
+    def observe(packet):
+        if isinstance(packet.message, message_type):
+            messages.append(packet.message)
+
+    cluster.network.observers.append(observe)
+    return messages
+
+
+def hold_messages(cluster, message_type):
+    return cluster.network.hold_packets(lambda packet: isinstance(packet.message, message_type))
+
+
+def release_packets(cluster, packets):
+    cluster.network.drop_rules.clear()
+    for packet in packets:
+        cluster.network.deliver_packet(packet)

@@ -1,0 +1,117 @@
+import msgspec
+import pytest
+from msgspec.structs import asdict, replace
+
+from cellvpp.control.dispatcher.sequencer import MAX_QUEUED_TARGETS
+from cellvpp.control.gateway_protocol import Setpoints
+from cellvpp.control.messages import Call, Shares
+from cellvpp.control.requests import GetCapacity, GetReport, ListReports, Refusal
+from cellvpp.control.topology import DISPATCHER_GROUP
+from cellvpp.control.views import Capacity, Report, ReportPage
+from cellvpp.simulator.field_events import CutCells
+from tests.control.support import hold_messages, record_messages, release_packets, start_cluster
+
+
+def test_setpoints_sum_to_a_feasible_target_and_are_metered():
+    cluster = start_cluster()
+    frames = record_messages(cluster, Setpoints)
+    report = cluster.post_target(-0.5)
+    assert sum(int(frame.change_w.sum()) for frame in frames) == -500_000
+    assert report.accepted_mw == -0.5
+    assert report.delivered_mw == pytest.approx(-0.5, rel=0.01)
+    assert report.metered_mw is None
+    cluster.run_for(4)
+    metered = cluster.send_request(GetReport(report.sequence), Report)
+    assert metered.metered_mw == pytest.approx(-0.5, rel=0.02)
+    assert metered.metered_net_export_mw == pytest.approx(report.baseline_mw - 0.5, abs=0.1)
+
+
+@pytest.mark.parametrize(("target_mw", "capacity_name"), [(100, "up_mw"), (-100, "down_mw")])
+def test_infeasible_target_falls_short_by_capacity(target_mw, capacity_name):
+    cluster = start_cluster()
+    available_mw = getattr(cluster.send_request(GetCapacity(), Capacity), capacity_name)
+    report = cluster.post_target(target_mw)
+    assert report.shortfall_by_cause_mw.capacity == pytest.approx(100 - available_mw)
+    assert report.shortfall_mw == pytest.approx(100 - abs(report.delivered_mw))
+    assert sum(asdict(report.shortfall_by_cause_mw).values()) == pytest.approx(report.shortfall_mw)
+
+
+def test_absolute_target_is_cleared_against_the_baseline():
+    cluster = start_cluster()
+    request = replace(cluster.create_target(0), export_change_mw=None, net_export_mw=1.0)
+    report = cluster.send_request(request, Report)
+    assert report.baseline_mw + report.target_mw == pytest.approx(1.0)
+    assert cluster.send_request(request, Report) == report
+
+
+def test_request_id_names_one_dispatch():
+    cluster = start_cluster()
+    request = cluster.create_target(-0.1234567)
+    report = cluster.send_request(request, Report, node_id=0)
+    assert cluster.send_request(request, Report, node_id=1) == report
+    other_target = replace(request, export_change_mw=-0.2)
+    assert cluster.send_request(other_target, Report).reason == "conflict"
+
+
+def test_late_retry_cannot_replace_a_newer_target_of_its_client():
+    cluster = start_cluster()
+    other_client = cluster.create_target(-0.3, client_id="other")
+    older = cluster.create_target(-0.1)
+    cluster.post_target(-0.2)
+    assert cluster.send_request(older, Report).reason == "conflict"
+    assert cluster.send_request(other_client, Report).target_mw == -0.3
+
+
+def test_targets_run_in_order_and_the_queue_is_bounded():
+    cluster = start_cluster()
+    responses = []
+    for index in range(MAX_QUEUED_TARGETS + 1):
+        cluster.submit_request(0, cluster.create_target(-index / 100), responses.append)
+    cluster.run_for(1)
+    refusal, *bodies = responses
+    assert refusal.reason == "overloaded"
+    targets_mw = [msgspec.json.decode(body, type=Report).target_mw for body in bodies]
+    assert targets_mw == [-index / 100 for index in range(MAX_QUEUED_TARGETS)]
+
+
+def test_target_that_was_held_up_between_nodes_is_dropped():
+    cluster = start_cluster()
+    other_node = (cluster.find_head_node(DISPATCHER_GROUP) + 1) % 3
+    held = hold_messages(cluster, Call)
+    request = replace(cluster.create_target(-0.1), client_sequence=None)
+    assert cluster.send_request(request, Report, other_node).reason == "outcome_unknown"
+    release_packets(cluster, held)
+    cluster.run_for(1)
+    assert cluster.send_request(ListReports(), ReportPage).dispatches == []
+
+
+def test_share_that_arrives_after_the_cutoff_is_not_actuated():
+    cluster = start_cluster()
+    held = hold_messages(cluster, Shares)
+    report = cluster.post_target(-0.5)
+    assert report.shortfall_by_cause_mw.no_quorum == -report.unconfirmed_mw > 0
+    assert report.unavailable_cell_count > 0
+    frames = record_messages(cluster, Setpoints)
+    release_packets(cluster, held)
+    cluster.run_for(1)
+    assert held and not frames
+
+
+def test_other_cells_make_up_for_cut_cells_without_overshoot():
+    cluster = start_cluster([CutCells(at_s=1, cells=3, link="devices")])
+    reports = []
+    for _ in range(8):
+        reports.append(cluster.post_target(-2.0))
+        cluster.run_for(4)
+    assert all(report.latency_ms < 500 for report in reports)
+    report = reports[-1]
+    assert report.unavailable_cell_count == 3
+    assert report.fallback_mw == report.unconfirmed_mw < 0
+    assert report.delivered_mw + report.unconfirmed_mw == pytest.approx(-2.0, rel=0.01)
+    assert report.shortfall_by_cause_mw.unconfirmed == pytest.approx(-report.unconfirmed_mw)
+    assert cluster.post_target(-100).shortfall_by_cause_mw.unreachable > 0.1
+
+
+def test_unknown_report_is_not_found():
+    refusal = start_cluster().send_request(GetReport(7), Report)
+    assert refusal == Refusal("not_found", "there is no report with sequence 7")
