@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import math
+import ssl
 
 import pytest
 from msgspec.structs import replace
@@ -9,6 +10,7 @@ from cellvpp.api.client import Client
 from cellvpp.api.errors import ApiError
 from cellvpp.control.requests import Refusal
 from cellvpp.errors import InputError
+from cellvpp.runtime.certificates import create_authority, extract_certificate, issue_certificate
 from tests.api.support import create_report, run_in_event_loop, start_fake_cluster
 
 
@@ -134,3 +136,19 @@ async def test_stream_resumes_at_another_node_without_gap_or_duplicate(fault):
         for _ in range(3):
             cluster.add_report()
         assert [await anext(stream) for _ in range(3)] == list(map(create_report, (3, 4, 5)))
+
+
+@run_in_event_loop
+async def test_https_needs_the_cluster_authority(tmp_path):
+    authority = create_authority("cluster")
+    (tmp_path / "ca.pem").write_bytes(extract_certificate(authority))
+    (tmp_path / "node.pem").write_bytes(issue_certificate(authority, "node-0", "127.0.0.1"))
+    tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    tls.load_cert_chain(tmp_path / "node.pem")
+    async with start_fake_cluster(tls=tls) as cluster:
+        config = replace(cluster.config, urls=[cluster.nodes[0].url.replace("http", "https")])
+        async with Client(replace(config, ca_file=str(tmp_path / "ca.pem"))) as client:
+            assert (await client.post_target(1)).sequence == 1
+        async with Client(config, timeout_s=1) as client:
+            with pytest.raises(ApiError, match="certificate verify failed"):
+                await client.get_status()

@@ -5,6 +5,7 @@ import pytest
 from cellvpp.api.admission import AdmissionControl, ApiLimits
 from cellvpp.api.errors import ApiError
 from cellvpp.api.read_cache import ReadCache
+from cellvpp.api.read_throttle import ReadThrottle
 from cellvpp.control.requests import GetCapacity, GetHome
 from tests.api.support import TOKENS, run_in_event_loop, start_fake_cluster
 
@@ -83,3 +84,14 @@ async def test_read_cache_shares_equal_requests_until_they_expire(max_age_s, exp
         await cache.submit(GetCapacity())
     assert node.requests.count(GetCapacity()) == expected_count
     assert GetHome(1) in node.requests
+
+
+@run_in_event_loop
+async def test_large_reads_queue_up_to_a_limit_and_small_ones_pass_them(monkeypatch):
+    monkeypatch.setattr("cellvpp.api.read_throttle.MAX_QUEUED_READ_COUNT", 2)
+    async with start_fake_cluster() as cluster:
+        throttle = ReadThrottle(cluster.nodes[0])
+        reads = [*map(GetHome, range(4)), GetCapacity()]
+        responses = await asyncio.gather(*map(throttle.submit, reads))
+    assert responses[3].reason == "overloaded"
+    assert cluster.nodes[0].requests == [GetCapacity(), GetHome(0), GetHome(1), GetHome(2)]

@@ -26,6 +26,7 @@ class Services:
     """What the handlers of one node share."""
 
     backend: NodeBackend
+    reads: Backend
     console_cache: Backend
     stream_cache: Backend
     metrics: ApiMetrics
@@ -71,7 +72,7 @@ async def forward_request(call: Call[Any, Any], request: Request) -> Response:
 
 
 async def forward_read(call: Call[Any, Any], request: Request) -> Response:
-    """Like `forward_request`, but a caller that sends `Cache-Control: max-stale` shares answers."""
-    if call.headers.get("cache-control") != "max-stale":
-        return await forward_request(call, request)
-    return create_json_response(await fetch_view_json(call.services.console_cache, request))
+    """Forward a read through the throttle. A caller that sends `Cache-Control: max-stale` shares it."""
+    accepts_stale = call.headers.get("cache-control") == "max-stale"
+    backend = call.services.console_cache if accepts_stale else call.services.reads
+    return create_json_response(await fetch_view_json(backend, request))

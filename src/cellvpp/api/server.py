@@ -16,6 +16,7 @@ from cellvpp.api.connections import ConnectionTable, create_protocol_class
 from cellvpp.api.endpoint import Services
 from cellvpp.api.metrics import ApiMetrics
 from cellvpp.api.read_cache import ReadCache
+from cellvpp.api.read_throttle import ReadThrottle
 from cellvpp.api.report_stream import POLL_INTERVAL_S
 from cellvpp.runtime.cluster_directory import Tokens
 
@@ -53,8 +54,9 @@ async def serve_api(
     """Serve the API and the console on `listening_socket` until cancelled."""
     services = Services(
         backend=backend,
-        console_cache=ReadCache(backend, CONSOLE_CACHE_AGE_S),
-        stream_cache=ReadCache(backend, POLL_INTERVAL_S / 2),
+        reads=ReadThrottle(backend),
+        console_cache=ReadCache(ReadThrottle(backend), CONSOLE_CACHE_AGE_S),
+        stream_cache=ReadCache(ReadThrottle(backend), POLL_INTERVAL_S / 2),
         metrics=ApiMetrics(backend.registry),
         inject_event=inject_event,
     )

@@ -32,6 +32,7 @@ COMMAND_SUMMARIES: Final = {
     "wait": "Wait until every group has all of its replicas.",
     "desk": "Play a scenario's targets against a running cluster.",
     "audit": "Check the collected records of a run against the promises.",
+    "seeds": "Check the promises under random faults in virtual time.",
 }
 
 

@@ -1,6 +1,5 @@
 """Routes that post targets and read reports."""
 
-import asyncio
 from collections.abc import AsyncIterator
 from datetime import UTC, datetime
 from typing import Final
@@ -23,8 +22,6 @@ from cellvpp.api.schemas import (
 )
 from cellvpp.control.requests import GetReport, ListReports, PostTarget
 from cellvpp.control.views import Report, ReportPage
-
-_EXPORT_PAUSE_S: Final = 0.002  # between pages, so that an export never monopolises the loop
 
 
 async def post_dispatch(call: Call[Input, Target]) -> Response:
@@ -52,9 +49,9 @@ async def list_dispatches(call: Call[PageParameters, None]) -> Response:
 async def export_dispatches(call: Call[PeriodParameters, None]) -> Response:
     """Return the reports of a period as CSV."""
     query = ListReports(**asdict(call.parameters))
-    first_page = await fetch_report_page(call.services.backend, query)
+    first_page = await fetch_report_page(call.services.reads, query)
     return StreamingResponse(
-        _generate_csv(call.services.backend, query, first_page),
+        _generate_csv(call.services.reads, query, first_page),
         headers={"content-disposition": 'attachment; filename="dispatches.csv"'},
         media_type="text/csv",
     )
@@ -66,7 +63,6 @@ async def _generate_csv(
     """Yield CSV text. A refusal aborts the response, so that it cannot pass for a whole file."""
     yield CSV_HEADER + format_csv_rows(page.dispatches)
     while page.next_cursor is not None:
-        await asyncio.sleep(_EXPORT_PAUSE_S)
         page = await fetch_report_page(backend, replace(query, cursor=page.next_cursor))
         yield format_csv_rows(page.dispatches)
 
@@ -79,7 +75,7 @@ async def stream_dispatches(call: Call[StreamParameters, None]) -> Response:
     """
     cursor = call.parameters.cursor
     if cursor is None:
-        cursor = await fetch_newest_sequence(call.services.backend)
+        cursor = await fetch_newest_sequence(call.services.reads)
     events = _generate_events(call.services.stream_cache, cursor)
     return StreamingResponse(events, media_type="text/event-stream")
 

@@ -1,0 +1,70 @@
+"""Times the report archive with 30 days of reports: `python -m benchmarks.api_archive`."""
+
+import gc
+import random
+import time
+import uuid
+from datetime import timedelta
+
+import numpy as np
+
+from cellvpp.control.report_archive import RETAINED_REPORT_COUNT, ReportArchive
+from cellvpp.control.requests import ListReports
+from cellvpp.control.views import ShortfallByCause
+from tests.api.support import START_TIME, create_report
+
+
+def create_random_report(sequence, rng):
+    target_mw, shortfall_mw = round(rng.uniform(-800, 800), 3), round(rng.random(), 6)
+    return create_report(
+        sequence,
+        request_id=str(uuid.UUID(int=rng.getrandbits(128))),
+        issued_at=START_TIME + timedelta(seconds=4 * sequence + rng.random()),
+        target_mw=target_mw,
+        accepted_mw=target_mw,
+        delivered_mw=round(target_mw - shortfall_mw, 6),
+        shortfall_mw=shortfall_mw,
+        shortfall_by_cause_mw=ShortfallByCause(stale=shortfall_mw),
+        baseline_mw=round(rng.uniform(5000, 6000), 6),
+        latency_ms=round(rng.uniform(8, 30), 3),
+        metered_mw=round(target_mw + rng.gauss(0, 1), 6),
+        metered_net_export_mw=round(rng.uniform(5000, 6000), 6),
+    )
+
+
+def print_timing(label, function, arguments):
+    durations_ms = []
+    for argument in arguments:
+        started_at_s = time.thread_time()
+        function(argument)
+        durations_ms.append(1000 * (time.thread_time() - started_at_s))
+    p50, p999, maximum = np.percentile(durations_ms, [50, 99.9, 100])
+    print(f"{label:22} p50 {p50:.3f}  p99.9 {p999:.3f}  max {maximum:.3f} ms of CPU")
+
+
+def main():
+    gc.freeze()  # as a node does once it has started
+    rng, archive = random.Random(1), ReportArchive()
+    sequences = range(1, RETAINED_REPORT_COUNT + 20_000)
+    print_timing("add", archive.add, (create_random_report(index, rng) for index in sequences))
+    samples = rng.sample(sequences[30_000:], 200)
+    reports = list(map(archive.get, samples))
+    print_timing("find, miss", archive.find, map(str, samples))
+    print_timing("find, hit", archive.find, (report.request_id for report in reports))
+    print_timing("get", archive.get, samples)
+    queries = {
+        "newest 8": [ListReports(8, descending=True)] * 200,
+        "100 by cursor": [ListReports(cursor=sequence) for sequence in samples],
+        "100 by time": [ListReports(since=report.issued_at) for report in reports],
+        "1000 by cursor": [ListReports(1000, sequence) for sequence in samples],
+    }
+    for label, arguments in queries.items():
+        print_timing(f"page, {label}", archive.list_page, arguments)
+    print_timing("create_snapshot", ReportArchive.create_snapshot, [archive] * 20)
+    parts = archive.create_snapshot()
+    print_timing("restore_snapshot", ReportArchive().restore_snapshot, [parts] * 20)
+    print(f"{sum(map(len, parts)) / 1e6:.1f} MB in {len(parts)} parts")
+
+
+if __name__ == "__main__":
+    main()

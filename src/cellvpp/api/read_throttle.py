@@ -1,0 +1,46 @@
+"""Bounds the share of a head's time that large reads take.
+
+A rate limit alone does not: a page of 1,000 reports costs the dispatcher's head several
+milliseconds, so a few hundred a second would delay every dispatch.
+"""
+
+import asyncio
+import time
+from typing import Final
+
+from cellvpp.api.backend import Backend
+from cellvpp.control.requests import GetCapacity, GetReport, Refusal, Request, Response
+
+MAX_QUEUED_READ_COUNT: Final = 128
+PAUSE_FACTOR: Final = 4
+# A read that takes longer is waiting for the network or an election, and uses no head's time.
+MAX_READ_DURATION_S: Final = 0.01
+
+
+class ReadThrottle:
+    """A `Backend` that sends one large read at a time, then pauses for `PAUSE_FACTOR` as long."""
+
+    def __init__(self, backend: Backend) -> None:
+        self._backend = backend
+        self._lock = asyncio.Lock()
+        self._queued_count = 0
+        self.get_status = backend.get_status
+
+    async def submit(self, request: Request) -> Response:
+        if isinstance(request, GetCapacity | GetReport):
+            return await self._backend.submit(request)
+        if self._queued_count >= MAX_QUEUED_READ_COUNT:
+            return Refusal("overloaded", f"{MAX_QUEUED_READ_COUNT} reads are queued at this node")
+        self._queued_count += 1
+        try:
+            await self._lock.acquire()
+        finally:
+            self._queued_count -= 1
+        started_at_s = time.monotonic()
+        response = asyncio.create_task(self._backend.submit(request))
+        try:
+            await asyncio.wait([response], timeout=MAX_READ_DURATION_S)
+        finally:
+            duration_s = min(time.monotonic() - started_at_s, MAX_READ_DURATION_S)
+            asyncio.get_running_loop().call_later(PAUSE_FACTOR * duration_s, self._lock.release)
+        return await response
