@@ -17,7 +17,7 @@ import msgspec
 from cellvpp.consensus.timing import ConsensusTiming
 from cellvpp.control.node import PRODUCTION_ROLES, Roles
 from cellvpp.control.placement import place_groups
-from cellvpp.control.replica import Head
+from cellvpp.control.replica import Head, ReplicatedState
 from cellvpp.control.requests import GetCapacity, PostTarget, Refusal, Request, Response
 from cellvpp.control.settings import NodeInfo, NodeSettings
 from cellvpp.control.topology import GatewayRange, Topology, choose_shard_count
@@ -112,7 +112,7 @@ class VirtualCluster:
     def submit_request(
         self, node_id: int, request: Request, respond: Callable[[Response], None]
     ) -> None:
-        """Hand `request` to a node. A node that is down refuses it, and a killed one never answers."""
+        """A node that is down refuses `request`. One that is killed later never answers."""
         if process := self.nodes[node_id].process:
             process.submit_request(
                 request, lambda response: self.loop.call_later(0, respond, response)
@@ -170,6 +170,11 @@ class VirtualCluster:
         """Run until `group` has a head, and return the node of the newest."""
         self.wait_until(lambda: self.list_heads(group))
         return self.list_heads(group)[-1].context.settings.node_id
+
+    def get_replicated_state(self, address: int, group: int) -> ReplicatedState | None:
+        process = None if address == GATEWAY else self.nodes[address].process
+        replica = process.machine.role_replicas.get(group) if process else None
+        return replica.state if replica else None
 
     def get_status(self) -> Status:
         for process in self.list_running_processes():

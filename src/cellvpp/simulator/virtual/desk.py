@@ -8,7 +8,7 @@ import msgspec
 
 from cellvpp.api.failover import RETRY_DELAY_S
 from cellvpp.audit.run_records import DeskRecord
-from cellvpp.control.requests import Refusal, Request, Response
+from cellvpp.control.requests import PostTarget, Refusal, Request, Response
 from cellvpp.control.views import Report
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 
@@ -53,7 +53,7 @@ class VirtualDesk:
     def __init__(self, cluster: VirtualCluster, client_id: str = "desk") -> None:
         self._cluster = cluster
         self._client_id = client_id
-        self.requests: list[Request] = []
+        self.requests: list[PostTarget] = []
         self.records: list[DeskRecord] = []
         self.observers: list[Callable[[DeskRecord], None]] = [self.records.append]
         self.is_silent = False
@@ -65,12 +65,16 @@ class VirtualDesk:
             cluster.loop.call_at(due_s, self.post_target, index, target.export_change_mw)
 
     def post_target(self, index: int, target_mw: float) -> None:
-        respond = partial(self._record_response, index, self._cluster.loop.now_s, target_mw)
+        self.send_target(index, self._cluster.create_target(target_mw, self._client_id))
+
+    def send_target(self, index: int, request: PostTarget) -> None:
+        now_s, target_mw = self._cluster.loop.now_s, request.export_change_mw or 0.0
+        respond = partial(self._record_response, index, now_s, target_mw)
+        self.requests.append(request)
         if self.is_silent:
             respond(Refusal("unavailable", "the desk is silent"))
-            return
-        self.requests.append(self._cluster.create_target(target_mw, self._client_id))
-        send_hedged_request(self._cluster, self.requests[-1], respond)
+        else:
+            send_hedged_request(self._cluster, request, respond)
 
     def _record_response(
         self, index: int, scheduled_s: float, target_mw: float, response: Response

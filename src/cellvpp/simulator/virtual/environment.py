@@ -22,5 +22,6 @@ class Environment:
         self.network = Network(self.loop.call_later, deliver, self.rng, self.counters)
         self.step_observers: list[Callable[[int, Any], None]] = []
         self.request_observers: list[Callable[[Request], None]] = []
+        self.trace_fault: Callable[[str], None] = lambda _: None
         self.field_records: list[tuple[float, FieldRecord]] = []
         self.headroom_records: list[tuple[float, HeadroomRecord]] = []

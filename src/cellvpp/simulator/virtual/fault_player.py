@@ -58,6 +58,7 @@ class FaultPlayer:
             node_ids = select_nodes(event.node, status, len(cluster.nodes), rng)
         entry = ActiveFault(event, node_ids), cluster.loop.now_s
         self._active.append(entry)
+        cluster.environment.trace_fault(f"start of {event} on nodes {node_ids}")
         if isinstance(event, KillNode):
             for node_id in node_ids:
                 cluster.kill_node(node_id, event.discard_unsynced)
@@ -76,6 +77,7 @@ class FaultPlayer:
         self._active.remove(entry)
         self._apply_faults()
         (event, node_ids), start_s = entry
+        self._cluster.environment.trace_fault(f"end of {event} on nodes {node_ids}")
         if not isinstance(event, SlowDisk | ClockSkew):
             loses_disk = isinstance(event, KillNode) and event.disk != "intact"
             end_s = self._cluster.loop.now_s

@@ -37,12 +37,18 @@ class Network:
         self._call_later = call_later
         self._rng = rng
         self._counters = counters
+        self._observers_by_type: dict[type, list[Callable[[Packet], None]]] = {}
         self.deliver_packet = deliver
         self.conditions = LinkConditions()
         self.observers: list[Callable[[Packet], None]] = []
         self.drop_rules: list[Callable[[Packet], bool]] = []
 
+    def add_observer(self, message_type: type, observe: Callable[[Packet], None]) -> None:
+        self._observers_by_type.setdefault(message_type, []).append(observe)
+
     def send_packet(self, packet: Packet) -> None:
+        for observe in self._observers_by_type.get(type(packet.message), ()):
+            observe(packet)
         for observe in self.observers:
             observe(packet)
         for matches in self.drop_rules:

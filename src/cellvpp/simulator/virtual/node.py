@@ -19,7 +19,7 @@ from cellvpp.simulator.virtual.process import Process
 
 FSYNC_S: Final = 0.0004
 
-DiskState = Literal["intact", "empty", "stale", "corrupt"]
+DiskState = Literal["intact", "empty", "stale"]
 
 _LOG_DIRECTORY: Final = Path("log")
 _MAX_CLOCK_ORIGIN_S: Final = 100_000
@@ -34,7 +34,7 @@ class VirtualNode:
         self.roles = roles
         self.disk = VirtualDisk()
         self.backup_disk = VirtualDisk()  # what a stale disk rolls back to
-        self.disk_lost_at_s: float | None = None
+        self.has_lost_disk = False
         self.fsync_s = FSYNC_S
         self.process: NodeProcess | None = None
         self._clock_rate = 1.0
@@ -59,13 +59,11 @@ class VirtualNode:
         match state:
             case "intact":
                 return
-            case "corrupt":
-                self.disk.flip_bits(self.environment.rng, bit_count=3)
             case "stale":
                 self.disk = self.backup_disk.copy_durable_files()
             case "empty":
                 self.disk = VirtualDisk()
-        self.disk_lost_at_s = self.environment.loop.now_s
+        self.has_lost_disk = True
         self.environment.counters[f"disk {state}"] += 1
 
     def back_up_disk(self) -> None:

@@ -1,0 +1,59 @@
+"""`cellvpp seeds`."""
+
+import multiprocessing
+import time
+from collections import Counter
+from collections.abc import Iterable
+from typing import Annotated
+
+import typer
+from rich.progress import track
+
+from cellvpp.errors import InputError
+from cellvpp.simulator.live.sizing import measure_machine
+from cellvpp.simulator.virtual.seeds.coverage import COUNTER_NAMES
+from cellvpp.simulator.virtual.seeds.runner import SeedResult, run_seed
+
+
+def run_command(
+    count: Annotated[int, typer.Option(min=1, max=10**8, help="How many seeds to run.")] = 100,
+    first: Annotated[int, typer.Option(min=0, max=2**62, help="The first seed.")] = 0,
+    jobs: Annotated[
+        int | None,
+        typer.Option(min=1, max=1024, help="Worker processes.", show_default="one per core"),
+    ] = None,
+    trace: Annotated[bool, typer.Option(help="Print every fault and message of one seed.")] = False,
+) -> None:
+    """Check the four promises under random faults in virtual time. A seed replays exactly."""
+    if trace and count != 1:
+        raise InputError(f"--trace needs --count 1, not {count}")
+    start_s = time.perf_counter()
+    # The first seed runs here, so that the workers find every kernel compiled.
+    results = [run_seed(first, write_trace=typer.echo if trace else None)]
+    _print_failures(results[0])
+    if seeds := range(first + 1, first + count):
+        worker_count = min(jobs or measure_machine().core_count, len(seeds))
+        with multiprocessing.get_context("spawn").Pool(worker_count) as pool:
+            for result in track(pool.imap_unordered(run_seed, seeds), "Seeds", total=len(seeds)):
+                results.append(result)
+                _print_failures(result)
+    _print_coverage(results)
+    failed_seeds = sorted(result.seed for result in results if result.failures)
+    elapsed_s = time.perf_counter() - start_s
+    typer.echo(f"{count - len(failed_seeds):,} of {count:,} seeds passed in {elapsed_s:.0f} s.")
+    if failed_seeds:
+        typer.echo(f"Replay: cellvpp seeds --first {failed_seeds[0]} --count 1 --trace")
+        raise typer.Exit(1)
+    typer.echo(f"Next: cellvpp seeds --first {first + count} --count 10000")
+
+
+def _print_failures(result: SeedResult) -> None:
+    for failure in result.failures:
+        typer.echo(f"seed {result.seed}: {failure}")
+
+
+def _print_coverage(results: Iterable[SeedResult]) -> None:
+    seed_counts = Counter(name for result in results for name in result.counters)
+    typer.echo("Seeds that reached each state:")
+    for name in COUNTER_NAMES:
+        typer.echo(f"{seed_counts[name]:10,}  {name}")

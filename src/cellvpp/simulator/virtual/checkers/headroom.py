@@ -1,0 +1,69 @@
+"""P2: the live envelopes fit the published headroom, and all their corners are safe in AC.
+
+Only a new round of envelopes or a new headroom can break this, so those are the steps checked.
+"""
+
+from typing import Any
+
+import numpy as np
+
+from cellvpp.audit.power_flow import PowerFlow
+from cellvpp.audit.voltage import VoltageChecker
+from cellvpp.audit.worst_case import iterate_corners
+from cellvpp.control.gateway_protocol import Envelopes
+from cellvpp.control.records import HeadroomRecord
+from cellvpp.errors import SafetyError
+from cellvpp.simulator.fleet.shard import derive_network_limits
+from cellvpp.simulator.virtual.checkers.live_envelopes import LiveEnvelopes
+from cellvpp.simulator.virtual.cluster import VirtualCluster
+from cellvpp.simulator.virtual.network import GATEWAY, Packet
+
+
+class HeadroomChecker:
+    """Checks the feeders of one shard."""
+
+    def __init__(self, cluster: VirtualCluster, live: LiveEnvelopes) -> None:
+        self._live = live
+        self._grid = grid = cluster.settings.grid_source.build(live.shard.feeders)
+        self._limits = derive_network_limits(grid, cluster.scenario.planning)
+        self._first_homes = grid.lv.connection_start[grid.mv.connection_start[:-1]]
+        self._published: HeadroomRecord | None = None
+        self._safe_limits_w = np.full((2, grid.home_count), -1, np.int16)
+        cluster.environment.step_observers.append(self._observe_step)
+        cluster.network.add_observer(Envelopes, self._observe_round)
+
+    def _observe_step(self, address: int, output: Any) -> None:
+        for record in () if address == GATEWAY else output.records:
+            is_newest = not self._published or record.lease_id >= self._published.lease_id
+            if is_newest and record.first_feeder == self._grid.first_feeder:
+                self._published = record
+                self._check_sums()
+
+    def _observe_round(self, packet: Packet) -> None:
+        if packet.message.first_cell == self._grid.first_cell:
+            self._check_sums()
+            self._check_voltages()
+
+    def _check_sums(self) -> None:
+        live_w, default_w = (
+            np.add.reduceat(limits_w, self._first_homes, axis=1, dtype=np.int64)
+            for limits_w in (self._live.compute_limits_w(), self._live.homes.leases.state.default_w)
+        )
+        excess_w = live_w - (self._published.headroom_w if self._published else default_w)
+        if excess_w.max() > 0:
+            feeder = self._grid.first_feeder + excess_w.max(axis=0).argmax()
+            raise SafetyError(
+                f"P2: live envelopes exceed the headroom of feeder {feeder} by {excess_w.max()} W"
+            )
+
+    def _check_voltages(self) -> None:
+        grid, limits_w = self._grid, self._live.compute_limits_w()
+        if (limits_w <= self._safe_limits_w).all():
+            return
+        feeders, checker = range(grid.feeder_count), VoltageChecker(grid, self._limits)
+        for corner in iterate_corners(grid, self._limits, limits_w):
+            extremes_pu = PowerFlow(grid).solve_feeders(corner, feeders).extremes_pu
+            count, detail = checker.check_feeders(extremes_pu, feeders, corner.source_pu)
+            if count:
+                raise SafetyError(f"P2: in the worst case of the live envelopes, {detail}")
+        self._safe_limits_w = limits_w

@@ -1,0 +1,63 @@
+"""Derives from the gateway's frames alone which envelopes a home could still act on.
+
+An envelope counts from the moment that it is sent, whether or not it arrives, because the network
+may deliver a copy at any time. It stops counting when the slowest clock has passed its expiry and
+the devices have settled, or when the home reports that it has settled on a newer one.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from cellvpp.arrays import Float64Array, Int16Array
+from cellvpp.control.gateway_protocol import NO_LEASE, SETTLED, Envelopes, Telemetry
+from cellvpp.control.topology import Shard
+from cellvpp.simulator.virtual.cluster import VirtualCluster
+from cellvpp.simulator.virtual.network import Packet
+
+
+class _SentRound(NamedTuple):
+    lease_id: tuple[int, int]
+    limits_w: Int16Array  # (2, homes)
+    live_until_s: Float64Array  # (homes,) in true time
+
+
+class LiveEnvelopes:
+    """Tracks one shard."""
+
+    def __init__(self, cluster: VirtualCluster, shard: Shard) -> None:
+        self.shard = shard
+        self.homes = cluster.fleet.machine.simulations[shard.cells.start].homes
+        self._loop = cluster.loop
+        self._margins = cluster.scenario.timing.margins
+        self._home_counts = np.diff(cluster.topology.layout.home_start)[shard.cells]
+        self._rounds: list[_SentRound] = []
+        cluster.network.add_observer(Envelopes, self._add_round)
+        cluster.network.add_observer(Telemetry, self._remove_released)
+
+    def compute_limits_w(self) -> Int16Array:
+        """Return each home's maximum over its default and its live envelopes."""
+        now_s = self._loop.now_s
+        self._rounds = [sent for sent in self._rounds if sent.live_until_s.max() > now_s]
+        limits_w = self.homes.leases.state.default_w
+        for sent in self._rounds:
+            limits_w = np.maximum(limits_w, sent.limits_w * (sent.live_until_s > now_s))
+        return limits_w
+
+    def _add_round(self, packet: Packet) -> None:
+        frame: Envelopes = packet.message
+        if frame.first_cell == self.shard.cells.start:
+            duration_s = np.repeat(frame.duration_s.astype(np.float64), self._home_counts)
+            end_s = frame.token.time_s + duration_s / (1 - self._margins.clock_drift)
+            is_offered = (frame.export_limit_w != NO_LEASE) & (duration_s > 0)
+            limits_w = np.stack((frame.export_limit_w, frame.import_limit_w)) * is_offered
+            self._rounds.append(
+                _SentRound(frame.lease_id, limits_w, end_s + self._margins.settle_s)
+            )
+
+    def _remove_released(self, packet: Packet) -> None:
+        frame: Telemetry = packet.message
+        if frame.first_cell == self.shard.cells.start:
+            for sent in self._rounds:
+                if sent.lease_id < frame.lease_id:
+                    sent.live_until_s[frame.status == SETTLED] = -np.inf

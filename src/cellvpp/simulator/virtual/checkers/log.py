@@ -1,0 +1,56 @@
+"""P3: a share is on a majority of disks before it reaches a home, and no replica ever loses it."""
+
+from cellvpp.audit.replica_logs import parse_replica_logs
+from cellvpp.control.cell_state import CellState
+from cellvpp.control.gateway_protocol import Setpoints
+from cellvpp.control.topology import Shard
+from cellvpp.errors import SafetyError
+from cellvpp.simulator.virtual.cluster import VirtualCluster
+from cellvpp.simulator.virtual.network import Packet
+from cellvpp.simulator.virtual.node import VirtualNode
+
+
+class LogChecker:
+    """Checks one cell group, for runs that are shorter than `CellState.history`."""
+
+    def __init__(self, cluster: VirtualCluster, shard: Shard) -> None:
+        self._cluster = cluster
+        self._group, self._first_cell = shard.cell_group, shard.cells.start
+        self._accepted: list[tuple[int, int]] = []  # the longest history that a replica applied
+        self._checked_shares: dict[int, object] = {}  # by node
+        self._durable_sequence = 0
+        cluster.environment.step_observers.append(self._check_history)
+        cluster.network.add_observer(Setpoints, self._check_disks)
+
+    def _check_history(self, address: int, _output: object) -> None:
+        state = self._cluster.get_replicated_state(address, self._group)
+        if not isinstance(state, CellState) or state.shares is self._checked_shares.get(address):
+            return
+        self._checked_shares[address] = state.shares
+        for applied, accepted in zip(state.history, self._accepted, strict=False):
+            if applied != accepted:
+                raise SafetyError(
+                    f"P3: group {self._group} on node {address} applied (sequence, total_w) = "
+                    f"{applied} in place of {accepted}"
+                )
+        if len(state.history) > len(self._accepted):
+            self._accepted = list(state.history)
+
+    def _check_disks(self, packet: Packet) -> None:
+        cluster, sequence = self._cluster, packet.message.lease_id.sequence
+        if packet.message.first_cell != self._first_cell or sequence <= self._durable_sequence:
+            return
+        copy_count = sum(self._could_have_logged(node, sequence) for node in cluster.nodes)
+        if copy_count <= cluster.scenario.cluster.replicas // 2:
+            raise SafetyError(
+                f"P3: group {self._group} sent dispatch {sequence} to homes "
+                f"while it was on {copy_count} disks"
+            )
+        self._durable_sequence = sequence
+
+    def _could_have_logged(self, node: VirtualNode, sequence: int) -> bool:
+        """A disk that the run has damaged may have held the share when it was accepted."""
+        return node.has_lost_disk or any(
+            log.group == self._group and sequence in dict(log.shares)
+            for log in parse_replica_logs(node.settings.node_id, node.read_durable_state())
+        )

@@ -1,0 +1,72 @@
+"""P4: no setpoint outlives its target, and every answer to a target is the same, true report."""
+
+from collections import defaultdict
+
+from msgspec.structs import replace
+
+from cellvpp.audit.false_report import compute_sum_range_mw
+from cellvpp.audit.run_records import DeskRecord
+from cellvpp.control.dispatcher_state import DispatcherState
+from cellvpp.control.gateway_protocol import NO_ANSWER, Acknowledgement, Setpoints
+from cellvpp.control.requests import PostTarget, Request
+from cellvpp.control.topology import DISPATCHER_GROUP
+from cellvpp.control.views import Report
+from cellvpp.errors import SafetyError
+from cellvpp.simulator.virtual.cluster import VirtualCluster
+from cellvpp.simulator.virtual.network import Packet
+
+
+class ShortfallChecker:
+    """Add `check_report` to the observers of each desk."""
+
+    def __init__(self, cluster: VirtualCluster) -> None:
+        self._cluster = cluster
+        self._posted_at_s: dict[str, float] = {}  # when a node last took the request
+        self._request_ids: dict[int, str] = {}  # by sequence
+        self._reports: dict[str, Report] = {}
+        self._confirmed_w: dict[int, list[tuple[int, int]]] = defaultdict(list)  # by sequence
+        cluster.environment.request_observers.append(self._record_request)
+        cluster.environment.step_observers.append(self._record_plan)
+        cluster.network.add_observer(Setpoints, self._check_expiry)
+        cluster.network.add_observer(Acknowledgement, self._record_confirmation)
+
+    def check_report(self, post: DeskRecord) -> None:
+        if post.report is None:
+            return
+        report = replace(post.report, metered_mw=None, metered_net_export_mw=None)
+        if self._reports.setdefault(report.request_id, report) != report:
+            raise SafetyError(f"P4: request {report.request_id} has two different reports")
+        minimum_mw, maximum_mw = compute_sum_range_mw(self._confirmed_w[report.sequence])
+        if not minimum_mw <= report.delivered_mw <= maximum_mw:
+            raise SafetyError(
+                f"P4: report {report.sequence} has delivered_mw = {report.delivered_mw}, "
+                f"outside the acknowledged {minimum_mw:.5f} to {maximum_mw:.5f} MW"
+            )
+
+    def _record_request(self, request: Request) -> None:
+        if isinstance(request, PostTarget):
+            self._posted_at_s[request.request_id] = self._cluster.loop.now_s
+
+    def _record_plan(self, address: int, _output: object) -> None:
+        state = self._cluster.get_replicated_state(address, DISPATCHER_GROUP)
+        if isinstance(state, DispatcherState) and (plan := state.open_plan):
+            request_id = plan.request.request_id
+            if plan.sequence not in self._request_ids and request_id in self._request_ids.values():
+                raise SafetyError(f"P4: request {request_id} was dispatched twice")
+            if self._request_ids.setdefault(plan.sequence, request_id) != request_id:
+                raise SafetyError(f"P4: sequence {plan.sequence} was given to two requests")
+
+    def _record_confirmation(self, packet: Packet) -> None:
+        frame: Acknowledgement = packet.message
+        total_w = int(frame.confirmed_w[frame.confirmed_w != NO_ANSWER].sum())
+        self._confirmed_w[frame.lease_id.sequence].append((frame.first_cell, total_w))
+
+    def _check_expiry(self, packet: Packet) -> None:
+        frame: Setpoints = packet.message
+        timing, sequence = self._cluster.scenario.timing, frame.lease_id.sequence
+        slowest_rate = 1 - timing.margins.clock_drift
+        posted_at_s = self._posted_at_s[self._request_ids[sequence]]
+        target_end_s = posted_at_s + timing.target_validity_s / slowest_rate
+        excess_s = frame.token.time_s + frame.duration_s / slowest_rate - target_end_s
+        if frame.duration_s > 0 and excess_s > 0:
+            raise SafetyError(f"P4: setpoints outlive target {sequence} by {excess_s:.6f} s")

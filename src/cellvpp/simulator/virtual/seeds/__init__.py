@@ -1,0 +1,1 @@
+"""Deterministic simulation testing: one seed gives one grid, one cluster and its faults."""

@@ -1,0 +1,78 @@
+"""Counts the rare states that a run reaches, to show that the seeds do exercise them."""
+
+from typing import Final
+
+import msgspec
+
+from cellvpp.audit.records import Lapses
+from cellvpp.audit.run_records import RunRecords
+from cellvpp.consensus.messages import AppendRejected, InstallChunk, TimeoutNow
+from cellvpp.control.gateway_protocol import Envelopes
+from cellvpp.control.messages import Summary
+from cellvpp.control.topology import get_role
+from cellvpp.simulator.virtual.cluster import VirtualCluster
+from cellvpp.simulator.virtual.network import Packet
+
+# Every counter that the driver, the fault injector and this module can raise.
+COUNTER_NAMES: Final = (
+    *("message lost", "message duplicated", "message delayed", "link cut in one direction"),
+    *("kill node", "pause node", "partition node", "fault between a step and its output"),
+    *("slow disk", "fail disk", "write failed", "write torn"),
+    *("disk empty", "disk stale", "disk corrupt", "corrupt frame skipped"),
+    *("post from a second client", "late retry of a post"),
+    *("append rejected", "leadership transferred", "replica moved to another node"),
+    *("dispatcher snapshot sent", "feeder snapshot sent", "cell snapshot sent"),
+    *("envelopes sent while a group has two heads", "envelopes sent after a newer head's"),
+    *("lease shortened by its grant", "grant not released", "lease lapsed"),
+    *("post without a report", "report stored that the desk never received"),
+    *("shortfall: capacity", "shortfall: stale", "shortfall: unreachable"),
+    *("shortfall: no_quorum", "shortfall: unconfirmed"),
+)
+
+
+class CoverageCounter:
+    def __init__(self, cluster: VirtualCluster) -> None:
+        self._cluster = cluster
+        self._counters = counters = cluster.environment.counters
+        self._epochs: dict[int, int] = {}  # the newest that has sent envelopes, by group
+        add_observer = cluster.network.add_observer
+        add_observer(Envelopes, self._count_round)
+        add_observer(Summary, self._count_summary)
+        add_observer(InstallChunk, self._count_snapshot)
+        add_observer(AppendRejected, lambda _: counters.update(["append rejected"]))
+        add_observer(TimeoutNow, lambda _: counters.update(["leadership transferred"]))
+
+    def count_records(self, records: RunRecords) -> None:
+        counters = self._counters
+        counters["lease lapsed"] += len(records.list_field_records(Lapses))
+        received = {report.sequence for _, report in records.list_received_reports()}
+        counters["post without a report"] += len(records.desk) - len(received)
+        for report in records.stored_reports:
+            is_lost = report.request_id.startswith("desk") and report.sequence not in received
+            counters["report stored that the desk never received"] += is_lost
+            for cause, shortfall_mw in msgspec.structs.asdict(report.shortfall_by_cause_mw).items():
+                counters[f"shortfall: {cause}"] += shortfall_mw > 0
+        for log in records.replica_logs:
+            counters["replica moved to another node"] += (
+                log.node not in records.placement[log.group]
+            )
+
+    def _count_round(self, packet: Packet) -> None:
+        cluster, counters, frame = self._cluster, self._counters, packet.message
+        for shard in cluster.topology.shards:
+            if shard.cells.start == frame.first_cell:
+                group, epoch = shard.cell_group, frame.lease_id.epoch
+                self._epochs[group] = max(epoch, self._epochs.get(group, 0))
+                counters["envelopes sent after a newer head's"] += epoch < self._epochs[group]
+                has_two_heads = len(cluster.list_heads(group)) > 1
+                counters["envelopes sent while a group has two heads"] += has_two_heads
+        is_short = frame.duration_s < cluster.scenario.timing.envelope_lease_s
+        counters["lease shortened by its grant"] += bool((is_short & (frame.duration_s > 0)).any())
+
+    def _count_summary(self, packet: Packet) -> None:
+        request = packet.message.grant_request
+        if request and request.held_id.sequence:
+            self._counters["grant not released"] += not request.has_released.all()
+
+    def _count_snapshot(self, packet: Packet) -> None:
+        self._counters[f"{get_role(packet.message.group)} snapshot sent"] += 1

@@ -1,0 +1,75 @@
+"""Runs one seed: faults with every promise checked, then repair, and then a check of recovery."""
+
+import traceback
+from collections import Counter
+from collections.abc import Callable
+from typing import NamedTuple
+
+from cellvpp.audit.run import audit_run
+from cellvpp.consensus.messages import Heartbeat
+from cellvpp.control.gateway_protocol import ChangeNotice
+from cellvpp.control.messages import Beacon
+from cellvpp.control.node import PRODUCTION_ROLES, Roles
+from cellvpp.simulator.virtual.checkers.promises import watch_promises
+from cellvpp.simulator.virtual.checkers.recovery import find_recovery_failures
+from cellvpp.simulator.virtual.cluster import VirtualCluster
+from cellvpp.simulator.virtual.network import Packet
+from cellvpp.simulator.virtual.run import VirtualRun
+from cellvpp.simulator.virtual.seeds.coverage import CoverageCounter
+from cellvpp.simulator.virtual.seeds.faults import FaultInjector
+from cellvpp.simulator.virtual.seeds.scenarios import draw_trial
+
+_PHYSICS_STEP_S = 1.0
+
+
+class SeedResult(NamedTuple):
+    seed: int
+    failures: list[str]
+    counters: Counter[str]
+
+
+def run_seed(
+    seed: int, roles: Roles = PRODUCTION_ROLES, write_trace: Callable[[str], None] | None = None
+) -> SeedResult:
+    """Equal arguments give equal results. An exception in the cluster counts as a failure."""
+    scenario, timing, shard_count, repair_at_s = draw_trial(seed)
+    cluster = VirtualCluster(scenario, roles, timing, _PHYSICS_STEP_S, shard_count)
+    if write_trace:
+        write_trace(f"{scenario}\n{timing}\nplacement: {cluster.settings.placement}")
+        _trace_cluster(cluster, write_trace)
+    try:
+        failures = _play_trial(cluster, repair_at_s)
+    except Exception:
+        failures = [f"at {cluster.loop.now_s:.4f} s: {traceback.format_exc()}"]
+    return SeedResult(seed, failures, +cluster.environment.counters)
+
+
+def _play_trial(cluster: VirtualCluster, repair_at_s: float) -> list[str]:
+    shortfall_checker = watch_promises(cluster)
+    coverage = CoverageCounter(cluster)
+    run = VirtualRun(cluster)
+    injector = FaultInjector(run, repair_at_s)
+    for desk in (run.desk, injector.second_desk):
+        desk.observers.append(shortfall_checker.check_report)
+    records = run.play_to_end()
+    coverage.count_records(records)
+    result = audit_run(records)
+    return [
+        *(f"{finding.counter}: {finding.detail}" for finding in result.findings),
+        *result.missing_records,
+        *find_recovery_failures(records.desk, result.scores, cluster.get_status()),
+    ]
+
+
+def _trace_cluster(cluster: VirtualCluster, write_trace: Callable[[str], None]) -> None:
+    def write_line(text: str) -> None:
+        write_trace(f"{cluster.loop.now_s:9.4f}  {' '.join(text.split())}")
+
+    def write_packet(packet: Packet) -> None:
+        source, destination, message = packet
+        is_routine = isinstance(message, Heartbeat) and not message.announcement
+        if not is_routine and not isinstance(message, Beacon | ChangeNotice):
+            write_line(f"{source} -> {destination} {message}")
+
+    cluster.environment.trace_fault = write_line
+    cluster.network.observers.append(write_packet)

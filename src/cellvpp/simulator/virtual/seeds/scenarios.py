@@ -1,0 +1,92 @@
+"""Draws a tiny grid whose headroom is scarce and keeps moving, and a cluster to run it."""
+
+import random
+from typing import Final, NamedTuple
+
+from msgspec.structs import replace
+
+from cellvpp.consensus.timing import ConsensusTiming
+from cellvpp.envelopes.planning import Planning
+from cellvpp.grid.spec import GridCounts, GridSpec
+from cellvpp.simulator import field_events as events
+from cellvpp.simulator.scenario import ClusterTable, DeskTable, Scenario, Target
+from cellvpp.simulator.virtual.checkers.recovery import FINAL_INTERVAL_COUNT
+
+# From the repair of the last fault to the first interval that must be normal again.
+RECOVERY_S: Final = 24.0
+
+
+class Trial(NamedTuple):
+    """`scenario` has only field events. Node faults are drawn during the run."""
+
+    scenario: Scenario
+    consensus_timing: ConsensusTiming
+    shard_count: int
+    repair_at_s: float
+
+
+def draw_trial(seed: int) -> Trial:
+    rng = random.Random(f"trial {seed}")
+    counts = _draw_counts(rng)
+    # A few runs are long enough for every role's log to be compacted.
+    repair_at_s, interval_s = rng.choices([(48.0, 4.0), (32.0, 1.0), (300.0, 4.0)], (82, 15, 3))[0]
+    replicas = rng.choice((3, 3, 5))
+    targets = [
+        Target(at_s=at_s, export_change_mw=round(counts.homes * rng.uniform(-4e-3, 2e-3), 6))
+        for at_s in range(0, int(repair_at_s), 4)
+    ]
+    targets.append(Target(at_s=repair_at_s, export_change_mw=counts.homes * -5e-4))
+    scenario = Scenario(
+        name=f"seed-{seed}",
+        seed=seed,
+        start_time=rng.choice(("10:00", "12:00", "15:00")),
+        duration_s=repair_at_s + RECOVERY_S + FINAL_INTERVAL_COUNT * interval_s,
+        grid=GridSpec(seed=seed, **counts._asdict()),
+        planning=Planning(voltage_max_pu=rng.choice((1.07, 1.08, 1.10))),
+        cluster=ClusterTable(
+            nodes=replicas + rng.choice((0, 0, 1)),
+            replicas=3 if replicas == 3 else 5,
+            separate_heads=rng.random() < 0.5,
+        ),
+        desk=DeskTable(interval_s=interval_s, targets=tuple(targets)),
+        events=tuple(
+            _draw_field_event(rng, counts, repair_at_s)
+            for _ in range(rng.randint(2, 2 + int(repair_at_s / 8)))
+        ),
+    )
+    # Slow heartbeats make a run cheaper, and leave a deposed head in office for longer.
+    heartbeat_s = rng.choices((0.05, 0.2, 0.4), (1, 4, 10))[0]
+    timing = ConsensusTiming(heartbeat_s=heartbeat_s, replace_after_s=rng.choice((8.0, 60.0)))
+    return Trial(scenario, timing, rng.randint(1, counts.feeders), repair_at_s)
+
+
+def draw_duration_s(rng: random.Random, maximum_s: float) -> float:
+    """Return a duration that is within a round trip, a renewal period or a lease, or beyond."""
+    return min(rng.uniform(0, rng.choice((0.3, 4.0, 14.0, 30.0))), maximum_s)
+
+
+def _draw_counts(rng: random.Random) -> GridCounts:
+    feeders = rng.randint(1, 2)
+    cells = feeders * rng.randint(2, 3)
+    homes = cells * rng.randint(5, 12)
+    return GridCounts(homes, homes * 5 // 6, homes // 2, homes // 2, cells, feeders)
+
+
+def _draw_field_event(rng: random.Random, counts: GridCounts, end_s: float) -> events.FieldEvent:
+    at_s = rng.uniform(0, end_s)
+    cells = rng.randint(1, counts.cells)
+    solar_systems = rng.randint(1, counts.solar_systems)
+    event: events.FieldEvent = rng.choice(
+        [
+            events.CloudEdge(at_s=at_s, solar_systems=solar_systems, ramp_s=0, irradiance=0.1),
+            events.CloudEdge(at_s=at_s, solar_systems=solar_systems, ramp_s=10),
+            events.EvSurge(at_s=at_s, ev_chargers=rng.randint(1, counts.ev_chargers)),
+            events.DerateFeeders(at_s=at_s, feeders=1, factor=rng.choice((0.1, 0.25, 0.5))),
+            events.CutCells(at_s=at_s, cells=cells, link="devices"),
+            events.CutCells(at_s=at_s, cells=cells, link="feeder"),
+            events.FieldLink(at_s=at_s, cells=cells, offline=0.5),
+            events.FieldLink(at_s=at_s, loss=0.3, duplicate=0.3, delay_s=rng.choice((0.1, 6.0))),
+            events.RebootDevices(at_s=at_s, devices=solar_systems),
+        ]
+    )
+    return replace(event, duration_s=min(rng.uniform(0, 40), end_s - at_s))
