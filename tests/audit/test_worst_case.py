@@ -1,8 +1,9 @@
 import numpy as np
+import pytest
 
 from cellvpp.arrays import EXPORT, IMPORT
 from cellvpp.audit.power_flow import Injections, PowerFlow
-from cellvpp.audit.worst_case import iterate_corners
+from cellvpp.audit.worst_case import Corners
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
@@ -19,7 +20,9 @@ def test_mixed_corners_are_worse_than_all_export_and_bound_random_points():
     def solve_extremes(injections):
         return PowerFlow(grid).solve_feeders(injections, range(1)).extremes_pu
 
-    corners_pu = np.array([solve_extremes(item) for item in iterate_corners(grid, limits, held_w)])
+    corners_pu = np.array(
+        [solve_extremes(item) for item in Corners(grid, limits).iterate_injections(held_w)]
+    )
 
     assert corners_pu.max() > corners_pu[:2].max() + 0.01
     assert corners_pu.min() < corners_pu[:2].min() - 0.01
@@ -29,3 +32,16 @@ def test_mixed_corners_are_worse_than_all_export_and_bound_random_points():
             Injections(active_w, 0 * active_w, grid.source_voltage_pu, (0.0, 0.0))
         )
         assert corners_pu.min() < point_pu.min() < point_pu.max() < corners_pu.max()
+
+
+def test_import_corner_draws_exactly_the_load_bound_of_each_cell_and_of_the_feeder():
+    grid, planning = open_grid(GridSpec(homes=600, cells=3, feeders=1)).build(range(1)), Planning()
+    corners = Corners(grid, derive_network_limits(grid, planning))
+
+    _, corner = corners.iterate_injections(np.zeros((2, 600), np.int16))
+
+    for load_w in np.split(-corner.active_w, grid.lv.connection_start[1:-1]):
+        bounds_w = planning.compute_load_bound_w(1 + np.arange(len(load_w)))
+        assert np.sort(load_w)[::-1].cumsum() == pytest.approx(bounds_w, rel=1e-5)
+    feeder_w = -corner.active_w.sum() - corner.terminal_va.real.sum()
+    assert feeder_w == pytest.approx(planning.compute_load_bound_w(600), rel=1e-5)

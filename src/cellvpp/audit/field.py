@@ -16,7 +16,7 @@ from cellvpp.audit.recorder import Recorder
 from cellvpp.audit.tracking import TrackingMeter
 from cellvpp.audit.true_state import ControllerState, HomePowers, get_span
 from cellvpp.audit.voltage import NetworkLimits, VoltageChecker
-from cellvpp.audit.worst_case import iterate_corners
+from cellvpp.audit.worst_case import Corners
 from cellvpp.compiler import kernel
 from cellvpp.control.gateway_protocol import Setpoints
 from cellvpp.control.timing import Timing
@@ -44,6 +44,7 @@ class FieldAudit:
         self._tracking = TrackingMeter(powers, state, self.dispatches, timing)
         self._is_impaired = np.zeros(grid.home_count, np.bool_)
         self._rating_factor = np.zeros(grid.feeder_count, np.float32)
+        self._corners = Corners(grid, limits)
         self._corner_voltages = VoltageChecker(grid, limits)
         self._corner_flows: dict[int, PowerFlow] = defaultdict(lambda: PowerFlow(grid))
         self._feeder_home_start = grid.lv.connection_start[grid.mv.connection_start]
@@ -146,7 +147,7 @@ class FieldAudit:
 
     def record_summary(self, get_bus_name: Callable[[int, int], str]) -> None:
         grid, meter = self._grid, self.curtailment
-        export_corner = next(iterate_corners(grid, self._limits, self._state.held_w))
+        export_corner = next(self._corners.iterate_injections(self._state.held_w))
         solution = PowerFlow(grid).solve_feeders(export_corner, range(grid.feeder_count))
         starts = grid.lv.connection_start[:-1]
         homes = meter.find_most_curtailed_homes()
@@ -169,7 +170,7 @@ class FieldAudit:
         )
 
     def _check_corners(self, held_w: Int16Array) -> Iterator[None]:
-        for index, corner in enumerate(iterate_corners(self._grid, self._limits, held_w)):
+        for index, corner in enumerate(self._corners.iterate_injections(held_w)):
             power_flow = self._corner_flows[index]
             for feeders in self._slices:
                 extremes_pu = power_flow.solve_feeders(corner, feeders).extremes_pu

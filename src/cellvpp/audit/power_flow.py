@@ -16,7 +16,7 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import Float32Array, Int16Array, Int32Array
+from cellvpp.arrays import Float32Array, Int16Array
 from cellvpp.audit.true_state import get_span
 from cellvpp.compiler import inline_kernel, kernel
 from cellvpp.grid.model import (
@@ -48,6 +48,7 @@ class Injections(NamedTuple):
     reactive_var: Float32Array  # (homes,)
     source_pu: Float32Array  # (feeders,)
     fixed_shares: tuple[float, float]  # of the load and the generation in `Forest.fixed_power`
+    terminal_va: ComplexArray | None = None  # (cells,) injected at the cells' MV terminals
 
 
 class Flow(NamedTuple):
@@ -87,13 +88,12 @@ class PowerFlow:
             Flow(injections.active_w, injections.reactive_var, shares, lv_pu, np.empty_like(lv_pu)),
             np.ones((2, grid.cell_count), np.float32),
         )
+        terminal_va = injections.terminal_va
+        if terminal_va is None:
+            terminal_va = np.zeros(grid.cell_count, np.complex64)
+        span = int(feeders.start), int(feeders.stop)
         _solve_feeders(
-            grid.mv,
-            grid.lv,
-            self._phasors,
-            injections.source_pu,
-            np.array(feeders, np.int32),
-            solution,
+            grid.mv, grid.lv, self._phasors, injections.source_pu, terminal_va, span, solution
         )
         return solution
 
@@ -228,10 +228,11 @@ def _solve_feeders(
     lv: Forest,
     phasors: Phasors,
     source_pu: Float32Array,
-    feeders: Int32Array,
+    terminal_va: ComplexArray,
+    feeder_span: tuple[int, int],
     solution: Solution,
 ) -> None:
-    for feeder in feeders:
+    for feeder in range(*feeder_span):
         cells = range(mv.connection_start[feeder], mv.connection_start[feeder + 1])
         for _ in range(_MAX_SWEEP_COUNT):
             for cell in cells:
@@ -239,8 +240,8 @@ def _solve_feeders(
                 export = _sweep_backward(lv, phasors, cell, solution.lv) * _measure_voltage_pu(
                     solution.mv.voltage_pu, bus, mv.connection_phases[cell], len(phasors)
                 )
-                solution.mv.active_w[cell] = export.real
-                solution.mv.reactive_var[cell] = export.imag
+                solution.mv.active_w[cell] = export.real + terminal_va[cell].real
+                solution.mv.reactive_var[cell] = export.imag + terminal_va[cell].imag
             _sweep_backward(mv, phasors, feeder, solution.mv)
             _sweep_forward(mv, phasors, feeder, source_pu[feeder], solution.mv)
             is_converged = True

@@ -1,10 +1,12 @@
 """Checks voltages against the planning limits, and keeps each cell's extremes."""
 
+from collections.abc import Callable
 from typing import Final, NamedTuple
 
 import numpy as np
+from numpy.typing import ArrayLike
 
-from cellvpp.arrays import Float32Array
+from cellvpp.arrays import Float32Array, Float64Array
 from cellvpp.audit.power_flow import MAXIMUM, MINIMUM
 from cellvpp.grid.model import Grid
 
@@ -17,7 +19,7 @@ class NetworkLimits(NamedTuple):
     voltage_min_pu: float
     voltage_max_pu: float
     source_band_pu: Float32Array  # (2, feeders) minimum and maximum
-    load_bound_w: Float32Array  # (feeders,) per home, when every home of the feeder draws it
+    compute_load_bound_w: Callable[[ArrayLike], Float64Array]  # on the total of so many homes
     reactive_ratio: float  # var per watt of uncontrolled load
     thermal_limits: bool
 

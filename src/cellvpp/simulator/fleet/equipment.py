@@ -43,8 +43,9 @@ class Equipment:
         self.network = PowerFlow(grid)
         self._loads = Loads(grid.home_count, generator)
         self._solar = SolarSystems(homes.solar_w, home_start, position_km, generator)
-        self._batteries = create_batteries(homes, solar_time_s, generator)
         self._vehicles = create_vehicles(homes.ev_charger_w, home_start, solar_time_s, generator)
+        # Last, because the number of values that it draws depends on `solar_time_s`.
+        self._batteries = create_batteries(homes, solar_time_s, generator)
         self._departure_count = self._undercharged_count = 0
 
     def advance_to(

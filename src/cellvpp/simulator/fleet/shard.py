@@ -164,12 +164,11 @@ def derive_network_limits(grid: Grid, planning: Planning) -> NetworkLimits:
     band_pu = grid.source_voltage_pu + planning.source_tolerance_pu * np.array([[-1], [1]])
     if planning.source_voltage_pu is not None:
         band_pu[0], band_pu[1] = planning.source_voltage_pu
-    home_counts = np.diff(grid.lv.connection_start[grid.mv.connection_start]).clip(min=1)
     return NetworkLimits(
         voltage_min_pu=planning.voltage_min_pu,
         voltage_max_pu=planning.voltage_max_pu,
         source_band_pu=band_pu.astype(np.float32),
-        load_bound_w=(planning.compute_load_bound_w(home_counts) / home_counts).astype(np.float32),
+        compute_load_bound_w=planning.compute_load_bound_w,
         reactive_ratio=planning.reactive_ratio,
         thermal_limits=planning.thermal_limits,
     )
