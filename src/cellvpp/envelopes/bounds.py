@@ -107,7 +107,7 @@ def _apply_linear_model(branch: Record, bus: Record, phase: int) -> tuple[float,
         sensitivity = 2.0 * branch.resistance_pu[phase, phase_set]
         rise += sensitivity * (set_export_w if sensitivity >= 0.0 else -set_import_w)
         drop += sensitivity * (set_import_w if sensitivity >= 0.0 else -set_export_w)
-        excursion += get_impedance_pu(branch, phase, phase_set) * (set_export_w + set_import_w)
+        excursion += branch.impedance_pu[phase_set] * get_swing_w(bus, phase_set)
         export_w += PHASE_SHARE[phase_set, phase] * set_export_w
         import_w += PHASE_SHARE[phase_set, phase] * set_import_w
     bus.deviation[phase, EXPORT], bus.deviation[phase, IMPORT] = rise, drop
@@ -117,10 +117,9 @@ def _apply_linear_model(branch: Record, bus: Record, phase: int) -> tuple[float,
 
 
 @inline_kernel
-def get_impedance_pu(branch: Record, phase: int, phase_set: int) -> float:
-    resistance = 1.0 * branch.resistance_pu[phase, phase_set]
-    reactance = 1.0 * branch.reactance_pu[phase, phase_set]
-    return math.sqrt(resistance * resistance + reactance * reactance)
+def get_swing_w(bus: Record, phase_set: int) -> float:
+    """Return a smooth upper bound on a phase set's device power in either direction."""
+    return math.sqrt(bus.power_w[phase_set, EXPORT] ** 2 + bus.power_w[phase_set, IMPORT] ** 2)
 
 
 @inline_kernel
@@ -150,8 +149,10 @@ def _add_losses(
     drop = 2.0 * (resistance * loss_w + reactance * loss_var)
     drop += (resistance * resistance + reactance * reactance) * squared_current
     # Export lowers the voltage only where its reactive loss outweighs its rise: X * angle > R.
+    # It then replaces the import's share of |Z I|^2.
     own_angle = reactance * export_w * inverse_min_squared
-    drop += get_larger(reactance * (2.0 * angle + own_angle) - 2.0 * resistance, 0.0) * export_w
+    export_drop = (reactance * (2.0 * angle + own_angle) - 2.0 * resistance) * export_w
+    drop += get_larger(export_drop - (reactance * import_w) ** 2 * inverse_min_squared, 0.0)
     bus.deviation[phase, IMPORT] += drop
     bus.squared_flow[phase, EXPORT] = export_w * export_w + export_var * export_var
     bus.squared_flow[phase, IMPORT] = squared_import

@@ -51,6 +51,7 @@ def _get_branch_dtype(phase_count: int) -> np.dtype[Any]:
             # The rise of a phase's voltage per watt and per var that a phase set injects.
             ("resistance_pu", np.float32, (phase_count, 2**phase_count - 1)),
             ("reactance_pu", np.float32, (phase_count, 2**phase_count - 1)),
+            ("impedance_pu", np.float32, (2**phase_count - 1,)),  # the largest over the phases
             # Bounds on the uncontrolled flow, and on the deviation that it causes on this branch.
             ("flow", np.float32, (phase_count, FIXED_ROW_COUNT)),
             ("deviation", np.float32, (phase_count, 3)),
@@ -110,6 +111,7 @@ def build_network(
     branches["is_leaf"] = np.bincount(parents[forest.parent >= 0], minlength=bus_count) == 0
     branches["rating_va"] = forest.rating_va if planning.thermal_limits else UNLIMITED
     branches["resistance_pu"], branches["reactance_pu"] = _rotate_impedances(forest)
+    branches["impedance_pu"] = np.hypot(branches["resistance_pu"], branches["reactance_pu"]).max(1)
     _add_home_load(branches, _count_homes(forest, connection_set, home_counts), planning)
     if forest.fixed_power.size:
         _add_fixed_power(branches, forest)
@@ -191,7 +193,7 @@ def _add_home_load(branches: RecordArray, counts: Float32Array, planning: Planni
         effect = compute_load_effect(sign * resistance_pu, sign * reactance_pu, planning)
         branches["deviation"][..., direction] = bound(effect)
     if phase_count > 1:
-        branches["deviation"][..., EXCURSION] = bound(np.hypot(resistance_pu, reactance_pu))
+        branches["deviation"][..., EXCURSION] = bound(branches["impedance_pu"][:, None])
 
 
 def _add_fixed_power(branches: RecordArray, forest: Forest) -> None:
@@ -207,7 +209,7 @@ def _add_fixed_power(branches: RecordArray, forest: Forest) -> None:
         reactive = np.maximum(sign * reactance_pu * generation_var, -sign * reactance_pu * load_var)
         branches["deviation"][..., direction] += (active + reactive).sum(axis=2)
     range_va = np.hypot(load_w + generation_w, load_var + generation_var)
-    excursion = np.hypot(resistance_pu, reactance_pu) * range_va
+    excursion = branches["impedance_pu"][:, None, single_phases] * range_va
     branches["deviation"][..., EXCURSION] += excursion.sum(axis=2)
 
 

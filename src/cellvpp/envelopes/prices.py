@@ -4,7 +4,7 @@ from typing import Final
 
 from cellvpp.arrays import EXPORT, IMPORT
 from cellvpp.compiler import inline_kernel, inner_kernel
-from cellvpp.envelopes.bounds import Tree, get_impedance_pu
+from cellvpp.envelopes.bounds import Tree, get_swing_w
 from cellvpp.envelopes.network import EXCURSION, PHASE_SHARE, Record, RecordArray
 from cellvpp.envelopes.problem import THERMAL, VOLTAGE, Problem
 
@@ -66,9 +66,10 @@ def _add_branch_price(branch: Record, bus: Record, parent: Record) -> None:
             export_price += PHASE_SHARE[phase_set, phase] * bus.flow_price[phase, EXPORT]
             import_price += PHASE_SHARE[phase_set, phase] * bus.flow_price[phase, IMPORT]
             if len(bus.flow_price) > 1:
-                impedance_pu = get_impedance_pu(branch, phase, phase_set)
-                export_price += impedance_pu * bus.deviation_price[phase, EXCURSION]
-                import_price += impedance_pu * bus.deviation_price[phase, EXCURSION]
+                slope = branch.impedance_pu[phase_set] * bus.deviation_price[phase, EXCURSION]
+                slope /= get_swing_w(bus, phase_set) + 1.0
+                export_price += slope * (bus.power_w[phase_set, EXPORT] + 1.0)
+                import_price += slope * (bus.power_w[phase_set, IMPORT] + 1.0)
         bus.power_price[phase_set, EXPORT] = parent.power_price[phase_set, EXPORT] + export_price
         bus.power_price[phase_set, IMPORT] = parent.power_price[phase_set, IMPORT] + import_price
 
