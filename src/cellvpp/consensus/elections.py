@@ -17,6 +17,7 @@ from cellvpp.consensus.timing import ConsensusTiming
 
 TICKS_PER_RANK: Final = 2
 MAX_BACKOFF_FACTOR: Final = 16
+LEARNER_TIMEOUT_FACTOR: Final = 3
 RECOVERY_VALIDITY_S: Final = 10.0
 # The lost nodes may have used terms that no survivor has seen.
 RECOVERY_TERM_STEP: Final = 1000
@@ -49,6 +50,7 @@ class Elections:
         self._directory = directory
         self._random = random
         self._timing = timing
+        self._timeout_ticks = max(timing.count_ticks(timing.election_timeout_s), 2)
         self._timers = {group: _Timer() for group in replicas}
         self._initial_placement = directory.targets
         self._lost_nodes: frozenset[int] = frozenset()
@@ -85,8 +87,7 @@ class Elections:
     def await_candidate(self, group: int, candidate: int) -> None:
         """Give the node that this one has voted for the time to win."""
         if timer := self.watch_group(group):
-            timeout_ticks = max(self._timing.count_ticks(self._timing.election_timeout_s), 2)
-            timeout_ticks *= timer.backoff_factor
+            timeout_ticks = self._timeout_ticks * timer.backoff_factor
             jitter_ticks = self._random.randint(0, timeout_ticks // 2)
             timer.candidate = candidate
             timer.deadline_tick = self._peers.tick_count + timeout_ticks + jitter_ticks
@@ -121,7 +122,15 @@ class Elections:
         ):
             replica.request_votes()
             return
-        electorate = self._choose_electorate(replica)
+        membership = replica.log.membership
+        electorate: Membership | None = membership
+        if not peers.has_quorum(membership):
+            electorate = self._plan_reformation(replica)
+        elif peers.identity not in membership.voters:
+            # The voters should elect one of themselves, but only this log may know that they can.
+            if timer.waited_ticks < LEARNER_TIMEOUT_FACTOR * self._timeout_ticks:
+                return
+            electorate = self._plan_reformation(replica)
         if electorate is None:
             timer.waited_ticks = 0
         elif timer.waited_ticks >= TICKS_PER_RANK * self._get_rank(replica.group, electorate):
@@ -135,15 +144,13 @@ class Elections:
             else:
                 replica.start_campaign(electorate)
 
-    def _choose_electorate(self, replica: Replica) -> Membership | None:
-        """Return a configuration in which this node can win now, if there is one."""
-        peers, electorate = self._peers, replica.log.membership
-        if not peers.has_quorum(electorate):
-            nodes = self._list_nodes(replica)
-            missing = {node for node in nodes if not peers.is_reachable(node)}
-            if not missing <= self._lost_nodes or not self._has_heard_cluster():
-                return None
-            electorate = create_unanimous_membership(peers.list_reachable_members(nodes))
+    def _plan_reformation(self, replica: Replica) -> Membership | None:
+        """Return the present incarnations of all the group's nodes, if all are reachable."""
+        peers, nodes = self._peers, self._list_nodes(replica)
+        missing = {node for node in nodes if not peers.is_reachable(node)}
+        if not missing <= self._lost_nodes or not self._has_heard_cluster():
+            return None
+        electorate = create_unanimous_membership(peers.list_reachable_members(nodes))
         return electorate if peers.identity in electorate.voters else None
 
     def _list_nodes(self, replica: Replica) -> tuple[int, ...]:

@@ -23,8 +23,9 @@ def list_steps(
     for member in current_followers:
         if member.node not in incarnations:
             yield Membership(nodes, tuple(sorted([*voters, member])))
+    has_spare_voter = 2 * (len(voters) - 1) >= len(nodes)  # else a minority of disks could commit
     for node, incarnation in current_followers:
-        if incarnations.get(node, incarnation) != incarnation:
+        if has_spare_voter and incarnations.get(node, incarnation) != incarnation:
             yield Membership(nodes, _remove_voter(voters, node))
     surplus_nodes = [node for node in nodes if node not in target and node != leader]
     for node in sorted(surplus_nodes, key=reachable_nodes.__contains__):
