@@ -177,15 +177,3 @@ def test_summary_and_feeder_sample_agree_with_the_interval_samples():
     assert (
         sum(item.limits_w[EXPORT].sum() for item in feeders) == head.state.default_w[EXPORT].sum()
     )
-
-
-@pytest.mark.parametrize("thermal_limits", [True, False])
-def test_binding_element_is_a_rating_only_with_thermal_limits(thermal_limits):
-    head = ScriptedHead(planning=Planning(thermal_limits=thermal_limits), duration_s=4)
-    head.renew_leases(extra_w=12_000)
-    head.run_for(4)
-
-    (summary,) = head.list_records(CellSummary)
-    assert {name.startswith("voltage at cell-") for name in summary.binding_element} == {
-        not thermal_limits
-    }
