@@ -9,7 +9,7 @@ import numpy as np
 
 from cellvpp.audit.power_flow import PowerFlow
 from cellvpp.audit.voltage import VoltageChecker
-from cellvpp.audit.worst_case import iterate_corners
+from cellvpp.audit.worst_case import Corners
 from cellvpp.control.gateway_protocol import Envelopes
 from cellvpp.control.records import HeadroomRecord
 from cellvpp.errors import SafetyError
@@ -26,6 +26,7 @@ class HeadroomChecker:
         self._live = live
         self._grid = grid = cluster.settings.grid_source.build(live.shard.feeders)
         self._limits = derive_network_limits(grid, cluster.scenario.planning)
+        self._corners = Corners(grid, self._limits)
         self._first_homes = grid.lv.connection_start[grid.mv.connection_start[:-1]]
         self._published: HeadroomRecord | None = None
         self._safe_limits_w = np.full((2, grid.home_count), -1, np.int16)
@@ -61,7 +62,7 @@ class HeadroomChecker:
         if (limits_w <= self._safe_limits_w).all():
             return
         feeders, checker = range(grid.feeder_count), VoltageChecker(grid, self._limits)
-        for corner in iterate_corners(grid, self._limits, limits_w):
+        for corner in self._corners.iterate_injections(limits_w):
             extremes_pu = PowerFlow(grid).solve_feeders(corner, feeders).extremes_pu
             count, detail = checker.check_feeders(extremes_pu, feeders, corner.source_pu)
             if count:

@@ -17,7 +17,7 @@ from cellvpp.simulator.virtual.network import Packet
 
 
 class _SentRound(NamedTuple):
-    lease_id: tuple[int, int]
+    lease_id: int  # packed
     limits_w: Int16Array  # (2, homes)
     live_until_s: Float64Array  # (homes,) in true time
 
@@ -32,8 +32,9 @@ class LiveEnvelopes:
         self._margins = cluster.scenario.timing.margins
         self._home_counts = np.diff(cluster.topology.layout.home_start)[shard.cells]
         self._rounds: list[_SentRound] = []
+        self._settled_ids = np.zeros(len(shard.homes), np.int64)
         cluster.network.add_observer(Envelopes, self._add_round)
-        cluster.network.add_observer(Telemetry, self._remove_released)
+        cluster.network.add_observer(Telemetry, self._record_settled)
 
     def compute_limits_w(self) -> Int16Array:
         """Return each home's maximum over its default and its live envelopes."""
@@ -41,7 +42,8 @@ class LiveEnvelopes:
         self._rounds = [sent for sent in self._rounds if sent.live_until_s.max() > now_s]
         limits_w = self.homes.leases.state.default_w
         for sent in self._rounds:
-            limits_w = np.maximum(limits_w, sent.limits_w * (sent.live_until_s > now_s))
+            is_live = (sent.live_until_s > now_s) & (self._settled_ids <= sent.lease_id)
+            limits_w = np.maximum(limits_w, sent.limits_w * is_live)
         return limits_w
 
     def _add_round(self, packet: Packet) -> None:
@@ -52,12 +54,11 @@ class LiveEnvelopes:
             is_offered = (frame.export_limit_w != NO_LEASE) & (duration_s > 0)
             limits_w = np.stack((frame.export_limit_w, frame.import_limit_w)) * is_offered
             self._rounds.append(
-                _SentRound(frame.lease_id, limits_w, end_s + self._margins.settle_s)
+                _SentRound(frame.lease_id.pack(), limits_w, end_s + self._margins.settle_s)
             )
 
-    def _remove_released(self, packet: Packet) -> None:
+    def _record_settled(self, packet: Packet) -> None:
         frame: Telemetry = packet.message
         if frame.first_cell == self.shard.cells.start:
-            for sent in self._rounds:
-                if sent.lease_id < frame.lease_id:
-                    sent.live_until_s[frame.status == SETTLED] = -np.inf
+            settled_ids = frame.lease_id.pack() * (frame.status == SETTLED)
+            np.maximum(self._settled_ids, settled_ids, out=self._settled_ids)

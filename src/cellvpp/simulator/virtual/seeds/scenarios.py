@@ -62,7 +62,7 @@ def draw_trial(seed: int) -> Trial:
 
 def draw_duration_s(rng: random.Random, maximum_s: float) -> float:
     """Return a duration that is within a round trip, a renewal period or a lease, or beyond."""
-    return min(rng.uniform(0, rng.choice((0.3, 4.0, 14.0, 30.0))), maximum_s)
+    return min(rng.uniform(0, rng.choice((0.3, 4.0, 4.0, 14.0, 30.0, maximum_s))), maximum_s)
 
 
 def _draw_counts(rng: random.Random) -> GridCounts:
