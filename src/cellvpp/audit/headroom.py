@@ -1,7 +1,7 @@
 """Checks P2 at every change: held envelopes <= published headroom <= true rating."""
 
 from collections.abc import Iterator, Sequence
-from typing import Any
+from typing import Any, Final
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,6 +14,9 @@ from cellvpp.control.timing import Timing
 from cellvpp.control.topology import Shard
 
 Step = tuple[float, NDArray[Any]]
+Publication = tuple[float, HeadroomRecord]
+
+_ROUNDING_S: Final = 1e-3  # between a derate's time in the fleet's record and at its post
 
 
 class StepFunction:
@@ -43,12 +46,34 @@ def check_headroom(records: RunRecords) -> Iterator[Finding]:
         if not history or record.lease_id >= history[-1][1].lease_id:
             history.append((time_s, record))
     for shard in records.topology.shards:
-        history = publications.get(shard.feeders.start, [])
-        steps = [(time_s, record.headroom_w) for time_s, record in history]
-        yield from _check_shard(records, shard, steps)
+        yield from _check_shard(records, shard, publications.get(shard.feeders.start, []))
 
 
-def _check_shard(records: RunRecords, shard: Shard, publications: list[Step]) -> Iterator[Finding]:
+def _find_pending_start_s(records: RunRecords, time_s: float) -> float:
+    """Return the earliest time whose rating may still be in use at `time_s`."""
+    start_s = time_s - compute_pending_time_s(records.timing)
+    unconfirmed_s = [posted_s for posted_s, end_s in records.derate_delays if start_s < end_s]
+    return min([start_s, *(posted_s - _ROUNDING_S for posted_s in unconfirmed_s)])
+
+
+def _list_charge_times_s(history: list[Publication], pending_s: float) -> list[float]:
+    """Return the time up to which each publication has dropped expired grants.
+
+    A new head counts inherited grants for a full lease (rule 9), so that time stands still for it.
+    """
+    times_s: list[float] = []
+    takeovers_s: dict[int, float] = {}
+    for time_s, record in history:
+        takeover_s = takeovers_s.setdefault(record.lease_id.epoch, time_s)
+        has_inherited = len(takeovers_s) > 1 and time_s < takeover_s + pending_s
+        times_s.append(times_s[-1] if has_inherited else time_s)
+    return times_s
+
+
+def _check_shard(
+    records: RunRecords, shard: Shard, history: list[Publication]
+) -> Iterator[Finding]:
+    publications = [(time_s, record.headroom_w) for time_s, record in history]
     ratings = [record for _, record in records.list_shard_records(FeederRatings, shard)]
     if not ratings:
         return  # `find_missing_records` fails the run
@@ -67,17 +92,25 @@ def _check_shard(records: RunRecords, shard: Shard, publications: list[Step]) ->
     )
     error_s, pending_s = records.clock_error_s, compute_pending_time_s(records.timing)
 
-    def get_rating_w(time_s: float) -> Any:
-        return rating.get_values(time_s - pending_s, time_s + error_s).max(axis=0)
+    def get_rating_w(charged_s: float, time_s: float) -> Any:
+        start_s = _find_pending_start_s(records, charged_s)
+        return rating.get_values(start_s, time_s + error_s).max(axis=0)
 
     def compare(claim: str, time_s: float, value_w: Any, limit_w: Any) -> Iterator[Finding]:
         return _compare_sums(claim, time_s - records.origin_s, shard, value_w, limit_w)
 
-    for time_s, headroom_w in publications:
-        yield from compare("headroom exceeds the rating", time_s, headroom_w, get_rating_w(time_s))
+    charge_times_s = _list_charge_times_s(history, pending_s)
+    for (time_s, headroom_w), charged_s in zip(publications, charge_times_s, strict=True):
+        rating_w = get_rating_w(charged_s, time_s)
+        yield from compare("headroom exceeds the rating", time_s, headroom_w, rating_w)
 
     check_times_s = np.concatenate(
-        [held.change_times_s, published.change_times_s + error_s, rating.change_times_s + pending_s]
+        [
+            held.change_times_s,
+            published.change_times_s + error_s,
+            rating.change_times_s + pending_s,
+            [end_s + pending_s for _, end_s in records.derate_delays],
+        ]
     )
     end_s = records.origin_s + records.duration_s
     # Each check is just after its change, so that rounding cannot put it before.
@@ -85,7 +118,8 @@ def _check_shard(records: RunRecords, shard: Shard, publications: list[Step]) ->
         held_w = held.get_values(time_s, time_s)[0]
         headroom_w = published.get_values(time_s - error_s, time_s + error_s).max(axis=0)
         yield from compare("held envelopes exceed the headroom", time_s, held_w, headroom_w)
-        yield from compare("held envelopes exceed the rating", time_s, held_w, get_rating_w(time_s))
+        rating_w = get_rating_w(time_s, time_s)
+        yield from compare("held envelopes exceed the rating", time_s, held_w, rating_w)
 
 
 def _compare_sums(

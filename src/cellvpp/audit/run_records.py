@@ -85,6 +85,8 @@ class RunRecords:
     headroom: Sequence[tuple[float, HeadroomRecord]]
     replica_logs: Sequence[ReplicaLog]
     outages: Sequence[NodeOutage] = ()
+    # From the post of a derate to its confirmation. A derate that is not listed counts at once.
+    derate_delays: Sequence[tuple[float, float]] = ()
     clock_error_s: float = 0.0  # between the machines that wrote the records
 
     @property

@@ -31,7 +31,8 @@ class FaultPlayer:
         self._cluster = cluster
         self._active: list[tuple[ActiveFault, float]] = []  # with the time of its start
         self._blocked_links: set[tuple[int, int]] = set()
-        self._feeders_being_posted: set[int] = set()
+        self._posting_since_s: dict[int, float] = {}  # by feeder
+        self.derate_delays: list[tuple[float, float]] = []
         self.outages: list[NodeOutage] = []
         cluster.network.drop_rules.append(lambda packet: packet[:2] in self._blocked_links)
 
@@ -105,15 +106,20 @@ class FaultPlayer:
 
     def _post_rating(self, feeder: int) -> None:
         """Post the feeder's present factor until it is confirmed, one request at a time."""
-        if feeder not in self._feeders_being_posted:
-            self._feeders_being_posted.add(feeder)
-            request = DerateFeeder(feeder, self._get_rating_factor(feeder))
-            send_hedged_request(self._cluster, request, partial(self._confirm_rating, request))
+        if feeder not in self._posting_since_s:
+            self._posting_since_s[feeder] = self._cluster.loop.now_s
+            self._send_rating(feeder)
+
+    def _send_rating(self, feeder: int) -> None:
+        request = DerateFeeder(feeder, self._get_rating_factor(feeder))
+        send_hedged_request(self._cluster, request, partial(self._confirm_rating, request))
 
     def _confirm_rating(self, request: DerateFeeder, response: Response) -> None:
-        self._feeders_being_posted.remove(request.id)
         if isinstance(response, Refusal) or request.factor != self._get_rating_factor(request.id):
-            self._post_rating(request.id)
+            self._send_rating(request.id)
+        else:
+            posted_s = self._posting_since_s.pop(request.id)
+            self.derate_delays.append((posted_s, self._cluster.loop.now_s))
 
     def _get_rating_factor(self, feeder: int) -> float:
         cluster, scenario = self._cluster, self._cluster.scenario

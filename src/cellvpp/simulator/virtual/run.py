@@ -69,6 +69,7 @@ class VirtualRun:
                 for log in parse_replica_logs(node_id, node.read_durable_state())
             ],
             outages=self.faults.outages,
+            derate_delays=self.faults.derate_delays,
         )
 
     def _read_stored_reports(self) -> list[Report]:

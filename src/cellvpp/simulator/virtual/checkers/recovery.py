@@ -3,27 +3,31 @@
 from collections.abc import Iterator, Sequence
 from typing import Final
 
-from cellvpp.audit.run_records import DeskRecord
+from cellvpp.audit.run_records import RunRecords
 from cellvpp.audit.scoring import IntervalScore
 from cellvpp.control.views import Status
 
-FINAL_INTERVAL_COUNT: Final = 3
+FINAL_PERIOD_S: Final = 12.0
 
 
 def find_recovery_failures(
-    posts: Sequence[DeskRecord], scores: Sequence[IntervalScore], status: Status
+    records: RunRecords, scores: Sequence[IntervalScore], status: Status
 ) -> Iterator[str]:
-    """Require full reports in all the final intervals, and tracking in at least one.
+    """Require full reports throughout the final period, and tracking in one of its intervals.
 
     On a grid of a few dozen homes, one appliance can move an interval off target.
     """
-    for post in sorted(posts, key=lambda post: post.index)[-FINAL_INTERVAL_COUNT:]:
+    interval_count = round(FINAL_PERIOD_S / records.interval_s)
+    for post in sorted(records.desk, key=lambda post: post.index)[-interval_count:]:
         if post.report is None:
             yield f"post {post.index} has no report: {post.error}"
         elif post.report.unavailable_cell_count or post.report.unconfirmed_mw:
             yield f"post {post.index} did not reach every home: {post.report}"
-    if not any(score.on_target for score in scores[-FINAL_INTERVAL_COUNT:]):
-        yield f"none of the last {FINAL_INTERVAL_COUNT} intervals is on target: {scores[-1]}"
+    if not any(score.on_target for score in scores[-interval_count:]):
+        yield f"none of the last {interval_count} intervals is on target: {scores[-1]}"
     for group in status.groups:
         if group.state != "healthy":
             yield f"group {group.id} is still {group.state}: {group.detail}"
+    for record in {record.first_feeder: record for _, record in records.headroom}.values():
+        if record.rating_factor.min() < 1:
+            yield f"every derate was lifted, but rating_factor is {record.rating_factor}"

@@ -57,7 +57,7 @@ def _play_trial(cluster: VirtualCluster, repair_at_s: float) -> list[str]:
     return [
         *(f"{finding.counter}: {finding.detail}" for finding in result.findings),
         *result.missing_records,
-        *find_recovery_failures(records.desk, result.scores, cluster.get_status()),
+        *find_recovery_failures(records, result.scores, cluster.get_status()),
     ]
 
 

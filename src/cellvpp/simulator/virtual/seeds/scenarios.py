@@ -10,7 +10,7 @@ from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.spec import GridCounts, GridSpec
 from cellvpp.simulator import field_events as events
 from cellvpp.simulator.scenario import ClusterTable, DeskTable, Scenario, Target
-from cellvpp.simulator.virtual.checkers.recovery import FINAL_INTERVAL_COUNT
+from cellvpp.simulator.virtual.checkers.recovery import FINAL_PERIOD_S
 
 # From the repair of the last fault to the first interval that must be normal again.
 RECOVERY_S: Final = 24.0
@@ -40,7 +40,7 @@ def draw_trial(seed: int) -> Trial:
         name=f"seed-{seed}",
         seed=seed,
         start_time=rng.choice(("10:00", "12:00", "15:00")),
-        duration_s=repair_at_s + RECOVERY_S + FINAL_INTERVAL_COUNT * interval_s,
+        duration_s=repair_at_s + RECOVERY_S + FINAL_PERIOD_S,
         grid=GridSpec(seed=seed, **counts._asdict()),
         planning=Planning(voltage_max_pu=rng.choice((1.07, 1.08, 1.10))),
         cluster=ClusterTable(
