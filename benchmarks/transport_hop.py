@@ -23,7 +23,7 @@ from cellvpp.runtime.clock import read_monotonic_s
 from cellvpp.runtime.cluster_directory import ClusterDirectory, write_file_atomically
 from cellvpp.runtime.driver import Driver
 from cellvpp.runtime.endpoint import Endpoint, load_tls_contexts
-from cellvpp.runtime.handshake import Hello, Peer
+from cellvpp.runtime.handshake import Hello, NodeAddress, Peer
 from cellvpp.runtime.sockets import LOOPBACK_ADDRESS, bind_socket
 from cellvpp.runtime.transport import Transport
 
@@ -144,7 +144,7 @@ def time_transport(messages, uses_tls=False, uses_bulk_lane=True):
         driver.stop_requested.set()
 
     async def run_client(address):
-        endpoint = client_endpoint._replace(dial_addresses={SERVER: address})
+        endpoint = client_endpoint._replace(dial_addresses=[NodeAddress(SERVER.id, *address)])
         driver = HopDriver(endpoint, SERVER, uses_bulk_lane)
         await driver.run_until_stopped([driver.transport.run(), send_pings(driver)])
 

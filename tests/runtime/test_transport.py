@@ -12,7 +12,7 @@ from cellvpp.runtime.certificates import create_authority, extract_certificate, 
 from cellvpp.runtime.cluster_directory import ClusterDirectory, write_file_atomically
 from cellvpp.runtime.endpoint import Endpoint, load_tls_contexts
 from cellvpp.runtime.framing import HEADER, MAX_FRAME_BYTES, encode_frames
-from cellvpp.runtime.handshake import MAX_HELLO_BYTES, Hello, Peer
+from cellvpp.runtime.handshake import MAX_HELLO_BYTES, Hello, NodeAddress, Peer
 from cellvpp.runtime.sockets import LOOPBACK_ADDRESS, bind_socket, reserve_port
 from tests.runtime.support import TIMEOUT_S, run_async, wait_until
 
@@ -37,7 +37,7 @@ class Process:
     def __init__(self, endpoint):
         self.messages, self.lanes, self.disconnects = [], [], []
         is_bulk = dict.fromkeys(["node", "gateway"], lambda message: isinstance(message, Blob))
-        message_types = {"node": Vote | Blob, "gateway": Blob}
+        message_types = {"node": Vote | Blob | NodeAddress, "gateway": Blob}
         self.transport = transport.Transport(endpoint, self, message_types, is_bulk)
         self._listener = endpoint.listener
 
@@ -95,11 +95,13 @@ def short_timeouts(monkeypatch):
 def create_server(port, **options):
     listener = bind_socket(LOOPBACK_ADDRESS, port)
     listener.listen()
-    return Process(Endpoint(create_hello(SERVER), {}, listener, **options))
+    return Process(Endpoint(create_hello(SERVER), [], listener, **options))
 
 
 def create_client(port, peer=NODE, **options):
-    return Process(Endpoint(create_hello(peer), {SERVER: (LOOPBACK_ADDRESS, port)}, **options))
+    return Process(
+        Endpoint(create_hello(peer), [NodeAddress(0, LOOPBACK_ADDRESS, port)], **options)
+    )
 
 
 async def exchange_bytes(port, data, **options):
@@ -149,6 +151,25 @@ async def test_client_drops_messages_while_disconnected_and_redials(port):
             await wait_until(lambda: not client.transport.list_peers())
     assert client.disconnects == [SERVER, SERVER]
     assert client.transport.counters.dropped_batches == 2
+
+
+@run_async
+async def test_gateways_learn_of_a_node_whether_they_connect_before_or_after_it(port):
+    added = NodeAddress(NODE.id, LOOPBACK_ADDRESS, port)
+    hello = replace(create_hello(NODE), listener=added)
+    async with create_server(port), create_client(port, GATEWAY) as early:
+        await wait_until(early.transport.list_peers)
+        async with Process(Endpoint(hello, [replace(added, id=SERVER.id)])):
+            await wait_until(lambda: early.messages)
+        async with create_client(port, Peer("gateway", 1)) as late:
+            await wait_until(lambda: late.messages)
+    assert early.messages == late.messages == [(SERVER, added)]
+
+
+def test_address_off_loopback_is_not_dialled_without_tls(port):
+    client = create_client(port)  # never started, so nothing is dialled even if the check fails
+    with pytest.raises(ProtocolError, match="not on loopback"):
+        client.transport.dial_node(NodeAddress(2, "192.0.2.1", port))
 
 
 @run_async

@@ -2,7 +2,7 @@
 
 import os
 from pathlib import Path
-from typing import Annotated, Any, Final, Literal, TypeVar
+from typing import Any, Final, Literal, TypeVar
 
 import msgspec
 import xxhash
@@ -14,12 +14,11 @@ from cellvpp.errors import InputError
 from cellvpp.grid.model import Layout
 from cellvpp.grid.source import GridSource, open_grid
 from cellvpp.grid.spec import GridSpec
-from cellvpp.runtime.handshake import Hello, Peer
-from cellvpp.runtime.sockets import is_loopback
+from cellvpp.runtime.handshake import Hello, NodeAddress, Peer
+from cellvpp.runtime.sockets import Port, is_loopback
 
 FORMAT_VERSION: Final = 1
 
-Port = Annotated[int, msgspec.Meta(ge=1, le=65_535)]
 _Table = TypeVar("_Table")
 
 
@@ -37,6 +36,10 @@ class NodeConfig(Table, frozen=True):
     port: Port
     api_port: Port
     bind_address: str | None = None
+
+    @property
+    def listener(self) -> NodeAddress:
+        return NodeAddress(self.id, self.address, self.port)
 
 
 class GatewayConfig(GatewayRange, frozen=True):
@@ -121,9 +124,13 @@ class ClusterConfig(Table, frozen=True, kw_only=True):
         if peer.kind == "gateway":
             return hello
         node = self.nodes[peer.id]
-        url = self.get_url(node)
         return msgspec.structs.replace(
-            hello, site=node.site, host=node.host, url=url, pid=os.getpid()
+            hello,
+            site=node.site,
+            host=node.host,
+            url=self.get_url(node),
+            pid=os.getpid(),
+            listener=node.listener,
         )
 
     def list_peers(self, host: str) -> list[Peer]:

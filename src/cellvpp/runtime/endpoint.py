@@ -2,13 +2,13 @@
 
 import socket
 import ssl
-from collections.abc import Collection, Mapping
+from collections.abc import Collection
 from typing import NamedTuple
 
 from cellvpp.errors import InputError
 from cellvpp.runtime.cluster_directory import ClusterDirectory
 from cellvpp.runtime.cluster_file import ClusterConfig
-from cellvpp.runtime.handshake import Hello, Peer
+from cellvpp.runtime.handshake import Hello, NodeAddress, Peer
 
 
 class TlsContexts(NamedTuple):
@@ -23,7 +23,7 @@ class Endpoint(NamedTuple):
     """Who a process is, and whom it dials."""
 
     hello: Hello
-    dial_addresses: Mapping[Peer, tuple[str, int]]
+    dial_addresses: Collection[NodeAddress]
     listener: socket.socket | None = None
     tls: TlsContexts | None = None
     revoked_peers: Collection[Peer] = ()
@@ -31,11 +31,11 @@ class Endpoint(NamedTuple):
 
 def load_endpoint(directory: ClusterDirectory, config: ClusterConfig, local: Peer) -> Endpoint:
     hello = config.create_hello(local)
-    addresses = {
-        Peer("node", node.id): (node.address, node.port)
+    addresses = [
+        node.listener
         for node in config.active_nodes
         if local.kind == "gateway" or node.id < local.id
-    }
+    ]
     tls = load_tls_contexts(directory, local.name) if config.tls else None
     revoked_peers = {Peer("node", node_id) for node_id in config.revoked_nodes}
     return Endpoint(hello, addresses, tls=tls, revoked_peers=revoked_peers)

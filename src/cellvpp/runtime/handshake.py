@@ -7,6 +7,7 @@ import msgspec
 from cellvpp.codec import create_decoder
 from cellvpp.errors import ProtocolError
 from cellvpp.runtime.framing import decode_payload
+from cellvpp.runtime.sockets import Port
 
 WIRE_VERSION: Final = 1
 MAX_HELLO_BYTES: Final = 4096
@@ -27,8 +28,16 @@ class Peer(NamedTuple):
         return f"{self.kind}-{self.id}"
 
 
+class NodeAddress(msgspec.Struct, frozen=True, tag=True):
+    """Where a node listens. Nodes pass it on to gateways, which so discover added nodes."""
+
+    id: int
+    address: str
+    port: Port
+
+
 class Hello(msgspec.Struct, frozen=True, tag=True, kw_only=True):
-    """Sent by the dialling side, then by the accepting side. Only nodes set the last 4 fields."""
+    """The dialling side sends it first. Fields after `lane` are for nodes."""
 
     version: int = WIRE_VERSION
     cluster_id: str
@@ -40,6 +49,7 @@ class Hello(msgspec.Struct, frozen=True, tag=True, kw_only=True):
     host: str = ""
     url: str = ""
     pid: int | None = None
+    listener: NodeAddress | None = None
 
     @property
     def peer(self) -> Peer:

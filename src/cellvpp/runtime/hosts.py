@@ -21,9 +21,9 @@ from cellvpp.runtime.cluster_file import (
     ClusterSpec,
     GatewayConfig,
     NodeConfig,
-    Port,
     Table,
 )
+from cellvpp.runtime.sockets import Port
 
 DEFAULT_PORT: Final = 7400
 DEFAULT_API_PORT: Final = 8400

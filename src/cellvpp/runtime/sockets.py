@@ -4,13 +4,17 @@ import asyncio
 import ipaddress
 import socket
 from contextlib import ExitStack
-from typing import Final
+from typing import Annotated, Final
+
+import msgspec
 
 from cellvpp.errors import InputError
 
 LOOPBACK_ADDRESS: Final = "127.0.0.1"
 CONNECT_TIMEOUT_S: Final = 0.5  # shorter than the kernel's first SYN retransmission
 LISTEN_BACKLOG: Final = 1024
+
+Port = Annotated[int, msgspec.Meta(ge=1, le=65_535)]
 
 
 def is_loopback(address: str) -> bool:

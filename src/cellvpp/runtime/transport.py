@@ -1,9 +1,11 @@
 """A process's connections to its peers.
 
 A gateway dials every node, and a node dials every node with a lower id. A node that is added later
-has a higher id, so the running nodes need no configuration for it. Each pair has two connections,
-or lanes, so that an urgent message never waits behind a bulk one in a socket buffer. Messages are
-ordered within a lane, and dropped while the peer is disconnected.
+has a higher id, so the running nodes need no configuration for it, and they announce its address to
+the gateways.
+
+Each pair has two connections, or lanes, so that an urgent message never waits behind a bulk one in
+a socket buffer. Messages are ordered within a lane, and dropped while the peer is disconnected.
 """
 
 import asyncio
@@ -22,8 +24,16 @@ from cellvpp.errors import ProtocolError
 from cellvpp.runtime.connection import KEEPALIVE_INTERVAL_S, Connection, TrafficCounters
 from cellvpp.runtime.endpoint import Endpoint
 from cellvpp.runtime.framing import decode_payload
-from cellvpp.runtime.handshake import Hello, Lane, Peer, PeerKind, Rejection, decode_hello
-from cellvpp.runtime.sockets import LISTEN_BACKLOG, connect_socket
+from cellvpp.runtime.handshake import (
+    Hello,
+    Lane,
+    NodeAddress,
+    Peer,
+    PeerKind,
+    Rejection,
+    decode_hello,
+)
+from cellvpp.runtime.sockets import LISTEN_BACKLOG, connect_socket, is_loopback
 
 HANDSHAKE_TIMEOUT_S: Final = 3.0
 MAX_PENDING_HANDSHAKES: Final = 512
@@ -33,7 +43,7 @@ REDIAL_DELAY_AFTER_REJECTION_S: Final = 2.0
 _logger = logging.getLogger(__name__)
 
 
-def is_bulk_frame(frame: GatewayFrame) -> bool:
+def is_bulk_frame(frame: GatewayFrame | NodeAddress) -> bool:
     return isinstance(frame, Telemetry | ChangeNotice | Envelopes)
 
 
@@ -64,6 +74,9 @@ class Transport:
         self._is_bulk = is_bulk
         self._receiver = receiver
         self._connections: dict[Lane, dict[Peer, Connection]] = {"urgent": {}, "bulk": {}}
+        self._dial_addresses: dict[Peer, NodeAddress] = {}
+        self._node_addresses: dict[int, NodeAddress] = {}  # of every node that has connected
+        self._tasks = asyncio.TaskGroup()
 
     def list_peers(self) -> list[Peer]:
         return list(self._connections["urgent"])
@@ -84,26 +97,35 @@ class Transport:
         if bulk:
             self._connections["bulk"].get(peer, urgent_connection).send_messages(bulk)
 
+    def dial_node(self, node: NodeAddress) -> None:
+        """Keep both lanes to `node` connected from now on. Call it only while `run` is running."""
+        if not (self._endpoint.tls or is_loopback(node.address)):
+            raise ProtocolError(f"node {node.id} is not on loopback, and this cluster has no TLS")
+        peer = Peer("node", node.id)
+        if peer not in self._dial_addresses:
+            for lane in get_args(Lane):
+                self._tasks.create_task(self._maintain_connection(peer, lane))
+        self._dial_addresses[peer] = node
+
     async def run(self) -> None:
-        try:
-            async with asyncio.TaskGroup() as tasks:
-                if self._endpoint.listener is not None:
-                    tasks.create_task(self._accept_connections(self._endpoint.listener, tasks))
-                for peer in self._endpoint.dial_addresses:
-                    for lane in get_args(Lane):
-                        tasks.create_task(self._maintain_connection(peer, lane))
+        async with self._tasks:
+            if self._endpoint.listener is not None:
+                self._tasks.create_task(self._accept_connections(self._endpoint.listener))
+            for node in self._endpoint.dial_addresses:
+                self.dial_node(node)
+            try:
                 while True:
                     await asyncio.sleep(KEEPALIVE_INTERVAL_S)
                     for connection in self._list_connections():
                         connection.check_liveness()
-        finally:
-            for connection in self._list_connections():
-                connection.abort()
+            finally:
+                for connection in self._list_connections():
+                    connection.abort()
 
     def _list_connections(self) -> list[Connection]:
         return [each for by_peer in self._connections.values() for each in by_peer.values()]
 
-    async def _accept_connections(self, listener: socket.socket, tasks: asyncio.TaskGroup) -> None:
+    async def _accept_connections(self, listener: socket.socket) -> None:
         loop = asyncio.get_running_loop()
         listener.listen(LISTEN_BACKLOG)
         pending: dict[asyncio.Task[None], None] = {}  # in order of arrival
@@ -119,7 +141,7 @@ class Transport:
                 oldest = next(iter(pending))
                 del pending[oldest]
                 oldest.cancel()
-            task = tasks.create_task(self._accept_connection(accepted, address[0]))
+            task = self._tasks.create_task(self._accept_connection(accepted, address[0]))
             pending[task] = None
             task.add_done_callback(lambda done: pending.pop(done, None))
 
@@ -139,8 +161,8 @@ class Transport:
 
     async def _maintain_connection(self, peer: Peer, lane: Lane) -> None:
         while True:
-            delay_s = REDIAL_DELAY_S
-            if connected := await connect_socket(*self._endpoint.dial_addresses[peer]):
+            delay_s, node = REDIAL_DELAY_S, self._dial_addresses[peer]
+            if connected := await connect_socket(node.address, node.port):
                 connection = await self._start_handshake(connected, peer, lane)
                 if connection.is_established:
                     await connection.closed.wait()
@@ -220,7 +242,18 @@ class Transport:
         )
         if hello.lane == "urgent":
             _logger.info("connected", extra={"peer": peer.name})
+            self._announce_nodes(hello)
         self._receiver.handle_connect(hello)
+
+    def _announce_nodes(self, hello: Hello) -> None:
+        """Tell a new gateway about the nodes, or the gateways about a new node."""
+        if hello.kind == "gateway":
+            self.send_messages(hello.peer, list(self._node_addresses.values()))
+        elif hello.listener and hello.listener != self._node_addresses.get(hello.id):
+            self._node_addresses[hello.id] = hello.listener
+            for peer in self.list_peers():
+                if peer.kind == "gateway":
+                    self.send_messages(peer, [hello.listener])
 
     def _unregister_connection(self, connection: Connection, hello: Hello) -> None:
         by_peer = self._connections[hello.lane]

@@ -18,7 +18,7 @@ from cellvpp.runtime.cluster_directory import ClusterDirectory
 from cellvpp.runtime.cluster_file import ClusterConfig
 from cellvpp.runtime.driver import Driver
 from cellvpp.runtime.endpoint import Endpoint, load_endpoint
-from cellvpp.runtime.handshake import Hello, Peer
+from cellvpp.runtime.handshake import Hello, NodeAddress, Peer
 from cellvpp.runtime.logs import configure_logging
 from cellvpp.runtime.records import RecordWriter
 from cellvpp.runtime.transport import Transport, is_bulk_frame
@@ -38,7 +38,9 @@ class FleetRuntime(Driver):
 
     def __init__(self, fleet: Fleet, endpoint: Endpoint, records: RecordWriter) -> None:
         super().__init__(read_monotonic_s)
-        self.transport = Transport(endpoint, self, {"node": HeadFrame}, {"node": is_bulk_frame})
+        self.transport = Transport(
+            endpoint, self, {"node": HeadFrame | NodeAddress}, {"node": is_bulk_frame}
+        )
         self._fleet = fleet
         self._records = records
 
@@ -55,7 +57,10 @@ class FleetRuntime(Driver):
             await asyncio.sleep(EVENT_POLL_INTERVAL_S)
 
     def handle_message(self, peer: Peer, message: Any) -> None:
-        self.deliver_input(self._fleet.receive, peer.id, message)
+        if isinstance(message, NodeAddress):
+            self.transport.dial_node(message)
+        else:
+            self.deliver_input(self._fleet.receive, peer.id, message)
 
     def handle_connect(self, hello: Hello) -> None:
         """Heads poll, so a gateway has nothing to announce."""
