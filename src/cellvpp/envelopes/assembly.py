@@ -1,15 +1,15 @@
 """Builds the models of a grid: joins its MV and LV networks, and reserves defaults in both."""
 
-import msgspec
 import numpy as np
 
 from cellvpp.arrays import EXPORT, IMPORT, Float64Array, Int32Array
 from cellvpp.envelopes.calibration import calibrate_unbalance
 from cellvpp.envelopes.cell_kernels import CellArrays
 from cellvpp.envelopes.cell_losses import bound_cell_losses
+from cellvpp.envelopes.defaults import compute_defaults
 from cellvpp.envelopes.feeder_kernels import FeederArrays
-from cellvpp.envelopes.grants import GRANT_ROW_COUNT, Demand
-from cellvpp.envelopes.hierarchy import CellModel, FeederModel, allocate_hierarchy
+from cellvpp.envelopes.grants import GRANT_ROW_COUNT
+from cellvpp.envelopes.hierarchy import CellModel, FeederModel
 from cellvpp.envelopes.network import PHASE_SHARE, Network, build_network, get_connection_buses
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.problem import create_scratch
@@ -20,35 +20,9 @@ from cellvpp.grid.model import FIXED_LOAD_VAR, FIXED_LOAD_W, FIXED_ROW_COUNT, Gr
 def build_models(grid: Grid, planning: Planning) -> tuple[FeederModel, CellModel]:
     """Build both models. Raise `UnsafeNetworkError` if `grid` is unsafe with no device power."""
     arrays = assemble_arrays(grid, planning)
-    defaults_w = _compute_defaults(planning, *arrays, compute_installed_w(grid.homes))
+    defaults_w = compute_defaults(planning, *arrays, compute_installed_w(grid.homes))
     feeder_arrays, cell_arrays = _reserve_defaults(grid, planning, *arrays, defaults_w)
     return FeederModel(feeder_arrays, planning), CellModel(cell_arrays, planning)
-
-
-def _compute_defaults(
-    planning: Planning,
-    feeder_arrays: FeederArrays,
-    cell_arrays: CellArrays,
-    installed_w: Int32Array,
-) -> Int32Array:
-    """Return a share of each cell's largest safe equal limit, up to the configured defaults.
-
-    Defaults are reserved for ever, so they must leave most of the capacity to be allocated.
-    """
-    divisor = 20 if planning.policy == "max-total" else 2
-    ceiling_w = [
-        [round(1000 * planning.default_export_kw)],
-        [round(1000 * planning.default_import_kw)],
-    ]
-    request_w = divisor * np.minimum(installed_w, np.array(ceiling_w, np.int32))
-    equal = msgspec.structs.replace(planning, policy="equal")
-    limits_w, _ = allocate_hierarchy(
-        FeederModel(feeder_arrays, equal),
-        CellModel(cell_arrays, equal),
-        Demand(request_w, request_w),
-    )
-    limits_w //= divisor
-    return limits_w
 
 
 def _reserve_defaults(

@@ -19,17 +19,17 @@ from cellvpp.envelopes.grants import GRANT_ROW_COUNT, Demand
 from cellvpp.envelopes.planning import Planning, Policy
 from cellvpp.envelopes.problem import Method
 
-_FAIR_PRIORITIES: Final = (32.0, 1.0, 1 / 32)
-_TOTAL_PRIORITIES: Final = (1.2, 1.0, 0.1)
+_FAIR_PRIORITIES: Final = (12.0, 1.0, 1 / 12)
+_TOTAL_PRIORITIES: Final = (2.0, 1.0, 0.2)
 _CELL_METHODS: Final[dict[Policy, Method]] = {
-    "proportional": Method(_FAIR_PRIORITIES, 8, 3),
-    "equal": Method(_FAIR_PRIORITIES, 8, 3, equalize=True),
-    "max-total": Method(_TOTAL_PRIORITIES, 100, 40, maximize=True),
+    "proportional": Method(_FAIR_PRIORITIES, 4, 2),
+    "equal": Method(_FAIR_PRIORITIES, 4, 2, equalize=True),
+    "max-total": Method(_TOTAL_PRIORITIES, 40, 20, maximize=True),
 }
 _FEEDER_METHODS: Final[dict[Policy, Method]] = {
-    "proportional": Method(_FAIR_PRIORITIES, 30),
-    "equal": Method(_FAIR_PRIORITIES, 30),
-    "max-total": Method(_TOTAL_PRIORITIES, 200, maximize=True),
+    "proportional": Method(_FAIR_PRIORITIES, 16),
+    "equal": Method(_FAIR_PRIORITIES, 16),
+    "max-total": Method(_TOTAL_PRIORITIES, 100, maximize=True),
 }
 
 

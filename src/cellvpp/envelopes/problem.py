@@ -22,6 +22,7 @@ CLAIM: Final = np.dtype(
         ("span_w", np.float64),  # the most that it can use
         ("weight", np.float64),  # it takes weight / price
         ("power_w", np.float64),
+        ("previous_w", np.float64),
         ("connection", np.uint32),
         ("bus", np.uint32),
         ("phase_set", np.uint8),
@@ -40,6 +41,7 @@ CONSTRAINT: Final = np.dtype(
     [
         ("capacity", np.float64),
         ("usage", np.float64),  # at the last evaluation
+        ("previous_usage", np.float64),
         ("base", np.float64),  # the usage with every claim at zero
         ("price", np.float64),
         ("surcharge", np.float64),  # a price that applies even if the constraint is slack

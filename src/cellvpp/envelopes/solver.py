@@ -9,6 +9,7 @@ the sum of weight * log(power): proportional fairness. Safety does not rest on c
 import math
 from typing import Final
 
+from cellvpp.arrays import EXPORT, IMPORT
 from cellvpp.compiler import inline_kernel, inner_kernel
 from cellvpp.envelopes.bounds import get_larger
 from cellvpp.envelopes.network import Record, RecordArray
@@ -16,7 +17,8 @@ from cellvpp.envelopes.prices import respond_to_prices
 from cellvpp.envelopes.problem import NEED, Method, Problem, evaluate_claims, measure_usage
 
 _INWARD: Final = 1.0 - 1e-9  # keeps a solution inside `check_fit`, whose rounding errors differ
-_MIN_SPEND: Final = 1e-4  # price * available of a slack constraint, from which it can recover
+_OFFSET_CLAIM_COUNT: Final = 4.0
+_MIN_OFFSET: Final = 0.01
 _MAX_STEP: Final = 8.0
 _MAX_REPAIR_COUNT: Final = 100
 _REWEIGHT_RATE: Final = 0.2
@@ -44,7 +46,7 @@ def start_prices(problem: Problem) -> None:
     measure_usage(problem)
     for constraint in constraints:
         constraint.base, constraint.usage = constraint.usage, constraint.base
-        constraint.price, constraint.step = _MIN_SPEND / get_available(constraint), 1.0
+        constraint.price, constraint.step = 0.0, 1.0
     _spread_weights(problem, False)
     for claim in claims:
         claim.power_w *= claim.tier == NEED
@@ -68,7 +70,8 @@ def _spread_weights(problem: Problem, is_need: bool) -> None:
         for constraint in problem.constraints:
             if constraint.direction == direction:
                 excess = 1.0 - 1.0 / get_larger(_get_ratio(constraint), 1.0)
-                constraint.price += weight * excess**2 / (total_excess * get_available(constraint))
+                spend = weight * math.sqrt(math.sqrt(excess)) * excess / total_excess
+                constraint.price += spend / get_available(constraint)
 
 
 @inner_kernel
@@ -76,14 +79,33 @@ def adjust_prices(problem: Problem, method: Method, progress: float) -> None:
     """Run one iteration: each log price moves by twice its log ratio, with a momentum of 1/4."""
     evaluate_claims(problem.tree, problem.claims)
     measure_usage(problem)
+    offsets = _compute_offsets(problem)
     for constraint in problem.constraints:
         step = _get_ratio(constraint) ** 2 * math.sqrt(math.sqrt(constraint.step))
         constraint.step = min(get_larger(step, 1.0 / _MAX_STEP), _MAX_STEP)
-        min_price = _MIN_SPEND / get_available(constraint)
-        constraint.price = get_larger(constraint.price * constraint.step, min_price)
+        _scale_price(constraint, constraint.step, offsets)
     if method.maximize and progress < 0.8:
         _reweight_claims(problem.claims, method)
     respond_to_prices(problem, method.equalize)
+
+
+@inner_kernel
+def _compute_offsets(problem: Problem) -> tuple[float, float]:
+    """Return, per direction, the price * available of a constraint that binds a few claims."""
+    export_spend = import_spend = 0.0
+    for constraint in problem.constraints:
+        spend = (constraint.price + constraint.surcharge) * get_available(constraint)
+        export_spend += spend * (constraint.direction == EXPORT)
+        import_spend += spend * (constraint.direction == IMPORT)
+    scale = _OFFSET_CLAIM_COUNT / (len(problem.claims) + 1)
+    return scale * export_spend + _MIN_OFFSET, scale * import_spend + _MIN_OFFSET
+
+
+@inline_kernel
+def _scale_price(constraint: Record, factor: float, offsets: tuple[float, float]) -> None:
+    """Scale the price plus an offset, so that it can reach zero and can grow back from there."""
+    offset = offsets[constraint.direction] / get_available(constraint)
+    constraint.price = get_larger((constraint.price + offset) * factor - offset, 0.0)
 
 
 @inline_kernel
@@ -106,22 +128,58 @@ def repair_claims(problem: Problem, method: Method) -> None:
     Unlike scaling, this leaves the claims that are far from a violated constraint at their span.
     """
     for constraint in problem.constraints:
-        constraint.step = 1.0
-    for _ in range(_MAX_REPAIR_COUNT):
-        for claim in problem.claims:
-            claim.power_w = int(claim.power_w)
-        evaluate_claims(problem.tree, problem.claims)
-        measure_usage(problem)
-        fits = True
-        for constraint in problem.constraints:
-            if constraint.usage > get_larger(constraint.capacity * _INWARD, constraint.base):
-                constraint.step *= 2.0
-                step = 1.0 + constraint.step * (_get_ratio(constraint) - 0.999)
-                constraint.price *= min(step, _MAX_STEP)
-                fits = False
-        if fits:
+        constraint.step = 2.0
+    for attempt in range(_MAX_REPAIR_COUNT):
+        if _check_claims(problem):
+            if attempt:
+                _recover_overshoot(problem)
             return
+        offsets = _compute_offsets(problem)
+        for constraint in problem.constraints:
+            constraint.previous_usage = constraint.usage
+            if _is_violated(constraint):
+                factor = 1.0 + constraint.step * (_get_ratio(constraint) - 0.995)
+                _scale_price(constraint, min(factor, _MAX_STEP), offsets)
+                constraint.step *= 2.0
+        for claim in problem.claims:
+            claim.previous_w = claim.power_w
         respond_to_prices(problem, method.equalize)
     for claim in problem.claims:
         claim.power_w = 0.0
+    _check_claims(problem)
+
+
+@inline_kernel
+def _is_violated(constraint: Record) -> bool:
+    return bool(constraint.usage > get_larger(constraint.capacity * _INWARD, constraint.base))
+
+
+@inner_kernel
+def _check_claims(problem: Problem) -> bool:
+    """Round the claims down, evaluate them, and return whether they fit."""
+    for claim in problem.claims:
+        claim.power_w = int(claim.power_w)
     evaluate_claims(problem.tree, problem.claims)
+    measure_usage(problem)
+    fits = True
+    for constraint in problem.constraints:
+        fits &= not _is_violated(constraint)
+    return fits
+
+
+@inline_kernel
+def _recover_overshoot(problem: Problem) -> None:
+    """Interpolate from claims that fit back toward the last that did not, as far as they fit."""
+    fraction = 1.0
+    for constraint in problem.constraints:
+        if constraint.previous_usage > get_larger(constraint.capacity, constraint.usage):
+            slack = get_larger(constraint.capacity - constraint.usage, 0.0)
+            fraction = min(fraction, slack / (constraint.previous_usage - constraint.usage))
+    for claim in problem.claims:
+        fitting_w = claim.power_w
+        claim.power_w += 0.995 * fraction * (claim.previous_w - fitting_w)
+        claim.previous_w = fitting_w
+    if not _check_claims(problem):
+        for claim in problem.claims:
+            claim.power_w = claim.previous_w
+        _check_claims(problem)
