@@ -24,7 +24,8 @@ class Peer:
     is_reachable: bool = False
     is_stopping: bool = False
     silent_ticks: int = 0
-    period_ticks: int = 1
+    period_ticks: int = 1  # of its heartbeats
+    promised_period_ticks: int = 1  # in this node's last heartbeat
     sequence: int = 0
     received_version: int = 0  # of its announcement
     confirmed_version: int = 0  # of this node's announcement
@@ -115,7 +116,7 @@ class Peers:
             peer.silent_ticks += 1
             if peer.silent_ticks > self._timing.missed_heartbeat_limit * peer.period_ticks:
                 self.suspect_node(node)
-            if (self.tick_count + node) % self._get_period_ticks(node) == 0:
+            if (self.tick_count + node) % peer.promised_period_ticks == 0:
                 self._send_heartbeat(node, peer)
         self.tick_count += 1
 
@@ -153,18 +154,16 @@ class Peers:
             peer.is_reachable, peer.changed_at_tick = is_reachable, self.tick_count
             self.changed_nodes.add(node)
 
-    def _get_period_ticks(self, node: int) -> int:
-        return 1 if node in self.neighbours else DISTANT_PERIOD_TICKS
-
     def _send_heartbeat(self, node: int, peer: Peer) -> None:
         self._sequence += 1
+        peer.promised_period_ticks = 1 if node in self.neighbours else DISTANT_PERIOD_TICKS
         needs_announcement = peer.is_heard and not (
             peer.is_reachable and peer.confirmed_version == self._announcement.version
         )
         heartbeat = Heartbeat(
             self.identity.incarnation,
             self._sequence,
-            self._get_period_ticks(node),
+            peer.promised_period_ticks,
             peer.incarnation if peer.is_heard else None,
             peer.received_version,
             self._announcement if needs_announcement else None,

@@ -1,0 +1,52 @@
+import pytest
+
+from cellvpp.consensus import checkpoints, snapshots
+from cellvpp.runtime import log_store
+from tests.consensus.cluster import start_cluster
+
+ENTRY_BYTES = 10_000
+
+
+@pytest.fixture
+def cluster(monkeypatch):
+    """Three groups, each with a snapshot of a constant 100 KB in several chunks."""
+    monkeypatch.setattr(checkpoints, "MIN_LOG_BYTES", 200_000)
+    monkeypatch.setattr(snapshots, "CHUNK_BYTES", 40_000)
+    monkeypatch.setattr(log_store, "SEGMENT_BYTES", 100_000)
+    machine = "tests.consensus.cluster.Machine"
+    monkeypatch.setattr(f"{machine}.create_snapshot", lambda _: [bytes(100_000)])
+    return start_cluster()
+
+
+def commit_commands(cluster, count, group=0):
+    for _ in range(count):
+        cluster.commit_command(group, ENTRY_BYTES)
+        cluster.run_for(0.05)
+
+
+def test_disk_and_memory_stay_flat_and_checkpoints_add_little(cluster):
+    disk = cluster.disks[0]
+    commit_commands(cluster, 400)
+    disk_bytes, written_bytes = sum(map(len, disk.files.values())), disk.written_bytes
+    commit_commands(cluster, 1200)
+    assert sum(map(len, disk.files.values())) < 1.25 * disk_bytes
+    assert disk.written_bytes - written_bytes < 1.3 * 1200 * ENTRY_BYTES
+    for node in range(3):
+        entry_count = len(cluster.get_host(node).replicas[0].log.entries)
+        assert entry_count * ENTRY_BYTES <= checkpoints.RETAINED_BYTES
+
+
+def test_idle_group_and_drain_flags_survive_segment_reuse(cluster):
+    commit_commands(cluster, 1, group=1)
+    cluster.call_host(0, lambda host: host.set_drained(7, True))
+    commit_commands(cluster, 400)
+    state = log_store.LogStore(
+        next(iter(cluster.disks[1].files)).parent, cluster.disks[1]
+    ).recover()
+    assert min(cluster.disks[1].files).stem != "0000000001"
+    assert state.drain_counts == {7: 1}
+    for group, replica in cluster.get_host(1).replicas.items():
+        stored = state.groups[group]
+        assert (stored.term, stored.log.last) == (replica.term, replica.log.last)
+        assert stored.log.membership == replica.log.membership
+        assert stored.snapshot_parts == [bytes(100_000)]

@@ -1,0 +1,12 @@
+from collections import Counter
+
+import pytest
+
+from tests.consensus.fuzz import run_seed
+
+
+@pytest.mark.parametrize("first_seed", [0, 16, 32])
+def test_groups_stay_safe_under_random_faults_and_then_heal(first_seed):
+    seeds = range(first_seed, first_seed + 16)
+    counts = sum((run_seed(seed).message_counts for seed in seeds), Counter())
+    assert {"AppendRejected", "ChunkReceived", "StaleTerm", "TimeoutNow"} <= counts.keys()

@@ -1,0 +1,46 @@
+"""Small bounds of the exhaustive search, and one weakened rule at a time."""
+
+import pytest
+
+from cellvpp.consensus import reconfiguration
+from cellvpp.consensus.membership import Membership
+from tests.consensus.cluster import ViolationError
+from tests.consensus.model_check import Bounds, Model
+
+
+@pytest.mark.parametrize(
+    "bounds", [Bounds(3, 1, 2, 1), Bounds(3, 2, 1, 1, is_formed=False), Bounds(5, 1, 1, 0)]
+)
+def test_restart_rule_is_safe_in_every_state(bounds):
+    assert Model(bounds).count_states() > 10_000
+
+
+def test_trusting_the_disk_is_unsafe(monkeypatch):
+    monkeypatch.setattr(Model, "create_identity", lambda _, previous: previous)
+    with pytest.raises(ViolationError):
+        Model(Bounds(3, 1, 1, 1, proposal_count=1)).count_states()
+
+
+def test_replacing_an_incarnation_in_one_step_is_unsafe(monkeypatch):
+    def list_swaps(membership, target, leader, followers, reachable_nodes):
+        for member in set(followers).difference(membership.voters):
+            voters = (member if voter.node == member.node else voter for voter in membership.voters)
+            yield Membership(membership.nodes, tuple(voters))
+
+    monkeypatch.setattr(reconfiguration, "list_steps", list_swaps)
+    with pytest.raises(ViolationError):
+        Model(Bounds(3, 1, 1, 1)).count_states()
+
+
+def test_reformation_by_a_majority_is_unsafe(monkeypatch):
+    def create_electorate(_, members):
+        return Membership((0, 1, 2), tuple(members))
+
+    monkeypatch.setattr(Model, "create_electorate", create_electorate)
+    with pytest.raises(ViolationError):
+        Model(Bounds(3, 1, 2, 1, proposal_count=1, restarts_first=True)).count_states()
+
+
+def test_majority_of_damaged_disks_is_outside_the_guarantee():
+    with pytest.raises(ViolationError):
+        Model(Bounds(3, 1, 2, 2, proposal_count=1, restarts_first=True)).count_states()

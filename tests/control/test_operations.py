@@ -1,0 +1,115 @@
+"""Operations under load, on simulated replica hosts."""
+
+import pytest
+
+from cellvpp.errors import InputError
+from tests.consensus.cluster import start_cluster
+from tests.consensus.memory_disk import MemoryDisk
+
+
+def describe_nodes(cluster, node=0):
+    return cluster.get_host(node).describe_cluster().nodes
+
+
+def test_growth_from_six_to_twelve_nodes_balances_replicas_and_heads():
+    cluster = start_cluster(0, 6, shard_count=12, head_return_s=1.0)
+    cluster.start_load(0.5)
+    for _ in range(6):
+        cluster.add_node()
+    for _ in range(200):
+        cluster.run_for(0.05)
+        cluster.run_until(cluster.is_served, 0.02)
+    assert cluster.is_healthy()
+    for health in describe_nodes(cluster).values():
+        assert 4 <= health.replica_count <= 8
+        assert health.head_count <= 4
+    for shard in cluster.shards:
+        assert cluster.list_servers(shard.feeder_group) == cluster.list_servers(shard.cell_group)
+
+
+def test_drained_node_stays_empty_through_a_full_restart_until_it_is_undrained():
+    cluster = start_cluster(0, 4, shard_count=4, head_return_s=1.0)
+    initial = describe_nodes(cluster)
+    cluster.start_load(0.5)
+    cluster.processes[0].operations.set_drained(1, True)
+    cluster.run_until(lambda: describe_nodes(cluster, 2)[1].state == "drained")
+    cluster.run_for(0.1)
+    for node in range(4):
+        cluster.restart_node(node)
+    cluster.run_for(5.0)
+    assert cluster.is_healthy()
+    assert cluster.get_host(1).replicas == {}
+    cluster.processes[3].operations.set_drained(1, False)
+    cluster.run_until(lambda: describe_nodes(cluster) == initial)
+
+
+def test_dead_node_is_replaced_after_the_timeout_so_a_second_may_die():
+    cluster = start_cluster(0, 5, shard_count=5, replace_after_s=5.0)
+    cluster.start_load(0.5)
+    cluster.kill_node(1)
+    cluster.run_for(4.0)
+    assert describe_nodes(cluster)[1].replica_count > 0
+    cluster.run_until(cluster.is_healthy)
+    cluster.kill_node(2)
+    cluster.run_until(cluster.is_served, 0.4)
+
+
+def test_former_nodes_cannot_form_a_group_that_has_moved_away():
+    cluster = start_cluster(head_return_s=0.1)
+    for _ in range(3):
+        cluster.add_node()
+    cluster.run_for(1.0)
+    for node in range(3):
+        cluster.processes[3].operations.set_drained(node, True)
+    cluster.run_until(lambda: not any(cluster.get_host(node).replicas for node in range(3)))
+    cluster.commit_command()
+    cluster.cut_links = {(new, old) for new in range(3, 6) for old in range(3)}
+    for node in range(3):
+        cluster.restart_node(node, MemoryDisk() if node else None)
+    cluster.run_for(10.0)
+    assert [node >= 3 for node in cluster.list_servers()] == [True]
+
+
+@pytest.mark.parametrize("were_partitioned", [False, True])
+def test_forced_recovery_serves_from_one_survivor_and_overrides_the_others(were_partitioned):
+    cluster = start_cluster()
+    cluster.commit_command()
+    cluster.run_for(0.1)
+    cluster.checks_safety = False
+    if were_partitioned:
+        cluster.isolate_node(0)
+    else:
+        cluster.kill_node(1)
+        cluster.kill_node(2)
+    cluster.start_load(0.5)
+    cluster.run_for(30.0)
+    assert cluster.processes[0].operations.force_recovery([1, 2]) == [0, 1, 2]
+    cluster.run_for(1.0)
+    assert cluster.get_machine(0).term > 1000
+    expected = cluster.get_machine(0).commands.copy()
+    assert expected[0] == cluster.histories[0].commands[0]
+    cluster.cut_links.clear()
+    for node in () if were_partitioned else (1, 2):
+        cluster.start_node(node)
+    cluster.run_for(5.0)
+    assert [health.replica_count for health in describe_nodes(cluster).values()] == [3, 3, 3]
+    for node in range(3):
+        assert cluster.get_machine(node).commands[: len(expected)] == expected
+
+
+def test_unsafe_commands_are_refused():
+    cluster = start_cluster()
+    operations = cluster.processes[0].operations
+    with pytest.raises(InputError, match="there is no node 9"):
+        operations.set_drained(9, True)
+    with pytest.raises(InputError, match="leave 2 reachable nodes for 3 replicas"):
+        operations.set_drained(1, True)
+    with pytest.raises(InputError, match="node 1 is reachable"):
+        operations.force_recovery([1])
+    cluster.kill_node(1)
+    cluster.run_for(5.0)
+    with pytest.raises(InputError, match="its leases may be live"):
+        operations.force_recovery([1])
+    cluster.run_for(25.0)
+    with pytest.raises(InputError, match="no group"):
+        operations.force_recovery([1])
