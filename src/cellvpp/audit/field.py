@@ -15,7 +15,7 @@ from cellvpp.audit.power_flow import PowerFlow, Solution, split_into_slices
 from cellvpp.audit.recorder import Recorder
 from cellvpp.audit.tracking import TrackingMeter
 from cellvpp.audit.true_state import ControllerState, HomePowers, get_span
-from cellvpp.audit.voltage import NetworkLimits, VoltageChecker
+from cellvpp.audit.voltage import TOLERANCE_PU, NetworkLimits, VoltageChecker
 from cellvpp.audit.worst_case import Corners
 from cellvpp.compiler import kernel
 from cellvpp.control.gateway_protocol import Setpoints
@@ -46,7 +46,10 @@ class FieldAudit:
         self._rating_factor = np.zeros(grid.feeder_count, np.float32)
         self._corners = Corners(grid, limits)
         self._corner_voltages = VoltageChecker(grid, limits)
-        self._corner_flows: dict[int, PowerFlow] = defaultdict(lambda: PowerFlow(grid))
+        # A corner can lie exactly on a limit, so its error must be well below the tolerance.
+        self._corner_flows: dict[int, PowerFlow] = defaultdict(
+            lambda: PowerFlow(grid, change_pu=TOLERANCE_PU)
+        )
         self._feeder_home_start = grid.lv.connection_start[grid.mv.connection_start]
         self._slices = split_into_slices(grid)
         self._previous_held_w = np.full_like(state.held_w, -1)

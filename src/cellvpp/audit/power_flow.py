@@ -35,8 +35,6 @@ Phasors = tuple[np.complex64, ...]
 MINIMUM: Final = 0
 MAXIMUM: Final = 1
 
-# A sweep reduces the error about tenfold, so the last one leaves about 1e-4 pu or less.
-_CONVERGED_CHANGE_PU: Final = 1e-3
 _MAX_SWEEP_COUNT: Final = 30
 _BUSES_PER_SLICE: Final = 32_000
 # Below this voltage a connection has constant impedance, so that a collapse stays finite.
@@ -68,10 +66,13 @@ class Solution(NamedTuple):
 
 
 class PowerFlow:
-    """Solves one grid repeatedly, starting each time from the previous voltages."""
+    """Solves one grid repeatedly, starting each time from the previous voltages.
 
-    def __init__(self, grid: Grid) -> None:
-        self._grid = grid
+    Sweeps stop when no voltage moves by `change_pu`. The error left is about a tenth of that.
+    """
+
+    def __init__(self, grid: Grid, change_pu: float = 1e-3) -> None:
+        self._grid, self._change_pu = grid, change_pu
         phase_count = grid.lv.resistance_pu.shape[1]
         self._phasors = tuple(
             np.complex64(cmath.rect(1, -math.tau * phase / 3)) for phase in range(phase_count)
@@ -93,7 +94,14 @@ class PowerFlow:
             terminal_va = np.zeros(grid.cell_count, np.complex64)
         span = int(feeders.start), int(feeders.stop)
         _solve_feeders(
-            grid.mv, grid.lv, self._phasors, injections.source_pu, terminal_va, span, solution
+            grid.mv,
+            grid.lv,
+            self._phasors,
+            injections.source_pu,
+            terminal_va,
+            span,
+            self._change_pu,
+            solution,
         )
         return solution
 
@@ -230,6 +238,7 @@ def _solve_feeders(
     source_pu: Float32Array,
     terminal_va: ComplexArray,
     feeder_span: tuple[int, int],
+    change_pu: float,
     solution: Solution,
 ) -> None:
     for feeder in range(*feeder_span):
@@ -255,7 +264,7 @@ def _solve_feeders(
                 )
                 solution.extremes_pu[MINIMUM, cell] = lowest
                 solution.extremes_pu[MAXIMUM, cell] = highest
-                is_converged &= change < _CONVERGED_CHANGE_PU
+                is_converged &= change < change_pu
             if is_converged:
                 break
 

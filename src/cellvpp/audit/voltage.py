@@ -10,7 +10,7 @@ from cellvpp.arrays import Float32Array, Float64Array
 from cellvpp.audit.power_flow import MAXIMUM, MINIMUM
 from cellvpp.grid.model import Grid
 
-_SOLVER_TOLERANCE_PU: Final = 1e-4
+TOLERANCE_PU: Final = 1e-4
 
 
 class NetworkLimits(NamedTuple):
@@ -53,7 +53,7 @@ class VoltageChecker:
         excess_pu = np.maximum(
             limits.voltage_min_pu - minimum_pu, maximum_pu - limits.voltage_max_pu
         )
-        is_beyond = ~(excess_pu <= _SOLVER_TOLERANCE_PU)  # true for NaN as well
+        is_beyond = ~(excess_pu <= TOLERANCE_PU)  # true for NaN as well
         is_in_band = np.isclose(source_pu.clip(*limits.source_band_pu), source_pu)
         is_guaranteed = np.repeat(is_in_band, np.diff(cell_start))[cells]
         self.excused_count += int(np.count_nonzero(is_beyond & ~is_guaranteed))
