@@ -1,9 +1,11 @@
-"""Checks the order half of P3 at the desk, in every replica's log and at the gateways."""
+"""Checks the order half of P3 at the desk and in every replica's log.
+
+`cellvpp.audit.leases` checks the order in which each home applies setpoints.
+"""
 
 from collections.abc import Iterator
 from itertools import pairwise
 
-from cellvpp.audit.records import Confirmation
 from cellvpp.audit.run_records import Finding, RunRecords
 
 
@@ -11,7 +13,6 @@ def check_order(records: RunRecords) -> Iterator[Finding]:
     details = [
         *_find_desk_inversions(records),
         *_find_log_inversions(records),
-        *_find_gateway_inversions(records),
     ]
     return (Finding("dispatch_order", detail) for detail in details)
 
@@ -28,13 +29,3 @@ def _find_log_inversions(records: RunRecords) -> Iterator[str]:
         for previous, share in pairwise(log.shares):
             if share.sequence <= previous.sequence:
                 yield f"{location} has dispatch {share.sequence} after {previous.sequence}"
-
-
-def _find_gateway_inversions(records: RunRecords) -> Iterator[str]:
-    for shard in records.topology.shards:
-        for (_, previous), (_, record) in pairwise(records.list_shard_records(Confirmation, shard)):
-            if record.sequence < previous.sequence:
-                yield (
-                    f"at {record.time_s:.2f} s, shard {shard.id} applied dispatch "
-                    f"{record.sequence} after {previous.sequence}"
-                )

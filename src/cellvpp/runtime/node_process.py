@@ -13,6 +13,7 @@ import uvloop
 
 from cellvpp.control.node import PRODUCTION_ROLES, ControlNode, Roles
 from cellvpp.control.settings import NodeInfo, NodeSettings
+from cellvpp.control.warm_up import compile_kernels
 from cellvpp.runtime.clock import Clock, read_monotonic_s
 from cellvpp.runtime.cluster_directory import ClusterDirectory, Tokens
 from cellvpp.runtime.cluster_file import ClusterConfig
@@ -70,6 +71,7 @@ async def _serve_node(
     ):
         store = LogStore(directory.claim_node_directory(config, node_id), environment.file_system)
         configure_logging(local.name)
+        compile_kernels()
         recovered = store.recover()
         if recovered.damaged_bytes:
             _logger.warning("log is damaged", extra={"damaged_bytes": recovered.damaged_bytes})

@@ -13,7 +13,7 @@ from cellvpp.simulator.scenario import ScenarioEvent
 
 _SUFFIX: Final = ".event"
 _DESCRIPTIONS: Final[dict[SimulationEventKind, str]] = {
-    "start_cloud": "A cloud covers a sixth of the solar systems within 30 s, and clears after 60 s.",
+    "start_cloud": "A cloud covers a sixth of the solar systems in 30 s, and clears after 60 s.",
     "kill_head": "The node that heads the most cells is killed, and restarts after 20 s.",
     "cut_cells": "One cell in 15 loses the link to its homes for 40 s.",
 }

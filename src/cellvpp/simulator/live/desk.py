@@ -15,6 +15,7 @@ from cellvpp.simulator.live.waiting import retry_request, sleep_until
 from cellvpp.simulator.scenario import Scenario
 
 DESK_RECORD_NAME: Final = "desk"
+METERING_DELAY_S: Final = 0.2  # for the last interval's meter readings to be logged
 
 
 class RunStart(msgspec.Struct, frozen=True, tag=True):
@@ -49,7 +50,8 @@ class Desk:
                 scheduled_s = origin_s + target.at_s
                 await sleep_until(clock, scheduled_s)
                 posts.create_task(self._post_target(index, scheduled_s, target.export_change_mw))
-        await sleep_until(clock, origin_s + scenario.dispatch_count * scenario.desk.interval_s)
+        end_s = origin_s + scenario.dispatch_count * scenario.desk.interval_s
+        await sleep_until(clock, end_s + METERING_DELAY_S)
 
     async def record_stored_reports(self, timeout_s: float) -> bool:
         """Read every report back. Return False if the cluster stays unavailable."""

@@ -1,24 +1,22 @@
-"""Plays the events that act on nodes, and posts derates. The fleet plays the others itself."""
+"""Plays the events that act on nodes. The fleet plays the others itself."""
 
 import asyncio
 import math
 import random
 from collections.abc import Callable
 from contextlib import suppress
-from functools import partial
 from typing import Final
 
 import msgspec
-import numpy as np
 
 from cellvpp.api.errors import ApiError
 from cellvpp.audit.run_records import NodeOutage
 from cellvpp.control.views import Status
 from cellvpp.runtime.records import RecordWriter
-from cellvpp.simulator.field_events import CutCells, DerateFeeders, compute_rating_factors
+from cellvpp.simulator.field_events import CutCells
 from cellvpp.simulator.live.cluster import LiveCluster
 from cellvpp.simulator.live.fault_state import ActiveFault
-from cellvpp.simulator.live.waiting import retry_request, sleep_until
+from cellvpp.simulator.live.waiting import sleep_until
 from cellvpp.simulator.node_events import ClockSkew, KillNode, NodeFault, SlowDisk, select_nodes
 from cellvpp.simulator.scenario import ScenarioEvent
 
@@ -59,21 +57,6 @@ class EventPlayer:
         """Undo the faults that are still active. Cancel every `play_event` first."""
         for fault, start_s in self._active.copy():
             self._end_fault(fault, start_s)
-
-    async def post_derates(self) -> None:
-        """Tell the cluster of each change of a feeder's rating, as its operator would."""
-        scenario, layout = self._cluster.scenario, self._cluster.layout
-        derates = [event for event in scenario.events if isinstance(event, DerateFeeders)]
-        times_s = {time_s for event in derates for time_s in (event.at_s, event.end_s)}
-        posted = np.ones(len(layout.cell_start) - 1, np.float32)
-        for time_s in sorted(times_s - {math.inf}):
-            await self._sleep_until(time_s)
-            factors = compute_rating_factors(derates, layout, scenario.seed, time_s)
-            for feeder in np.flatnonzero(factors != posted).tolist():
-                await retry_request(
-                    partial(self._cluster.client.derate_feeder, feeder, factors[feeder])
-                )
-            posted = factors
 
     async def _sleep_until(self, at_s: float) -> None:
         await sleep_until(self._cluster.clock, self._origin_s + at_s)

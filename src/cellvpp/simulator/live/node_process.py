@@ -6,6 +6,7 @@ import ssl
 import sys
 from datetime import timedelta
 from functools import partial
+from io import FileIO
 from pathlib import Path
 from typing import Any, BinaryIO
 
@@ -80,5 +81,5 @@ class SimulatedNode:
 
 
 if __name__ == "__main__":
-    with open(sys.stdin.fileno(), "rb", buffering=0) as pipe:
+    with FileIO(sys.stdin.fileno()) as pipe:
         SimulatedNode(ClusterDirectory(Path(sys.argv[1])), pipe).run_node(int(sys.argv[2]))

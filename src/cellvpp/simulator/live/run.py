@@ -1,6 +1,5 @@
 """Plays a whole scenario on a cluster of this machine."""
 
-import asyncio
 import time
 from collections.abc import Callable
 from contextlib import closing
@@ -19,7 +18,6 @@ from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.summary import Execution
 
 SUMMARY_TIMEOUT_S: Final = 20.0
-METERING_DELAY_S: Final = 0.2  # for the last interval's meter readings to be logged
 READ_BACK_TIMEOUT_S: Final = 3.0
 RECOVERY_TIMEOUT_S: Final = 90.0
 
@@ -47,7 +45,6 @@ async def run_live(
             try:
                 async with session.play_events():
                     await desk.play_targets(plan.scenario, session.origin_s)
-                    await asyncio.sleep(METERING_DELAY_S)
                     await wait_for_summaries(cluster.directory, SUMMARY_TIMEOUT_S)
             except* RunError as errors:
                 failures += [str(error) for error in errors.exceptions]

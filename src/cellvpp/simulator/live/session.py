@@ -10,9 +10,10 @@ from msgspec.structs import replace
 
 from cellvpp.simulator.live.cluster import LiveCluster
 from cellvpp.simulator.live.console_events import take_requested_events
+from cellvpp.simulator.live.derates import post_derates
 from cellvpp.simulator.live.event_player import EventPlayer
 from cellvpp.simulator.live.usage import UsageMonitor
-from cellvpp.simulator.live.waiting import sleep_until
+from cellvpp.simulator.live.waiting import RunError, sleep_until
 from cellvpp.simulator.node_events import KillNode
 
 PLAN_DELAY_S: Final = 0.5  # for the fleet processes to read a new field plan
@@ -44,11 +45,16 @@ class Session:
     @asynccontextmanager
     async def play_events(self) -> AsyncIterator[None]:
         """Play events for the duration of the block. A process that crashes interrupts it."""
-        self._cluster.write_field_plan(self.origin_s)
+        cluster = self._cluster
+        cluster.write_field_plan(self.origin_s)
         async with self._task_group:
-            for event in self._cluster.scenario.events:
+            for event in cluster.scenario.events:
                 self._start_task(self.player.play_event(event))
-            self._start_task(self.player.post_derates())
+            self._start_task(
+                post_derates(
+                    cluster.client, cluster.clock, cluster.scenario, cluster.layout, self.origin_s
+                )
+            )
             self._start_task(self._monitor_cluster())
             yield
             for task in self._tasks:

@@ -1,0 +1,46 @@
+"""`cellvpp audit`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from cellvpp.cli import run_support
+from cellvpp.cli.run_support import OutputOption, ScenarioArgument
+from cellvpp.errors import InputError
+from cellvpp.simulator.live.collection import collect_records
+from cellvpp.simulator.run_output import write_run_output
+from cellvpp.simulator.scenario import load_scenario
+from cellvpp.simulator.summary import Execution
+
+
+def run_command(
+    scenario: ScenarioArgument,
+    directories: Annotated[
+        list[Path],
+        typer.Argument(
+            exists=True,
+            file_okay=False,
+            help="The desk's output and a copy of every host's data directory, or their parent.",
+        ),
+    ],
+    output: OutputOption = None,
+    clock_error_ms: Annotated[
+        float, typer.Option(help="The largest difference between the hosts' wall clocks.")
+    ] = 20.0,
+) -> None:
+    """Check the collected records of a run against the promises.
+
+    The exit code is 0 if every promise held, 1 if one broke or records are missing, and 2 for bad
+    input.
+    """
+    if not 0 <= clock_error_ms <= 1000:
+        raise InputError(f"--clock-error-ms must be from 0 to 1000, not {clock_error_ms}")
+    run_support.check_output_directory(output)
+    played = load_scenario(scenario)
+    records = collect_records(played, directories, clock_error_ms / 1000)
+    output_directory = run_support.create_output_directory(output, f"{played.name}-audit")
+    summary = write_run_output(output_directory, played, records, Execution())
+    run_support.print_summary(summary)
+    run_support.print_next_step(output_directory / "report.html", "simulate", scenario)
+    raise typer.Exit(0 if summary.has_passed else 1)

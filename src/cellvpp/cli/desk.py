@@ -1,0 +1,78 @@
+"""`cellvpp desk`."""
+
+import asyncio
+import time
+from contextlib import closing
+from functools import partial
+from pathlib import Path
+from typing import Annotated, Final
+
+import typer
+
+from cellvpp.api.client import Client
+from cellvpp.api.credentials import read_client_config
+from cellvpp.cli import run_support
+from cellvpp.cli.host_options import StartAt, parse_start_time
+from cellvpp.cli.run_support import OutputOption, ScenarioArgument
+from cellvpp.errors import InputError
+from cellvpp.runtime.cluster_directory import ClusterDirectory
+from cellvpp.runtime.records import RecordWriter
+from cellvpp.simulator.live.derates import post_derates
+from cellvpp.simulator.live.desk import DESK_RECORD_NAME, Desk
+from cellvpp.simulator.live.waiting import RunError, wait_until_ready
+from cellvpp.simulator.scenario import Scenario, load_scenario
+
+READY_TIMEOUT_S: Final = 10.0  # without --start-at
+READ_BACK_TIMEOUT_S: Final = 300.0
+
+
+def run_command(
+    scenario: ScenarioArgument,
+    data_dir: Annotated[
+        Path, typer.Option(envvar="CELLVPP_DATA_DIR", help="The directory of `init` or `up`.")
+    ],
+    start_at: StartAt = None,
+    output: OutputOption = None,
+) -> None:
+    """Post a scenario's targets to a running cluster, and record the reports for `audit`.
+
+    For an audit, give the fleets the same scenario and --start-at. Node events are not played.
+    """
+    played = load_scenario(scenario)
+    origin_s = parse_start_time(start_at) if start_at else None
+    if origin_s is not None and origin_s < time.time():
+        raise InputError(f"--start-at {start_at} is in the past")
+    run_support.check_output_directory(output)
+    if played.node_events:
+        typer.echo(f"The desk does not play the scenario's {len(played.node_events)} node events")
+    output_directory = run_support.run_until_signal(_play_desk(played, data_dir, origin_s, output))
+    run_support.print_next_step(output_directory, "audit", scenario, output_directory, data_dir)
+
+
+async def _play_desk(
+    scenario: Scenario, data_directory: Path, origin_s: float | None, output: Path | None
+) -> Path:
+    config = read_client_config(data_directory)
+    layout = ClusterDirectory(data_directory).load_config().open_grid().layout
+    async with Client(config) as client:
+        try:
+            await wait_until_ready(
+                client, origin_s - time.time() - 1 if origin_s else READY_TIMEOUT_S
+            )
+        except RunError as error:
+            await client.get_status()  # an unreachable cluster is an error; a degraded one is not
+            typer.echo(f"warning: {error}", err=True)
+        output_directory = run_support.create_output_directory(output, f"{scenario.name}-desk")
+        on_dispatch = partial(run_support.print_dispatch, interval_s=scenario.desk.interval_s)
+        with closing(RecordWriter(output_directory / "records", DESK_RECORD_NAME)) as writer:
+            desk = Desk(client, writer, on_dispatch)
+            origin_s = origin_s or writer.clock.read_s()
+            async with asyncio.TaskGroup() as tasks:
+                derates = tasks.create_task(
+                    post_derates(client, writer.clock, scenario, layout, origin_s)
+                )
+                await desk.play_targets(scenario, origin_s)
+                derates.cancel()
+            if not await desk.record_stored_reports(READ_BACK_TIMEOUT_S):
+                raise RunError(f"cannot read the stored reports within {READ_BACK_TIMEOUT_S:g} s")
+    return output_directory

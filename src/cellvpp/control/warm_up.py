@@ -1,0 +1,78 @@
+"""Loads or compiles every kernel of the roles, so that no dispatch or takeover waits for one."""
+
+from datetime import UTC, datetime
+from functools import cache
+from typing import Final
+
+import numpy as np
+
+from cellvpp.consensus.storage import RecoveredState
+from cellvpp.control import gateway_protocol as protocol
+from cellvpp.control.node import ControlNode
+from cellvpp.control.requests import GetCell, GetFeeder, PostTarget
+from cellvpp.control.settings import NodeInfo, NodeSettings
+from cellvpp.control.topology import GatewayRange, Shard, Topology
+from cellvpp.grid.source import open_grid
+from cellvpp.grid.spec import GridSpec
+from cellvpp.leases.ledger import Ledger
+from cellvpp.leases.terms import LeaseId, Token
+
+_STEP_S: Final = 0.02
+_STEPS_PER_REQUEST: Final = 100
+
+
+def create_node() -> ControlNode:
+    """Return the only node of a one-cell cluster. This needs the kernels that build models."""
+    source = open_grid(GridSpec(homes=10, cells=1, feeders=1))
+    topology = Topology(source.layout, 1, [GatewayRange(0, 0, 1)])
+    placement = dict.fromkeys(range(topology.group_count), (0,))
+    settings = NodeSettings(0, 1, 0, [NodeInfo(0, "", "", "")], placement, topology, source)
+    return ControlNode(settings, RecoveredState(), 0.0)
+
+
+@cache
+def compile_kernels() -> None:
+    """Lease, dispatch and describe one cell, and discard the output."""
+    node, now_s = create_node(), 0.0
+    (shard,) = node.settings.topology.shards
+    target = PostTarget("warm-up", datetime.fromtimestamp(0, UTC), export_change_mw=-0.001)
+    for request in (GetFeeder(0), target, GetCell(0)):
+        node.submit(request, lambda _: None, now_s)
+        for _ in range(_STEPS_PER_REQUEST):
+            now_s += _STEP_S
+            output = node.advance(now_s)
+            if output.write_batch is not None:
+                node.confirm_durable(output.write_batch.id, now_s)
+            for gateway_id, frame in output.gateway_frames:
+                if answer := _answer_frame(frame, shard, now_s):
+                    node.receive_from_gateway(gateway_id, answer, now_s)
+            if output.has_background_work:
+                node.run_background(now_s)
+    # The ledger scales a round only when it does not fit, which needs a grant that shrinks.
+    defaults = np.zeros((2, 1), np.int32)
+    ledger = Ledger(defaults, np.arange(2, dtype=np.int32), 1.0, node.settings.timing.margins, 1)
+    ledger.reduce_to_fit(defaults, lambda _, parents: np.zeros(len(parents), np.bool_))
+
+
+def _answer_frame(
+    frame: protocol.HeadFrame, shard: Shard, now_s: float
+) -> protocol.FieldFrame | None:
+    home_count = len(shard.homes)
+    if isinstance(frame, protocol.Setpoints):
+        return protocol.Acknowledgement(0, 1, frame.lease_id, True, np.zeros(home_count, np.int16))
+    if isinstance(frame, protocol.Envelopes):
+        return None
+    return protocol.Telemetry(
+        first_cell=0,
+        cell_count=1,
+        token=Token(1, now_s),
+        lease_id=LeaseId(0, 0),
+        status=np.full(home_count, protocol.LEASED, np.uint8),
+        load_w=np.zeros(home_count, np.int16),
+        voltage_mpu=np.full(home_count, 1000, np.int16),
+        preferred_w=np.full(shard.device_count, 5000, np.int16),
+        minimum_w=np.zeros(shard.device_count, np.int16),
+        maximum_w=np.full(shard.device_count, 5000, np.int16),
+        stored_wh=np.zeros(1, np.int32),
+        storable_wh=np.zeros(1, np.int32),
+    )

@@ -1,0 +1,27 @@
+"""Tells a cluster of each change of a feeder's rating, as its operator would."""
+
+import math
+from functools import partial
+
+import numpy as np
+
+from cellvpp.api.client import Client
+from cellvpp.grid.model import Layout
+from cellvpp.runtime.records import AuditClock
+from cellvpp.simulator.field_events import DerateFeeders, compute_rating_factors
+from cellvpp.simulator.live.waiting import retry_request, sleep_until
+from cellvpp.simulator.scenario import Scenario
+
+
+async def post_derates(
+    client: Client, clock: AuditClock, scenario: Scenario, layout: Layout, origin_s: float
+) -> None:
+    derates = [event for event in scenario.events if isinstance(event, DerateFeeders)]
+    times_s = {time_s for event in derates for time_s in (event.at_s, event.end_s)}
+    posted = np.ones(len(layout.cell_start) - 1, np.float32)
+    for time_s in sorted(times_s - {math.inf}):
+        await sleep_until(clock, origin_s + time_s)
+        factors = compute_rating_factors(derates, layout, scenario.seed, time_s)
+        for feeder in np.flatnonzero(factors != posted).tolist():
+            await retry_request(partial(client.derate_feeder, feeder, factors[feeder]))
+        posted = factors
