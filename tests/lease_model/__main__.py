@@ -1,0 +1,16 @@
+"""`python -m tests.lease_model [CONFIGURATION ...]`: the full search, and every counterexample."""
+
+import sys
+
+from tests.lease_model.configurations import CONFIGURATIONS
+from tests.lease_model.search import search_states
+from tests.lease_model.tier import Tier
+from tests.lease_model.weakenings import WEAKENINGS
+
+for name, (tier_class, configuration) in WEAKENINGS.items():
+    print(name, *search_states(tier_class(configuration)).counterexample, sep="\n    ")
+for name in sys.argv[1:] or CONFIGURATIONS:
+    state_count, counterexample = search_states(Tier(CONFIGURATIONS[name]))
+    if counterexample:
+        sys.exit(f"{name} is unsafe: {counterexample}")
+    print(f"{name}: all {state_count:,} states are safe", flush=True)

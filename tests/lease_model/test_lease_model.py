@@ -1,0 +1,26 @@
+from dataclasses import replace
+
+import pytest
+
+from tests.lease_model.configurations import CELL, CONFIGURATIONS
+from tests.lease_model.search import search_states
+from tests.lease_model.tier import Tier
+from tests.lease_model.weakenings import WEAKENINGS
+
+
+@pytest.mark.parametrize("name", ["cell-bands", "feeder", "feeder-narrow-defaults"])
+def test_rules_are_safe_with_two_rounds_in_flight(name):
+    result = search_states(Tier(replace(CONFIGURATIONS[name], max_round_count=2)))
+    assert result.counterexample is None
+    assert result.state_count > 500
+
+
+@pytest.mark.parametrize("name", WEAKENINGS)
+def test_weakened_rule_has_a_counterexample(name):
+    tier_class, configuration = WEAKENINGS[name]
+    assert search_states(tier_class(configuration)).counterexample
+
+
+def test_leasing_the_slack_of_a_default_grant_has_a_counterexample():
+    configuration = replace(CELL, default_grant=(3, 6), grant_ticks=(1, 2))
+    assert search_states(Tier(configuration)).counterexample

@@ -1,0 +1,171 @@
+"""Edits of the production source that each remove one safety rule, and the test that must fail."""
+
+from typing import NamedTuple
+
+
+class Mutant(NamedTuple):
+    module: str  # below `cellvpp`
+    original: str
+    replacement: str
+    test: str  # below `tests/`
+    is_in_kernel: bool = False
+
+
+HOLDER_TESTS = "leases/test_holder.py::"
+LEDGER_TESTS = "leases/test_ledger.py::"
+HOME_TESTS = "simulator/fleet/test_home_leases.py::"
+CLUSTER_TESTS = "simulator/virtual/test_rules.py::"
+
+MUTANTS = {
+    "rule-1-expiry-ignores-the-token": Mutant(
+        "leases.holder",
+        "= token_time_s + duration_s if",
+        "= max(holders.expiry_s[index], 0.0) + duration_s if",
+        HOLDER_TESTS + "test_rule_1_lease_expires_from_the_token_time",
+        is_in_kernel=True,
+    ),
+    "rule-1-home-times-from-arrival": Mutant(
+        "simulator.fleet.home_leases",
+        "token_s = min(clocks.token_s[home], gateway_token_s)",
+        "token_s = now_s",
+        HOME_TESTS + "test_lease_is_timed_from_the_token_on_each_homes_own_clock",
+        is_in_kernel=True,
+    ),
+    "rule-2-cell-sends-before-commit": Mutant(
+        "control.cell.issuer",
+        ", send_round)",
+        ", lambda: None); send_round()",
+        CLUSTER_TESTS + "test_rule_2_round_is_sent_only_after_its_commit[cell]",
+    ),
+    "rule-2-feeder-sends-before-commit": Mutant(
+        "control.feeder.grant_loop",
+        ", send_round)",
+        ", lambda: None); send_round()",
+        CLUSTER_TESTS + "test_rule_2_round_is_sent_only_after_its_commit[feeder]",
+    ),
+    "rule-3-cell-chooses-token-after-commit": Mutant(
+        "control.cell.issuer",
+        "send_to_gateway(gateway.id, frame)",
+        "send_to_gateway(gateway.id, "
+        "self._build_frame(gateway, gateway.request, lease_round, is_leased))",
+        CLUSTER_TESTS + "test_rule_3_slow_round_echoes_the_token_from_before_its_commit[cell]",
+    ),
+    "rule-3-feeder-chooses-token-after-commit": Mutant(
+        "control.feeder.grant_loop",
+        "context.send_to_head(message)",
+        "from msgspec.structs import replace; "
+        "context.send_to_head(replace(message, token=self._summary.token))",
+        CLUSTER_TESTS + "test_rule_3_slow_round_echoes_the_token_from_before_its_commit[feeder]",
+    ),
+    "rule-4-accepts-any-lease-id": Mutant(
+        "leases.holder",
+        "has_own_token & (lease_id > holders.lease_id[index])",
+        "has_own_token",
+        HOLDER_TESTS + "test_rule_4_only_a_higher_epoch_or_sequence_is_accepted",
+        is_in_kernel=True,
+    ),
+    "rule-4-accepts-any-token": Mutant(
+        "leases.holder",
+        "has_own_token & (",
+        "(",
+        HOLDER_TESTS + "test_rule_4_token_of_another_boot_is_refused",
+        is_in_kernel=True,
+    ),
+    "rule-5-charges-only-the-newest-round": Mutant(
+        "leases.ledger",
+        "for live_round in self._live_rounds:",
+        "for live_round in self._live_rounds[-1:]:",
+        LEDGER_TESTS + "test_rule_5_charge_is_the_maximum_of_default_and_live_leases",
+    ),
+    "rule-6-grows-before-shrinking": Mutant(
+        "leases.ledger",
+        "fits = check_fit(new_charges, self._parents)",
+        "fits = check_fit(limits, self._parents)",
+        LEDGER_TESTS + "test_rule_6_growth_waits_for_the_release",
+    ),
+    "rule-6-round-exceeds-a-reduced-grant": Mutant(
+        "leases.ledger",
+        "self._scale_to_fit(self._defaults, limits, blocked, check_fit)",
+        "pass",
+        LEDGER_TESTS + "test_rule_6_round_fits_a_reduced_grant",
+    ),
+    "rule-6-round-exceeds-the-round-before": Mutant(
+        "leases.ledger",
+        "ceiling, self.limits)",
+        "ceiling, charges)",
+        LEDGER_TESTS + "test_rule_6_no_holder_grows_while_charges_exceed_the_grant",
+    ),
+    "rule-7-home-releases-before-settling": Mutant(
+        "simulator.fleet.home_leases",
+        " & (not _is_settling(state, home))",
+        "",
+        HOME_TESTS + "test_home_releases_a_larger_lease_only_after_it_has_settled",
+        is_in_kernel=True,
+    ),
+    "rule-7-cell-releases-before-charges-fit": Mutant(
+        "control.cell.issuer",
+        "lease_round.fits & holds_newest",
+        "holds_newest",
+        CLUSTER_TESTS + "test_rule_7_cell_keeps_its_grant_while_its_homes_hold_old_envelopes",
+    ),
+    "rule-7-cell-releases-before-commit": Mutant(
+        "control.cell.issuer",
+        "context.commit(",
+        "self.released_id = grant_id; context.commit(",
+        CLUSTER_TESTS + "test_rule_7_cell_releases_a_grant_only_after_the_commit",
+    ),
+    "rule-8-envelope-outlives-its-grant": Mutant(
+        "control.cell.issuer",
+        "longest_s.clip(0, ",
+        "longest_s.clip(timing.envelope_lease_s, ",
+        CLUSTER_TESTS + "test_rule_8_envelopes_end_with_the_last_grant_of_a_cut_cell",
+    ),
+    "rule-8-no-drift-margin": Mutant(
+        "leases.terms",
+        "duration_s * self.rate_ratio",
+        "duration_s",
+        "leases/test_terms.py::test_rule_8_fast_grantor_waits_for_slow_holder_to_settle",
+    ),
+    "rule-8-no-settle-margin": Mutant(
+        "leases.terms",
+        " + self._padded_settle_s",
+        "",
+        "leases/test_terms.py::test_rule_8_fast_grantor_waits_for_slow_holder_to_settle",
+    ),
+    "rule-9-cell-inherits-nothing": Mutant(
+        "control.cell.issuer",
+        "self.ledger.inherit(state.ledger, context.now_s)",
+        "pass",
+        CLUSTER_TESTS + "test_rule_9_new_head_keeps_charging_for_unreachable_homes[cell]",
+    ),
+    "rule-9-feeder-inherits-nothing": Mutant(
+        "control.feeder.grant_loop",
+        "self.ledger.inherit(state.ledger, context.now_s)",
+        "pass",
+        CLUSTER_TESTS + "test_rule_9_new_head_keeps_charging_for_unreachable_homes[feeder]",
+    ),
+    "rule-9-cell-uses-the-previous-heads-grant": Mutant(
+        "control.cell.grants",
+        " & (message.token.boot_id == self._boot_id)",
+        "",
+        CLUSTER_TESTS + "test_rule_9_grant_of_the_previous_head_authorises_nothing",
+    ),
+    "late-share-is-actuated": Mutant(
+        "control.share_link",
+        "token_s + message.start_within_s",
+        "context.now_s + message.start_within_s",
+        "control/test_dispatch.py::test_share_that_arrives_after_the_cutoff_is_not_actuated",
+    ),
+    "no-fsync": Mutant(
+        "runtime.log_store",
+        "self._file_system.sync_file(self._path)",
+        "pass",
+        CLUSTER_TESTS + "test_report_survives_a_power_loss_of_every_node",
+    ),
+    "restarted-replica-keeps-its-identity": Mutant(
+        "consensus.host",
+        "Member(node_id, incarnation)",
+        "Member(node_id, 1)",
+        CLUSTER_TESTS + "test_replica_with_an_empty_disk_forms_no_majority_with_one_that_lags",
+    ),
+}

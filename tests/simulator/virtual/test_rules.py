@@ -1,0 +1,177 @@
+"""Directed tests of the lease and recovery rules that need a whole cluster.
+
+The promise checkers watch every test, and raise from inside `run_for`.
+"""
+
+import pytest
+from msgspec.structs import replace
+
+from cellvpp.consensus.messages import Append
+from cellvpp.control.gateway_protocol import Envelopes
+from cellvpp.control.messages import Grants, Summary
+from cellvpp.control.requests import DerateFeeder, GetFeeder, GetReport, Refusal
+from cellvpp.control.topology import DISPATCHER_GROUP
+from cellvpp.control.views import FeederView, Report
+from cellvpp.grid.spec import GridSpec
+from cellvpp.simulator.field_events import CutCells
+from cellvpp.simulator.scenario import ClusterTable, Scenario
+from cellvpp.simulator.virtual.checkers.promises import watch_promises
+from cellvpp.simulator.virtual.cluster import VirtualCluster
+from cellvpp.simulator.virtual.network import Packet
+
+FEEDER_GROUP, CELL_GROUP = 1, 2
+CELL_COUNT = 3
+CUT_HOMES = CutCells(at_s=0, cells=CELL_COUNT, link="devices")
+CUT_FEEDER_LINK = CutCells(at_s=0, cells=CELL_COUNT, link="feeder")
+
+parametrize_tiers = pytest.mark.parametrize(
+    ("group", "lease_type"),
+    [(CELL_GROUP, Envelopes), (FEEDER_GROUP, Grants)],
+    ids=["cell", "feeder"],
+)
+
+
+def start_cluster(*events):
+    grid = GridSpec(homes=30, cells=CELL_COUNT, feeders=1)
+    scenario = Scenario(grid=grid, cluster=ClusterTable(separate_heads=True), events=events)
+    cluster = VirtualCluster(scenario)
+    watch_promises(cluster)
+    cluster.wait_until_ready()
+    cluster.run_for(10)
+    cluster.start_scenario()
+    return cluster
+
+
+def record_messages(cluster, message_type):
+    messages = []
+    cluster.network.add_observer(message_type, lambda packet: messages.append(packet.message))
+    return messages
+
+
+def hold_appends(cluster, group):
+    return cluster.network.hold_packets(
+        lambda packet: isinstance(packet.message, Append) and packet.message.group == group
+    )
+
+
+def get_spare_export_mw(cluster):
+    feeder = cluster.send_request(GetFeeder(0), FeederView)
+    return feeder.export_headroom_mw - feeder.default_export_mw
+
+
+@parametrize_tiers
+def test_rule_2_round_is_sent_only_after_its_commit(group, lease_type):
+    cluster = start_cluster()
+    appends = hold_appends(cluster, group)
+    leases = record_messages(cluster, lease_type)
+    cluster.run_for(5)
+    assert appends
+    assert not leases
+    cluster.network.drop_rules.clear()
+    cluster.wait_until(lambda: leases, timeout_s=4)
+
+
+@parametrize_tiers
+def test_rule_3_slow_round_echoes_the_token_from_before_its_commit(group, lease_type):
+    cluster = start_cluster()
+    leases = record_messages(cluster, lease_type)
+    cluster.wait_until(lambda: leases)
+    cluster.run_for(1)
+    previous_token_s = leases.pop().token.time_s
+    hold_appends(cluster, group)
+    cluster.run_for(8)  # the round starts after 3 s, and a newer token arrives after 7 s
+    cluster.network.drop_rules.clear()
+    cluster.wait_until(lambda: leases, timeout_s=4)
+    assert leases[0].token.time_s - previous_token_s == pytest.approx(4, abs=0.1)
+
+
+def test_rule_7_cell_keeps_its_grant_while_its_homes_hold_old_envelopes():
+    cluster = start_cluster(CUT_HOMES)
+    spare_mw = get_spare_export_mw(cluster)
+    cluster.send_request(DerateFeeder(0, 0.01), FeederView)
+    cluster.run_for(9)
+    assert get_spare_export_mw(cluster) == spare_mw > 0
+    cluster.run_for(12)
+    assert get_spare_export_mw(cluster) == 0
+
+
+def test_rule_7_cell_releases_a_grant_only_after_the_commit():
+    cluster = start_cluster()
+    summaries = record_messages(cluster, Summary)
+    cluster.run_for(4)
+    appends = hold_appends(cluster, CELL_GROUP)
+    cluster.wait_until(lambda: appends)
+    cluster.list_heads(CELL_GROUP)[0].handle_new_parent()
+    cluster.run_for(0.2)
+    before, after = (summary.grant_request for summary in summaries if summary.grant_request)
+    assert after.held_id == before.held_id
+
+
+def test_rule_8_envelopes_end_with_the_last_grant_of_a_cut_cell():
+    cluster = start_cluster()
+    leases = record_messages(cluster, Envelopes)
+    cluster.feeder_links.set_cuts([CUT_FEEDER_LINK])
+    cluster.run_for(30)
+    assert any(0 < frame.duration_s.max() < 8 for frame in leases)
+    assert get_spare_export_mw(cluster) == 0
+
+
+@pytest.mark.parametrize("group", [CELL_GROUP, FEEDER_GROUP], ids=["cell", "feeder"])
+def test_rule_9_new_head_keeps_charging_for_unreachable_homes(group):
+    cluster = start_cluster(CUT_HOMES)
+    spare_mw = get_spare_export_mw(cluster)
+    cluster.kill_node(cluster.find_head_node(group))
+    cluster.run_for(12)
+    assert get_spare_export_mw(cluster) == spare_mw > 0
+    cluster.run_for(16)
+    assert get_spare_export_mw(cluster) < spare_mw
+
+
+def test_rule_9_grant_of_the_previous_head_authorises_nothing():
+    cluster = start_cluster()
+    grants = cluster.network.hold_packets(lambda packet: isinstance(packet.message, Grants))
+    cluster.wait_until(lambda: grants)
+    cluster.feeder_links.set_cuts([CUT_FEEDER_LINK])
+    cluster.kill_node(cluster.find_head_node(CELL_GROUP))
+    node_id = cluster.find_head_node(CELL_GROUP)
+    leases = record_messages(cluster, Envelopes)
+    # The worst case is that the two heads' clocks happen to agree.
+    old = grants[0].message
+    token = old.token._replace(time_s=cluster.nodes[node_id].process.clock.read_s())
+    cluster.network.deliver_packet(Packet(grants[0].source, node_id, replace(old, token=token)))
+    cluster.run_for(8)
+    assert not leases
+
+
+def test_report_survives_a_power_loss_of_every_node():
+    cluster = start_cluster()
+    report = cluster.post_target(-0.01)
+    for node in cluster.nodes:
+        node.kill(discard_unsynced=True)
+    for node in cluster.nodes:
+        node.start()
+    cluster.wait_until_ready()
+    assert cluster.send_request(GetReport(report.sequence), Report) == report
+
+
+def test_replica_with_an_empty_disk_forms_no_majority_with_one_that_lags():
+    cluster = start_cluster()
+    head = cluster.find_head_node(DISPATCHER_GROUP)
+    erased, lagging = (node_id for node_id in range(3) if node_id != head)
+    cluster.network.drop_rules.append(
+        lambda packet: (
+            packet.destination == lagging
+            and isinstance(packet.message, Append)
+            and packet.message.group == DISPATCHER_GROUP
+        )
+    )
+    report = cluster.post_target(-0.01)
+    cluster.network.drop_rules[:] = [lambda packet: head in (packet.source, packet.destination)]
+    cluster.kill_node(erased)
+    cluster.nodes[erased].damage_disk("empty")
+    cluster.nodes[erased].start()
+    cluster.run_for(5)
+    assert isinstance(cluster.post_target(-0.02, lagging), Refusal)
+    cluster.network.drop_rules.clear()
+    cluster.wait_until_ready()
+    assert cluster.send_request(GetReport(report.sequence), Report).request_id == report.request_id
