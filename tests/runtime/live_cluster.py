@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import socket
+import ssl
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -12,10 +14,14 @@ from cellvpp.api.client import Client
 from cellvpp.api.credentials import read_client_config
 from cellvpp.cli.main import main
 from cellvpp.runtime.cluster_directory import ClusterDirectory
+from cellvpp.runtime.endpoint import load_endpoint
+from cellvpp.runtime.framing import encode_frames
+from cellvpp.runtime.handshake import Peer
 from cellvpp.runtime.provisioning import get_host_directory
 from cellvpp.runtime.sockets import LOOPBACK_ADDRESS, reserve_port
 from cellvpp.runtime.supervisor import Supervisor
 from cellvpp.simulator.live.waiting import wait_until_ready
+from tests.runtime.support import TIMEOUT_S
 
 START_TIMEOUT_S = 400  # includes compiling every kernel on a busy machine
 
@@ -79,6 +85,19 @@ class LiveCluster(contextlib.ExitStack):
 
     def wait_until_ready(self):
         self.call_api(lambda client: wait_until_ready(client, START_TIMEOUT_S))
+
+    def send_until_closed(self, node_id, frame):
+        """Send `frame` to a node as gateway 0, and return once the node closes the connection."""
+        config = self.operator.load_config()
+        node = config.nodes[node_id]
+        directory = get_host_directory(self.operator, config.gateways[0].host)
+        gateway = load_endpoint(directory, config, Peer("gateway", 0))
+        plain = socket.create_connection((node.address, node.port), TIMEOUT_S)
+        with gateway.tls.client.wrap_socket(plain, server_hostname=f"node-{node_id}") as connection:
+            connection.sendall(encode_frames([gateway.hello]) + frame)
+            with contextlib.suppress(ConnectionError, ssl.SSLEOFError):
+                while connection.recv(1 << 16):
+                    pass
 
     def read_log(self, name):
         return (self.path / "logs" / f"{name}.log").read_text()

@@ -32,6 +32,7 @@ def test_resumed_cluster_keeps_its_urls_and_tokens(directory):
         tokens = directory.load_tokens()
     assert [node.site[-1] for node in created.nodes] == list("001122")
     assert len(created.gateways) == 4
+    assert directory.cluster_file.stat().st_mode & 0o777 == 0o600
     assert sum(gateway.cell_count for gateway in created.gateways) == 12
     with prepare_local_cluster(directory, SPEC, 6, 4) as resumed:
         assert (resumed, directory.load_tokens()) == (created, tokens)

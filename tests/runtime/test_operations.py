@@ -1,7 +1,5 @@
 """Operations on a running cluster with TLS."""
 
-import contextlib
-import socket
 import ssl
 
 import httpx
@@ -9,10 +7,7 @@ import psutil
 import pytest
 
 from cellvpp.control.messages import Reply
-from cellvpp.runtime.endpoint import load_endpoint
 from cellvpp.runtime.framing import HEADER, MAX_FRAME_BYTES, encode_frames
-from cellvpp.runtime.handshake import Peer
-from cellvpp.runtime.provisioning import get_host_directory
 from tests.runtime.live_cluster import LiveCluster
 from tests.runtime.support import TIMEOUT_S, block_until
 
@@ -34,18 +29,10 @@ def cluster(tmp_path):
 
 def send_bad_frames(cluster):
     """Send node 0 three bad frames as its gateway, and return that node's metrics."""
-    config = cluster.operator.load_config()
-    node = config.nodes[0]
-    field = get_host_directory(cluster.operator, "field")
-    gateway = load_endpoint(field, config, Peer("gateway", 0))
     node_message = encode_frames([Reply((0, 0), b"")])
     for frame in (HEADER.pack(MAX_FRAME_BYTES + 1), HEADER.pack(1) + b"\xc1", node_message):
-        plain = socket.create_connection((node.address, node.port), TIMEOUT_S)
-        with gateway.tls.client.wrap_socket(plain, server_hostname="node-0") as connection:
-            connection.sendall(encode_frames([gateway.hello]) + frame)
-            with contextlib.suppress(ConnectionError, ssl.SSLEOFError):
-                while connection.recv(1 << 16):
-                    pass
+        cluster.send_until_closed(0, frame)
+    config = cluster.operator.load_config()
     context = ssl.create_default_context(cafile=cluster.operator.ca_file)
     with httpx.Client(base_url=config.urls[0], verify=context, trust_env=False) as client:
         assert client.get("/v1/status").status_code == 401

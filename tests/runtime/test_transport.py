@@ -28,7 +28,7 @@ class Blob(msgspec.Struct, tag=True):
 
 
 def create_hello(peer):
-    return Hello(cluster_id="cluster", fingerprint="grid", kind=peer.kind, id=peer.id)
+    return Hello(cluster_id="secret", fingerprint="grid", kind=peer.kind, id=peer.id)
 
 
 class Process:
@@ -184,6 +184,26 @@ async def test_silent_peer_is_closed_and_idle_peer_is_kept(port, short_timeouts)
 
 
 @run_async
+async def test_client_redials_after_a_connection_goes_silent_without_closing(port, short_timeouts):
+    writers = []
+
+    async def answer_hello_only(reader, writer):
+        writers.append(writer)
+        hello = msgspec.msgpack.decode((await reader.read(4096))[HEADER.size :], type=Hello)
+        writer.write(encode_frames([replace(hello, id=SERVER.id)]))
+
+    silent_server = await asyncio.start_server(answer_hello_only, LOOPBACK_ADDRESS, port)
+    async with create_client(port) as client:
+        await wait_until(lambda: len(client.lanes) >= 2)
+        silent_server.close()  # its accepted connections stay open, as after a power loss
+        async with create_server(port) as server:
+            await wait_until(lambda: len(server.lanes) == 2)
+    for writer in writers:
+        writer.close()
+    assert SERVER in client.disconnects
+
+
+@run_async
 async def test_send_queue_to_a_peer_that_does_not_read_is_bounded(port, monkeypatch):
     monkeypatch.setattr(connection, "MAX_QUEUE_BYTES", 1 << 20)
     async with create_server(port) as server, create_client(port) as client:
@@ -209,7 +229,9 @@ async def test_send_queue_to_a_peer_that_does_not_read_is_bounded(port, monkeypa
 async def test_incompatible_hello_is_rejected_with_a_reason(port, changes, reason):
     async with create_server(port, revoked_peers={Peer("node", 5)}) as server:
         frames = encode_frames([replace(create_hello(NODE), **changes), Vote(1)])
-        assert reason in await exchange_bytes(port, frames)
+        answer = await exchange_bytes(port, frames)
+    assert reason in answer
+    assert b"secret" not in answer
     assert server.messages == server.lanes == []
 
 

@@ -102,7 +102,9 @@ class ClusterDirectory:
             network = Path(config.grid.network)
             write_file_atomically(self.path / network.name, network.read_bytes())
             config = replace(config, grid=replace(config.grid, network=network.name))
-        write_file_atomically(self.cluster_file, encode_toml(config))
+        write_file_atomically(
+            self.cluster_file, encode_toml(config), 0o644 if config.tls else 0o600
+        )
 
     def load_tokens(self) -> Tokens:
         return read_toml_file(self.tokens_file, Tokens)

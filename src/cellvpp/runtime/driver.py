@@ -6,6 +6,7 @@ first runs a slice of background work.
 """
 
 import asyncio
+import logging
 import math
 import signal
 from abc import ABC, abstractmethod
@@ -19,6 +20,8 @@ STALL_THRESHOLD_S: Final = 0.05
 MAX_BACKGROUND_DELAY_S: Final = 0.02  # under continuous input
 _MIN_SLEEP_S: Final = 0.001  # the resolution of the event loop's timers
 _MAX_SLEEP_S: Final = 0.5  # the loop's own clock can stop during suspend
+
+_logger = logging.getLogger(__name__)
 
 
 class Schedule(Protocol):
@@ -100,6 +103,7 @@ class Driver(ABC):
 
     def stop_with_error(self, error: BaseException) -> None:
         if not self._outcome.done():
+            _logger.critical("failed", extra={"reason": repr(error)})
             self._outcome.set_exception(error)
 
     def _schedule_step(self) -> None:

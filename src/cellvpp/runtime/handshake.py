@@ -75,7 +75,7 @@ def decode_hello(payload: memoryview, local: Hello) -> Hello:
         ("cluster_id", "the processes belong to different clusters"),
         ("fingerprint", "the cluster files differ in grid, planning, timing, shards or gateways"),
     ):
-        received, expected = getattr(remote, field), getattr(local, field)
-        if received != expected:
-            raise ProtocolError(f"{field} is {received!r}, expected {expected!r}: {cause}")
+        if (received := getattr(remote, field)) != getattr(local, field):
+            # The peer gets this message. Without TLS, `cluster_id` is the only credential.
+            raise ProtocolError(f"unexpected {field} {received!r}: {cause}")
     return remote

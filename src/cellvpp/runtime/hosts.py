@@ -106,7 +106,7 @@ def create_cluster_config(spec: ClusterSpec, hosts: Sequence[Host], tls: bool) -
     shards = split_into_shards(source.layout, shard_count)
     placement = place_groups(shards, nodes, spec.replicas, spec.separate_heads)
     return ClusterConfig(
-        cluster_id=secrets.token_hex(8),
+        cluster_id=secrets.token_hex(16),
         grid_fingerprint=source.fingerprint,
         tls=tls,
         replicas=spec.replicas,

@@ -37,6 +37,14 @@ def _read_boot_id() -> str:
     return subprocess.check_output(command, text=True).strip()
 
 
+def _store_offset(path: Path) -> None:
+    """Create `path` with the wall clock's offset. Of several concurrent callers, one succeeds."""
+    with tempfile.NamedTemporaryFile("w", dir=path.parent) as draft, suppress(FileExistsError):
+        print(time.time() - read_monotonic_s(), file=draft, flush=True)
+        os.fsync(draft.fileno())
+        os.link(draft.name, path)
+
+
 class AuditClock:
     """Unix time that never steps: the monotonic clock plus one offset per boot of the host.
 
@@ -47,9 +55,8 @@ class AuditClock:
     def __init__(self, directory: Path) -> None:
         directory.mkdir(parents=True, exist_ok=True)
         path = directory / f"{_read_boot_id()}.offset"
-        with tempfile.NamedTemporaryFile("w", dir=directory) as draft, suppress(FileExistsError):
-            print(time.time() - read_monotonic_s(), file=draft, flush=True)
-            os.link(draft.name, path)
+        if not path.exists():
+            _store_offset(path)
         self.offset_s = float(path.read_text())
 
     def read_s(self) -> float:
