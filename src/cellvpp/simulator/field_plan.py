@@ -32,6 +32,8 @@ def create_field_plan(scenario: Scenario, origin_s: float | None = None) -> Fiel
         events=scenario.field_events,
         interval_s=scenario.desk.interval_s,
         duration_s=scenario.duration_s,
+        sampled_feeders=list(scenario.sampled_feeders),
+        feeder_sample_stride=scenario.feeder_sample_stride,
     )
 
 

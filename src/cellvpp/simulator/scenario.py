@@ -87,6 +87,8 @@ class Scenario(Table, frozen=True):
     cluster: ClusterTable = ClusterTable()
     desk: DeskTable = DeskTable()
     events: tuple[ScenarioEvent, ...] = ()
+    sampled_feeders: tuple[int, ...] = ()  # whose homes the fleet records in full
+    feeder_sample_stride: Annotated[int, msgspec.Meta(ge=1)] = 1  # in intervals
 
     @property
     def start_time_s(self) -> float:
