@@ -4,6 +4,7 @@ Command NAME is the function `run_command` of the module `cellvpp.cli.NAME`. Onl
 command's module is imported, so an API client or `--help` never waits for Numba to load.
 """
 
+import os
 import sys
 from collections.abc import Sequence
 from importlib import import_module
@@ -54,6 +55,7 @@ def create_app(invoked_command: str | None) -> typer.Typer:
 
 def main(arguments: Sequence[str] | None = None) -> None:
     """Run a command and raise `SystemExit`. The exit code is 2 for bad input."""
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # idle BLAS threads spin when NumPy loads
     arguments = sys.argv[1:] if arguments is None else arguments
     invoked_command = next((word for word in arguments if not word.startswith("-")), None)
     try:
