@@ -35,7 +35,9 @@ async def test_routes_forward_their_parameters():
         ("/v1/feeders/1", None): requests.GetFeeder(1),
         ("/v1/cells/2", None): requests.GetCell(2),
         ("/v1/homes/3", None): requests.GetHome(3),
-        ("/v1/feeders/1/derate", '{"factor": 0.5}'): requests.DerateFeeder(1, 0.5),
+        ("/v1/feeders/1/derate", '{"factor": 0.5, "rating_version": 2}'): (
+            requests.DerateFeeder(1, 0.5, 2)
+        ),
         ("/v1/nodes/2/drain", '{"is_drained": false}'): requests.DrainNode(2, False),
         ("/v1/recovery", '{"lost_nodes": [1]}'): requests.RecoverGroups([1]),
     }

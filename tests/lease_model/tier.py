@@ -161,7 +161,7 @@ class Tier:
                 yield self.add_grant(state, pending, Grant(value, PERMANENT))
                 continue
             for ticks in self.configuration.grant_ticks:
-                # The parent charges a grant for a full lease from its issue, so expiries are ordered.
+                # The parent charges each grant for a full lease, so expiries are in order.
                 if all(old.remaining_ticks <= ticks for old in state.honoured):
                     yield self.add_grant(state, state.honoured, Grant(value, ticks))
 

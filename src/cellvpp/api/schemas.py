@@ -34,9 +34,13 @@ class Target(Input, frozen=True):
 
 
 class Derate(Input, frozen=True):
-    """The fraction of its ratings that a feeder may use; 1 restores them."""
+    """The fraction of its ratings that a feeder may use; 1 restores them.
+
+    It applies only to the feeder's `rating_version`, by default the present one.
+    """
 
     factor: Annotated[float, Meta(gt=0, le=1)]
+    rating_version: Index | None = None
 
 
 class Drain(Input, frozen=True):

@@ -34,6 +34,7 @@ class Derate(Entry, frozen=True, tag=3):
 
     feeder: int
     factor: float
+    rating_version: int  # the entry changes nothing unless the feeder still has this version
 
 
 class Plan(Entry, frozen=True, tag=4):
@@ -82,6 +83,7 @@ class FeederSnapshot(msgspec.Struct, frozen=True):
 
     ledger: bytes
     rating_factor: Float32Array
+    rating_version: Int64Array
 
 
 class DispatcherSnapshot(msgspec.Struct, frozen=True):

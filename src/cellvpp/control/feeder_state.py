@@ -4,7 +4,7 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import GRANT_ROW_COUNT, Float32Array
+from cellvpp.arrays import GRANT_ROW_COUNT, Float32Array, Int64Array
 from cellvpp.codec import ENCODER, create_decoder
 from cellvpp.control.entries import Derate, FeederEntry, FeederSnapshot, LeaseRound
 from cellvpp.control.topology import Shard
@@ -20,18 +20,21 @@ class FeederState:
     def __init__(self, shard: Shard) -> None:
         self.ledger = create_empty_image((GRANT_ROW_COUNT, len(shard.cells)))
         self.rating_factor: Float32Array = np.ones(len(shard.feeders), np.float32)
+        self.rating_version: Int64Array = np.zeros(len(shard.feeders), np.int64)
 
     def apply(self, data: bytes) -> None:
         match _ENTRY_DECODER.decode(data):
             case LeaseRound(change):
                 apply_change(self.ledger, change)
-            case Derate(feeder, factor):
+            case Derate(feeder, factor, version) if version == self.rating_version[feeder]:
                 self.rating_factor[feeder] = factor
+                self.rating_version[feeder] += 1
 
     def create_snapshot(self) -> list[bytes]:
-        return [ENCODER.encode(FeederSnapshot(encode_image(self.ledger), self.rating_factor))]
+        ledger = encode_image(self.ledger)
+        return [ENCODER.encode(FeederSnapshot(ledger, self.rating_factor, self.rating_version))]
 
     def restore_snapshot(self, parts: list[bytes]) -> None:
         snapshot: FeederSnapshot = _SNAPSHOT_DECODER.decode(parts[0])
         self.ledger = decode_image(snapshot.ledger, self.ledger.limits.shape)
-        self.rating_factor = snapshot.rating_factor
+        self.rating_factor, self.rating_version = snapshot.rating_factor, snapshot.rating_version

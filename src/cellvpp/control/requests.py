@@ -53,10 +53,14 @@ class GetFeeder(BaseRequest, frozen=True):
 
 
 class DerateFeeder(BaseRequest, frozen=True):
-    """Scales a feeder's ratings by `factor`; 1 restores them. Answered by a `FeederView`."""
+    """Scales a feeder's ratings by `factor`; 1 restores them. Answered by a `FeederView`.
+
+    It applies only while the feeder has `rating_version`, so a late copy cannot undo a newer one.
+    """
 
     id: int
     factor: float
+    rating_version: int = 0
 
 
 class GetCell(BaseRequest, frozen=True):

@@ -123,6 +123,7 @@ class FeederView(View, frozen=True):
     head: int
     epoch: int
     rating_factor: float
+    rating_version: int  # counts the derates
     export_headroom_mw: float
     import_headroom_mw: float
     pending_export_headroom_mw: float | None

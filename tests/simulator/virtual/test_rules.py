@@ -120,6 +120,7 @@ def test_rule_8_envelopes_end_with_the_last_grant_of_a_cut_cell():
 def test_rule_9_new_head_keeps_charging_for_unreachable_homes(group):
     cluster = start_cluster(CUT_HOMES)
     spare_mw = get_spare_export_mw(cluster)
+    cluster.feeder_links.set_cuts([CUT_FEEDER_LINK] if group == FEEDER_GROUP else [])
     cluster.kill_node(cluster.find_head_node(group))
     cluster.run_for(12)
     assert get_spare_export_mw(cluster) == spare_mw > 0
@@ -141,6 +142,16 @@ def test_rule_9_grant_of_the_previous_head_authorises_nothing():
     cluster.network.deliver_packet(Packet(grants[0].source, node_id, replace(old, token=token)))
     cluster.run_for(8)
     assert not leases
+
+
+def test_late_copy_of_a_derate_does_not_undo_a_newer_one():
+    cluster = start_cluster()
+    first = DerateFeeder(0, 0.9, rating_version=0)
+    assert cluster.send_request(first, FeederView).rating_version == 1
+    assert cluster.send_request(first, FeederView).rating_version == 1
+    cluster.send_request(DerateFeeder(0, 0.2, rating_version=1), FeederView)
+    assert cluster.send_request(first, FeederView).reason == "conflict"
+    assert cluster.send_request(GetFeeder(0), FeederView).rating_factor == 0.2
 
 
 def test_report_survives_a_power_loss_of_every_node():

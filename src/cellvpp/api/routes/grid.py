@@ -2,9 +2,10 @@
 
 from typing import Final
 
+import msgspec
 from starlette.responses import Response
 
-from cellvpp.api.endpoint import Call, Endpoint, forward_read, forward_request
+from cellvpp.api.endpoint import Call, Endpoint, fetch_view_json, forward_read, forward_request
 from cellvpp.api.schemas import Derate, IdParameters, Input
 from cellvpp.control import requests, views
 
@@ -26,7 +27,11 @@ async def get_feeder(call: Call[IdParameters, None]) -> Response:
 
 async def derate_feeder(call: Call[IdParameters, Derate]) -> Response:
     """Scale a feeder's ratings. A reduction is pending until the live grants fit it."""
-    return await forward_request(call, requests.DerateFeeder(call.parameters.id, call.body.factor))
+    feeder_id, version = call.parameters.id, call.body.rating_version
+    if version is None:
+        view_json = await fetch_view_json(call.services.backend, requests.GetFeeder(feeder_id))
+        version = msgspec.json.decode(view_json, type=views.FeederView).rating_version
+    return await forward_request(call, requests.DerateFeeder(feeder_id, call.body.factor, version))
 
 
 async def get_cell(call: Call[IdParameters, None]) -> Response:

@@ -18,7 +18,7 @@ from cellvpp.control.messages import (
     Summary,
     create_grid_health,
 )
-from cellvpp.control.requests import DerateFeeder, GetFeeder
+from cellvpp.control.requests import DerateFeeder, GetFeeder, Refusal
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.control.topology import DISPATCHER_GROUP
 from cellvpp.control.views import FeederCellView, FeederView
@@ -59,9 +59,9 @@ class FeederHead:
         match call.request:
             case GetFeeder(feeder_id):
                 respond(self._describe_feeder(feeder_id - first_feeder))
-            case DerateFeeder(feeder_id, factor):
-                entry = Derate(feeder_id - first_feeder, factor)
-                self.context.commit(entry, lambda: respond(self._describe_feeder(entry.feeder)))
+            case DerateFeeder(feeder_id, factor, rating_version):
+                entry = Derate(feeder_id - first_feeder, factor, rating_version)
+                self.context.commit(entry, lambda: respond(self._answer_derate(entry)))
 
     def handle_new_parent(self) -> None:
         request = self.dispatch.link.request
@@ -106,6 +106,17 @@ class FeederHead:
                 health,
                 grant_request=None,
             )
+        )
+
+    def _answer_derate(self, entry: Derate) -> FeederView | Refusal:
+        """A repeated request succeeds as long as its factor is the one in force."""
+        view = self._describe_feeder(entry.feeder)
+        if self.state.rating_factor[entry.feeder] == np.float32(entry.factor):
+            return view
+        return Refusal(
+            "conflict",
+            f"feeder {view.id} has rating_version {view.rating_version}, "
+            f"not {entry.rating_version}, and keeps rating_factor {view.rating_factor}",
         )
 
     def _describe_feeder(self, feeder: int) -> FeederView:

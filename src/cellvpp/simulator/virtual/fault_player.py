@@ -2,8 +2,11 @@
 
 from functools import partial
 
+import msgspec
+
 from cellvpp.audit.run_records import NodeOutage
-from cellvpp.control.requests import DerateFeeder, Refusal, Response
+from cellvpp.control.requests import DerateFeeder, GetFeeder, Refusal, Response
+from cellvpp.control.views import FeederView
 from cellvpp.simulator.field_events import (
     CutCells,
     DerateFeeders,
@@ -108,15 +111,22 @@ class FaultPlayer:
         """Post the feeder's present factor until it is confirmed, one request at a time."""
         if feeder not in self._posting_since_s:
             self._posting_since_s[feeder] = self._cluster.loop.now_s
-            self._send_rating(feeder)
+            self._read_version(feeder)
 
-    def _send_rating(self, feeder: int) -> None:
-        request = DerateFeeder(feeder, self._get_rating_factor(feeder))
+    def _read_version(self, feeder: int) -> None:
+        send_hedged_request(self._cluster, GetFeeder(feeder), partial(self._send_rating, feeder))
+
+    def _send_rating(self, feeder: int, response: Response) -> None:
+        if isinstance(response, Refusal):
+            self._read_version(feeder)
+            return
+        version = msgspec.json.decode(response, type=FeederView).rating_version
+        request = DerateFeeder(feeder, self._get_rating_factor(feeder), version)
         send_hedged_request(self._cluster, request, partial(self._confirm_rating, request))
 
     def _confirm_rating(self, request: DerateFeeder, response: Response) -> None:
         if isinstance(response, Refusal) or request.factor != self._get_rating_factor(request.id):
-            self._send_rating(request.id)
+            self._read_version(request.id)
         else:
             posted_s = self._posting_since_s.pop(request.id)
             self.derate_delays.append((posted_s, self._cluster.loop.now_s))
