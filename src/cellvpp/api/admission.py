@@ -5,15 +5,18 @@ their own, so no volume of reads can use up the desk's.
 """
 
 import asyncio
+import hmac
 import time
 from collections.abc import Callable
-from typing import Final
+from typing import Final, Literal
 
 import msgspec
 
-from cellvpp.api.credentials import Permission, get_permissions
 from cellvpp.api.errors import ApiError
 from cellvpp.runtime.cluster_directory import Tokens
+
+Permission = Literal["read", "dispatch", "operate"]
+_PERMISSIONS: Final[list[Permission]] = ["read", "dispatch", "operate"]
 
 # A refusal costs event-loop time too. Past `refusals_per_s`, each is delayed by this much, which
 # bounds the request rate of a client that retries in a tight loop.
@@ -66,7 +69,7 @@ class AdmissionControl:
     ) -> list[Permission]:
         """Return the permissions of the `authorization` header, or raise `ApiError`."""
         scheme, _, token = authorization.partition(" ")
-        permissions = get_permissions(self._tokens, token) if scheme.lower() == "bearer" else []
+        permissions = _get_permissions(self._tokens, token) if scheme.lower() == "bearer" else []
         try:
             _check_permission(permissions, required)
             self._check_rate(token if permissions else "", required)
@@ -89,6 +92,15 @@ class AdmissionControl:
                 "rate_limited",
                 f"more than {rate_per_s:g} {required or 'public'} requests per second",
             )
+
+
+def _get_permissions(tokens: Tokens, token: str) -> list[Permission]:
+    """Return the permission of `token` and all lower ones, or none if it is unknown."""
+    granted_count = 0
+    for count, permission in enumerate(_PERMISSIONS, start=1):
+        if token and hmac.compare_digest(token.encode(), getattr(tokens, permission).encode()):
+            granted_count = count
+    return _PERMISSIONS[:granted_count]
 
 
 def _check_permission(permissions: list[Permission], required: Permission | None) -> None:

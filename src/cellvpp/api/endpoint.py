@@ -9,8 +9,8 @@ import msgspec
 from starlette.datastructures import Headers
 from starlette.responses import Response
 
+from cellvpp.api.admission import Permission
 from cellvpp.api.backend import Backend, EventInjector, NodeBackend, fetch_view_json
-from cellvpp.api.credentials import Permission
 from cellvpp.api.metrics import ApiMetrics
 from cellvpp.api.schemas import Input
 from cellvpp.control.requests import Request
@@ -72,7 +72,7 @@ async def forward_request(call: Call[Any, Any], request: Request) -> Response:
 
 
 async def forward_read(call: Call[Any, Any], request: Request) -> Response:
-    """Forward a read through the throttle. A caller that sends `Cache-Control: max-stale` shares it."""
+    """Forward a read. Callers that send `Cache-Control: max-stale` share one answer."""
     accepts_stale = call.headers.get("cache-control") == "max-stale"
     backend = call.services.console_cache if accepts_stale else call.services.reads
     return create_json_response(await fetch_view_json(backend, request))

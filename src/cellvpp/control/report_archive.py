@@ -23,7 +23,7 @@ from cellvpp.control.views import Report, ReportPage
 RETAINED_REPORT_COUNT: Final = 648_000  # 30 days at one dispatch every 4 s
 SEQUENCES_PER_CHUNK: Final = 128
 SEQUENCES_PER_SEGMENT: Final = 8192
-MAX_PAGE_BYTES: Final = 600_000  # ends a page early if its reports list many feeders
+MAX_PAGE_BYTES: Final = 200_000  # ends a page early, so that it takes the head about 2 ms
 
 _CHUNKS_PER_SEGMENT: Final = SEQUENCES_PER_SEGMENT // SEQUENCES_PER_CHUNK
 _MAX_UNSEALED_COUNT: Final = SEQUENCES_PER_CHUNK + 32
@@ -35,7 +35,7 @@ class _UnsealedReport(msgspec.Struct, frozen=True, array_like=True):
     report_json: bytes
 
 
-class _Chunk(msgspec.Struct, frozen=True, array_like=True):
+class _Chunk(msgspec.Struct, frozen=True, array_like=True, gc=False):
     earliest: datetime
     latest: datetime
     compressed_reports: memoryview  # a map from sequence to report JSON

@@ -66,7 +66,13 @@ export class ClusterApi {
     const attempts = urls.map((url) => {
       const attempt = started.then(() => sendAttempt(url));
       const delay = started.then(() => sleep(HEDGE_DELAY_MS));
-      started = Promise.race([delay, attempt.then(() => delay, () => {})]);
+      started = Promise.race([
+        delay,
+        attempt.then(
+          () => delay,
+          () => {},
+        ),
+      ]);
       return attempt;
     });
     const { url, content, refusal } = await Promise.any(attempts).catch(({ errors }) => ({

@@ -58,10 +58,13 @@ export function createChart({ series, unit, xLabel = "Time", xUnit, height = 220
   const isTimeAxis = xUnit === undefined;
   const formatX = (x) =>
     isTimeAxis ? new Date(1000 * x).toLocaleTimeString("en-GB") : `${formatNumber(x)} ${xUnit}`;
+  let smallestMaximum = 0;
+  const getRangeWithZero = (_, minimum, maximum) =>
+    uPlot.rangeNum(Math.min(minimum, 0), Math.max(maximum, smallestMaximum), 0.1, true);
   const options = {
     width: 300,
     height,
-    scales: { x: { time: isTimeAxis } },
+    scales: { x: { time: isTimeAxis }, y: unit === "pu" ? {} : { range: getRangeWithZero } },
     axes: [{ ...createAxis(xUnit, 30), space: 80 }, createAxis(unit, 78)],
     series: [
       { label: xLabel, value: (_, x) => (x == null ? "" : formatX(x)) },
@@ -77,5 +80,10 @@ export function createChart({ series, unit, xLabel = "Time", xUnit, height = 220
     plot.destroy();
   });
   observer.observe(element);
-  return { element, setData: (columns) => plot.setData(columns) };
+  /** Plot `columns`, x values first. The y axis reaches at least `axisMaximum`. */
+  function setData(columns, axisMaximum = 0) {
+    smallestMaximum = axisMaximum;
+    plot.setData(columns);
+  }
+  return { element, setData };
 }

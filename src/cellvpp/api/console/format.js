@@ -14,7 +14,8 @@ function formatQuantity(value, unit) {
 export const formatMw = (powerMw) => formatQuantity(powerMw, "MW");
 export const formatMwh = (energyMwh) => formatQuantity(energyMwh, "MWh");
 export const formatMs = (durationMs) => formatQuantity(durationMs, "ms");
-export const formatWattsAsKw = (powerW) => formatQuantity(powerW == null ? null : powerW / 1e3, "kW");
+export const formatWattsAsKw = (powerW) =>
+  formatQuantity(powerW == null ? null : powerW / 1e3, "kW");
 export const formatVoltage = (pu) => (pu == null ? MISSING : `${pu.toFixed(3)}\u00a0pu`);
 export const formatTime = (time) => new Date(time).toLocaleTimeString("en-GB");
 export const formatIdentifier = (identifier) => identifier.replaceAll("_", " ");

@@ -5,7 +5,8 @@ from typing import Final
 import msgspec
 from starlette.responses import Response
 
-from cellvpp.api.endpoint import Call, Endpoint, fetch_view_json, forward_read, forward_request
+from cellvpp.api.backend import fetch_view_json
+from cellvpp.api.endpoint import Call, Endpoint, forward_read, forward_request
 from cellvpp.api.schemas import Derate, IdParameters, Input
 from cellvpp.control import requests, views
 

@@ -8,8 +8,8 @@ import msgspec
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 from starlette.responses import Response
 
+from cellvpp.api.admission import Permission
 from cellvpp.api.backend import Backend, fetch_view_json
-from cellvpp.api.credentials import Permission
 from cellvpp.api.endpoint import Call, Endpoint, create_json_response
 from cellvpp.api.errors import ApiError
 from cellvpp.api.metrics import ViewCollector

@@ -79,7 +79,7 @@ def list_figures(run: Run) -> dict[str, str]:
         "Delay score": _format_number(score.delay if score else None, "{:.3f}"),
         "Precision score": _format_number(score.precision if score else None, "{:.3f}"),
         "Voltage range": _format_range(summary.voltage_pu),
-        "Worst case of held envelopes": _format_range(summary.worst_case_voltage_pu),
+        "Envelope worst case": _format_range(summary.worst_case_voltage_pu),
         "Latency p50": _format_number(summary.latency_ms["p50"], "{:,.1f} ms"),
         "Latency p99": _format_number(summary.latency_ms["p99"], "{:,.1f} ms"),
         "Latency maximum": _format_number(summary.latency_ms["max"], "{:,.1f} ms"),

@@ -4,7 +4,11 @@ import { createElement, createHeading, createText } from "../elements.js";
 import { formatMw } from "../format.js";
 
 const RENEWAL_INTERVAL_MS = 4000;
-const EVENT_LABELS = { start_cloud: "Start a cloud", kill_head: "Kill a head", cut_cells: "Cut cells" };
+const EVENT_LABELS = {
+  start_cloud: "Start a cloud",
+  kill_head: "Kill a head",
+  cut_cells: "Cut cells",
+};
 
 async function showOutcome(output, performAction) {
   try {

@@ -2,10 +2,20 @@
 
 import { createChart } from "../charts.js";
 import {
-  createCard, createElement, createHeading, createLink, createTable, createText, createTile,
+  createCard,
+  createElement,
+  createHeading,
+  createLink,
+  createTable,
+  createText,
+  createTile,
 } from "../elements.js";
 import {
-  formatCount, formatMw, formatVoltage, formatVoltageRange, formatWattsAsKw,
+  formatCount,
+  formatMw,
+  formatVoltage,
+  formatVoltageRange,
+  formatWattsAsKw,
 } from "../format.js";
 
 const DEVICE_LABELS = { battery: "Battery", ev_charger: "EV charger", solar: "Solar" };
@@ -40,7 +50,11 @@ function createResourceView({ getBreadcrumb, tiles, cards, renderCards }) {
     elements: [title, ...entries.map(([tile]) => tile.element), ...cards],
     render(store, resource) {
       if (!title.hasChildNodes()) {
-        title.append(...getBreadcrumb(resource).flatMap((part) => [" › ", part]).slice(1));
+        title.append(
+          ...getBreadcrumb(resource)
+            .flatMap((part) => [" › ", part])
+            .slice(1),
+        );
       }
       for (const [tile, describe] of entries) tile.setValue(...describe(resource));
       renderCards(store, resource);
@@ -151,7 +165,8 @@ export function createCellView() {
       ]);
       band.textContent =
         `${formatCount(homes.length, "home")}. ` +
-        `The feeder guarantees ${formatVoltageRange(cell.grant)} at the terminal.`;
+        `The feeder guarantees ${formatVoltageRange(cell.grant)} ` +
+        `at the cell's terminal, before any transformer tap.`;
       alarms.textContent = cell.alarms.map((alarm) => `Alarm: ${alarm}.`).join(" ");
       table.setItems(cell.homes);
     },

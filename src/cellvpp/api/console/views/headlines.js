@@ -1,10 +1,15 @@
 // The four answers at the top of the overview. Each is `[value, detail, severity]`.
 
 import {
-  formatCount, formatMs, formatMw, formatMwh, formatTime, formatVoltageRange,
+  formatCount,
+  formatMs,
+  formatMw,
+  formatMwh,
+  formatTime,
+  formatVoltageRange,
 } from "../format.js";
 
-const RELATIVE_TOLERANCE = 0.02;
+export const RELATIVE_TOLERANCE = 0.02;
 const TOLERANCE_PER_HOME_MW = 2e-6;
 
 export function describeTracking({ reports, capacity, serverTimeMs }) {
@@ -41,11 +46,11 @@ export function describeGrid({ feeders, capacity }) {
   const alarmCount = feeders.alarm_cell_count.reduce((sum, count) => sum + count, 0);
   const unavailableCount = capacity.unavailable_cell_count;
   const range = formatVoltageRange({ voltage_min_pu: minimumPu, voltage_max_pu: maximumPu });
-  const detail =
-    `${range}; ${formatCount(alarmCount, "alarm")}; ` +
-    `${formatCount(capacity.leased_home_count, "home")} with a lease.`;
+  const leasedPercent = Math.floor((1000 * capacity.leased_home_count) / capacity.home_count) / 10;
+  const detail = `${range}; ${formatCount(alarmCount, "alarm")}; ${leasedPercent}% hold a lease.`;
   const [lowerLimitPu, upperLimitPu] = feeders.voltage_limits_pu;
-  if (minimumPu < lowerLimitPu || maximumPu > upperLimitPu) return ["Outside limits", detail, "bad"];
+  if (minimumPu < lowerLimitPu || maximumPu > upperLimitPu)
+    return ["Outside limits", detail, "bad"];
   if (unavailableCount) {
     return [`${formatCount(unavailableCount, "cell")} unavailable`, detail, "warning"];
   }
@@ -57,7 +62,8 @@ export function describeCluster({ status: { nodes, groups } }) {
   const healthyCount = groups.filter((group) => group.state === "healthy").length;
   const detail = `${upCount} of ${nodes.length} nodes up; ${healthyCount} of ${groups.length} groups healthy.`;
   const headlessCount = groups.filter((group) => group.head === null).length;
-  if (headlessCount) return [`${formatCount(headlessCount, "group")} without a head`, detail, "bad"];
+  if (headlessCount)
+    return [`${formatCount(headlessCount, "group")} without a head`, detail, "bad"];
   const isDegraded = healthyCount < groups.length || nodes.some((node) => node.state === "down");
   return isDegraded ? ["Degraded", detail, "warning"] : ["Healthy", detail, "good"];
 }

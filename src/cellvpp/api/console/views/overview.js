@@ -5,7 +5,13 @@ import { createCard, createElement, createHeading, createTable, createTile } fro
 import { formatIdentifier, formatMw } from "../format.js";
 import { createNodeSummary } from "./cluster.js";
 import { createFeederMaps } from "./feeder_map.js";
-import { describeCapacity, describeCluster, describeGrid, describeTracking } from "./headlines.js";
+import {
+  RELATIVE_TOLERANCE,
+  describeCapacity,
+  describeCluster,
+  describeGrid,
+  describeTracking,
+} from "./headlines.js";
 
 const BAND_LABELS = { battery: "Batteries", ev_charger: "EV charging", solar: "Solar" };
 const CAUSE_COLORS = {
@@ -35,7 +41,11 @@ function sampleReports({ reports, serverTimeMs }) {
     const expiresAtS = issuedAtS + report.valid_for_s;
     if (issued[index + 1]?.[0] <= expiresAtS) return [[issuedAtS, report]];
     const endS = Math.max(issuedAtS, Math.min(expiresAtS, serverTimeMs / 1000));
-    return [[issuedAtS, report], [endS, { ...report, metered_mw: null }], [endS, null]];
+    return [
+      [issuedAtS, report],
+      [endS, { ...report, metered_mw: null }],
+      [endS, null],
+    ];
   });
 }
 
@@ -45,9 +55,9 @@ function createReportChart(series, height) {
     samples.map(([, report]) => report && getValue(report));
   return {
     element: chart.element,
-    setSamples(samples) {
+    setSamples(samples, axisMaximum) {
       const columns = series.map((definition) => createColumn(samples, definition));
-      chart.setData([samples.map(([timeS]) => timeS), ...columns]);
+      chart.setData([samples.map(([timeS]) => timeS), ...columns], axisMaximum);
     },
   };
 }
@@ -91,13 +101,17 @@ export function createOverview(controls) {
       createHeading("Capacity by price band", "cheapest first"),
       bands.element,
       controls.targetForm,
+      controls.simulationPanel,
     ),
-    createCard("span-8", createHeading("Feeders", "select one to see its cells"), feederMaps.element),
+    createCard(
+      "span-8",
+      createHeading("Feeders", "select one to see its cells"),
+      feederMaps.element,
+    ),
     createCard(
       "span-4 from-status",
       createHeading("Nodes", "★ heads the dispatcher"),
       nodes.element,
-      controls.simulationPanel,
     ),
   ];
 
@@ -111,7 +125,8 @@ export function createOverview(controls) {
     tiles.grid.setValue(...describeGrid(store));
     const samples = sampleReports(store);
     powerChart.setSamples(samples);
-    shortfallChart.setSamples(samples);
+    const targetsMw = store.reports.map((report) => Math.abs(report.target_mw));
+    shortfallChart.setSamples(samples, RELATIVE_TOLERANCE * Math.max(0, ...targetsMw));
     const scaleMw = Math.max(...store.capacity.bands.flatMap((band) => [band.up_mw, band.down_mw]));
     bands.setItems(store.capacity.bands.map((band) => ({ ...band, scaleMw })));
     feederMaps.render(store.feeders);

@@ -1,0 +1,43 @@
+import pytest
+from playwright.sync_api import expect
+
+from cellvpp.simulator.report.figures import PROMISES, judge_promise
+from cellvpp.simulator.report.page import write_run_report
+from cellvpp.simulator.report.run import read_run
+from tests.api.browser import open_page
+from tests.simulator.report.support import MARKUP, write_run
+
+
+def test_report_draws_its_charts_from_one_file_and_keeps_names_as_text(tmp_path):
+    with open_page(write_run_report(write_run(tmp_path)).as_uri()) as page:
+        expect(page.locator("canvas")).to_have_count(5)
+        expect(page.locator("[src], link")).to_have_count(0)
+        expect(page.locator("h1")).to_have_text(f"{MARKUP}: all promises held")
+        expect(page.locator(".tile", has_text="PJM-style score")).to_contain_text("0.750")
+        cell_rows = page.locator(".card", has_text="Most curtailed cells").get_by_role("row")
+        expect(cell_rows.nth(1)).to_contain_text(MARKUP)
+
+
+@pytest.mark.parametrize(
+    ("counter", "expected_promise"),
+    [
+        ("voltage", "P1 Lease"),
+        ("expired_lease", "P1 Lease"),
+        ("headroom", "P2 Headroom"),
+        ("lost_dispatch", "P3 Log"),
+        ("dispatch_order", "P3 Log"),
+        ("false_report", "P4 Shortfall"),
+    ],
+)
+def test_each_violation_counter_breaks_one_promise(tmp_path, counter, expected_promise):
+    summary = read_run(write_run(tmp_path, violations={counter: 1})).summary
+    broken = [
+        promise.name for promise in PROMISES if judge_promise(summary, promise).text != "held"
+    ]
+    assert broken == [expected_promise]
+
+
+def test_failed_run_without_dispatches_verifies_no_promise(tmp_path):
+    write_run(tmp_path, failures=["node 0 exited"])
+    (tmp_path / "dispatches.jsonl").write_text("")
+    assert write_run_report(tmp_path).read_text().count("not verified") == len(PROMISES)
