@@ -50,9 +50,10 @@ class Corners:
         present_bits = int(np.bitwise_or.reduce(class_bits))
         for exporting_bits in sorted({bits & present_bits for bits in range(16)}):
             is_exporting = class_bits & exporting_bits != 0
-            powers = np.where(is_exporting, export_w, import_w), import_var * ~is_exporting
-            yield Injections(*powers, *high)
-            yield Injections(*powers, *low)
+            active_w = np.where(is_exporting, export_w, import_w)
+            reactive_var = import_var * ~is_exporting
+            yield Injections(active_w, reactive_var, *high)
+            yield Injections(active_w, reactive_var, *low)
 
 
 def _rank_homes(grid: Grid) -> Int64Array:

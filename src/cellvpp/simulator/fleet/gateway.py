@@ -24,7 +24,6 @@ from cellvpp.control.gateway_protocol import (
 )
 from cellvpp.control.topology import Shard
 from cellvpp.leases.terms import LeaseId, Token
-from cellvpp.simulator.fleet.actuation import read_meters
 from cellvpp.simulator.fleet.equipment import gather_devices
 from cellvpp.simulator.fleet.homes import SimulatedHomes
 from cellvpp.simulator.fleet.link import Exchange, Impairments, start_exchange
@@ -182,13 +181,13 @@ class ShardGateway:
     def _send_meter_reading(self, lease_id: LeaseId) -> None:
         if not self._unmetered or self._unmetered.frame.lease_id != lease_id:
             return
-        homes, node_id, self._unmetered = self._homes, self._unmetered.node_id, None
-        homes.actuate_devices()
-        is_reachable = ~self.impairments.is_offline if self.impairments else self._every_home
-        sums_w = read_meters(
-            homes.equipment.powers, homes.leases.state, self._home_start, is_reachable
+        node_id, self._unmetered = self._unmetered.node_id, None
+        self._homes.request_meter_reading(
+            ~self.impairments.is_offline if self.impairments else self._every_home,
+            lambda sums_w: self._send(
+                node_id, MeterReading(*self._cells, lease_id.sequence, *sums_w)
+            ),
         )
-        self._send(node_id, MeterReading(*self._cells, lease_id.sequence, *sums_w))
 
 
 @kernel

@@ -1,5 +1,7 @@
 """One shard's homes: equipment, leases and actuation, with the audit watching every change."""
 
+from collections.abc import Callable, Iterator
+from functools import partial
 from typing import Final
 
 import numpy as np
@@ -12,6 +14,7 @@ from cellvpp.simulator.fleet.actuation import (
     actuate_devices,
     compute_change_range,
     confirm_setpoints,
+    read_meters,
 )
 from cellvpp.simulator.fleet.equipment import Equipment, scatter_devices
 from cellvpp.simulator.fleet.home_leases import HomeLeases
@@ -36,12 +39,13 @@ class SimulatedHomes:
         self._scheduler = scheduler
         self._range_w = np.zeros_like(leases.state.held_w)
         self._newest_setpoint_id = self._delivered_envelope_id = LeaseId(0, 0)
-        self._deferred_deliveries: list[tuple[Setpoints, BoolArray, float]] = []
+        self._deferred: list[Callable[[], None]] = []
+        self._deferred_frame: Setpoints | None = None  # the newest that `_deferred` will store
         self._lapse_timer_s = np.inf
         self._observe_envelope_change()
 
     def expire_leases(self) -> None:
-        self._store_setpoints()
+        self._run_deferred()
         has_lapsed = self.leases.expire_leases(self._scheduler.now_s)
         if has_lapsed is not None and has_lapsed.any():
             self.audit.record_lapses(has_lapsed)
@@ -73,26 +77,46 @@ class SimulatedHomes:
 
     def deliver_setpoints(self, frame: Setpoints, is_delivered: BoolArray) -> Int16Array:
         """Return the change that each home in `is_delivered` confirms."""
-        now_s, deferred = self._scheduler.now_s, self._deferred_deliveries
+        now_s = self._scheduler.now_s
         if now_s >= self.leases.next_lapse_s:
             self.expire_leases()
-        is_retry = bool(deferred) and deferred[-1][0] is frame
-        is_newest = is_retry or frame.lease_id > self._newest_setpoint_id
+        is_newest = frame is self._deferred_frame or frame.lease_id > self._newest_setpoint_id
         self._newest_setpoint_id = max(self._newest_setpoint_id, frame.lease_id)
-        deferred.append((frame, is_delivered, now_s))
+        self._deferred.append(partial(self._store_setpoints, frame, is_delivered, now_s))
+        self._deferred_frame = frame
         confirmed_w = confirm_setpoints(self.equipment.table, frame.change_w, self._range_w)
         # If every leased home accepts, the answer need not wait for the per-home bookkeeping.
         if not (is_newest and self.leases.will_accept_setpoints(frame, now_s)):
-            self._store_setpoints()
+            self._run_deferred()
             confirmed_w *= self.leases.find_setpoint_holders(frame.lease_id)
         return confirmed_w
 
-    def _store_setpoints(self) -> None:
-        for frame, is_delivered, time_s in self._deferred_deliveries:
-            setpoint_w = scatter_devices(self.equipment.table, frame.change_w)
-            is_accepted = self.leases.accept_setpoints(frame, setpoint_w, is_delivered, time_s)
-            self.audit.check_setpoint_order(frame, is_accepted)
-        self._deferred_deliveries.clear()
+    def request_meter_reading(
+        self, is_reachable: BoolArray, respond: Callable[[Int32Array], None]
+    ) -> None:
+        """Read the meters in the background, but before any later setpoints take effect."""
+
+        def read_and_respond() -> None:
+            powers, state = self.equipment.powers, self.leases.state
+            actuate_devices(powers, state)
+            respond(read_meters(powers, state, self.equipment.table.home_start, is_reachable))
+
+        def run_task() -> Iterator[None]:
+            self._run_deferred()
+            yield
+
+        self._deferred.append(read_and_respond)
+        self._scheduler.start_task(0, run_task())
+
+    def _run_deferred(self) -> None:
+        for action in self._deferred:
+            action()
+        self._deferred, self._deferred_frame = [], None
+
+    def _store_setpoints(self, frame: Setpoints, is_delivered: BoolArray, time_s: float) -> None:
+        setpoint_w = scatter_devices(self.equipment.table, frame.change_w)
+        is_accepted = self.leases.accept_setpoints(frame, setpoint_w, is_delivered, time_s)
+        self.audit.check_setpoint_order(frame, is_accepted)
 
     def _observe_envelope_change(self) -> None:
         scheduler = self._scheduler
