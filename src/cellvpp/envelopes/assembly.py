@@ -109,6 +109,7 @@ def _build_mv_network(
     cell_losses = np.zeros(bus_count, factors.dtype)
     for name in factors.dtype.names or ():
         np.maximum.at(cell_losses[name], buses, factors[name])
+    cell_losses["is_single"] = np.bincount(buses, minlength=bus_count) == 1
     # A feeder's rating is also published as power, so it takes no credit for a high voltage.
     rating_voltage_pu = np.minimum(source_pu[IMPORT], 1.0)
     home_counts = np.diff(grid.lv.connection_start)

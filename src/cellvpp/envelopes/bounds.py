@@ -61,7 +61,8 @@ def compute_bounds(tree: Tree) -> None:
     branches, buses = tree.branches, tree.buses
     for bus in buses:
         for phase in range(len(bus.loss_w)):
-            bus.loss_w[phase] = bus.loss_var[phase] = bus.export_angle[phase] = 0.0
+            bus.loss_w[phase] = bus.loss_var[phase] = 0.0
+            bus.export_loss_var[phase] = bus.export_angle[phase] = bus.export_slope[phase] = 0.0
     for index in range(len(tree.cell_losses)):
         _add_cell_losses(tree.cell_losses[index], buses[index])
     for index in range(len(branches) - 1, -1, -1):
@@ -83,15 +84,21 @@ def compute_bounds(tree: Tree) -> None:
 
 
 @inline_kernel
-def _add_cell_losses(factors: Record, bus: Record) -> None:
+def _add_cell_losses(cells: Record, bus: Record) -> None:
+    export_w = import_w = 0.0
+    for phase_set in range(len(bus.power_w)):
+        export_w += bus.power_w[phase_set, EXPORT]
+        import_w += bus.power_w[phase_set, IMPORT]
+    reactive_ratio = cells.reactive_ratio + cells.transformer_pu * import_w
+    excess = get_larger(export_w**2 - cells.is_single * (cells.load_w + import_w) ** 2, 0.0)
+    export_ratio = cells.export_angle + cells.transformer_pu * excess / get_larger(export_w, 1.0)
     for phase in range(len(bus.loss_w)):
-        bus.export_angle[phase] = factors.export_angle
+        bus.export_angle[phase] = cells.export_angle + cells.transformer_pu * export_w
         for phase_set in range(len(bus.power_w)):
-            import_w = bus.power_w[phase_set, IMPORT]
-            reactive_ratio = factors.reactive_ratio + factors.transformer_pu * import_w
-            bus.loss_w[phase] += factors.active_ratio * PHASE_SHARE[phase_set, phase] * import_w
-            bus.loss_var[phase] += reactive_ratio * PHASE_SHARE[phase_set, phase] * import_w
-            bus.export_angle[phase] += factors.transformer_pu * bus.power_w[phase_set, EXPORT]
+            share = PHASE_SHARE[phase_set, phase]
+            bus.loss_w[phase] += cells.active_ratio * share * bus.power_w[phase_set, IMPORT]
+            bus.loss_var[phase] += reactive_ratio * share * bus.power_w[phase_set, IMPORT]
+            bus.export_loss_var[phase] += export_ratio * share * bus.power_w[phase_set, EXPORT]
 
 
 @inline_kernel
@@ -144,18 +151,27 @@ def _add_losses(
     generation_var = 1.0 * branch.flow[phase, FIXED_GENERATION_VAR]
     import_var = get_larger(load_var + loss_var, generation_var)
     export_var = get_larger(load_var + angle * export_w, generation_var)
-    squared_import = (import_w + loss_w) * (import_w + loss_w) + import_var * import_var
+    squared_import = (import_w + loss_w) ** 2 + import_var**2
+    squared_export = export_w**2 + export_var**2
     squared_current = squared_import * inverse_min_squared
-    drop = 2.0 * (resistance * loss_w + reactance * loss_var)
-    drop += (resistance * resistance + reactance * reactance) * squared_current
+    squared_impedance = resistance**2 + reactance**2
+    drop = 2.0 * (resistance * loss_w + reactance * loss_var) + squared_impedance * squared_current
     # Export lowers the voltage only where its reactive loss outweighs its rise: X * angle > R.
-    # It then replaces the import's share of |Z I|^2.
     own_angle = reactance * export_w * inverse_min_squared
-    export_drop = (reactance * (2.0 * angle + own_angle) - 2.0 * resistance) * export_w
-    drop += get_larger(export_drop - (reactance * import_w) ** 2 * inverse_min_squared, 0.0)
+    excess_current = get_larger(squared_export - squared_import, 0.0) * inverse_min_squared
+    loss_slope = reactance * (angle + 0.5 * own_angle)
+    if loss_slope > resistance:
+        excess = 2.0 * reactance * bus.export_loss_var[phase] + squared_impedance * excess_current
+        drop += excess * (1.0 - resistance / loss_slope)
+        # Prices use a smoothed slope: the true one jumps where export overtakes import.
+        dominance = squared_export**2 / (squared_export**2 + squared_import**2 + 1.0)
+        bus.export_slope[phase] = 4.0 * (loss_slope - resistance) * dominance
     bus.deviation[phase, IMPORT] += drop
-    bus.squared_flow[phase, EXPORT] = export_w * export_w + export_var * export_var
-    bus.squared_flow[phase, IMPORT] = squared_import
+    bus.squared_flow[phase, EXPORT], bus.squared_flow[phase, IMPORT] = (
+        squared_export,
+        squared_import,
+    )
+    parent.export_loss_var[phase] += bus.export_loss_var[phase] + reactance * excess_current
     parent.loss_w[phase] += loss_w + resistance * squared_current
     parent.loss_var[phase] += loss_var + reactance * squared_current
     parent.export_angle[phase] = get_larger(parent.export_angle[phase], angle + own_angle)
@@ -175,6 +191,11 @@ def _add_unbalance_margins(buses: RecordArray, margin: tuple[float, float]) -> N
 def get_larger(first: float, second: float) -> float:
     """`max` in one instruction: the built-in also orders NaN."""
     return first if first > second else second
+
+
+@inline_kernel
+def get_smaller(first: float, second: float) -> float:
+    return first if first < second else second
 
 
 @inner_kernel
@@ -217,5 +238,5 @@ def get_loading_va(tree: Tree, bus: Record, phase: int, direction: int, headroom
     squared_pu = tree.rating_voltage_pu * tree.rating_voltage_pu
     if direction == IMPORT:
         unused = get_larger(headroom - bus.deviation[phase, IMPORT], 0.0)
-        squared_pu = min(tree.min_squared_pu + unused, squared_pu)
+        squared_pu = get_smaller(tree.min_squared_pu + unused, squared_pu)
     return math.sqrt(bus.squared_flow[phase, direction] / squared_pu)

@@ -25,7 +25,7 @@ from cellvpp.grid.model import Forest
 _INITIAL_FACTOR: Final = 0.25
 _SAFETY_FACTOR: Final = 1.2  # over the highest factor that any box needs
 _MIN_SAFETY_FACTOR: Final = 1.1
-_MAX_ROUND_COUNT: Final = 12
+_MAX_ROUND_COUNT: Final = 30
 _CORNERS_PER_PHASE: Final = 2
 
 
@@ -86,6 +86,10 @@ class _Calibration:
             proposed = np.minimum(_SAFETY_FACTOR * required, 4 * margin + _INITIAL_FACTOR)
             margin[:] = np.maximum(proposed, margin if round_index else 0.0)
             self._network.branches["rating_va"][buses] /= np.where(loading > 1, 1.005 * loading, 1)
+            cells = np.array([cell], np.int32)
+            model = self._models[self._planning.policy]
+            if not model.check_fit(model.default_limits_w, self._grants, cells)[0]:
+                return  # unsafe with no device power, which the caller reports by bus
         raise InputError(
             f"cell {cell} has no AC-safe margin after {_MAX_ROUND_COUNT} rounds of calibration; "
             "check its impedances and the planning bounds"
@@ -129,5 +133,4 @@ class _Calibration:
                 factor = (actual - bound[bus, phase]) / (squared_excursion[bus, phase] + 1e-6)
                 required[direction] = max(required[direction], factor)
                 max_current_va = np.maximum(max_current_va, current_va)
-        # Load that overloads a branch by itself is refused later, by the branch's name.
-        return required, max_current_va * box_w.any()
+        return required, max_current_va

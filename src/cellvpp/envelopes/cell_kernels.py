@@ -35,7 +35,13 @@ from cellvpp.envelopes.problem import (
     load_defaults,
     measure_usage,
 )
-from cellvpp.envelopes.solver import adjust_prices, get_available, repair_claims, start_prices
+from cellvpp.envelopes.solver import (
+    MAX_ITERATION_COUNT,
+    adjust_prices,
+    get_available,
+    repair_claims,
+    start_prices,
+)
 
 # The spare budget that a cell asks for: one large EV charger, and more as the cell grows.
 _SPARE_W: Final = 11_000.0
@@ -130,9 +136,10 @@ def allocate_limits(
             fits &= constraint.usage < constraint.capacity
         if not fits:
             start_prices(problem)
-            respond_to_prices(problem, method.equalize)
-            for iteration in range(method.iteration_count):
-                adjust_prices(problem, method, iteration / method.iteration_count)
+            respond_to_prices(problem, method.equalize, 1.0)
+            for iteration in range(MAX_ITERATION_COUNT):
+                if adjust_prices(problem, method, iteration) < method.tolerance:
+                    break
             repair_claims(problem, method)
         for direction in range(2):
             for home in range(np.uint32(home_start[cell]), np.uint32(home_start[cell + 1])):
@@ -156,9 +163,10 @@ def trace_curves(
             problem = _add_headroom(problem, (step * rise, step * drop))
             if point == 0:
                 start_prices(problem)
-            respond_to_prices(problem, method.equalize)
-            for iteration in range(method.curve_iteration_count):
-                adjust_prices(problem, method, iteration / method.curve_iteration_count)
+            respond_to_prices(problem, method.equalize, 1.0)
+            for iteration in range(MAX_ITERATION_COUNT):
+                if adjust_prices(problem, method, iteration) < method.curve_tolerance:
+                    break
             for claim in problem.claims:
                 column = claim.direction * HALF_SIZE + claim.tier * POINT_COUNT + point
                 curve[column] += claim.power_w
@@ -195,5 +203,7 @@ def _add_headroom(problem: Problem, headroom: tuple[float, float]) -> Problem:
         elif constraint.kind == VOLTAGE:
             available = get_available(constraint)
             constraint.capacity += headroom[constraint.direction]
-            constraint.price *= (available / get_available(constraint)) ** 2
+            constraint.scale = 1.0 / get_available(constraint)
+            constraint.error = constraint.step = 0.0
+            constraint.price *= (available * constraint.scale) ** 2
     return Problem(tree, claims, constraints, import_headroom + headroom[IMPORT])

@@ -26,11 +26,12 @@ def bound_cell_losses(network: Network, headroom: Float64Array) -> tuple[Float64
     ratios = np.maximum(headroom, 0.0) / network.min_squared_pu
     transformer_pu = abs(transformers["reactance_pu"][..., -1]).max(axis=1) / network.min_squared_pu
     transformer_pu *= (1.0 + ratios[IMPORT]) ** 2  # it also carries the lines' losses
-    factors = np.empty(cell_count, CELL_LOSSES)
+    factors = np.zeros(cell_count, CELL_LOSSES)
     factors["active_ratio"] = ratios[IMPORT]
     factors["reactive_ratio"] = line_ratio * ratios[IMPORT] + 2.0 * transformer_pu * load_w
     factors["export_angle"] = line_ratio * ratios[EXPORT] / 2.0
     factors["transformer_pu"] = transformer_pu
+    factors["load_w"] = load_w
     return base_losses, factors
 
 

@@ -29,7 +29,7 @@ from cellvpp.envelopes.problem import (
     list_constraints,
     load_defaults,
 )
-from cellvpp.envelopes.solver import adjust_prices, repair_claims, start_prices
+from cellvpp.envelopes.solver import MAX_ITERATION_COUNT, adjust_prices, repair_claims, start_prices
 
 # Squared voltage, about 0.01 pu, that a band includes beyond a curve's extent if it is free. A new
 # EV at the far end of a circuit needs about that much.
@@ -132,9 +132,10 @@ def allocate_grants(
         feeder = np.int64(feeders[index])
         problem = _load_problem(arrays, method, curves, rating_factor[feeder], feeder)
         start_prices(problem)
-        respond_to_prices(problem, method.equalize)
-        for iteration in range(method.iteration_count):
-            adjust_prices(problem, method, iteration / method.iteration_count)
+        respond_to_prices(problem, method.equalize, 1.0)
+        for iteration in range(MAX_ITERATION_COUNT):
+            if adjust_prices(problem, method, iteration) < method.tolerance:
+                break
             _follow_curves(problem, curves)
         repair_claims(problem, method)
         for cell in range(cell_start[feeder], cell_start[feeder + 1]):

@@ -22,14 +22,14 @@ from cellvpp.envelopes.problem import Method
 _FAIR_PRIORITIES: Final = (12.0, 1.0, 1 / 12)
 _TOTAL_PRIORITIES: Final = (2.0, 1.0, 0.2)
 _CELL_METHODS: Final[dict[Policy, Method]] = {
-    "proportional": Method(_FAIR_PRIORITIES, 4, 2),
-    "equal": Method(_FAIR_PRIORITIES, 4, 2, equalize=True),
-    "max-total": Method(_TOTAL_PRIORITIES, 40, 20, maximize=True),
+    "proportional": Method(_FAIR_PRIORITIES, 1, 0.08, 0.3),
+    "equal": Method(_FAIR_PRIORITIES, 1, 0.08, 0.3, equalize=True),
+    "max-total": Method(_TOTAL_PRIORITIES, 30, 0.005, 0.02, maximize=True),
 }
 _FEEDER_METHODS: Final[dict[Policy, Method]] = {
-    "proportional": Method(_FAIR_PRIORITIES, 16),
-    "equal": Method(_FAIR_PRIORITIES, 16),
-    "max-total": Method(_TOTAL_PRIORITIES, 100, maximize=True),
+    "proportional": Method(_FAIR_PRIORITIES, 16, 0.01),
+    "equal": Method(_FAIR_PRIORITIES, 16, 0.01),
+    "max-total": Method(_TOTAL_PRIORITIES, 100, 0.002, maximize=True),
 }
 
 

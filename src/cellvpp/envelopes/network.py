@@ -37,6 +37,8 @@ CELL_LOSSES: Final = np.dtype(
         ("reactive_ratio", np.float32),  # var per watt of import
         ("export_angle", np.float32),  # var per watt of export
         ("transformer_pu", np.float32),  # var per squared watt, in either direction
+        ("load_w", np.float32),
+        ("is_single", np.float32),  # 1 for one cell, which cannot import and export at once
     ]
 )
 
@@ -68,7 +70,9 @@ def _get_bus_dtype(phase_count: int) -> np.dtype[Any]:
             ("power_w", np.float64, by_set),  # limits at the bus; after the sweeps, also below it
             ("loss_w", np.float64, (phase_count,)),  # below the bus
             ("loss_var", np.float64, (phase_count,)),
-            ("export_angle", np.float64, (phase_count,)),  # reactive loss per exported watt
+            ("export_loss_var", np.float64, (phase_count,)),  # how much more export can cause
+            ("export_angle", np.float64, (phase_count,)),  # the most of that per exported watt
+            ("export_slope", np.float64, (phase_count,)),  # of the branch's drop, per watt
             ("deviation", np.float64, (phase_count, 3)),
             ("squared_flow", np.float64, (phase_count, 2)),
             ("deviation_price", np.float64, (phase_count, 3)),

@@ -4,7 +4,7 @@ from typing import Final
 
 from cellvpp.arrays import EXPORT, IMPORT
 from cellvpp.compiler import inline_kernel, inner_kernel
-from cellvpp.envelopes.bounds import Tree, get_swing_w
+from cellvpp.envelopes.bounds import Tree, get_smaller, get_swing_w
 from cellvpp.envelopes.network import EXCURSION, PHASE_SHARE, Record, RecordArray
 from cellvpp.envelopes.problem import THERMAL, VOLTAGE, Problem
 
@@ -12,8 +12,11 @@ _MIN_PRICE: Final = 1e-30
 
 
 @inner_kernel
-def respond_to_prices(problem: Problem, equalize: bool) -> None:
-    """Set each bus's `power_price` by the transposed sweeps, and then each claim's `power_w`."""
+def respond_to_prices(problem: Problem, equalize: bool, rate: float) -> None:
+    """Set each bus's `power_price` by the transposed sweeps, and each claim's `power_w`.
+
+    A claim moves by the fraction `rate` of the way to what it takes at its price.
+    """
     tree, claims, constraints, _ = problem
     branches, buses = tree.branches, tree.buses
     _assign_prices(tree, constraints)
@@ -28,7 +31,8 @@ def respond_to_prices(problem: Problem, equalize: bool) -> None:
         _equalize_prices(buses, claims)
     for claim in claims:
         power_w = claim.weight / buses[claim.bus].power_price[claim.phase_set, claim.direction]
-        claim.power_w = power_w if power_w < claim.span_w else claim.span_w
+        power_w = rate * get_smaller(power_w, 2.0 * claim.span_w) + (1.0 - rate) * claim.power_w
+        claim.power_w = get_smaller(power_w, claim.span_w)
 
 
 @inline_kernel
@@ -48,6 +52,8 @@ def _assign_prices(tree: Tree, constraints: RecordArray) -> None:
             bus.deviation_price[phase, EXCURSION] += price * slope
         elif constraint.kind == THERMAL:
             bus.flow_price[phase, direction] += price
+            if direction == IMPORT:  # the current rises as the voltage falls
+                bus.deviation_price[phase, IMPORT] += 0.5 * price * constraint.usage
         else:
             for phase_set in range(len(bus.power_price)):
                 tree.buses[-1].power_price[phase_set, direction] = price + _MIN_PRICE
@@ -63,6 +69,7 @@ def _add_branch_price(branch: Record, bus: Record, parent: Record) -> None:
             drop_price = bus.deviation_price[phase, IMPORT]
             export_price += sensitivity * (rise_price if sensitivity >= 0.0 else -drop_price)
             import_price += sensitivity * (drop_price if sensitivity >= 0.0 else -rise_price)
+            export_price += PHASE_SHARE[phase_set, phase] * bus.export_slope[phase] * drop_price
             export_price += PHASE_SHARE[phase_set, phase] * bus.flow_price[phase, EXPORT]
             import_price += PHASE_SHARE[phase_set, phase] * bus.flow_price[phase, IMPORT]
             if len(bus.flow_price) > 1:

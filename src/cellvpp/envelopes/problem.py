@@ -43,9 +43,12 @@ CONSTRAINT: Final = np.dtype(
         ("usage", np.float64),  # at the last evaluation
         ("previous_usage", np.float64),
         ("base", np.float64),  # the usage with every claim at zero
+        ("scale", np.float64),  # 1 / (capacity - base)
         ("price", np.float64),
         ("surcharge", np.float64),  # a price that applies even if the constraint is slack
-        ("step", np.float64),  # the last factor applied to the price
+        ("error", np.float64),  # (used - available) / (used + available) at the last iteration
+        ("gain", np.float64),
+        ("step", np.float64),  # about half the last change of the log price
         ("kind", np.int64),
         ("direction", np.int64),
         ("bus", np.int64),
@@ -66,8 +69,9 @@ class Method(NamedTuple):
     """How a policy runs the price iteration."""
 
     priorities: tuple[float, float, float]  # by tier
-    iteration_count: int
-    curve_iteration_count: int = 0  # for each point of a capacity curve
+    min_iteration_count: int
+    tolerance: float  # of the constraints' relative errors
+    curve_tolerance: float = 0.0  # the same at each point of a capacity curve
     equalize: bool = False  # every claim pays the highest price of any
     maximize: bool = False  # weights follow the allocation, which converges to the LP optimum
 

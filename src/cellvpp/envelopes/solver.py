@@ -9,18 +9,26 @@ the sum of weight * log(power): proportional fairness. Safety does not rest on c
 import math
 from typing import Final
 
+import numpy as np
+
 from cellvpp.arrays import EXPORT, IMPORT
 from cellvpp.compiler import inline_kernel, inner_kernel
-from cellvpp.envelopes.bounds import get_larger
+from cellvpp.envelopes.bounds import get_larger, get_smaller
 from cellvpp.envelopes.network import Record, RecordArray
 from cellvpp.envelopes.prices import respond_to_prices
 from cellvpp.envelopes.problem import NEED, Method, Problem, evaluate_claims, measure_usage
 
+MAX_ITERATION_COUNT: Final = 200
+
 _INWARD: Final = 1.0 - 1e-9  # keeps a solution inside `check_fit`, whose rounding errors differ
 _OFFSET_CLAIM_COUNT: Final = 4.0
 _MIN_OFFSET: Final = 0.01
-_MAX_STEP: Final = 8.0
-_MAX_REPAIR_COUNT: Final = 100
+_MAX_GAIN: Final = 2.0
+_MOMENTUM: Final = 0.25
+_MAX_STEP: Final = 0.75
+_UNDAMPED_COUNT: Final = 4
+_MAX_REPAIR_FACTOR: Final = 8.0
+_MAX_REPAIR_COUNT: Final = 30
 _REWEIGHT_RATE: Final = 0.2
 
 
@@ -31,8 +39,8 @@ def get_available(constraint: Record) -> float:
 
 @inline_kernel
 def _get_ratio(constraint: Record) -> float:
-    used: float = constraint.usage - constraint.base
-    return used / get_available(constraint)
+    ratio: float = (constraint.usage - constraint.base) * constraint.scale
+    return ratio
 
 
 @inner_kernel
@@ -46,47 +54,82 @@ def start_prices(problem: Problem) -> None:
     measure_usage(problem)
     for constraint in constraints:
         constraint.base, constraint.usage = constraint.usage, constraint.base
-        constraint.price, constraint.step = 0.0, 1.0
-    _spread_weights(problem, False)
+        constraint.scale = 1.0 / get_available(constraint)
+        constraint.price = constraint.error = constraint.step = 0.0
+        constraint.gain = _MAX_GAIN
+    weight = import_weight = need_weight = import_need_weight = 0.0
     for claim in claims:
-        claim.power_w *= claim.tier == NEED
+        is_need = claim.tier == NEED
+        claim.power_w *= is_need
+        weight += claim.weight
+        import_weight += claim.weight * claim.direction
+        need_weight += claim.weight * is_need
+        import_need_weight += claim.weight * claim.direction * is_need
+    _spread_weight(constraints, weight - need_weight, import_weight - import_need_weight)
     evaluate_claims(tree, claims)
     measure_usage(problem)
-    _spread_weights(problem, True)
+    _spread_weight(constraints, need_weight, import_need_weight)
 
 
 @inner_kernel
-def _spread_weights(problem: Problem, is_need: bool) -> None:
+def _spread_weight(constraints: RecordArray, weight: float, import_weight: float) -> None:
     """At the optimum, price * available sums to about the weight of the curtailed claims."""
-    for direction in range(2):
-        weight, total_excess = 0.0, 1e-9
-        for claim in problem.claims:
-            weight += claim.weight * (
-                (claim.direction == direction) & ((claim.tier == NEED) == is_need)
-            )
-        for constraint in problem.constraints:
-            if constraint.direction == direction:
-                total_excess += 1.0 - 1.0 / get_larger(_get_ratio(constraint), 1.0)
-        for constraint in problem.constraints:
-            if constraint.direction == direction:
-                excess = 1.0 - 1.0 / get_larger(_get_ratio(constraint), 1.0)
-                spend = weight * math.sqrt(math.sqrt(excess)) * excess / total_excess
-                constraint.price += spend / get_available(constraint)
+    export_excess = import_excess = 1e-9
+    for constraint in constraints:
+        excess = 1.0 - 1.0 / get_larger(_get_ratio(constraint), 1.0)
+        export_excess += excess * (constraint.direction == EXPORT)
+        import_excess += excess * (constraint.direction == IMPORT)
+    weights = (abs(weight - import_weight) / export_excess, abs(import_weight) / import_excess)
+    for constraint in constraints:
+        excess = 1.0 - 1.0 / get_larger(_get_ratio(constraint), 1.0)
+        spend = weights[constraint.direction] * excess * _get_fourth_root(excess)
+        constraint.price += spend * constraint.scale
+
+
+@inline_kernel
+def _get_fourth_root(value: float) -> float:
+    return math.sqrt(math.sqrt(np.float32(value)))
 
 
 @inner_kernel
-def adjust_prices(problem: Problem, method: Method, progress: float) -> None:
-    """Run one iteration: each log price moves by twice its log ratio, with a momentum of 1/4."""
+def adjust_prices(problem: Problem, method: Method, iteration: int) -> float:
+    """Run one iteration, and return the error before it, or infinity if more are required.
+
+    Each log price moves by its gain times the log of used / available, with momentum. The error is
+    the larger of the worst violation and the share of the total spend that is on unused capacity.
+    """
     evaluate_claims(problem.tree, problem.claims)
     measure_usage(problem)
     offsets = _compute_offsets(problem)
+    violation, unused_spend, total_spend = 0.0, 0.0, 1e-30
     for constraint in problem.constraints:
-        step = _get_ratio(constraint) ** 2 * math.sqrt(math.sqrt(constraint.step))
-        constraint.step = min(get_larger(step, 1.0 / _MAX_STEP), _MAX_STEP)
-        _scale_price(constraint, constraint.step, offsets)
-    if method.maximize and progress < 0.8:
+        ratio = _get_ratio(constraint)
+        spend = constraint.price * get_available(constraint) * offsets[1 - constraint.direction]
+        violation = get_larger(violation, ratio - 1.0)
+        unused_spend += spend * get_larger(1.0 - ratio, 0.0)
+        total_spend += spend
+        _scale_price(constraint, _compute_price_factor(constraint, ratio), offsets)
+    if method.maximize and iteration < method.min_iteration_count:
         _reweight_claims(problem.claims, method)
-    respond_to_prices(problem, method.equalize)
+    # Large losses make prices depend on the powers, which then oscillate unless they are damped.
+    respond_to_prices(problem, method.equalize, 1.0 if iteration < _UNDAMPED_COUNT else 0.5)
+    if iteration + 1 < method.min_iteration_count:
+        return math.inf
+    return get_larger(violation, unused_spend / total_spend)
+
+
+@inline_kernel
+def _compute_price_factor(constraint: Record, ratio: float) -> float:
+    """After an overshoot, lower the gain to the one that would have hit the capacity."""
+    error = (ratio - 1.0) / (ratio + 1.0)
+    gain = get_smaller(1.1 * constraint.gain, _MAX_GAIN)
+    if error * constraint.error < 0.0:
+        gain *= get_larger(constraint.error / (constraint.error - error), 0.5)
+    step = get_smaller(
+        get_larger(gain * error + _MOMENTUM * constraint.step, -_MAX_STEP), _MAX_STEP
+    )
+    constraint.error, constraint.gain, constraint.step = error, gain, step
+    return (1.0 + step) / (1.0 - step)
 
 
 @inner_kernel
@@ -104,7 +147,7 @@ def _compute_offsets(problem: Problem) -> tuple[float, float]:
 @inline_kernel
 def _scale_price(constraint: Record, factor: float, offsets: tuple[float, float]) -> None:
     """Scale the price plus an offset, so that it can reach zero and can grow back from there."""
-    offset = offsets[constraint.direction] / get_available(constraint)
+    offset = offsets[constraint.direction] * constraint.scale
     constraint.price = get_larger((constraint.price + offset) * factor - offset, 0.0)
 
 
@@ -128,7 +171,7 @@ def repair_claims(problem: Problem, method: Method) -> None:
     Unlike scaling, this leaves the claims that are far from a violated constraint at their span.
     """
     for constraint in problem.constraints:
-        constraint.step = 2.0
+        constraint.gain = 4.0
     for attempt in range(_MAX_REPAIR_COUNT):
         if _check_claims(problem):
             if attempt:
@@ -138,15 +181,18 @@ def repair_claims(problem: Problem, method: Method) -> None:
         for constraint in problem.constraints:
             constraint.previous_usage = constraint.usage
             if _is_violated(constraint):
-                factor = 1.0 + constraint.step * (_get_ratio(constraint) - 0.995)
-                _scale_price(constraint, min(factor, _MAX_STEP), offsets)
-                constraint.step *= 2.0
+                factor = 1.0 + constraint.gain * (_get_ratio(constraint) - 0.995)
+                _scale_price(constraint, get_smaller(factor, _MAX_REPAIR_FACTOR), offsets)
+                constraint.gain *= 3.0
         for claim in problem.claims:
             claim.previous_w = claim.power_w
-        respond_to_prices(problem, method.equalize)
+        respond_to_prices(problem, method.equalize, 1.0)
+        for claim in problem.claims:
+            claim.power_w = get_smaller(claim.power_w, claim.previous_w)
     for claim in problem.claims:
         claim.power_w = 0.0
     _check_claims(problem)
+    _recover_overshoot(problem)
 
 
 @inline_kernel
@@ -167,14 +213,14 @@ def _check_claims(problem: Problem) -> bool:
     return fits
 
 
-@inline_kernel
+@inner_kernel
 def _recover_overshoot(problem: Problem) -> None:
     """Interpolate from claims that fit back toward the last that did not, as far as they fit."""
     fraction = 1.0
     for constraint in problem.constraints:
         if constraint.previous_usage > get_larger(constraint.capacity, constraint.usage):
             slack = get_larger(constraint.capacity - constraint.usage, 0.0)
-            fraction = min(fraction, slack / (constraint.previous_usage - constraint.usage))
+            fraction = get_smaller(fraction, slack / (constraint.previous_usage - constraint.usage))
     for claim in problem.claims:
         fitting_w = claim.power_w
         claim.power_w += 0.995 * fraction * (claim.previous_w - fitting_w)
