@@ -138,6 +138,7 @@ class FeederHead:
             head=context.settings.node_id,
             epoch=context.epoch,
             rating_factor=round(float(self.state.rating_factor[feeder]), 6),
+            rating_version=int(self.state.rating_version[feeder]),
             export_headroom_mw=headroom_mw[0],
             import_headroom_mw=headroom_mw[1],
             pending_export_headroom_mw=pending_mw[0] if is_pending else None,
