@@ -8,9 +8,11 @@ import numpy as np
 from scipy.optimize import linprog
 
 from benchmarks.ac_corners import CornerSearch, find_extremes
+from benchmarks.ac_solvers import DivergenceError
 
-TUNING_ROUND_COUNT = 8
+TUNING_ROUND_COUNT = 14
 TOLERANCE_PU = 1e-4
+DAMPING = 0.6
 
 
 def find_widest_box_w(solver, home_count, request_w, planning, max_corner_count):
@@ -29,15 +31,18 @@ def find_widest_box_w(solver, home_count, request_w, planning, max_corner_count)
                 bounds=(0, request_w / 1000),
             ).x
         )
-        low_pu, high_pu, _ = find_extremes(
-            solver, *limits_w.reshape(2, -1), planning, max_corner_count
-        )
+        try:
+            low_pu, high_pu, _ = find_extremes(
+                solver, *limits_w.reshape(2, -1), planning, max_corner_count
+            )
+        except DivergenceError:
+            low_pu, high_pu = 0.0, planning.voltage_max_pu
         excess_pu = np.array([planning.voltage_min_pu - low_pu, high_pu - planning.voltage_max_pu])
-        if excess_pu.max() <= TOLERANCE_PU:
+        if excess_pu.max() <= 0:
             widest_w = np.fmax(widest_w, limits_w.sum())
-            if limits_w.min() > request_w - 1 or excess_pu.min() > -TOLERANCE_PU:
+            if limits_w.min() > request_w - 1 or excess_pu.min() > -2 * TOLERANCE_PU:
                 break
-        margins_pu += np.clip(excess_pu, -0.01, 0.02)
+        margins_pu += np.clip(DAMPING * (excess_pu + TOLERANCE_PU), -0.01, 0.02)
     return widest_w
 
 

@@ -12,6 +12,10 @@ import numpy as np
 MAX_LOW_VOLTAGE_V = 1000
 
 
+class DivergenceError(RuntimeError):
+    """The power flow has no solution near nominal voltage."""
+
+
 class Solution(NamedTuple):
     voltage_v: np.ndarray  # of every supplied low-voltage node, to neutral
     max_loading: float  # the highest current over its rating
@@ -46,7 +50,7 @@ class OpenDssSolver:
         voltage_v = self._get_voltages_v()
         self._is_low_voltage = (voltage_v > 100) & (voltage_v < MAX_LOW_VOLTAGE_V)
 
-    def solve(self, load_va, source_pu, is_high):
+    def solve(self, load_va, source_pu, generation_share):
         self._run_power_flow(load_va, source_pu)
         loading = max(self._engine.PDElements.AllPctNorm(False)) / 100
         return Solution(self._get_voltages_v()[self._is_low_voltage], loading)
@@ -62,7 +66,7 @@ class OpenDssSolver:
             engine.Loads.kvar(power_va.imag / 1000)
         engine.Solution.Solve()
         if not engine.Solution.Converged():
-            raise RuntimeError("the OpenDSS power flow did not converge")
+            raise DivergenceError("the OpenDSS power flow did not converge")
 
     def _get_voltages_v(self):
         phasors = np.append(np.array(self._engine.Circuit.AllBusVolts()).view(complex), 0)
@@ -70,7 +74,7 @@ class OpenDssSolver:
 
 
 class PandapowerSolver:
-    """As above. Other generators run only on the high side, and other loads only on the low."""
+    """As above. Other generators run at `generation_share`, and other loads at 1 minus that."""
 
     def __init__(self, path, connection_points):
         import pandapower
@@ -96,12 +100,12 @@ class PandapowerSolver:
         self._buses = net.bus.index[net.bus.vn_kv * 1000 < MAX_LOW_VOLTAGE_V]
         self.home_nodes = self._buses.get_indexer(home_buses)
 
-    def solve(self, load_va, source_pu, is_high):
+    def solve(self, load_va, source_pu, generation_share):
         net = self._net
         net.ext_grid["vm_pu"] = source_pu or self._file_source_pu
-        net.sgen["scaling"] = self._file_scaling["sgen"] * is_high
-        net.load["scaling"] = self._file_scaling["load"] * (not is_high)
-        net.storage["p_mw"] = net.storage.p_mw.abs() * (-1 if is_high else 1)
+        net.sgen["scaling"] = self._file_scaling["sgen"] * generation_share
+        net.load["scaling"] = self._file_scaling["load"] * (1 - generation_share)
+        net.storage["p_mw"] = net.storage.p_mw.abs() * (-1 if generation_share else 1)
         self._set_loads(np.asarray(load_va) / 1e6)
         self._run_power_flow(net, numba=False)
         suffix = "" if self.is_balanced else "_3ph"

@@ -1,6 +1,7 @@
 """`cellvpp envelopes`: limits for one network file."""
 
 import csv
+import gc
 import shlex
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import product
@@ -58,25 +59,27 @@ def run_command(
     nominal_voltage_v: Annotated[
         float | None, typer.Option(help="The line-to-neutral base of the limits. Default: 230.")
     ] = None,
-    policy: Annotated[Policy | None, typer.Option(help="Default: proportional.")] = None,
-    thermal_limits: Annotated[
-        bool | None, typer.Option(help="Keep to line and transformer ratings. Default: on.")
+    policy: Annotated[
+        Policy | None,
+        typer.Option(metavar="NAME", help="proportional (the default), equal or max-total."),
     ] = None,
+    no_thermal_limits: Annotated[
+        bool, typer.Option("--no-thermal-limits", help="Ignore line and transformer ratings.")
+    ] = False,
     planning: Annotated[
         Path | None,
-        typer.Option(
-            "--planning",
-            "--scenario",
-            help="A TOML file with a planning table. Options override it.",
-        ),
+        typer.Option(help="A TOML file with a planning table. Options override it."),
     ] = None,
     skip_invalid_cells: Annotated[
         bool,
         typer.Option("--skip-invalid-cells", help="Keep invalid cells as uncontrolled load."),
     ] = False,
-    reduce_load_bound: Annotated[
-        bool, typer.Option(help="Reduce the default load bound if the network cannot carry it.")
-    ] = True,
+    keep_load_bound: Annotated[
+        bool,
+        typer.Option(
+            "--keep-load-bound", help="Refuse a network that cannot carry the default load bound."
+        ),
+    ] = False,
     reserve_large_loads: Annotated[
         bool,
         typer.Option(
@@ -89,6 +92,8 @@ def run_command(
     ] = None,
 ) -> None:
     """Compute envelopes for one network file, with no cluster."""
+    # A large network is millions of acyclic objects; frequent collection costs a third of the time.
+    gc.set_threshold(100_000)
     options = {
         "load_kw": load_kw,
         "load_diversity_kw": None if load_kw is None else 0.0,
@@ -96,7 +101,7 @@ def run_command(
         "source_voltage_pu": source_voltage_pu,
         "nominal_voltage_v": nominal_voltage_v,
         "policy": policy,
-        "thermal_limits": thermal_limits,
+        "thermal_limits": False if no_thermal_limits else None,
     }
     outputs = [path for path in (output, sensitivities) if path]
     _validate_outputs(outputs, [*list_network_files(network), *filter(None, [planning])])
@@ -106,7 +111,7 @@ def run_command(
         import_kw=import_kw,
         planning=_resolve_planning(planning, options),
         skip_invalid_cells=skip_invalid_cells,
-        reduce_load_bound=reduce_load_bound,
+        reduce_load_bound=not keep_load_bound,
         reserve_large_loads=reserve_large_loads,
     )
     typer.echo("\n".join(study.notes))

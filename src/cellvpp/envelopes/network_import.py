@@ -7,7 +7,7 @@ from typing import Final, NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from cellvpp.envelopes.models import build_models
+from cellvpp.envelopes.assembly import assemble_arrays
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.violations import UnsafeNetworkError
 from cellvpp.errors import InputError
@@ -109,9 +109,9 @@ def _select_safe_planning(source: StoredGrid, candidates: list[Planning]) -> Pla
     """Return the first safe candidate, or raise the `UnsafeNetworkError` of the last."""
     for planning in candidates[:-1]:
         with suppress(UnsafeNetworkError):
-            build_models(source.grid, planning)
+            assemble_arrays(source.grid, planning)
             return planning
-    build_models(source.grid, candidates[-1])
+    assemble_arrays(source.grid, candidates[-1])
     return candidates[-1]
 
 

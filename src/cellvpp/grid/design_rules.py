@@ -14,22 +14,6 @@ LV_VOLTAGE_V: Final = 230.0 * math.sqrt(3)
 MV_VOLTAGE_V: Final = 22_000.0
 SOURCE_VOLTAGE_PU: Final = 1.0
 
-# Networks are sized for the default planning bound: n homes draw a * n + b * sqrt(n) watts.
-DESIGN_LOAD_W: Final = 1_700.0
-DESIGN_DIVERSITY_W: Final = 7_200.0
-DESIGN_REACTIVE_RATIO: Final = math.tan(math.acos(0.95))
-
-# The R10 series of transformer ratings from 10 kVA, continued for banks of parallel units.
-STANDARD_RATINGS_VA: Final = np.outer(
-    10.0 ** np.arange(4, 12), [1, 1.25, 1.6, 2, 2.5, 3.15, 4, 5, 6.3, 8]
-).ravel()
-
-# Each device takes one entry of its kind, with equal probability.
-SOLAR_RATINGS_W: Final = np.array([3000, 4000, 5000, 5000, 6000, 6600, 8200, 10_000], np.int32)
-EV_CHARGER_RATINGS_W: Final = np.array([3700, 7400, 7400, 7400, 11_000, 11_000], np.int32)
-BATTERY_RATINGS_W: Final = np.array([3300, 5000, 5000, 5500], np.int32)
-BATTERY_CAPACITIES_WH: Final = np.array([7000, 10_000, 13_500, 16_000], np.int32)
-
 
 class TreeDesign(NamedTuple):
     """How the trees of one voltage level are laid out and sized."""

@@ -16,8 +16,7 @@ from numpy.typing import NDArray
 
 from cellvpp.arrays import BATTERY, EV_CHARGER, SOLAR, Float64Array, Int32Array
 from cellvpp.compiler import kernel
-from cellvpp.grid import design_rules as rules
-from cellvpp.grid.design_rules import TreeDesign
+from cellvpp.grid.design_rules import LV_DESIGN, MV_DESIGN, SOURCE_VOLTAGE_PU, TreeDesign
 from cellvpp.grid.model import Forest, Grid, Homes, Layout, accumulate_starts
 
 RandomState = NDArray[np.uint64]  # shape (1,)
@@ -26,6 +25,22 @@ _MV_STREAM: Final = 0
 _LV_STREAM: Final = 1
 _DEVICE_STREAM: Final = 2
 _STREAM_COUNT: Final = 3
+
+# Networks are sized for the default planning bound: n homes draw a * n + b * sqrt(n) watts.
+_DESIGN_LOAD_W: Final = 1_700.0
+_DESIGN_DIVERSITY_W: Final = 7_200.0
+_DESIGN_REACTIVE_RATIO: Final = math.tan(math.acos(0.95))
+
+# The R10 series of transformer ratings from 10 kVA, continued for banks of parallel units.
+_STANDARD_RATINGS_VA: Final = np.outer(
+    10.0 ** np.arange(4, 12), [1, 1.25, 1.6, 2, 2.5, 3.15, 4, 5, 6.3, 8]
+).ravel()
+
+# Each device takes one entry of its kind, with equal probability.
+_SOLAR_RATINGS_W: Final = np.array([3000, 4000, 5000, 5000, 6000, 6600, 8200, 10_000], np.int32)
+_EV_CHARGER_RATINGS_W: Final = np.array([3700, 7400, 7400, 7400, 11_000, 11_000], np.int32)
+_BATTERY_RATINGS_W: Final = np.array([3300, 5000, 5000, 5500], np.int32)
+_BATTERY_CAPACITIES_WH: Final = np.array([7000, 10_000, 13_500, 16_000], np.int32)
 
 # No conductor is sized for less than this fraction of its tree's most loaded one.
 _MIN_TAPER: Final = 0.3
@@ -37,11 +52,11 @@ def generate_grid(seed: int, layout: Layout, feeders: range) -> Grid:
     first_cell, end_cell = int(cell_start[0]), int(cell_start[-1])
     home_start = layout.home_start[first_cell : end_cell + 1]
     home_counts = np.diff(home_start)
-    mv = _allocate_forest(rules.MV_DESIGN, np.diff(cell_start))
-    _design_trees(mv, rules.MV_DESIGN, home_counts, seed, _MV_STREAM, int(feeders.start))
-    lv = _allocate_forest(rules.LV_DESIGN, home_counts)
+    mv = _allocate_forest(MV_DESIGN, np.diff(cell_start))
+    _design_trees(mv, MV_DESIGN, home_counts, seed, _MV_STREAM, int(feeders.start))
+    lv = _allocate_forest(LV_DESIGN, home_counts)
     single_homes = np.ones_like(lv.connection_bus)
-    _design_trees(lv, rules.LV_DESIGN, single_homes, seed, _LV_STREAM, first_cell)
+    _design_trees(lv, LV_DESIGN, single_homes, seed, _LV_STREAM, first_cell)
     device_counts = layout.device_counts[first_cell:end_cell]
     return Grid(
         first_feeder=int(feeders.start),
@@ -50,7 +65,7 @@ def generate_grid(seed: int, layout: Layout, feeders: range) -> Grid:
         mv=mv,
         lv=lv,
         homes=draw_devices(seed, first_cell, lv.connection_start, device_counts),
-        source_voltage_pu=np.full(len(feeders), rules.SOURCE_VOLTAGE_PU, np.float32),
+        source_voltage_pu=np.full(len(feeders), SOURCE_VOLTAGE_PU, np.float32),
     )
 
 
@@ -161,7 +176,7 @@ def _compute_design_load_w(
         home_counts[connection_bus[connection]] += connection_home_counts[connection]
     for bus in range(len(parent) - 1, -1, -1):
         count = home_counts[bus]
-        load_w[bus] = rules.DESIGN_LOAD_W * count + rules.DESIGN_DIVERSITY_W * math.sqrt(count)
+        load_w[bus] = _DESIGN_LOAD_W * count + _DESIGN_DIVERSITY_W * math.sqrt(count)
         if bus:
             home_counts[parent[bus]] += count
     return load_w
@@ -173,9 +188,9 @@ def _size_branches(
 ) -> None:
     """Select the smallest adequate equipment, in parallel if need be, and draw line lengths."""
     size = 0
-    while rules.STANDARD_RATINGS_VA[size] < design.root_rating_factor * load_w[0]:
+    while _STANDARD_RATINGS_VA[size] < design.root_rating_factor * load_w[0]:
         size += 1
-    forest.rating_va[root] = rules.STANDARD_RATINGS_VA[size]
+    forest.rating_va[root] = _STANDARD_RATINGS_VA[size]
     forest.resistance_pu[root, 0, 0] = design.root_resistance / forest.rating_va[root]
     forest.reactance_pu[root, 0, 0] = design.root_reactance / forest.rating_va[root]
 
@@ -201,7 +216,7 @@ def _scale_lengths(forest: Forest, root: int, load_w: Float64Array, target_drop_
     drop_pu = np.zeros(len(load_w), np.float64)
     worst_drop_pu = 0.0
     for bus in range(len(load_w)):
-        reactive_pu = rules.DESIGN_REACTIVE_RATIO * forest.reactance_pu[root + bus, 0, 0]
+        reactive_pu = _DESIGN_REACTIVE_RATIO * forest.reactance_pu[root + bus, 0, 0]
         drop_pu[bus] = load_w[bus] * (forest.resistance_pu[root + bus, 0, 0] + reactive_pu)
         if bus:
             drop_pu[bus] += drop_pu[forest.parent[root + bus]]
@@ -235,11 +250,11 @@ def draw_devices(
 @kernel
 def _install_device(homes: Homes, home: int, kind: int, size_quantile: float) -> None:
     if kind == SOLAR:
-        homes.solar_w[home] = rules.SOLAR_RATINGS_W[int(size_quantile * len(rules.SOLAR_RATINGS_W))]
+        homes.solar_w[home] = _SOLAR_RATINGS_W[int(size_quantile * len(_SOLAR_RATINGS_W))]
     elif kind == EV_CHARGER:
-        size = int(size_quantile * len(rules.EV_CHARGER_RATINGS_W))
-        homes.ev_charger_w[home] = rules.EV_CHARGER_RATINGS_W[size]
+        size = int(size_quantile * len(_EV_CHARGER_RATINGS_W))
+        homes.ev_charger_w[home] = _EV_CHARGER_RATINGS_W[size]
     else:
-        size = int(size_quantile * len(rules.BATTERY_RATINGS_W))
-        homes.battery_w[home] = rules.BATTERY_RATINGS_W[size]
-        homes.battery_wh[home] = rules.BATTERY_CAPACITIES_WH[size]
+        size = int(size_quantile * len(_BATTERY_RATINGS_W))
+        homes.battery_w[home] = _BATTERY_RATINGS_W[size]
+        homes.battery_wh[home] = _BATTERY_CAPACITIES_WH[size]

@@ -1,5 +1,6 @@
 """Which grid to run: a generated preset or a user's network. This is the `[grid]` table."""
 
+from fractions import Fraction
 from typing import Final, NamedTuple
 
 import msgspec
@@ -77,14 +78,14 @@ class GridSpec(
         """Return the counts of a generated grid, with those left out scaled from the preset."""
         preset = PRESETS[self.preset or DEFAULT_PRESET]
 
-        def resolve(key: str, scale: float, minimum: int = 0) -> int:
+        def resolve(key: str, scale: Fraction, minimum: int = 0) -> int:
             count: int | None = getattr(self, key)
             return (
-                max(minimum, round(float(getattr(preset, key) * scale))) if count is None else count
+                max(minimum, round(scale * int(getattr(preset, key)))) if count is None else count
             )
 
         homes = resolve("homes", 1.0)
-        scale = homes / preset.homes
+        scale = Fraction(homes, preset.homes)
         cells = resolve("cells", scale, minimum=self.feeders or 1)
         return GridCounts(
             homes=homes,
@@ -92,7 +93,7 @@ class GridSpec(
             batteries=resolve("batteries", scale),
             ev_chargers=resolve("ev_chargers", scale),
             cells=cells,
-            feeders=resolve("feeders", cells / preset.cells, minimum=1),
+            feeders=resolve("feeders", Fraction(cells, preset.cells), minimum=1),
         )
 
     def _refuse_keys(self, keys: tuple[str, ...], reason: str) -> None:

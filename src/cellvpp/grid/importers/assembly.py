@@ -45,6 +45,7 @@ def assemble_grid(
     _move_fixed_power_upstream(table, cell_roots)
     if network.phase_count == 3:
         _add_upstream_imbalance(table, radial, connections.home_bus, cell_roots)
+        _replace_feeder_zero_sequence(table)
 
     ideal_buses = table.parent[cell_roots][table.parent[cell_roots] >= len(radial.buses)]
     is_mv = (table.cell_root < 0) & np.isin(table.source, sources)
@@ -144,6 +145,19 @@ def _add_upstream_imbalance(
     table.impedance_pu[cell_roots] += np.einsum(
         "c,cs,sij->cij", scale, upstream_pu[cell_roots], SEQUENCE_PROJECTORS
     )
+
+
+def _replace_feeder_zero_sequence(table: _BusTable) -> None:
+    """Give feeder branches their positive-sequence impedance in the zero sequence too.
+
+    Cells draw no zero-sequence current there. The true value is kilohms for an ungrounded source,
+    which would make a power flow with constant-power cells diverge.
+    """
+    is_mv = table.cell_root < 0
+    impedance_pu, projector = table.impedance_pu[is_mv], SEQUENCE_PROJECTORS[_ZERO_SEQUENCE]
+    positive_pu = _compute_sequence_impedances(impedance_pu)[:, _POSITIVE_SEQUENCE, None, None]
+    complement = np.eye(3) - projector
+    table.impedance_pu[is_mv] = complement @ impedance_pu @ complement + positive_pu * projector
 
 
 class _Selection(NamedTuple):

@@ -62,8 +62,14 @@ class Connections:
                 self._reserve_skipped_cell(root, loads, compute_load_bound_va(len(loads)))
             elif root is not None:
                 self.loads += loads
+        for root in sorted({bus.cell_root for bus in radial.buses} - {-1, *loads_by_root}):
+            self.assumptions.add("no load below it, so no cell", radial.buses[root].branch.name)
         self.loads.sort(key=lambda load: radial.get_bus(load.bus))
         self.home_bus = np.array([radial.get_bus(load.bus) for load in self.loads], np.int32)
+        feeders = {radial.buses[bus].source for bus in self.home_bus}
+        for index, source in enumerate(network.sources):
+            if index not in feeders:
+                self.warnings.add("supplies no home, so left out with its network", source.name)
         self._flag_large_loads()
         self.homes = self._attach_devices(network.devices)
         self._add_shunts(network)

@@ -169,7 +169,7 @@ class _CircuitReader:
         first_phasor = self._get_number("pu") * np.exp(1j * np.radians(self._get_number("angle")))
         impedance_ohm = np.zeros((3, 3), np.complex128)
         admittance_s = self._get_admittance_s()[:count, :count]
-        impedance_ohm[np.ix_(phases, phases)] = np.linalg.inv(admittance_s)
+        impedance_ohm[np.ix_(phases, phases)] = np.linalg.pinv(admittance_s)
         phasors_pu = first_phasor * UNIT_PHASORS[:count]
         part = _SourcePart(element.name, phases, base_voltage_v, phasors_pu, impedance_ohm)
         self._source_parts[element.buses[0]].append(part)
@@ -227,7 +227,7 @@ class _CircuitReader:
         incidence = np.vstack(
             [np.eye(3)[phases], *[-np.eye(3)[phases].sum(axis=0)] * len(neutrals)]
         )
-        conductor_ohm = np.linalg.inv(series_s[np.ix_(conductors, conductors)])
+        conductor_ohm = np.linalg.pinv(series_s[np.ix_(conductors, conductors)])
         for neutral in neutrals:
             self._neutral_buses.update(element.buses)
             ends = zip(element.buses, pairs[neutral], strict=True)

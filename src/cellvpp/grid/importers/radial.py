@@ -115,11 +115,13 @@ class RadialNetwork:
         while first != second:
             first, second = sorted((first, second))
             names.append(self.buses[second].branch.name)
-            buses.append(self.buses[second].name)
+            buses.append(self.buses[second])
             second = self.buses[second].parent
         loop = f"({join_names(names, _MAX_LOOP_NAME_COUNT)})"
         cause = "the network is meshed; open one branch of each loop"
-        self.defects.append(Defect(cause, loop, (*buses, self.buses[first].name)))
+        # Skipping the cells on a loop opens it, even if it also runs through the feeder.
+        affected = [bus for bus in buses if bus.cell_root >= 0] or buses
+        self.defects.append(Defect(cause, loop, tuple(bus.name for bus in affected)))
 
     def _merge_parallel(self, branches: list[Branch]) -> Branch:
         """Return the equivalent branch, rated for the current at which one part is full."""

@@ -108,16 +108,22 @@ def _find_unsupplied_elements(network: Network, radial: RadialNetwork) -> Iterat
 def _find_voltage_level_defects(
     radial: RadialNetwork, nominal_voltage_v: float
 ) -> Iterator[Defect]:
-    has_cells = any(bus.cell_root >= 0 for bus in radial.buses)
+    if radial.buses and all(bus.cell_root < 0 for bus in radial.buses):
+        lowest = min(radial.buses, key=lambda bus: bus.voltage_v)
+        cause = (
+            f"homes need a low-voltage network near --nominal-voltage-v ({nominal_voltage_v:g} V), "
+            f"but the lowest level is {lowest.voltage_v:,.0f} V line to neutral, at bus"
+        )
+        yield Defect(cause, lowest.name, ())
     for index, bus in enumerate(radial.buses):
         if bus.cell_root not in (-1, index) and bus.branch.turns_ratio is not None:
             cause = "a transformer supplied from low voltage is not modelled"
             yield Defect(cause, bus.branch.name, (bus.name,))
-        starts_cell = bus.cell_root == index if has_cells else bus.parent < 0
-        if starts_cell and abs(bus.voltage_v / nominal_voltage_v - 1) > _MAX_NOMINAL_DEVIATION_PU:
+        deviation_pu = abs(bus.voltage_v / nominal_voltage_v - 1)
+        if bus.cell_root == index and deviation_pu > _MAX_NOMINAL_DEVIATION_PU:
             cause = (
                 f"the supply is {bus.voltage_v:,.0f} V line to neutral, far from the nominal "
-                f"{nominal_voltage_v:g} V; for a low-voltage network set --nominal-voltage-v "
+                f"{nominal_voltage_v:g} V; set --nominal-voltage-v "
                 "(planning.nominal_voltage_v in a scenario)"
             )
             yield Defect(cause, bus.branch.name, (bus.name,))

@@ -1,0 +1,82 @@
+import csv
+
+import pytest
+
+from cellvpp.cli.main import main
+from tests.grid.support import EXAMPLE_DIRECTORY, copy_example
+
+
+@pytest.fixture(autouse=True)
+def working_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+def run_envelopes(network, options=""):
+    with pytest.raises(SystemExit) as raised:
+        main(["envelopes", str(network), *options.split()])
+    return raised.value.code
+
+
+def read_rows(path):
+    with path.open(encoding="utf-8") as file:
+        return list(csv.DictReader(file))
+
+
+@pytest.mark.parametrize("policy", ["proportional", "equal", "max-total"])
+def test_limits_lie_between_the_default_and_the_request(tmp_path, capsys, policy):
+    options = f"--output out.csv --export-kw 20 --import-kw 2 --load-kw 1 --policy {policy}"
+    assert run_envelopes(EXAMPLE_DIRECTORY, options) == 0
+
+    rows = read_rows(tmp_path / "out.csv")
+    assert len(rows) == 30
+    for row in rows:
+        assert 0 < float(row["default_export_kw"]) <= float(row["export_limit_kw"]) <= 20
+        assert 0 < float(row["default_import_kw"]) <= float(row["import_limit_kw"]) <= 2
+    assert any("maximum voltage at hill-" in row["binding_constraint"] for row in rows)
+    assert "Wrote out.csv\nNext: cellvpp" in capsys.readouterr().out
+
+
+def test_options_override_the_planning_table(tmp_path, capsys):
+    (tmp_path / "plan.toml").write_text("[planning]\nvoltage_max_pu = 1.08\npower_factor = 0.9")
+    options = "--planning plan.toml --power-factor 1 --source-voltage-pu 0.99 1.01"
+
+    assert run_envelopes(EXAMPLE_DIRECTORY, f"{options} --no-thermal-limits") == 0
+
+    output = capsys.readouterr().out
+    for expected in ("0.94 to 1.08 pu", "limits off", "power factor 1,", "0.9900 to 1.0100 pu"):
+        assert expected in output
+
+
+def test_names_stay_text_in_both_tables(tmp_path):
+    network = copy_example(tmp_path, homes=["=1+1,hill-4,B"])
+
+    assert run_envelopes(network, "--sensitivities matrix.csv") == 0
+
+    assert "'=1+1" in [row["connection_point"] for row in read_rows(tmp_path / "envelopes.csv")]
+    rows = [row for row in read_rows(tmp_path / "matrix.csv") if row["connection_point"] == "'=1+1"]
+    strongest = max(rows, key=lambda row: float(row["voltage_pu_per_kw"]))
+    assert (len(rows), strongest["bus"], strongest["phase"]) == (5 * 3, "hill-4", "B")
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ("--export-kw nan", "export_kw must be from 0"),
+        ("--import-kw -1", "import_kw must be from 0"),
+        ("--power-factor 1.5", "power_factor must be"),
+        ("--source-voltage-pu 1.05 1.0", "source_voltage_pu must be"),
+        ("--source-voltage-pu 1.0 1.08", "overvoltage at bus"),
+        ("--load-kw 30", "unsafe before any dispatch"),
+        ("--planning missing.toml", "cannot read the planning table"),
+        ("--output missing/out.csv", "existing directory"),
+        ("--output network/homes.csv", "would overwrite an input"),
+        ("--sensitivities envelopes.csv", "the other output"),
+    ],
+)
+def test_bad_input_exits_with_2_and_writes_nothing(tmp_path, capsys, options, message):
+    network = copy_example(tmp_path)
+
+    assert run_envelopes(network, options) == 2
+
+    assert message in capsys.readouterr().err
+    assert list(tmp_path.iterdir()) == [network]

@@ -1,0 +1,102 @@
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from benchmarks.ac_corners import check_study, find_extremes
+from benchmarks.ac_optimum import find_widest_box_w
+from benchmarks.ac_solvers import open_solver
+from benchmarks.public_networks import OPENDSS_PATHS, SIMBENCH_CODE, export_network
+from cellvpp.envelopes.study import DEFAULT_PLANNING, study_network
+from cellvpp.errors import InputError
+from tests.grid.support import LIGHT_LOAD, copy_example
+
+
+def get_network_path(name, directory):
+    path = export_network(name, directory)
+    if not path.exists():
+        pytest.skip(f"public data is absent: {path}")
+    return path
+
+
+def add_weak_service(directory, resistance_ohm):
+    return copy_example(
+        directory,
+        buses=["hut,0.415"],
+        branches=[f"service,hill-4,hut,{resistance_ohm},0,100"],
+        homes=["hermit,hut,A"],
+    )
+
+
+@pytest.mark.parametrize("name", [*OPENDSS_PATHS, "cigre-lv", SIMBENCH_CODE])
+def test_worst_corners_of_public_networks_are_safe_in_ac(name, tmp_path):
+    path, solver = get_network_path(name, tmp_path), None
+    for planning in (
+        DEFAULT_PLANNING,
+        replace(DEFAULT_PLANNING, policy="max-total", thermal_limits=False),
+    ):
+        study = study_network(
+            path,
+            export_kw=30,
+            import_kw=30,
+            planning=planning,
+            skip_invalid_cells=name == "csiro-H",
+        )
+        solver = solver or open_solver(path, study.source.names.homes.tolist())
+
+        low_pu, high_pu, loading = check_study(solver, study, max_corner_count=4)
+
+        assert 0.94 <= low_pu < high_pu <= 1.10
+        assert loading <= 1 or not planning.thermal_limits
+        assert sum(each.export_limit_kw + each.import_limit_kw for each in study.envelopes) > 20
+
+
+@pytest.mark.parametrize("name", ["csiro-M", "csiro-V", "melbourne", "cigre-lv"])
+def test_max_total_reaches_90_percent_of_the_tuned_linear_program(name, tmp_path):
+    path = get_network_path(name, tmp_path)
+    planning = replace(LIGHT_LOAD, policy="max-total", thermal_limits=False)
+    study = study_network(path, export_kw=30, import_kw=30, planning=planning)
+    solver = open_solver(path, study.source.names.homes.tolist())
+
+    widest_w = find_widest_box_w(solver, len(study.envelopes), 30_000, planning, 4)
+
+    width_kw = sum(each.export_limit_kw + each.import_limit_kw for each in study.envelopes)
+    assert 1000 * width_kw >= 0.9 * widest_w
+
+
+def test_corner_search_finds_a_violation_that_uniform_corners_miss(tmp_path):
+    path = get_network_path("melbourne", tmp_path)
+    solver = open_solver(path, study_network(path).source.names.homes.tolist())
+    limits_w = np.full(114, 2000.0)
+
+    _, high_pu, _ = find_extremes(solver, limits_w, limits_w, LIGHT_LOAD, max_corner_count=4)
+
+    assert solver.solve(-limits_w + 0j, None, True).voltage_v.max() / 230 < 1.10 < high_pu
+
+
+def test_only_the_default_load_bound_is_reduced(tmp_path):
+    network = add_weak_service(tmp_path, 0.6)
+
+    study = study_network(network)
+
+    assert (study.planning.load_kw, study.planning.load_diversity_kw) == (0.85, 3.6)
+    assert "Limits hold only while n homes draw up to 0.85 n + 3.6 sqrt(n) kW" in study.notes[-1]
+    for options in (
+        {"reduce_load_bound": False},
+        {"planning": replace(DEFAULT_PLANNING, load_kw=1.6)},
+    ):
+        with pytest.raises(InputError, match=r"undervoltage at bus: hut \(0\.\d+ pu\)"):
+            study_network(network, **options)
+
+
+def test_unsafe_cell_is_skipped_without_reducing_the_load_bound_of_the_rest(tmp_path):
+    network = add_weak_service(tmp_path, 15)
+    with pytest.raises(InputError, match=r"(?s)unsafe before any dispatch.*hut.*--skip-invalid"):
+        study_network(network)
+
+    study = study_network(network, skip_invalid_cells=True)
+
+    assert {envelope.bus.partition("-")[0] for envelope in study.envelopes} == {"mill"}
+    assert study.planning == DEFAULT_PLANNING
+    assert any(
+        note.startswith("warning: skipped, undervoltage at bus: hut") for note in study.notes
+    )

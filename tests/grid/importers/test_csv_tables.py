@@ -1,0 +1,29 @@
+import pytest
+
+from tests.grid.support import import_file
+
+TABLES = {
+    "buses": "name,voltage_kv,source_voltage_pu\ngrid,20,1.01\nbusbar,0.42\nlink,0.42\nend,0.42",
+    "branches": """name,from_bus,to_bus,resistance_ohm,reactance_ohm,rating_kva
+        transformer,busbar,grid,0.01,0.04,250
+        switch,busbar,link,0,0
+        thick,link,end,0.1,0.02,100
+        thin,end,link,0.3,0.06,100""",
+    "homes": "name,bus,solar_kw,battery_kw,solar_kwp\nfirst,end,,4\nsecond,end,6.6",
+}
+
+
+def test_balanced_tables_convert_to_per_unit(tmp_path):
+    for name, text in TABLES.items():
+        (tmp_path / f"{name}.csv").write_text(text)
+
+    imported = import_file(tmp_path / "homes.csv")
+
+    lv, homes = imported.source.grid.lv, imported.source.grid.homes
+    ratio = 420 / 3**0.5 / 230
+    assert lv.voltage_ratio == pytest.approx([ratio])
+    assert lv.resistance_pu.ravel() * 3 * 230**2 == pytest.approx([0.01, 0.075])
+    assert lv.rating_va * ratio == pytest.approx([250e3, 100e3 / 0.75])
+    assert (homes.solar_w.tolist(), homes.battery_wh.tolist()) == ([0, 6600], [8000, 0])
+    assert "assumed: no capacity, taken as 2 hours: battery_kw of first" in imported.notes
+    assert "warning: unknown columns of homes.csv are ignored: solar_kwp" in imported.notes

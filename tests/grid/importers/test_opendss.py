@@ -1,0 +1,138 @@
+from pathlib import Path
+
+import pytest
+
+from benchmarks.ac_corners import check_study
+from benchmarks.ac_solvers import open_solver
+from cellvpp.envelopes.study import study_network
+from cellvpp.errors import InputError
+from tests.grid.support import LIGHT_LOAD, assert_matches_power_flow, import_file
+
+FEEDER = """
+set defaultbasefrequency=50
+new circuit.test bus1=source basekv=11 pu=1.01 mvasc3=60 mvasc1=40
+new line.mv bus1=source bus2=mv r1=0.5 x1=0.4 r0=0.8 x0=1.5 length=8 units=km
+new linecode.lv r1=0.3 x1=0.08 r0=1.1 x0=0.2 units=km
+"""
+CELL = """
+new transformer.{0}tx buses=[mv {0}bar] conns=[delta wye] kvs=[11 0.415] kvas=[200 200] xhl=4
+new line.{0}main bus1={0}bar bus2={0}pole linecode=lv length=200 units=m
+new line.{0}drop bus1={0}pole.3.1 bus2={0}house.3.1 phases=2 r1=1 x1=0.1 r0=3 x0=0.3 length=0.03
+new load.{0}one bus1={0}house.3 phases=1 kv=0.24 kw=1
+new load.{0}two bus1={0}pole.2 phases=1 kv=0.24 kw=1
+new load.{0}three bus1={0}pole phases=3 kv=0.415 kw=1
+"""
+FOUR_WIRE = """
+new linecode.four nphases=4 units=km rmatrix=[.35 | .05 .35 | .05 .05 .35 | .05 .05 .05 .5]
+~ xmatrix=[.75 | .6 .75 | .55 .6 .75 | .5 .55 .6 .75]
+disable line.main
+disable line.drop
+new line.four bus1=bar.1.2.3.4 bus2=pole.1.2.3.4 linecode=four length=200 units=m
+edit transformer.tx buses=[mv bar.1.2.3.4]
+new reactor.earth phases=1 bus1=bar.4 bus2=bar.0 r=1 x=0
+edit load.one bus1=pole.3.4
+edit load.two bus1=pole.2.4
+edit load.three bus1=pole.1.2.3.4
+"""
+
+
+def write_circuit(directory, commands=""):
+    path = directory / "my circuit.dss"
+    path.write_text(FEEDER + CELL.format("") + commands)
+    return path
+
+
+@pytest.mark.parametrize(
+    "commands",
+    [
+        "",
+        "edit transformer.tx wdg=1 tap=1.025 wdg=2 tap=1.05",
+        "edit transformer.tx conns=[wye wye]",
+        "edit transformer.tx buses=[bar mv] conns=[wye delta] kvs=[0.415 11]",
+        "new line.twin bus1=pole bus2=bar r1=0.6 x1=0.3 r0=1 x0=0.9 length=0.2",
+        "new line.tie bus1=house.1 bus2=bar.1 phases=1\nopen line.tie 1",
+        FOUR_WIRE,
+    ],
+    ids=["plain", "taps", "wye-wye", "reversed", "parallel", "open tie", "four-wire"],
+)
+def test_model_matches_opendss(tmp_path, commands):
+    assert_matches_power_flow(write_circuit(tmp_path, commands))
+
+
+def test_imbalance_of_neighbouring_cells_stays_within_limits(tmp_path):
+    path = write_circuit(tmp_path, "".join(map(CELL.format, "abcdefgh")) + "line.mv.length=40")
+    study = study_network(path, export_kw=30, import_kw=30, planning=LIGHT_LOAD)
+
+    low_pu, high_pu, _ = check_study(open_solver(path, study.source.names.homes.tolist()), study)
+
+    assert 0.94 <= low_pu < 0.97
+    assert 1.08 < high_pu <= 1.10
+
+
+def test_source_grounding_has_no_effect_behind_a_delta_winding(tmp_path):
+    grounded, ungrounded = (
+        import_file(write_circuit(tmp_path, f"vsource.source.mvasc1={mva}")).source.grid
+        for mva in (40, 0.1)
+    )
+    for level in ("mv", "lv"):
+        expected_pu = getattr(grounded, level).reactance_pu
+        assert getattr(ungrounded, level).reactance_pu == pytest.approx(expected_pu)
+
+
+def test_devices_and_library_defaults_are_reported(tmp_path):
+    commands = """
+        new pvsystem.roof bus1=house.3 phases=1 kv=0.24 kva=5 pmpp=6.6
+        new storage.wall bus1=pole.2 phases=1 kv=0.24 kwrated=5 kwhrated=13.5
+        new generator.mill bus1=pole kv=0.415 kw=12
+        new load.gone bus1=pole enabled=no
+    """
+    imported = import_file(write_circuit(tmp_path, commands))
+
+    homes = imported.source.grid.homes
+    assert imported.source.names.homes.tolist() == ["two", "three", "one"]
+    assert (homes.solar_w.tolist(), homes.battery_wh.tolist()) == (
+        [0, 12_000, 5000],
+        [13_500, 0, 0],
+    )
+    assert (
+        "assumed: rating 400 A, the OpenDSS default: Line.mv, Line.main, Line.drop"
+        in imported.notes
+    )
+    assert "assumed: disabled, so left out: Load.gone" in imported.notes
+
+
+def test_report_commands_leave_no_file_and_keep_the_working_directory(tmp_path, monkeypatch):
+    path = write_circuit(tmp_path, "solve\nshow voltages\nexport currents\nplot profile")
+    (working_directory := tmp_path / "work").mkdir()
+    monkeypatch.chdir(working_directory)
+
+    import_file(path)
+
+    assert Path.cwd() == working_directory
+    assert set(tmp_path.rglob("*")) == {path, working_directory}
+
+
+@pytest.mark.parametrize(
+    ("commands", "message"),
+    [
+        ("new regcontrol.avr transformer=tx", "regulator is not modelled: RegControl.avr"),
+        ("new isource.extra bus1=pole amps=5", "not modelled: Isource.extra"),
+        ("new load.far bus1=nowhere", r"no supply: far \(bus nowhere\)"),
+        ("edit load.one bus1=house.2", "no supply on a connected phase: one"),
+        ("edit load.two bus1=pole.1.2", "not phase to neutral is not modelled: Load.two"),
+        ("edit line.drop bus2=house.1.3", "changes phase numbers.*Line.drop"),
+        ("edit transformer.tx conns=[delta delta]", "other than delta-wye.*Transformer.tx"),
+        ("open line.main 1 2", "some phases open is not modelled: Line.main"),
+        (
+            "new transformer.swer phases=1 buses=[mv.1 hut.1] kvs=[6.35 0.24]",
+            "other than three-phase.*Transformer.swer",
+        ),
+        (
+            FOUR_WIRE + "new reactor.rod phases=1 bus1=pole.4 bus2=pole.0 r=10 x=0",
+            "ground return.*Reactor.rod",
+        ),
+    ],
+)
+def test_unsupported_element_is_named(tmp_path, commands, message):
+    with pytest.raises(InputError, match=message):
+        import_file(write_circuit(tmp_path, commands))

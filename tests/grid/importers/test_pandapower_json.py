@@ -1,0 +1,105 @@
+import math
+
+import pandapower as pp
+import pytest
+from pandapower.control import DiscreteTapControl
+
+from cellvpp.errors import InputError
+from cellvpp.grid.model import FIXED_GENERATION_VAR, FIXED_GENERATION_W, FIXED_LOAD_W
+from tests.grid.support import assert_matches_power_flow, import_file
+
+SOURCE, MV, BUSBAR, PILLAR, END = range(5)
+CABLE = "NAYY 4x120 SE"
+
+
+@pytest.fixture
+def net():
+    net = pp.create_empty_network()
+    pp.create_buses(net, 5, [20, 20, 0.4, 0.4, 0.4])
+    pp.create_ext_grid(net, SOURCE, 1.02, s_sc_max_mva=50, rx_max=0.1, x0x_max=1, r0x0_max=0.1)
+    pp.create_line(net, SOURCE, MV, 6, "48-AL1/8-ST1A 20.0")
+    pp.create_transformer(net, MV, BUSBAR, "0.25 MVA 20/0.4 kV")
+    pp.create_switch(net, BUSBAR, PILLAR, "b")
+    pp.create_line(net, PILLAR, END, 0.3, CABLE, name="street")
+    pp.create_loads(net, [PILLAR, END], 0.002)
+    return net
+
+
+def save(net, directory):
+    pp.to_json(net, str(directory / "net.json"))
+    return directory / "net.json"
+
+
+@pytest.mark.parametrize(
+    "transformer",
+    [
+        {},
+        {"tap_pos": -1},
+        {"tap_pos": 2, "tap_side": "lv"},
+        {"tap_pos": 2, "tap_changer_type": None},
+        {"parallel": 2, "vn_lv_kv": 0.42},
+    ],
+    ids=str,
+)
+def test_balanced_model_matches_pandapower(net, tmp_path, transformer):
+    net.trafo = net.trafo.assign(**transformer)
+    pp.create_line(net, END, BUSBAR, 0.5, CABLE, parallel=2)
+    pp.create_switch(net, END, pp.create_line(net, BUSBAR, END, 0.1, CABLE), "l", closed=False)
+    pp.create_line(net, BUSBAR, END, 0.1, CABLE, in_service=False)
+    assert_matches_power_flow(save(net, tmp_path))
+
+
+def test_unbalanced_model_matches_pandapower(net, tmp_path):
+    net.load = net.load.iloc[:0]
+    pp.create_asymmetric_load(net, END, p_b_mw=0.001)
+    pp.create_asymmetric_load(net, PILLAR, p_c_mw=0.001)
+    net.line = net.line.assign(r0_ohm_per_km=0.9, x0_ohm_per_km=0.3, c0_nf_per_km=0.0)
+    net.trafo = net.trafo.assign(
+        vector_group="Dyn",
+        vk0_percent=5.0,
+        vkr0_percent=1.2,
+        mag0_percent=100.0,
+        mag0_rx=0.0,
+        si0_hv_partial=0.9,
+    )
+    assert_matches_power_flow(save(net, tmp_path))
+
+
+def test_medium_voltage_elements_become_fixed_power(net, tmp_path):
+    pp.create_load(net, MV, 0.5, scaling=0.8, name="factory")
+    pp.create_sgen(net, MV, 0.3, sn_mva=1.0, name="wind")
+
+    imported = import_file(save(net, tmp_path))
+
+    fixed_power = imported.source.grid.mv.fixed_power.sum(axis=(1, 2))
+    assert fixed_power[[FIXED_LOAD_W, FIXED_GENERATION_W]] == pytest.approx([0.4e6, 1e6])
+    capacitance_f = 6 * net.line.c_nf_per_km[0] * 1e-9
+    assert fixed_power[FIXED_GENERATION_VAR] == pytest.approx(
+        100 * math.pi * capacitance_f * 20e3**2
+    )
+    assert imported.notes[-1].endswith("factory, wind")
+
+
+@pytest.mark.parametrize("reserve", [False, True])
+def test_large_load_is_flagged_and_reserved_on_request(net, tmp_path, reserve):
+    net.load.loc[0, ["name", "p_mw"]] = "school", 0.06
+    net.trafo["pfe_kw"] = 0.0
+    pp.create_sgen(net, PILLAR, 0.05)
+
+    imported = import_file(save(net, tmp_path), reserve_large_loads=reserve)
+
+    grid = imported.source.grid
+    assert imported.source.names.homes.tolist() == ["school", "load 1"]
+    assert (imported.is_too_large, grid.homes.solar_w.tolist()) == ([True, False], [32_000, 0])
+    reserved_w = grid.lv.fixed_power.sum(axis=(1, 2))[[FIXED_LOAD_W, FIXED_GENERATION_W]]
+    assert reserved_w == pytest.approx([60_000 * reserve, 18_000 * reserve])
+
+
+def test_unsupported_elements_are_named(net, tmp_path):
+    pp.create_gen(net, MV, 1.0, name="turbine")
+    pp.create_ward(net, MV, 1, 0, 0, 0, name="equivalent")
+    DiscreteTapControl(net, 0, 0.99, 1.01)
+    net.line.loc[1, "r_ohm_per_km"] = math.nan
+
+    with pytest.raises(InputError, match=r"(?s)turbine.*equivalent.*DiscreteTapControl.*street"):
+        import_file(save(net, tmp_path))
