@@ -40,12 +40,16 @@ class Bounds(NamedTuple):
 
 
 CONFIGURATIONS = {
-    "three": Bounds(3, 3, 3, 1),
-    "three-unsynced": Bounds(3, 2, 2, 1, proposal_count=1, defers_sync=True),
-    "three-first-boot": Bounds(3, 3, 2, 1, is_formed=False),
-    "three-moving": Bounds(3, 2, 2, 1, moves_replica=True),
-    "five-minority": Bounds(5, 1, 2, 2, proposal_count=1),
-    "five-majority": Bounds(5, 1, 3, 2, proposal_count=1),
+    "three-restarts": Bounds(3, 1, 3, 1),
+    "three-campaigns": Bounds(3, 2, 2, 1),
+    "three-all": Bounds(3, 2, 3, 1, proposal_count=1, restarts_first=True),
+    "three-unsynced": Bounds(3, 1, 1, 1, proposal_count=1, defers_sync=True),
+    "three-first-boot": Bounds(3, 2, 1, 1, is_formed=False),
+    "three-moving": Bounds(3, 1, 1, 1, moves_replica=True),
+    "five-one": Bounds(5, 1, 1, 1),
+    "five-minority": Bounds(5, 1, 2, 2, restarts_first=True),
+    "five-majority": Bounds(5, 1, 3, 2, restarts_first=True),
+    "five-all": Bounds(5, 1, 5, 2, restarts_first=True),
 }
 
 
