@@ -61,7 +61,7 @@ pass through the ordinary code.
 
 The first version took 18.6 ns per device to the first acknowledgement, most of it in drawing. A
 vectorised pass now settles the 96% of first attempts that succeed, and the scalar loop handles the
-rest: 7.8 ns (one run each).
+rest. Together with a branch-free merge of the answers, that gave 7.8 ns (one run each).
 
 ## Not done
 
