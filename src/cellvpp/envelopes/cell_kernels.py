@@ -170,6 +170,7 @@ def trace_curves(
             for claim in problem.claims:
                 column = claim.direction * HALF_SIZE + claim.tier * POINT_COUNT + point
                 curve[column] += claim.power_w
+                claim.weight = method.priorities[claim.tier]
 
 
 @inner_kernel

@@ -19,12 +19,12 @@ from cellvpp.envelopes.grants import GRANT_ROW_COUNT, Demand
 from cellvpp.envelopes.planning import Planning, Policy
 from cellvpp.envelopes.problem import Method
 
-_FAIR_PRIORITIES: Final = (12.0, 1.0, 1 / 12)
+_FAIR_PRIORITIES: Final = (8.0, 1.0, 1 / 8)
 _TOTAL_PRIORITIES: Final = (2.0, 1.0, 0.2)
 _CELL_METHODS: Final[dict[Policy, Method]] = {
     "proportional": Method(_FAIR_PRIORITIES, 1, 0.08, 0.3),
     "equal": Method(_FAIR_PRIORITIES, 1, 0.08, 0.3, equalize=True),
-    "max-total": Method(_TOTAL_PRIORITIES, 30, 0.005, 0.02, maximize=True),
+    "max-total": Method(_TOTAL_PRIORITIES, 50, 0.005, 0.02, maximize=True),
 }
 _FEEDER_METHODS: Final[dict[Policy, Method]] = {
     "proportional": Method(_FAIR_PRIORITIES, 16, 0.01),

@@ -48,6 +48,7 @@ CONSTRAINT: Final = np.dtype(
         ("surcharge", np.float64),  # a price that applies even if the constraint is slack
         ("error", np.float64),  # (used - available) / (used + available) at the last iteration
         ("gain", np.float64),
+        ("offset_share", np.float64),  # falls with each overshoot
         ("step", np.float64),  # about half the last change of the log price
         ("kind", np.int64),
         ("direction", np.int64),

@@ -27,9 +27,11 @@ _MAX_GAIN: Final = 2.0
 _MOMENTUM: Final = 0.25
 _MAX_STEP: Final = 0.75
 _UNDAMPED_COUNT: Final = 4
-_MAX_REPAIR_FACTOR: Final = 8.0
-_MAX_REPAIR_COUNT: Final = 30
-_REWEIGHT_RATE: Final = 0.2
+_SMALL_CLAIM_COUNT: Final = 100
+_MAX_REPAIR_FACTOR: Final = 1.5
+_PRICE_REPAIR_COUNT: Final = 3
+_MAX_REPAIR_COUNT: Final = 16  # by then, every claim has shrunk to zero
+_REWEIGHT_RATE: Final = 0.3
 
 
 @inline_kernel
@@ -56,7 +58,7 @@ def start_prices(problem: Problem) -> None:
         constraint.base, constraint.usage = constraint.usage, constraint.base
         constraint.scale = 1.0 / get_available(constraint)
         constraint.price = constraint.error = constraint.step = 0.0
-        constraint.gain = _MAX_GAIN
+        constraint.gain, constraint.offset_share = _MAX_GAIN, 1.0
     weight = import_weight = need_weight = import_need_weight = 0.0
     for claim in claims:
         is_need = claim.tier == NEED
@@ -101,30 +103,38 @@ def adjust_prices(problem: Problem, method: Method, iteration: int) -> float:
     evaluate_claims(problem.tree, problem.claims)
     measure_usage(problem)
     offsets = _compute_offsets(problem)
+    # Large losses make prices depend on the powers, which then oscillate unless they are damped.
+    damping = 10.0 / max(iteration - method.min_iteration_count, 10)
     violation, unused_spend, total_spend = 0.0, 0.0, 1e-30
     for constraint in problem.constraints:
         ratio = _get_ratio(constraint)
         spend = constraint.price * get_available(constraint) * offsets[1 - constraint.direction]
         violation = get_larger(violation, ratio - 1.0)
-        unused_spend += spend * get_larger(1.0 - ratio, 0.0)
+        unused_spend += spend * get_larger(1.0 - ratio, 0.5 * abs(constraint.step))
         total_spend += spend
-        _scale_price(constraint, _compute_price_factor(constraint, ratio), offsets)
+        _scale_price(constraint, _compute_price_factor(constraint, ratio, damping), offsets)
+    error = get_larger(violation, unused_spend / total_spend)
     if method.maximize and iteration < method.min_iteration_count:
-        _reweight_claims(problem.claims, method)
-    # Large losses make prices depend on the powers, which then oscillate unless they are damped.
-    respond_to_prices(problem, method.equalize, 1.0 if iteration < _UNDAMPED_COUNT else 0.5)
+        _reweight_claims(problem.claims, method, _REWEIGHT_RATE / (1.0 + (3.0 * error) ** 2))
+    respond_to_prices(
+        problem, method.equalize, 1.0 if iteration < _UNDAMPED_COUNT else 0.5 * damping
+    )
     if iteration + 1 < method.min_iteration_count:
         return math.inf
-    return get_larger(violation, unused_spend / total_spend)
+    # Errors do not average out over a few claims, and iterations on them cost little.
+    error_scale = get_larger(_SMALL_CLAIM_COUNT / (len(problem.claims) + 10), 1.0)
+    return error_scale * error
 
 
 @inline_kernel
-def _compute_price_factor(constraint: Record, ratio: float) -> float:
+def _compute_price_factor(constraint: Record, ratio: float, damping: float) -> float:
     """After an overshoot, lower the gain to the one that would have hit the capacity."""
     error = (ratio - 1.0) / (ratio + 1.0)
-    gain = get_smaller(1.1 * constraint.gain, _MAX_GAIN)
+    gain = get_smaller(1.1 * constraint.gain, damping * _MAX_GAIN)
     if error * constraint.error < 0.0:
-        gain *= get_larger(constraint.error / (constraint.error - error), 0.5)
+        reduction = get_larger(constraint.error / (constraint.error - error), 0.5)
+        gain *= reduction
+        constraint.offset_share *= reduction**2
     step = get_smaller(
         get_larger(gain * error + _MOMENTUM * constraint.step, -_MAX_STEP), _MAX_STEP
     )
@@ -147,12 +157,12 @@ def _compute_offsets(problem: Problem) -> tuple[float, float]:
 @inline_kernel
 def _scale_price(constraint: Record, factor: float, offsets: tuple[float, float]) -> None:
     """Scale the price plus an offset, so that it can reach zero and can grow back from there."""
-    offset = offsets[constraint.direction] * constraint.scale
+    offset = offsets[constraint.direction] * constraint.offset_share * constraint.scale
     constraint.price = get_larger((constraint.price + offset) * factor - offset, 0.0)
 
 
 @inline_kernel
-def _reweight_claims(claims: RecordArray, method: Method) -> None:
+def _reweight_claims(claims: RecordArray, method: Method, rate: float) -> None:
     """Move the weights toward priority * power, keeping their sum: a proximal step of the LP."""
     total_weight, total_value = 0.0, 1e-30
     for claim in claims:
@@ -161,38 +171,52 @@ def _reweight_claims(claims: RecordArray, method: Method) -> None:
     scale = total_weight / total_value
     for claim in claims:
         target = scale * method.priorities[claim.tier] * claim.power_w
-        claim.weight += _REWEIGHT_RATE * (target - claim.weight)
+        claim.weight += rate * (target - claim.weight)
 
 
 @inner_kernel
 def repair_claims(problem: Problem, method: Method) -> None:
-    """Round the claims down to whole watts, and raise prices ever faster until they fit.
+    """Round the claims down to whole watts, and reduce them until they fit.
 
-    Unlike scaling, this leaves the claims that are far from a violated constraint at their span.
+    Higher prices come first, because they leave claims that are far from a violation at their span.
     """
-    for constraint in problem.constraints:
-        constraint.gain = 4.0
     for attempt in range(_MAX_REPAIR_COUNT):
         if _check_claims(problem):
             if attempt:
                 _recover_overshoot(problem)
             return
-        offsets = _compute_offsets(problem)
         for constraint in problem.constraints:
             constraint.previous_usage = constraint.usage
-            if _is_violated(constraint):
-                factor = 1.0 + constraint.gain * (_get_ratio(constraint) - 0.995)
-                _scale_price(constraint, get_smaller(factor, _MAX_REPAIR_FACTOR), offsets)
-                constraint.gain *= 3.0
         for claim in problem.claims:
             claim.previous_w = claim.power_w
-        respond_to_prices(problem, method.equalize, 1.0)
-        for claim in problem.claims:
-            claim.power_w = get_smaller(claim.power_w, claim.previous_w)
+        if attempt < _PRICE_REPAIR_COUNT:
+            _raise_prices(problem, method, 4.0 * 3.0**attempt)
+        else:
+            _shrink_claims(problem, 0.005 * 2.0 ** (attempt - _PRICE_REPAIR_COUNT))
+
+
+@inline_kernel
+def _raise_prices(problem: Problem, method: Method, gain: float) -> None:
+    offsets = _compute_offsets(problem)
+    for constraint in problem.constraints:
+        if _is_violated(constraint):
+            factor = 1.0 + gain * (_get_ratio(constraint) - 0.995)
+            _scale_price(constraint, get_smaller(factor, _MAX_REPAIR_FACTOR), offsets)
+    respond_to_prices(problem, method.equalize, 1.0)
     for claim in problem.claims:
-        claim.power_w = 0.0
-    _check_claims(problem)
-    _recover_overshoot(problem)
+        floor_w = claim.previous_w / _MAX_REPAIR_FACTOR
+        claim.power_w = get_smaller(get_larger(claim.power_w, floor_w), claim.previous_w)
+
+
+@inline_kernel
+def _shrink_claims(problem: Problem, fraction: float) -> None:
+    """Shrink the violated directions, and both if that has failed: they can be coupled."""
+    direction_mask = 3 if fraction > 0.03 else 0
+    for constraint in problem.constraints:
+        direction_mask |= _is_violated(constraint) << constraint.direction
+    for claim in problem.claims:
+        if direction_mask >> claim.direction & 1:
+            claim.power_w *= get_larger(1.0 - fraction, 0.0)
 
 
 @inline_kernel
