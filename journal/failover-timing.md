@@ -36,6 +36,9 @@ One run: Ruvela, 3 nodes, machine load about 20. The dispatcher's node was froze
 and the full report took 447 ms. Killed, it took 289 ms, so there the election is a small part. The 64
 groups of the other two nodes stayed in term 1.
 
+One more: all of Ruvela pinned to 2 cores for 140 s with a cloud edge, machine load about 25. All 97
+groups stayed in term 1. The 30-minute run is still to be done.
+
 ## A bug
 
 Peers that share no group get every tenth heartbeat. When a group moved away, the sender slowed down

@@ -41,6 +41,10 @@ file, and the audit reads logs with the same code.
 | a snapshot every N entries | the cost ignores the snapshot's size, and an idle group pins old segments; not built |
 | chunks in the log, all groups, after entries of 4 times their size | chosen: at most 25% more bytes, and one chunk of 256 KiB per tick |
 
+One Ruvela run of 140 s with a cloud edge: each node wrote about 41 MB of frames, or 280 KB/s, with
+the first lease rounds and one checkpoint pass of 6.9 MB. The last minute had no pass and wrote
+183 KB/s. The first pass after a start comes early, at 16 MiB, because the size is not yet known.
+
 Memory is compacted separately, to 64 entries or 256 KiB a group, because a leader can take a fresh
 snapshot for a lagging follower.
 
