@@ -3,13 +3,13 @@
 import numpy as np
 
 from cellvpp.arrays import EXPORT, IMPORT, Float64Array, Int32Array
-from cellvpp.envelopes.calibration import calibrate_unbalance
+from cellvpp.envelopes.calibration import Calibration
 from cellvpp.envelopes.cell_kernels import CellArrays
 from cellvpp.envelopes.cell_losses import bound_cell_losses
 from cellvpp.envelopes.defaults import compute_defaults
 from cellvpp.envelopes.feeder_kernels import FeederArrays
-from cellvpp.envelopes.grants import GRANT_ROW_COUNT
-from cellvpp.envelopes.hierarchy import CellModel, FeederModel
+from cellvpp.envelopes.grants import BAND, BAND_UNIT_PU, GRANT_ROW_COUNT, Demand
+from cellvpp.envelopes.hierarchy import CellModel, FeederModel, allocate_hierarchy
 from cellvpp.envelopes.network import PHASE_SHARE, Network, build_network, get_connection_buses
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.problem import create_scratch
@@ -19,7 +19,30 @@ from cellvpp.grid.model import FIXED_LOAD_VAR, FIXED_LOAD_W, FIXED_ROW_COUNT, Gr
 
 def build_models(grid: Grid, planning: Planning) -> tuple[FeederModel, CellModel]:
     """Build both models. Raise `UnsafeNetworkError` if `grid` is unsafe with no device power."""
-    arrays = assemble_arrays(grid, planning)
+    return _create_models(grid, planning, assemble_arrays(grid, planning))
+
+
+def build_study_models(
+    grid: Grid, planning: Planning, demand: Demand
+) -> tuple[FeederModel, CellModel]:
+    """Like `build_models`, but safe only for what `allocate_hierarchy` gives for `demand`.
+
+    Three-phase margins that are fitted to one box are smaller than those that cover every demand.
+    They are kept only if the final limits pass the AC corner search.
+    """
+    models = _create_models(grid, planning, assemble_arrays(grid, planning, is_demand_fixed=True))
+    if grid.lv.resistance_pu.shape[1] == 1:
+        return models
+    limits_w, grants = allocate_hierarchy(*models, demand)
+    terminal_pu = abs(grants[BAND:]) * BAND_UNIT_PU
+    calibration = Calibration(grid.lv, planning, models[1].arrays, terminal_pu, demand.request_w)
+    is_safe = all(calibration.check_box(cell, limits_w) for cell in range(grid.cell_count))
+    return models if is_safe else build_models(grid, planning)
+
+
+def _create_models(
+    grid: Grid, planning: Planning, arrays: tuple[FeederArrays, CellArrays]
+) -> tuple[FeederModel, CellModel]:
     defaults_w = compute_defaults(planning, *arrays, compute_installed_w(grid.homes))
     feeder_arrays, cell_arrays = _reserve_defaults(grid, planning, *arrays, defaults_w)
     return FeederModel(feeder_arrays, planning), CellModel(cell_arrays, planning)
@@ -53,8 +76,10 @@ def compute_installed_w(homes: Homes) -> Int32Array:
     return homes.battery_w + np.stack([homes.solar_w, homes.ev_charger_w])
 
 
-def assemble_arrays(grid: Grid, planning: Planning) -> tuple[FeederArrays, CellArrays]:
-    """Build the arrays of both models with every default at zero, or raise `UnsafeNetworkError`."""
+def assemble_arrays(
+    grid: Grid, planning: Planning, is_demand_fixed: bool = False
+) -> tuple[FeederArrays, CellArrays]:
+    """Build the arrays of both models with no defaults, or raise `UnsafeNetworkError`."""
     source_pu = _get_source_band_pu(grid, planning) * grid.mv.voltage_ratio
     terminal_pu = np.repeat(source_pu, np.diff(grid.mv.connection_start), axis=1)
     ratio = grid.lv.voltage_ratio.astype(np.float64)
@@ -63,9 +88,10 @@ def assemble_arrays(grid: Grid, planning: Planning) -> tuple[FeederArrays, CellA
     limits_w = np.zeros((2, grid.home_count), np.int32)
     cell_arrays = CellArrays(lv, *create_scratch(lv), ratio**2, limits_w, grants, grants[:2])
     if grid.lv.resistance_pu.shape[1] > 1:
-        calibrate_unbalance(
-            grid.lv, planning, cell_arrays, terminal_pu, compute_installed_w(grid.homes)
-        )
+        installed_w = compute_installed_w(grid.homes)
+        calibration = Calibration(grid.lv, planning, cell_arrays, terminal_pu, installed_w)
+        for cell in range(grid.cell_count):
+            calibration.fit_margin(cell, is_demand_fixed)
     mv = _build_mv_network(grid, planning, lv, source_pu, terminal_pu * ratio)
     feeder_arrays = FeederArrays(
         mv,

@@ -26,26 +26,13 @@ _INITIAL_FACTOR: Final = 0.25
 _SAFETY_FACTOR: Final = 1.2  # over the highest factor that any box needs
 _MIN_SAFETY_FACTOR: Final = 1.1
 _MAX_ROUND_COUNT: Final = 30
-_CORNERS_PER_PHASE: Final = 2
+_FITTED_CORNER_COUNT: Final = 2  # per phase and direction
+_CHECKED_CORNER_COUNT: Final = 40
 
 
-def calibrate_unbalance(
-    forest: Forest,
-    planning: Planning,
-    arrays: CellArrays,
-    terminal_pu: Float64Array,
-    installed_w: Int32Array,
-) -> None:
-    """Set `arrays.network.unbalance_margin`, and lower any rating that a corner exceeds.
+class Calibration:
+    """`terminal_pu`, of shape (2, cells), is the highest and lowest voltage to calibrate at."""
 
-    `terminal_pu`, of shape (2, cells), is each cell's voltage band with no flow on its feeder.
-    """
-    calibration = _Calibration(forest, planning, arrays, terminal_pu, installed_w)
-    for cell in range(terminal_pu.shape[1]):
-        calibration.fit_margin(cell)
-
-
-class _Calibration:
     def __init__(
         self,
         forest: Forest,
@@ -66,17 +53,36 @@ class _Calibration:
         self._grants = np.full_like(arrays.default_grants, np.iinfo(np.int32).max)
         self._grants[BAND:] = terminal_pu * [[-1], [1]] / BAND_UNIT_PU
 
-    def fit_margin(self, cell: int) -> None:
-        """Iterate, because the boxes depend on the margin. After one round it can only grow."""
+    def check_box(self, cell: int, limits_w: Int32Array) -> bool:
+        """Return whether the AC corners of `limits_w` keep every limit."""
+        search = CornerSearch(self._forest, cell, self._planning)
+        _, current_va, deviation = self._measure_box(search, cell, limits_w, _CHECKED_CORNER_COUNT)
+        highest, lowest = self._no_load_pu[:, cell] ** 2 + deviation * [1, -1]
+        is_safe = self._network.min_squared_pu <= lowest and highest <= self._network.max_squared_pu
+        return bool(is_safe and self._compute_loading(cell, current_va).max() <= 1)
+
+    def _compute_loading(self, cell: int, current_va: Float64Array) -> Float64Array:
+        rating_va = self._forest.rating_va[slice(*self._forest.bus_start[cell : cell + 2])]
+        return current_va / rating_va * self._planning.thermal_limits
+
+    def fit_margin(self, cell: int, is_demand_fixed: bool) -> None:
+        """Set the cell's `unbalance_margin`, and lower any rating that a corner exceeds.
+
+        The boxes depend on the margin, so this iterates. After one round the margin only grows.
+        """
         search = CornerSearch(self._forest, cell, self._planning)
         margin = self._network.unbalance_margin[cell]
         buses = slice(*self._network.bus_start[cell : cell + 2])
         margin[:] = _INITIAL_FACTOR
         for round_index in range(_MAX_ROUND_COUNT):
-            results = [self._measure_box(search, cell, box) for box in self._allocate_boxes(cell)]
-            required, current_va = (np.max(values, axis=0) for values in zip(*results, strict=True))
-            rating_va = self._forest.rating_va[buses] if self._planning.thermal_limits else np.inf
-            loading = current_va / rating_va
+            results = [
+                self._measure_box(search, cell, box, _FITTED_CORNER_COUNT)
+                for box in self._allocate_boxes(cell, is_demand_fixed)
+            ]
+            required, current_va, _ = (
+                np.max(values, axis=0) for values in zip(*results, strict=True)
+            )
+            loading = self._compute_loading(cell, current_va)
             if (
                 round_index
                 and (_MIN_SAFETY_FACTOR * required <= margin).all()
@@ -95,7 +101,7 @@ class _Calibration:
             "check its impedances and the planning bounds"
         )
 
-    def _allocate_boxes(self, cell: int) -> Iterator[Int32Array]:
+    def _allocate_boxes(self, cell: int, is_demand_fixed: bool) -> Iterator[Int32Array]:
         """Yield limits for full requests under each policy, then for one-sided requests."""
         homes = slice(*self._network.connection_start[cell : cell + 2])
         phases = self._forest.connection_phases[homes]
@@ -105,6 +111,8 @@ class _Calibration:
         for mask in range(1, 7):
             exports = phases & mask > 0
             shapes.append(("proportional", np.stack([exports, ~exports]).astype(np.float64)))
+        if is_demand_fixed:
+            shapes = [(self._planning.policy, np.ones((2, 1)))]
         demand = Demand(self._request_w, self._request_w)
         for policy, shape in shapes:
             self._request_w[:, homes] = self._installed_w[:, homes] * shape
@@ -113,24 +121,25 @@ class _Calibration:
             yield self._limits_w
 
     def _measure_box(
-        self, search: CornerSearch, cell: int, limits_w: Int32Array
-    ) -> tuple[Float64Array, Float64Array]:
-        """Return the factors that the most loaded buses need, and each branch's highest current."""
+        self, search: CornerSearch, cell: int, limits_w: Int32Array, corner_count: int
+    ) -> tuple[Float64Array, Float64Array, Float64Array]:
+        """Return the required factors, each branch's highest current, and the worst deviations."""
         network, no_load_pu = self._network, self._no_load_pu[:, cell]
         box_w = limits_w[:, slice(*network.connection_start[cell : cell + 2])]
         is_leaf = network.branches["is_leaf"][slice(*network.bus_start[cell : cell + 2])]
         deviation = compute_extremes(network, cell, limits_w, no_load_pu).deviation
-        required, max_current_va = np.zeros(2), np.zeros(len(is_leaf))
+        required, worst, max_current_va = np.zeros(2), np.zeros(2), np.zeros(len(is_leaf))
         squared_excursion = deviation[EXCURSION] ** 2
         for direction, phase in np.ndindex(2, 3):
             bound = (
                 deviation[direction] - network.unbalance_margin[cell, direction] * squared_excursion
             )
-            for bus in np.argsort(-deviation[direction, :, phase] * is_leaf)[:_CORNERS_PER_PHASE]:
+            for bus in np.argsort(-deviation[direction, :, phase] * is_leaf)[:corner_count]:
                 actual, current_va = search.find_worst_corner(
                     box_w, no_load_pu[direction], direction, bus, phase
                 )
                 factor = (actual - bound[bus, phase]) / (squared_excursion[bus, phase] + 1e-6)
                 required[direction] = max(required[direction], factor)
+                worst[direction] = max(worst[direction], actual)
                 max_current_va = np.maximum(max_current_va, current_va)
-        return required, max_current_va
+        return required, max_current_va, worst
