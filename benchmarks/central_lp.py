@@ -100,19 +100,18 @@ class JoinedTree:
         self._cells = range(*mv.connection_start[feeder : feeder + 2])
         self.homes = slice(*lv.connection_start[[self._cells.start, self._cells.stop]])
         buses = slice(*mv.bus_start[feeder : feeder + 2])
-        parents, resistances_pu, home_buses = (
-            [mv.parent[buses]],
-            [mv.resistance_pu[buses, 0, 0]],
-            [],
-        )
+        trees, home_buses = [list_branches(mv, buses, mv.parent[buses], 1.0)], []
         for cell in self._cells:
-            buses, root = slice(*lv.bus_start[cell : cell + 2]), sum(map(len, parents))
-            parents.append(np.append(mv.connection_bus[cell], root + lv.parent[buses][1:]))
-            resistances_pu.append(lv.resistance_pu[buses, 0, 0] / self._lv.squared_ratio[cell])
+            buses, root = slice(*lv.bus_start[cell : cell + 2]), sum(len(tree[0]) for tree in trees)
+            parent = np.append(mv.connection_bus[cell], root + lv.parent[buses][1:])
+            trees.append(list_branches(lv, buses, parent, lv.voltage_ratio[cell]))
             home_buses.append(
                 root + lv.connection_bus[slice(*lv.connection_start[cell : cell + 2])]
             )
-        self.program = TreeProgram(*map(np.concatenate, (parents, resistances_pu, home_buses)))
+        columns = map(np.concatenate, zip(*trees, strict=True))
+        self.parent, self.impedance_pu, self.rating_va, self.voltage_ratio = columns
+        self.home_bus = np.concatenate(home_buses)
+        self.program = TreeProgram(self.parent, self.impedance_pu.real, self.home_bus)
 
     def measure_capacities(self, limits_w):
         """Return, per direction, the linear flows and deviations at which the limits bind."""
@@ -135,6 +134,13 @@ class JoinedTree:
             terminal_pu = mv_extremes.voltage_pu[:, mv.connection_bus[cell], 0]
             extremes = compute_extremes(lv, cell, all_limits_w, terminal_pu * squared_ratio**0.5)
             yield compute_slack(lv, cell, extremes, squared_ratio)
+
+
+def list_branches(forest, buses, parent, ratio):
+    impedance_pu = (
+        forest.resistance_pu[buses, 0, 0] + 1j * forest.reactance_pu[buses, 0, 0]
+    ) / ratio**2
+    return parent, impedance_pu, forest.rating_va[buses], np.full(len(parent), ratio)
 
 
 def compute_slack(network, index, extremes, squared_ratio):

@@ -1,0 +1,25 @@
+import math
+
+import pytest
+
+from cellvpp.envelopes.planning import Planning
+from cellvpp.errors import InputError
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        ("load_kw", -1.0),
+        ("power_factor", math.nan),
+        ("policy", "fastest"),
+        ("source_voltage_pu", (1.02, 0.98)),
+    ],
+)
+def test_invalid_value_is_refused_by_name(name, value):
+    with pytest.raises(InputError, match=name):
+        Planning(**{name: value})
+
+
+def test_load_bound_per_home_falls_with_the_home_count():
+    planning = Planning(load_kw=1.0, load_diversity_kw=4.0)
+    assert planning.compute_load_bound_w([0, 1, 100]).tolist() == [0, 5000, 140_000]
