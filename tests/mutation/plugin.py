@@ -1,6 +1,7 @@
 """A pytest plugin that imports the mutant named by `CELLVPP_MUTANT`. It changes no file."""
 
 import os
+import re
 import sys
 from importlib.machinery import PathFinder, SourceFileLoader
 
@@ -14,6 +15,9 @@ class MutantLoader(SourceFileLoader):
         source = self.get_source(fullname)
         if (count := source.count(MUTANT.original)) != 1:
             raise ImportError(f"{fullname} has {MUTANT.original!r} {count} times, expected once")
+        if MUTANT.is_in_kernel:
+            # Otherwise Numba would load the original from its cache, or store the mutant there.
+            source = re.sub(r"@\w*kernel\n", "@__import__('numba').njit\n", source)
         return compile(source.replace(MUTANT.original, MUTANT.replacement), self.path, "exec")
 
 
@@ -26,7 +30,4 @@ class MutantFinder:
         return spec
 
 
-if MUTANT.is_in_kernel:
-    # Otherwise Numba would load the original from its cache, or store the mutant there.
-    os.environ["NUMBA_DISABLE_JIT"] = "1"
 sys.meta_path.insert(0, MutantFinder())

@@ -12,15 +12,16 @@ from cellvpp.control.messages import Grants, Summary
 from cellvpp.control.requests import DerateFeeder, GetFeeder, GetReport, Refusal
 from cellvpp.control.topology import DISPATCHER_GROUP
 from cellvpp.control.views import FeederView, Report
-from cellvpp.grid.spec import GridSpec
 from cellvpp.simulator.field_events import CutCells
-from cellvpp.simulator.scenario import ClusterTable, Scenario
-from cellvpp.simulator.virtual.checkers.promises import watch_promises
-from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.network import Packet
+from tests.simulator.virtual.clusters import (
+    CELL_COUNT,
+    CELL_GROUP,
+    FEEDER_GROUP,
+    record_messages,
+    start_cluster,
+)
 
-FEEDER_GROUP, CELL_GROUP = 1, 2
-CELL_COUNT = 3
 CUT_HOMES = CutCells(at_s=0, cells=CELL_COUNT, link="devices")
 CUT_FEEDER_LINK = CutCells(at_s=0, cells=CELL_COUNT, link="feeder")
 
@@ -29,23 +30,6 @@ parametrize_tiers = pytest.mark.parametrize(
     [(CELL_GROUP, Envelopes), (FEEDER_GROUP, Grants)],
     ids=["cell", "feeder"],
 )
-
-
-def start_cluster(*events):
-    grid = GridSpec(homes=30, cells=CELL_COUNT, feeders=1)
-    scenario = Scenario(grid=grid, cluster=ClusterTable(separate_heads=True), events=events)
-    cluster = VirtualCluster(scenario)
-    watch_promises(cluster)
-    cluster.wait_until_ready()
-    cluster.run_for(10)
-    cluster.start_scenario()
-    return cluster
-
-
-def record_messages(cluster, message_type):
-    messages = []
-    cluster.network.add_observer(message_type, lambda packet: messages.append(packet.message))
-    return messages
 
 
 def hold_appends(cluster, group):
@@ -181,7 +165,7 @@ def test_replica_with_an_empty_disk_forms_no_majority_with_one_that_lags():
     cluster.kill_node(erased)
     cluster.nodes[erased].damage_disk("empty")
     cluster.nodes[erased].start()
-    cluster.run_for(5)
+    cluster.run_for(15)
     assert isinstance(cluster.post_target(-0.02, lagging), Refusal)
     cluster.network.drop_rules.clear()
     cluster.wait_until_ready()

@@ -112,7 +112,7 @@ class VirtualCluster:
     def submit_request(
         self, node_id: int, request: Request, respond: Callable[[Response], None]
     ) -> None:
-        """A node that is down refuses `request`. One that is killed later never answers."""
+        """Call `respond` once, with a refusal if the node is down or dies before it answers."""
         if process := self.nodes[node_id].process:
             process.submit_request(
                 request, lambda response: self.loop.call_later(0, respond, response)

@@ -8,7 +8,7 @@ from typing import Final, Literal
 
 from cellvpp.consensus.storage import RecoveredState, WriteBatch
 from cellvpp.control.node import ControlNode, Output, Roles
-from cellvpp.control.requests import Request, Response
+from cellvpp.control.requests import Refusal, Request, Response
 from cellvpp.control.settings import NodeSettings
 from cellvpp.runtime.log_store import LogStore
 from cellvpp.simulator.virtual.disk import VirtualDisk
@@ -87,6 +87,7 @@ class NodeProcess(Process[ControlNode]):
         self._node = node
         self._store = LogStore(_LOG_DIRECTORY, node.disk)
         self._pending_batch: WriteBatch | None = None
+        self._open_requests: list[Callable[[Response], None]] = []
         self.has_storage_failed = False
         recovered = self._store.recover()
         environment.counters["corrupt frame skipped"] += recovered.damaged_bytes > 0
@@ -101,15 +102,22 @@ class NodeProcess(Process[ControlNode]):
             self.run_step(self.machine.receive_from_node, packet.source, packet.message)
 
     def submit_request(self, request: Request, respond: Callable[[Response], None]) -> None:
+        def respond_once(response: Response) -> None:
+            self._open_requests.remove(respond_once)
+            respond(response)
+
         def submit(now_s: float) -> None:
             for observe in self._environment.request_observers:
                 observe(request)
-            self.machine.submit(request, respond, now_s)
+            self.machine.submit(request, respond_once, now_s)
 
+        self._open_requests.append(respond_once)
         self.run_step(submit)
 
     def kill(self) -> None:
         self.is_alive = False
+        for respond in self._open_requests.copy():
+            respond(Refusal("outcome_unknown", "the connection was reset"))
         if self._pending_batch:
             disk = self._node.disk
             failures: Collection[str] = disk.failures

@@ -72,8 +72,8 @@ class VirtualRun:
             derate_delays=self.faults.derate_delays,
         )
 
-    def _read_stored_reports(self) -> list[Report]:
-        """Return the reports that could be read. The audit counts the others as lost."""
+    def _read_stored_reports(self) -> list[Report] | None:
+        """Return None if the cluster stays unavailable."""
         reports: list[Report] = []
         cursor, failure_count = None, 0
         while failure_count < _READ_ATTEMPT_COUNT:
@@ -84,8 +84,8 @@ class VirtualRun:
                 continue
             reports += page.dispatches
             if (cursor := page.next_cursor) is None:
-                break
-        return reports
+                return reports
+        return None
 
 
 def run_virtual(

@@ -6,7 +6,7 @@ import msgspec
 
 from cellvpp.audit.records import Lapses
 from cellvpp.audit.run_records import RunRecords
-from cellvpp.consensus.messages import AppendRejected, InstallChunk, TimeoutNow
+from cellvpp.consensus.messages import Append, AppendRejected, InstallChunk, TimeoutNow
 from cellvpp.control.gateway_protocol import Envelopes
 from cellvpp.control.messages import Summary
 from cellvpp.control.topology import get_role
@@ -38,6 +38,7 @@ class CoverageCounter:
         add_observer = cluster.network.add_observer
         add_observer(Envelopes, self._count_round)
         add_observer(Summary, self._count_summary)
+        add_observer(Append, self._count_append)
         add_observer(InstallChunk, self._count_snapshot)
         add_observer(AppendRejected, lambda _: counters.update(["append rejected"]))
         add_observer(TimeoutNow, lambda _: counters.update(["leadership transferred"]))
@@ -47,15 +48,15 @@ class CoverageCounter:
         counters["lease lapsed"] += len(records.list_field_records(Lapses))
         received = {report.sequence for _, report in records.list_received_reports()}
         counters["post without a report"] += len(records.desk) - len(received)
-        for report in records.stored_reports:
+        for report in records.stored_reports or ():
             is_lost = report.request_id.startswith("desk") and report.sequence not in received
             counters["report stored that the desk never received"] += is_lost
             for cause, shortfall_mw in msgspec.structs.asdict(report.shortfall_by_cause_mw).items():
                 counters[f"shortfall: {cause}"] += shortfall_mw > 0
-        for log in records.replica_logs:
-            counters["replica moved to another node"] += (
-                log.node not in records.placement[log.group]
-            )
+
+    def _count_append(self, packet: Packet) -> None:
+        if packet.destination not in self._cluster.settings.placement[packet.message.group]:
+            self._counters["replica moved to another node"] += 1
 
     def _count_round(self, packet: Packet) -> None:
         cluster, counters, frame = self._cluster, self._counters, packet.message

@@ -5,6 +5,7 @@ a fixed minority of the nodes ever loses a disk, which is what P3 assumes.
 """
 
 from collections.abc import Callable
+from itertools import chain
 from typing import Any, Final
 
 from msgspec.structs import replace
@@ -16,6 +17,7 @@ from cellvpp.control.node import Output
 from cellvpp.simulator import node_events as events
 from cellvpp.simulator.virtual.desk import VirtualDesk
 from cellvpp.simulator.virtual.network import GATEWAY, LinkConditions, Packet
+from cellvpp.simulator.virtual.node import DiskState
 from cellvpp.simulator.virtual.run import VirtualRun
 from cellvpp.simulator.virtual.seeds.scenarios import draw_duration_s
 
@@ -94,11 +96,10 @@ class FaultInjector:
         types = self._rng.choice(_TRIGGER_TYPES)
 
         def sends_type(output: Output) -> bool:
-            batches = (
-                *output.node_messages.values(),
-                [frame for _, frame in output.gateway_frames],
+            frames = (frame for _, frame in output.gateway_frames)
+            return any(
+                isinstance(sent, types) for sent in chain(frames, *output.node_messages.values())
             )
-            return any(isinstance(message, types) for batch in batches for message in batch)
 
         is_on_write = self._rng.random() < 0.3
         self._trigger = (lambda output: bool(output.write_batch)) if is_on_write else sends_type
@@ -122,7 +123,7 @@ class FaultInjector:
             node.back_up_disk()
             node.backup_disk.flip_bits(self._rng, bit_count=3)
             self._counters["disk corrupt"] += 1
-        disk = self._rng.choice(("empty", "stale", "stale"))
+        disk: DiskState = "stale" if self._rng.randrange(3) else "empty"
         self._start_event(events.KillNode(at_s=0, node=node_id, disk=disk, discard_unsynced=True))
 
     def _impair_network(self) -> None:

@@ -76,17 +76,15 @@ def _draw_field_event(rng: random.Random, counts: GridCounts, end_s: float) -> e
     at_s = rng.uniform(0, end_s)
     cells = rng.randint(1, counts.cells)
     solar_systems = rng.randint(1, counts.solar_systems)
-    event: events.FieldEvent = rng.choice(
-        [
-            events.CloudEdge(at_s=at_s, solar_systems=solar_systems, ramp_s=0, irradiance=0.1),
-            events.CloudEdge(at_s=at_s, solar_systems=solar_systems, ramp_s=10),
-            events.EvSurge(at_s=at_s, ev_chargers=rng.randint(1, counts.ev_chargers)),
-            events.DerateFeeders(at_s=at_s, feeders=1, factor=rng.choice((0.1, 0.25, 0.5))),
-            events.CutCells(at_s=at_s, cells=cells, link="devices"),
-            events.CutCells(at_s=at_s, cells=cells, link="feeder"),
-            events.FieldLink(at_s=at_s, cells=cells, offline=0.5),
-            events.FieldLink(at_s=at_s, loss=0.3, duplicate=0.3, delay_s=rng.choice((0.1, 6.0))),
-            events.RebootDevices(at_s=at_s, devices=solar_systems),
-        ]
-    )
-    return replace(event, duration_s=min(rng.uniform(0, 40), end_s - at_s))
+    choices: list[events.FieldEvent] = [
+        events.CloudEdge(at_s=at_s, solar_systems=solar_systems, ramp_s=0, irradiance=0.1),
+        events.CloudEdge(at_s=at_s, solar_systems=solar_systems, ramp_s=10),
+        events.EvSurge(at_s=at_s, ev_chargers=rng.randint(1, counts.ev_chargers)),
+        events.DerateFeeders(at_s=at_s, feeders=1, factor=rng.choice((0.1, 0.25, 0.5))),
+        events.CutCells(at_s=at_s, cells=cells, link="devices"),
+        events.CutCells(at_s=at_s, cells=cells, link="feeder"),
+        events.FieldLink(at_s=at_s, cells=cells, offline=0.5),
+        events.FieldLink(at_s=at_s, loss=0.3, duplicate=0.3, delay_s=rng.choice((0.1, 6.0))),
+        events.RebootDevices(at_s=at_s, devices=solar_systems),
+    ]
+    return replace(rng.choice(choices), duration_s=min(rng.uniform(0, 40), end_s - at_s))

@@ -1,0 +1,56 @@
+"""The flaws on small grids in virtual time. `docs/failures.md` has the live runs at full size."""
+
+import pytest
+
+from cellvpp.audit.run import audit_run
+from cellvpp.control.messages import Summary
+from cellvpp.control.node import PRODUCTION_ROLES
+from cellvpp.envelopes.planning import Planning
+from cellvpp.grid.spec import GridSpec
+from cellvpp.simulator.field_events import CloudEdge, FieldLink
+from cellvpp.simulator.flaws import FLAWS
+from cellvpp.simulator.node_events import KillNode
+from cellvpp.simulator.scenario import ClusterTable, DeskTable, Scenario, Target
+from cellvpp.simulator.virtual.cluster import VirtualCluster
+from cellvpp.simulator.virtual.run import run_virtual
+from tests.simulator.virtual.clusters import record_messages
+
+FAILOVER = (FieldLink(at_s=9, offline=0.5), KillNode(at_s=9, node="cell_head"))
+
+
+@pytest.mark.parametrize(
+    ("flaw", "events", "counters"),
+    [("forget-leases", FAILOVER, {"voltage", "headroom"}), ("nominal-neighbours", (), {"voltage"})],
+)
+def test_ordinary_audit_fails_only_with_the_flaw(flaw, events, counters):
+    scenario = Scenario(
+        duration_s=20,
+        grid=GridSpec(homes=3400, feeders=1),
+        planning=Planning(voltage_max_pu=1.09),
+        desk=DeskTable(targets=(Target(at_s=0, export_change_mw=5),)),
+        events=events,
+    )
+    flawed, sound = (
+        audit_run(run_virtual(scenario, name, lambda _: None)) for name in (flaw, None)
+    )
+    assert {finding.counter for finding in flawed.findings} >= counters
+    assert sound.findings == []
+
+
+def count_summaries_under_a_cloud(roles):
+    scenario = Scenario(
+        grid=GridSpec(homes=200, cells=4, feeders=1),
+        cluster=ClusterTable(separate_heads=True),
+        events=(CloudEdge(at_s=1, solar_systems=160, ramp_s=2),),
+    )
+    cluster = VirtualCluster(scenario, roles)
+    cluster.wait_until_ready()
+    cluster.start_scenario()
+    summaries = record_messages(cluster, Summary)
+    cluster.run_for(8)
+    return len(summaries)
+
+
+def test_only_unbounded_fan_in_sends_a_summary_for_each_change():
+    assert count_summaries_under_a_cloud(FLAWS["unbounded-fan-in"]) > 160
+    assert count_summaries_under_a_cloud(PRODUCTION_ROLES) < 16

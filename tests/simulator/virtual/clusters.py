@@ -1,0 +1,26 @@
+"""A watched cluster of one shard, whose feeder head and cell head are on different nodes."""
+
+from cellvpp.grid.spec import GridSpec
+from cellvpp.simulator.scenario import ClusterTable, Scenario
+from cellvpp.simulator.virtual.checkers.promises import watch_promises
+from cellvpp.simulator.virtual.cluster import VirtualCluster
+
+FEEDER_GROUP, CELL_GROUP = 1, 2
+CELL_COUNT = 3
+GRID = GridSpec(homes=30, cells=CELL_COUNT, feeders=1)
+
+
+def start_cluster(*events):
+    scenario = Scenario(grid=GRID, cluster=ClusterTable(separate_heads=True), events=events)
+    cluster = VirtualCluster(scenario)
+    watch_promises(cluster)
+    cluster.wait_until_ready()
+    cluster.run_for(10)
+    cluster.start_scenario()
+    return cluster
+
+
+def record_messages(cluster, message_type):
+    messages = []
+    cluster.network.add_observer(message_type, lambda packet: messages.append(packet.message))
+    return messages

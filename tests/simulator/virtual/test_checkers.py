@@ -1,0 +1,94 @@
+"""Each checker must fail when its promise is broken."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from cellvpp.audit.run import audit_run
+from cellvpp.audit.run_records import DeskRecord
+from cellvpp.control.gateway_protocol import Envelopes, Setpoints
+from cellvpp.errors import SafetyError
+from cellvpp.simulator.node_events import KillNode
+from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.virtual.checkers.promises import watch_promises
+from cellvpp.simulator.virtual.checkers.recovery import find_recovery_failures
+from cellvpp.simulator.virtual.cluster import VirtualCluster
+from cellvpp.simulator.virtual.disk import VirtualDisk
+from cellvpp.simulator.virtual.network import GATEWAY, Packet
+from cellvpp.simulator.virtual.run import VirtualRun
+from tests.simulator.virtual.clusters import CELL_GROUP, GRID, record_messages, start_cluster
+
+
+def capture_frame(cluster, frame_type):
+    frames = record_messages(cluster, frame_type)
+    cluster.post_target(-0.01)
+    cluster.wait_until(lambda: frames)
+    return frames[0]
+
+
+def test_home_that_outlives_its_lease_breaks_p1():
+    cluster = start_cluster()
+    frame = capture_frame(cluster, Envelopes)
+    cluster.network.deliver_packet(
+        Packet(0, GATEWAY, replace(frame, duration_s=frame.duration_s + 3))
+    )
+    cluster.network.drop_rules.append(lambda packet: packet.destination == GATEWAY)
+    for node in cluster.nodes:
+        node.kill()
+    with pytest.raises(SafetyError, match="P1"):
+        cluster.run_for(15)
+
+
+def test_envelope_that_is_only_in_flight_breaks_p2():
+    cluster = start_cluster()
+    frame = capture_frame(cluster, Envelopes)
+    cluster.network.drop_rules.append(lambda packet: True)
+    oversized = replace(frame, export_limit_w=np.full_like(frame.export_limit_w, 20_000))
+    with pytest.raises(SafetyError, match="P2: live envelopes exceed the headroom of feeder 0"):
+        cluster.network.send_packet(Packet(0, GATEWAY, oversized))
+
+
+def test_share_that_is_not_durable_breaks_p3(monkeypatch):
+    cluster = start_cluster()
+    monkeypatch.setattr(VirtualDisk, "sync_file", lambda disk, path: None)
+    with pytest.raises(SafetyError, match=r"P3: .* on 0 disks"):
+        cluster.post_target(-0.01)
+
+
+def test_replica_that_loses_an_accepted_share_breaks_p3():
+    cluster = start_cluster()
+    cluster.post_target(-0.01)
+    cluster.list_heads(CELL_GROUP)[0].state.history.clear()
+    with pytest.raises(SafetyError, match=r"P3: .* in place of"):
+        cluster.post_target(-0.02)
+
+
+def test_setpoint_that_outlives_its_target_breaks_p4():
+    cluster = start_cluster()
+    frame = capture_frame(cluster, Setpoints)
+    extended = replace(frame, duration_s=frame.duration_s + 2)
+    with pytest.raises(SafetyError, match="P4: setpoints outlive target 1"):
+        cluster.network.send_packet(Packet(0, GATEWAY, extended))
+
+
+def test_overstated_or_changed_report_breaks_p4():
+    cluster = VirtualCluster(Scenario(grid=GRID))
+    checker = watch_promises(cluster)
+    cluster.wait_until_ready()
+    report = cluster.post_target(-0.01)
+    with pytest.raises(SafetyError, match="outside the acknowledged"):
+        checker.check_report(DeskRecord(0, 0, 1, -0.01, replace(report, delivered_mw=-0.011)))
+    with pytest.raises(SafetyError, match="two different reports"):
+        checker.check_report(DeskRecord(0, 0, 1, -0.01, report))
+
+
+def test_cluster_without_a_majority_has_not_recovered():
+    events = (KillNode(at_s=1, node=[0, 1]),)
+    cluster = VirtualCluster(Scenario(grid=GRID, duration_s=16, events=events))
+    run = VirtualRun(cluster)
+    cluster.run_for(5)
+    status, records = cluster.get_status(), run.play_to_end()
+    failures = " ".join(find_recovery_failures(records, audit_run(records).scores, status))
+    assert "post 3 has no report" in failures
+    assert "none of the last 3 intervals" in failures
+    assert "group 0 is still waiting" in failures
