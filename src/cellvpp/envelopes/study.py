@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 
 from cellvpp.arrays import EXPORT, IMPORT
-from cellvpp.envelopes.models import Demand, allocate_hierarchy, build_models
+from cellvpp.envelopes.models import Demand, allocate_hierarchy, build_study_models
 from cellvpp.envelopes.network_import import import_network
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.sensitivities import Sensitivities, compute_sensitivities, find_feeder
@@ -96,7 +96,9 @@ def _list_envelopes(
     no_device = np.zeros_like(request_w[EXPORT])
     homes = Homes(request_w[EXPORT], no_device, no_device, request_w[IMPORT])
     demand = Demand(need_w=np.zeros_like(request_w), request_w=request_w)
-    feeder_model, cell_model = build_models(source.grid._replace(homes=homes), planning)
+    feeder_model, cell_model = build_study_models(
+        source.grid._replace(homes=homes), planning, demand
+    )
     limits_w, grants = allocate_hierarchy(feeder_model, cell_model, demand)
     limits_kw = (np.vstack([limits_w, cell_model.default_limits_w]).T / 1000).tolist()
     is_balanced = lv.resistance_pu.shape[1] == 1

@@ -84,7 +84,7 @@ class GridSpec(
                 max(minimum, round(scale * int(getattr(preset, key)))) if count is None else count
             )
 
-        homes = resolve("homes", 1.0)
+        homes = resolve("homes", Fraction(1))
         scale = Fraction(homes, preset.homes)
         cells = resolve("cells", scale, minimum=self.feeders or 1)
         return GridCounts(

@@ -52,8 +52,9 @@ def write_circuit(directory, commands=""):
         "new line.twin bus1=pole bus2=bar r1=0.6 x1=0.3 r0=1 x0=0.9 length=0.2",
         "new line.tie bus1=house.1 bus2=bar.1 phases=1\nopen line.tie 1",
         FOUR_WIRE,
+        "edit line.mv c1=600 c0=600",
     ],
-    ids=["plain", "taps", "wye-wye", "reversed", "parallel", "open tie", "four-wire"],
+    ids=["plain", "taps", "wye-wye", "reversed", "parallel", "open tie", "four-wire", "cable"],
 )
 def test_model_matches_opendss(tmp_path, commands):
     assert_matches_power_flow(write_circuit(tmp_path, commands))

@@ -5,7 +5,7 @@ import pytest
 from pandapower.control import DiscreteTapControl
 
 from cellvpp.errors import InputError
-from cellvpp.grid.model import FIXED_GENERATION_VAR, FIXED_GENERATION_W, FIXED_LOAD_W
+from cellvpp.grid.model import FIXED_GENERATION_W, FIXED_LOAD_W
 from tests.grid.support import assert_matches_power_flow, import_file
 
 SOURCE, MV, BUSBAR, PILLAR, END = range(5)
@@ -17,7 +17,7 @@ def net():
     net = pp.create_empty_network()
     pp.create_buses(net, 5, [20, 20, 0.4, 0.4, 0.4])
     pp.create_ext_grid(net, SOURCE, 1.02, s_sc_max_mva=50, rx_max=0.1, x0x_max=1, r0x0_max=0.1)
-    pp.create_line(net, SOURCE, MV, 6, "48-AL1/8-ST1A 20.0")
+    pp.create_line(net, SOURCE, MV, 20, "NA2XS2Y 1x240 RM/25 12/20 kV")
     pp.create_transformer(net, MV, BUSBAR, "0.25 MVA 20/0.4 kV")
     pp.create_switch(net, BUSBAR, PILLAR, "b")
     pp.create_line(net, PILLAR, END, 0.3, CABLE, name="street")
@@ -73,10 +73,6 @@ def test_medium_voltage_elements_become_fixed_power(net, tmp_path):
 
     fixed_power = imported.source.grid.mv.fixed_power.sum(axis=(1, 2))
     assert fixed_power[[FIXED_LOAD_W, FIXED_GENERATION_W]] == pytest.approx([0.4e6, 1e6])
-    capacitance_f = 6 * net.line.c_nf_per_km[0] * 1e-9
-    assert fixed_power[FIXED_GENERATION_VAR] == pytest.approx(
-        100 * math.pi * capacitance_f * 20e3**2
-    )
     assert imported.notes[-1].endswith("factory, wind")
 
 

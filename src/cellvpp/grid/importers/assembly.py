@@ -46,6 +46,7 @@ def assemble_grid(
     if network.phase_count == 3:
         _add_upstream_imbalance(table, radial, connections.home_bus, cell_roots)
         _replace_feeder_zero_sequence(table)
+    _apply_line_charging(table, connections.charging_var)
 
     ideal_buses = table.parent[cell_roots][table.parent[cell_roots] >= len(radial.buses)]
     is_mv = (table.cell_root < 0) & np.isin(table.source, sources)
@@ -114,6 +115,27 @@ def _move_fixed_power_upstream(table: _BusTable, cell_roots: Int32Array) -> None
         np.add.at(power, table.parent[table.cell_root[buses]], power[buses])
 
 
+def _sum_subtrees(table: _BusTable, values: NDArray[np.number]) -> Float64Array:
+    """Add to each bus the `values` of the buses below it. Missing values at the end are zero."""
+    totals = np.zeros(len(table.parent))
+    totals[: len(values)] = values
+    for index in reversed(range(len(values))):
+        if table.parent[index] >= 0:
+            totals[table.parent[index]] += totals[index]
+    return totals
+
+
+def _apply_line_charging(table: _BusTable, charging_var: Float64Array) -> None:
+    """Raise each cell's no-load voltage by the path sum of X * Q, and take Q out of the ratings."""
+    flow_var = _sum_subtrees(table, charging_var)
+    reactance_pu = _compute_sequence_impedances(table.impedance_pu)[:, _POSITIVE_SEQUENCE].imag
+    rise_pu = reactance_pu * flow_var
+    for index in np.flatnonzero(table.parent >= 0):
+        rise_pu[index] += rise_pu[table.parent[index]]
+    table.voltage_ratio[:] /= np.where(table.cell_root < 0, 1, 1 - rise_pu)
+    table.rating_va[:] = np.sqrt(np.maximum(table.rating_va**2 - flow_var**2, 0))
+
+
 def _compute_sequence_impedances(impedance: ComplexArray) -> ComplexArray:
     """Return the zero, positive and negative sequence of (buses, 3, 3), as (buses, 3)."""
     return np.asarray(np.einsum("sij,bji->bs", SEQUENCE_PROJECTORS, impedance))
@@ -129,10 +151,7 @@ def _add_upstream_imbalance(
     supplies n homes adds its impedance times n / m to a cell of m homes, as if every neighbour
     were as unbalanced as the cell itself, in the same direction.
     """
-    home_counts = np.bincount(home_bus, minlength=len(table.parent))
-    for index in reversed(range(len(radial.buses))):
-        if table.parent[index] >= 0:
-            home_counts[table.parent[index]] += home_counts[index]
+    home_counts = _sum_subtrees(table, np.bincount(home_bus))
     path_pu = _compute_sequence_impedances(table.impedance_pu) * home_counts[:, None]
     path_pu[:, _POSITIVE_SEQUENCE] = 0
     upstream_pu = np.zeros_like(path_pu)

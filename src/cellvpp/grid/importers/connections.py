@@ -35,7 +35,7 @@ class Connections:
     """What is connected to each traced bus.
 
     `loads` are the homes, ordered by bus. `fixed_power`, of shape (rows, buses, 3), is everything
-    else.
+    else that can vary. `charging_var`, per bus and phase, is the capacitance of feeder lines.
     """
 
     def __init__(
@@ -50,6 +50,7 @@ class Connections:
         self._options = options
         self.assumptions, self.warnings = Findings(), Findings()
         self.fixed_power = np.zeros((FIXED_ROW_COUNT, len(radial.buses), 3))
+        self.charging_var = np.zeros(len(radial.buses))
         self.loads: list[Load] = []
         loads_by_root = defaultdict(list)
         for load in network.loads:
@@ -86,12 +87,14 @@ class Connections:
 
     def _add_shunts(self, network: Network) -> None:
         for shunt in network.shunts:
-            if (bus := self._radial.find_bus(shunt.bus)) is not None:
-                phase_power_va = (
-                    self._radial.buses[bus].voltage_v ** 2 * shunt.admittance_s.conjugate()
-                )
-                power_va = shunt.phases.bit_count() * phase_power_va
-                self._add_fixed_load(Load("", shunt.bus, power_va, shunt.phases))
+            if (index := self._radial.find_bus(shunt.bus)) is None:
+                continue
+            bus = self._radial.buses[index]
+            power_va = shunt.phases.bit_count() * bus.voltage_v**2 * shunt.admittance_s.conjugate()
+            if shunt.is_line_charging and bus.cell_root < 0:
+                self.charging_var[index] -= power_va.imag / 3
+                power_va = power_va.real
+            self._add_fixed_load(Load("", shunt.bus, power_va, shunt.phases))
 
     def _reserve_skipped_cell(self, root: int, loads: list[Load], load_bound_va: complex) -> None:
         bus = self._radial.buses[root]

@@ -67,6 +67,7 @@ class Shunt(NamedTuple):
     bus: str
     admittance_s: complex  # of each phase to ground
     phases: int = ALL_PHASES
+    is_line_charging: bool = False  # always connected, unlike a capacitor bank
 
 
 class Device(NamedTuple):

@@ -25,12 +25,9 @@ from cellvpp.grid.importers.network import (
     Shunt,
     Source,
     build_phase_mask,
-    build_phase_matrix,
 )
-from cellvpp.grid.importers.radial import MAX_LOW_VOLTAGE_V
+from cellvpp.grid.importers.opendss_transformer import GROUND, PHASE_NODES, add_transformer
 
-_GROUND: Final = 0
-_PHASE_NODES: Final = (1, 2, 3)
 _DEFAULT_LINE_RATING_A: Final = 400
 _DEFAULT_PROPERTIES: Final[dict[str, dict[str, float]]] = {
     "transformer": {"XHL": 7, "%loadloss": 0.4, "kVA": 1000},
@@ -56,10 +53,10 @@ class _Element(NamedTuple):
     nodes: list[list[int]]  # by terminal and conductor
 
     def list_phase_conductors(self) -> list[int]:
-        return [index for index, node in enumerate(self.nodes[0]) if node in _PHASE_NODES]
+        return [index for index, node in enumerate(self.nodes[0]) if node in PHASE_NODES]
 
     def list_phases(self) -> list[int]:
-        return [node - 1 for node in self.nodes[0] if node in _PHASE_NODES]
+        return [node - 1 for node in self.nodes[0] if node in PHASE_NODES]
 
 
 class _SourcePart(NamedTuple):
@@ -208,7 +205,9 @@ class _CircuitReader:
         conductors, phases = element.list_phase_conductors(), element.list_phases()
         phasors = UNIT_PHASORS[phases]
         if total_s := phasors.conj() @ admittance_s[np.ix_(conductors, conductors)] @ phasors:
-            self._network.shunts.append(Shunt(bus, total_s / len(phases), build_phase_mask(phases)))
+            is_line = element.name.lower().startswith("line.")
+            shunt = Shunt(bus, total_s / len(phases), build_phase_mask(phases), is_line)
+            self._network.shunts.append(shunt)
 
     def _add_branch(self, element: _Element, series_s: ComplexArray) -> None:
         """Reduce the conductors to a phase-to-neutral impedance.
@@ -218,8 +217,8 @@ class _CircuitReader:
         """
         start, end = element.buses
         pairs = list(zip(*element.nodes, strict=True))
-        neutrals = [i for i, pair in enumerate(pairs) if max(pair) > max(_PHASE_NODES)]
-        if len(neutrals) > 1 or any(a != b and {a, b} & set(_PHASE_NODES) for a, b in pairs):
+        neutrals = [i for i, pair in enumerate(pairs) if max(pair) > max(PHASE_NODES)]
+        if len(neutrals) > 1 or any(a != b and {a, b} & set(PHASE_NODES) for a, b in pairs):
             description = "a line that changes phase numbers or has several neutrals"
             self._network.add_unmodelled_branch(description, element.name, (start, end))
             return
@@ -231,7 +230,7 @@ class _CircuitReader:
         for neutral in neutrals:
             self._neutral_buses.update(element.buses)
             ends = zip(element.buses, pairs[neutral], strict=True)
-            self._ground_paths += [(element.name, bus) for bus, node in ends if node == _GROUND]
+            self._ground_paths += [(element.name, bus) for bus, node in ends if node == GROUND]
         rating_a = self._engine.CktElement.NormalAmps()
         if rating_a == _DEFAULT_LINE_RATING_A:
             self._network.assumptions.add(
@@ -246,47 +245,19 @@ class _CircuitReader:
         )
 
     def _read_transformer(self, element: _Element) -> None:
-        transformer = self._engine.Transformers
-        transformer.Name(element.name.partition(".")[2])
-        windings = [_read_winding(transformer, element, i) for i in range(len(element.buses))]
-        primary, *secondaries = sorted(windings, key=lambda winding: -winding.voltage_v)
-        secondary = secondaries[0]
-        if description := _describe_unmodelled_windings(primary, secondaries):
-            for winding in secondaries:
-                ratio = winding.voltage_v / primary.voltage_v
-                buses = primary.bus, winding.bus
-                self._network.add_unmodelled_branch(description, element.name, buses, ratio)
-            return
-        base_ohm = 3 * secondary.voltage_v**2 / windings[0].rating_va
-        resistance_percent = primary.resistance_percent + secondary.resistance_percent
-        leakage_ohm = complex(resistance_percent, transformer.Xhl()) / 100 * base_ohm
-        self._network.branches.append(
-            Branch(
-                element.name,
-                primary.bus,
-                secondary.bus,
-                impedance_ohm=build_phase_matrix(leakage_ohm, leakage_ohm, leakage_ohm),
-                rating_a=min(primary.rating_va, secondary.rating_va) / (3 * secondary.voltage_v),
-                turns_ratio=secondary.voltage_v / primary.voltage_v,
-                blocks_zero_sequence=primary.is_delta or secondary.is_delta,
-            )
-        )
-        core_percent = complex(self._get_number("%noloadloss"), -self._get_number("%imag"))
-        self._network.shunts.append(Shunt(secondary.bus, core_percent / 100 / base_ohm))
-        if not secondary.is_delta and not secondary.is_grounded:
-            self._neutral_buses.add(secondary.bus)
+        self._neutral_buses.update(add_transformer(self._network, self._engine, *element))
 
     def _read_connection(self, element: _Element) -> int:
         """Return the phase mask of a load or device."""
         bus, phases = element.buses[0], set(element.list_phases())
-        has_return = element.nodes[0][-1] not in _PHASE_NODES
+        has_return = element.nodes[0][-1] not in PHASE_NODES
         if not phases or (len(phases) < 3 and not has_return):
             self._network.add_unmodelled(
                 "a connection that is not phase to neutral", element.name, bus
             )
         elif not has_return:
             self._network.assumptions.add("delta connection, taken as balanced wye", element.name)
-        elif element.nodes[0][-1] == _GROUND:
+        elif element.nodes[0][-1] == GROUND:
             self._ground_paths.append((element.name, bus))
         return build_phase_mask(phases)
 
@@ -329,37 +300,3 @@ class _CircuitReader:
                 self._network.add_unmodelled(
                     "a ground return beside an explicit neutral", name, bus
                 )
-
-
-class _Winding(NamedTuple):
-    bus: str
-    phase_count: int
-    voltage_v: float  # line to neutral, at its tap
-    rating_va: float
-    resistance_percent: float
-    is_delta: bool
-    is_grounded: bool
-
-
-def _read_winding(transformer: Any, element: _Element, index: int) -> _Winding:
-    transformer.Wdg(index + 1)
-    nodes = element.nodes[index]
-    is_line_to_line = sum(node in _PHASE_NODES for node in nodes) > 1
-    return _Winding(
-        bus=element.buses[index],
-        phase_count=len(nodes) - 1,
-        voltage_v=1000 * transformer.kV() * transformer.Tap() / math.sqrt(3) ** is_line_to_line,
-        rating_va=1000 * transformer.kVA(),
-        resistance_percent=transformer.R(),
-        is_delta=transformer.IsDelta(),
-        is_grounded=nodes[-1] == _GROUND,
-    )
-
-
-def _describe_unmodelled_windings(primary: _Winding, secondaries: list[_Winding]) -> str | None:
-    if primary.phase_count != 3 or len(secondaries) > 1:
-        return "a transformer other than three-phase with two windings"
-    has_neutral = not secondaries[0].is_delta and (primary.is_delta or primary.is_grounded)
-    if secondaries[0].voltage_v <= MAX_LOW_VOLTAGE_V and not has_neutral:
-        return "a distribution transformer other than delta-wye or grounded wye-wye"
-    return None

@@ -154,7 +154,9 @@ class _NetReader:
         susceptance_s_km = 2 * math.pi * self._net.f_hz * 1e-9 * get("c_nf_per_km", 0)
         shunt_s = complex(1e-6 * get("g_us_per_km", 0), susceptance_s_km) * length_km
         ends = self._list_closed_ends(row, "l")
-        self._network.shunts += [Shunt(bus, shunt_s * parallel_count / len(ends)) for bus in ends]
+        self._network.shunts += [
+            Shunt(bus, shunt_s * parallel_count / len(ends), is_line_charging=True) for bus in ends
+        ]
         if len(ends) < 2:
             return
         positive = complex(get("r_ohm_per_km"), get("x_ohm_per_km"))
