@@ -44,7 +44,7 @@ class DeskRecord(msgspec.Struct, frozen=True, tag=True):
         return self.completed_s - self.scheduled_s
 
 
-class NodeOutage(msgspec.Struct, frozen=True):
+class NodeOutage(msgspec.Struct, frozen=True, tag=True):
     """A period in which the scenario kept a node out of its groups. `end_s` may be infinite."""
 
     node: int

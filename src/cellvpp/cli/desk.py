@@ -69,7 +69,7 @@ async def _play_desk(
             origin_s = origin_s or writer.clock.read_s()
             async with asyncio.TaskGroup() as tasks:
                 derates = tasks.create_task(
-                    post_derates(client, writer.clock, scenario, layout, origin_s)
+                    post_derates(client, writer, scenario, layout, origin_s)
                 )
                 await desk.play_targets(scenario, origin_s)
                 derates.cancel()

@@ -7,7 +7,7 @@ import typer
 
 from cellvpp.cli.host_options import HostsPath, print_hosts
 from cellvpp.runtime.cluster_directory import ClusterDirectory
-from cellvpp.runtime.cluster_file import ClusterSpec, read_toml_file
+from cellvpp.runtime.cluster_file import read_toml_file
 from cellvpp.runtime.hosts import HostsFile
 from cellvpp.runtime.provisioning import initialise_cluster, list_host_names
 from cellvpp.simulator.scenario import load_scenario
@@ -23,15 +23,7 @@ def run_command(
 ) -> None:
     """Write the cluster file, certificates and tokens for several machines."""
     hosts = read_toml_file(hosts_path, HostsFile).hosts
-    scenario = load_scenario(scenario_name)
-    spec = ClusterSpec(
-        scenario.grid,
-        scenario.planning,
-        scenario.timing,
-        replicas=scenario.cluster.replicas,
-        cells_per_group=scenario.cluster.cells_per_group,
-        separate_heads=scenario.cluster.separate_heads,
-    )
+    spec = load_scenario(scenario_name).create_cluster_spec()
     config = initialise_cluster(ClusterDirectory(output_directory), spec, hosts)
     typer.echo(f"Wrote {output_directory}. It holds the authority's key: keep it off the hosts.")
     typer.echo("Copy each of these directories to its host:")

@@ -45,7 +45,9 @@ def run_command(
     if preset and network:
         raise InputError("--preset cannot be combined with --network")
     if preset or network:
-        grid = GridSpec(seed=base.grid.seed, preset=preset, network=network and str(network))
+        grid = GridSpec(
+            seed=base.grid.seed, preset=preset, network=str(network) if network else None
+        )
         base = replace(base, grid=grid)
     if nodes:
         base = replace(base, cluster=replace(base.cluster, nodes=nodes))

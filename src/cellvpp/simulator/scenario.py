@@ -127,7 +127,10 @@ class Scenario(Table, frozen=True):
         )
 
     def check_events(self, layout: Layout, node_count: int) -> None:
-        """Raise `InputError` if an event does not fit the grid or the cluster."""
+        """Raise `InputError` if an event or a sample does not fit the grid or the cluster."""
+        feeders = range(len(layout.cell_start) - 1)
+        if unknown := [feeder for feeder in self.sampled_feeders if feeder not in feeders]:
+            raise InputError(f"sampled_feeders has {unknown}, but feeders are 0 to {feeders[-1]}")
         for field_event in self.field_events:
             check_event(field_event, layout)
         for node_event in self.node_events:

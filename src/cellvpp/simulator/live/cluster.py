@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Callable
-from contextlib import AsyncExitStack, asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, closing
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Final
@@ -12,10 +12,11 @@ from cellvpp.api.credentials import ClientConfig
 from cellvpp.grid.model import Layout
 from cellvpp.runtime.cluster_directory import ClusterDirectory
 from cellvpp.runtime.local_cluster import prepare_local_cluster
-from cellvpp.runtime.records import AuditClock
+from cellvpp.runtime.records import AuditClock, RecordWriter
 from cellvpp.runtime.supervisor import Supervisor
 from cellvpp.simulator.field_plan import create_field_plan, write_field_plan
 from cellvpp.simulator.live.compilation import compile_kernels
+from cellvpp.simulator.live.desk import DESK_RECORD_NAME
 from cellvpp.simulator.live.fault_state import NodeOptions
 from cellvpp.simulator.live.plan import LaunchPlan
 from cellvpp.simulator.live.processes import ClusterProcesses
@@ -33,7 +34,11 @@ class LiveCluster:
     directory: ClusterDirectory
     processes: ClusterProcesses
     client: Client
-    clock: AuditClock
+    writer: RecordWriter  # of `DeskEntry` records
+
+    @property
+    def clock(self) -> AuditClock:
+        return self.writer.clock
 
     def write_field_plan(self, origin_s: float | None) -> None:
         write_field_plan(self.directory, create_field_plan(self.scenario, origin_s))
@@ -77,7 +82,7 @@ async def launch_cluster(
             directory,
             ClusterProcesses(supervisor, directory, counts.nodes, options),
             await resources.enter_async_context(Client(client_config)),
-            AuditClock(directory.records),
+            resources.enter_context(closing(RecordWriter(directory.records, DESK_RECORD_NAME))),
         )
         report_progress(f"Starting processes: {counts.nodes} nodes, {len(config.gateways)} fleet")
         cluster.write_field_plan(None)

@@ -1,10 +1,11 @@
 """Reads a live run's records and node logs from the data directories of its hosts."""
 
 import asyncio
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, Final
 
 from cellvpp.audit.records import CellSummary, FieldRecord
 from cellvpp.audit.replica_logs import parse_replica_logs
@@ -15,11 +16,13 @@ from cellvpp.runtime.cluster_directory import ClusterDirectory, NodeIdentity
 from cellvpp.runtime.cluster_file import ClusterConfig, read_toml_file
 from cellvpp.runtime.log_store import LogStore
 from cellvpp.runtime.records import RecordReader, list_record_names
+from cellvpp.simulator.live.derates import DerateDelay
 from cellvpp.simulator.live.desk import DESK_RECORD_NAME, DeskEntry, RunStart, StoredReports
-from cellvpp.simulator.live.event_player import OUTAGE_RECORD_NAME
 from cellvpp.simulator.live.processes import GATEWAY_PREFIX, NODE_PREFIX
 from cellvpp.simulator.live.waiting import POLL_INTERVAL_S
 from cellvpp.simulator.scenario import Scenario
+
+ORIGIN_TOLERANCE_S: Final = 1.0
 
 
 def collect_records(
@@ -27,18 +30,15 @@ def collect_records(
 ) -> RunRecords:
     """Search `directories` recursively, and return the records of the desk's last run."""
     config = _find_config(directories)
-    origin_s, desk, stored_reports = None, list[DeskRecord](), None
+    entries = defaultdict[type, list[Any]](list)
     for _, entry in _read_records(directories, DESK_RECORD_NAME, DeskEntry):
-        match entry:
-            case RunStart():
-                origin_s, desk, stored_reports = entry.origin_s, [], None
-            case DeskRecord():
-                desk.append(entry)
-            case StoredReports():
-                stored_reports = entry.reports
-    if origin_s is None:
+        if isinstance(entry, RunStart):
+            entries.clear()
+        entries[type(entry)].append(entry)
+    if not entries[RunStart]:
         raise InputError("the directories hold no desk record; add the output of `cellvpp desk`")
-    outages = _read_records(directories, OUTAGE_RECORD_NAME, NodeOutage)
+    origin_s = entries[RunStart][0].origin_s
+    outages = {(outage.node, outage.start_s): outage for outage in entries[NodeOutage]}
     return RunRecords(
         topology=config.create_topology(config.open_grid().layout),
         timing=config.timing,
@@ -47,12 +47,13 @@ def collect_records(
         origin_s=origin_s,
         interval_s=scenario.desk.interval_s,
         dispatch_count=scenario.dispatch_count,
-        desk=desk,
-        stored_reports=stored_reports,
-        field=_read_records(directories, GATEWAY_PREFIX, FieldRecord),
+        desk=entries[DeskRecord],
+        stored_reports=entries[StoredReports][0].reports if entries[StoredReports] else None,
+        field=_read_field_records(directories, origin_s),
         headroom=_read_records(directories, NODE_PREFIX, HeadroomRecord),
         replica_logs=list(_read_replica_logs(directories, config)),
-        outages=list({(outage.node, outage.start_s): outage for _, outage in outages}.values()),
+        outages=list(outages.values()),
+        derate_delays=[(delay.posted_s, delay.confirmed_s) for delay in entries[DerateDelay]],
         clock_error_s=clock_error_s,
     )
 
@@ -101,6 +102,17 @@ def _read_records(
     readers = _open_readers(directories, prefix, record_type)
     records = (item for reader in readers for item in reader.read_new())
     return sorted(records, key=lambda item: item[0])
+
+
+def _read_field_records(
+    directories: Sequence[Path], origin_s: float
+) -> list[tuple[float, FieldRecord]]:
+    """Leave out what a fleet recorded with an earlier origin: it belongs to an earlier run."""
+    return [
+        (time_s, record)
+        for time_s, record in _read_records(directories, GATEWAY_PREFIX, FieldRecord)
+        if record.time_s <= 0 or time_s - record.time_s > origin_s - ORIGIN_TOLERANCE_S
+    ]
 
 
 def _read_replica_logs(directories: Sequence[Path], config: ClusterConfig) -> Iterator[ReplicaLog]:

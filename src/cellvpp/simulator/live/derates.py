@@ -3,25 +3,37 @@
 import math
 from functools import partial
 
+import msgspec
 import numpy as np
 
 from cellvpp.api.client import Client
 from cellvpp.grid.model import Layout
-from cellvpp.runtime.records import AuditClock
+from cellvpp.runtime.records import RecordWriter
 from cellvpp.simulator.field_events import DerateFeeders, compute_rating_factors
 from cellvpp.simulator.live.waiting import retry_request, sleep_until
 from cellvpp.simulator.scenario import Scenario
 
 
+class DerateDelay(msgspec.Struct, frozen=True, tag=True):
+    """A period in which the cluster was unavailable to accept a derate."""
+
+    posted_s: float
+    confirmed_s: float
+
+
 async def post_derates(
-    client: Client, clock: AuditClock, scenario: Scenario, layout: Layout, origin_s: float
+    client: Client, writer: RecordWriter, scenario: Scenario, layout: Layout, origin_s: float
 ) -> None:
     derates = [event for event in scenario.events if isinstance(event, DerateFeeders)]
     times_s = {time_s for event in derates for time_s in (event.at_s, event.end_s)}
     posted = np.ones(len(layout.cell_start) - 1, np.float32)
     for time_s in sorted(times_s - {math.inf}):
-        await sleep_until(clock, origin_s + time_s)
+        await sleep_until(writer.clock, origin_s + time_s)
         factors = compute_rating_factors(derates, layout, scenario.seed, time_s)
         for feeder in np.flatnonzero(factors != posted).tolist():
             await retry_request(partial(client.derate_feeder, feeder, factors[feeder]))
         posted = factors
+        if (
+            confirmed_s := writer.clock.read_s()
+        ) > origin_s + time_s + scenario.timing.report_cutoff_s:
+            writer.append([DerateDelay(origin_s + time_s, confirmed_s)])

@@ -8,9 +8,10 @@ import msgspec
 
 from cellvpp.api.client import Client
 from cellvpp.api.errors import ApiError
-from cellvpp.audit.run_records import DeskRecord
+from cellvpp.audit.run_records import DeskRecord, NodeOutage
 from cellvpp.control.views import Report
 from cellvpp.runtime.records import RecordWriter
+from cellvpp.simulator.live.derates import DerateDelay
 from cellvpp.simulator.live.waiting import retry_request, sleep_until
 from cellvpp.simulator.scenario import Scenario
 
@@ -30,7 +31,7 @@ class StoredReports(msgspec.Struct, frozen=True, tag=True):
     reports: list[Report]
 
 
-DeskEntry = RunStart | DeskRecord | StoredReports
+DeskEntry = RunStart | DeskRecord | StoredReports | DerateDelay | NodeOutage
 
 
 class Desk:

@@ -12,7 +12,6 @@ import msgspec
 from cellvpp.api.errors import ApiError
 from cellvpp.audit.run_records import NodeOutage
 from cellvpp.control.views import Status
-from cellvpp.runtime.records import RecordWriter
 from cellvpp.simulator.field_events import CutCells
 from cellvpp.simulator.live.cluster import LiveCluster
 from cellvpp.simulator.live.fault_state import ActiveFault
@@ -20,7 +19,6 @@ from cellvpp.simulator.live.waiting import sleep_until
 from cellvpp.simulator.node_events import ClockSkew, KillNode, NodeFault, SlowDisk, select_nodes
 from cellvpp.simulator.scenario import ScenarioEvent
 
-OUTAGE_RECORD_NAME: Final = "outages"
 # A head is looked up this long before its fault, so that the lookup cannot delay the fault.
 HEAD_LOOKUP_S: Final = 0.4
 
@@ -79,9 +77,8 @@ class EventPlayer:
         if isinstance(fault.event, CutCells | SlowDisk | ClockSkew):
             return
         loses_disk = isinstance(fault.event, KillNode) and fault.event.disk != "intact"
-        writer = RecordWriter(self._cluster.directory.records, OUTAGE_RECORD_NAME)
-        writer.append([NodeOutage(node, start_s, end_s, loses_disk) for node in fault.nodes])
-        writer.close()
+        outages = [NodeOutage(node, start_s, end_s, loses_disk) for node in fault.nodes]
+        self._cluster.writer.append(outages)
 
 
 def _describe_event(event: ScenarioEvent, nodes: list[int]) -> str:

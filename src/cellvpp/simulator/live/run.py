@@ -2,15 +2,14 @@
 
 import time
 from collections.abc import Callable
-from contextlib import closing
 from pathlib import Path
 from typing import Final, NamedTuple
 
 from cellvpp.audit.run_records import DeskRecord, RunRecords
-from cellvpp.runtime.records import RecordWriter
-from cellvpp.simulator.live.cluster import LaunchPlan, LiveCluster, launch_cluster
+from cellvpp.simulator.live.cluster import LiveCluster, launch_cluster
 from cellvpp.simulator.live.collection import collect_records, wait_for_summaries
-from cellvpp.simulator.live.desk import DESK_RECORD_NAME, Desk
+from cellvpp.simulator.live.desk import Desk
+from cellvpp.simulator.live.plan import LaunchPlan
 from cellvpp.simulator.live.processes import GATEWAY_PREFIX, NODE_PREFIX
 from cellvpp.simulator.live.session import Session
 from cellvpp.simulator.live.waiting import RunError
@@ -40,15 +39,14 @@ async def run_live(
     async with launch_cluster(plan, data_directory, report_progress) as cluster:
         session = Session(cluster, report_progress)
         startup_s = time.monotonic() - launch_s + session.origin_s - cluster.clock.read_s()
-        with closing(RecordWriter(cluster.directory.records, DESK_RECORD_NAME)) as writer:
-            desk = Desk(cluster.client, writer, on_dispatch)
-            try:
-                async with session.play_events():
-                    await desk.play_targets(plan.scenario, session.origin_s)
-                    await wait_for_summaries(cluster.directory, SUMMARY_TIMEOUT_S)
-            except* RunError as errors:
-                failures += [str(error) for error in errors.exceptions]
-            await _read_reports_back(cluster, session, desk, report_progress)
+        desk = Desk(cluster.client, cluster.writer, on_dispatch)
+        try:
+            async with session.play_events():
+                await desk.play_targets(plan.scenario, session.origin_s)
+                await wait_for_summaries(cluster.directory, SUMMARY_TIMEOUT_S)
+        except* RunError as errors:
+            failures += [str(error) for error in errors.exceptions]
+        await _read_reports_back(cluster, session, desk, report_progress)
     execution = Execution(
         flaw=plan.flaw,
         startup_s=round(startup_s, 2),

@@ -52,7 +52,7 @@ class Session:
                 self._start_task(self.player.play_event(event))
             self._start_task(
                 post_derates(
-                    cluster.client, cluster.clock, cluster.scenario, cluster.layout, self.origin_s
+                    cluster.client, cluster.writer, cluster.scenario, cluster.layout, self.origin_s
                 )
             )
             self._start_task(self._monitor_cluster())

@@ -1,0 +1,308 @@
+"""Each test changes one fact in the records of a correct run, and checks the audit's verdict."""
+
+import dataclasses
+from datetime import UTC, datetime
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from cellvpp.audit import records as field
+from cellvpp.audit.headroom import compute_pending_time_s
+from cellvpp.audit.run import audit_run
+from cellvpp.audit.run_records import DeskRecord, LoggedShare, NodeOutage, ReplicaLog, RunRecords
+from cellvpp.control.records import HeadroomRecord
+from cellvpp.control.timing import Timing
+from cellvpp.control.topology import Topology
+from cellvpp.control.views import Report, ShortfallByCause
+from cellvpp.grid.source import open_grid
+from cellvpp.grid.spec import GridSpec
+from cellvpp.leases.terms import LeaseId
+
+DISPATCH_COUNT = 10
+TARGET_W = -1_000_000
+RATING_W = 5_000_000
+PENDING_S = compute_pending_time_s(Timing())
+
+
+def create_struct(struct_type, **fields):
+    return struct_type(**dict.fromkeys(struct_type.__struct_fields__, 0) | fields)
+
+
+def create_sums(export_w, import_w=1000):
+    return np.array([[export_w], [import_w]], np.int64)
+
+
+def create_held(time_s, *sums_w):
+    return time_s, field.HeldEnvelopes(0, time_s, 0, create_sums(*sums_w))
+
+
+def create_ratings(time_s, factor):
+    arrays = np.array([RATING_W], float), np.float32([factor]), create_sums(1000)
+    return time_s, field.FeederRatings(0, time_s, 0, *arrays)
+
+
+def create_headroom(time_s, sequence, export_w):
+    return time_s, HeadroomRecord(0, LeaseId(1, sequence), create_sums(export_w), np.float32([1]))
+
+
+def create_post(index):
+    report = create_struct(
+        Report,
+        sequence=index + 1,
+        issued_at=datetime.fromtimestamp(0, UTC),
+        shortfall_by_cause_mw=ShortfallByCause(),
+        **dict.fromkeys(("target_mw", "accepted_mw", "delivered_mw"), -1.0),
+    )
+    return DeskRecord(index, 4.0 * index, 4.0 * index + 0.02, -1.0, report)
+
+
+def create_interval_records(index):
+    tracking = create_struct(
+        field.Tracking, true_w=TARGET_W, reachable_w=TARGET_W, reachable_minimum_w=2 * TARGET_W
+    )
+    sample = create_struct(
+        field.IntervalSample,
+        interval=index,
+        sequence=index + 1,
+        tracking=tracking,
+        devices=create_struct(field.DeviceTotals),
+    )
+    confirmation = create_struct(field.Confirmation, sequence=index + 1, confirmed_w=TARGET_W)
+    return [(4.0 * index + 0.01, confirmation), (4.0 * index + 3.9, sample)]
+
+
+@pytest.fixture
+def run():
+    desk = [create_post(index) for index in range(DISPATCH_COUNT)]
+    shares = [LoggedShare(post.report.sequence, TARGET_W) for post in desk]
+    return RunRecords(
+        topology=Topology(open_grid(GridSpec(homes=1000, cells=5, feeders=1)).layout, 1, []),
+        timing=Timing(),
+        node_count=3,
+        placement=dict.fromkeys(range(3), (0, 1, 2)),
+        origin_s=0.0,
+        interval_s=4.0,
+        dispatch_count=DISPATCH_COUNT,
+        desk=desk,
+        stored_reports=[replace(post.report, metered_mw=-1.0) for post in desk],
+        field=[
+            create_ratings(-3.0, 1),
+            create_held(-1.0, 4_000_000),
+            *(item for index in range(DISPATCH_COUNT) for item in create_interval_records(index)),
+            (40.0, create_struct(field.CellSummary)),
+        ],
+        headroom=[create_headroom(-2.0, 1, 4_000_000)],
+        replica_logs=[ReplicaLog(node, 2, (1, 50), shares.copy()) for node in range(3)],
+        outages=[],
+    )
+
+
+def count_violations(run):
+    return {name: count for name, count in audit_run(run).count_violations().items() if count}
+
+
+def list_off_target_reasons(run):
+    return {
+        each.index: each.off_target_reasons for each in audit_run(run).scores if not each.on_target
+    }
+
+
+def list_missed_deadlines(run):
+    return [score.index for score in audit_run(run).scores if score.missed_deadline]
+
+
+def remove_first_record(run, record_type):
+    index = [type(record) for _, record in run.field].index(record_type)
+    return run.field.pop(index)
+
+
+def change_first_report(run, **changes):
+    run.stored_reports[0] = replace(run.stored_reports[0], **changes)
+    run.desk[0] = replace(run.desk[0], report=run.stored_reports[0])
+
+
+def change_first_tracking(run, **changes):
+    time_s, sample = remove_first_record(run, field.IntervalSample)
+    run.field.append((time_s, replace(sample, tracking=replace(sample.tracking, **changes))))
+
+
+def test_correct_run_passes(run):
+    result = audit_run(run)
+    assert (result.findings, result.missing_records, result.unforced_lapse_count) == ([], [], 0)
+    assert [score.on_target for score in result.scores] == [True] * DISPATCH_COUNT
+    assert list_missed_deadlines(run) == []
+
+
+@pytest.mark.parametrize("kind", ["voltage", "expired_lease", "dispatch_order"])
+def test_field_violations_are_summed(run, kind):
+    run.field.extend((1.0, field.Violation(0, 1.0, kind, count, "")) for count in (2, 3))
+    assert count_violations(run) == {kind: 5}
+
+
+@pytest.mark.parametrize("sums_w", [(4_000_001, 1000), (4_000_000, 1001)])
+def test_one_watt_over_headroom_for_one_millisecond_is_found(run, sums_w):
+    run.field.extend([create_held(5.0, *sums_w), create_held(5.001, 4_000_000)])
+    assert count_violations(run) == {"headroom": 1}
+
+
+@pytest.mark.parametrize("headroom_w", [3_999_999, RATING_W + 1])
+def test_headroom_must_lie_between_held_envelopes_and_rating(run, headroom_w):
+    run.headroom.append(create_headroom(5.0, 2, headroom_w))
+    assert count_violations(run) == {"headroom": 1}
+
+
+def test_late_record_of_an_old_round_raises_no_headroom(run):
+    run.headroom.append(create_headroom(5.0, 0, RATING_W))
+    run.field.append(create_held(6.0, RATING_W))
+    assert count_violations(run) == {"headroom": 1}
+
+
+@pytest.mark.parametrize(("clock_error_s", "expected"), [(0, {"headroom": 1}), (0.02, {})])
+def test_clock_error_excuses_only_nearby_records(run, clock_error_s, expected):
+    run.field.append(create_held(5.0, RATING_W))
+    run.headroom.append(create_headroom(5.01, 2, RATING_W))
+    assert count_violations(dataclasses.replace(run, clock_error_s=clock_error_s)) == expected
+
+
+@pytest.mark.parametrize(("delay_s", "expected"), [(-0.1, {}), (0.1, {"headroom": 1})])
+def test_derate_binds_after_the_pending_time(run, delay_s, expected):
+    run.field.extend([create_ratings(2.0, 0.5), create_held(2 + PENDING_S + delay_s, 2_500_000)])
+    assert count_violations(run) == expected
+
+
+def test_report_that_the_cluster_forgot_is_lost(run):
+    del run.stored_reports[3]
+    assert count_violations(run) == {"lost_dispatch": 1}
+
+
+def test_report_that_the_cluster_changed_is_lost(run):
+    run.stored_reports[3] = replace(run.stored_reports[3], delivered_mw=-0.9)
+    assert count_violations(run) == {"lost_dispatch": 1}
+
+
+def test_accepted_power_must_be_logged(run):
+    change_first_report(run, accepted_mw=-1.001)
+    assert count_violations(run) == {"lost_dispatch": 1}
+
+
+@pytest.mark.parametrize(
+    ("nodes_without_share", "lost_disks", "expected"),
+    [
+        ([2], [], {}),
+        ([1, 2], [], {"lost_dispatch": 1}),
+        ([1, 2], [2], {}),
+        ([0, 1, 2], [2], {"lost_dispatch": 2}),
+    ],
+)
+def test_applied_share_must_be_on_a_majority(run, nodes_without_share, lost_disks, expected):
+    for node in nodes_without_share:
+        run.replica_logs[node].shares.pop()
+    run.outages.extend(NodeOutage(node, 38.0, 39.0, loses_disk=True) for node in lost_disks)
+    assert count_violations(run) == expected
+
+
+def test_share_logged_out_of_order_is_found(run):
+    shares = run.replica_logs[1].shares
+    shares[2], shares[3] = shares[3], shares[2]
+    assert count_violations(run) == {"dispatch_order": 1}
+
+
+def test_later_post_with_an_earlier_sequence_is_found(run):
+    run.desk[5] = replace(run.desk[5], report=run.desk[3].report)
+    assert count_violations(run) == {"dispatch_order": 1}
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"delivered_mw": -1.001},
+        {"delivered_mw": -0.9},
+        {"delivered_mw": -0.9, "shortfall_mw": 0.1},
+        {"target_mw": -0.5},
+    ],
+    ids=["unconfirmed power", "hidden shortfall", "shortfall without cause", "wrong target"],
+)
+def test_false_report_is_found(run, changes):
+    change_first_report(run, **changes)
+    assert count_violations(run) == {"false_report": 1}
+
+
+def test_confirmation_after_the_report_does_not_support_it(run):
+    run.desk[0] = replace(run.desk[0], completed_s=0.005)
+    assert count_violations(run) == {"false_report": 1}
+
+
+@pytest.mark.parametrize(
+    ("true_w", "expected"),
+    [(-981_000, {}), (-979_000, {0: ["tracking_error"]}), (-1_021_000, {0: ["tracking_error"]})],
+)
+def test_tolerance_is_two_percent(run, true_w, expected):
+    change_first_tracking(run, true_w=true_w, reachable_w=true_w)
+    change_first_report(run, delivered_mw=true_w / 1e6)
+    assert list_off_target_reasons(run) == expected
+
+
+def test_understated_report_is_off_target(run):
+    change_first_report(run, delivered_mw=-0.9)
+    assert list_off_target_reasons(run) == {0: ["report_mismatch"]}
+
+
+def test_infeasible_target_is_scored_against_the_feasible_one(run):
+    change_first_tracking(run, true_w=-600_000, reachable_w=-600_000, reachable_minimum_w=-600_000)
+    change_first_report(run, delivered_mw=-0.6)
+    score = audit_run(run).scores[0]
+    assert (score.on_target, score.requested_target_met) == (True, False)
+    assert (score.feasible_mw, score.true_shortfall_mw) == (-0.6, 0.4)
+
+
+@pytest.mark.parametrize(
+    ("reachable_w", "expected"), [(-700_000, {}), (-650_000, {0: ["tracking_error"]})]
+)
+def test_only_the_uncertain_range_of_cut_off_homes_is_allowed(run, reachable_w, expected):
+    change_first_tracking(
+        run, true_w=reachable_w, reachable_w=reachable_w, uncertain_minimum_w=-300_000
+    )
+    change_first_report(run, delivered_mw=reachable_w / 1e6)
+    assert list_off_target_reasons(run) == expected
+
+
+def test_only_unforced_lapses_cost_an_interval(run):
+    run.field.extend([(5.0, field.Lapses(0, 5.0, 7, 0)), (9.0, field.Lapses(0, 9.0, 0, 2))])
+    assert list_off_target_reasons(run) == {2: ["unforced_lapse"]}
+    assert audit_run(run).unforced_lapse_count == 2
+
+
+@pytest.mark.parametrize("changes", [{"completed_s": 4.01}, {"report": None, "error": "refused"}])
+def test_late_or_absent_report_misses_the_deadline(run, changes):
+    run.desk[0] = replace(run.desk[0], **changes)
+    assert list_missed_deadlines(run) == [0]
+    assert list_off_target_reasons(run) == {0: ["no_timely_report"]}
+
+
+@pytest.mark.parametrize(("down_nodes", "expected"), [([], [0]), ([1], [0]), ([1, 2], [])])
+@pytest.mark.parametrize(("time_s", "unaddressed_cell_count"), [(2.01, 0), (0.01, 1)])
+def test_cell_with_a_live_majority_must_apply_its_share_by_the_cutoff(
+    run, down_nodes, expected, time_s, unaddressed_cell_count
+):
+    _, confirmation = remove_first_record(run, field.Confirmation)
+    run.field.append((time_s, replace(confirmation, unaddressed_cell_count=unaddressed_cell_count)))
+    run.outages.extend(NodeOutage(node, 0.0, 3.0) for node in down_nodes)
+    assert list_missed_deadlines(run) == expected
+
+
+@pytest.mark.parametrize(
+    "record_type",
+    [field.FeederRatings, field.HeldEnvelopes, field.IntervalSample, field.CellSummary],
+)
+def test_one_missing_field_record_is_reported(run, record_type):
+    remove_first_record(run, record_type)
+    (message,) = audit_run(run).missing_records
+    assert record_type.__name__ in message
+
+
+@pytest.mark.parametrize(
+    "changes", [{"desk": []}, {"stored_reports": None}, {"headroom": []}, {"replica_logs": []}]
+)
+def test_missing_source_of_records_is_reported(run, changes):
+    assert len(audit_run(dataclasses.replace(run, **changes)).missing_records) == 1

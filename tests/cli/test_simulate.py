@@ -1,0 +1,112 @@
+import csv
+import json
+import shutil
+import signal
+import subprocess
+
+import psutil
+import pytest
+
+from cellvpp.cli.simulate import Flaw
+from cellvpp.simulator.flaws import FLAWS
+from tests.live_cluster import SMALL_GRID, create_command, run_command, write_scenario
+from tests.runtime.live_cluster import run_cli
+
+TARGETS_MW = [-100, -0.8, 100, 0.2]
+EVENT = '[[events]]\nat_s = 1\nkind = "{}"\n{}'
+
+
+@pytest.fixture(scope="module")
+def completed_run(tmp_path_factory):
+    """Infeasible targets, while the dispatcher's head loses its disk in the middle of a dispatch."""
+    directory = tmp_path_factory.mktemp("simulate")
+    targets = [{"at_s": 4 * index, "export_change_mw": mw} for index, mw in enumerate(TARGETS_MW)]
+    kill = {"kind": "kill_node", "node": "dispatcher_head", "disk": "empty"}
+    events = [
+        {"at_s": 0, "kind": "clock_skew", "node": "all", "offset_s": -1e9},
+        {"at_s": 4.003, "duration_s": 1, "discard_unsynced": True, **kill},
+    ]
+    path = write_scenario(directory, duration_s=16, desk={"targets": targets}, events=events)
+    result = run_command("simulate", path, "--output", directory / "output")
+    assert result.returncode == 0, result.stdout + result.stderr
+    return path, directory / "output", result.stdout
+
+
+def test_run_tracks_targets_through_a_failover_and_can_be_audited_again(completed_run, tmp_path):
+    scenario, output, printed = completed_run
+    summary = json.loads((output / "summary.json").read_text())
+    rows = [json.loads(line) for line in (output / "dispatches.jsonl").read_text().splitlines()]
+    assert (summary["home_count"], summary["dispatch_count"]) == (SMALL_GRID["homes"], 4)
+    assert set(summary["violations"].values()) == {0}
+    assert [row["on_target"] for row in rows] == [True] * 4
+    assert [row["shortfall_by_cause_mw"]["capacity"] > 50 for row in rows] == [True, False] * 2
+    assert all(row["issued_at"] < "2020" for row in rows)
+    cells = list(csv.DictReader((output / "cells.csv").read_text().splitlines()))
+    assert [int(cell["cell"]) for cell in cells] == list(range(SMALL_GRID["cells"]))
+    for text in ("Console: http://127.0.0.1", "kill_node", str(output / "report.html"), "Next:"):
+        assert text in printed
+
+    assert run_cli("audit", scenario, output, "--output", tmp_path / "again") == 0
+    for name in ("dispatches.jsonl", "cells.csv"):
+        assert (tmp_path / "again" / name).read_bytes() == (output / name).read_bytes()
+
+    for index, pattern in enumerate(["gateway-*.records", "*.wal"]):
+        copy = shutil.copytree(
+            output, tmp_path / f"copy-{index}", ignore=shutil.ignore_patterns(pattern)
+        )
+        assert run_cli("audit", scenario, copy, "--output", tmp_path / f"audit-{index}") == 1
+
+
+def test_interrupt_leaves_no_process(tmp_path):
+    command = create_command("simulate", write_scenario(tmp_path), "--output", tmp_path / "output")
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as launcher:
+        next(line for line in launcher.stdout if "delivered" in line)
+        children = psutil.Process(launcher.pid).children(recursive=True)
+        launcher.send_signal(signal.SIGINT)
+        assert launcher.wait() == 130
+    assert len(children) >= 4
+    assert not any(child.is_running() for child in children)
+
+
+@pytest.mark.parametrize(
+    ("content", "cause"),
+    [
+        ("sede = 1", "sede"),
+        ("seed =", "line 1"),
+        ("duration_s = 0", "duration_s"),
+        ('start_time = "25:00"', "start_time"),
+        ("sampled_feeders = [9]", "sampled_feeders"),
+        ("[desk]\ntargets = [{ at_s = 0, export_change_mw = nan }]", "export_change_mw"),
+        ('[desk]\ntargets_file = "absent.csv"', "absent.csv"),
+        ("[grid]\nhomes = 10\nbatteries = 11", "batteries"),
+        ("[grid]\nhomes = 1_000_000_000", "memory"),
+        ("[cluster]\nnodes = 3\nreplicas = 5", "replicas = 5"),
+        ("[cluster]\nreplicas = 4", "replicas"),
+        (EVENT.format("flood", ""), "flood"),
+        (EVENT.format("kill_node", "node = 3"), "node = 3"),
+        (EVENT.format("cut_cells", "cells = 151"), "only 150"),
+    ],
+)
+def test_bad_scenario_gets_one_error_and_changes_nothing(tmp_path, capsys, content, cause):
+    path = tmp_path / "bad.toml"
+    path.write_text(content + "\n")
+    assert run_cli("simulate", path, "--output", tmp_path / "output") == 2
+    (message,) = capsys.readouterr().err.splitlines()
+    assert cause in message
+    assert list(tmp_path.iterdir()) == [path]
+
+
+def test_existing_output_is_not_overwritten(tmp_path, capsys):
+    (tmp_path / "summary.json").write_text("earlier")
+    assert run_cli("simulate", "town", "--output", tmp_path) == 2
+    assert "not an empty directory" in capsys.readouterr().err
+    assert [path.read_text() for path in tmp_path.iterdir()] == ["earlier"]
+
+
+def test_unknown_scenario_lists_the_bundled_ones(capsys):
+    assert run_cli("simulate", "village") == 2
+    assert "ruvela, town" in capsys.readouterr().err
+
+
+def test_flaw_option_lists_every_flaw():
+    assert set(Flaw) == set(FLAWS)

@@ -1,0 +1,58 @@
+"""Runs the `cellvpp` command as a separate process, as a user would."""
+
+import contextlib
+import json
+import subprocess
+import sys
+import time
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+START_TIMEOUT_S = 400  # includes compiling every kernel on a busy machine
+SMALL_GRID = {"homes": 3000, "cells": 15, "feeders": 3}
+
+
+class RunningCluster(NamedTuple):
+    data_directory: Path
+    process: subprocess.Popen
+    urls: list
+    token: str
+
+
+def wait_until(condition, timeout_s=START_TIMEOUT_S):
+    deadline_s = time.monotonic() + timeout_s
+    while not (result := condition()):
+        if time.monotonic() > deadline_s:
+            raise TimeoutError(f"the condition is still false after {timeout_s} s")
+        time.sleep(0.1)
+    return result
+
+
+def write_scenario(directory, **table):
+    path = directory / "scenario.toml"
+    path.write_bytes(msgspec.toml.encode({"grid": SMALL_GRID} | table))
+    return path
+
+
+def create_command(*arguments):
+    return [sys.executable, "-m", "cellvpp", *map(str, arguments)]
+
+
+def run_command(*arguments):
+    return subprocess.run(create_command(*arguments), capture_output=True, text=True, check=False)
+
+
+@contextlib.contextmanager
+def start_cluster(data_directory, *up_arguments):
+    """Run `cellvpp up` until the context exits."""
+    client_file = data_directory / "client.json"
+    client_file.unlink(missing_ok=True)  # a launcher that got SIGKILL leaves it behind
+    command = create_command("up", "--data-dir", data_directory, *up_arguments)
+    with subprocess.Popen(command) as process:
+        try:
+            wait_until(lambda: client_file.exists() or process.poll() is not None)
+            yield RunningCluster(data_directory, process, **json.loads(client_file.read_text()))
+        finally:
+            process.terminate()

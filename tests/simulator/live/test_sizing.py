@@ -1,0 +1,57 @@
+import sys
+
+import pytest
+
+from cellvpp.errors import InputError
+from cellvpp.simulator.live.sizing import Machine, choose_process_counts, measure_machine
+from cellvpp.simulator.scenario import ClusterTable
+
+GIB = 2**30
+
+
+@pytest.mark.parametrize(
+    ("table", "home_count", "machine", "expected"),
+    [
+        ({}, 3_000_000, Machine(2, 4 * GIB), (3, 1)),
+        ({}, 3_000_000, Machine(32, 128 * GIB), (12, 12)),
+        ({}, 3_000_000, Machine(32, 4 * GIB), (4, 4)),
+        ({}, 30_000, Machine(32, 128 * GIB), (3, 1)),
+        ({"replicas": 5}, 30_000, Machine(1, 4 * GIB), (5, 1)),
+        ({"nodes": 7, "fleets": 2}, 30_000, Machine(1, 4 * GIB), (7, 2)),
+    ],
+)
+def test_process_counts(table, home_count, machine, expected):
+    assert choose_process_counts(ClusterTable(**table), home_count, machine) == expected
+
+
+def test_grid_larger_than_memory_is_refused():
+    with pytest.raises(InputError, match=r"30,000,000 homes .* 8\.0 GiB is available"):
+        choose_process_counts(ClusterTable(), 30_000_000, Machine(4, 8 * GIB))
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux has cgroups")
+@pytest.mark.parametrize(
+    "files",
+    [
+        {
+            "membership": "0::/parent/child",
+            "parent/cpu.max": "50000 100000",
+            "parent/child/cpu.max": "max 100000",
+            "parent/child/memory.max": "1000000",
+        },
+        {
+            "membership": "2:cpu,cpuacct:/child\n1:memory:/absent",
+            "cpu,cpuacct/cpu.cfs_quota_us": "-1",
+            "cpu,cpuacct/cpu.cfs_period_us": "100000",
+            "cpu,cpuacct/child/cpu.cfs_quota_us": "100000",
+            "cpu,cpuacct/child/cpu.cfs_period_us": "100000",
+            "memory/memory.limit_in_bytes": "1000000",
+        },
+    ],
+    ids=["version 2", "version 1"],
+)
+def test_cgroup_limits_apply(tmp_path, files):
+    for name, content in files.items():
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_text(content + "\n")
+    assert measure_machine(tmp_path, tmp_path / "membership") == (1, 1_000_000)
