@@ -7,10 +7,12 @@ from cellvpp.envelopes.calibration import Calibration
 from cellvpp.envelopes.cell_kernels import CellArrays
 from cellvpp.envelopes.cell_losses import bound_cell_losses
 from cellvpp.envelopes.defaults import compute_defaults
+from cellvpp.envelopes.extremes import compute_extremes
 from cellvpp.envelopes.feeder_kernels import FeederArrays
 from cellvpp.envelopes.grants import BAND, BAND_UNIT_PU, GRANT_ROW_COUNT, Demand
 from cellvpp.envelopes.hierarchy import CellModel, FeederModel, allocate_hierarchy
 from cellvpp.envelopes.network import PHASE_SHARE, Network, build_network, get_connection_buses
+from cellvpp.envelopes.paths import compute_sensitivity_row
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.problem import create_scratch
 from cellvpp.envelopes.violations import UnsafeNetworkError, list_violations
@@ -34,7 +36,7 @@ def build_study_models(
     if grid.lv.resistance_pu.shape[1] == 1:
         return models
     limits_w, grants = allocate_hierarchy(*models, demand)
-    terminal_pu = abs(grants[BAND:]) * BAND_UNIT_PU
+    terminal_pu = abs(grants[BAND:]).astype(np.float64) * BAND_UNIT_PU
     calibration = Calibration(grid.lv, planning, models[1].arrays, terminal_pu, demand.request_w)
     is_safe = all(calibration.check_box(cell, limits_w) for cell in range(grid.cell_count))
     return models if is_safe else build_models(grid, planning)
@@ -45,6 +47,9 @@ def _create_models(
 ) -> tuple[FeederModel, CellModel]:
     defaults_w = compute_defaults(planning, *arrays, compute_installed_w(grid.homes))
     feeder_arrays, cell_arrays = _reserve_defaults(grid, planning, *arrays, defaults_w)
+    # Compile the kernels of `find_binding_constraints` now, not on a running node's event loop.
+    compute_extremes(cell_arrays.network, 0, defaults_w, np.ones(2))
+    compute_sensitivity_row(cell_arrays.network, 0, 0)
     return FeederModel(feeder_arrays, planning), CellModel(cell_arrays, planning)
 
 
@@ -131,7 +136,8 @@ def _build_mv_network(
         fixed_power += mv.fixed_power
     buses = get_connection_buses(mv)
     share = PHASE_SHARE[mv.connection_phases - 1] if phase_count > 1 else np.ones(1)
-    np.add.at(fixed_power, (slice(None), buses), cell_power[..., None] * share)
+    for row, power in zip(fixed_power, cell_power, strict=True):
+        np.add.at(row, buses, power[:, None] * share)
     cell_losses = np.zeros(bus_count, factors.dtype)
     for name in factors.dtype.names or ():
         np.maximum.at(cell_losses[name], buses, factors[name])

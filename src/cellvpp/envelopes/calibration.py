@@ -6,6 +6,7 @@ corners of boxes of very different shapes, each as large as the model admits.
 """
 
 from collections.abc import Iterator
+from itertools import product
 from typing import Final, get_args
 
 import msgspec
@@ -130,7 +131,7 @@ class Calibration:
         deviation = compute_extremes(network, cell, limits_w, no_load_pu).deviation
         required, worst, max_current_va = np.zeros(2), np.zeros(2), np.zeros(len(is_leaf))
         squared_excursion = deviation[EXCURSION] ** 2
-        for direction, phase in np.ndindex(2, 3):
+        for direction, phase in product(range(2), range(3)):
             bound = (
                 deviation[direction] - network.unbalance_margin[cell, direction] * squared_excursion
             )

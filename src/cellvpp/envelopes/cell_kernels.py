@@ -72,7 +72,7 @@ def compute_least_grants(
     """
     voltage_limits = (-network.max_squared_pu, network.min_squared_pu)
     for index in range(len(cells)):
-        cell = np.int64(cells[index])
+        cell = cells[index] + 0  # widens to int64, so that callees compile once
         tree = load_tree(network, cell, limits_w)
         compute_bounds(tree)
         headroom = compute_required_headroom(tree)
@@ -128,7 +128,7 @@ def allocate_limits(
 ) -> None:
     home_start = arrays.network.connection_start
     for index in range(len(cells)):
-        cell = np.int64(cells[index])
+        cell = cells[index] + 0  # widens to int64, so that callees compile once
         problem = load_problem(arrays, method, demand, grants, cell)
         measure_usage(problem)
         fits = True
@@ -154,10 +154,11 @@ def trace_curves(
 ) -> None:
     """Solve each cell at each point of its curve, starting from the prices of the point before."""
     for index in range(len(cells)):
-        cell = np.int64(cells[index])
+        cell = cells[index] + 0  # widens to int64, so that callees compile once
         curve = curves[cell]
         problem = load_problem(arrays, method, demand, arrays.default_grants, cell)
         rise, drop = _start_curve(arrays, cell, compute_required_headroom(problem.tree), curve)
+        problem = _merge_claims(problem)
         for point in range(POINT_COUNT):
             step = POINT_FRACTIONS[point] - (POINT_FRACTIONS[point - 1] if point else 0.0)
             problem = _add_headroom(problem, (step * rise, step * drop))
@@ -171,6 +172,28 @@ def trace_curves(
                 column = claim.direction * HALF_SIZE + claim.tier * POINT_COUNT + point
                 curve[column] += claim.power_w
                 claim.weight = method.priorities[claim.tier]
+
+
+@inner_kernel
+def _merge_claims(problem: Problem) -> Problem:
+    """Sum the claims that pay the same price at the same priority: a curve needs only totals."""
+    tree, claims, constraints, import_headroom = problem
+    for claim in claims:
+        tree.buses[claim.bus].merged_claim[claim.phase_set, claim.direction, claim.tier] = len(
+            claims
+        )
+    count = 0
+    for claim in claims:
+        slots = tree.buses[claim.bus].merged_claim
+        index = min(slots[claim.phase_set, claim.direction, claim.tier], count)
+        slots[claim.phase_set, claim.direction, claim.tier] = index
+        claims[count] = claim
+        is_merged = index < count  # multiplied in, because a branch on it is unpredictable
+        claims[index].span_w += is_merged * claim.span_w
+        claims[index].weight += is_merged * claim.weight
+        claims[index].power_w = claims[index].span_w
+        count += not is_merged
+    return Problem(tree, claims[:count], constraints, import_headroom)
 
 
 @inner_kernel

@@ -32,6 +32,6 @@ def interpolate_curve(half: Float32Array, tier: int, headroom: float) -> float:
     for point in range(POINT_COUNT):
         stop, stop_w = POINT_FRACTIONS[point] * half[EXTENT], 1.0 * half[tier * POINT_COUNT + point]
         if headroom < stop and stop > start:
-            return power_w + (stop_w - power_w) * max(headroom - start, 0.0) / (stop - start)
+            return float(power_w + (stop_w - power_w) * max(headroom - start, 0.0) / (stop - start))
         start, power_w = stop, stop_w
     return power_w

@@ -34,7 +34,7 @@ def compute_defaults(
     # Each cell's limits if it had its feeder to itself.
     grants = np.full_like(cell_arrays.default_grants, np.iinfo(np.int32).max)
     grants[BAND:] = cell_arrays.narrowest_bands
-    limits_w = np.empty_like(request_w)
+    limits_w: Int32Array = np.empty_like(request_w)
     cell_model.allocate(Demand(request_w, request_w), grants, cells, limits_w)
 
     # A fraction of those limits needs about that fraction of their grant: a linear curve.

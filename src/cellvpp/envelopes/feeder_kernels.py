@@ -2,8 +2,6 @@
 
 from typing import Final, NamedTuple
 
-import numpy as np
-
 from cellvpp.arrays import EXPORT, IMPORT, BoolArray, Float32Array, Float64Array, Int32Array
 from cellvpp.compiler import borrowing_kernel, inner_kernel
 from cellvpp.envelopes.bands import round_band_down, square_band
@@ -95,7 +93,7 @@ def check_grants(
     """Write the part of `loading` that belongs to `feeders`."""
     network, cell_start = arrays.network, arrays.network.connection_start
     for index in range(len(feeders)):
-        feeder = np.int64(feeders[index])
+        feeder = feeders[index] + 0  # widens to int64, so that callees compile once
         tree = load_tree(network, feeder, grants)
         compute_bounds(tree)
         headroom, _, root_rating_va = _get_limits(arrays, rating_factor[feeder], feeder)
@@ -129,7 +127,7 @@ def allocate_grants(
 ) -> None:
     network, cell_start = arrays.network, arrays.network.connection_start
     for index in range(len(feeders)):
-        feeder = np.int64(feeders[index])
+        feeder = feeders[index] + 0  # widens to int64, so that callees compile once
         problem = _load_problem(arrays, method, curves, rating_factor[feeder], feeder)
         start_prices(problem)
         respond_to_prices(problem, method.equalize, 1.0)
@@ -163,7 +161,7 @@ def _load_problem(
     tree = load_defaults(network, feeder, arrays.default_grants)
     claim_count = count = 0
     for cell in range(network.connection_start[feeder], network.connection_start[feeder + 1]):
-        bus = np.int64(network.connection_bus[cell])
+        bus = network.connection_bus[cell] + 0
         for direction in range(2):
             capacity = arrays.source_squares[direction, feeder]
             capacity -= square_band(arrays.default_grants[BAND + direction, cell])

@@ -22,13 +22,13 @@ from cellvpp.envelopes.problem import Method
 _FAIR_PRIORITIES: Final = (8.0, 1.0, 1 / 8)
 _TOTAL_PRIORITIES: Final = (2.0, 1.0, 0.2)
 _CELL_METHODS: Final[dict[Policy, Method]] = {
-    "proportional": Method(_FAIR_PRIORITIES, 1, 0.08, 0.3),
-    "equal": Method(_FAIR_PRIORITIES, 1, 0.08, 0.3, equalize=True),
+    "proportional": Method(_FAIR_PRIORITIES, 1, 0.15, 0.5),
+    "equal": Method(_FAIR_PRIORITIES, 1, 0.15, 0.5, equalize=True),
     "max-total": Method(_TOTAL_PRIORITIES, 50, 0.005, 0.02, maximize=True),
 }
 _FEEDER_METHODS: Final[dict[Policy, Method]] = {
-    "proportional": Method(_FAIR_PRIORITIES, 16, 0.01),
-    "equal": Method(_FAIR_PRIORITIES, 16, 0.01),
+    "proportional": Method(_FAIR_PRIORITIES, 12, 0.03),
+    "equal": Method(_FAIR_PRIORITIES, 12, 0.03),
     "max-total": Method(_TOTAL_PRIORITIES, 100, 0.002, maximize=True),
 }
 

@@ -78,6 +78,7 @@ def _get_bus_dtype(phase_count: int) -> np.dtype[Any]:
             ("deviation_price", np.float64, (phase_count, 3)),
             ("flow_price", np.float64, (phase_count, 2)),
             ("power_price", np.float64, by_set),
+            ("merged_claim", np.int32, (*by_set, 2)),  # by tier
         ]
     )
 
@@ -166,7 +167,7 @@ def compute_load_effect(per_w: FloatArray, per_var: FloatArray, planning: Planni
 
     Where drawn watts help, a home's devices may cancel them, but not the load's reactive power.
     """
-    return np.maximum(np.maximum(per_w, 0) + planning.reactive_ratio * per_var, 0)
+    return np.asarray(per_w.clip(0) + planning.reactive_ratio * per_var).clip(0)
 
 
 def spread_worst_load_w(effect: FloatArray, counts: FloatArray, planning: Planning) -> Float64Array:
@@ -188,7 +189,8 @@ def _add_home_load(branches: RecordArray, counts: Float32Array, planning: Planni
     _, phase_count, set_count = resistance_pu.shape
 
     def bound(effect: FloatArray) -> Float64Array:
-        return np.sum(effect * spread_worst_load_w(effect, counts[:, None], planning), axis=2)
+        load_w = spread_worst_load_w(effect, counts[:, None], planning)
+        return np.asarray((effect * load_w).sum(axis=2))
 
     load_w = bound(np.broadcast_to(PHASE_SHARE.T[:phase_count, :set_count], resistance_pu.shape))
     branches["flow"][..., FIXED_LOAD_W] = load_w

@@ -27,7 +27,7 @@ _MAX_GAIN: Final = 2.0
 _MOMENTUM: Final = 0.25
 _MAX_STEP: Final = 0.75
 _UNDAMPED_COUNT: Final = 4
-_SMALL_CLAIM_COUNT: Final = 100
+_SMALL_CLAIM_COUNT: Final = 80
 _MAX_REPAIR_FACTOR: Final = 1.5
 _PRICE_REPAIR_COUNT: Final = 3
 _MAX_REPAIR_COUNT: Final = 16  # by then, every claim has shrunk to zero
@@ -122,7 +122,7 @@ def adjust_prices(problem: Problem, method: Method, iteration: int) -> float:
     if iteration + 1 < method.min_iteration_count:
         return math.inf
     # Errors do not average out over a few claims, and iterations on them cost little.
-    error_scale = get_larger(_SMALL_CLAIM_COUNT / (len(problem.claims) + 10), 1.0)
+    error_scale = get_larger(_SMALL_CLAIM_COUNT / (len(problem.claims) + 2), 1.0)
     return error_scale * error
 
 
@@ -183,7 +183,7 @@ def repair_claims(problem: Problem, method: Method) -> None:
     for attempt in range(_MAX_REPAIR_COUNT):
         if _check_claims(problem):
             if attempt:
-                _recover_overshoot(problem)
+                _recover_overshoot(problem, method)
             return
         for constraint in problem.constraints:
             constraint.previous_usage = constraint.usage
@@ -238,13 +238,19 @@ def _check_claims(problem: Problem) -> bool:
 
 
 @inner_kernel
-def _recover_overshoot(problem: Problem) -> None:
+def _recover_overshoot(problem: Problem, method: Method) -> None:
     """Interpolate from claims that fit back toward the last that did not, as far as they fit."""
     fraction = 1.0
     for constraint in problem.constraints:
         if constraint.previous_usage > get_larger(constraint.capacity, constraint.usage):
             slack = get_larger(constraint.capacity - constraint.usage, 0.0)
             fraction = get_smaller(fraction, slack / (constraint.previous_usage - constraint.usage))
+    gain_w = total_w = 0.0
+    for claim in problem.claims:
+        gain_w += claim.previous_w - claim.power_w
+        total_w += claim.power_w
+    if fraction * gain_w < 0.05 * method.tolerance * total_w:
+        return
     for claim in problem.claims:
         fitting_w = claim.power_w
         claim.power_w += 0.995 * fraction * (claim.previous_w - fitting_w)
