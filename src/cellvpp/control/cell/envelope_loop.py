@@ -69,6 +69,10 @@ class EnvelopeLoop:
         context, grants = self._context, self.issuer.grants
         self._field.discard_older(context.now_s - context.timing.offer_validity_s)
         has_grant = grants.check_validity(context.now_s).any()
+        if not (has_grant or self._has_inherited or self._field.status.any()):
+            # A first grant requested without telemetry would hold the homes back for two rounds.
+            self.refresh.finish()
+            return
         if has_grant or not self._has_inherited:
             # Under overload the deadline cuts the optimisation short, and the round only renews.
             deadline_s = self.refresh.requested_s + context.timing.renewal_s / 2
