@@ -18,7 +18,7 @@ EVENT = '[[events]]\nat_s = 1\nkind = "{}"\n{}'
 
 @pytest.fixture(scope="module")
 def completed_run(tmp_path_factory):
-    """Infeasible targets, while the dispatcher's head loses its disk in the middle of a dispatch."""
+    """Infeasible targets, while the dispatcher's head loses its disk during a dispatch."""
     directory = tmp_path_factory.mktemp("simulate")
     targets = [{"at_s": 4 * index, "export_change_mw": mw} for index, mw in enumerate(TARGETS_MW)]
     kill = {"kind": "kill_node", "node": "dispatcher_head", "disk": "empty"}

@@ -44,6 +44,7 @@ async def compile_kernels(log_directory: Path, report_progress: Callable[[str], 
                 if await asyncio.to_thread(job.wait):
                     raise RunError(f"{name} failed; see {log_directory / name}.log")
     with suppress(OSError):  # a read-only installation checks the cache at every start
+        _STAMP_FILE.parent.mkdir(exist_ok=True)
         _STAMP_FILE.write_text(stamp)
 
 

@@ -37,12 +37,13 @@ async def retry_request(send: Callable[[], Awaitable[ResultT]]) -> ResultT:
 
 
 async def wait_until_ready(client: Client, timeout_s: float) -> None:
-    """Return once every node is up and every home holds a lease."""
+    """Wait until every node is up and every home holds a lease, then connect to the dispatcher."""
     state = "no node has answered"
     try:
         async with asyncio.timeout(timeout_s):
             while state := await _describe_unready_state(client):
                 await asyncio.sleep(POLL_INTERVAL_S)
+            await retry_request(client.connect_to_head)
     except TimeoutError:
         raise RunError(f"the cluster is not ready after {timeout_s:g} s: {state}") from None
 
