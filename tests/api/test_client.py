@@ -91,7 +91,7 @@ async def test_operator_command_is_sent_only_once():
         for node in cluster.nodes:
             node.is_frozen = True
         with pytest.raises(ApiError) as raised:
-            await client.derate_feeder(0, 0.5)
+            await client.drain_node(0)
     assert raised.value.is_outcome_unknown
     assert sum(len(node.requests) for node in cluster.nodes) == 1
 

@@ -161,7 +161,9 @@ class Client:
         return await self._get("/v1/status", views.Status)
 
     async def derate_feeder(self, feeder_id: int, factor: float) -> views.FeederView:
-        body = _validate_input(schemas.Derate, factor=float(factor))
+        """Scale the feeder's ratings. If this request is delayed, it cannot undo a later one."""
+        version = (await self.get_feeder(feeder_id)).rating_version
+        body = _validate_input(schemas.Derate, factor=float(factor), rating_version=version)
         return await self._post(f"/v1/feeders/{feeder_id}/derate", body, views.FeederView)
 
     async def drain_node(self, node_id: int) -> views.Status:
