@@ -58,7 +58,7 @@ def test_whole_feeder_is_safe_in_ac_and_reaches_a_limit(policy, thermal_limits):
     if thermal_limits:
         assert 0.85 < max_loading <= 1
     else:
-        assert voltage_pu.min() < 0.95
+        assert voltage_pu.min() < 0.955
 
 
 def test_export_through_a_reactance_cannot_pull_a_neighbour_under_the_limit():

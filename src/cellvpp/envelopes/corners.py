@@ -92,7 +92,7 @@ def solve_power_flow(
             new_pu = voltage_pu[parent[bus], phase] if bus else no_load_pu + 0j
             for other in range(3):
                 new_pu += impedance_pu[bus, phase, other] * current_va[bus, other]
-            change_pu: complex = new_pu - voltage_pu[bus, phase]
+            change_pu = complex(new_pu - voltage_pu[bus, phase])
             has_converged &= abs(change_pu.real) + abs(change_pu.imag) < _TOLERANCE_PU
             voltage_pu[bus, phase] = new_pu
         if has_converged:
