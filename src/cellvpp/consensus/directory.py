@@ -35,7 +35,8 @@ class Directory:
         """Record all that `claimant` now leads. Return the groups that it leads or has left."""
         previous_groups = self._groups_by_node.get(claimant.node, [])
         for group in previous_groups:
-            if self._claimants.get(group) == claimant:
+            # Any incarnation's claim goes, since `_groups_by_node` is about to forget it.
+            if group in self._claimants and self._claimants[group].node == claimant.node:
                 del self._claimants[group]
         for claim in claims:
             if claim.term >= self.claims[claim.group].term:

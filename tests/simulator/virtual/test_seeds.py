@@ -8,8 +8,8 @@ from cellvpp.simulator.flaws import FLAWS
 from cellvpp.simulator.virtual.seeds.coverage import COUNTER_NAMES
 from cellvpp.simulator.virtual.seeds.runner import run_seed
 
-# These once failed: a reordered derate, a refused setpoint, a late derate and inherited grants.
-REGRESSION_SEEDS = (25, 14, 560, 551)
+# These once failed; see `journal/simulation-testing.md`.
+REGRESSION_SEEDS = (14, 25, 551, 560, 2364)
 RARE_STATE_SEEDS = (349,)  # sends a snapshot of each role
 
 
