@@ -76,6 +76,8 @@ class VirtualCluster:
             interval_s=scenario.desk.interval_s,
             duration_s=scenario.duration_s,
             physics_step_s=physics_step_s,
+            sampled_feeders=scenario.sampled_feeders,
+            feeder_sample_stride=scenario.feeder_sample_stride,
         )
         true_clock = DriftingClock(self.loop, 0.0, 1.0)
         self.fleet = FleetProcess(environment, GATEWAY, Fleet(fleet_settings, 0.0), true_clock)
