@@ -12,8 +12,7 @@ from cellvpp.control.node import ControlNode
 from cellvpp.control.requests import GetCell, GetFeeder, PostTarget
 from cellvpp.control.settings import NodeInfo, NodeSettings
 from cellvpp.control.topology import GatewayRange, Shard, Topology
-from cellvpp.grid.source import open_grid
-from cellvpp.grid.spec import GridSpec
+from cellvpp.grid.minimal import MinimalGrid
 from cellvpp.leases.ledger import Ledger
 from cellvpp.leases.terms import LeaseId, Token
 
@@ -21,9 +20,9 @@ _STEP_S: Final = 0.02
 _STEPS_PER_REQUEST: Final = 100
 
 
-def create_node() -> ControlNode:
+def create_node(phase_count: int) -> ControlNode:
     """Return the only node of a one-cell cluster. This needs the kernels that build models."""
-    source = open_grid(GridSpec(homes=10, cells=1, feeders=1))
+    source = MinimalGrid(phase_count)
     topology = Topology(source.layout, 1, [GatewayRange(0, 0, 1)])
     placement = dict.fromkeys(range(topology.group_count), (0,))
     settings = NodeSettings(0, 1, 0, [NodeInfo(0, "", "", "")], placement, topology, source)
@@ -31,9 +30,9 @@ def create_node() -> ControlNode:
 
 
 @cache
-def compile_kernels() -> None:
+def compile_kernels(phase_count: int) -> None:
     """Lease, dispatch and describe one cell, and discard the output."""
-    node, now_s = create_node(), 0.0
+    node, now_s = create_node(phase_count), 0.0
     (shard,) = node.settings.topology.shards
     target = PostTarget("warm-up", datetime.fromtimestamp(0, UTC), export_change_mw=-0.001)
     for request in (GetFeeder(0), target, GetCell(0)):

@@ -20,6 +20,7 @@ class GridSource(Protocol):
 
     layout: Layout
     fingerprint: str  # equal for equal grids
+    phase_count: int
 
     def build(self, feeders: range) -> Grid: ...
 
@@ -33,6 +34,7 @@ class GeneratedGrid:
 
     def __init__(self, spec: GridSpec) -> None:
         self._seed = spec.seed
+        self.phase_count = 1
         self.layout = generate_layout(spec)
         digest = xxhash.xxh3_64(msgspec.json.encode([GENERATOR_VERSION, spec.seed]))
         for array in self.layout:

@@ -30,6 +30,7 @@ class StoredGrid:
 
     def __init__(self, grid: Grid, names: Names) -> None:
         self.grid, self.names = grid, names
+        self.phase_count: int = grid.lv.resistance_pu.shape[1]
         self.layout = compute_layout(grid)
         digest = xxhash.xxh3_64()
         for array in self._collect_arrays().values():

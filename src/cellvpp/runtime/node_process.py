@@ -71,7 +71,7 @@ async def _serve_node(
     ):
         store = LogStore(directory.claim_node_directory(config, node_id), environment.file_system)
         configure_logging(local.name)
-        compile_kernels()
+        compile_kernels(settings.grid_source.phase_count)
         recovered = store.recover()
         if recovered.damaged_bytes:
             _logger.warning("log is damaged", extra={"damaged_bytes": recovered.damaged_bytes})

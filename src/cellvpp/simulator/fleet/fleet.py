@@ -27,7 +27,7 @@ class Fleet:
     """Call `advance` after every other method, and again at `FleetOutput.wake_at_s`."""
 
     def __init__(self, settings: FleetSettings, now_s: float) -> None:
-        compile_kernels()
+        compile_kernels(settings.grid_source.phase_count)
         self._scheduler = scheduler = ScenarioScheduler(float(now_s))
         self._frames: list[tuple[int, FieldFrame]] = []
         self._records: list[FieldRecord] = []

@@ -9,8 +9,7 @@ from cellvpp.control.gateway_protocol import Envelopes, Poll, Setpoints
 from cellvpp.control.timing import Timing
 from cellvpp.control.topology import split_into_shards
 from cellvpp.envelopes.planning import Planning
-from cellvpp.grid.source import open_grid
-from cellvpp.grid.spec import GridSpec
+from cellvpp.grid.minimal import MinimalGrid
 from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.simulator.field_events import FieldLink
 from cellvpp.simulator.fleet.conditions import select_targets
@@ -20,9 +19,9 @@ from cellvpp.simulator.fleet.shard import ShardSimulation
 
 
 @cache
-def compile_kernels() -> None:
+def compile_kernels(phase_count: int) -> None:
     """Play one interval on a grid of one cell, and discard the output."""
-    source = open_grid(GridSpec(homes=10, cells=1, feeders=1))
+    source = MinimalGrid(phase_count)
     (shard,) = split_into_shards(source.layout, 1)
     event = FieldLink(at_s=0, duplicate=1)
     settings = FleetSettings(

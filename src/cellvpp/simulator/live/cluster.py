@@ -71,7 +71,7 @@ async def launch_cluster(
         )
         directory.client_file.unlink(missing_ok=True)
         resources.callback(directory.client_file.unlink, missing_ok=True)
-        await compile_kernels(directory.logs, report_progress)
+        await compile_kernels(plan.phase_count, directory.logs, report_progress)
 
         client_config = ClientConfig(config.urls, directory.load_tokens().operate)
         supervisor = resources.enter_context(Supervisor(directory.logs))

@@ -26,26 +26,29 @@ STAGES: Final = (
 )
 
 _PACKAGE_DIRECTORY: Final = Path(cellvpp.__file__).parent
-_STAMP_FILE: Final = _PACKAGE_DIRECTORY / "__pycache__" / "kernels.stamp"
 
 
-async def compile_kernels(log_directory: Path, report_progress: Callable[[str], None]) -> None:
+async def compile_kernels(
+    phase_count: int, log_directory: Path, report_progress: Callable[[str], None]
+) -> None:
     """Return at once if nothing that the cache depends on has changed since the last call."""
+    stamp_file = _PACKAGE_DIRECTORY / "__pycache__" / f"kernels-{phase_count}-phase.stamp"
     stamp = _compute_stamp()
-    if _STAMP_FILE.exists() and _STAMP_FILE.read_text() == stamp:
+    if stamp_file.exists() and stamp_file.read_text() == stamp:
         return
     report_progress("Compiling kernels; later runs load them from the cache")
     with Supervisor(log_directory) as supervisor:
         for stage in STAGES:
             jobs = {
-                name: supervisor.start(name, __name__, target) for name, target in stage.items()
+                name: supervisor.start(name, __name__, target, str(phase_count))
+                for name, target in stage.items()
             }
             for name, job in jobs.items():
                 if await asyncio.to_thread(job.wait):
                     raise RunError(f"{name} failed; see {log_directory / name}.log")
     with suppress(OSError):  # a read-only installation checks the cache at every start
-        _STAMP_FILE.parent.mkdir(exist_ok=True)
-        _STAMP_FILE.write_text(stamp)
+        stamp_file.parent.mkdir(exist_ok=True)
+        stamp_file.write_text(stamp)
 
 
 def _compute_stamp() -> str:
@@ -55,4 +58,4 @@ def _compute_stamp() -> str:
 
 
 if __name__ == "__main__":
-    pkgutil.resolve_name(sys.argv[1])()
+    pkgutil.resolve_name(sys.argv[1])(int(sys.argv[2]))

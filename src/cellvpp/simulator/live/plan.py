@@ -23,6 +23,7 @@ from cellvpp.simulator.scenario import Scenario
 class LaunchPlan(NamedTuple):
     scenario: Scenario  # with a user's network already imported
     layout: Layout
+    phase_count: int
     counts: ProcessCounts
     flaw: str | None = None
     api_port: int | None = None
@@ -38,7 +39,8 @@ def plan_launch(scenario: Scenario, report_progress: Callable[[str], None]) -> I
         grid, planning = prepare_grid(
             scenario.grid, scenario.planning, Path(directory), report_progress
         )
-        layout = open_grid(grid).layout
+        source = open_grid(grid)
+        layout = source.layout
         home_count = int(layout.home_start[-1])
         counts = choose_process_counts(scenario.cluster, home_count, machine)
         scenario.check_events(layout, counts.nodes)
@@ -46,4 +48,6 @@ def plan_launch(scenario: Scenario, report_progress: Callable[[str], None]) -> I
             f"{scenario.name}: {home_count:,} homes, {layout.device_counts.sum():,} devices, "
             f"{len(layout.device_counts):,} cells, {len(layout.cell_start) - 1:,} feeders"
         )
-        yield LaunchPlan(replace(scenario, grid=grid, planning=planning), layout, counts)
+        yield LaunchPlan(
+            replace(scenario, grid=grid, planning=planning), layout, source.phase_count, counts
+        )

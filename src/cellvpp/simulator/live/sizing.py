@@ -16,8 +16,8 @@ HOMES_PER_PROCESS: Final = 250_000  # with fewer, another process only adds star
 MAX_DEFAULT_NODE_COUNT: Final = 12
 
 # A fit to measured resident sets; see `journal/process-counts.md`.
-PROCESS_BYTES: Final = 170e6
-HOME_BYTES: Final = 600
+PROCESS_BYTES: Final = 200e6
+HOME_BYTES: Final = 650
 
 _CGROUP_ROOT: Final = Path("/sys/fs/cgroup")
 _CGROUP_MEMBERSHIP: Final = Path("/proc/self/cgroup")

@@ -1,0 +1,24 @@
+# Default process counts and the memory check
+
+**Problem.** One bundled scenario must run on 2 cores and on 32, and a grid that cannot fit must be
+refused before the kernel's out-of-memory killer ends a node.
+
+`os.cpu_count()` ignores `taskset` and container quotas, so the launcher takes the minimum of the
+affinity mask and the quotas of the process's cgroup and its ancestors.
+
+Peak resident sets, summed over all processes with the launcher, one run each:
+
+| run | processes | measured | first guess: 170 MB + 600 B a home | kept: 200 MB + 650 B a home |
+| --- | --- | --- | --- | --- |
+| `town` | 5 | 904 MB | 868 MB | 1,020 MB |
+| `ruvela`, 2 cores | 5 | 2,870 MB | 2,650 MB | 2,950 MB |
+| `ruvela`, 32 cores | 25 | 7,006 MB | 6,050 MB | 6,950 MB |
+
+The sum counts shared libraries once per process, so it overstates real use. The model was not
+fitted to 5 replicas, three-phase grids or `national`.
+
+A process costs as much memory as 300,000 homes, hence at most one node and one fleet process per
+250,000 homes. More processes buy latency with CPU time. On a shared, busy machine `ruvela` had a p50
+of 174 ms and used 62 core-seconds on 2 cores, against 23 ms and 101 core-seconds with 12 nodes and
+12 fleet processes. Both had 15 of 15 intervals on target. The ratios of nodes and fleet processes to
+cores are a first choice; no other ratio was measured.

@@ -1,0 +1,28 @@
+"""The grid on which kernels are warmed up. Their signatures depend on its phase count."""
+
+import numpy as np
+
+from cellvpp.grid.model import Forest, Grid
+from cellvpp.grid.source import GeneratedGrid
+from cellvpp.grid.spec import GridSpec
+
+
+class MinimalGrid(GeneratedGrid):
+    """One cell of ten homes, each spread evenly over `phase_count` uncoupled phases."""
+
+    def __init__(self, phase_count: int) -> None:
+        super().__init__(GridSpec(homes=10, cells=1, feeders=1))
+        self.phase_count = phase_count
+
+    def build(self, feeders: range) -> Grid:
+        grid = super().build(feeders)
+        return grid._replace(mv=self._split_phases(grid.mv), lv=self._split_phases(grid.lv))
+
+    def _split_phases(self, forest: Forest) -> Forest:
+        scale = self.phase_count * np.eye(self.phase_count, dtype=np.float32)
+        return forest._replace(
+            resistance_pu=forest.resistance_pu * scale,
+            reactance_pu=forest.reactance_pu * scale,
+            rating_va=forest.rating_va / self.phase_count,
+            connection_phases=np.full_like(forest.connection_phases, 2**self.phase_count - 1),
+        )
