@@ -14,7 +14,7 @@ import msgspec
 from benchmarks.ac_corners import check_study
 from benchmarks.ac_optimum import find_widest_box_w
 from benchmarks.ac_solvers import open_solver
-from benchmarks.public_networks import DEFAULT_NAMES, export_network
+from benchmarks.public_networks import DEFAULT_NAMES, SOURCE_VOLTAGES_PU, export_network
 from cellvpp.envelopes.planning import Policy
 from cellvpp.envelopes.study import DEFAULT_PLANNING, study_network
 from cellvpp.errors import InputError
@@ -49,7 +49,11 @@ def check_network(name, arguments):
     for policy, thermal_limits in product(arguments.policy, (True, False)):
         label = f"| {name} | {policy} | {'on' if thermal_limits else 'off'}"
         planning = msgspec.structs.replace(
-            DEFAULT_PLANNING, policy=policy, thermal_limits=thermal_limits, **load_bound
+            DEFAULT_PLANNING,
+            policy=policy,
+            thermal_limits=thermal_limits,
+            source_voltage_pu=SOURCE_VOLTAGES_PU.get(name),
+            **load_bound,
         )
         try:
             study = study_network(path, planning=planning, skip_invalid_cells=True, **request)

@@ -16,6 +16,8 @@ PANDAPOWER_FUNCTIONS = {
     "cigre-lv": "create_cigre_network_lv",
 }
 SIMBENCH_CODE = "1-MVLV-rural-all-0-sw"
+# At its own 1.05 pu this feeder is at 252.2 V with no load, and unbalanced load alone passes 253 V.
+SOURCE_VOLTAGES_PU = {"ieee-european-lv": (1.0, 1.0)}
 DEFAULT_NAMES = [*OPENDSS_PATHS, *PANDAPOWER_FUNCTIONS, SIMBENCH_CODE]
 
 

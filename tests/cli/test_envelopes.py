@@ -65,7 +65,7 @@ def test_names_stay_text_in_both_tables(tmp_path):
         ("--import-kw -1", "import_kw must be from 0"),
         ("--power-factor 1.5", "power_factor must be"),
         ("--source-voltage-pu 1.05 1.0", "source_voltage_pu must be"),
-        ("--source-voltage-pu 1.0 1.08", "overvoltage at bus"),
+        ("--source-voltage-pu 1.0 1.08", "must be under about 1.0"),
         ("--load-kw 30", "unsafe before any dispatch"),
         ("--planning missing.toml", "cannot read the planning table"),
         ("--output missing/out.csv", "existing directory"),

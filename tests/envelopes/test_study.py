@@ -47,7 +47,9 @@ def test_worst_corners_of_public_networks_are_safe_in_ac(name, tmp_path):
 
         assert 0.94 <= low_pu < high_pu <= 1.10
         assert loading <= 1 or not planning.thermal_limits
-        assert sum(each.export_limit_kw + each.import_limit_kw for each in study.envelopes) > 20
+        assert sum(each.export_limit_kw + each.import_limit_kw for each in study.envelopes) > len(
+            study.envelopes
+        )
 
 
 @pytest.mark.parametrize("name", ["csiro-M", "csiro-V", "melbourne", "cigre-lv"])

@@ -145,7 +145,22 @@ def _skip_unsafe_cells(
         f"This assumes that {_describe_load_bound(planning)}. Check --load-kw, "
         "--source-voltage-pu and --no-thermal-limits (the [planning] table in a scenario).",
     ]
+    if highs_pu := [each.value for each in error.violations if each.kind == "overvoltage"]:
+        source_pu = _get_source_range_pu(source, planning)[1]
+        fitting_pu = source_pu * planning.voltage_max_pu / max(highs_pu)
+        lines.append(
+            f"The source is at {source_pu:.3f} pu, and must be under about {fitting_pu:.3f} pu."
+        )
     raise InputError("\n".join(lines + [SKIP_HINT] * is_skippable)) from error
+
+
+def _get_source_range_pu(source: StoredGrid, planning: Planning) -> tuple[float, float]:
+    setpoints_pu, tolerance_pu = (
+        source.grid.source_voltage_pu.tolist(),
+        planning.source_tolerance_pu,
+    )
+    default = min(setpoints_pu) - tolerance_pu, max(setpoints_pu) + tolerance_pu
+    return planning.source_voltage_pu or default
 
 
 def _describe_load_bound(planning: Planning) -> str:
@@ -160,10 +175,7 @@ def _list_notes(
     network: Network, connections: Connections, planning: Planning, source: StoredGrid
 ) -> list[str]:
     grid, nominal_v = source.grid, planning.nominal_voltage_v
-    source_min_pu, source_max_pu = planning.source_voltage_pu or (
-        grid.source_voltage_pu.min() - planning.source_tolerance_pu,
-        grid.source_voltage_pu.max() + planning.source_tolerance_pu,
-    )
+    source_min_pu, source_max_pu = _get_source_range_pu(source, planning)
     no_load_v = nominal_v * np.sort(grid.lv.voltage_ratio)
     assumptions = [
         f"voltage limits {planning.voltage_min_pu:g} to {planning.voltage_max_pu:g} pu of "

@@ -23,6 +23,6 @@ class MinimalGrid(GeneratedGrid):
         return forest._replace(
             resistance_pu=forest.resistance_pu * scale,
             reactance_pu=forest.reactance_pu * scale,
-            rating_va=forest.rating_va / self.phase_count,
+            rating_va=forest.rating_va / np.float32(self.phase_count),
             connection_phases=np.full_like(forest.connection_phases, 2**self.phase_count - 1),
         )

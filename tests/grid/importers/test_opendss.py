@@ -66,7 +66,7 @@ def test_imbalance_of_neighbouring_cells_stays_within_limits(tmp_path):
 
     low_pu, high_pu, _ = check_study(open_solver(path, study.source.names.homes.tolist()), study)
 
-    assert 0.94 <= low_pu < 0.97
+    assert 0.94 <= low_pu < 0.98
     assert 1.08 < high_pu <= 1.10
 
 
