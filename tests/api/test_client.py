@@ -152,3 +152,13 @@ async def test_https_needs_the_cluster_authority(tmp_path):
         async with Client(config, timeout_s=1) as client:
             with pytest.raises(ApiError, match="certificate verify failed"):
                 await client.get_status()
+
+
+@run_in_event_loop
+async def test_timeout_names_a_refusal_in_preference_to_a_connection_failure():
+    async with start_fake_cluster(2) as cluster, Client(cluster.config, timeout_s=1) as client:
+        await client.get_status()
+        cluster.nodes[0].refusal = Refusal("unavailable", "no quorum")
+        await cluster.nodes[1].stop_server()
+        with pytest.raises(ApiError, match="no quorum"):
+            await client.post_target(1)

@@ -36,3 +36,7 @@ class ApiError(Exception):
     @property
     def is_retryable(self) -> bool:
         return self.status_code in (429, 503)
+
+
+class NodeConnectionError(ApiError):
+    """The connection to a node failed before the node answered."""

@@ -9,7 +9,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Final
 
-from cellvpp.api.errors import ApiError
+from cellvpp.api.errors import ApiError, NodeConnectionError
 
 RETRY_DELAY_S: Final = 0.2  # between two attempts at the same node
 
@@ -27,6 +27,7 @@ class HedgedRequest:
         self._open_attempt_count = 0
         self._is_outcome_unknown = False
         self._last_failure = "no node answered"
+        self._last_refusal = ""  # a live node's answer explains more than a dead node's silence
 
     async def run(
         self, urls: Sequence[str], hedge_delay_s: float, timeout_s: float
@@ -41,7 +42,7 @@ class HedgedRequest:
             may_apply = self._is_outcome_unknown or self._open_attempt_count > 0
             raise ApiError(
                 "outcome_unknown" if self._is_write and may_apply else "unavailable",
-                f"no result within {timeout_s:g} s: {self._last_failure}",
+                f"no result within {timeout_s:g} s: {self._last_refusal or self._last_failure}",
             ) from None
         finally:
             self._hedge_timer.cancel()
@@ -68,6 +69,8 @@ class HedgedRequest:
                     raise
                 self._is_outcome_unknown |= error.is_outcome_unknown
                 self._last_failure = str(error)
+                if not isinstance(error, NodeConnectionError):
+                    self._last_refusal = str(error)
             finally:
                 self._open_attempt_count -= 1
             self._start_next_node()

@@ -10,7 +10,7 @@ import aiohttp
 import msgspec
 
 from cellvpp.api.credentials import ClientConfig
-from cellvpp.api.errors import ApiError
+from cellvpp.api.errors import ApiError, NodeConnectionError
 from cellvpp.api.failover import HedgedRequest
 from cellvpp.api.schemas import ErrorBody
 from cellvpp.errors import InputError
@@ -102,6 +102,10 @@ class ClusterSession:
                     raise _decode_error(url, response.status, await response.read())
                 yield response
         except aiohttp.ClientConnectorError as error:
-            raise ApiError("unavailable", f"cannot connect to {url}: {error.os_error}") from error
+            raise NodeConnectionError(
+                "unavailable", f"cannot connect to {url}: {error.os_error}"
+            ) from error
         except aiohttp.ClientError as error:
-            raise ApiError("outcome_unknown", f"connection to {url} failed: {error}") from error
+            raise NodeConnectionError(
+                "outcome_unknown", f"connection to {url} failed: {error}"
+            ) from error
