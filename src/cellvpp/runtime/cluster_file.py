@@ -7,6 +7,7 @@ from typing import Any, Final, Literal, TypeVar
 import msgspec
 import xxhash
 
+from cellvpp.consensus.timing import ConsensusTiming
 from cellvpp.control.timing import Timing
 from cellvpp.control.topology import DEFAULT_CELLS_PER_GROUP, GatewayRange, Topology
 from cellvpp.envelopes.planning import Planning
@@ -75,6 +76,7 @@ class ClusterConfig(Table, frozen=True, kw_only=True):
     grid: GridSpec
     planning: Planning
     timing: Timing
+    consensus_timing: ConsensusTiming = ConsensusTiming()  # a rolling restart can change it
     nodes: tuple[NodeConfig, ...]
     gateways: tuple[GatewayConfig, ...]
 

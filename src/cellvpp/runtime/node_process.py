@@ -114,4 +114,5 @@ def _create_settings(config: ClusterConfig, node_id: int) -> NodeSettings:
         grid_source=source,
         planning=config.planning,
         timing=config.timing,
+        consensus_timing=config.consensus_timing,
     )
