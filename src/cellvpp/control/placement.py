@@ -41,22 +41,26 @@ class _Balancer:
         """Extend `members` to `count` nodes: other sites first, then other hosts, then by load."""
         members = members.copy()
         while len(members) < min(count, len(self.sites)):
-            *_, node = min(
-                (*self.count_overlap(node, members), self.replica_loads[node], node)
-                for node in self.sites
-                if node not in members
-            )
+            node = self.choose_node(sorted(self.sites), members)
             members.append(node)
             self.replica_loads[node] += weight
         return members
 
-    def count_overlap(self, node: int, members: Sequence[int]) -> tuple[int, int]:
-        """Return how many of `members` share the site, and the host, of `node`."""
-        site_count = host_count = 0
-        for member in members:
-            site_count += self.sites[member] == self.sites[node]
-            host_count += self.hosts[member] == self.hosts[node]
-        return site_count, host_count
+    def choose_node(self, options: Sequence[int], members: Sequence[int]) -> int:
+        """Return the first of `options` with the least overlap with `members`, then least load."""
+        sites, hosts, loads = self.sites, self.hosts, self.replica_loads
+        used_sites, used_hosts = (
+            [sites[node] for node in members],
+            [hosts[node] for node in members],
+        )
+        return min(
+            (node for node in options if node not in members),
+            key=lambda node: (
+                used_sites.count(sites[node]),
+                used_hosts.count(hosts[node]),
+                loads.get(node, 0),
+            ),
+        )
 
     def move_replicas(self, members: list[int], weight: int, new_nodes: list[int]) -> None:
         """Replace members by `new_nodes` where that improves the spread, or else the balance."""
@@ -64,9 +68,7 @@ class _Balancer:
         for index, member in reversed(list(enumerate(members))):
             others = [node for node in members if node != member]
             loads[member] -= weight
-            options = [member, *(node for node in new_nodes if node not in members)]
-            costs = [(*self.count_overlap(node, others), loads[node]) for node in options]
-            members[index] = options[costs.index(min(costs))]
+            members[index] = self.choose_node([member, *new_nodes], others)
             loads[members[index]] += weight
 
     def move_head(self, members: list[int], weight: int) -> None:
@@ -99,7 +101,8 @@ def place_groups(
     for group, head in heads.items():  # a dead head's groups go to different successors
         *_, successor = min(
             (
-                *balancer.count_overlap(node, [head]),
+                balancer.sites[node] == balancer.sites[head],
+                balancer.hosts[node] == balancer.hosts[head],
                 successions[head, node],
                 balancer.replica_loads[node],
                 node,
