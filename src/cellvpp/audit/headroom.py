@@ -42,8 +42,8 @@ def check_headroom(records: RunRecords) -> Iterator[Finding]:
     publications: dict[int, list[tuple[float, HeadroomRecord]]] = {}
     for time_s, record in sorted(records.headroom, key=lambda item: item[0]):
         history = publications.setdefault(record.first_feeder, [])
-        # A deposed head that resumes can record an old round after its successor's.
-        if not history or record.lease_id >= history[-1][1].lease_id:
+        # Every replica records a round, and a paused one can do so after a newer round.
+        if not history or record.lease_id > history[-1][1].lease_id:
             history.append((time_s, record))
     for shard in records.topology.shards:
         yield from _check_shard(records, shard, publications.get(shard.feeders.start, []))

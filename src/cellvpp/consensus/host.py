@@ -125,6 +125,10 @@ class ReplicaHost:
         """Return the reachable node that serves `group`, which need not be hosted here."""
         return self._directory.serving_nodes.get(group)
 
+    def list_nodes(self, group: int) -> tuple[int, ...]:
+        """Return the nodes that hold a replica of `group`, which must be hosted here."""
+        return self.replicas[group].log.membership.nodes
+
     def has_quorum(self, group: int) -> bool:
         """Return whether a quorum of `group` has been heard within the failure timeout."""
         return self.peers.has_quorum(self._directory.claims[group].membership)
@@ -146,6 +150,12 @@ class ReplicaHost:
         """Hand off every head, and accept one only if no other node can lead."""
         self.peers.is_stopping = self.peers.is_announcement_stale = True
         self._maintenance.unsettled_groups.update(self.replicas)
+
+    def decline_groups(self, groups: frozenset[int]) -> None:
+        """Hand off the heads of `groups` to replicas that do not decline them, if there are any."""
+        if groups != self.peers.declined_groups:
+            self.peers.declined_groups, self.peers.is_announcement_stale = groups, True
+            self._maintenance.unsettled_groups |= groups
 
     def set_targets(self, targets: Mapping[int, Sequence[int]]) -> None:
         """Move the groups that this node leads, step by step, to their nodes in `targets`."""
@@ -169,6 +179,7 @@ class ReplicaHost:
             self._withdraw_node()
         if self.peers.tick_count % DISTANT_PERIOD_TICKS == 0:
             self.peers.neighbours = self._table.find_neighbours()
+        self._table.handle_tick()
         self.peers.handle_tick()
         self._elections.handle_tick()
         self._handle_peer_changes()

@@ -13,6 +13,8 @@ from cellvpp.consensus.timing import ConsensusTiming
 # These bound the catch-up work, and so the delay to a dispatch, that one tick can start.
 RESUMES_PER_PEER_PER_TICK: Final = 4
 ADD_NODE_INTERVAL_TICKS: Final = 10
+# Replicas learn of a common outage, and of its end, at different times. That must move no head.
+DECLINE_DELAY_TICKS: Final = 10
 
 
 class Maintenance:
@@ -32,6 +34,7 @@ class Maintenance:
         self._directory = directory
         self._timing = timing
         self._ticks_without_quorum: Counter[int] = Counter()
+        self._declined_ticks: Counter[int] = Counter()  # in a row, while another voter accepts
         self._next_move_tick = 0
         self._next_addition_tick = 0
 
@@ -55,7 +58,7 @@ class Maintenance:
             replica = self._replicas.get(group)
             if replica is None or replica.leader is None or self._is_settled(replica):
                 self.unsettled_groups.remove(group)
-                del self._ticks_without_quorum[group]
+                del self._ticks_without_quorum[group], self._declined_ticks[group]
             elif self._check_quorum(replica) and replica.leader.is_membership_committed:
                 self._approach_target(replica, replica.leader)
 
@@ -82,6 +85,7 @@ class Maintenance:
         return (
             target[0] == self._peers.identity.node
             and not self._peers.is_stopping
+            and replica.group not in self._peers.declined_groups
             and set(target) == set(membership.nodes)
             and len(self._peers.list_live_voters(membership)) == len(target)
         )
@@ -119,24 +123,34 @@ class Maintenance:
 
     def _choose_successor(self, replica: Replica, leader: Leader) -> int | None:
         """Return the voter that should lead instead of this node, if it is time to hand off."""
-        peers, log = self._peers, replica.log
-        if not peers.is_stopping and peers.tick_count < self._next_move_tick:
-            return None
-        candidates = [
-            member.node
-            for member in leader.list_current_followers()
-            if member in log.membership.voters and peers.accepts_heads(member.node)
-        ]
-        target = self._directory.targets[replica.group]
+        peers, log, group = self._peers, replica.log, replica.group
+        voters = self._list_other_voters(replica, leader)
+        candidates = [node for node in voters if not peers.declines_group(node, group)]
         if peers.is_stopping:
-            return next((node for node in [*target, *candidates] if node in candidates), None)
-        for node in target:
+            return next(iter(candidates or voters), None)
+        if candidates and group in peers.declined_groups:
+            self._declined_ticks[group] += 1
+            return candidates[0] if self._declined_ticks[group] > DECLINE_DELAY_TICKS else None
+        del self._declined_ticks[group]
+        if peers.tick_count < self._next_move_tick:
+            return None
+        for node in self._directory.targets[group]:
             if node == peers.identity.node:
                 break
             if (
-                node in candidates
+                node in (voters if group in peers.declined_groups else candidates)
                 and leader.followers[node].match_index >= log.commit_index
                 and peers.get_state_age_s(node) >= self._timing.head_return_s
             ):
                 return node
         return None
+
+    def _list_other_voters(self, replica: Replica, leader: Leader) -> list[int]:
+        """Return the voters that are current and not stopping, in the order of the target."""
+        voters = [
+            member.node
+            for member in leader.list_current_followers()
+            if member in replica.log.membership.voters and self._peers.accepts_heads(member.node)
+        ]
+        preferred = dict.fromkeys([*self._directory.targets[replica.group], *voters])
+        return [node for node in preferred if node in voters]

@@ -23,6 +23,7 @@ class Peer:
     is_heard: bool = False
     is_reachable: bool = False
     is_stopping: bool = False
+    declined_groups: frozenset[int] = frozenset()
     silent_ticks: int = 0
     period_ticks: int = 1  # of its heartbeats
     promised_period_ticks: int = 1  # in this node's last heartbeat
@@ -44,6 +45,7 @@ class Peers:
         self.tick_count = 0
         self.drain_counts = drain_counts
         self.is_stopping = False
+        self.declined_groups: frozenset[int] = frozenset()
         self.is_announcement_stale = False
         self._outbox = outbox
         self._timing = timing
@@ -66,8 +68,7 @@ class Peers:
     def is_overdue(self, node: int) -> bool:
         """Return whether `node` is so late that another node may have found it unreachable."""
         peer = self.by_node.get(node)
-        limit = self._timing.missed_heartbeat_limit
-        return peer is not None and 2 * peer.silent_ticks > limit * peer.period_ticks
+        return peer is not None and 2 * peer.silent_ticks > self._get_timeout_ticks(peer)
 
     def is_drained(self, node: int) -> bool:
         return self.drain_counts.get(node, 0) % 2 == 1
@@ -75,6 +76,10 @@ class Peers:
     def accepts_heads(self, node: int) -> bool:
         peer = self.by_node.get(node)
         return not (peer.is_stopping if peer else self.is_stopping)
+
+    def declines_group(self, node: int, group: int) -> bool:
+        peer = self.by_node.get(node)
+        return group in (peer.declined_groups if peer else self.declined_groups)
 
     def get_state_age_s(self, node: int) -> float:
         """Return for how long `node` has been reachable, or unreachable."""
@@ -105,7 +110,9 @@ class Peers:
 
     def announce_claims(self, claims: list[Claim]) -> None:
         version = self._announcement.version + 1
-        self._announcement = Announcement(version, claims, self.is_stopping, self.drain_counts)
+        self._announcement = Announcement(
+            version, claims, self.is_stopping, self.drain_counts, self.declined_groups
+        )
         self.is_announcement_stale = False
         for node, peer in self.by_node.items():
             if peer.is_heard:
@@ -114,7 +121,7 @@ class Peers:
     def handle_tick(self) -> None:
         for node, peer in self.by_node.items():
             peer.silent_ticks += 1
-            if peer.silent_ticks > self._timing.missed_heartbeat_limit * peer.period_ticks:
+            if peer.silent_ticks > self._get_timeout_ticks(peer):
                 self.suspect_node(node)
             if (self.tick_count + node) % peer.promised_period_ticks == 0:
                 self._send_heartbeat(node, peer)
@@ -146,8 +153,13 @@ class Peers:
         if announcement is None or announcement.version <= peer.received_version:
             return None
         peer.received_version, peer.is_stopping = announcement.version, announcement.is_stopping
+        peer.declined_groups = announcement.declined_groups
         self.merge_drain_counts(announcement.drain_counts)
         return announcement
+
+    def _get_timeout_ticks(self, peer: Peer) -> int:
+        """Return the longest tolerated silence. A distant peer may miss only one heartbeat."""
+        return self._timing.missed_heartbeat_limit + 2 * (peer.period_ticks - 1)
 
     def _set_reachable(self, node: int, peer: Peer, is_reachable: bool) -> None:
         if peer.is_reachable != is_reachable:

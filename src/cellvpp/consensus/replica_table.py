@@ -1,6 +1,7 @@
 """Creates a node's replicas as groups arrive, and drops them as groups move away."""
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import Final
 
 from cellvpp.consensus.log import Position
 from cellvpp.consensus.machine import StateMachine
@@ -9,6 +10,9 @@ from cellvpp.consensus.outbox import Outbox
 from cellvpp.consensus.replica import Replica
 from cellvpp.consensus.storage import RecoveredState, StoredGroup, TombstoneRecord
 from cellvpp.errors import ProtocolError
+
+# A state machine takes about 20 ms to create, so an unlimited burst would stall the heartbeats.
+CREATIONS_PER_TICK: Final = 1
 
 
 class ReplicaTable:
@@ -28,6 +32,7 @@ class ReplicaTable:
         self._create_machine = create_machine
         self._outbox = outbox
         self._removed_groups: list[int] = []
+        self._creation_count = 0  # in this tick
         for group, nodes in placement.items():
             stored = recovered.groups.get(group)
             if stored and stored.is_tombstone:
@@ -35,12 +40,17 @@ class ReplicaTable:
             elif stored or outbox.identity.node in nodes:
                 self._create_replica(group, stored or StoredGroup())
 
+    def handle_tick(self) -> None:
+        self._creation_count = 0
+
     def find_receiver(self, message: ReplicaMessage) -> Replica | None:
         """Return the replica for `message`. A leader's or a candidate's request creates it."""
         replica = self.replicas.get(message.group)
         if replica or not isinstance(message, Append | InstallChunk | VoteRequest):
             return replica
         self._check_group(message.group)
+        if self._creation_count == CREATIONS_PER_TICK:
+            return None  # the sender retries
         stored = StoredGroup()
         if tombstone := self.tombstones.get(message.group):
             is_outdated = isinstance(message, VoteRequest) and message.last < tombstone.vote_floor
@@ -48,6 +58,7 @@ class ReplicaTable:
                 return None
             stored = StoredGroup(tombstone.term, tombstone.vote_floor)
             del self.tombstones[message.group]
+        self._creation_count += 1
         return self._create_replica(message.group, stored)
 
     def handle_claim(self, claim: Claim) -> None:

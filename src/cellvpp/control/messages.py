@@ -19,6 +19,7 @@ import numpy as np
 
 from cellvpp.arrays import BoolArray, Float32Array, Int32Array, Int64Array
 from cellvpp.consensus import messages as consensus
+from cellvpp.control.records import HeadroomRecord
 from cellvpp.control.requests import Refusal, Request
 from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.market.offers import Offers
@@ -141,11 +142,11 @@ class Beacon(msgspec.Struct, frozen=True, tag=True, array_like=True):
 
 
 RoleMessage = Summary | Grants | Shares | Outcome | Metering
-NodeMessage = RoleMessage | Call | Reply | Beacon | consensus.ConsensusMessage
+NodeMessage = RoleMessage | Call | Reply | Beacon | HeadroomRecord | consensus.ConsensusMessage
 
 
 def is_bulk(message: NodeMessage) -> bool:
     """Return whether heartbeats and dispatches should overtake `message`."""
-    if isinstance(message, HeadMessage | Reply | Beacon):
+    if isinstance(message, HeadMessage | Reply | Beacon | HeadroomRecord):
         return isinstance(message, Summary | Grants)
     return consensus.is_bulk(message)

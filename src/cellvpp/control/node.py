@@ -15,6 +15,7 @@ from cellvpp.consensus.storage import RecoveredState, WriteBatch
 from cellvpp.control.cell.head import CellHead
 from cellvpp.control.cell_state import CellState
 from cellvpp.control.cluster import Cluster
+from cellvpp.control.connectivity import Connectivity
 from cellvpp.control.context import HeadContext
 from cellvpp.control.dispatcher.head import DispatcherHead
 from cellvpp.control.dispatcher_state import DispatcherState
@@ -83,7 +84,10 @@ class ControlNode:
             now_s,
         )
         self.cluster = Cluster(settings, self.replicas)
-        self._outbox = Outbox(settings.node_id, self.cluster.nodes, self.replicas.get_leader)
+        self._connectivity = Connectivity(settings.topology, self.replicas)
+        self._outbox = Outbox(
+            settings.node_id, self.cluster.nodes, self.replicas.get_leader, self.replicas.list_nodes
+        )
         self._router = Router(settings, self._scheduler, self._outbox)
 
     def receive_from_node(self, sender: int, message: NodeMessage, now_s: float) -> None:
@@ -100,6 +104,8 @@ class ControlNode:
                 self._router.handle_reply(message)
             case Beacon():
                 self._router.handle_beacon(message)
+            case HeadroomRecord():
+                self._outbox.records.append(message)
             case _:
                 self.replicas.receive(sender, message, now_s)
 
@@ -129,6 +135,14 @@ class ControlNode:
         self._scheduler.now_s = now_s
         self.replicas.report_disconnect(node_id)
 
+    def report_gateway_connection(self, gateway_id: int, is_connected: bool, now_s: float) -> None:
+        """A gateway counts as connected until this reports otherwise."""
+        self._scheduler.now_s = now_s
+        if is_connected:
+            self._connectivity.disconnected_gateways.discard(gateway_id)
+        else:
+            self._connectivity.disconnected_gateways.add(gateway_id)
+
     def begin_shutdown(self, now_s: float) -> None:
         """Start to hand off every head."""
         self._scheduler.now_s = now_s
@@ -149,6 +163,7 @@ class ControlNode:
         scheduler.now_s = now_s
         scheduler.fire_timers()
         self.cluster.operations.review_placement(now_s)
+        self._connectivity.review_groups(now_s)
         write_batch = None
         while True:
             while outbox.local_messages:

@@ -12,10 +12,15 @@ class Outbox:
     """Messages for this node itself wait in `local_messages`, so no handler is re-entered."""
 
     def __init__(
-        self, node_id: int, node_ids: Collection[int], get_head: Callable[[int], int | None]
+        self,
+        node_id: int,
+        node_ids: Collection[int],
+        get_head: Callable[[int], int | None],
+        list_nodes: Callable[[int], Collection[int]],
     ) -> None:
         self._node_id = node_id
         self._node_ids = node_ids
+        self._list_nodes = list_nodes
         self.get_head = get_head
         self.local_messages: deque[NodeMessage] = deque()
         self.node_messages: defaultdict[int, list[NodeMessage]] = defaultdict(list)
@@ -41,8 +46,12 @@ class Outbox:
     def send_to_gateway(self, gateway_id: int, frame: HeadFrame) -> None:
         self.gateway_frames.append((gateway_id, frame))
 
-    def publish(self, record: HeadroomRecord) -> None:
+    def publish(self, group: int, record: HeadroomRecord) -> None:
+        """Record `record` on every replica of `group`, so that it survives the loss of a disk."""
         self.records.append(record)
+        for node_id in self._list_nodes(group):
+            if node_id != self._node_id:
+                self.node_messages[node_id].append(record)
 
     def clear(self) -> None:
         self.node_messages, self.gateway_frames, self.records = defaultdict(list), [], []

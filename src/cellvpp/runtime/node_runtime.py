@@ -57,6 +57,8 @@ class NodeRuntime(Driver):
         self._records = records
         self._message_filter = message_filter
         self._pending_request_count = 0
+        for gateway in node.settings.topology.gateways:
+            node.report_gateway_connection(gateway.id, False, clock())
 
     async def submit(self, request: Request) -> Response:
         """Forward `request` to the head that can answer it."""
@@ -89,10 +91,14 @@ class NodeRuntime(Driver):
         if hello.kind == "node":
             info = NodeInfo(hello.id, hello.site, hello.host, hello.url, hello.pid)
             self.deliver_input(self.node.register_node, info)
+        elif hello.lane == "urgent":
+            self.deliver_input(self.node.report_gateway_connection, hello.id, True)
 
     def handle_disconnect(self, peer: Peer) -> None:
         if peer.kind == "node":
             self.deliver_input(self.node.report_disconnect, peer.id)
+        else:
+            self.deliver_input(self.node.report_gateway_connection, peer.id, False)
 
     def handle_message(self, peer: Peer, message: Any) -> None:
         if self._message_filter:

@@ -81,7 +81,7 @@ class GrantLoop:
         )
 
         def send_round() -> None:
-            context.publish(record)
+            context.publish(context.group, record)
             context.send_to_head(message)
             self._rounds.finish()
 

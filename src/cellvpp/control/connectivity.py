@@ -1,0 +1,44 @@
+"""Finds the groups that this node could lead with a quorum, but could not serve.
+
+Raft keeps a leader for as long as it reaches a majority of its own group. A shard's heads must
+also reach the dispatcher's head, and a cell head must reach the shard's gateways.
+"""
+
+from typing import Final
+
+from cellvpp.consensus.host import ReplicaHost
+from cellvpp.control.topology import DISPATCHER_GROUP, Topology, get_role
+
+REVIEW_INTERVAL_S: Final = 0.2
+
+
+class Connectivity:
+    """Declines such groups, so that their heads move to a replica that does not."""
+
+    def __init__(self, topology: Topology, replicas: ReplicaHost) -> None:
+        self.disconnected_gateways: set[int] = set()
+        self._topology = topology
+        self._replicas = replicas
+        self._gateways = [topology.list_gateways(shard) for shard in topology.shards]
+        self._next_review_s = float("-inf")
+
+    def review_groups(self, now_s: float) -> None:
+        """Update the declined groups. Call this before each `advance`."""
+        if now_s >= self._next_review_s:
+            self._next_review_s = now_s + REVIEW_INTERVAL_S
+            groups = self._replicas.replicas.keys() - {DISPATCHER_GROUP}
+            if self._replicas.get_leader(DISPATCHER_GROUP) is not None:
+                groups = set(filter(self._lacks_gateways, groups))
+            self._replicas.decline_groups(frozenset(groups))
+
+    def _lacks_gateways(self, group: int) -> bool:
+        """Return whether at least half of the cells of `group` are on disconnected gateways."""
+        if not self.disconnected_gateways or get_role(group) != "cell":
+            return False
+        shard = self._topology.get_shard(group)
+        disconnected_cell_count = sum(
+            gateway.cell_count
+            for gateway in self._gateways[shard.id]
+            if gateway.id in self.disconnected_gateways
+        )
+        return 2 * disconnected_cell_count >= len(shard.cells)

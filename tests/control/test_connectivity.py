@@ -1,0 +1,79 @@
+import pytest
+
+from cellvpp.control.topology import DISPATCHER_GROUP
+from cellvpp.simulator.virtual.network import GATEWAY
+from tests.control.support import start_cluster
+
+
+def cut_link(cluster, *addresses):
+    cluster.network.drop_rules.append(
+        lambda packet: {packet.source, packet.destination} == set(addresses)
+    )
+
+
+def report_gateway_connection(cluster, node_id, is_connected):
+    process = cluster.nodes[node_id].process
+    process.run_step(process.machine.report_gateway_connection, 0, is_connected)
+
+
+def list_heads(cluster):
+    return [cluster.find_head_node(group) for group in range(cluster.topology.group_count)]
+
+
+def check_full_delivery(cluster):
+    report = cluster.post_target(-0.5, cluster.find_head_node(DISPATCHER_GROUP))
+    assert report.unavailable_cell_count == 0
+    assert report.delivered_mw == pytest.approx(-0.5, rel=0.01)
+
+
+def test_heads_leave_a_node_that_has_a_quorum_but_cannot_reach_the_dispatcher():
+    cluster = start_cluster()
+    initial_heads = list_heads(cluster)
+    dispatcher_node = initial_heads[DISPATCHER_GROUP]
+    isolated_node = (dispatcher_node + 1) % 3
+    assert isolated_node in initial_heads
+    cut_link(cluster, dispatcher_node, isolated_node)
+    check_full_delivery(cluster)
+    cluster.run_for(20)
+    assert isolated_node not in list_heads(cluster)
+    cluster.network.drop_rules.clear()
+    cluster.run_for(10)
+    assert list_heads(cluster) == initial_heads
+
+
+def test_cell_head_leaves_a_node_that_cannot_reach_its_gateway():
+    cluster = start_cluster()
+    initial_heads = list_heads(cluster)
+    isolated_node = initial_heads[cluster.topology.shards[0].cell_group]
+    cut_link(cluster, isolated_node, GATEWAY)
+    report_gateway_connection(cluster, isolated_node, False)
+    cluster.run_for(20)
+    check_full_delivery(cluster)
+    cluster.network.drop_rules.clear()
+    report_gateway_connection(cluster, isolated_node, True)
+    cluster.run_for(2)
+    assert list_heads(cluster) == initial_heads
+
+
+def test_outage_of_the_gateway_itself_moves_no_head():
+    cluster = start_cluster()
+    initial_groups = cluster.get_status().groups
+    for is_connected in (False, True):
+        for node_id in range(3):
+            report_gateway_connection(cluster, node_id, is_connected)
+            cluster.run_for(0.1)
+        cluster.run_for(3)
+    assert cluster.get_status().groups == initial_groups
+
+
+def test_every_replica_records_the_published_headroom():
+    cluster = start_cluster()
+    recording_nodes = set()
+
+    def observe_step(address, output):
+        if address != GATEWAY and any(record.first_feeder == 0 for record in output.records):
+            recording_nodes.add(address)
+
+    cluster.environment.step_observers.append(observe_step)
+    cluster.run_for(5)
+    assert recording_nodes == {0, 1, 2}
