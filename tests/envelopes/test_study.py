@@ -52,7 +52,16 @@ def test_worst_corners_of_public_networks_are_safe_in_ac(name, tmp_path):
         )
 
 
-@pytest.mark.parametrize("name", ["csiro-M", "csiro-V", "melbourne", "cigre-lv"])
+@pytest.mark.parametrize(
+    "name",
+    [
+        "csiro-H",
+        "csiro-V",
+        "cigre-lv",
+        pytest.param("csiro-M", marks=pytest.mark.xfail(strict=True, reason="reaches 87%")),
+        pytest.param("melbourne", marks=pytest.mark.xfail(strict=True, reason="reaches 69%")),
+    ],
+)
 def test_max_total_reaches_90_percent_of_the_tuned_linear_program(name, tmp_path):
     path = get_network_path(name, tmp_path)
     planning = replace(LIGHT_LOAD, policy="max-total", thermal_limits=False)

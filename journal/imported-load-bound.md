@@ -1,0 +1,45 @@
+# The load bound of an imported network
+
+## Problem
+
+The default bound, `1.7 n + 7.2 sqrt(n)` kW for n homes, covers a year of metered Australian homes.
+We expected it to serve imported networks too. In the first run it had seven of the public networks
+refused as unsafe before any dispatch. The first guess was that the linear margins were too wide. An
+AC power flow with no devices, at the worst spread of load that each bound allows, showed otherwise.
+Lowest voltage in pu, and highest loading:
+
+| load_kw, load_diversity_kw | 1.7, 7.2 | 0.85, 3.6 | 0.6, 2.5 | 0.5, 2 | 1, 0 |
+| --- | --- | --- | --- | --- | --- |
+| CSIRO J | diverges | 0.928, 82% | 0.983, 56% | 1.004, 45% | 0.999, 58% |
+| CSIRO M | 0.870, 86% | 0.966, 40% | 0.991, 28% | 1.001, 23% | 1.007, 28% |
+| CSIRO O | 0.948, 74% | 0.998, 35% | 1.011, 25% | 1.017, 20% | 1.018, 37% |
+| CSIRO Q | diverges | 0.778, 55% | 0.876, 36% | 0.911, 29% | 0.916, 32% |
+| CSIRO V | 0.943, 103% | 0.997, 49% | 1.011, 34% | 1.017, 27% | 1.027, 21% |
+| Melbourne | 0.907, 88% | 0.990, 41% | 1.012, 28% | 1.021, 23% | 1.024, 22% |
+| SimBench rural | 0.894, 110% | 0.963, 59% | 0.981, 59% | 0.989, 59% | 0.975, 59% |
+
+Except for O, the refusals were right: these networks cannot carry that bound.
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| keep the default and refuse | a first run fails on six of the seven networks above |
+| take each load's value from the file | the values are no bounds: J has -13.5 kW loads, M and Q have 0, Melbourne has 1 kW throughout |
+| a smaller fixed default | even a flat 1 kW fails on Q, and a value that suits Q is optimistic on every other network |
+| the largest bound that each network admits | leaves no import capacity at all, by construction |
+| step down through a short fixed list | chosen |
+
+Stepping down gives each network the most conservative listed bound that it can carry, so it is
+never less safe than a fixed default that accepts the same networks. A network in service evidently
+carries its real load, which is evidence that its real bound is lower.
+
+It still relaxes a safety assumption without being asked. So it applies only to the default, ends at
+a home's mean load (0.5 kW), prints a warning with both bounds, and can be switched off. Cells are
+skipped only if they fail at the last step, and the search then restarts from the default, so that a
+skipped cell does not lower the bound of the rest.
+
+## Left open
+
+The bound is one pair of numbers for the whole grid. One weak cell that passes at a reduced step
+lowers it for all. A bound per cell would fix that.
