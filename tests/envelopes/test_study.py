@@ -55,7 +55,7 @@ def test_worst_corners_of_public_networks_are_safe_in_ac(name, tmp_path):
 @pytest.mark.parametrize(
     "name",
     [
-        "csiro-H",
+        "csiro-F",
         "csiro-V",
         "cigre-lv",
         pytest.param("csiro-M", marks=pytest.mark.xfail(strict=True, reason="reaches 87%")),
