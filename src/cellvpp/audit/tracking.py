@@ -89,8 +89,8 @@ def _measure_home(powers: HomePowers, state: ControllerState, home: int) -> tupl
     baseline_w = _clamp_total(powers.preferred_w, state.remembered_w, powers.load_w, home)
     return (
         sum_devices(powers.actual_w, home) - baseline_w,
-        _clamp_total(powers.minimum_w, state.held_w, powers.load_w, home) - baseline_w,
-        _clamp_total(powers.maximum_w, state.held_w, powers.load_w, home) - baseline_w,
+        _clamp_total(powers.minimum_w, state.applied_w, powers.load_w, home) - baseline_w,
+        _clamp_total(powers.maximum_w, state.applied_w, powers.load_w, home) - baseline_w,
     )
 
 

@@ -25,7 +25,7 @@ class ControllerState(NamedTuple):
     default_w: Int16Array
     held_w: Int16Array  # the envelope while the lease is live, otherwise the default
     applied_w: Int16Array  # above `held_w` while the devices settle
-    remembered_w: Int16Array  # the baseline's envelope: the last lease's, for a while after it
+    remembered_w: Int16Array  # the baseline's envelope: `applied_w`, kept for a while after a lapse
     setpoint_w: Int16Array  # (KIND_COUNT, homes)
 
 

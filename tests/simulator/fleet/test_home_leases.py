@@ -1,8 +1,8 @@
 import msgspec
 import numpy as np
 
-from cellvpp.audit.records import Violation
-from cellvpp.control.gateway_protocol import LAPSED, LEASED, NO_LEASE, SETTLED
+from cellvpp.audit.records import IntervalSample, Violation
+from cellvpp.control.gateway_protocol import LAPSED, LEASED, NO_LEASE, SETTLED, MeterReading
 from cellvpp.leases.terms import LeaseId
 from cellvpp.simulator.field_events import CutCells, RebootDevices
 from tests.simulator.fleet.scripted_head import ScriptedHead
@@ -59,6 +59,21 @@ def test_home_releases_a_larger_lease_only_after_it_has_settled():
     assert set(halfway) == {LEASED, SETTLED}
     assert (head.poll_homes().status == SETTLED).all()
     assert head.list_records(Violation) == []
+
+
+def test_settling_to_a_lower_limit_is_no_change_from_baseline():
+    head = ScriptedHead()
+    head.renew_leases(extra_w=300)
+    head.run_for(0.9 - head.time_s)
+    head.send_setpoints(head.create_setpoints((0, 0, 0)))
+    head.run_for(3.7 - head.time_s)
+
+    head.send_frame(head.create_envelopes(), wait_s=0.3)
+
+    assert (head.state.applied_w > head.state.held_w).any()
+    (reading,), (sample,) = head.list_frames(MeterReading), head.list_records(IntervalSample)
+    assert reading.change_w.sum() == sample.tracking.true_w == 0
+    assert sample.tracking.reachable_maximum_w >= 0
 
 
 def test_rebooted_home_drops_everything_and_refuses_a_token_of_its_previous_boot():

@@ -95,7 +95,6 @@ class HomeLeases:
         is_accepted = self._offer_lease(self._envelopes, frame, frame.duration_s, is_offered, now_s)
         limits_w = np.stack((frame.export_limit_w, frame.import_limit_w))
         _copy_accepted(limits_w, is_accepted, self.state.held_w)
-        _copy_accepted(limits_w, is_accepted, self.state.remembered_w)
         self.state.is_leased[:] |= is_accepted
         self._oldest_token_s = _find_oldest_token_s(self._clocks.token_s, self.state.is_leased)
         self.next_lapse_s = _find_earliest_s(self._envelopes.expiry_s, now_s)
@@ -173,6 +172,8 @@ class HomeLeases:
         self._is_settling = _settle_devices(
             self.state, self._envelopes.expiry_s, self._settle_s, self._settled_at_s, now_s
         )
+        # A home would settle without a dispatch too, so its baseline follows the applied limits.
+        _copy_accepted(self.state.applied_w, self.state.is_leased, self.state.remembered_w)
 
 
 @kernel
