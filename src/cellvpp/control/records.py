@@ -6,7 +6,7 @@ from cellvpp.arrays import Float32Array, Int64Array
 from cellvpp.leases.terms import LeaseId
 
 
-class HeadroomRecord(msgspec.Struct, frozen=True, tag=True):
+class HeadroomRecord(msgspec.Struct, frozen=True, tag=True, array_like=True):
     """The headroom of a shard's feeders, from one committed round of grants until the next."""
 
     first_feeder: int
