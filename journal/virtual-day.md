@@ -17,7 +17,7 @@ of more than an hour. Each row undoes one of them. These are CPU seconds per sim
 
 A study in which a node fails keeps the live heartbeats and shards, since they decide the outcome.
 
-The first whole day took 394 s, so the aim is missed. The remaining profile is flat: about 118 steps
+Two whole days took 394 and 374 s, so the aim is missed. The remaining profile is flat: about 118 steps
 per interval, and no function above 4% of the time. The cell's envelope refresh takes 16%, the
 feeder's 6%, the fleet with its audit about 25%, and replication and the driver most of the rest.
 

@@ -4,19 +4,52 @@ import sys
 import pytest
 
 from cellvpp.cli.main import main
+from cellvpp.control.gateway_protocol import Envelopes
 from cellvpp.simulator.flaws import FLAWS
-from cellvpp.simulator.virtual.seeds.coverage import COUNTER_NAMES
+from cellvpp.simulator.virtual.seeds.coverage import COUNTER_NAMES, CoverageCounter
 from cellvpp.simulator.virtual.seeds.runner import run_seed
+from tests.simulator.virtual.clusters import CELL_GROUP, start_cluster
 
 # These once failed; see `journal/simulation-testing.md`.
 REGRESSION_SEEDS = (14, 25, 551, 560, 2364)
-RARE_STATE_SEEDS = (349,)  # sends a snapshot of each role
+REPLICA_MOVE_SEEDS = (26, 42)
+# At most 2% of seeds reach these, and which ones changes with the code. A script reaches them all.
+RAREST_STATES = {
+    *("dispatcher snapshot sent", "feeder snapshot sent", "cell snapshot sent"),
+    "envelopes sent after a newer head's",
+}
 
 
-def test_fixed_seeds_pass_and_reach_every_rare_state():
-    results = [run_seed(seed) for seed in (*range(8), *REGRESSION_SEEDS, *RARE_STATE_SEEDS)]
+def test_fixed_seeds_pass_and_reach_the_rare_states():
+    results = [run_seed(seed) for seed in (*range(8), *REGRESSION_SEEDS, *REPLICA_MOVE_SEEDS)]
     assert {result.seed: result.failures for result in results if result.failures} == {}
-    assert {name for result in results for name in result.counters} == set(COUNTER_NAMES)
+    reached = {name for result in results for name in result.counters}
+    assert reached | RAREST_STATES == set(COUNTER_NAMES)
+
+
+def test_promises_hold_in_the_rarest_states():
+    cluster = start_cluster()
+    CoverageCounter(cluster)
+    node_id = cluster.find_head_node(CELL_GROUP)
+    node = cluster.nodes[node_id]
+
+    def pause_before_envelopes(address, output):
+        frames = output.gateway_frames if address == node_id else []
+        if any(isinstance(frame, Envelopes) for _, frame in frames):
+            node.process.pause()
+
+    cluster.environment.step_observers.append(pause_before_envelopes)
+    cluster.run_for(8)
+    cluster.environment.step_observers.remove(pause_before_envelopes)
+    node.process.resume()
+    cluster.kill_node(node_id)
+    for _ in range(140):
+        cluster.post_target(-0.01)
+        cluster.run_for(4)
+    node.start()
+    cluster.run_for(20)
+    assert set(+cluster.environment.counters) >= RAREST_STATES
+    assert {group.state for group in cluster.get_status().groups} == {"healthy"}
 
 
 def test_seed_replays_the_same_trace_in_another_process():

@@ -1,0 +1,48 @@
+# Testing the whole system from a seed
+
+## Design
+
+The driver runs `ControlNode`, `LogStore` and `Fleet` unchanged. Three choices mattered.
+
+**The P2 checker reads the wire, not the ledger or the homes.** Checking what homes hold would miss
+an envelope that the network happened to lose. Checking the ledger would trust the code under test.
+So an envelope counts from its send until its expiry or the home's release.
+
+**Faults strike between a step and its output.** A fault at a random time almost never lands inside
+a dispatch that takes 3 ms of every 4 s. So the injector arms a trigger on a message type or a write,
+and kills or pauses the node that next produces one.
+
+**Most seeds use slow heartbeats.** A seed costs about 0.7 s. With heartbeats of 0.2 or 0.4 s a
+deposed head also stays in office longer: 19% of seeds send envelopes while a group has two heads.
+
+## What the seeds found
+
+| Seeds | Symptom | Cause | Fix |
+| --- | --- | --- | --- |
+| 18 of 1,200, such as 25 | a lifted derate was in force again | the router resends a request, and a delayed copy overwrote a newer derate; the same race could have undone a reduction | a derate names the rating version that it replaces |
+| 3 of 10,000: 2364, 6161, 6259 | a group never elected a head again | a delayed heartbeat of a node's earlier incarnation made a peer lose track of that node's claim, so the peer ignored its withdrawal and refused every pre-vote | a new announcement drops the claims of all the node's incarnations |
+| 14 of 100, such as 14 | `dispatch_order` | false alarm: the audit took the acknowledgement of a refused, late frame as its application | the per-home order check, which is exact, stands alone |
+| about 1 in 100, such as 560 and 551 | headroom above a derated rating | false alarms: the cluster had no quorum when the derate was posted (560), or a new head published inherited grants (551) | the pending time counts from the confirmation; only the published figure, not the held envelopes, gets more time after a takeover |
+| 45 | P2 | our own checker counted a paused head's old round after the homes had settled on a newer one | it remembers each home's newest settled lease |
+| 272 | no recovery | our own check looked at three intervals of 1 s, inside one refresh, and missed by 211 W against a tolerance of 210 W | the final period is 12 s at any interval |
+
+For derates we also considered a wall-clock timestamp with the last writer winning. One clock step
+into the future would then block every later derate, so we chose the version.
+
+The second bug shows why the count matters: the first 2,000 seeds did not reach it. With its fix, at
+commit 7022d8d, all 10,000 pass.
+
+## What the seeds do not find
+
+We ran the first 60 seeds, less the long ones, against 19 of the mutants, and 9 failed: rule 5, the
+first sentence of rule 6, the fit in rule 7, the grant's expiry and the settle time in rule 8, both
+inheritances in rule 9, the fsync and the restart rule (that one only by failing to recover). Each
+failed within the first six seeds.
+
+The other ten survived: rules 2 and 3 on both tiers, the two clauses of rule 6's last sentence, the
+commit in rule 7, the drift margin, the previous head's grant, and the late share. So passing seeds
+are weak evidence for those rules. The exhaustive model and the directed tests carry them.
+
+Two directed tests first let their mutant survive. The feeder's inheritance was invisible because
+the cells asked for the same grants again, so the test now cuts their link. The restart rule's mutant
+was hidden for 10 s by heartbeat sequence numbers, so that test now waits 15 s.
