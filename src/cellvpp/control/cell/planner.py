@@ -14,6 +14,9 @@ from cellvpp.control.cell.field import Field
 from cellvpp.control.scheduler import Task
 from cellvpp.envelopes.models import CURVE_SIZE, CellModel
 
+# Grants that move this fraction of a shard's budgets get a round at once, not in the next period.
+URGENT_BUDGET_CHANGE: Final = 0.003
+
 _HOMES_PER_SLICE: Final = 3200
 
 
@@ -29,12 +32,26 @@ class EnvelopePlanner:
         self._planned_grants = np.zeros_like(model.default_grants)
         self._planned_in_pass = np.zeros(cell_count, np.int64)
         self._pass_count = 0
+        self._throttled_pass = 0  # no extra pass follows this one or an earlier one
         self.demand = create_demand(len(field.status))
         self.desired_w = inherited_w.copy()
 
     def get_curves(self) -> Float32Array | None:
         """Return a copy of the curves, once every cell has one."""
         return self._curves.copy() if self._planned_in_pass.all() else None
+
+    def claim_extra_pass(self, grants: Int32Array) -> bool:
+        """Return whether `grants` need a pass before the next telemetry.
+
+        There is never one after an extra pass or an overdue one, so the load at most doubles.
+        """
+        if self._pass_count <= self._throttled_pass:
+            return False
+        change_w = np.abs(grants[:2] - self._planned_grants[:2]).sum()
+        if change_w <= URGENT_BUDGET_CHANGE * grants[:2].sum():
+            return False
+        self._throttled_pass = self._pass_count + 1
+        return True
 
     def update_demand(self) -> None:
         field = self._field
@@ -50,10 +67,12 @@ class EnvelopePlanner:
         outdated = outdated[np.argsort(self._planned_in_pass[outdated], kind="stable")]
         slice_index = np.cumsum(self._field.home_counts[outdated]) // _HOMES_PER_SLICE
         for cells in np.split(outdated, np.flatnonzero(np.diff(slice_index)) + 1):
-            if not len(cells) or is_overdue():
+            if is_overdue():
+                self._throttled_pass = max(self._throttled_pass, self._pass_count)
                 return
-            self.plan_cells(cells, grants)
-            yield
+            if len(cells):
+                self.plan_cells(cells, grants)
+                yield
 
     def plan_cells(self, cells: Int32Array, grants: Int32Array) -> None:
         self._model.compute_curves(self.demand, cells[self._has_new_demand[cells]], self._curves)

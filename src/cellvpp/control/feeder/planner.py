@@ -4,15 +4,17 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float32Array, Int32Array
+from cellvpp.arrays import EXPORT, IMPORT, BoolArray, Float32Array, Int32Array
 from cellvpp.control.scheduler import Task
 from cellvpp.envelopes.models import CURVE_SIZE, FeederModel
 
-# A new grant makes its cell optimise again and log new limits, so a feeder keeps its allocation
-# until a new one gains this fraction of its total, or this much for one cell's budget or band.
-MATERIAL_FEEDER_GAIN: Final = 0.005
-MATERIAL_CELL_GAIN: Final = 0.02
-MATERIAL_BAND_GAIN_UPU: Final = 500
+# A new grant makes its cell optimise again and log new limits, so a feeder keeps its allocation in
+# a direction until a new one gains more than one of these. Import has the lower thresholds because
+# one EV must be enough, and because few homes have an import limit to log.
+MATERIAL_FEEDER_GAIN: Final = 0.01  # of the feeder's total budget
+MATERIAL_EXPORT_GAIN: Final = 0.04  # of one cell's budget
+MATERIAL_IMPORT_GAIN_W: Final = 1000  # for one cell's budget
+MATERIAL_BAND_GAIN_UPU: Final = (1000, 250)  # for one cell's band, per direction
 
 _FEEDERS_PER_SLICE: Final = 8
 
@@ -49,21 +51,32 @@ class GrantPlanner:
             selected = feeders[start : start + _FEEDERS_PER_SLICE]
             self._model.allocate(curves, rating_factor, selected, candidate)
             yield
-        is_adopted = is_rerated | self._check_material_gain(candidate)
-        self.desired = np.where(
-            np.repeat(is_adopted, np.diff(self._cell_start)), candidate, self.desired
-        )
+        self._adopt_gains(candidate, rating_factor, is_rerated)
         self._planned_curves, self._planned_factor = curves, rating_factor
 
+    def _adopt_gains(
+        self, candidate: Int32Array, rating_factor: Float32Array, is_rerated: BoolArray
+    ) -> None:
+        """Adopt each direction that gains materially, and the other too if the mix does not fit."""
+        is_adopted = is_rerated | self._check_material_gain(candidate)
+        mixed = np.flatnonzero(is_adopted[EXPORT] != is_adopted[IMPORT]).astype(np.int32)
+        fits = self._model.check_fit(
+            self._merge_grants(candidate, is_adopted), rating_factor, mixed
+        )
+        is_adopted[:, mixed[~fits]] = True
+        self.desired = self._merge_grants(candidate, is_adopted)
+
+    def _merge_grants(self, candidate: Int32Array, is_adopted: BoolArray) -> Int32Array:
+        is_new = np.repeat(np.tile(is_adopted, (2, 1)), np.diff(self._cell_start), axis=1)
+        return np.where(is_new, candidate, self.desired)
+
     def _check_material_gain(self, candidate: Int32Array) -> BoolArray:
+        """Return an array of shape (2, feeders)."""
         first_cells = self._cell_start[:-1]
-        gain = np.maximum(candidate - self.desired, 0)
-        budget_w, budget_gain_w = self.desired[:2], gain[:2]
-        cell_gains = (budget_gain_w > MATERIAL_CELL_GAIN * budget_w) | (
-            gain[2:] > MATERIAL_BAND_GAIN_UPU
-        )
-        surplus_w = np.add.reduceat(
-            budget_gain_w - MATERIAL_FEEDER_GAIN * budget_w, first_cells, axis=1
-        )
-        gains = np.logical_or.reduceat(cell_gains, first_cells, axis=1) | (surplus_w > 0)
-        return np.asarray(gains.any(axis=0))
+        budget_w = self.desired[:2]
+        gain_w, band_gain_upu = np.split(np.maximum(candidate - self.desired, 0), 2)
+        cell_gains = band_gain_upu > np.array(MATERIAL_BAND_GAIN_UPU)[:, None]
+        cell_gains[EXPORT] |= gain_w[EXPORT] > MATERIAL_EXPORT_GAIN * budget_w[EXPORT]
+        cell_gains[IMPORT] |= gain_w[IMPORT] > MATERIAL_IMPORT_GAIN_W
+        surplus_w = np.add.reduceat(gain_w - MATERIAL_FEEDER_GAIN * budget_w, first_cells, axis=1)
+        return np.asarray(np.logical_or.reduceat(cell_gains, first_cells, axis=1) | (surplus_w > 0))

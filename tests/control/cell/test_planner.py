@@ -1,0 +1,43 @@
+import pytest
+
+from tests.control.support import start_cluster
+
+
+@pytest.fixture
+def planned_shard():
+    cluster = start_cluster()
+    cluster.run_for(12)
+    head = cluster.list_heads(cluster.topology.shards[0].cell_group)[-1]
+    planner = head.envelopes.planner
+    grants = head.envelopes.issuer.grants.get_grants(head.context.now_s)
+    run_pass(planner, grants)
+    return planner, grants
+
+
+def run_pass(planner, grants, is_overdue=False):
+    list(planner.optimise(grants, lambda: is_overdue))
+
+
+def scale_budgets(grants, factor):
+    return (grants * [[factor], [factor], [1], [1]]).astype(grants.dtype)
+
+
+def test_only_a_large_change_of_grants_gets_an_extra_pass(planned_shard):
+    planner, grants = planned_shard
+    assert not planner.claim_extra_pass(scale_budgets(grants, 0.999))
+    assert planner.claim_extra_pass(scale_budgets(grants, 0.99))
+
+
+def test_extra_pass_is_never_followed_by_another(planned_shard):
+    planner, grants = planned_shard
+    claims = []
+    for _ in range(4):
+        claims.append(sum(planner.claim_extra_pass(scale_budgets(grants, 2)) for _ in range(3)))
+        run_pass(planner, grants)
+    assert claims == [1, 0, 1, 0]
+
+
+def test_overloaded_head_gets_no_extra_pass(planned_shard):
+    planner, grants = planned_shard
+    run_pass(planner, grants, is_overdue=True)
+    assert not planner.claim_extra_pass(scale_budgets(grants, 2))
