@@ -55,12 +55,14 @@ class Lease:
     """The newest envelope or setpoints that a home has accepted."""
 
     id: tuple = (0, 0)
+    revision: int = 0
     expiry_s: float = 0.0
     value: object = None
 
     def accept_newer(self, frame, duration_s, value):
-        if tuple(frame["lease_id"]) > self.id:
-            self.id, self.value = tuple(frame["lease_id"]), value
+        order = tuple(frame["lease_id"]), frame.get("revision", 0)
+        if order > (self.id, self.revision):
+            (self.id, self.revision), self.value = order, value
             self.expiry_s = frame["token"][1] + duration_s
 
     def get_live_value(self):

@@ -29,6 +29,7 @@ LEASED: Final = 2  # holds a lease
 SETTLED: Final = 3  # holds `Telemetry.lease_id`, has settled inside it, and releases older leases
 
 NO_LEASE: Final = -1  # in `Envelopes.export_limit_w`: the frame has nothing for this home
+REVISION_COUNT: Final = 16
 NO_ANSWER: Final = -32_768  # in `Acknowledgement.confirmed_w`
 
 
@@ -85,6 +86,7 @@ class Setpoints(GatewayFrame, frozen=True):
     meter_after_s: float
     addressed: UInt8Array  # (cells,) 0 where the frame has nothing for the cell
     change_w: Int16Array  # (devices,)
+    revision: int = 0  # orders frames of one `lease_id`; below `REVISION_COUNT`
 
 
 class Acknowledgement(GatewayFrame, frozen=True):

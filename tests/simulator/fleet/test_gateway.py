@@ -10,6 +10,7 @@ from cellvpp.control.gateway_protocol import (
     ChangeNotice,
     MeterReading,
     Poll,
+    Telemetry,
 )
 from cellvpp.errors import ProtocolError
 from cellvpp.leases.terms import LeaseId
@@ -126,6 +127,7 @@ def test_homes_delay_a_frame_only_until_they_are_known_to_be_offline():
 
 def play_impaired_link(**impairments):
     head = ScriptedHead(FieldLink(at_s=0, cells=4, **impairments))
+    head.poll_homes(wait_s=1.1)
     for step in range(10):
         head.poll_homes(wait_s=0.3)
         head.send_frame(head.create_envelopes(extra_w=step % 3 * 100, duration_s=4))
@@ -176,3 +178,25 @@ def test_malformed_frame_is_refused_with_the_field_named(field, value):
 
     with pytest.raises(ProtocolError, match=field):
         head.send_frame(frame)
+
+
+def test_acknowledgements_stay_cumulative_when_the_head_repeats_a_frame():
+    head = ScriptedHead(FieldLink(at_s=1, delay_s=0.5))
+    head.renew_leases()
+    head.run_for(1)
+    frame = head.create_setpoints(CURTAILMENT_W)
+
+    head.send_frame(frame, wait_s=0.5)
+    head.send_frame(frame, wait_s=1.5)
+
+    counts = [(each.confirmed_w != NO_ANSWER).sum() for each in head.list_frames(Acknowledgement)]
+    assert counts == sorted(counts) and counts[0] < counts[-1] == 1200
+
+
+def test_homes_on_a_link_that_has_become_slow_are_not_reported_offline():
+    head = ScriptedHead(FieldLink(at_s=1, delay_s=0.4))
+    head.renew_leases()
+    head.run_for(1)
+
+    assert (head.poll_homes(wait_s=1.1).status != OFFLINE).all()
+    assert len(head.list_frames(Telemetry)) == 2

@@ -3,19 +3,21 @@
 shares -> commit (accepted) -> setpoints to homes -> acknowledgements -> outcome to feeders
 """
 
+from collections.abc import Container
 from dataclasses import dataclass
 from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import Int64Array
+from cellvpp.arrays import BoolArray, Int64Array
 from cellvpp.control.cell.field import Field, Gateway, check_lengths
 from cellvpp.control.cell.offering import CellOffering
+from cellvpp.control.cell.revision import plan_revision
 from cellvpp.control.cell.tally import tally_acknowledgement
 from cellvpp.control.cell_state import CellState
 from cellvpp.control.context import HeadContext
 from cellvpp.control.entries import AcceptedShares
-from cellvpp.control.gateway_protocol import Acknowledgement, Setpoints
+from cellvpp.control.gateway_protocol import NO_ANSWER, REVISION_COUNT, Acknowledgement, Setpoints
 from cellvpp.control.messages import ACCEPTED, OUTCOME_COLUMN_COUNT, UNCONFIRMED, Outcome, Shares
 from cellvpp.control.share_link import Deadlines, read_deadlines
 from cellvpp.control.topology import Shard
@@ -36,6 +38,7 @@ class ActiveDispatch:
     has_failed: Int64Array  # (cells,) 1 while no home has answered
     awaited_gateways: set[int]
     acknowledgements: dict[int, Acknowledgement]
+    revision: int = 0
 
 
 class DispatchLoop:
@@ -94,6 +97,25 @@ class DispatchLoop:
         )
         self._send_outcome(active)
 
+    def revise_setpoints(self) -> None:
+        """Move the power that new envelopes have clipped to other devices of the same cell."""
+        active, field = self.active, self._field
+        if (
+            not active
+            or active.awaited_gateways
+            or active.revision + 1 == REVISION_COUNT
+            or self._context.now_s >= active.deadlines.expiry_s
+        ):
+            return
+        confirmed_w = np.zeros(len(field.status), np.int16)
+        for gateway_id, frame in active.acknowledgements.items():
+            confirmed_w[field.gateways[gateway_id].homes] = frame.confirmed_w
+        confirmed_w *= confirmed_w != NO_ANSWER
+        if revision := plan_revision(field.table, self._offering, confirmed_w):
+            active.revision += 1
+            self._offering.setpoints_w = revision.setpoints_w
+            self._send_frames(active, revision.addressed, active.acknowledgements)
+
     def _actuate(self, shares: AcceptedShares, deadlines: Deadlines) -> None:
         if self._context.now_s > deadlines.start_s:
             return
@@ -121,9 +143,14 @@ class DispatchLoop:
             self._send_outcome(self.active)
 
     def _send_setpoints(self, active: ActiveDispatch) -> None:
+        self._send_frames(active, active.shares.addressed, active.awaited_gateways)
+
+    def _send_frames(
+        self, active: ActiveDispatch, addressed: BoolArray, gateway_ids: Container[int]
+    ) -> None:
         timing = self._context.timing
         for gateway, request in self._field.list_requests():
-            if gateway.id in active.awaited_gateways:
+            if gateway.id in gateway_ids:
                 frame = Setpoints(
                     gateway.first_cell,
                     gateway.cell_count,
@@ -131,8 +158,9 @@ class DispatchLoop:
                     active.lease_id,
                     timing.margins.compute_duration_s(request, active.deadlines.expiry_s),
                     _METERING_POINT * timing.dispatch_interval_s,
-                    active.shares.addressed[gateway.cells].view(np.uint8),
+                    addressed[gateway.cells].view(np.uint8),
                     self._offering.setpoints_w[gateway.devices],
+                    active.revision,
                 )
                 self._context.send_to_gateway(gateway.id, frame)
 

@@ -7,6 +7,7 @@ once, and fetches the fresh grant that it needs before it can renew them.
 """
 
 import math
+from collections.abc import Callable
 
 import numpy as np
 
@@ -29,11 +30,17 @@ class EnvelopeLoop:
     """Keeps the homes' leases and the cells' offers current."""
 
     def __init__(
-        self, context: HeadContext, state: CellState, model: ShardModel, field: Field
+        self,
+        context: HeadContext,
+        state: CellState,
+        model: ShardModel,
+        field: Field,
+        on_offers: Callable[[], None],
     ) -> None:
         self._context = context
         self._model = model
         self._field = field
+        self._on_offers = on_offers
         self._has_inherited = not is_empty(state.ledger)
         self._summary_sent_s = -math.inf
         self._granted_token_s = -math.inf
@@ -52,7 +59,8 @@ class EnvelopeLoop:
         grants.accept(message)
         if self._context.is_own_token(message.token):
             self._granted_token_s = max(self._granted_token_s, message.token.time_s)
-        if (grants.check_validity(deadline_s) & ~was_valid).any():
+        is_urgent = self.planner.claim_extra_pass(grants.get_grants(self._context.now_s))
+        if is_urgent or (grants.check_validity(deadline_s) & ~was_valid).any():
             self.refresh.request()
 
     def resend_summary(self) -> None:
@@ -98,6 +106,7 @@ class EnvelopeLoop:
         self._send_summary()
         self.refresh.finish()
         yield
+        self._on_offers()
 
     def _send_summary(self) -> None:
         context, issuer = self._context, self.issuer

@@ -32,8 +32,12 @@ class CellHead:
         self.state = state
         self.model = model
         self.field = Field(model.devices, shard.cells.start, context.topology.list_gateways(shard))
-        self.envelopes = EnvelopeLoop(context, state, model, self.field)
-        self.dispatch = DispatchLoop(context, state, shard, self.field, self.envelopes.offering)
+        self.envelopes = EnvelopeLoop(
+            context, state, model, self.field, lambda: self.dispatch.revise_setpoints()
+        )
+        self.dispatch: DispatchLoop = DispatchLoop(
+            context, state, shard, self.field, self.envelopes.offering
+        )
         self._inspector = CellInspector(context, model, self.field, self.envelopes, self.dispatch)
         self._meters = MeterCollector(
             context, len(self.field.gateways), context.timing.retry_s, self._send_metering

@@ -21,7 +21,7 @@ class CellOffering:
         self._default_limits_w = default_limits_w
         self._timeline = timeline
         self._updated_s = 0.0
-        self._is_offering: BoolArray = np.zeros(home_count, np.bool_)
+        self.is_offering: BoolArray = np.zeros(home_count, np.bool_)
         self._silent_since_s = np.zeros(home_count)
         self._silent_setpoint_w = np.zeros(home_count, np.int64)
         self.flexibility = create_flexibility(field.table)
@@ -31,8 +31,8 @@ class CellOffering:
     def update(self, limits_w: Int32Array, is_offering: BoolArray, now_s: float) -> None:
         """Recompute the offers from the newest telemetry and the envelopes that homes hold."""
         field = self._field
-        self._record_newly_silent(self._is_offering & ~is_offering)
-        self._is_offering, self._updated_s = is_offering, now_s
+        self._record_newly_silent(self.is_offering & ~is_offering)
+        self.is_offering, self._updated_s = is_offering, now_s
         self.offers = create_offers(len(field.home_counts))
         homes = HomeLimits(is_offering, field.load_w, limits_w, self._default_limits_w)
         compute_flexibility(field.table, field.powers, homes, self.flexibility, self.offers)

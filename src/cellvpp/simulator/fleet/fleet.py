@@ -5,7 +5,13 @@ from typing import NamedTuple
 
 from cellvpp.audit.recorder import Recorder
 from cellvpp.audit.records import FieldRecord
-from cellvpp.control.gateway_protocol import Envelopes, FieldFrame, HeadFrame, Setpoints
+from cellvpp.control.gateway_protocol import (
+    REVISION_COUNT,
+    Envelopes,
+    FieldFrame,
+    HeadFrame,
+    Setpoints,
+)
 from cellvpp.control.topology import Shard
 from cellvpp.errors import ProtocolError
 from cellvpp.simulator.field_events import FieldEvent
@@ -102,6 +108,8 @@ def _check_frame(frame: HeadFrame, shard: Shard) -> None:
         lengths["duration_s"] = frame.cell_count
     elif isinstance(frame, Setpoints):
         lengths = {"addressed": frame.cell_count, "change_w": shard.device_count}
+        if not 0 <= frame.revision < REVISION_COUNT:
+            raise ProtocolError(f"revision = {frame.revision} must be 0 to {REVISION_COUNT - 1}")
         if not math.isfinite(frame.duration_s + frame.meter_after_s):
             raise ProtocolError(
                 f"duration_s = {frame.duration_s} and meter_after_s = {frame.meter_after_s} "

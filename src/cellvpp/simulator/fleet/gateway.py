@@ -62,6 +62,7 @@ class ShardGateway:
         self._envelope_id = LeaseId(0, 0)
         self._polling_node: int | None = None
         self._unmetered: _Dispatch | None = None
+        self._acknowledgement: Acknowledgement | None = None  # of the highest lease id
         self._noticed_w = np.zeros(len(shard.homes), np.int16)
 
     def receive_frame(self, node_id: int, frame: HeadFrame) -> None:
@@ -92,7 +93,8 @@ class ShardGateway:
     def _receive_poll(self, node_id: int) -> None:
         self._polling_node = node_id
         collect = partial(self._collect_poll_answers, node_id, self._scheduler.now_s)
-        timeout_s = self._settings.timing.retry_s / 2
+        # A slow home that is reported offline makes the dispatcher compensate for its lapse.
+        timeout_s = self._settings.timing.renewal_s / 4
         self._start_exchange(Exchange(lambda _: None, collect, self._is_online, timeout_s))
 
     def _collect_poll_answers(
@@ -159,18 +161,23 @@ class ShardGateway:
         if confirmed_w is None:
             confirmed_w = np.zeros(len(has_answered), np.int16)
         has_answered = has_answered & dispatch.is_addressed
+        previous = self._acknowledgement
         if not has_answered.all():
-            confirmed_w = _select_answers(
-                has_answered, confirmed_w, np.full_like(confirmed_w, NO_ANSWER)
-            )
-        self._send(
-            dispatch.node_id, Acknowledgement(*self._cells, frame.lease_id, is_final, confirmed_w)
-        )
+            # A repeated frame has its own exchange, but acknowledgements are cumulative.
+            if previous and previous.lease_id == frame.lease_id:
+                earlier_w = previous.confirmed_w
+            else:
+                earlier_w = np.full_like(confirmed_w, NO_ANSWER)
+            confirmed_w = _select_answers(has_answered, confirmed_w, earlier_w)
+        acknowledgement = Acknowledgement(*self._cells, frame.lease_id, is_final, confirmed_w)
+        if not previous or previous.lease_id <= frame.lease_id:
+            self._acknowledgement = acknowledgement
+        self._send(dispatch.node_id, acknowledgement)
         self._homes.audit.dispatches.record_confirmation(frame, confirmed_w)
 
     def _schedule_meter_reading(self, dispatch: _Dispatch) -> None:
         previous, lease_id = self._unmetered, dispatch.frame.lease_id
-        if previous and lease_id < previous.frame.lease_id:
+        if dispatch.frame.revision or (previous and lease_id < previous.frame.lease_id):
             return
         if previous and lease_id.sequence != previous.frame.lease_id.sequence:
             self._send_meter_reading(previous.frame.lease_id)

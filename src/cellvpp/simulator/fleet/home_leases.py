@@ -21,7 +21,15 @@ from cellvpp.arrays import (
 )
 from cellvpp.audit.true_state import ControllerState, get_span
 from cellvpp.compiler import inline_kernel, kernel
-from cellvpp.control.gateway_protocol import LAPSED, LEASED, OFFLINE, SETTLED, Envelopes, Setpoints
+from cellvpp.control.gateway_protocol import (
+    LAPSED,
+    LEASED,
+    OFFLINE,
+    REVISION_COUNT,
+    SETTLED,
+    Envelopes,
+    Setpoints,
+)
 from cellvpp.control.timing import Timing
 from cellvpp.leases.holder import Holders, accept_lease, create_holders
 from cellvpp.leases.terms import LeaseId
@@ -120,7 +128,7 @@ class HomeLeases:
 
     def find_setpoint_holders(self, lease_id: LeaseId) -> BoolArray:
         """Mark the homes that accepted `lease_id` and have not dropped its setpoints."""
-        has_accepted: BoolArray = self._setpoints.lease_id == lease_id.pack()
+        has_accepted: BoolArray = self._setpoints.lease_id // REVISION_COUNT == lease_id.pack()
         return has_accepted & self.state.setpoint_w.any(axis=0)
 
     def expire_leases(self, now_s: float) -> BoolArray | None:
@@ -155,7 +163,10 @@ class HomeLeases:
         is_offered: BoolArray,
         now_s: float,
     ) -> BoolArray:
-        lease = (frame.lease_id.pack(), float(frame.token.time_s))
+        packed_id = frame.lease_id.pack()
+        if isinstance(frame, Setpoints):
+            packed_id = packed_id * REVISION_COUNT + frame.revision
+        lease = (packed_id, float(frame.token.time_s))
         return _offer_lease(self._clocks, holders, lease, duration_s, is_offered, now_s)
 
     def _expire_setpoints(self, now_s: float) -> None:

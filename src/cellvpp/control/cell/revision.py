@@ -1,0 +1,63 @@
+"""Keeps a dispatch's reported power in force when new envelopes clip its setpoints."""
+
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from cellvpp.arrays import KIND_COUNT, BoolArray, Int16Array, Int64Array
+from cellvpp.compiler import kernel
+from cellvpp.control.cell.offering import CellOffering
+from cellvpp.market.devices import DeviceTable
+from cellvpp.market.offers import DOWN, UP
+from cellvpp.market.setpoints import compute_setpoints
+
+# A revision must restore this fraction of the power that the shard's homes confirmed.
+MATERIAL_RECOVERY: Final = 0.005
+
+
+class Revision(NamedTuple):
+    addressed: BoolArray  # (cells,)
+    setpoints_w: Int16Array  # (devices,) unchanged where not addressed
+
+
+def plan_revision(
+    table: DeviceTable, offering: CellOffering, confirmed_w: Int16Array
+) -> Revision | None:
+    """Divide again, within each cell, what its offering homes have confirmed.
+
+    A home that has fallen silent may still follow its setpoints, so its part is not moved.
+    """
+    share_w, kept_w = _sum_shares(
+        table,
+        confirmed_w * offering.is_offering,
+        offering.setpoints_w,
+        offering.flexibility.device_w,
+    )
+    available_w = offering.offers.available_w
+    offered_w = np.where(share_w > 0, available_w[:, UP].sum(1), available_w[:, DOWN].sum(1))
+    recovered_w = np.minimum(np.abs(share_w), offered_w) - np.abs(kept_w)
+    addressed = recovered_w > 0
+    if recovered_w[addressed].sum() <= MATERIAL_RECOVERY * np.abs(share_w).sum():
+        return None
+    new_w = compute_setpoints(share_w, available_w, table.band_start, offering.flexibility.device_w)
+    is_new = np.repeat(addressed, np.diff(table.band_start[::KIND_COUNT]))
+    return Revision(addressed, np.where(is_new, new_w, offering.setpoints_w))
+
+
+@kernel
+def _sum_shares(
+    table: DeviceTable, confirmed_w: Int16Array, setpoints_w: Int16Array, flexibility_w: Int16Array
+) -> Int64Array:
+    """Return the confirmed power and what the setpoints still achieve, of shape (2, cells)."""
+    home_w = np.zeros((len(confirmed_w), 3), np.int32)
+    for device in range(len(setpoints_w)):
+        home = np.uint32(table.home[device])
+        home_w[home, 0] += setpoints_w[device]
+        home_w[home, 1] -= flexibility_w[DOWN, device]
+        home_w[home, 2] += flexibility_w[UP, device]
+    sums_w = np.zeros((2, len(table.home_start) - 1), np.int64)
+    for cell in range(sums_w.shape[1]):
+        for index in range(table.home_start[cell], table.home_start[cell + 1]):
+            sums_w[0, cell] += confirmed_w[index]
+            sums_w[1, cell] += min(max(home_w[index, 0], home_w[index, 1]), home_w[index, 2])
+    return sums_w

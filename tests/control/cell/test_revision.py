@@ -1,0 +1,44 @@
+import numpy as np
+
+from cellvpp.audit.scoring import score_intervals
+from cellvpp.control.cell.revision import plan_revision
+from cellvpp.control.gateway_protocol import Setpoints
+from cellvpp.grid.spec import GridSpec
+from cellvpp.simulator.field_events import DerateFeeders
+from cellvpp.simulator.scenario import DeskTable, Scenario, Target
+from cellvpp.simulator.virtual.run import run_virtual
+from tests.control.support import record_messages, start_cluster
+
+
+def test_reported_power_stays_in_force_through_a_derate():
+    scenario = Scenario(
+        duration_s=40,
+        grid=GridSpec(homes=9000, cells=45, feeders=3),
+        desk=DeskTable(targets=(Target(0, -2.4),)),
+        events=(DerateFeeders(at_s=20.1, feeders=3, factor=0.4),),
+    )
+    scores = score_intervals(run_virtual(scenario, None, lambda _: None))
+    assert [(score.at_s, score.true_mw) for score in scores if not score.on_target] == []
+
+
+def test_steady_envelopes_cause_no_revision():
+    cluster = start_cluster()
+    frames = record_messages(cluster, Setpoints)
+    cluster.post_target(-0.1)
+    cluster.run_for(12)
+    assert {frame.revision for frame in frames} == {0}
+
+
+def test_revision_leaves_out_the_power_of_silent_homes():
+    cluster = start_cluster()
+    cluster.post_target(-0.5)
+    head = cluster.list_heads(cluster.topology.shards[0].cell_group)[-1]
+    offering, table = head.envelopes.offering, head.field.table
+    confirmed_w = head.dispatch.active.acknowledgements[0].confirmed_w
+    is_offering = np.arange(len(confirmed_w)) % 2 == 0
+    offering.update(head.envelopes.issuer.ledger.limits, is_offering, head.context.now_s)
+    offering.setpoints_w = np.zeros_like(offering.setpoints_w)
+
+    revision = plan_revision(table, offering, confirmed_w)
+
+    assert confirmed_w.sum() < revision.setpoints_w.sum() == confirmed_w[is_offering].sum() < 0
