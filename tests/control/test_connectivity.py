@@ -1,6 +1,7 @@
 import pytest
 
-from cellvpp.control.topology import DISPATCHER_GROUP
+from cellvpp.control.connectivity import Connectivity
+from cellvpp.control.topology import DISPATCHER_GROUP, GatewayRange, Topology
 from cellvpp.simulator.virtual.network import GATEWAY
 from tests.control.support import start_cluster
 
@@ -53,6 +54,26 @@ def test_cell_head_leaves_a_node_that_cannot_reach_its_gateway():
     report_gateway_connection(cluster, isolated_node, True)
     cluster.run_for(2)
     assert list_heads(cluster) == initial_heads
+
+
+@pytest.mark.parametrize("gateways_down_for_all", [set(), {1, 2}])
+def test_cell_head_moves_to_the_replica_that_reaches_the_most_cells(gateways_down_for_all):
+    cluster = start_cluster()
+    gateways = [GatewayRange(cell, cell, 1) for cell in range(9)]
+    topology = Topology(cluster.topology.layout, len(cluster.topology.shards), gateways)
+    group = topology.shards[0].cell_group
+    isolated_node = cluster.find_head_node(group)
+    for node_id, node in enumerate(cluster.nodes):
+        connectivity = Connectivity(topology, node.process.machine.replicas)
+        connectivity.disconnected_gateways |= gateways_down_for_all
+        if node_id == isolated_node:
+            connectivity.disconnected_gateways.add(0)
+        node.process.machine._connectivity = connectivity
+    cluster.run_for(2)
+    groups = cluster.get_status().groups
+    assert groups[group].head not in (None, isolated_node)
+    cluster.run_for(10)
+    assert cluster.get_status().groups == groups
 
 
 def test_outage_of_the_gateway_itself_moves_no_head():

@@ -151,11 +151,11 @@ class ReplicaHost:
         self.peers.is_stopping = self.peers.is_announcement_stale = True
         self._maintenance.unsettled_groups.update(self.replicas)
 
-    def decline_groups(self, groups: frozenset[int]) -> None:
-        """Hand off the heads of `groups` to replicas that do not decline them, if there are any."""
-        if groups != self.peers.declined_groups:
-            self.peers.declined_groups, self.peers.is_announcement_stale = groups, True
-            self._maintenance.unsettled_groups |= groups
+    def decline_groups(self, costs: dict[int, int]) -> None:
+        """Hand off the head of each group in `costs` if another replica has a lower cost."""
+        if costs != self.peers.declined_groups:
+            self.peers.declined_groups, self.peers.is_announcement_stale = costs, True
+            self._maintenance.unsettled_groups.update(costs)
 
     def set_targets(self, targets: Mapping[int, Sequence[int]]) -> None:
         """Move the groups that this node leads, step by step, to their nodes in `targets`."""

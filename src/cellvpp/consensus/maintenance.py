@@ -34,7 +34,7 @@ class Maintenance:
         self._directory = directory
         self._timing = timing
         self._ticks_without_quorum: Counter[int] = Counter()
-        self._declined_ticks: Counter[int] = Counter()  # in a row, while another voter accepts
+        self._declined_ticks: Counter[int] = Counter()  # in a row, while a voter costs less
         self._next_move_tick = 0
         self._next_addition_tick = 0
 
@@ -125,12 +125,14 @@ class Maintenance:
         """Return the voter that should lead instead of this node, if it is time to hand off."""
         peers, log, group = self._peers, replica.log, replica.group
         voters = self._list_other_voters(replica, leader)
-        candidates = [node for node in voters if not peers.declines_group(node, group)]
+        costs = {node: peers.get_head_cost(node, group) for node in voters}
+        own_cost = peers.get_head_cost(peers.identity.node, group)
+        cheapest = min(costs, key=costs.__getitem__, default=None)
         if peers.is_stopping:
-            return next(iter(candidates or voters), None)
-        if candidates and group in peers.declined_groups:
+            return cheapest
+        if cheapest is not None and costs[cheapest] < own_cost:
             self._declined_ticks[group] += 1
-            return candidates[0] if self._declined_ticks[group] > DECLINE_DELAY_TICKS else None
+            return cheapest if self._declined_ticks[group] > DECLINE_DELAY_TICKS else None
         del self._declined_ticks[group]
         if peers.tick_count < self._next_move_tick:
             return None
@@ -138,7 +140,8 @@ class Maintenance:
             if node == peers.identity.node:
                 break
             if (
-                node in (voters if group in peers.declined_groups else candidates)
+                node in costs
+                and costs[node] <= own_cost
                 and leader.followers[node].match_index >= log.commit_index
                 and peers.get_state_age_s(node) >= self._timing.head_return_s
             ):

@@ -97,7 +97,7 @@ class Announcement(msgspec.Struct, frozen=True, array_like=True):
     claims: list[Claim]
     is_stopping: bool
     drain_counts: dict[int, int]
-    declined_groups: frozenset[int] = frozenset()  # which any other replica should lead instead
+    declined_groups: dict[int, int] = {}  # costs; a replica with a lower one should lead instead
 
 
 class Heartbeat(msgspec.Struct, frozen=True, tag=True, array_like=True):

@@ -1,7 +1,7 @@
 """The failure detector: one heartbeat per peer, which also carries the node's announcement."""
 
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Final
 
 from cellvpp.consensus.membership import Member, Membership
@@ -23,7 +23,7 @@ class Peer:
     is_heard: bool = False
     is_reachable: bool = False
     is_stopping: bool = False
-    declined_groups: frozenset[int] = frozenset()
+    declined_groups: dict[int, int] = field(default_factory=dict)
     silent_ticks: int = 0
     period_ticks: int = 1  # of its heartbeats
     promised_period_ticks: int = 1  # in this node's last heartbeat
@@ -45,7 +45,7 @@ class Peers:
         self.tick_count = 0
         self.drain_counts = drain_counts
         self.is_stopping = False
-        self.declined_groups: frozenset[int] = frozenset()
+        self.declined_groups: dict[int, int] = {}
         self.is_announcement_stale = False
         self._outbox = outbox
         self._timing = timing
@@ -77,9 +77,9 @@ class Peers:
         peer = self.by_node.get(node)
         return not (peer.is_stopping if peer else self.is_stopping)
 
-    def declines_group(self, node: int, group: int) -> bool:
+    def get_head_cost(self, node: int, group: int) -> int:
         peer = self.by_node.get(node)
-        return group in (peer.declined_groups if peer else self.declined_groups)
+        return (peer.declined_groups if peer else self.declined_groups).get(group, 0)
 
     def get_state_age_s(self, node: int) -> float:
         """Return for how long `node` has been reachable, or unreachable."""

@@ -13,7 +13,7 @@ REVIEW_INTERVAL_S: Final = 0.2
 
 
 class Connectivity:
-    """Declines such groups, so that their heads move to a replica that does not."""
+    """Declines such groups, so that their heads move to the replica that serves the most cells."""
 
     def __init__(self, topology: Topology, replicas: ReplicaHost) -> None:
         self.disconnected_gateways: set[int] = set()
@@ -27,18 +27,19 @@ class Connectivity:
         if now_s >= self._next_review_s:
             self._next_review_s = now_s + REVIEW_INTERVAL_S
             groups = self._replicas.replicas.keys() - {DISPATCHER_GROUP}
-            if self._replicas.get_leader(DISPATCHER_GROUP) is not None:
-                groups = set(filter(self._lacks_gateways, groups))
-            self._replicas.decline_groups(frozenset(groups))
+            counts = {group: self._count_unserved_cells(group) for group in groups}
+            self._replicas.decline_groups(
+                {group: count for group, count in counts.items() if count}
+            )
 
-    def _lacks_gateways(self, group: int) -> bool:
-        """Return whether at least half of the cells of `group` are on disconnected gateways."""
-        if not self.disconnected_gateways or get_role(group) != "cell":
-            return False
+    def _count_unserved_cells(self, group: int) -> int:
         shard = self._topology.get_shard(group)
-        disconnected_cell_count = sum(
+        if self._replicas.get_leader(DISPATCHER_GROUP) is None:
+            return len(shard.cells)
+        if not self.disconnected_gateways or get_role(group) != "cell":
+            return 0
+        return sum(
             gateway.cell_count
             for gateway in self._gateways[shard.id]
             if gateway.id in self.disconnected_gateways
         )
-        return 2 * disconnected_cell_count >= len(shard.cells)
