@@ -13,7 +13,7 @@ def create_board():
     offers.available_w[0] = [[400, 100, 0], [0, 0, 900]]
     offers.totals[0, [column.BASELINE_W, column.LAPSE_CHANGE_W]] = 1000, -300
     board.post(slice(None), offers, np.array([True]), 0.0)
-    board.record_delivery(np.array([200]), np.array([True]))
+    board.record_delivery(np.array([200]), np.array([True]), 0.0)
     return board
 
 
@@ -24,6 +24,11 @@ def test_offer_is_withdrawn_when_its_validity_ends():
     assert not available_w.any()
     columns = [column.LOST_UP_W, column.LOST_DOWN_W, column.UNAVAILABLE_CELL_COUNT]
     assert totals[0, columns].tolist() == [500, 900, 1]
+
+
+def test_residual_ends_with_the_setpoints():
+    board, has_failed = create_board(), np.array([True])
+    assert [board.get_residual_w(has_failed, now_s)[0] for now_s in (12, 17)] == [200, 0]
 
 
 @pytest.mark.parametrize(

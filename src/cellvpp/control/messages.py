@@ -29,7 +29,8 @@ ACCEPTED: Final = 0
 DELIVERED: Final = 1
 UNCONFIRMED: Final = 2  # sent to homes that have not answered
 UNREACHABLE: Final = 3  # shares that did not reach their cells
-OUTCOME_COLUMN_COUNT: Final = 4
+RESIDUAL: Final = 4  # earlier setpoints that cells without an answer may still follow
+OUTCOME_COLUMN_COUNT: Final = 5
 
 
 class GridHealth(NamedTuple):

@@ -28,7 +28,7 @@ class _PendingCall:
     request: Request
     respond: Callable[[Response], None]
     submitted_s: float
-    was_sent: bool = False
+    send_count: int = 0
 
 
 class Router:
@@ -53,8 +53,11 @@ class Router:
         self._send_until_answered(call_id)
 
     def handle_reply(self, reply: Reply) -> None:
-        if call := self._calls.pop(reply.call_id, None):
-            call.respond(reply.response)
+        call, response = self._calls.get(reply.call_id), reply.response
+        is_overloaded = isinstance(response, Refusal) and response.reason == "overloaded"
+        # A full queue refuses only one copy of a call. Another copy may still be dispatched.
+        if call and not (is_overloaded and call.send_count > 1):
+            self._calls.pop(reply.call_id).respond(response)
 
     def handle_beacon(self, beacon: Beacon) -> None:
         previous = self._beacon
@@ -86,7 +89,7 @@ class Router:
         if self._outbox.get_head(call.group) is None:
             return
         if posted or not isinstance(call.request, PostTarget):
-            call.was_sent = True
+            call.send_count += 1
             node_id = self._settings.node_id
             self._outbox.send_to_head(Call(call.group, node_id, call_id, call.request, posted))
 
@@ -124,6 +127,6 @@ def _find_group(topology: Topology, request: Request) -> int | Refusal:
 
 def _describe_timeout(call: _PendingCall) -> Refusal:
     group = f"{get_role(call.group)} group {call.group}"
-    if call.was_sent and isinstance(call.request, PostTarget | DerateFeeder):
+    if call.send_count and isinstance(call.request, PostTarget | DerateFeeder):
         return Refusal("outcome_unknown", f"{group} did not answer; send the same request again")
     return Refusal("unavailable", f"{group} has no head that this node can reach")

@@ -23,6 +23,7 @@ class OfferBoard:
         self._valid_until_s = np.full(child_count, -np.inf)
         self._requested_w = np.zeros(child_count, np.int64)
         self._confirmed_w = np.zeros(child_count, np.int64)
+        self._confirmed_s = np.full(child_count, -np.inf)
 
     def post(self, children: slice, offers: Offers, is_offering: BoolArray, now_s: float) -> None:
         """Replace the offers of the marked children, and treat the others in range as silent."""
@@ -39,9 +40,17 @@ class OfferBoard:
         """Note what children were asked for, in case they fall silent."""
         np.copyto(self._requested_w, share_w, where=is_addressed)
 
-    def record_delivery(self, delivered_w: Int64Array, has_answered: BoolArray) -> None:
+    def record_delivery(
+        self, delivered_w: Int64Array, has_answered: BoolArray, now_s: float
+    ) -> None:
         """Note what children confirmed, in case they fall silent."""
         np.copyto(self._confirmed_w, delivered_w, where=has_answered)
+        self._confirmed_s[has_answered] = now_s
+
+    def get_residual_w(self, has_failed: BoolArray, now_s: float) -> Int64Array:
+        """Return what the marked children last confirmed, unless those setpoints have expired."""
+        may_follow = has_failed & (now_s < self._confirmed_s + self._timeline.setpoint_end_s)
+        return np.where(may_follow, self._confirmed_w, 0)
 
     def check_validity(self, now_s: float) -> BoolArray:
         return self._valid_until_s > now_s

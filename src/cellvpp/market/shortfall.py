@@ -3,6 +3,8 @@
 from collections.abc import Mapping
 from typing import NamedTuple
 
+import numpy as np
+
 from cellvpp.arrays import Int64Array
 from cellvpp.market.offers import SILENT_HIGH_W, SILENT_LOW_W
 
@@ -20,6 +22,14 @@ def choose_silent_change_w(target_w: int, totals: Int64Array) -> int:
     if target_w == 0:
         return (low_w + high_w) // 2
     return high_w if target_w > 0 else low_w
+
+
+def widen_silent_range(totals: Int64Array, residual_w: Int64Array) -> Int64Array:
+    """Return `totals` with a silent range that allows for any subset of `residual_w`."""
+    widened = totals.copy()
+    widened[SILENT_LOW_W] += np.minimum(residual_w, 0).sum()
+    widened[SILENT_HIGH_W] += np.maximum(residual_w, 0).sum()
+    return widened
 
 
 def compute_deviation(target_w: int, delivered_w: int, totals: Int64Array) -> Deviation:

@@ -12,7 +12,7 @@ import numpy as np
 from cellvpp.control.context import HeadContext
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.entries import Plan
-from cellvpp.control.messages import DELIVERED, OUTCOME_COLUMN_COUNT, UNCONFIRMED, Outcome
+from cellvpp.control.messages import DELIVERED, OUTCOME_COLUMN_COUNT, RESIDUAL, UNCONFIRMED, Outcome
 from cellvpp.control.share_link import Deadlines
 
 _OUTSTANDING_FRACTION: Final = 0.005  # of the target
@@ -42,6 +42,7 @@ class Execution:
         self.failed_cell_count = np.zeros(len(plan.share_w), np.int64)
         self.has_answered = np.zeros(len(plan.share_w), np.bool_)
         is_addressed = market.board.check_validity(context.now_s) | (self.share_w != 0)
+        self._is_addressed = is_addressed
         market.board.record_shares(self.share_w, is_addressed)
         first_feeders = [feeders.start for feeders in market.feeders]
         self._unfinished_shards = set(
@@ -95,8 +96,10 @@ class Execution:
         if self._is_due:
             return
         self._is_due = True
-        board = self._market.board
-        board.record_delivery(self.power_w[:, DELIVERED], self.has_answered)
+        board, now_s = self._market.board, self._context.now_s
+        board.record_delivery(self.power_w[:, DELIVERED], self.has_answered, now_s)
+        has_failed = self._is_addressed & ~self.has_answered
+        self.power_w[:, RESIDUAL] += board.get_residual_w(has_failed, now_s)
         for shard in self._silent_shards:
             board.withdraw(self._market.feeders[shard])
         self._on_due(self)

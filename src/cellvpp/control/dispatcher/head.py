@@ -3,6 +3,8 @@
 from collections.abc import Callable
 from typing import Final
 
+import numpy as np
+
 from cellvpp.control.context import HeadContext, Respond
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.dispatcher.sequencer import Sequencer
@@ -85,6 +87,14 @@ class DispatcherHead:
         return report or Refusal("not_found", f"there is no report with sequence {sequence}")
 
     def _log_metered(self, sequence: int, readings: dict[int, Metering]) -> None:
+        """Log the sums, unless they lack a feeder that the report does not list as affected."""
+        is_missing = np.ones(len(self.market.cell_counts), np.bool_)
+        for shard, reading in readings.items():
+            is_missing[self.market.feeders[shard]] = ~reading.present
+        if report := self.state.archive.get(sequence):
+            is_missing[report.affected_feeders] = False
+        if is_missing.any():
+            return
         change_mw, net_export_mw = (
             convert_to_mega(sum(reading.power_w[:, index].sum() for reading in readings.values()))
             for index in range(2)

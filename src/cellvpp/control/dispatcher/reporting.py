@@ -6,12 +6,17 @@ from cellvpp.control.context import HeadContext
 from cellvpp.control.dispatcher.execution import Execution
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.formatting import convert_to_mega
-from cellvpp.control.messages import ACCEPTED, DELIVERED, UNCONFIRMED, UNREACHABLE
+from cellvpp.control.messages import ACCEPTED, DELIVERED, RESIDUAL, UNCONFIRMED, UNREACHABLE
 from cellvpp.control.requests import PostTarget
 from cellvpp.control.views import Report, ShortfallByCause
 from cellvpp.market import offers as column
 from cellvpp.market.offers import Offers
-from cellvpp.market.shortfall import attribute_shortfall, choose_silent_change_w, compute_deviation
+from cellvpp.market.shortfall import (
+    attribute_shortfall,
+    choose_silent_change_w,
+    compute_deviation,
+    widen_silent_range,
+)
 
 
 def build_report(
@@ -22,12 +27,16 @@ def build_report(
     power_w = execution.power_w.sum(axis=0).tolist()
     unanswered_w = int(execution.share_w[~execution.has_answered].sum())
     silent_w = choose_silent_change_w(plan.target_w, plan.totals)
-    deviation = compute_deviation(plan.target_w, power_w[DELIVERED], plan.totals)
+    totals = widen_silent_range(plan.totals, execution.power_w[:, RESIDUAL])
+    silent_range_w = int(totals[column.SILENT_HIGH_W] - totals[column.SILENT_LOW_W])
+    deviation = compute_deviation(plan.target_w, power_w[DELIVERED], totals)
     missing_count = offers.totals[:, column.UNAVAILABLE_CELL_COUNT] + execution.failed_cell_count
     unavailable_count = np.where(
         execution.has_answered, np.minimum(missing_count, market.cell_counts), market.cell_counts
     )
-    causes_w = _find_causes(context, market, execution, offers, deviation.shortfall_w)
+    causes_w = _find_causes(
+        context, market, execution, offers, deviation.shortfall_w, silent_range_w
+    )
     return Report(
         sequence=plan.sequence,
         request_id=request.request_id,
@@ -54,7 +63,12 @@ def build_report(
 
 
 def _find_causes(
-    context: HeadContext, market: Market, execution: Execution, offers: Offers, shortfall_w: int
+    context: HeadContext,
+    market: Market,
+    execution: Execution,
+    offers: Offers,
+    shortfall_w: int,
+    silent_range_w: int,
 ) -> dict[str, int]:
     """Attribute the shares that failed, and then the part of the target that was never cleared."""
     plan = execution.plan
@@ -85,7 +99,6 @@ def _find_causes(
         "unreachable": power_w[UNREACHABLE] + uncleared_parts_w["unreachable"],
         "no_quorum": uncommitted_w + uncleared_parts_w["no_quorum"],
         "capacity": uncleared_parts_w["capacity"],
-        "unconfirmed": power_w[UNCONFIRMED]
-        + int(plan.totals[column.SILENT_HIGH_W] - plan.totals[column.SILENT_LOW_W]),
+        "unconfirmed": power_w[UNCONFIRMED] + silent_range_w,
     }
     return attribute_shortfall(shortfall_w, limits_w, "stale")

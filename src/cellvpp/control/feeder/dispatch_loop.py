@@ -6,7 +6,7 @@ import numpy as np
 
 from cellvpp.arrays import BoolArray, Int64Array
 from cellvpp.control.context import HeadContext
-from cellvpp.control.messages import DELIVERED, UNREACHABLE, Outcome, Shares
+from cellvpp.control.messages import DELIVERED, RESIDUAL, UNREACHABLE, Outcome, Shares
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.control.share_link import Deadlines, ShareLink, read_deadlines
 from cellvpp.control.topology import DISPATCHER_GROUP
@@ -67,8 +67,9 @@ class DispatchLoop:
         power_w = message.power_w * message.present[:, None]
         power_w[:, UNREACHABLE] = division.share_w * ~message.present
         has_answered = message.present & (message.failed_cell_count == 0)
-        self.board.record_delivery(power_w[:, DELIVERED], has_answered)
-        has_failed = (division.addressed & ~has_answered).astype(np.int64)
+        self.board.record_delivery(power_w[:, DELIVERED], has_answered, self._context.now_s)
+        has_failed = division.addressed & ~has_answered
+        power_w[:, RESIDUAL] = self.board.get_residual_w(has_failed, self._context.now_s)
         self._context.send_to_head(
             Outcome(
                 DISPATCHER_GROUP,
@@ -77,6 +78,6 @@ class DispatchLoop:
                 message.is_final,
                 self.all_feeders,
                 sum_by_parent(power_w, self._cell_start),
-                sum_by_parent(has_failed, self._cell_start),
+                sum_by_parent(has_failed.astype(np.int64), self._cell_start),
             )
         )

@@ -49,7 +49,7 @@ class FeederHead:
                 power_w = sum_by_parent(
                     message.power_w * message.present[:, None], self._cell_start
                 )
-                present = self.dispatch.all_feeders
+                present = np.logical_and.reduceat(message.present, self._cell_start[:-1])
                 self.context.send_to_head(
                     Metering(DISPATCHER_GROUP, shard, sequence, present, power_w)
                 )

@@ -1,0 +1,70 @@
+"""What the desk is told when a part of the cluster fails between two messages."""
+
+import pytest
+
+from cellvpp.control.dispatcher.sequencer import MAX_QUEUED_TARGETS
+from cellvpp.control.gateway_protocol import MeterReading, Setpoints
+from cellvpp.control.messages import Reply
+from cellvpp.control.requests import GetReport, ListReports, Refusal
+from cellvpp.control.topology import DISPATCHER_GROUP
+from cellvpp.control.views import Report, ReportPage
+from cellvpp.simulator.field_events import CutCells
+from tests.control.support import hold_messages, release_packets, start_cluster
+
+
+def drop_frames_of_first_shard(cluster, frame_type):
+    cluster.network.drop_rules.append(
+        lambda packet: isinstance(packet.message, frame_type) and packet.message.first_cell == 0
+    )
+
+
+def read_metered_mw(cluster, report):
+    cluster.run_for(7)
+    return cluster.send_request(GetReport(report.sequence), Report).metered_mw
+
+
+def test_shortfall_includes_the_previous_setpoints_of_a_shard_that_has_just_failed():
+    cluster = start_cluster()
+    cluster.post_target(-2.0)
+    drop_frames_of_first_shard(cluster, Setpoints)
+    report = cluster.post_target(0.3)
+    assert report.shortfall_mw > 0.3 - report.delivered_mw + 0.2
+    assert report.shortfall_by_cause_mw.unconfirmed > 0.2
+
+
+def test_overshoot_includes_the_previous_setpoints_of_cells_that_were_just_cut_off():
+    cluster = start_cluster([CutCells(at_s=0.2, cells=3, link="devices")])
+    cluster.post_target(-2.0)
+    cluster.run_for(0.2)
+    report = cluster.post_target(-0.1)
+    assert report.unavailable_cell_count == 3
+    assert report.overshoot_mw > 0.2
+
+
+def test_metered_power_is_unknown_without_the_reading_of_a_shard_that_delivered():
+    cluster = start_cluster()
+    drop_frames_of_first_shard(cluster, MeterReading)
+    assert read_metered_mw(cluster, cluster.post_target(-0.5)) is None
+
+
+def test_metered_power_omits_a_shard_that_the_report_lists_as_unavailable():
+    cluster = start_cluster()
+    drop_frames_of_first_shard(cluster, Setpoints)
+    report = cluster.post_target(-0.5)
+    assert report.unavailable_cell_count > 0
+    assert read_metered_mw(cluster, report) == pytest.approx(report.delivered_mw, rel=0.02)
+
+
+def test_refusal_of_one_copy_does_not_deny_that_another_was_dispatched():
+    cluster = start_cluster()
+    head = cluster.find_head_node(DISPATCHER_GROUP)
+    for _ in range(MAX_QUEUED_TARGETS):
+        cluster.submit_request(head, cluster.create_target(-0.1), lambda _: None)
+    held, responses, request = hold_messages(cluster, Reply), [], cluster.create_target(-0.2)
+    cluster.submit_request((head + 1) % 3, request, responses.append)
+    cluster.run_for(1)
+    release_packets(cluster, held)
+    cluster.wait_until(lambda: responses)
+    assert held[0].message.response.reason == "overloaded"
+    assert cluster.send_request(ListReports(request_id=request.request_id), ReportPage).dispatches
+    assert not isinstance(responses[0], Refusal)
