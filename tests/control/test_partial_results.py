@@ -4,7 +4,7 @@ import pytest
 
 from cellvpp.control.dispatcher.sequencer import MAX_QUEUED_TARGETS
 from cellvpp.control.gateway_protocol import MeterReading, Setpoints
-from cellvpp.control.messages import Reply
+from cellvpp.control.messages import Reply, Summary
 from cellvpp.control.requests import GetReport, ListReports, Refusal
 from cellvpp.control.topology import DISPATCHER_GROUP
 from cellvpp.control.views import Report, ReportPage
@@ -16,6 +16,13 @@ def drop_frames_of_first_shard(cluster, frame_type):
     cluster.network.drop_rules.append(
         lambda packet: isinstance(packet.message, frame_type) and packet.message.first_cell == 0
     )
+
+
+def restart_every_node(cluster):
+    for node_id, node in enumerate(cluster.nodes):
+        cluster.kill_node(node_id)
+        node.start()
+    cluster.run_for(10)
 
 
 def read_metered_mw(cluster, report):
@@ -68,3 +75,26 @@ def test_refusal_of_one_copy_does_not_deny_that_another_was_dispatched():
     assert held[0].message.response.reason == "overloaded"
     assert cluster.send_request(ListReports(request_id=request.request_id), ReportPage).dispatches
     assert not isinstance(responses[0], Refusal)
+
+
+def test_new_feeder_head_inherits_the_estimate_for_cut_cells():
+    cluster = start_cluster([CutCells(at_s=0, cells=3, link="devices")])
+    cluster.run_for(30)
+    before = cluster.post_target(-2.0)
+    restart_every_node(cluster)
+    after = cluster.post_target(-2.0)
+    assert after.fallback_mw == before.fallback_mw < -0.1
+    assert after.delivered_mw + after.fallback_mw == pytest.approx(-2.0, rel=0.01)
+    cluster.run_for(cluster.scenario.timing.baseline_memory_s - 10)
+    assert cluster.post_target(-2.0).fallback_mw == 0
+
+
+def test_new_dispatcher_head_inherits_the_estimate_for_a_silent_shard():
+    cluster = start_cluster()
+    cluster.network.drop_rules.append(
+        lambda packet: isinstance(packet.message, Summary) and packet.message.shard == 0
+    )
+    cluster.run_for(30)
+    before = cluster.post_target(-2.0)
+    restart_every_node(cluster)
+    assert cluster.post_target(-2.0).fallback_mw == before.fallback_mw < -0.1

@@ -5,6 +5,7 @@ from typing import Final
 from cellvpp.codec import ENCODER, create_decoder
 from cellvpp.control.entries import DispatcherEntry, DispatcherSnapshot, Metered, Plan, Reported
 from cellvpp.control.report_archive import ReportArchive
+from cellvpp.market.board import SilentChildren
 
 MAX_CLIENT_COUNT: Final = 1024  # beyond it, the client that posted longest ago is forgotten
 
@@ -19,20 +20,23 @@ class DispatcherState:
         self.last_sequence = 0
         self.open_plan: Plan | None = None
         self.client_sequences: dict[str, int] = {}
+        self.silent_feeders: SilentChildren | None = None  # as of the newest report
         self.archive = ReportArchive()
 
     def apply(self, data: bytes) -> None:
         match _ENTRY_DECODER.decode(data):
             case Plan() as plan:
                 self._open(plan)
-            case Reported(report):
+            case Reported(report, silent_feeders):
                 self.archive.add(report)
-                self.open_plan = None
+                self.open_plan, self.silent_feeders = None, silent_feeders
             case Metered(sequence, change_mw, net_export_mw):
                 self.archive.set_metered(sequence, change_mw, net_export_mw)
 
     def create_snapshot(self) -> list[bytes]:
-        header = DispatcherSnapshot(self.last_sequence, self.open_plan, self.client_sequences)
+        header = DispatcherSnapshot(
+            self.last_sequence, self.open_plan, self.client_sequences, self.silent_feeders
+        )
         return [ENCODER.encode(header), *self.archive.create_snapshot()]
 
     def restore_snapshot(self, parts: list[bytes]) -> None:
@@ -40,6 +44,7 @@ class DispatcherState:
         self.last_sequence = header.last_sequence
         self.open_plan = header.open_plan
         self.client_sequences = header.client_sequences
+        self.silent_feeders = header.silent_feeders
         self.archive.restore_snapshot(parts[1:])
 
     def _open(self, plan: Plan) -> None:

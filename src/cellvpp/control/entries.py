@@ -7,6 +7,7 @@ import msgspec
 from cellvpp.arrays import BoolArray, Float32Array, Int32Array, Int64Array
 from cellvpp.control.requests import PostTarget
 from cellvpp.control.views import Report
+from cellvpp.market.board import SilentChildren
 
 HISTORY_LENGTH: Final = 4096  # of `CellSnapshot.history`
 
@@ -51,6 +52,7 @@ class Reported(Entry, frozen=True, tag=5):
     """Closes the open plan."""
 
     report: Report
+    silent_feeders: SilentChildren | None = None
 
 
 class Metered(Entry, frozen=True, tag=6):
@@ -65,8 +67,14 @@ class Barrier(Entry, frozen=True, tag=7):
     """Changes nothing. Its commit proves that the head still knew every committed entry."""
 
 
+class SilentCells(Entry, frozen=True, tag=8):
+    """Replaces what a shard's feeders last knew of their silent cells."""
+
+    cells: SilentChildren | None
+
+
 CellEntry = LeaseRound | AcceptedShares
-FeederEntry = LeaseRound | Derate
+FeederEntry = LeaseRound | Derate | SilentCells
 DispatcherEntry = Plan | Reported | Metered | Barrier
 
 
@@ -84,6 +92,7 @@ class FeederSnapshot(msgspec.Struct, frozen=True):
     ledger: bytes
     rating_factor: Float32Array
     rating_version: Int64Array
+    silent_cells: SilentChildren | None = None
 
 
 class DispatcherSnapshot(msgspec.Struct, frozen=True):
@@ -92,3 +101,4 @@ class DispatcherSnapshot(msgspec.Struct, frozen=True):
     last_sequence: int
     open_plan: Plan | None
     client_sequences: dict[str, int]
+    silent_feeders: SilentChildren | None = None

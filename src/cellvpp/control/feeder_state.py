@@ -1,4 +1,4 @@
-"""The replicated state of a shard's feeders: the grant ledger and the derates."""
+"""The replicated state of a shard's feeders: the grant ledger, derates and silent cells."""
 
 from typing import Final
 
@@ -6,9 +6,10 @@ import numpy as np
 
 from cellvpp.arrays import GRANT_ROW_COUNT, Float32Array, Int64Array
 from cellvpp.codec import ENCODER, create_decoder
-from cellvpp.control.entries import Derate, FeederEntry, FeederSnapshot, LeaseRound
+from cellvpp.control.entries import Derate, FeederEntry, FeederSnapshot, LeaseRound, SilentCells
 from cellvpp.control.topology import Shard
 from cellvpp.leases.image import apply_change, create_empty_image, decode_image, encode_image
+from cellvpp.market.board import SilentChildren
 
 _ENTRY_DECODER: Final = create_decoder(FeederEntry)
 _SNAPSHOT_DECODER: Final = create_decoder(FeederSnapshot)
@@ -21,6 +22,7 @@ class FeederState:
         self.ledger = create_empty_image((GRANT_ROW_COUNT, len(shard.cells)))
         self.rating_factor: Float32Array = np.ones(len(shard.feeders), np.float32)
         self.rating_version: Int64Array = np.zeros(len(shard.feeders), np.int64)
+        self.silent_cells: SilentChildren | None = None
 
     def apply(self, data: bytes) -> None:
         match _ENTRY_DECODER.decode(data):
@@ -29,12 +31,18 @@ class FeederState:
             case Derate(feeder, factor, version) if version == self.rating_version[feeder]:
                 self.rating_factor[feeder] = factor
                 self.rating_version[feeder] += 1
+            case SilentCells(cells):
+                self.silent_cells = cells
 
     def create_snapshot(self) -> list[bytes]:
         ledger = encode_image(self.ledger)
-        return [ENCODER.encode(FeederSnapshot(ledger, self.rating_factor, self.rating_version))]
+        snapshot = FeederSnapshot(
+            ledger, self.rating_factor, self.rating_version, self.silent_cells
+        )
+        return [ENCODER.encode(snapshot)]
 
     def restore_snapshot(self, parts: list[bytes]) -> None:
         snapshot: FeederSnapshot = _SNAPSHOT_DECODER.decode(parts[0])
         self.ledger = decode_image(snapshot.ledger, self.ledger.limits.shape)
         self.rating_factor, self.rating_version = snapshot.rating_factor, snapshot.rating_version
+        self.silent_cells = snapshot.silent_cells

@@ -1,11 +1,23 @@
 """One slot per child for its newest offer, so that nothing queues however fast offers change."""
 
+from typing import NamedTuple
+
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Int64Array
+from cellvpp.arrays import BoolArray, Float64Array, Int64Array
 from cellvpp.market import offers as column
 from cellvpp.market.offers import DOWN, UP, Offers, create_offers
 from cellvpp.market.silence import SilenceTimeline, estimate_silent_change
+
+
+class SilentChildren(NamedTuple):
+    """What a board last knew of its silent children, which a new head cannot ask again."""
+
+    indices: Int64Array
+    silent_for_s: Float64Array
+    offers: Offers
+    requested_w: Int64Array
+    confirmed_w: Int64Array
 
 
 class OfferBoard:
@@ -51,6 +63,28 @@ class OfferBoard:
         """Return what the marked children last confirmed, unless those setpoints have expired."""
         may_follow = has_failed & (now_s < self._confirmed_s + self._timeline.setpoint_end_s)
         return np.where(may_follow, self._confirmed_w, 0)
+
+    def describe_silent_children(self, now_s: float) -> SilentChildren | None:
+        """Return None unless a child that once offered is silent."""
+        indices = np.flatnonzero(~self.check_validity(now_s) & np.isfinite(self._received_s))
+        if not len(indices):
+            return None
+        return SilentChildren(
+            indices,
+            now_s - self._received_s[indices],
+            Offers(self._offers.available_w[indices], self._offers.totals[indices]),
+            self._requested_w[indices],
+            self._confirmed_w[indices],
+        )
+
+    def inherit(self, children: SilentChildren | None, now_s: float) -> None:
+        """Continue a previous head's estimates. The time since it logged them counts as zero."""
+        if children:
+            indices = children.indices
+            self._received_s[indices] = now_s - children.silent_for_s
+            self._offers.available_w[indices], self._offers.totals[indices] = children.offers
+            self._requested_w[indices] = children.requested_w
+            self._confirmed_w[indices] = children.confirmed_w
 
     def check_validity(self, now_s: float) -> BoolArray:
         return self._valid_until_s > now_s

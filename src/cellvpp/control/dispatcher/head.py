@@ -33,6 +33,7 @@ class DispatcherHead:
         self.context = context
         self.state = state
         self.market = Market(context)
+        self.market.board.inherit(state.silent_feeders, context.now_s)
         self.sequencer = Sequencer(context, state, self.market)
         # Readings of earlier dispatches may have gone to the previous head, so sums would be wrong.
         self._first_metered_sequence = state.last_sequence + (0 if state.open_plan else 1)

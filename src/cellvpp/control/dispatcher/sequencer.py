@@ -143,7 +143,8 @@ class Sequencer:
             self.start_next()
 
         self.execution = None
-        self._context.commit(Reported(report), answer)
+        silent_feeders = self._market.board.describe_silent_children(self._context.now_s)
+        self._context.commit(Reported(report, silent_feeders), answer)
 
 
 def _has_target(request: PostTarget, change_mw: float, net_export_mw: float | None) -> bool:

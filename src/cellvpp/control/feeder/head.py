@@ -3,7 +3,7 @@
 import numpy as np
 
 from cellvpp.control.context import HeadContext, Respond
-from cellvpp.control.entries import Derate
+from cellvpp.control.entries import Derate, SilentCells
 from cellvpp.control.feeder.dispatch_loop import DispatchLoop
 from cellvpp.control.feeder.grant_loop import GrantLoop
 from cellvpp.control.feeder_state import FeederState
@@ -34,6 +34,7 @@ class FeederHead:
         self.model = model
         self.grants = GrantLoop(context, state, model)
         self.dispatch = DispatchLoop(context, model)
+        self.dispatch.board.inherit(state.silent_cells, context.now_s)
         self._cell_start = model.grid.mv.connection_start
         self._cell_health = create_grid_health(len(model.shard.cells))
 
@@ -83,6 +84,12 @@ class FeederHead:
         self._send_summary()
         if is_new_head:
             self.dispatch.send_shares()
+        self._log_silent_cells()
+
+    def _log_silent_cells(self) -> None:
+        cells = self.dispatch.board.describe_silent_children(self.context.now_s)
+        if cells or self.state.silent_cells:
+            self.context.commit(SilentCells(cells), lambda: None)
 
     def _send_summary(self) -> None:
         context, cell_start, cells = self.context, self._cell_start, self._cell_health
