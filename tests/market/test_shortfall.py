@@ -14,6 +14,7 @@ from cellvpp.market.shortfall import attribute_shortfall, compute_deviation
         (200, 200, (-300, 0), (300, 0)),
         (-100, 0, (-300, 0), (100, 200)),
         (0, 40, (0, 0), (0, 40)),
+        (0, 140, (-300, 0), (0, 160)),
     ],
 )
 def test_silent_power_never_counts_as_delivered(target_w, delivered_w, silent_range_w, expected):

@@ -33,9 +33,9 @@ def widen_silent_range(totals: Int64Array, residual_w: Int64Array) -> Int64Array
 
 
 def compute_deviation(target_w: int, delivered_w: int, totals: Int64Array) -> Deviation:
-    most_w = delivered_w + choose_silent_change_w(target_w, totals)
     if target_w == 0:
-        return Deviation(0, abs(most_w))
+        return Deviation(0, int(np.abs(delivered_w + totals[[SILENT_LOW_W, SILENT_HIGH_W]]).max()))
+    most_w = delivered_w + choose_silent_change_w(target_w, totals)
     least_w = delivered_w + choose_silent_change_w(-target_w, totals)
     sign = 1 if target_w > 0 else -1
     return Deviation(max(sign * (target_w - least_w), 0), max(sign * (most_w - target_w), 0))
