@@ -39,6 +39,29 @@ a home's mean load (0.5 kW), prints a warning with both bounds, and can be switc
 skipped only if they fail at the last step, and the search then restarts from the default, so that a
 skipped cell does not lower the bound of the rest.
 
+## The loads in the file
+
+The first version ignored them. An AC power flow at the file's loads plus the default import limits
+then broke a limit on 9 of 11 networks. Now their excess over the bound is reserved wherever some
+listed bound allows it. Lowest voltage in pu, highest loading, and the sum of the import limits:
+
+| network | the file's loads alone | plus import limits, before | after |
+| --- | --- | --- | --- |
+| CSIRO O | 0.992, 81% | 0.975, 117%, 147 kW | 0.989, 86%, 82 kW |
+| Kerber Dorfnetz | 0.959, 88% | 0.931, 149%, 225 kW | 0.959, 89%, 2 kW |
+| Kerber Landnetz Freileitung 1 | 0.951, 68% | 0.918, 117%, 70 kW | 0.947, 74%, 9 kW |
+| pandapower's synthetic voltage control | 0.984, 49% | 0.956, 113%, 97 kW | 0.963, 98%, 73 kW |
+| CSIRO V; Melbourne | at most 31% | safe | unchanged |
+| CSIRO J | 1.028, 75% | 1.010, 131% | unchanged |
+| CSIRO M | 0.980, 72% | 0.962, 115% | unchanged |
+| CSIRO Q | diverges | diverges | unchanged |
+| CIGRE LV | 0.916, 85% | 0.875, 115% | unchanged |
+| SimBench rural | 0.887, 96% | 0.870, 160% | unchanged |
+
+The last three cannot carry their own loads. J and M can, but fail the model's worst case, in which
+each load is anywhere from zero to its value. Refusing those five would fail a first run on the best
+known networks, so they get a warning that says so. A cluster with real gateways is refused instead.
+
 ## Left open
 
 The bound is one pair of numbers for the whole grid. One weak cell that passes at a reduced step

@@ -5,6 +5,8 @@ from cellvpp.runtime.cluster_directory import ClusterDirectory
 from cellvpp.runtime.endpoint import load_endpoint
 from cellvpp.runtime.handshake import Peer
 from cellvpp.runtime.provisioning import get_host_directory
+from tests.grid.support import copy_example
+from tests.live_cluster import write_scenario
 from tests.runtime.live_cluster import run_cli
 from tests.runtime.support import read_tree
 
@@ -18,9 +20,9 @@ def write_hosts(tmp_path, hosts):
     return path
 
 
-def run_init(tmp_path, hosts):
+def run_init(tmp_path, hosts, scenario="town"):
     output = tmp_path / "operator"
-    return run_cli("init", write_hosts(tmp_path, hosts), "--scenario", "town", "--output", output)
+    return run_cli("init", write_hosts(tmp_path, hosts), "--scenario", scenario, "--output", output)
 
 
 def create_gateway_host(*ranges):
@@ -74,6 +76,16 @@ def test_invalid_hosts_are_refused_before_anything_is_written(tmp_path, capsys, 
     assert run_init(tmp_path, hosts) == 2
     assert message in capsys.readouterr().err
     assert not (tmp_path / "operator").exists()
+
+
+def test_load_bound_is_not_reduced_for_real_gateways(tmp_path, capsys):
+    network = copy_example(
+        tmp_path, buses=["far,0.415"], branches=["service,hill-4,far,0.6,0,100"], homes=["a,far,A"]
+    )
+    scenario = write_scenario(tmp_path, grid={"network": str(network)})
+    assert run_init(tmp_path, [*NODE_HOSTS, create_gateway_host((0, 2))], scenario) == 2
+    assert "undervoltage at bus: far" in capsys.readouterr().err
+    assert run_init(tmp_path, HOSTS, scenario) == 0
 
 
 def test_refused_commands_leave_a_cluster_unchanged(operator, tmp_path):

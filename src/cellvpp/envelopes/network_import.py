@@ -1,13 +1,12 @@
 """The import pipeline: read, validate, assemble, and check safety with no controllable power."""
 
-from contextlib import suppress
 from pathlib import Path
 from typing import Final, NamedTuple
 
 import numpy as np
-from msgspec.structs import replace
 
 from cellvpp.envelopes.assembly import assemble_arrays
+from cellvpp.envelopes.load_assumptions import LoadAssumption, list_load_assumptions
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.violations import UnsafeNetworkError
 from cellvpp.errors import InputError
@@ -19,10 +18,6 @@ from cellvpp.grid.importers.penetration import add_drawn_devices, resolve_penetr
 from cellvpp.grid.importers.validation import SKIP_HINT, validate_network
 from cellvpp.grid.spec import GridSpec
 from cellvpp.grid.stored import StoredGrid
-
-# The default load bound describes large Australian homes, and many real networks cannot carry it.
-# These pairs of load_kw and load_diversity_kw are tried in turn; the last is a home's mean load.
-REDUCED_LOAD_BOUNDS_KW: Final = ((0.85, 3.6), (0.6, 1.8), (0.5, 0.0))
 
 _MAX_ASSUMPTION_NAME_COUNT: Final = 3
 
@@ -60,70 +55,51 @@ def import_cluster_grid(path: Path, spec: GridSpec, planning: Planning) -> Impor
 
 def import_network(network: Network, planning: Planning, options: ImportOptions) -> ImportedGrid:
     """Return a grid that is safe with no controllable power, or raise `InputError`."""
-
-    def compute_load_bound_va(home_count: int) -> complex:
-        return float(planning.compute_load_bound_w(home_count)) * (1 + 1j * planning.reactive_ratio)
-
     nominal_v = planning.nominal_voltage_v
     radial, skipped_roots = validate_network(network, nominal_v, options.skip_invalid_cells)
+    candidates = list_load_assumptions(planning, network, options.reduce_load_bound)
+    index = 0
     while True:
-        connections = Connections(network, radial, skipped_roots, compute_load_bound_va, options)
+        load = candidates[index]
+        connections = Connections(network, radial, skipped_roots, load.compute_bound_va, options)
         if not connections.loads:
             lines = [f"- {line}" for line in network.warnings.format_lines()]
             raise InputError("\n".join(["no valid cell has a low-voltage load", *lines]))
+        if load.covers_file_loads:
+            connections.reserve_excess_loads(load.compute_bound_va)
         source = assemble_grid(network, radial, connections, nominal_v)
-        candidates = _list_load_bounds(planning) if options.reduce_load_bound else [planning]
         try:
-            selected = _select_safe_planning(source, candidates)
+            assemble_arrays(source.grid, load.planning)
             break
         except UnsafeNetworkError as error:
-            cells = _skip_unsafe_cells(
-                error, source, network, candidates[-1], options.skip_invalid_cells
-            )
-            skipped_roots |= {radial.get_bus(source.get_bus_name(cell, 0)) for cell in cells}
-    if selected != planning:
+            index = (index + 1) % len(candidates)
+            if index == 0:
+                cells = _skip_unsafe_cells(error, source, network, load, options.skip_invalid_cells)
+                skipped_roots |= {radial.get_bus(source.get_bus_name(cell, 0)) for cell in cells}
+    if candidates[0].covers_file_loads and not load.covers_file_loads:
         network.warnings.add(
-            f"the network is unsafe if {_describe_load_bound(planning)}, which is the default "
-            f"bound. Limits hold only while {_describe_load_bound(selected)}. State your own bound "
+            "the limits are NOT safe at the loads in the file, which can break a limit with no "
+            "controllable power at all"
+        )
+    if index:
+        network.warnings.add(
+            f"the network is unsafe if {candidates[0].describe_bound()}, which is the default "
+            f"bound. Limits hold only while {load.describe_bound()}. State your own bound "
             "with --load-kw (planning.load_kw and planning.load_diversity_kw in a scenario)"
         )
-    notes = _list_notes(network, connections, selected, source)
-    return ImportedGrid(source, selected, list(map(is_too_large, connections.loads)), notes)
-
-
-def _list_load_bounds(planning: Planning) -> list[Planning]:
-    """Return `planning`, followed by the reduced bounds if it has the default one."""
-    default = Planning()
-    if (planning.load_kw, planning.load_diversity_kw) != (
-        default.load_kw,
-        default.load_diversity_kw,
-    ):
-        return [planning]
-    return [planning] + [
-        replace(planning, load_kw=load_kw, load_diversity_kw=diversity_kw)
-        for load_kw, diversity_kw in REDUCED_LOAD_BOUNDS_KW
-    ]
-
-
-def _select_safe_planning(source: StoredGrid, candidates: list[Planning]) -> Planning:
-    """Return the first safe candidate, or raise the `UnsafeNetworkError` of the last."""
-    for planning in candidates[:-1]:
-        with suppress(UnsafeNetworkError):
-            assemble_arrays(source.grid, planning)
-            return planning
-    assemble_arrays(source.grid, candidates[-1])
-    return candidates[-1]
+    notes = _list_notes(network, connections, load, source)
+    return ImportedGrid(source, load.planning, list(map(is_too_large, connections.loads)), notes)
 
 
 def _skip_unsafe_cells(
     error: UnsafeNetworkError,
     source: StoredGrid,
     network: Network,
-    planning: Planning,
+    load: LoadAssumption,
     skip_invalid_cells: bool,
 ) -> set[int]:
     """Return the unsafe cells and warn of them, or raise an error that has the user's names."""
-    findings = Findings()
+    findings, planning = Findings(), load.planning
     for violation in error.violations:
         if violation.level == "lv":
             bus = source.get_bus_name(violation.tree, violation.bus)
@@ -142,7 +118,7 @@ def _skip_unsafe_cells(
     lines = [
         "the network is unsafe before any dispatch:",
         *(f"- {line}" for line in findings.format_lines()),
-        f"This assumes that {_describe_load_bound(planning)}. Check --load-kw, "
+        f"This assumes that {load.describe_bound()}. Check --load-kw, "
         "--source-voltage-pu and --no-thermal-limits (the [planning] table in a scenario).",
     ]
     if highs_pu := [each.value for each in error.violations if each.kind == "overvoltage"]:
@@ -163,17 +139,10 @@ def _get_source_range_pu(source: StoredGrid, planning: Planning) -> tuple[float,
     return planning.source_voltage_pu or default
 
 
-def _describe_load_bound(planning: Planning) -> str:
-    diversity = f" + {planning.load_diversity_kw:g} sqrt(n)" if planning.load_diversity_kw else ""
-    return (
-        f"n homes draw up to {planning.load_kw:g} n{diversity} kW "
-        f"at power factor {planning.power_factor:g}"
-    )
-
-
 def _list_notes(
-    network: Network, connections: Connections, planning: Planning, source: StoredGrid
+    network: Network, connections: Connections, load: LoadAssumption, source: StoredGrid
 ) -> list[str]:
+    planning = load.planning
     grid, nominal_v = source.grid, planning.nominal_voltage_v
     source_min_pu, source_max_pu = _get_source_range_pu(source, planning)
     no_load_v = nominal_v * np.sort(grid.lv.voltage_ratio)
@@ -182,7 +151,7 @@ def _list_notes(
         f"{nominal_v:g} V; thermal limits {'on' if planning.thermal_limits else 'off'}",
         f"source voltage {source_min_pu:.4f} to {source_max_pu:.4f} pu of its own base, so "
         f"{source_min_pu * no_load_v[0]:.1f} to {source_max_pu * no_load_v[-1]:.1f} V at no load",
-        f"{_describe_load_bound(planning)}, whatever their load in the file",
+        load.describe_bound(),
         f"{planning.policy} policy; devices at unity power factor; defaults of up to "
         f"{planning.default_export_kw:g} kW export and {planning.default_import_kw:g} kW import",
         *network.assumptions.format_lines(_MAX_ASSUMPTION_NAME_COUNT),

@@ -4,6 +4,7 @@ import pandapower as pp
 import pytest
 from pandapower.control import DiscreteTapControl
 
+from cellvpp.envelopes.study import study_network
 from cellvpp.errors import InputError
 from cellvpp.grid.model import FIXED_GENERATION_W, FIXED_LOAD_W
 from tests.grid.support import assert_matches_power_flow, import_file
@@ -89,6 +90,28 @@ def test_large_load_is_flagged_and_reserved_on_request(net, tmp_path, reserve):
     assert (imported.is_too_large, grid.homes.solar_w.tolist()) == ([True, False], [32_000, 0])
     reserved_w = grid.lv.fixed_power.sum(axis=(1, 2))[[FIXED_LOAD_W, FIXED_GENERATION_W]]
     assert reserved_w == pytest.approx([60_000 * reserve, 18_000 * reserve])
+
+
+def test_default_limits_are_safe_on_top_of_the_loads_in_the_file(net, tmp_path):
+    pp.create_loads(net, [END] * 7, 0.015)
+
+    study = study_network(save(net, tmp_path), import_kw=30)
+
+    import_kw = [envelope.import_limit_kw for envelope in study.envelopes]
+    pp.create_loads(net, [PILLAR, END], [import_kw[0] / 1000, sum(import_kw[1:]) / 1000])
+    pp.runpp(net, numba=False)
+    assert min(import_kw) > 0
+    assert net.res_bus.vm_pu[END] * 400 / math.sqrt(3) / 230 >= 0.94
+    assert net.res_line.loading_percent.max() <= 100
+
+
+def test_loads_that_the_network_cannot_carry_are_a_warning_or_a_refusal(net, tmp_path):
+    pp.create_loads(net, [END] * 20, 0.015)
+    path = save(net, tmp_path)
+
+    assert "NOT safe at the loads in the file" in "".join(study_network(path).notes)
+    with pytest.raises(InputError, match="or up to their load in the file"):
+        study_network(path, reduce_load_bound=False)
 
 
 def test_unsupported_elements_are_named(net, tmp_path):

@@ -75,6 +75,25 @@ class Connections:
         self.homes = self._attach_devices(network.devices)
         self._add_shunts(network)
 
+    def reserve_excess_loads(self, compute_load_bound_va: Callable[[int], complex]) -> None:
+        """Count as fixed power the part of the homes' loads in the file that exceeds the bound.
+
+        The largest load comes first, so what is left keeps to the bound in any subset of a feeder.
+        """
+        covered: dict[int, tuple[int, float]] = {}  # by source: a home count and its load in W
+        for load in sorted(self.loads, key=lambda load: -load.power_va.real):
+            load_w = load.power_va.real
+            if load_w <= 0 or (self._options.reserve_large_loads and is_too_large(load)):
+                continue
+            source = self._radial.buses[self._radial.get_bus(load.bus)].source
+            home_count, total_w = covered.get(source, (0, 0.0))
+            covered_w = min(load_w, compute_load_bound_va(home_count + 1).real - total_w)
+            covered[source] = home_count + 1, total_w + covered_w
+            if covered_w < load_w:
+                self.assumptions.add("its load in the file beyond the bound is reserved", load.name)
+                excess_va = load.power_va * (1 - covered_w / load_w)
+                self._add_fixed_load(load._replace(power_va=excess_va))
+
     def _add_fixed_load(self, load: Load) -> None:
         if (bus := self._radial.find_bus(load.bus)) is None:
             return
