@@ -4,7 +4,7 @@ import pytest
 
 from cellvpp.control.dispatcher.sequencer import MAX_QUEUED_TARGETS
 from cellvpp.control.gateway_protocol import MeterReading, Setpoints
-from cellvpp.control.messages import Reply, Summary
+from cellvpp.control.messages import Reply, Shares, Summary
 from cellvpp.control.requests import GetReport, ListReports, Refusal
 from cellvpp.control.topology import DISPATCHER_GROUP
 from cellvpp.control.views import Report, ReportPage
@@ -98,3 +98,13 @@ def test_new_dispatcher_head_inherits_the_estimate_for_a_silent_shard():
     before = cluster.post_target(-2.0)
     restart_every_node(cluster)
     assert cluster.post_target(-2.0).fallback_mw == before.fallback_mw < -0.1
+
+
+def test_previous_setpoints_of_cut_cells_count_when_their_shard_fails_next():
+    cluster = start_cluster([CutCells(at_s=0.2, cells=3, link="devices")])
+    cluster.post_target(-2.0)
+    cluster.run_for(0.2)
+    first = cluster.post_target(0)
+    assert first.overshoot_mw > 0.2
+    hold_messages(cluster, Shares)
+    assert cluster.post_target(0).overshoot_mw == pytest.approx(first.overshoot_mw, rel=0.01)

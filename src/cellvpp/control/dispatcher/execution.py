@@ -97,7 +97,8 @@ class Execution:
             return
         self._is_due = True
         board, now_s = self._market.board, self._context.now_s
-        board.record_delivery(self.power_w[:, DELIVERED], self.has_answered, now_s)
+        in_force_w = self.power_w[:, DELIVERED] + self.power_w[:, RESIDUAL]
+        board.record_delivery(in_force_w, self.has_answered, now_s)
         has_failed = self._is_addressed & ~self.has_answered
         self.power_w[:, RESIDUAL] += board.get_residual_w(has_failed, now_s)
         for shard in self._silent_shards:
