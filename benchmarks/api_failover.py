@@ -13,8 +13,8 @@ import typer
 import uvloop
 
 from cellvpp.api.client import Client
-from cellvpp.api.credentials import read_client_config
 from cellvpp.api.errors import ApiError
+from cellvpp.runtime.credentials import read_client_config
 
 HEDGE_DELAYS_S = (0.15, 0.5, 60)  # the last exceeds the timeout, so it never hedges
 FREEZE_DELAY_S = 0.005

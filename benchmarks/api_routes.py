@@ -15,7 +15,7 @@ import typer
 import uvloop
 
 from cellvpp.api.client import Client
-from cellvpp.api.credentials import read_client_config
+from cellvpp.runtime.credentials import read_client_config
 
 CONSOLE_COUNT = 50
 CONSOLE_REFRESH_INTERVAL_S = 2

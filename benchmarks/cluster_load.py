@@ -14,7 +14,7 @@ from pathlib import Path
 
 from prometheus_client.parser import text_string_to_metric_families
 
-from cellvpp.api.credentials import ClientConfig, read_client_config
+from cellvpp.runtime.credentials import ClientConfig, read_client_config
 
 DISPATCHER_HEADS = "cellvpp_local_heads:dispatcher"
 

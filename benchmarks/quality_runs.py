@@ -6,6 +6,7 @@ import sys
 import msgspec
 
 from cellvpp.audit.run import audit_run
+from cellvpp.runtime.cluster_file import encode_toml
 from cellvpp.simulator.live.collection import collect_records
 from cellvpp.simulator.scenario import Scenario
 
@@ -26,19 +27,15 @@ def create_scenario(seed, start_time, duration_s, preset="town", policy="proport
 def run_live(scenario, directory):
     """Play `scenario` on real processes under `directory`, and return its records."""
     scenario_path, output_directory = directory / "scenario.toml", directory / "output"
-    scenario_path.write_bytes(msgspec.toml.encode(drop_nulls(msgspec.to_builtins(scenario))))
+    scenario_path.write_bytes(encode_toml(scenario))
     command = ["cellvpp", "simulate", scenario_path, "--output", output_directory]
     subprocess.run([sys.executable, "-m", *command], stdout=sys.stderr, check=True)
     return collect_records(scenario, [output_directory / "cluster"])
 
 
-def drop_nulls(value):
-    if isinstance(value, dict):
-        return {key: drop_nulls(item) for key, item in value.items() if item is not None}
-    return list(map(drop_nulls, value)) if isinstance(value, list | tuple) else value
-
-
 def require_no_violation(records):
     result = audit_run(records)
-    if result.findings:
-        raise RuntimeError(f"the audit found violations: {result.count_violations()}")
+    if result.findings or result.missing_records:
+        raise RuntimeError(
+            f"the audit failed: {result.count_violations()}, {result.missing_records}"
+        )

@@ -19,11 +19,11 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from benchmarks.cluster_load import fetch_metrics
-from cellvpp.api.credentials import read_client_config
 from cellvpp.consensus.messages import TimeoutNow
 from cellvpp.runtime.certificates import create_authority, issue_certificate
 from cellvpp.runtime.cluster_directory import ClusterDirectory
 from cellvpp.runtime.cluster_file import NodeConfig
+from cellvpp.runtime.credentials import read_client_config
 from cellvpp.runtime.framing import HEADER, MAX_FRAME_BYTES, encode_frames
 from cellvpp.runtime.handshake import MAX_HELLO_BYTES, Peer
 from cellvpp.runtime.provisioning import get_host_directory

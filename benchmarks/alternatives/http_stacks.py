@@ -23,8 +23,8 @@ from prometheus_client import CollectorRegistry
 
 from cellvpp.api.admission import ApiLimits
 from cellvpp.api.client import Client
-from cellvpp.api.credentials import ClientConfig
 from cellvpp.api.server import serve_api
+from cellvpp.runtime.credentials import ClientConfig
 from tests.api.support import TOKENS, create_report
 
 REPORT_JSON = msgspec.json.encode(create_report(1))

@@ -11,11 +11,11 @@ import msgspec
 import uvloop
 from prometheus_client import CollectorRegistry
 
-from cellvpp.api.credentials import ClientConfig
 from cellvpp.api.server import serve_api
 from cellvpp.control import requests, views
 from cellvpp.control.report_archive import ReportArchive
 from cellvpp.runtime.cluster_directory import Tokens
+from cellvpp.runtime.credentials import ClientConfig
 
 TOKENS = Tokens("read-token", "dispatch-token", "operate-token")
 START_TIME = datetime(2030, 1, 1, tzinfo=UTC)

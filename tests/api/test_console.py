@@ -7,13 +7,13 @@ import signal
 
 import pytest
 from playwright.sync_api import expect
-from tests.live_cluster import start_cluster
 
 from cellvpp.api.client import Client
-from cellvpp.api.credentials import read_client_config
 from cellvpp.cli.api_client import run_with_client
 from cellvpp.runtime.cluster_directory import ClusterDirectory
+from cellvpp.runtime.credentials import read_client_config
 from tests.api.browser import open_page
+from tests.live_cluster import start_cluster
 
 UP_ARGUMENTS = ("--preset", "town", "--nodes", "3")
 MARKUP = "<img src=x><b>name</b>"

@@ -11,9 +11,9 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 
 from cellvpp.api.client import Client
-from cellvpp.api.credentials import read_client_config
 from cellvpp.cli.main import main
 from cellvpp.runtime.cluster_directory import ClusterDirectory
+from cellvpp.runtime.credentials import read_client_config
 from cellvpp.runtime.endpoint import load_endpoint
 from cellvpp.runtime.framing import encode_frames
 from cellvpp.runtime.handshake import Peer

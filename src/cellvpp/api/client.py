@@ -12,12 +12,12 @@ from urllib.parse import urlencode
 import msgspec
 
 from cellvpp.api import schemas
-from cellvpp.api.credentials import ClientConfig
 from cellvpp.api.errors import ApiError
-from cellvpp.api.failover import RETRY_DELAY_S
+from cellvpp.api.failover import HEDGE_DELAY_S, RETRY_DELAY_S, TIMEOUT_S
 from cellvpp.api.session import ClusterSession
 from cellvpp.control import views
 from cellvpp.errors import InputError
+from cellvpp.runtime.credentials import ClientConfig
 
 HEAD_LOOKUP_DELAY_S: Final = 1.0  # after a report, so that the lookup falls between dispatches
 
@@ -43,7 +43,11 @@ class Client:
     """
 
     def __init__(
-        self, config: ClientConfig, *, timeout_s: float = 4.0, hedge_delay_s: float = 0.15
+        self,
+        config: ClientConfig,
+        *,
+        timeout_s: float = TIMEOUT_S,
+        hedge_delay_s: float = HEDGE_DELAY_S,
     ) -> None:
         self._session = ClusterSession(config, timeout_s, hedge_delay_s)
         self._client_id = secrets.token_hex(8)

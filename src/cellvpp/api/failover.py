@@ -11,6 +11,8 @@ from typing import Final
 
 from cellvpp.api.errors import ApiError, NodeConnectionError
 
+TIMEOUT_S: Final = 4.0
+HEDGE_DELAY_S: Final = 0.15
 RETRY_DELAY_S: Final = 0.2  # between two attempts at the same node
 
 

@@ -1,7 +1,7 @@
 """Prometheus metrics of the API, the cluster and the newest dispatch."""
 
 from collections import Counter as Tally
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Final
 
@@ -11,16 +11,10 @@ from prometheus_client.core import GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from cellvpp.control.views import Capacity, Report, Status
+from cellvpp.runtime.metrics import create_gauge
 
 _LATENCY_BUCKETS_S: Final = (0.005, 0.01, 0.02, 0.03, 0.05, 0.1, 0.25, 0.5, 1.0, 2.0, 4.0)
 _REPORT_QUANTITIES: Final = ("target", "accepted", "delivered", "unconfirmed", "overshoot")
-
-
-def _create_gauge(name: str, description: str, label: str, values: Mapping[str, float]) -> Metric:
-    gauge = GaugeMetricFamily(f"cellvpp_{name}", description, labels=[label])
-    for label_value, value in values.items():
-        gauge.add_metric([label_value], value)
-    return gauge
 
 
 @dataclass(frozen=True)
@@ -34,22 +28,22 @@ class ViewCollector(Collector):
     def collect(self) -> Iterator[Metric]:
         node_counts = Tally(node.state for node in self.status.nodes)
         group_counts = Tally(group.state for group in self.status.groups)
-        yield _create_gauge("nodes", "Nodes, as this node sees them.", "state", node_counts)
-        yield _create_gauge("groups", "Raft groups, as this node sees them.", "state", group_counts)
+        yield create_gauge("nodes", "Nodes, as this node sees them.", "state", node_counts)
+        yield create_gauge("groups", "Raft groups, as this node sees them.", "state", group_counts)
         if capacity := self.capacity:
             offers_mw = {"up": capacity.up_mw, "down": capacity.down_mw}
             leased_count = capacity.leased_home_count
             home_counts = {"live": leased_count, "none": capacity.home_count - leased_count}
-            yield _create_gauge("capacity_mw", "Power on offer.", "direction", offers_mw)
-            yield _create_gauge("homes", "Homes by lease state.", "lease", home_counts)
+            yield create_gauge("capacity_mw", "Power on offer.", "direction", offers_mw)
+            yield create_gauge("homes", "Homes by lease state.", "lease", home_counts)
             yield GaugeMetricFamily(
                 "cellvpp_unavailable_cells", "Cells out of reach.", capacity.unavailable_cell_count
             )
         if report := self.report:
             powers_mw = {name: getattr(report, f"{name}_mw") for name in _REPORT_QUANTITIES}
             causes_mw = msgspec.structs.asdict(report.shortfall_by_cause_mw)
-            yield _create_gauge("dispatch_mw", "The newest report.", "quantity", powers_mw)
-            yield _create_gauge("shortfall_mw", "The newest shortfall.", "cause", causes_mw)
+            yield create_gauge("dispatch_mw", "The newest report.", "quantity", powers_mw)
+            yield create_gauge("shortfall_mw", "The newest shortfall.", "cause", causes_mw)
             yield GaugeMetricFamily(
                 "cellvpp_dispatch_timestamp_seconds",
                 "When the newest dispatch was issued.",

@@ -9,11 +9,11 @@ from typing import Final
 import aiohttp
 import msgspec
 
-from cellvpp.api.credentials import ClientConfig
 from cellvpp.api.errors import ApiError, NodeConnectionError
 from cellvpp.api.failover import HedgedRequest
 from cellvpp.api.schemas import ErrorBody
 from cellvpp.errors import InputError
+from cellvpp.runtime.credentials import ClientConfig
 
 KEEP_ALIVE_TIMEOUT_S: Final = 60.0  # below the server's, so that the client closes first
 STREAM_IDLE_TIMEOUT_S: Final = 2.0  # a live node writes to a stream several times a second

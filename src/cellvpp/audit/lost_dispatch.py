@@ -19,18 +19,18 @@ def check_durability(records: RunRecords) -> Iterator[Finding]:
     return (Finding("lost_dispatch", detail) for detail in details)
 
 
-def _remove_metering(report: Report) -> Report:
+def remove_metering(report: Report) -> Report:
     return replace(report, metered_mw=None, metered_net_export_mw=None)
 
 
 def _find_lost_reports(records: RunRecords) -> Iterator[str]:
     if records.stored_reports is None:
         return  # `find_missing_records` fails the run
-    stored = {report.sequence: _remove_metering(report) for report in records.stored_reports}
+    stored = {report.sequence: remove_metering(report) for report in records.stored_reports}
     for _, report in records.list_received_reports():
         if report.sequence not in stored:
             yield f"report {report.sequence} reached the desk, but the cluster no longer has it"
-        elif stored[report.sequence] != _remove_metering(report):
+        elif stored[report.sequence] != remove_metering(report):
             yield f"stored report {report.sequence} differs from the one that the desk received"
 
 

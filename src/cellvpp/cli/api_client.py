@@ -9,9 +9,9 @@ from typing import Annotated, TypeVar
 import typer
 
 from cellvpp.api.client import Client
-from cellvpp.api.credentials import read_client_config
 from cellvpp.api.errors import ApiError
 from cellvpp.errors import InputError
+from cellvpp.runtime.credentials import read_client_config
 
 ResultT = TypeVar("ResultT")
 DataDirectory = Annotated[

@@ -10,12 +10,12 @@ from typing import Annotated, Final
 import typer
 
 from cellvpp.api.client import Client
-from cellvpp.api.credentials import read_client_config
 from cellvpp.cli import run_support
 from cellvpp.cli.host_options import StartAt, parse_start_time
 from cellvpp.cli.run_support import OutputOption, ScenarioArgument
 from cellvpp.errors import InputError
 from cellvpp.runtime.cluster_directory import ClusterDirectory
+from cellvpp.runtime.credentials import read_client_config
 from cellvpp.runtime.records import RecordWriter
 from cellvpp.simulator.live.derates import post_derates
 from cellvpp.simulator.live.desk import DESK_RECORD_NAME, Desk

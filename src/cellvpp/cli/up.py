@@ -15,7 +15,7 @@ from cellvpp.grid.spec import PRESETS, GridSpec
 from cellvpp.runtime.cluster_directory import ClusterDirectory
 from cellvpp.simulator.live.cluster import launch_cluster
 from cellvpp.simulator.live.plan import LaunchPlan, plan_launch
-from cellvpp.simulator.live.session import Session
+from cellvpp.simulator.live.playback import Playback
 from cellvpp.simulator.live.waiting import retry_request
 from cellvpp.simulator.scenario import Scenario, load_scenario
 
@@ -41,7 +41,9 @@ def run_command(
 
     Once the cluster is ready, DATA_DIR/client.json holds its URLs and token.
     """
-    base = load_scenario(scenario) if scenario else _recall_scenario(ClusterDirectory(data_dir))
+    base = (
+        load_scenario(scenario) if scenario else _load_stored_scenario(ClusterDirectory(data_dir))
+    )
     if preset and network:
         raise InputError("--preset cannot be combined with --network")
     if preset or network:
@@ -60,7 +62,7 @@ def run_command(
     print_next_step(data_dir, "up", "--data-dir", data_dir)
 
 
-def _recall_scenario(directory: ClusterDirectory) -> Scenario:
+def _load_stored_scenario(directory: ClusterDirectory) -> Scenario:
     """Return the settings of the cluster in `directory`, or the defaults if there is none."""
     defaults = Scenario(name="Grid")
     if not directory.cluster_file.exists():
@@ -83,5 +85,5 @@ async def _serve_cluster(plan: LaunchPlan, data_directory: Path) -> None:
         client_file = data_directory / cluster.directory.client_file.name
         print_next_step(client_file, "dispatch", "--data-dir", data_directory, *example)
         typer.echo("Press Ctrl-C to stop.")
-        async with Session(cluster, typer.echo, stops_on_exit=False).play_events():
+        async with Playback(cluster, typer.echo, stops_on_exit=False).play_events():
             await asyncio.Event().wait()

@@ -44,7 +44,3 @@ def create_offers(offer_count: int) -> Offers:
 def sum_by_parent(values: Int64Array, child_start: Int32Array) -> Int64Array:
     """Sum the rows of each parent's children. Every parent has at least one child."""
     return np.add.reduceat(values, child_start[:-1])
-
-
-def get_direction(change_w: float) -> int:
-    return UP if change_w > 0 else DOWN

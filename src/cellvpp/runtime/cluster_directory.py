@@ -22,6 +22,7 @@ from msgspec.structs import replace
 
 from cellvpp.errors import InputError
 from cellvpp.runtime.cluster_file import ClusterConfig, Table, encode_toml, read_toml_file
+from cellvpp.runtime.credentials import ClientConfig
 from cellvpp.runtime.handshake import Peer
 
 
@@ -31,14 +32,6 @@ class Tokens(Table, frozen=True):
     read: str
     dispatch: str
     operate: str
-
-
-class ClientConfig(msgspec.Struct, frozen=True, omit_defaults=True):
-    """The content of `client.json`. A relative `ca_file` is relative to that file."""
-
-    urls: list[str]
-    token: str
-    ca_file: str | None = None
 
 
 class HostIdentity(Table, frozen=True):

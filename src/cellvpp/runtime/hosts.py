@@ -59,7 +59,7 @@ class Host(Table, frozen=True):
 
 
 class HostsFile(Table, frozen=True):
-    """The input of `cellvpp init` and `cellvpp add-hosts`."""
+    """The input of `cellvpp init` and `cellvpp grow`."""
 
     hosts: Annotated[tuple[Host, ...], msgspec.Meta(min_length=1)]
 

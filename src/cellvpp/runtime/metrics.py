@@ -4,7 +4,7 @@ import asyncio
 import logging
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from typing import Final
 
 from prometheus_client import CollectorRegistry, Histogram, ProcessCollector
@@ -56,17 +56,17 @@ class NodeMetrics(Collector):
             yield CounterMetricFamily(f"cellvpp_transport_{name}", description, value)
         status = self._get_status()
         peers = Counter[str](peer.kind for peer in self._transport.list_peers())
-        yield _create_gauge("connected_peers", "Connected processes", "kind", peers)
+        yield create_gauge("connected_peers", "Connected processes", "kind", peers)
         heads = Counter(group.role for group in status.groups if group.head == status.node)
-        yield _create_gauge("local_heads", "Groups that this node heads", "role", heads)
+        yield create_gauge("local_heads", "Groups that this node heads", "role", heads)
 
     def _create_histogram(self, name: str, description: str) -> Histogram:
         name = f"cellvpp_{name}_seconds"
         return Histogram(name, description, buckets=_BUCKETS_S, registry=self.registry)
 
 
-def _create_gauge(name: str, description: str, label: str, counts: Counter[str]) -> Metric:
+def create_gauge(name: str, description: str, label: str, values: Mapping[str, float]) -> Metric:
     gauge = GaugeMetricFamily(f"cellvpp_{name}", description, labels=[label])
-    for value, count in counts.items():
-        gauge.add_metric([value], count)
+    for label_value, value in values.items():
+        gauge.add_metric([label_value], value)
     return gauge

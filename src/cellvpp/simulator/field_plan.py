@@ -1,6 +1,6 @@
 """The part of a scenario that fleet processes play, as a file in their data directory."""
 
-from typing import Final
+from typing import Any, Final
 
 import msgspec
 
@@ -22,6 +22,11 @@ class FieldPlan(msgspec.Struct, frozen=True, kw_only=True):
     duration_s: float | None = None
     sampled_feeders: list[int] = msgspec.field(default_factory=list)
     feeder_sample_stride: int = 1
+
+    def get_fleet_settings(self) -> dict[str, Any]:
+        fields = msgspec.structs.asdict(self)
+        del fields["origin_s"]
+        return fields
 
 
 def create_field_plan(scenario: Scenario, origin_s: float | None = None) -> FieldPlan:

@@ -8,7 +8,6 @@ from collections import defaultdict
 from pathlib import Path
 from typing import Any, Final
 
-import msgspec
 import uvloop
 
 from cellvpp.control.gateway_protocol import FieldFrame, HeadFrame
@@ -95,15 +94,13 @@ def _create_settings(config: ClusterConfig, gateway_id: int, plan: FieldPlan) ->
     source = config.open_grid()
     cells = range(gateway.first_cell, gateway.first_cell + gateway.cell_count)
     shards = config.create_topology(source.layout).shards
-    plan_fields = msgspec.structs.asdict(plan)
-    del plan_fields["origin_s"]
     return FleetSettings(
         boot_id=secrets.randbits(63),
         grid_source=source,
         shards=[shard for shard in shards if shard.cells.start in cells],
         planning=config.planning,
         timing=config.timing,
-        **plan_fields,
+        **plan.get_fleet_settings(),
     )
 
 

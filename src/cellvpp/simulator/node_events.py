@@ -10,6 +10,7 @@ from cellvpp.control.views import Status
 from cellvpp.errors import InputError
 from cellvpp.simulator.field_events import Event
 
+DiskState = Literal["intact", "empty", "stale"]
 NodeIndex = Annotated[int, msgspec.Meta(ge=0)]
 NodeSelector = (
     NodeIndex
@@ -27,7 +28,7 @@ class NodeFault(Event, frozen=True, kw_only=True):
 class KillNode(NodeFault, frozen=True, kw_only=True, tag="kill_node"):
     """SIGKILL, and a restart after `duration_s`. A stale disk is a copy from before the run."""
 
-    disk: Literal["intact", "empty", "stale"] = "intact"
+    disk: DiskState = "intact"
     discard_unsynced: bool = False  # as in a power loss
 
 

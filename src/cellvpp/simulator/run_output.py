@@ -12,7 +12,7 @@ from cellvpp.audit.run import AuditResult, audit_run
 from cellvpp.audit.run_records import RunRecords
 from cellvpp.simulator.report.page import write_run_report
 from cellvpp.simulator.scenario import Scenario
-from cellvpp.simulator.summary import Execution, Summary, list_cell_summaries, summarize_run
+from cellvpp.simulator.summary import Execution, Summary, list_cell_summaries, summarise_run
 
 CELL_COLUMNS: Final = (
     "cell",
@@ -33,7 +33,7 @@ def write_run_output(
 ) -> Summary:
     """Audit `records`, and write the results into the existing `output_directory`."""
     result = audit_run(records)
-    summary = summarize_run(scenario, records, result, execution)
+    summary = summarise_run(scenario, records, result, execution)
     _write_dispatches(output_directory / "dispatches.jsonl", records, result)
     _write_cells(output_directory / "cells.csv", records)
     content = msgspec.json.format(msgspec.json.encode(summary))

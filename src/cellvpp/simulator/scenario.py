@@ -18,7 +18,7 @@ from cellvpp.errors import InputError
 from cellvpp.grid.model import Layout
 from cellvpp.grid.spec import GridSpec
 from cellvpp.grid.tables import read_table
-from cellvpp.runtime.cluster_file import ClusterSpec
+from cellvpp.runtime.cluster_file import ClusterSpec, Table
 from cellvpp.simulator.field_events import FieldEvent, Seconds, check_event
 from cellvpp.simulator.node_events import NodeEvent, NodeFault, check_node_event
 
@@ -26,10 +26,6 @@ BUNDLED_DIRECTORY: Final = Path(__file__).with_name("scenarios")
 MAX_DURATION_S: Final = 31 * 86_400
 
 ScenarioEvent = FieldEvent | NodeEvent
-
-
-class Table(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """A table of the scenario file."""
 
 
 class Target(Table, frozen=True):

@@ -66,7 +66,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
         return not self.failures and not any(self.violations.values())
 
 
-def summarize_run(
+def summarise_run(
     scenario: Scenario, records: RunRecords, result: AuditResult, execution: Execution
 ) -> Summary:
     scores, shards, planning = result.scores, records.topology.shards, scenario.planning

@@ -6,13 +6,14 @@ import pytest
 
 from cellvpp.runtime.cluster_directory import ClusterDirectory
 from cellvpp.runtime.supervisor import Supervisor
-from cellvpp.simulator.live.fault_state import (
+from cellvpp.simulator.clock import DriftingClock
+from cellvpp.simulator.fault_state import (
     ActiveFault,
     FaultState,
     NodeOptions,
     compute_fault_state,
 )
-from cellvpp.simulator.live.faulty_devices import DriftingClock, FaultyFileSystem
+from cellvpp.simulator.live.disk import FaultyFileSystem
 from cellvpp.simulator.live.processes import ClusterProcesses
 from cellvpp.simulator.live.waiting import RunError
 from cellvpp.simulator.node_events import KillNode, PartitionNode, PauseNode
@@ -83,7 +84,7 @@ def test_partition_separates_the_selected_nodes_from_the_others(one_way, expecte
 
 
 def test_clock_changes_its_rate_without_a_step():
-    clock = DriftingClock(iter([100.0, 110.0, 110.0, 120.0]).__next__)
+    clock = DriftingClock(iter([100.0, 110.0, 110.0, 120.0]).__next__, 100.0)
     clock.set_rate(1.5)
     assert (clock.read_s(), clock.read_s()) == (110.0, 125.0)
 

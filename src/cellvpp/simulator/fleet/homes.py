@@ -1,4 +1,4 @@
-"""One shard's homes: equipment, leases and actuation, with the audit watching every change."""
+"""One shard's homes: equipment, leases and actuation, with every change passed to the audit."""
 
 from collections.abc import Callable, Iterator
 from functools import partial

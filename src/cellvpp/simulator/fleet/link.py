@@ -1,8 +1,8 @@
 """The lossy link between the gateway and its homes.
 
 The gateway sends a request to every home, and repeats it to those that have not answered. The
-fate of every message is drawn when the exchange starts, and rounded up to a few *ticks*, at which
-the messages are delivered in bulk.
+outcome of every message is drawn when the exchange starts, and rounded up to a few *ticks*, at
+which the messages are delivered in bulk.
 """
 
 from collections.abc import Callable

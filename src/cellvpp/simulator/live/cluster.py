@@ -8,16 +8,16 @@ from pathlib import Path
 from typing import Final
 
 from cellvpp.api.client import Client
-from cellvpp.api.credentials import ClientConfig
 from cellvpp.grid.model import Layout
 from cellvpp.runtime.cluster_directory import ClusterDirectory
+from cellvpp.runtime.credentials import ClientConfig
 from cellvpp.runtime.local_cluster import prepare_local_cluster
 from cellvpp.runtime.records import AuditClock, RecordWriter
 from cellvpp.runtime.supervisor import Supervisor
+from cellvpp.simulator.fault_state import NodeOptions
 from cellvpp.simulator.field_plan import create_field_plan, write_field_plan
 from cellvpp.simulator.live.compilation import compile_kernels
 from cellvpp.simulator.live.desk import DESK_RECORD_NAME
-from cellvpp.simulator.live.fault_state import NodeOptions
 from cellvpp.simulator.live.plan import LaunchPlan
 from cellvpp.simulator.live.processes import ClusterProcesses
 from cellvpp.simulator.live.waiting import POLL_INTERVAL_S, wait_until_ready

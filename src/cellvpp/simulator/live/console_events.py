@@ -20,7 +20,7 @@ _DESCRIPTIONS: Final[dict[SimulationEventKind, str]] = {
 
 
 async def request_event(data_directory: Path, kind: SimulationEventKind) -> str:
-    """The API's `SimulationHook`, once `data_directory` is bound. Pending duplicates coalesce."""
+    """The API's `EventInjector`, once `data_directory` is bound. Pending duplicates coalesce."""
     (data_directory / f"{kind}{_SUFFIX}").touch()
     return _DESCRIPTIONS[kind]
 

@@ -10,13 +10,12 @@ from typing import Final
 import msgspec
 
 from cellvpp.api.errors import ApiError
-from cellvpp.audit.run_records import NodeOutage
 from cellvpp.control.views import Status
+from cellvpp.simulator.fault_state import ActiveFault
 from cellvpp.simulator.field_events import CutCells
 from cellvpp.simulator.live.cluster import LiveCluster
-from cellvpp.simulator.live.fault_state import ActiveFault
 from cellvpp.simulator.live.waiting import sleep_until
-from cellvpp.simulator.node_events import ClockSkew, KillNode, NodeFault, SlowDisk, select_nodes
+from cellvpp.simulator.node_events import NodeFault, select_nodes
 from cellvpp.simulator.scenario import ScenarioEvent
 
 # A head is looked up this long before its fault, so that the lookup cannot delay the fault.
@@ -74,11 +73,7 @@ class EventPlayer:
 
     def _record_outage(self, fault: ActiveFault, start_s: float, end_s: float) -> None:
         """A later record replaces an earlier one with the same node and `start_s`."""
-        if isinstance(fault.event, CutCells | SlowDisk | ClockSkew):
-            return
-        loses_disk = isinstance(fault.event, KillNode) and fault.event.disk != "intact"
-        outages = [NodeOutage(node, start_s, end_s, loses_disk) for node in fault.nodes]
-        self._cluster.writer.append(outages)
+        self._cluster.writer.append(fault.list_outages(start_s, end_s))
 
 
 def _describe_event(event: ScenarioEvent, nodes: list[int]) -> str:

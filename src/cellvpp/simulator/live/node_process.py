@@ -20,11 +20,12 @@ from cellvpp.runtime.cluster_directory import ClusterDirectory, Tokens
 from cellvpp.runtime.handshake import Peer
 from cellvpp.runtime.node_process import NodeEnvironment, run_node
 from cellvpp.runtime.node_runtime import NodeRuntime
+from cellvpp.simulator.clock import DriftingClock
+from cellvpp.simulator.fault_state import FaultState, NodeOptions
+from cellvpp.simulator.feeder_links import FeederLinkFilter
 from cellvpp.simulator.flaws import FLAWS
 from cellvpp.simulator.live.console_events import request_event
-from cellvpp.simulator.live.fault_state import FaultState, NodeOptions
-from cellvpp.simulator.live.faulty_devices import DriftingClock, FaultyFileSystem
-from cellvpp.simulator.node_faults import FeederLinkFilter
+from cellvpp.simulator.live.disk import FaultyFileSystem
 
 
 class SimulatedNode:
@@ -34,7 +35,7 @@ class SimulatedNode:
         self._directory = directory
         self._commands = commands
         self._options = msgspec.json.decode(commands.readline(), type=NodeOptions)
-        self._clock = DriftingClock(read_monotonic_s)
+        self._clock = DriftingClock(read_monotonic_s, read_monotonic_s())
         self._file_system = FaultyFileSystem(self._options.buffers_unsynced_writes)
         self._link_filter = FeederLinkFilter(self._options.seed)
         self._read_fault_state()

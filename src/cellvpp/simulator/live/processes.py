@@ -10,7 +10,7 @@ import msgspec
 
 from cellvpp.runtime.cluster_directory import ClusterDirectory
 from cellvpp.runtime.supervisor import Supervisor
-from cellvpp.simulator.live.fault_state import ActiveFault, NodeOptions, compute_fault_state
+from cellvpp.simulator.fault_state import ActiveFault, NodeOptions, compute_fault_state
 from cellvpp.simulator.live.waiting import RunError
 from cellvpp.simulator.node_events import FailDisk, KillNode, PauseNode
 

@@ -10,8 +10,8 @@ from cellvpp.simulator.live.cluster import LiveCluster, launch_cluster
 from cellvpp.simulator.live.collection import collect_records, wait_for_summaries
 from cellvpp.simulator.live.desk import Desk
 from cellvpp.simulator.live.plan import LaunchPlan
+from cellvpp.simulator.live.playback import Playback
 from cellvpp.simulator.live.processes import GATEWAY_PREFIX, NODE_PREFIX
-from cellvpp.simulator.live.session import Session
 from cellvpp.simulator.live.waiting import RunError
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.summary import Execution
@@ -37,22 +37,22 @@ async def run_live(
     launch_s = time.monotonic()
     failures = []
     async with launch_cluster(plan, data_directory, report_progress) as cluster:
-        session = Session(cluster, report_progress)
-        startup_s = time.monotonic() - launch_s + session.origin_s - cluster.clock.read_s()
+        playback = Playback(cluster, report_progress)
+        startup_s = time.monotonic() - launch_s + playback.origin_s - cluster.clock.read_s()
         desk = Desk(cluster.client, cluster.writer, on_dispatch)
         try:
-            async with session.play_events():
-                await desk.play_targets(plan.scenario, session.origin_s)
+            async with playback.play_events():
+                await desk.play_targets(plan.scenario, playback.origin_s)
                 await wait_for_summaries(cluster.directory, SUMMARY_TIMEOUT_S)
         except* RunError as errors:
             failures += [str(error) for error in errors.exceptions]
-        await _read_reports_back(cluster, session, desk, report_progress)
+        await _read_reports_back(cluster, playback, desk, report_progress)
     execution = Execution(
         flaw=plan.flaw,
         startup_s=round(startup_s, 2),
-        control_cpu_s=session.usage.sum_cpu_s(NODE_PREFIX),
-        fleet_cpu_s=session.usage.sum_cpu_s(GATEWAY_PREFIX),
-        peak_rss_mb=round(session.usage.peak_rss_bytes / 1e6),
+        control_cpu_s=playback.usage.sum_cpu_s(NODE_PREFIX),
+        fleet_cpu_s=playback.usage.sum_cpu_s(GATEWAY_PREFIX),
+        peak_rss_mb=round(playback.usage.peak_rss_bytes / 1e6),
         failures=failures,
     )
     records = collect_records(cluster.scenario, [data_directory])
@@ -60,10 +60,10 @@ async def run_live(
 
 
 async def _read_reports_back(
-    cluster: LiveCluster, session: Session, desk: Desk, report_progress: Callable[[str], None]
+    cluster: LiveCluster, playback: Playback, desk: Desk, report_progress: Callable[[str], None]
 ) -> None:
     cluster.processes.stop_processes(GATEWAY_PREFIX)
     if not await desk.record_stored_reports(READ_BACK_TIMEOUT_S):
         report_progress("Ending the remaining faults, to read the stored reports")
-        session.player.end_faults()
+        playback.player.end_faults()
         await desk.record_stored_reports(RECOVERY_TIMEOUT_S)

@@ -23,12 +23,13 @@ from cellvpp.control.settings import NodeInfo, NodeSettings
 from cellvpp.control.topology import GatewayRange, Topology, choose_shard_count
 from cellvpp.control.views import Capacity, Report, Status, View
 from cellvpp.grid.source import open_grid
+from cellvpp.simulator.clock import DriftingClock
+from cellvpp.simulator.feeder_links import FeederLinkFilter
+from cellvpp.simulator.field_plan import create_field_plan
 from cellvpp.simulator.fleet.fleet import Fleet
 from cellvpp.simulator.fleet.settings import FleetSettings
-from cellvpp.simulator.node_faults import FeederLinkFilter
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.environment import Environment
-from cellvpp.simulator.virtual.event_loop import DriftingClock
 from cellvpp.simulator.virtual.network import GATEWAY, LATENCY_S, Packet
 from cellvpp.simulator.virtual.node import NodeProcess, VirtualNode
 from cellvpp.simulator.virtual.process import FleetProcess
@@ -70,16 +71,10 @@ class VirtualCluster:
             shards=self.topology.shards,
             planning=scenario.planning,
             timing=scenario.timing,
-            seed=scenario.seed,
-            start_time_s=scenario.start_time_s,
-            events=scenario.field_events,
-            interval_s=scenario.desk.interval_s,
-            duration_s=scenario.duration_s,
             physics_step_s=physics_step_s,
-            sampled_feeders=scenario.sampled_feeders,
-            feeder_sample_stride=scenario.feeder_sample_stride,
+            **create_field_plan(scenario).get_fleet_settings(),
         )
-        true_clock = DriftingClock(self.loop, 0.0, 1.0)
+        true_clock = DriftingClock(self.loop.get_time_s, 0.0)
         self.fleet = FleetProcess(environment, GATEWAY, Fleet(fleet_settings, 0.0), true_clock)
         self.origin_s = 0.0  # of the scenario, once it has started
         self._request_numbers = itertools.count(1)

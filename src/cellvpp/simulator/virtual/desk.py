@@ -2,18 +2,14 @@
 
 from collections.abc import Callable
 from functools import partial
-from typing import Final
 
 import msgspec
 
-from cellvpp.api.failover import RETRY_DELAY_S
+from cellvpp.api.failover import HEDGE_DELAY_S, RETRY_DELAY_S, TIMEOUT_S
 from cellvpp.audit.run_records import DeskRecord
 from cellvpp.control.requests import PostTarget, Refusal, Request, Response
 from cellvpp.control.views import Report
 from cellvpp.simulator.virtual.cluster import VirtualCluster
-
-HEDGE_DELAY_S: Final = 0.15
-TIMEOUT_S: Final = 4.0
 
 
 def send_hedged_request(

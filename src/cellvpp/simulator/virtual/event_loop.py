@@ -1,4 +1,4 @@
-"""Virtual time: a queue of callbacks in true time, and the drifting clocks that processes read."""
+"""Virtual time: a queue of callbacks in true time."""
 
 import heapq
 import itertools
@@ -13,6 +13,9 @@ class EventLoop:
         self.now_s = 0.0
         self._events: list[tuple[float, int, Callable[..., object], tuple[Any, ...]]] = []
         self._event_ids = itertools.count()
+
+    def get_time_s(self) -> float:
+        return self.now_s
 
     def call_at(self, time_s: float, callback: Callable[..., object], *arguments: Any) -> None:
         event = (max(time_s, self.now_s), next(self._event_ids), callback, arguments)
@@ -31,21 +34,3 @@ class EventLoop:
             self.now_s, _, callback, arguments = heapq.heappop(events)
             callback(*arguments)
         return True
-
-
-class DriftingClock:
-    """A monotonic clock with its own origin and rate."""
-
-    def __init__(self, loop: EventLoop, local_s: float, rate: float) -> None:
-        self._loop = loop
-        self._anchor_true_s, self._anchor_local_s, self._rate = loop.now_s, local_s, rate
-
-    def read_s(self) -> float:
-        return self._anchor_local_s + (self._loop.now_s - self._anchor_true_s) * self._rate
-
-    def convert_to_true_s(self, local_s: float) -> float:
-        return self._anchor_true_s + (local_s - self._anchor_local_s) / self._rate
-
-    def set_rate(self, rate: float) -> None:
-        self._anchor_local_s, self._anchor_true_s = self.read_s(), self._loop.now_s
-        self._rate = rate

@@ -7,19 +7,17 @@ import msgspec
 from cellvpp.audit.run_records import NodeOutage
 from cellvpp.control.requests import DerateFeeder, GetFeeder, Refusal, Response
 from cellvpp.control.views import FeederView
+from cellvpp.simulator.fault_state import ActiveFault, compute_fault_state
 from cellvpp.simulator.field_events import (
     CutCells,
     DerateFeeders,
     compute_rating_factors,
     select_feeders,
 )
-from cellvpp.simulator.live.fault_state import ActiveFault, compute_fault_state
 from cellvpp.simulator.node_events import (
-    ClockSkew,
     KillNode,
     NodeEvent,
     PauseNode,
-    SlowDisk,
     select_nodes,
 )
 from cellvpp.simulator.virtual.cluster import VirtualCluster
@@ -80,12 +78,9 @@ class FaultPlayer:
             return
         self._active.remove(entry)
         self._apply_faults()
-        (event, node_ids), start_s = entry
-        self._cluster.environment.trace_fault(f"end of {event} on nodes {node_ids}")
-        if not isinstance(event, SlowDisk | ClockSkew):
-            loses_disk = isinstance(event, KillNode) and event.disk != "intact"
-            end_s = self._cluster.loop.now_s
-            self.outages += [NodeOutage(node, start_s, end_s, loses_disk) for node in node_ids]
+        fault, start_s = entry
+        self._cluster.environment.trace_fault(f"end of {fault.event} on nodes {fault.nodes}")
+        self.outages += fault.list_outages(start_s, self._cluster.loop.now_s)
 
     def _apply_faults(self) -> None:
         nodes, faults = self._cluster.nodes, [fault for fault, _ in self._active]

@@ -4,22 +4,22 @@ from collections.abc import Callable, Collection
 from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
-from typing import Final, Literal
+from typing import Final
 
 from cellvpp.consensus.storage import RecoveredState, WriteBatch
 from cellvpp.control.node import ControlNode, Output, Roles
 from cellvpp.control.requests import Refusal, Request, Response
 from cellvpp.control.settings import NodeSettings
 from cellvpp.runtime.log_store import LogStore
+from cellvpp.simulator.clock import DriftingClock
+from cellvpp.simulator.node_events import DiskState
 from cellvpp.simulator.virtual.disk import VirtualDisk
 from cellvpp.simulator.virtual.environment import Environment
-from cellvpp.simulator.virtual.event_loop import DriftingClock
 from cellvpp.simulator.virtual.network import GATEWAY, Packet
 from cellvpp.simulator.virtual.process import Process
 
 FSYNC_S: Final = 0.0004
 
-DiskState = Literal["intact", "empty", "stale"]
 
 _LOG_DIRECTORY: Final = Path("log")
 _MAX_CLOCK_ORIGIN_S: Final = 100_000
@@ -43,7 +43,7 @@ class VirtualNode:
         """Boot from the disk. The node stays down if recovery fails, as a real one exits."""
         environment = self.environment
         origin_s = environment.rng.uniform(0, _MAX_CLOCK_ORIGIN_S)
-        clock = DriftingClock(environment.loop, origin_s, self._clock_rate)
+        clock = DriftingClock(environment.loop.get_time_s, origin_s, self._clock_rate)
         with suppress(OSError):
             self.process = self.process or NodeProcess(self, clock)
 

@@ -8,9 +8,9 @@ from functools import partial
 from typing import Any, Final, Generic, TypeVar
 
 from cellvpp.control.node import ControlNode
+from cellvpp.simulator.clock import DriftingClock
 from cellvpp.simulator.fleet.fleet import Fleet, FleetOutput
 from cellvpp.simulator.virtual.environment import Environment
-from cellvpp.simulator.virtual.event_loop import DriftingClock
 from cellvpp.simulator.virtual.network import GATEWAY, Packet
 
 _Machine = TypeVar("_Machine", bound=ControlNode | Fleet)

@@ -7,6 +7,7 @@ from typing import Final
 
 from msgspec.structs import replace
 
+from cellvpp.api.failover import TIMEOUT_S
 from cellvpp.audit.replica_logs import parse_replica_logs
 from cellvpp.audit.run_records import DeskRecord, RunRecords
 from cellvpp.consensus.timing import ConsensusTiming
@@ -19,7 +20,7 @@ from cellvpp.grid.source import open_grid
 from cellvpp.simulator.flaws import FLAWS
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
-from cellvpp.simulator.virtual.desk import TIMEOUT_S, VirtualDesk
+from cellvpp.simulator.virtual.desk import VirtualDesk
 from cellvpp.simulator.virtual.fault_player import FaultPlayer
 
 # A longer scenario is a study: see `_create_cluster`, and `journal/virtual-day.md` for the gains.

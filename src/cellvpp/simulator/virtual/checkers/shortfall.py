@@ -2,9 +2,8 @@
 
 from collections import defaultdict
 
-from msgspec.structs import replace
-
 from cellvpp.audit.false_report import compute_sum_range_mw
+from cellvpp.audit.lost_dispatch import remove_metering
 from cellvpp.audit.run_records import DeskRecord
 from cellvpp.control.dispatcher_state import DispatcherState
 from cellvpp.control.gateway_protocol import NO_ANSWER, Acknowledgement, Setpoints
@@ -33,7 +32,7 @@ class ShortfallChecker:
     def check_report(self, post: DeskRecord) -> None:
         if post.report is None:
             return
-        report = replace(post.report, metered_mw=None, metered_net_export_mw=None)
+        report = remove_metering(post.report)
         if self._reports.setdefault(report.request_id, report) != report:
             raise SafetyError(f"P4: request {report.request_id} has two different reports")
         minimum_mw, maximum_mw = compute_sum_range_mw(self._confirmed_w[report.sequence])

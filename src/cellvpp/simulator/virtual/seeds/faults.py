@@ -17,7 +17,6 @@ from cellvpp.control.node import Output
 from cellvpp.simulator import node_events as events
 from cellvpp.simulator.virtual.desk import VirtualDesk
 from cellvpp.simulator.virtual.network import GATEWAY, LinkConditions, Packet
-from cellvpp.simulator.virtual.node import DiskState
 from cellvpp.simulator.virtual.run import VirtualRun
 from cellvpp.simulator.virtual.seeds.scenarios import draw_duration_s
 
@@ -123,7 +122,7 @@ class FaultInjector:
             node.back_up_disk()
             node.backup_disk.flip_bits(self._rng, bit_count=3)
             self._counters["disk corrupt"] += 1
-        disk: DiskState = "stale" if self._rng.randrange(3) else "empty"
+        disk: events.DiskState = "stale" if self._rng.randrange(3) else "empty"
         self._start_event(events.KillNode(at_s=0, node=node_id, disk=disk, discard_unsynced=True))
 
     def _impair_network(self) -> None:

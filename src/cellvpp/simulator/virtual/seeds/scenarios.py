@@ -54,7 +54,7 @@ def draw_trial(seed: int) -> Trial:
             for _ in range(rng.randint(2, 2 + int(repair_at_s / 8)))
         ),
     )
-    # Slow heartbeats make a run cheaper, and leave a deposed head in office for longer.
+    # Slow heartbeats make a run cheaper, and let a deposed head run for longer.
     heartbeat_s = rng.choices((0.05, 0.2, 0.4), (1, 4, 10))[0]
     timing = ConsensusTiming(heartbeat_s=heartbeat_s, replace_after_s=rng.choice((8.0, 60.0)))
     return Trial(scenario, timing, rng.randint(1, counts.feeders), repair_at_s)

@@ -1,4 +1,4 @@
-"""Reads `client.json`. This imports nothing from `runtime`, so clients do not load NumPy."""
+"""Reads `client.json`. It imports no other runtime module, so clients do not load NumPy."""
 
 from pathlib import Path
 from typing import Annotated
@@ -10,8 +10,8 @@ from msgspec import Meta
 from cellvpp.errors import InputError
 
 
-class ClientConfig(msgspec.Struct, frozen=True):
-    """The content of `client.json`, with the checks that a file from a user needs."""
+class ClientConfig(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The content of `client.json`. A relative `ca_file` is relative to that file."""
 
     urls: Annotated[list[Annotated[str, Meta(pattern="^https?://")]], Meta(min_length=1)]
     token: Annotated[str, Meta(pattern=r"^[!-~]+\Z")]

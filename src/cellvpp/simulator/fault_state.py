@@ -1,12 +1,20 @@
-"""What the launcher tells a simulated node: one JSON line on its standard input per change."""
+"""The effect of the active faults on a simulated node, live or virtual."""
 
 from collections.abc import Sequence
 from typing import Literal, NamedTuple
 
 import msgspec
 
+from cellvpp.audit.run_records import NodeOutage
 from cellvpp.simulator.field_events import CutCells
-from cellvpp.simulator.node_events import ClockSkew, FailDisk, NodeEvent, PartitionNode, SlowDisk
+from cellvpp.simulator.node_events import (
+    ClockSkew,
+    FailDisk,
+    KillNode,
+    NodeEvent,
+    PartitionNode,
+    SlowDisk,
+)
 
 
 class ActiveFault(NamedTuple):
@@ -14,6 +22,12 @@ class ActiveFault(NamedTuple):
 
     event: NodeEvent | CutCells
     nodes: list[int]
+
+    def list_outages(self, start_s: float, end_s: float) -> list[NodeOutage]:
+        if isinstance(self.event, CutCells | SlowDisk | ClockSkew):
+            return []
+        loses_disk = isinstance(self.event, KillNode) and self.event.disk != "intact"
+        return [NodeOutage(node, start_s, end_s, loses_disk) for node in self.nodes]
 
 
 class FaultState(msgspec.Struct):
@@ -28,7 +42,7 @@ class FaultState(msgspec.Struct):
 
 
 class NodeOptions(msgspec.Struct, frozen=True):
-    """The first line, which precedes the first `FaultState`."""
+    """What a live node reads from its standard input, before the first `FaultState`."""
 
     seed: int
     flaw: str | None

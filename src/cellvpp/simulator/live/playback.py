@@ -20,7 +20,7 @@ PLAN_DELAY_S: Final = 0.5  # for the fleet processes to read a new field plan
 MONITOR_INTERVAL_S: Final = 0.5
 
 
-class Session:
+class Playback:
     """One playing of the cluster's scenario. Its time zero is `origin_s` on the audit clock."""
 
     def __init__(

@@ -1,4 +1,4 @@
-"""A real clock and a real disk, with the faults of a `FaultState` added."""
+"""A real disk, with the faults of a `FaultState` added."""
 
 import errno
 import os
@@ -6,28 +6,8 @@ import time
 from collections import defaultdict
 from pathlib import Path
 
-from cellvpp.runtime.clock import Clock
 from cellvpp.runtime.file_system import LocalFileSystem
-from cellvpp.simulator.live.fault_state import FaultState
-
-
-class DriftingClock:
-    """A monotonic clock whose rate can change without a step."""
-
-    def __init__(self, true_clock: Clock) -> None:
-        self._true_clock = true_clock
-        self._rate = 1.0
-        self._true_base_s = self._base_s = true_clock()
-
-    def read_s(self) -> float:
-        return self._convert_time_s(self._true_clock())
-
-    def set_rate(self, rate: float) -> None:
-        true_s = self._true_clock()
-        self._base_s, self._true_base_s, self._rate = self._convert_time_s(true_s), true_s, rate
-
-    def _convert_time_s(self, true_s: float) -> float:
-        return self._base_s + self._rate * (true_s - self._true_base_s)
+from cellvpp.simulator.fault_state import FaultState
 
 
 class FaultyFileSystem(LocalFileSystem):
