@@ -10,7 +10,14 @@ from msgspec.structs import replace
 from cellvpp.audit import records as field
 from cellvpp.audit.headroom import compute_pending_time_s
 from cellvpp.audit.run import audit_run
-from cellvpp.audit.run_records import DeskRecord, LoggedShare, NodeOutage, ReplicaLog, RunRecords
+from cellvpp.audit.run_records import (
+    DerateDelay,
+    DeskRecord,
+    LoggedShare,
+    NodeOutage,
+    ReplicaLog,
+    RunRecords,
+)
 from cellvpp.control.records import HeadroomRecord
 from cellvpp.control.timing import Timing
 from cellvpp.control.topology import Topology
@@ -42,8 +49,9 @@ def create_ratings(time_s, factor):
     return time_s, field.FeederRatings(0, time_s, 0, *arrays)
 
 
-def create_headroom(time_s, sequence, export_w):
-    return time_s, HeadroomRecord(0, LeaseId(1, sequence), create_sums(export_w), np.float32([1]))
+def create_headroom(time_s, sequence, export_w, epoch=1):
+    lease_id = LeaseId(epoch, sequence)
+    return time_s, HeadroomRecord(0, lease_id, create_sums(export_w), np.float32([1]))
 
 
 def create_post(index):
@@ -169,6 +177,26 @@ def test_clock_error_excuses_only_nearby_records(run, clock_error_s, expected):
 def test_derate_binds_after_the_pending_time(run, delay_s, expected):
     run.field.extend([create_ratings(2.0, 0.5), create_held(2 + PENDING_S + delay_s, 2_500_000)])
     assert count_violations(run) == expected
+
+
+@pytest.mark.parametrize(
+    ("feeder", "delay_s", "expected"),
+    [(0, 4.9, {}), (0, 5.1, {"headroom": 1}), (1, 4.9, {"headroom": 1})],
+)
+def test_late_confirmation_postpones_the_derate_of_its_own_shard(run, feeder, delay_s, expected):
+    run.field.extend([create_ratings(2.0, 0.5), create_held(2 + PENDING_S + delay_s, 2_500_000)])
+    run = dataclasses.replace(run, derate_delays=[DerateDelay(feeder, 2.0, 7.0)])
+    assert count_violations(run) == expected
+
+
+@pytest.mark.parametrize(
+    ("epoch", "held_w", "expected"),
+    [(2, 2_500_000, set()), (1, 2_500_000, {"headroom"}), (2, 4_000_000, {"headroom"})],
+)
+def test_inherited_headroom_may_exceed_a_derate_but_homes_may_not(run, epoch, held_w, expected):
+    run.field.extend([create_ratings(2.0, 0.5), create_held(10.0, held_w)])
+    run.headroom.append(create_headroom(3 + PENDING_S, 2, 4_000_000, epoch))
+    assert set(count_violations(run)) == expected
 
 
 def test_report_that_the_cluster_forgot_is_lost(run):

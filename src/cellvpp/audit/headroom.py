@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from cellvpp.arrays import Float64Array
 from cellvpp.audit.records import FeederRatings, HeldEnvelopes
-from cellvpp.audit.run_records import Finding, RunRecords
+from cellvpp.audit.run_records import DerateDelay, Finding, RunRecords
 from cellvpp.control.records import HeadroomRecord
 from cellvpp.control.timing import Timing
 from cellvpp.control.topology import Shard
@@ -39,7 +39,7 @@ def compute_pending_time_s(timing: Timing) -> float:
 
 
 def check_headroom(records: RunRecords) -> Iterator[Finding]:
-    publications: dict[int, list[tuple[float, HeadroomRecord]]] = {}
+    publications: dict[int, list[Publication]] = {}
     for time_s, record in sorted(records.headroom, key=lambda item: item[0]):
         history = publications.setdefault(record.first_feeder, [])
         # Every replica records a round, and a paused one can do so after a newer round.
@@ -49,11 +49,10 @@ def check_headroom(records: RunRecords) -> Iterator[Finding]:
         yield from _check_shard(records, shard, publications.get(shard.feeders.start, []))
 
 
-def _find_pending_start_s(records: RunRecords, time_s: float) -> float:
-    """Return the earliest time whose rating may still be in use at `time_s`."""
-    start_s = time_s - compute_pending_time_s(records.timing)
-    unconfirmed_s = [posted_s for posted_s, end_s in records.derate_delays if start_s < end_s]
-    return min([start_s, *(posted_s - _ROUNDING_S for posted_s in unconfirmed_s)])
+def _find_pending_start_s(delays: Sequence[DerateDelay], start_s: float) -> float:
+    """Move `start_s` back to before each derate that was still unconfirmed at that time."""
+    unconfirmed = (delay for delay in delays if start_s < delay.confirmed_s)
+    return min([start_s, *(delay.posted_s - _ROUNDING_S for delay in unconfirmed)])
 
 
 def _list_charge_times_s(history: list[Publication], pending_s: float) -> list[float]:
@@ -91,9 +90,10 @@ def _check_shard(
         ]
     )
     error_s, pending_s = records.clock_error_s, compute_pending_time_s(records.timing)
+    delays = [delay for delay in records.derate_delays if delay.feeder in shard.feeders]
 
     def get_rating_w(charged_s: float, time_s: float) -> Any:
-        start_s = _find_pending_start_s(records, charged_s)
+        start_s = _find_pending_start_s(delays, charged_s - pending_s)
         return rating.get_values(start_s, time_s + error_s).max(axis=0)
 
     def compare(claim: str, time_s: float, value_w: Any, limit_w: Any) -> Iterator[Finding]:
@@ -109,7 +109,7 @@ def _check_shard(
             held.change_times_s,
             published.change_times_s + error_s,
             rating.change_times_s + pending_s,
-            [end_s + pending_s for _, end_s in records.derate_delays],
+            [delay.confirmed_s + pending_s for delay in delays],
         ]
     )
     end_s = records.origin_s + records.duration_s

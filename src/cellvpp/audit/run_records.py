@@ -53,6 +53,14 @@ class NodeOutage(msgspec.Struct, frozen=True, tag=True):
     loses_disk: bool = False
 
 
+class DerateDelay(msgspec.Struct, frozen=True, tag=True):
+    """The time that the cluster took to confirm a feeder's new rating."""
+
+    feeder: int
+    posted_s: float
+    confirmed_s: float
+
+
 class LoggedShare(NamedTuple):
     """The sum of a shard's cell shares in one dispatch."""
 
@@ -85,8 +93,7 @@ class RunRecords:
     headroom: Sequence[tuple[float, HeadroomRecord]]
     replica_logs: Sequence[ReplicaLog]
     outages: Sequence[NodeOutage] = ()
-    # From the post of a derate to its confirmation. A derate that is not listed counts at once.
-    derate_delays: Sequence[tuple[float, float]] = ()
+    derate_delays: Sequence[DerateDelay] = ()  # a derate that is not listed counts at once
     clock_error_s: float = 0.0  # between the machines that wrote the records
 
     @property

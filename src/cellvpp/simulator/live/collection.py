@@ -9,14 +9,13 @@ from typing import Any, Final
 
 from cellvpp.audit.records import CellSummary, FieldRecord
 from cellvpp.audit.replica_logs import parse_replica_logs
-from cellvpp.audit.run_records import DeskRecord, NodeOutage, ReplicaLog, RunRecords
+from cellvpp.audit.run_records import DerateDelay, DeskRecord, NodeOutage, ReplicaLog, RunRecords
 from cellvpp.control.records import HeadroomRecord
 from cellvpp.errors import InputError
 from cellvpp.runtime.cluster_directory import ClusterDirectory, NodeIdentity
 from cellvpp.runtime.cluster_file import ClusterConfig, read_toml_file
 from cellvpp.runtime.log_store import LogStore
 from cellvpp.runtime.records import RecordReader, list_record_names
-from cellvpp.simulator.live.derates import DerateDelay
 from cellvpp.simulator.live.desk import DESK_RECORD_NAME, DeskEntry, RunStart, StoredReports
 from cellvpp.simulator.live.processes import GATEWAY_PREFIX, NODE_PREFIX
 from cellvpp.simulator.live.waiting import POLL_INTERVAL_S
@@ -53,7 +52,7 @@ def collect_records(
         headroom=_read_records(directories, NODE_PREFIX, HeadroomRecord),
         replica_logs=list(_read_replica_logs(directories, config)),
         outages=list(outages.values()),
-        derate_delays=[(delay.posted_s, delay.confirmed_s) for delay in entries[DerateDelay]],
+        derate_delays=entries[DerateDelay],
         clock_error_s=clock_error_s,
     )
 

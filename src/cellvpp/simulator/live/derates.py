@@ -3,22 +3,15 @@
 import math
 from functools import partial
 
-import msgspec
 import numpy as np
 
 from cellvpp.api.client import Client
+from cellvpp.audit.run_records import DerateDelay
 from cellvpp.grid.model import Layout
 from cellvpp.runtime.records import RecordWriter
 from cellvpp.simulator.field_events import DerateFeeders, compute_rating_factors
 from cellvpp.simulator.live.waiting import retry_request, sleep_until
 from cellvpp.simulator.scenario import Scenario
-
-
-class DerateDelay(msgspec.Struct, frozen=True, tag=True):
-    """A period in which the cluster was unavailable to accept a derate."""
-
-    posted_s: float
-    confirmed_s: float
 
 
 async def post_derates(
@@ -32,8 +25,7 @@ async def post_derates(
         factors = compute_rating_factors(derates, layout, scenario.seed, time_s)
         for feeder in np.flatnonzero(factors != posted).tolist():
             await retry_request(partial(client.derate_feeder, feeder, factors[feeder]))
+            delay = DerateDelay(feeder, origin_s + time_s, writer.clock.read_s())
+            if delay.confirmed_s > delay.posted_s + scenario.timing.report_cutoff_s:
+                writer.append([delay])
         posted = factors
-        if (
-            confirmed_s := writer.clock.read_s()
-        ) > origin_s + time_s + scenario.timing.report_cutoff_s:
-            writer.append([DerateDelay(origin_s + time_s, confirmed_s)])

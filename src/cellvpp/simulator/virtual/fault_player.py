@@ -4,7 +4,7 @@ from functools import partial
 
 import msgspec
 
-from cellvpp.audit.run_records import NodeOutage
+from cellvpp.audit.run_records import DerateDelay, NodeOutage
 from cellvpp.control.requests import DerateFeeder, GetFeeder, Refusal, Response
 from cellvpp.control.views import FeederView
 from cellvpp.simulator.fault_state import ActiveFault, compute_fault_state
@@ -33,7 +33,7 @@ class FaultPlayer:
         self._active: list[tuple[ActiveFault, float]] = []  # with the time of its start
         self._blocked_links: set[tuple[int, int]] = set()
         self._posting_since_s: dict[int, float] = {}  # by feeder
-        self.derate_delays: list[tuple[float, float]] = []
+        self.derate_delays: list[DerateDelay] = []
         self.outages: list[NodeOutage] = []
         cluster.network.drop_rules.append(lambda packet: packet[:2] in self._blocked_links)
 
@@ -124,7 +124,7 @@ class FaultPlayer:
             self._read_version(request.id)
         else:
             posted_s = self._posting_since_s.pop(request.id)
-            self.derate_delays.append((posted_s, self._cluster.loop.now_s))
+            self.derate_delays.append(DerateDelay(request.id, posted_s, self._cluster.loop.now_s))
 
     def _get_rating_factor(self, feeder: int) -> float:
         cluster, scenario = self._cluster, self._cluster.scenario
