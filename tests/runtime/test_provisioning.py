@@ -117,10 +117,17 @@ def test_added_node_is_compatible_with_the_running_ones_and_dials_them_all(opera
 def test_rekey_replaces_keys_and_tokens_and_withholds_them_from_revoked_nodes(operator):
     north, west = (get_host_directory(operator, name) for name in ("north", "west"))
     original = read_tree(operator.path)
-    options = ["--tokens", "--revoke-node", 4, "--revoke-node", 5]
+    options = ["--revoke-node", 4, "--revoke-node", 5]
     assert run_cli("rekey", *options, "--data-dir", operator.path) == 0
     changed = {path for path, _ in read_tree(operator.path).items() - original.items()}
     assert {north.get_key_file("node-0"), north.tokens_file, operator.client_file} <= changed
     assert not {north.ca_file, west.get_key_file("node-4"), west.tokens_file} & changed
     endpoint = load_endpoint(north, north.load_config(), Peer("node", 0))
     assert endpoint.revoked_peers == {Peer("node", 4), Peer("node", 5)}
+
+
+@pytest.mark.parametrize("options", [[], ["--tokens"]])
+def test_rekey_without_a_revocation_replaces_tokens_only_on_request(operator, options):
+    tokens = operator.load_tokens()
+    assert run_cli("rekey", *options, "--data-dir", operator.path) == 0
+    assert (operator.load_tokens() != tokens) == bool(options)

@@ -16,7 +16,7 @@ def run_command(
     ] = False,
     revoked_node_ids: Annotated[
         list[int] | None,
-        typer.Option("--revoke-node", help="Refuse this node for good. Drain it first."),
+        typer.Option("--revoke-node", help="Refuse this drained node. Implies --tokens."),
     ] = None,
 ) -> None:
     """Renew every certificate, replace the tokens, or revoke a node."""

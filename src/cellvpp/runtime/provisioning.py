@@ -81,7 +81,7 @@ def renew_secrets(
         config = operator.load_config()
         revoked_nodes = tuple(sorted({*config.revoked_nodes, *revoked_node_ids}))
         operator.save_config(replace(config, revoked_nodes=revoked_nodes))
-        if replace_tokens:
+        if replace_tokens or revoked_node_ids:  # a revoked node knows the old tokens
             operator.save_tokens(generate_tokens())
         _write_host_directories(operator, authority, list_host_names(config))
 
