@@ -110,6 +110,8 @@ def print_summary(summary: Summary) -> None:
         typer.secho(f"  {line}", fg="red")
     if summary.has_passed:
         typer.secho("All four promises held.", fg="green", bold=True)
+        for warning in summary.list_warnings():
+            typer.secho(f"warning: {warning}", fg="yellow")
     else:
         verdict = "A promise was broken." if summary.findings else "The run failed."
         typer.secho(verdict, fg="red", bold=True)

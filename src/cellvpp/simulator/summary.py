@@ -65,6 +65,16 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     def has_passed(self) -> bool:
         return not self.failures and not any(self.violations.values())
 
+    def list_warnings(self) -> list[str]:
+        """Return what went wrong without breaking a promise."""
+        counts = {
+            "Cell-steps beyond a voltage limit while the source was outside its planning band, "
+            "where P1 guarantees nothing": self.excused_voltage_count,
+            "Missed deadlines": self.missed_deadline_count,
+            "Intervals off target": self.dispatch_count - self.on_target_count,
+        }
+        return [f"{label}: {count:,}." for label, count in counts.items() if count]
+
 
 def summarise_run(
     scenario: Scenario, records: RunRecords, result: AuditResult, execution: Execution

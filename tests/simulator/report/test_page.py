@@ -41,3 +41,9 @@ def test_failed_run_without_dispatches_verifies_no_promise(tmp_path):
     write_run(tmp_path, failures=["node 0 exited"])
     (tmp_path / "dispatches.jsonl").write_text("")
     assert write_run_report(tmp_path).read_text().count("not verified") == len(PROMISES)
+
+
+def test_passed_run_warns_of_excused_voltages_and_missed_deadlines(tmp_path):
+    page = write_run_report(write_run(tmp_path, excused_voltage_count=7)).read_text()
+    for expected in ("P1 guarantees nothing: 7.", "not guaranteed", "Missed deadlines: 3."):
+        assert expected in page

@@ -47,6 +47,8 @@ def judge_promise(summary: Summary, promise: Promise) -> Verdict:
         return Verdict(f"broken: {', '.join(counts)}", "bad")
     if summary.failures:
         return Verdict("not verified: the run failed", "warning")
+    if summary.excused_voltage_count and "voltage" in promise.counters:
+        return Verdict("not guaranteed: a source left its planning band", "warning")
     return Verdict("held", "good")
 
 
