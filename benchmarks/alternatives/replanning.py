@@ -62,19 +62,11 @@ def adopt_both_directions():
     yield wrap_method(GrantPlanner, "_check_material_gain", check_gain)
 
 
-def adopt_every_second_round():
-    """Keep a new allocation for two rounds, so that cells can fit it before it shrinks again."""
-
-    def check_gain(original, planner, candidate):
-        gains = original(planner, candidate) & ~getattr(planner, "has_adopted", np.False_)
-        planner.has_adopted = gains.any(axis=0)
-        return gains
-
+def adopt_import_every_round():
     def optimise(original, planner, rating_factor):
-        planner._planned_curves = np.full_like(planner._planned_curves, np.nan)
+        planner._has_new_import[:] = False
         return original(planner, rating_factor)
 
-    yield wrap_method(GrantPlanner, "_check_material_gain", check_gain)
     yield wrap_method(GrantPlanner, "optimise", optimise)
 
 
@@ -101,7 +93,7 @@ VARIANTS = {
     **{f"step-{each}": (quantise_limits, each) for each in (16, 64, 128)},
     **{f"urgent-{each}": (set_urgent_change, each) for each in (0, 0.01, np.inf)},
     "both-directions": (adopt_both_directions,),
-    "every-second-round": (adopt_every_second_round,),
+    "every-round": (adopt_import_every_round,),
     "separate-growth": (grow_directions_separately,),
 }
 

@@ -45,3 +45,16 @@ def test_both_directions_are_adopted_if_the_mix_does_not_fit():
 
 def test_new_rating_is_adopted_without_a_gain():
     assert plan_transfer([1, 1, 1, 1], rating_factor=0.5) == [1, 1, 1, 1]
+
+
+def test_new_import_grants_are_kept_for_two_rounds():
+    model = SimpleNamespace(
+        allocate=lambda curves, _, __, grants: np.copyto(grants[1], curves[:, 0], "unsafe"),
+        check_fit=lambda _, __, feeders: np.ones(len(feeders), bool),
+    )
+    planner, budgets_kw = GrantPlanner(model, np.int32([0, 2]), GRANTS), []
+    for request_kw in (10, 20, 30, 40, 50, 50):
+        planner.store_curves(np.full((2, CURVE_SIZE), 1e3 * request_kw), np.ones(2, bool))
+        list(planner.optimise(np.float32([1])))
+        budgets_kw.append(planner.desired[1, 0] // 1000)
+    assert budgets_kw == [10, 20, 20, 40, 40, 50]

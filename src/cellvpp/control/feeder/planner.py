@@ -30,6 +30,8 @@ class GrantPlanner:
             (cell_start[-1], CURVE_SIZE), np.nan, np.float32
         )
         self._planned_factor: Float32Array = np.full(len(cell_start) - 1, np.nan, np.float32)
+        self._has_new_import: BoolArray = np.zeros(len(cell_start) - 1, np.bool_)
+        self._is_deferred: BoolArray = self._has_new_import.copy()
         self.desired = inherited
 
     def store_curves(self, curves: Float32Array, present: BoolArray) -> None:
@@ -42,8 +44,11 @@ class GrantPlanner:
             return
         is_rerated = rating_factor != self._planned_factor
         has_new_curve = (curves != self._planned_curves).any(axis=1)
-        is_outdated = is_rerated | np.logical_or.reduceat(has_new_curve, first_cells)
-        feeders = np.flatnonzero(is_outdated).astype(np.int32)
+        is_outdated = self._is_deferred | np.logical_or.reduceat(has_new_curve, first_cells)
+        # A grant that shrank in every round would never let its cell raise a limit (rule 6).
+        self._is_deferred = is_outdated & self._has_new_import
+        self._has_new_import[:] = False
+        feeders = np.flatnonzero(is_rerated | (is_outdated & ~self._is_deferred)).astype(np.int32)
         if not len(feeders):
             return
         candidate = self.desired.copy()
@@ -64,6 +69,7 @@ class GrantPlanner:
             self._merge_grants(candidate, is_adopted), rating_factor, mixed
         )
         is_adopted[:, mixed[~fits]] = True
+        self._has_new_import = is_adopted[IMPORT] & ~is_rerated
         self.desired = self._merge_grants(candidate, is_adopted)
 
     def _merge_grants(self, candidate: Int32Array, is_adopted: BoolArray) -> Int32Array:
