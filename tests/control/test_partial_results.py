@@ -3,7 +3,7 @@
 import pytest
 
 from cellvpp.control.dispatcher.sequencer import MAX_QUEUED_TARGETS
-from cellvpp.control.gateway_protocol import MeterReading, Setpoints
+from cellvpp.control.gateway_protocol import GatewayFrame, MeterReading, Setpoints
 from cellvpp.control.messages import Reply, Shares, Summary
 from cellvpp.control.requests import GetReport, ListReports, Refusal
 from cellvpp.control.topology import DISPATCHER_GROUP
@@ -54,10 +54,12 @@ def test_metered_power_is_unknown_without_the_reading_of_a_shard_that_delivered(
     assert read_metered_mw(cluster, cluster.post_target(-0.5)) is None
 
 
-def test_metered_power_omits_a_shard_that_the_report_lists_as_unavailable():
+def test_metered_power_omits_a_shard_only_if_it_was_given_no_share():
     cluster = start_cluster()
-    drop_frames_of_first_shard(cluster, Setpoints)
-    report = cluster.post_target(-0.5)
+    drop_frames_of_first_shard(cluster, GatewayFrame)
+    assert read_metered_mw(cluster, cluster.post_target(-0.5)) is None
+    cluster.run_for(5)
+    report = cluster.post_target(-2.0)
     assert report.unavailable_cell_count > 0
     assert read_metered_mw(cluster, report) == pytest.approx(report.delivered_mw, rel=0.02)
 

@@ -88,12 +88,14 @@ class DispatcherHead:
         return report or Refusal("not_found", f"there is no report with sequence {sequence}")
 
     def _log_metered(self, sequence: int, readings: dict[int, Metering]) -> None:
-        """Log the sums, unless they lack a feeder that the report does not list as affected."""
+        """Log the sums, if they lack only feeders that were unavailable and had no share."""
         is_missing = np.ones(len(self.market.cell_counts), np.bool_)
         for shard, reading in readings.items():
             is_missing[self.market.feeders[shard]] = ~reading.present
-        if report := self.state.archive.get(sequence):
-            is_missing[report.affected_feeders] = False
+        report = self.state.archive.get(sequence)
+        for plan in self.sequencer.reported_plans:
+            if report and plan.sequence == sequence:
+                is_missing[report.affected_feeders] &= plan.share_w[report.affected_feeders] != 0
         if is_missing.any():
             return
         change_mw, net_export_mw = (

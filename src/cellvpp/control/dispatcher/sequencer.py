@@ -6,6 +6,7 @@ A new head may inherit a plan without a report. It cannot tell how old that targ
 the plan's shares again only if the desk retries. Otherwise it reports them as unconfirmed.
 """
 
+from collections import deque
 from dataclasses import dataclass
 from typing import Final
 
@@ -48,6 +49,7 @@ class Sequencer:
         self._offers_due_s = context.now_s + context.timing.retry_s
         self._retry_due_s = context.now_s + context.timing.request_timeout_s
         self.execution: Execution | None = None
+        self.reported_plans: deque[Plan] = deque(maxlen=MAX_QUEUED_TARGETS)
         context.call_later(context.timing.retry_s, self.start_next)
         context.call_later(context.timing.request_timeout_s, self.start_next)
 
@@ -143,6 +145,7 @@ class Sequencer:
             self.start_next()
 
         self.execution = None
+        self.reported_plans.append(execution.plan)
         silent_feeders = self._market.board.describe_silent_children(self._context.now_s)
         self._context.commit(Reported(report, silent_feeders), answer)
 
