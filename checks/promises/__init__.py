@@ -1,0 +1,1 @@
+"""Checks a live cluster against its promises, from the traffic of its clients and gateways."""

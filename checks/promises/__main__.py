@@ -1,0 +1,46 @@
+"""Record a cluster under faults and check every promise. Exits with 1 if one is broken."""
+
+import argparse
+import sys
+import time
+from pathlib import Path
+
+import uvloop
+
+from checks.promises.deployment import Deployment
+from checks.promises.record import Record, encode_record
+from checks.promises.recording import record_run
+from checks.promises.verdicts import check_record
+
+RECORD_NAME = "record.msgpack"
+
+
+def write_record(output_directory: Path, preset: str, seed: int) -> None:
+    output_directory.mkdir(parents=True)
+    deployment = Deployment(output_directory, preset, seed)
+    wall_clock_offset_s = time.time() - time.monotonic()
+    record = Record(deployment.config["grid"], wall_clock_offset_s, deployment.default_limits_w)
+    try:
+        uvloop.run(record_run(deployment, record, seed))
+    finally:
+        (output_directory / RECORD_NAME).write_bytes(encode_record(record))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser("python -m checks.promises", description=__doc__)
+    parser.add_argument("--preset", choices=["city", "ruvela"], default="city")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--output", type=Path, default=time.strftime("runs/promises-%Y%m%d-%H%M%S"))
+    parser.add_argument("--recheck", action="store_true", help="check the record in --output again")
+    options = parser.parse_args()
+    if options.output.exists() != options.recheck:
+        parser.error(f"{options.output} must exist with --recheck, and must not exist without it")
+    if not options.recheck:
+        write_record(options.output, options.preset, options.seed)
+    has_passed = check_record(options.output / RECORD_NAME)
+    print(f"Output: {options.output}")
+    sys.exit(0 if has_passed else 1)
+
+
+if __name__ == "__main__":
+    main()

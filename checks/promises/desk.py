@@ -1,0 +1,152 @@
+"""Clients of the HTTP API, which record every request and response."""
+
+import asyncio
+import itertools
+import random
+import time
+
+import aiohttp
+
+from checks.promises.deployment import NODES
+from checks.promises.record import Exchange
+
+RESPONSE_TIMEOUT = aiohttp.ClientTimeout(total=20)  # longer than any pause
+HEDGE_DELAY_S = 0.4
+TARGETS_W_PER_HOME = (-270, -130, -60, 0, 60, 130, 5000, -9000)  # the last two are infeasible
+
+
+class Desk:
+    def __init__(
+        self,
+        session: aiohttp.ClientSession,
+        urls: list[str],
+        tokens: dict[str, str],
+        exchanges: list[Exchange],
+        rng: random.Random,
+    ) -> None:
+        self._session = session
+        self._urls = urls
+        self._tokens = tokens | {"invalid": "invalid"}
+        self._exchanges = exchanges
+        self._rng = rng
+        self._answered_posts: list[Exchange] = []
+
+    async def send_request(
+        self,
+        path: str,
+        body: dict | None = None,
+        node: int | None = None,
+        token: str = "operate",
+        expected_status: int | None = None,
+    ) -> Exchange:
+        """Send a GET, or a POST if there is a `body`, to `node` or else to a random node."""
+        node = self._rng.choice(NODES) if node is None else node
+        method, started_s = "GET" if body is None else "POST", time.monotonic()
+        headers = {"Authorization": f"Bearer {self._tokens[token]}"}
+        result = 0, None
+        try:
+            async with self._session.request(
+                method, self._urls[node] + path, json=body, headers=headers
+            ) as response:
+                is_json = response.content_type == "application/json"
+                result = response.status, await (response.json() if is_json else response.text())
+        except (aiohttp.ClientError, TimeoutError):
+            pass
+        finally:  # a cancelled request may take effect too
+            exchange = Exchange(
+                node, method, path, body, started_s, time.monotonic(), *result, expected_status
+            )
+            self._exchanges.append(exchange)
+        return exchange
+
+    async def list_reports(self, query: str = "limit=50") -> list[dict]:
+        reports, cursor = [], ""
+        while True:
+            page = await self.send_request(f"/v1/dispatches?{query}{cursor}", expected_status=200)
+            reports += page.response["dispatches"]
+            if page.response["next_cursor"] is None:
+                return reports
+            cursor = f"&cursor={page.response['next_cursor']}"
+
+    async def post_targets(self, client_id: str, home_count: int) -> None:
+        """Post a new target about once a second, whether or not the last one was answered."""
+        async with asyncio.TaskGroup() as tasks:
+            for sequence in itertools.count():
+                target_w = self._rng.choice(TARGETS_W_PER_HOME) * self._rng.uniform(0.8, 1.2)
+                body = {
+                    "request_id": f"{client_id}-{sequence}",
+                    "client_id": client_id,
+                    "client_sequence": sequence,
+                    "export_change_mw": round(target_w * home_count / 1e6, 3),
+                }
+                tasks.create_task(self._post_with_retries(body))
+                await asyncio.sleep(self._rng.uniform(0, 3))
+
+    async def send_other_requests(self, counts: dict[str, int]) -> None:
+        """Read the views and the reports, and repeat old posts with the same or another target."""
+        rng = self._rng
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                await asyncio.sleep(0.25)
+                paths = ["/v1/capacity", "/v1/status"]
+                paths += [f"/v1/{name}/{rng.randrange(count)}" for name, count in counts.items()]
+                if self._answered_posts:
+                    newest = self._answered_posts[-1].response
+                    paths.append(f"/v1/dispatches/{newest['sequence']}")
+                    paths.append(f"/v1/dispatches?request_id={newest['request_id']}")
+                    body = dict(rng.choice(self._answered_posts).body)
+                    body["export_change_mw"] += rng.choice([0, 1])
+                    tasks.create_task(self.send_request("/v1/dispatches", body))
+                for path in paths:
+                    tasks.create_task(self.send_request(path))
+
+    async def derate_feeders(self, feeder_count: int) -> None:
+        for feeder in self._rng.sample(range(feeder_count), feeder_count // 3):
+            await asyncio.sleep(6)
+            await self.send_request(f"/v1/feeders/{feeder}/derate", {"factor": 0.3})
+
+    async def _post_with_retries(self, body: dict) -> None:
+        """Send `body` to one more node after each `HEDGE_DELAY_S` without a report."""
+        is_answered = False
+
+        async def post_once(node: int) -> None:
+            nonlocal is_answered
+            exchange = await self.send_request("/v1/dispatches", body, node, "dispatch")
+            if exchange.status == 200:
+                is_answered = True
+                self._answered_posts.append(exchange)
+
+        async with asyncio.TaskGroup() as tasks:
+            for node in self._rng.sample(NODES, len(NODES)):
+                if not is_answered:
+                    tasks.create_task(post_once(node))
+                    await asyncio.sleep(HEDGE_DELAY_S)
+
+
+async def probe_routes(desk: Desk, counts: dict[str, int]) -> None:
+    """Request each route, and each documented refusal, from a healthy cluster."""
+    target = {"request_id": "refused", "export_change_mw": -1}
+    for path in ("/healthz", "/readyz", "/metrics", "/openapi.json", "/v1/overview", "/v1/feeders"):
+        await desk.send_request(path, token="read", expected_status=200)
+    for name, count in (counts | {"dispatches": 10**9}).items():
+        await desk.send_request(f"/v1/{name}/1", token="read", expected_status=200)
+        await desk.send_request(f"/v1/{name}/1", token="invalid", expected_status=401)
+        await desk.send_request(f"/v1/{name}/{count}", expected_status=404)
+    for path, body, token, status in (
+        ("/v1/dispatches", target, "invalid", 401),
+        ("/v1/dispatches", target, "read", 403),
+        ("/v1/dispatches", {"request_id": "refused"}, "dispatch", 422),
+        ("/v1/dispatches", target | {"export_change_mw": float("nan")}, "dispatch", 422),
+        ("/v1/dispatches", target | {"net_export_mw": 1}, "dispatch", 422),
+        ("/v1/dispatches", target | {"unknown": 1}, "dispatch", 422),
+        ("/v1/dispatches", target | {"client_id": "x" * 5000}, "dispatch", 413),
+        ("/v1/dispatches", target | {"client_id": "a", "client_sequence": 0}, "dispatch", 409),
+        ("/v1/dispatches?limit=1001", None, "read", 422),
+        ("/v1/dispatches.csv", None, "read", 200),
+        ("/v1/feeders/0/derate", {"factor": 0.5}, "dispatch", 403),
+        ("/v1/feeders/0/derate", {"factor": 0.5, "rating_version": 99}, "operate", 409),
+        ("/v1/nodes/0/drain", {"is_drained": True}, "operate", 409),
+        ("/v1/recovery", {"lost_nodes": [2]}, "operate", 409),
+        ("/v1/simulation/events", {"kind": "start_cloud"}, "operate", 404),
+    ):
+        await desk.send_request(path, body, token=token, expected_status=status)

@@ -1,0 +1,146 @@
+"""The faults of a run. Each starts in the middle of a dispatch, on a cluster that has recovered."""
+
+import asyncio
+import itertools
+import signal
+import time
+from functools import partial
+
+from checks.promises.deployment import GATEWAYS, NODES, Deployment
+from checks.promises.desk import Desk
+from checks.promises.proxy import Link, Peer, Proxy
+from checks.promises.record import Phase, Record
+
+RECOVERY_TIMEOUT_S = 60
+LONG_FAULT_S = 15  # longer than an envelope lease
+HEAD_RETURN_S = 8
+
+
+def list_links(sources: list[Peer], nodes: list[int], is_one_way: bool = False) -> set[Link]:
+    links = set(itertools.product(sources, [("node", node) for node in nodes]))
+    return links if is_one_way else links | {link[::-1] for link in links}
+
+
+class FaultPlayer:
+    """`_nodes` starts with the dispatcher's head, and a fault takes its victims from the front."""
+
+    def __init__(self, deployment: Deployment, proxy: Proxy, desk: Desk, record: Record) -> None:
+        self._deployment = deployment
+        self._proxy = proxy
+        self._desk = desk
+        self._record = record
+        self._nodes = list(NODES)
+
+    async def play_faults(self) -> None:
+        for node in NODES:
+            self._deployment.back_up_disk(node)
+        for play_fault in (
+            partial(self._restart_nodes, ["intact"], 3),
+            partial(self._restart_nodes, ["empty"], 1),
+            partial(self._restart_nodes, ["stale"], 1),
+            partial(self._pause_nodes, 1, 5),
+            partial(self._partition_nodes, 1, 5),
+            partial(self._partition_nodes, 1, 2, is_one_way=True),
+            self._disconnect_cell_head,
+            self._disconnect_gateway,
+            partial(self._pause_nodes, 2, LONG_FAULT_S),
+            partial(self._partition_nodes, 3, 6),
+            partial(self._restart_nodes, ["empty", "intact"], 5),
+            partial(self._restart_nodes, ["stale", "intact", "intact"], 1),
+            partial(self._pause_nodes, 3, LONG_FAULT_S),
+            self._restart_gateway,
+        ):
+            self._proxy.setpoints_sent.clear()
+            await asyncio.wait_for(self._proxy.setpoints_sent.wait(), RECOVERY_TIMEOUT_S)
+            phase = await play_fault()
+            self._record.phases.append(phase)
+            await asyncio.wait_for(self.wait_until_healthy(), RECOVERY_TIMEOUT_S)
+            phase.recovered_s = time.monotonic()
+            print(f"{phase.name}: healthy after {phase.recovered_s - phase.ended_s:.1f} s")
+            await asyncio.sleep(4)
+
+    async def wait_until_healthy(self) -> None:
+        while True:
+            await asyncio.sleep(0.5)
+            statuses = [await self._desk.send_request("/v1/status", node=node) for node in NODES]
+            capacity = await self._desk.send_request("/v1/capacity")
+            if any(exchange.status != 200 for exchange in (*statuses, capacity)):
+                continue
+            states = {group["state"] for each in statuses for group in each.response["groups"]}
+            leased_share = capacity.response["leased_home_count"] / capacity.response["home_count"]
+            if states == {"healthy"} and leased_share > 0.9:  # the scenario cuts off some cells
+                head = statuses[0].response["dispatcher_head"]
+                self._nodes = [head, *(node for node in NODES if node != head)]
+                return
+
+    def kill_process(self, name: str) -> None:
+        if self._deployment.kill_process(name):
+            self._record.crashed_processes.append(name)
+
+    async def _hold_fault(self, name: str, duration_s: float, victim_count: int = 0) -> Phase:
+        started_s = time.monotonic()
+        await asyncio.sleep(duration_s)
+        nodes = self._nodes if victim_count > 1 else self._nodes[:victim_count]
+        return Phase(name, started_s, time.monotonic(), nodes, is_tolerated=victim_count == 1)
+
+    async def _block_links(
+        self, links: set[Link], name: str, duration_s: float, victim_count: int = 0
+    ) -> Phase:
+        self._proxy.blocked_links = links
+        phase = await self._hold_fault(name, duration_s, victim_count)
+        self._proxy.blocked_links = set()
+        return phase
+
+    async def _restart_nodes(self, disks: list[str], duration_s: float) -> Phase:
+        victims = dict(zip(self._nodes, disks, strict=False))
+        for node in victims:
+            await asyncio.to_thread(self.kill_process, f"node-{node}")
+        phase = await self._hold_fault(f"kill nodes {victims}", duration_s, len(victims))
+        for node, disk in victims.items():
+            await asyncio.to_thread(self._deployment.replace_disk, node, disk)
+            self._deployment.start_process("node", node)
+        return phase
+
+    async def _pause_nodes(self, count: int, duration_s: float) -> Phase:
+        processes = [self._deployment.processes[f"node-{node}"] for node in self._nodes[:count]]
+        for process in processes:
+            process.send_signal(signal.SIGSTOP)
+        phase = await self._hold_fault(f"pause nodes {self._nodes[:count]}", duration_s, count)
+        for process in processes:
+            process.send_signal(signal.SIGCONT)
+        return phase
+
+    async def _partition_nodes(
+        self, count: int, duration_s: float, is_one_way: bool = False
+    ) -> Phase:
+        victims = self._nodes[:count]
+        links = list_links([("node", node) for node in victims], self._nodes, is_one_way)
+        name = f"partition nodes {victims}{' one way' if is_one_way else ''}"
+        return await self._block_links(links, name, duration_s, count)
+
+    async def _disconnect_cell_head(self) -> Phase:
+        head = self._record.list_frames("Setpoints")[-1].node
+        links = list_links([("gateway", gateway) for gateway in GATEWAYS], [head])
+        phase = await self._block_links(links, f"cut node {head} from the gateways", LONG_FAULT_S)
+        phase.is_tolerated = True
+        return phase
+
+    async def _disconnect_gateway(self) -> Phase:
+        await asyncio.sleep(HEAD_RETURN_S)
+        links = list_links([("gateway", 0)], self._nodes)
+        phase = await self._block_links(links, "cut gateway 0 from every node", LONG_FAULT_S)
+        phase.has_stable_heads = True
+        return phase
+
+    async def _restart_gateway(self) -> Phase:
+        await asyncio.to_thread(self.kill_process, "fleet-1")
+        phase = await self._hold_fault("kill gateway 1", 1)
+        self._deployment.start_process("fleet", 1)
+        # The capacity counts the homes of the previous boot as leased for some more seconds.
+        async with asyncio.timeout(RECOVERY_TIMEOUT_S):
+            while self._count_leased_boots() == len(GATEWAYS):
+                await asyncio.sleep(0.5)
+        return phase
+
+    def _count_leased_boots(self) -> int:
+        return len({frame["token"][0] for frame in self._record.list_frames("Envelopes")})

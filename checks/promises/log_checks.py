@@ -1,0 +1,134 @@
+"""P3: quorums, order, durability, idempotence and refusals."""
+
+from collections import defaultdict
+from itertools import pairwise
+
+from checks.promises.promise import Results
+from checks.promises.record import Exchange, Record, get_token_key
+
+
+def group_posts(record: Record) -> dict[str, list[Exchange]]:
+    """Return the attempts for each `request_id`, in the order that they started."""
+    attempts = defaultdict(list)
+    for post in sorted(record.list_posts(), key=lambda post: post.started_s):
+        attempts[post.body["request_id"]].append(post)
+    return attempts
+
+
+def check_quorum(record: Record) -> Results:
+    """P3: a node without a majority issues no new lease, setpoint or report."""
+    token_times, attempts = record.get_token_times(), group_posts(record)
+    posted_s = {
+        each["sequence"]: attempts[each["request_id"]][0].started_s for each in record.history
+    }
+    effects = [
+        (frame.node, token_times[get_token_key(frame)], frame.sent_s)
+        for frame in record.list_frames("Envelopes")
+    ]
+    effects += [
+        (frame.node, posted_s.get(frame["lease_id"][1], frame.sent_s), frame.sent_s)
+        for frame in record.list_frames("Setpoints")
+    ]
+    effects += [
+        (post.node, attempts[post.body["request_id"]][0].started_s, post.finished_s)
+        for post in record.list_posts()
+        if post.status == 200
+    ]
+    for phase in record.phases:
+        for victim in phase.nodes_without_quorum:
+            count = sum(
+                node == victim and phase.started_s < cause_s and effect_s < phase.ended_s
+                for node, cause_s, effect_s in effects
+            )
+            yield count == 0, f"{count} effects of node {victim} during {phase.name!r}"
+
+
+def check_one_head_per_epoch(record: Record) -> Results:
+    """P3: all leases of one epoch come from one node."""
+    heads: dict[tuple[int, int], int] = {}
+    for frame in record.list_frames("Envelopes") + record.list_frames("Setpoints"):
+        key = frame["first_cell"], frame["lease_id"][0]
+        yield heads.setdefault(key, frame.node) == frame.node, f"cell and epoch {key}"
+
+
+def check_cell_order(record: Record) -> Results:
+    """P3: a cell applies sequences in order, within an epoch and from one epoch to the next."""
+    for cell, frames in record.group_frames("Setpoints").items():
+        lease_ids = sorted((frame["lease_id"] for frame in frames), key=lambda each: each[0])
+        for earlier, later in pairwise(lease_ids):
+            yield earlier[1] <= later[1], f"cell {cell} sent {later} after {earlier}"
+
+
+def check_desk_order(record: Record) -> Results:
+    """P3: sequences have no gaps, and follow real time and each client's `client_sequence`."""
+    attempts, client_sequences, latest_start_s = group_posts(record), {}, 0.0
+    for sequence, report in enumerate(record.history, start=1):
+        posts = attempts[report["request_id"]]
+        latest_start_s = max(latest_start_s, posts[0].started_s)
+        is_ordered = all(post.finished_s > latest_start_s for post in posts if post.status == 200)
+        if client_id := posts[0].body.get("client_id"):
+            is_ordered &= posts[0].body["client_sequence"] > client_sequences.get(client_id, -1)
+            client_sequences[client_id] = posts[0].body["client_sequence"]
+        yield is_ordered and report["sequence"] == sequence, f"report {report['sequence']}"
+
+
+def check_durability(record: Record) -> Results:
+    """P3: every report that a client saw, and every dispatch that homes saw, survives unchanged."""
+    history = {report["sequence"]: report for report in record.history}
+    for exchange in record.exchanges:
+        if (
+            exchange.status == 200
+            and "/v1/dispatches" in exchange.path
+            and "." not in exchange.path
+        ):
+            for report in exchange.response.get("dispatches", [exchange.response]):
+                final = history.get(report["sequence"], {})
+                changed = [
+                    key for key, value in report.items() if value not in (None, final.get(key))
+                ]
+                yield not changed, f"report {report['sequence']} changed in {changed}"
+    for sequence in {frame["lease_id"][1] for frame in record.list_frames("Setpoints")}:
+        yield sequence in history, f"dispatch {sequence} reached homes and has no report"
+
+
+def check_reads_follow_writes(record: Record) -> Results:
+    """P3: no node denies a report or a derate that was confirmed before the read began."""
+    confirmed_s: dict[str, float] = {}
+    for each in record.exchanges:
+        if each.method == "POST" and each.status == 200:
+            paths = [each.path.removesuffix("/derate")]
+            if "sequence" in each.response:
+                paths = [f"{each.path}/{each.response['sequence']}"]
+                paths.append(f"{each.path}?request_id={each.response['request_id']}")
+            for path in paths:
+                confirmed_s.setdefault(path, each.finished_s)
+        elif each.status in (200, 404) and each.started_s > confirmed_s.get(
+            each.path, float("inf")
+        ):
+            yield (
+                any(map(each.response.get, ("sequence", "dispatches", "rating_version"))),
+                f"{each.path} at {each.started_s:.2f} s",
+            )
+
+
+def check_idempotence(record: Record) -> Results:
+    """A `request_id` names one dispatch; its repetition is never a 409, and another target is."""
+    attempts, seen_ids = group_posts(record), set()
+    for report in record.history:
+        request_id = report["request_id"]
+        yield request_id not in seen_ids, f"{request_id} was dispatched twice"
+        seen_ids.add(request_id)
+        for post in attempts[request_id]:
+            is_repetition = post.body["export_change_mw"] == report["target_mw"]
+            is_same = post.status == 200 and post.response["sequence"] == report["sequence"]
+            if post.status in (200, 409):
+                is_correct = is_same if is_repetition else post.status == 409
+                yield is_correct, f"{post.body} got {post.status} at {post.finished_s:.2f} s"
+
+
+def check_refusals(record: Record) -> Results:
+    """A target whose every attempt was refused without `outcome_unknown` is never dispatched."""
+    dispatched_ids = {report["request_id"] for report in record.history}
+    for request_id, posts in group_posts(record).items():
+        if all(post.status >= 400 and not post.response["outcome_unknown"] for post in posts):
+            yield request_id not in dispatched_ids, request_id

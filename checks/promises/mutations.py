@@ -1,0 +1,138 @@
+"""Every check, with an edit of the record that it must detect."""
+
+from collections.abc import Callable
+
+import numpy as np
+from msgspec.structs import replace
+
+from checks.promises import envelope_checks, log_checks, report_checks, service_checks
+from checks.promises.promise import Check
+from checks.promises.record import Exchange, Record
+
+
+def list_successes(record: Record, path_prefix: str) -> list[Exchange]:
+    return [e for e in record.exchanges if e.status == 200 and e.path.startswith(path_prefix)]
+
+
+def extend_lease(record: Record) -> None:
+    record.list_frames("Envelopes")[-1]["duration_s"][0] = 12.1
+
+
+def shorten_leases(record: Record) -> None:
+    for frame in record.list_frames("Envelopes"):
+        frame["duration_s"][0] = 3
+
+
+def raise_export_limits(record: Record) -> None:
+    for frame in record.list_frames("Envelopes"):
+        frame["export_limit_w"][frame["export_limit_w"] > 0] += 200
+
+
+def deepen_derates(record: Record) -> None:
+    for exchange in list_successes(record, "/v1/feeders/"):
+        if exchange.body:
+            exchange.body["factor"] /= 2
+
+
+def remove_quorum(record: Record) -> None:
+    for phase in record.phases:
+        phase.nodes_without_quorum = [0, 1, 2]
+
+
+def add_second_head(record: Record) -> None:
+    frame = record.list_frames("Envelopes")[-1]
+    record.frames.append(replace(frame, node=frame.node + 1))
+
+
+def replay_older_sequence(record: Record) -> None:
+    record.list_frames("Setpoints")[-1]["lease_id"][1] -= 2
+
+
+def swap_requests(record: Record) -> None:
+    first, second = [report for report in record.history if report["request_id"][0] == "a"][:2]
+    first["request_id"], second["request_id"] = second["request_id"], first["request_id"]
+
+
+def lose_report(record: Record) -> None:
+    del record.history[20]
+
+
+def forget_derate(record: Record) -> None:
+    for exchange in list_successes(record, "/v1/feeders/"):
+        exchange.response["rating_version"] = 0
+
+
+def dispatch_twice(record: Record) -> None:
+    record.history.append(record.history[0] | {"sequence": len(record.history) + 1})
+
+
+def dispatch_refused_target(record: Record) -> None:
+    record.history[-1]["request_id"] = "refused"
+
+
+def misstate_cause(record: Record) -> None:
+    record.history[-1]["shortfall_by_cause_mw"]["stale"] += 0.001
+
+
+def overstate_delivery(record: Record) -> None:
+    record.history[-1]["delivered_mw"] *= 1.0001
+
+
+def halve_shortfalls(record: Record) -> None:
+    for report in record.history:
+        report["shortfall_mw"] /= 2
+
+
+def misstate_metered_power(record: Record) -> None:
+    record.history[-1]["metered_mw"] += 0.001
+
+
+def extend_setpoints(record: Record) -> None:
+    record.list_frames("Setpoints")[-1].fields["duration_s"] += 2
+
+
+def drop_responses(record: Record) -> None:
+    for post in record.list_posts():
+        if post.finished_s > record.phases[0].started_s:
+            post.finished_s = np.inf
+
+
+def move_heads(record: Record) -> None:
+    for epoch, exchange in enumerate(list_successes(record, "/v1/status")):
+        exchange.response["groups"][0]["epoch"] = epoch
+
+
+def crash_node(record: Record) -> None:
+    record.crashed_processes.append("node-0")
+
+
+def remove_field(record: Record) -> None:
+    del list_successes(record, "/v1/homes/")[0].response["lease"]
+
+
+MUTATIONS: dict[Check, Callable[[Record], None]] = {
+    envelope_checks.check_lease_terms: extend_lease,
+    envelope_checks.check_homes_obey_expiry: shorten_leases,
+    envelope_checks.check_voltages: raise_export_limits,
+    envelope_checks.check_published_headroom: raise_export_limits,
+    envelope_checks.check_feeder_ratings: deepen_derates,
+    log_checks.check_quorum: remove_quorum,
+    log_checks.check_one_head_per_epoch: add_second_head,
+    log_checks.check_cell_order: replay_older_sequence,
+    log_checks.check_desk_order: swap_requests,
+    log_checks.check_durability: lose_report,
+    log_checks.check_reads_follow_writes: forget_derate,
+    log_checks.check_idempotence: dispatch_twice,
+    log_checks.check_refusals: dispatch_refused_target,
+    report_checks.check_report_arithmetic: misstate_cause,
+    report_checks.check_delivered_power: overstate_delivery,
+    report_checks.check_shortfall_is_explicit: halve_shortfalls,
+    report_checks.check_metered_power: misstate_metered_power,
+    report_checks.check_target_expiry: extend_setpoints,
+    service_checks.check_reports_continue: drop_responses,
+    service_checks.check_leases_continue: shorten_leases,
+    service_checks.check_heads_are_stable: move_heads,
+    service_checks.check_processes_survive: crash_node,
+    service_checks.check_responses: remove_field,
+    service_checks.check_time_filter: lose_report,
+}

@@ -1,0 +1,103 @@
+"""What a run records. Times are seconds on the recorder's monotonic clock."""
+
+from typing import Any
+
+import msgspec
+import numpy as np
+
+ELEMENT_TYPES = {2: np.dtype("u1"), 3: np.dtype("<i2"), 4: np.dtype("<i4"), 6: np.dtype("<f4")}
+
+
+class Exchange(msgspec.Struct):
+    """An HTTP request and its response. `status` is 0 if there was none."""
+
+    node: int
+    method: str
+    path: str
+    body: Any
+    started_s: float
+    finished_s: float
+    status: int
+    response: Any
+    expected_status: int | None = None
+
+
+class Frame(msgspec.Struct):
+    """A gateway protocol frame. `delivered_s` is infinite if the proxy never passed it on."""
+
+    node: int
+    sent_s: float
+    fields: dict[str, Any]
+    delivered_s: float = float("inf")
+
+    def __getitem__(self, key: str) -> Any:
+        return self.fields[key]
+
+
+class Phase(msgspec.Struct):
+    """A fault, which is fully in force from `started_s` to `ended_s`."""
+
+    name: str
+    started_s: float
+    ended_s: float
+    nodes_without_quorum: list[int] = []
+    is_tolerated: bool = False  # service must continue
+    has_stable_heads: bool = False  # no head may move
+    recovered_s: float = float("inf")
+
+
+class Record(msgspec.Struct):
+    """`history` is the list of all reports, read after the last fault."""
+
+    grid_table: dict[str, Any]
+    wall_clock_offset_s: float
+    default_limits_w: dict[str, Any]
+    exchanges: list[Exchange] = []
+    frames: list[Frame] = []
+    phases: list[Phase] = []
+    history: list[dict[str, Any]] = []
+    crashed_processes: list[str] = []
+
+    def group_frames(self, frame_type: str) -> dict[int, list[Frame]]:
+        """Return the frames of `frame_type` by first cell, in the order that they were sent."""
+        groups: dict[int, list[Frame]] = {}
+        for frame in self.list_frames(frame_type):
+            groups.setdefault(frame["first_cell"], []).append(frame)
+        return groups
+
+    def list_frames(self, frame_type: str) -> list[Frame]:
+        return [frame for frame in self.frames if frame["type"] == frame_type]
+
+    def list_posts(self) -> list[Exchange]:
+        """Return the desks' attempts to post a target."""
+        return [
+            exchange
+            for exchange in self.exchanges
+            if (exchange.method, exchange.path) == ("POST", "/v1/dispatches")
+        ]
+
+    def get_token_times(self) -> dict[tuple, float]:
+        """Return when each (first cell, boot id, token time) left its gateway."""
+        frames = self.list_frames("Telemetry")
+        return {get_token_key(frame): frame.sent_s for frame in reversed(frames)}
+
+
+def get_token_key(frame: Frame) -> tuple:
+    return frame["first_cell"], *frame["token"]
+
+
+def decode_array(code: int, data: memoryview) -> np.ndarray:
+    return np.frombuffer(data, ELEMENT_TYPES[code]).copy()
+
+
+def encode_array(array: np.ndarray) -> msgspec.msgpack.Ext:
+    code = next(code for code, dtype in ELEMENT_TYPES.items() if dtype == array.dtype)
+    return msgspec.msgpack.Ext(code, array.tobytes())
+
+
+def encode_record(record: Record) -> bytes:
+    return msgspec.msgpack.encode(record, enc_hook=encode_array)
+
+
+def decode_record(data: bytes) -> Record:
+    return msgspec.msgpack.decode(data, type=Record, ext_hook=decode_array)

@@ -1,0 +1,147 @@
+"""P4: reports agree with themselves and with what homes confirmed, and targets expire."""
+
+from collections import defaultdict
+from datetime import datetime
+
+from checks.promises.promise import CLOCK_DRIFT, Results
+from checks.promises.record import Frame, Record, get_token_key
+
+ROUNDING_MW = 1e-5
+TRACKING_FRACTION = 0.02
+TRACKING_MW_PER_HOME = 2e-6
+
+
+def check_report_arithmetic(record: Record) -> Results:
+    """P4: causes sum to the shortfall, which with the overshoot covers the deviation."""
+    for report in record.history:
+        causes_mw = report["shortfall_by_cause_mw"].values()
+        lowest_mw, highest_mw = _get_reported_range_mw(report)
+        is_consistent = (
+            min(*causes_mw, report["overshoot_mw"]) >= 0
+            and abs(sum(causes_mw) - report["shortfall_mw"]) < ROUNDING_MW
+            and lowest_mw - ROUNDING_MW < report["delivered_mw"] < highest_mw + ROUNDING_MW
+            and bool(report["unavailable_cell_count"]) == bool(report["affected_feeders"])
+        )
+        yield (
+            is_consistent,
+            (
+                f"report {report['sequence']}: delivered {report['delivered_mw']}, "
+                f"range {lowest_mw:.3f} to {highest_mw:.3f} MW"
+            ),
+        )
+
+
+def check_delivered_power(record: Record) -> Results:
+    """P4: `delivered_mw` counts only what homes confirmed."""
+    confirmed_w = defaultdict(lambda: defaultdict(lambda: [0]))
+    for frame in record.list_frames("Acknowledgement"):
+        confirmed_w[frame["lease_id"][1]][frame["first_cell"]].append(frame["total_w"])
+    for report in record.history:
+        shards_w, delivered_w = (
+            confirmed_w[report["sequence"]].values(),
+            1e6 * report["delivered_mw"],
+        )
+        lowest_w, highest_w = sum(map(min, shards_w)), sum(map(max, shards_w))
+        yield (
+            lowest_w <= round(delivered_w) <= highest_w,
+            (f"report {report['sequence']}: {delivered_w:.0f} W, not {lowest_w} to {highest_w}"),
+        )
+
+
+def check_shortfall_is_explicit(record: Record) -> Results:
+    """P4: the setpoints in force, older ones included, miss the target by no more than reported."""
+    acknowledgements, expiries_s = record.group_frames("Acknowledgement"), _get_expiries_s(record)
+    home_count = len(record.default_limits_w["export"])
+    answered_s = {
+        post.response["sequence"]: post.finished_s
+        for post in reversed(record.list_posts())
+        if post.status == 200
+    }
+    for report in record.history:
+        sequence = report["sequence"]
+        issued_s = _get_issue_time_s(record, report)
+        if answered_s.get(sequence, float("inf")) > issued_s + 4:
+            continue  # no desk received it within its interval
+        in_force_mw = 1e-6 * sum(
+            _find_change_in_force_w(frames, expiries_s, sequence, answered_s[sequence])
+            for frames in acknowledgements.values()
+        )
+        lowest_mw, highest_mw = _get_reported_range_mw(report)
+        tolerance_mw = max(TRACKING_FRACTION * abs(in_force_mw), TRACKING_MW_PER_HOME * home_count)
+        yield (
+            lowest_mw - tolerance_mw <= in_force_mw <= highest_mw + tolerance_mw,
+            (
+                f"report {sequence} at {issued_s:.2f} s: {in_force_mw:.3f} MW in force, "
+                f"reported {lowest_mw:.3f} to {highest_mw:.3f} MW"
+            ),
+        )
+
+
+def check_metered_power(record: Record) -> Results:
+    """`metered_mw` is null, or the sum of a reading from every shard that delivered power."""
+    readings_w, delivering_cells = defaultdict(dict), defaultdict(set)
+    for frame in record.list_frames("MeterReading"):
+        readings_w[frame["sequence"]].setdefault(frame["first_cell"], frame["total_w"])
+    for frame in record.list_frames("Acknowledgement"):
+        if frame["total_w"] and frame.delivered_s - frame.sent_s < 1:
+            delivering_cells[frame["lease_id"][1]].add(frame["first_cell"])
+    for report in record.history:
+        sequence, metered_mw = report["sequence"], report["metered_mw"]
+        if metered_mw is not None:
+            expected_mw = sum(readings_w[sequence].values()) / 1e6
+            missing_cells = delivering_cells[sequence] - readings_w[sequence].keys()
+            yield (
+                abs(metered_mw - expected_mw) < ROUNDING_MW and not missing_cells,
+                (
+                    f"report {sequence}: delivered {report['delivered_mw']}, metered {metered_mw}, "
+                    f"meters read {expected_mw} MW; none from cells {missing_cells}"
+                ),
+            )
+
+
+def check_target_expiry(record: Record) -> Results:
+    """No setpoint lasts beyond `valid_for_s` from its target's `issued_at`."""
+    reports = {report["sequence"]: report for report in record.history}
+    for (cell, _, sequence), expiry_s in _get_expiries_s(record).items():
+        if report := reports.get(sequence):
+            lifetime_s = expiry_s - _get_issue_time_s(record, report)
+            yield (
+                lifetime_s <= report["valid_for_s"],
+                (f"dispatch {sequence} lasts {lifetime_s:.3f} s in cell {cell}"),
+            )
+
+
+def _get_reported_range_mw(report: dict) -> tuple[float, float]:
+    """Return the least and the greatest change that the shortfall and the overshoot admit."""
+    target_mw, overshoot_mw = report["target_mw"], report["overshoot_mw"]
+    return (
+        target_mw - (report["shortfall_mw"] if target_mw > 0 else overshoot_mw),
+        target_mw + (report["shortfall_mw"] if target_mw < 0 else overshoot_mw),
+    )
+
+
+def _get_issue_time_s(record: Record, report: dict) -> float:
+    return datetime.fromisoformat(report["issued_at"]).timestamp() - record.wall_clock_offset_s
+
+
+def _get_expiries_s(record: Record) -> dict[tuple[int, int, int], float]:
+    """Return the latest expiry on the slowest clock, by first cell, epoch and sequence."""
+    token_times = record.get_token_times()
+    expiries_s = [
+        (
+            (frame["first_cell"], *frame["lease_id"]),
+            token_times[get_token_key(frame)] + frame["duration_s"] / (1 - CLOCK_DRIFT),
+        )
+        for frame in record.list_frames("Setpoints")
+    ]
+    return dict(sorted(expiries_s))
+
+
+def _find_change_in_force_w(
+    acknowledgements: list[Frame], expiries_s: dict, sequence: int, time_s: float
+) -> int:
+    """Return a shard's newest confirmed change for a dispatch up to `sequence`, if unexpired."""
+    for frame in reversed(acknowledgements):
+        if frame.sent_s <= time_s and frame["lease_id"][1] <= sequence:
+            return frame["total_w"] * (expiries_s[frame["first_cell"], *frame["lease_id"]] > time_s)
+    return 0

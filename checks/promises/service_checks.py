@@ -1,0 +1,114 @@
+"""Availability under faults, and the documented routes, fields and status codes."""
+
+from datetime import datetime
+from itertools import pairwise
+from urllib.parse import parse_qsl, urlsplit
+
+import numpy as np
+
+from checks.promises.live_envelopes import iterate_shards
+from checks.promises.promise import ENVELOPE_LEASE_S, INTERVAL_S, Results
+from checks.promises.record import Record
+
+DOCUMENTED_STATUSES = {200, 401, 403, 404, 409, 413, 422, 429, 503}
+ERROR_FIELDS = "error message outcome_unknown"
+REPORT_FIELDS = """sequence request_id target_mw accepted_mw delivered_mw unconfirmed_mw metered_mw
+    fallback_mw shortfall_mw overshoot_mw shortfall_by_cause_mw capacity stale unreachable no_quorum
+    unconfirmed unavailable_cell_count affected_feeders latency_ms issued_at valid_for_s baseline_mw
+    metered_net_export_mw"""
+FIELDS_BY_PATH_PREFIX = {
+    "/v1/dispatches?": "dispatches next_cursor",
+    "/v1/dispatches.csv": "",
+    "/v1/dispatches": REPORT_FIELDS,
+    "/v1/capacity": "baseline_mw bands band up_mw down_mw stored_mwh",
+    "/v1/feeders/": "export_headroom_mw import_headroom_mw pending_export_headroom_mw epoch grant",
+    "/v1/cells/": "epoch grant lease envelope",
+    "/v1/homes/": "envelope default lease setpoints_w",
+    "/v1/status": "nodes id pid url state groups",
+    "/": "",
+}
+
+
+def check_reports_continue(record: Record) -> Results:
+    """A fault of one node costs at most one interval of reports that reach most of the cells."""
+    cell_count = sum(each[0]["cell_count"] for each in record.group_frames("Poll").values())
+    answered_s = {
+        post.response["sequence"]: post.finished_s
+        for post in reversed(record.list_posts())
+        if post.status == 200 and post.response["unavailable_cell_count"] < 0.1 * cell_count
+    }.values()
+    for phase in record.phases:
+        start_s = phase.started_s if phase.is_tolerated else phase.recovered_s
+        end_s = phase.recovered_s + INTERVAL_S
+        times_s = sorted(time_s for time_s in answered_s if start_s < time_s < end_s)
+        gap_s = max(later - earlier for earlier, later in pairwise([start_s, *times_s, end_s]))
+        yield bool(times_s) and gap_s <= 2 * INTERVAL_S, f"none for {gap_s:.1f} s in {phase.name!r}"
+
+
+def check_leases_continue(record: Record) -> Results:
+    """A fault of one node lapses no lease of a home that stays online."""
+    for shard in iterate_shards(record):
+        rounds = [frame for frame in shard.rounds if frame.delivered_s < np.inf]
+        for previous, frame in pairwise(sorted(rounds, key=lambda each: each.delivered_s)):
+            phases = [
+                phase
+                for phase in record.phases
+                if phase.started_s < frame.delivered_s < phase.ended_s + 2 * ENVELOPE_LEASE_S
+            ]
+            if all(phase.is_tolerated for phase in phases):
+                is_leased = shard.find_leased_homes(previous.delivered_s, frame.delivered_s)
+                is_online = np.minimum(previous["export_limit_w"], frame["export_limit_w"]) >= 0
+                count = (is_online & ~is_leased).sum()
+                yield count == 0, f"{count} homes had lapsed at {frame.delivered_s:.2f} s"
+
+
+def check_heads_are_stable(record: Record) -> Results:
+    """No head moves while a gateway is down for every node."""
+    for phase in record.phases:
+        if phase.has_stable_heads:
+            epochs = {
+                tuple(group["epoch"] for group in each.response["groups"])
+                for each in record.exchanges
+                if (each.path, each.status) == ("/v1/status", 200)
+                and phase.started_s < each.started_s < phase.recovered_s
+            }
+            yield len(epochs) == 1, f"{len(epochs)} sets of epochs in {phase.name!r}"
+
+
+def check_processes_survive(record: Record) -> Results:
+    """No process exits by itself."""
+    yield not record.crashed_processes, f"{record.crashed_processes} exited"
+
+
+def check_responses(record: Record) -> Results:
+    """Every response has the expected or a documented status code, and the documented fields."""
+    for each in record.exchanges:
+        if each.status or each.expected_status:
+            prefix = next(filter(each.path.startswith, FIELDS_BY_PATH_PREFIX))
+            fields = FIELDS_BY_PATH_PREFIX[prefix] if each.status == 200 else ERROR_FIELDS
+            missing = set(fields.split()) - _collect_keys(each.response)
+            statuses = {each.expected_status} if each.expected_status else DOCUMENTED_STATUSES
+            yield (
+                each.status in statuses and not missing,
+                (f"{each.path}: {each.status}, missing {missing}, {each.response!s:.200}"),
+            )
+
+
+def check_time_filter(record: Record) -> Results:
+    """A list of reports includes `since` and excludes `until`."""
+    for each in record.exchanges:
+        if "since" in (query := dict(parse_qsl(urlsplit(each.path).query))):
+            since, until = map(datetime.fromisoformat, (query["since"], query["until"]))
+            expected = [
+                report
+                for report in record.history
+                if since <= datetime.fromisoformat(report["issued_at"]) < until
+            ]
+            yield each.response["dispatches"] == expected, each.path
+
+
+def _collect_keys(value: object) -> set[str]:
+    """Return the keys at any depth of a JSON value, with the first item standing for a list."""
+    if isinstance(value, dict):
+        return set(value).union(*map(_collect_keys, value.values()))
+    return _collect_keys(value[0]) if isinstance(value, list) and value else set()
