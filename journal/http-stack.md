@@ -19,7 +19,7 @@ OpenAPI generator of about 80 lines.
 **Client.** aiohttp by itself takes about 1.5 ms off every dispatch, a tenth of the budget.
 
 **A mistake.** The client first shared its `client.json` struct with `runtime`, which imports NumPy.
-`cellvpp status` then took 0.92 s and 3.2 s of CPU. With a three-field struct of its own,
+`cellvpp status` then took 0.92 s and 3.2 s of CPU. With the struct in a module without NumPy,
 `cellvpp dispatch` took 0.65 s and 0.55 s of CPU.
 
 **Connection limit.** uvicorn's `limit_concurrency` answers 503 to everyone once readers hold the

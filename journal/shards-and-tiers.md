@@ -37,4 +37,4 @@ generators on the event loop instead. A thread would make virtual time non-deter
 return from a kernel would compete for the GIL with the dispatch path. A generator has a hazard of
 its own, which is that grants and telemetry change between yields. So everything that safety depends
 on (reading the grant, choosing tokens, planning the round, proposing it) is one function with no
-yield, `EnvelopeIssuer.start_round`, and the optimiser's output is only a wish.
+yield, `EnvelopeIssuer.start_round`, and the optimiser's output is only advisory.

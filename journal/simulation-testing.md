@@ -13,7 +13,7 @@ a dispatch that takes 3 ms of every 4 s. So the injector arms a trigger on a mes
 and kills or pauses the node that next produces one.
 
 **Most seeds use slow heartbeats.** A seed costs about 0.7 s. With heartbeats of 0.2 or 0.4 s a
-deposed head also stays in office longer: 19% of seeds send envelopes while a group has two heads.
+deposed head also keeps leading for longer: 19% of seeds send envelopes while a group has two heads.
 
 ## What the seeds found
 

@@ -38,8 +38,8 @@ The higher id dials the lower. Added nodes have higher ids, so growth needs no c
 That forgot the gateways. In the first growth from 6 to 12 nodes every group was healthy, but 21 of 28
 reports were short, and 1,300 MW stayed unconfirmed: heads had moved to nodes that no gateway dialled.
 Nodes now announce each other to gateways, and the same run had 0 of 29 short. Group health says nothing
-about the field, so the tests of operations end by checking delivered power. Still open: a node that
-its peers reach but the gateways do not keeps its heads.
+about the field, so the tests of operations end by checking delivered power. A node that its peers
+reach but the gateways do not gives up its heads (`control/connectivity.py`).
 
 ## Failure detection
 

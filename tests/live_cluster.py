@@ -4,13 +4,13 @@ import contextlib
 import json
 import subprocess
 import sys
-import time
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 
-START_TIMEOUT_S = 400  # includes compiling every kernel on a busy machine
+from tests.support import START_TIMEOUT_S, block_until
+
 SMALL_GRID = {"homes": 3000, "cells": 15, "feeders": 3}
 
 
@@ -19,15 +19,6 @@ class RunningCluster(NamedTuple):
     process: subprocess.Popen
     urls: list
     token: str
-
-
-def wait_until(condition, timeout_s=START_TIMEOUT_S):
-    deadline_s = time.monotonic() + timeout_s
-    while not (result := condition()):
-        if time.monotonic() > deadline_s:
-            raise TimeoutError(f"the condition is still false after {timeout_s} s")
-        time.sleep(0.1)
-    return result
 
 
 def write_scenario(directory, **table):
@@ -52,7 +43,10 @@ def start_cluster(data_directory, *up_arguments):
     command = create_command("up", "--data-dir", data_directory, *up_arguments)
     with subprocess.Popen(command) as process:
         try:
-            wait_until(lambda: client_file.exists() or process.poll() is not None)
+            block_until(
+                lambda: client_file.exists() or process.poll() is not None,
+                timeout_s=START_TIMEOUT_S,
+            )
             yield RunningCluster(data_directory, process, **json.loads(client_file.read_text()))
         finally:
             process.terminate()

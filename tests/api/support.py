@@ -2,13 +2,11 @@
 
 import asyncio
 import contextlib
-import functools
 import socket
 from datetime import UTC, datetime, timedelta
 
 import aiohttp
 import msgspec
-import uvloop
 from prometheus_client import CollectorRegistry
 
 from cellvpp.api.server import serve_api
@@ -33,14 +31,6 @@ def create_report(sequence, **overrides):
         "latency_ms": 10.0,
     }
     return views.Report(**fields | overrides)
-
-
-def run_in_event_loop(test):
-    @functools.wraps(test)
-    def run_test(**fixtures):
-        uvloop.run(asyncio.wait_for(test(**fixtures), 60))
-
-    return run_test
 
 
 class FakeNode:

@@ -11,10 +11,11 @@ from cellvpp.api.errors import ApiError
 from cellvpp.control.requests import Refusal
 from cellvpp.errors import InputError
 from cellvpp.runtime.certificates import create_authority, extract_certificate, issue_certificate
-from tests.api.support import create_report, run_in_event_loop, start_fake_cluster
+from tests.api.support import create_report, start_fake_cluster
+from tests.support import run_async
 
 
-@run_in_event_loop
+@run_async
 async def test_post_is_hedged_past_a_frozen_node_with_the_same_identity():
     async with start_fake_cluster(2) as cluster, Client(cluster.config) as client:
         frozen, healthy = cluster.nodes
@@ -25,7 +26,7 @@ async def test_post_is_hedged_past_a_frozen_node_with_the_same_identity():
         assert second.client_sequence == 1
 
 
-@run_in_event_loop
+@run_async
 async def test_dead_or_refusing_node_fails_over_without_the_hedge_delay():
     async with start_fake_cluster(3) as cluster, Client(cluster.config, hedge_delay_s=60) as client:
         await client.get_status()
@@ -35,7 +36,7 @@ async def test_dead_or_refusing_node_fails_over_without_the_hedge_delay():
         assert (await client.get_status()).node == 2
 
 
-@run_in_event_loop
+@run_async
 async def test_client_prefers_the_dispatcher_head():
     async with start_fake_cluster(3) as cluster, Client(cluster.config, hedge_delay_s=60) as client:
         cluster.head = 2
@@ -44,7 +45,7 @@ async def test_client_prefers_the_dispatcher_head():
         assert [len(node.requests) for node in cluster.nodes] == [0, 0, 1]
 
 
-@run_in_event_loop
+@run_async
 async def test_conflict_is_not_retried():
     async with start_fake_cluster(2) as cluster, Client(cluster.config, hedge_delay_s=60) as client:
         cluster.nodes[0].refusal = Refusal("conflict", "another target")
@@ -57,7 +58,7 @@ async def test_conflict_is_not_retried():
     ("reason", "is_frozen", "is_unknown"),
     [("unavailable", False, False), ("outcome_unknown", False, True), ("unavailable", True, True)],
 )
-@run_in_event_loop
+@run_async
 async def test_timeout_states_whether_the_outcome_is_unknown(
     reason, is_frozen, is_unknown, monkeypatch
 ):
@@ -71,7 +72,7 @@ async def test_timeout_states_whether_the_outcome_is_unknown(
     assert raised.value.is_outcome_unknown == is_unknown
 
 
-@run_in_event_loop
+@run_async
 async def test_repeated_call_keeps_its_client_sequence():
     async with start_fake_cluster() as cluster, Client(cluster.config, timeout_s=1) as client:
         (node,) = cluster.nodes
@@ -84,7 +85,7 @@ async def test_repeated_call_keeps_its_client_sequence():
     assert [request.client_sequence for request in node.requests[-2:]] == [2, 1]
 
 
-@run_in_event_loop
+@run_async
 async def test_operator_command_is_sent_only_once():
     async with start_fake_cluster(2) as cluster, Client(cluster.config, timeout_s=1) as client:
         await cluster.send_request("GET", "/healthz")
@@ -97,7 +98,7 @@ async def test_operator_command_is_sent_only_once():
 
 
 @pytest.mark.parametrize("target_mw", [math.nan, -math.inf])
-@run_in_event_loop
+@run_async
 async def test_non_finite_target_is_refused_before_sending(target_mw):
     async with start_fake_cluster() as cluster, Client(cluster.config) as client:
         with pytest.raises(InputError, match=f"export_change_mw={target_mw}"):
@@ -105,7 +106,7 @@ async def test_non_finite_target_is_refused_before_sending(target_mw):
         assert not cluster.nodes[0].requests
 
 
-@run_in_event_loop
+@run_async
 async def test_reports_are_read_by_period_sequence_and_request_id():
     async with start_fake_cluster() as cluster, Client(cluster.config) as client:
         reports = [cluster.add_report(request_id=f"a&b +%41/{index}") for index in range(600)]
@@ -116,7 +117,7 @@ async def test_reports_are_read_by_period_sequence_and_request_id():
 
 
 @pytest.mark.parametrize("fault", ["stopped", "frozen", "partitioned"])
-@run_in_event_loop
+@run_async
 async def test_stream_resumes_at_another_node_without_gap_or_duplicate(fault):
     async with (
         start_fake_cluster(2) as cluster,
@@ -138,7 +139,7 @@ async def test_stream_resumes_at_another_node_without_gap_or_duplicate(fault):
         assert [await anext(stream) for _ in range(3)] == list(map(create_report, (3, 4, 5)))
 
 
-@run_in_event_loop
+@run_async
 async def test_https_needs_the_cluster_authority(tmp_path):
     authority = create_authority("cluster")
     (tmp_path / "ca.pem").write_bytes(extract_certificate(authority))
@@ -154,7 +155,7 @@ async def test_https_needs_the_cluster_authority(tmp_path):
                 await client.get_status()
 
 
-@run_in_event_loop
+@run_async
 async def test_timeout_names_a_refusal_in_preference_to_a_connection_failure():
     async with start_fake_cluster(2) as cluster, Client(cluster.config, timeout_s=1) as client:
         await client.get_status()

@@ -7,7 +7,8 @@ from cellvpp.api.errors import ApiError
 from cellvpp.api.read_cache import ReadCache
 from cellvpp.api.read_throttle import ReadThrottle
 from cellvpp.control.requests import GetCapacity, GetHome
-from tests.api.support import TOKENS, run_in_event_loop, start_fake_cluster
+from tests.api.support import TOKENS, start_fake_cluster
+from tests.support import run_async
 
 HEALTH_REQUEST = b"GET /healthz HTTP/1.1\r\nhost: a\r\n\r\n"
 DRAIN_REQUEST = (
@@ -22,7 +23,7 @@ async def exchange_bytes(connection, request, terminator):
     return await reader.readuntil(terminator)
 
 
-@run_in_event_loop
+@run_async
 async def test_exhausted_read_budget_leaves_the_other_budgets_intact():
     now_s = 0.0
     admission = AdmissionControl(TOKENS, ApiLimits(reads_per_s=2), lambda: now_s)
@@ -37,7 +38,7 @@ async def test_exhausted_read_budget_leaves_the_other_budgets_intact():
     assert await admission.admit_request(header, "read")
 
 
-@run_in_event_loop
+@run_async
 async def test_oversized_body_is_refused_with_or_without_a_content_length():
     async def generate_chunks():
         for _ in range(5):
@@ -49,7 +50,7 @@ async def test_oversized_body_is_refused_with_or_without_a_content_length():
             assert (status, error["message"]) == (413, "the request body exceeds 4096 bytes")
 
 
-@run_in_event_loop
+@run_async
 async def test_oversized_header_is_refused_before_it_ends():
     async with start_fake_cluster() as cluster:
         connection = await asyncio.open_connection(*cluster.nodes[0].address)
@@ -58,7 +59,7 @@ async def test_oversized_header_is_refused_before_it_ends():
         assert response.startswith(b"HTTP/1.1 400")
 
 
-@run_in_event_loop
+@run_async
 async def test_connection_limit_evicts_the_oldest_reader_and_keeps_writers():
     async with start_fake_cluster(limits=ApiLimits(max_connection_count=3)) as cluster:
         operator = await asyncio.open_connection(*cluster.nodes[0].address)
@@ -74,7 +75,7 @@ async def test_connection_limit_evicts_the_oldest_reader_and_keeps_writers():
 
 
 @pytest.mark.parametrize(("max_age_s", "expected_count"), [(3600, 1), (0, 2)])
-@run_in_event_loop
+@run_async
 async def test_read_cache_shares_equal_requests_until_they_expire(max_age_s, expected_count):
     async with start_fake_cluster() as cluster:
         (node,) = cluster.nodes
@@ -86,7 +87,7 @@ async def test_read_cache_shares_equal_requests_until_they_expire(max_age_s, exp
     assert GetHome(1) in node.requests
 
 
-@run_in_event_loop
+@run_async
 async def test_large_reads_queue_up_to_a_limit_and_small_ones_pass_them(monkeypatch):
     monkeypatch.setattr("cellvpp.api.read_throttle.MAX_QUEUED_READ_COUNT", 2)
     async with start_fake_cluster() as cluster:

@@ -9,12 +9,13 @@ from prometheus_client import Gauge
 
 from cellvpp.api.application import ENDPOINTS
 from cellvpp.control import requests
-from tests.api.support import TOKENS, run_in_event_loop, start_fake_cluster
+from tests.api.support import TOKENS, start_fake_cluster
+from tests.support import run_async
 
 TARGET = {"request_id": "a", "export_change_mw": -800}
 
 
-@run_in_event_loop
+@run_async
 async def test_target_reaches_the_dispatcher_with_all_its_fields():
     body = {"request_id": "a", "net_export_mw": 5, "client_id": "desk", "client_sequence": 3}
     async with start_fake_cluster() as cluster:
@@ -24,7 +25,7 @@ async def test_target_reaches_the_dispatcher_with_all_its_fields():
     assert request == requests.PostTarget(issued_at=request.issued_at, **body)
 
 
-@run_in_event_loop
+@run_async
 async def test_routes_forward_their_parameters():
     expected_requests = {
         ("/v1/dispatches/4", None): requests.GetReport(4),
@@ -68,7 +69,7 @@ async def test_routes_forward_their_parameters():
         ("/v1/dispatches?after=1", None, "after"),
     ],
 )
-@run_in_event_loop
+@run_async
 async def test_invalid_input_names_the_cause_and_reaches_no_head(path, body, expected_text):
     async with start_fake_cluster() as cluster:
         status, error = await cluster.send_request("POST" if body else "GET", path, data=body)
@@ -85,7 +86,7 @@ async def test_invalid_input_names_the_cause_and_reaches_no_head(path, body, exp
         ("outcome_unknown", 503, True),
     ],
 )
-@run_in_event_loop
+@run_async
 async def test_refusal_states_whether_the_outcome_is_unknown(reason, expected_status, is_unknown):
     async with start_fake_cluster() as cluster:
         cluster.nodes[0].refusal = requests.Refusal(reason, "cause")
@@ -95,7 +96,7 @@ async def test_refusal_states_whether_the_outcome_is_unknown(reason, expected_st
 
 
 @pytest.mark.parametrize("token", [None, "wrong", "é"])
-@run_in_event_loop
+@run_async
 async def test_only_the_probes_answer_without_a_valid_token(token):
     async with start_fake_cluster() as cluster:
         for endpoint in ENDPOINTS:
@@ -106,7 +107,7 @@ async def test_only_the_probes_answer_without_a_valid_token(token):
 @pytest.mark.parametrize(
     ("token", "expected_paths"), [(TOKENS.read, []), (TOKENS.dispatch, ["/v1/dispatches"])]
 )
-@run_in_event_loop
+@run_async
 async def test_token_cannot_post_beyond_its_permission(token, expected_paths):
     paths = [endpoint.path for endpoint in ENDPOINTS if endpoint.method == "POST"]
     async with start_fake_cluster() as cluster:
@@ -115,7 +116,7 @@ async def test_token_cannot_post_beyond_its_permission(token, expected_paths):
     assert [path for path, status in statuses.items() if status != 403] == expected_paths
 
 
-@run_in_event_loop
+@run_async
 async def test_simulation_events_need_an_injector():
     async def inject_event(kind):
         return f"started {kind}"
@@ -127,7 +128,7 @@ async def test_simulation_events_need_an_injector():
         assert await cluster.send_request(**arguments) == (200, {"message": "started kill_head"})
 
 
-@run_in_event_loop
+@run_async
 async def test_csv_export_spans_pages_and_escapes_formulas():
     async with start_fake_cluster() as cluster:
         for index in range(250):
@@ -138,7 +139,7 @@ async def test_csv_export_spans_pages_and_escapes_formulas():
     assert (rows[0]["request_id"], rows[0]["target_mw"]) == ('\'=SUM("0",\n1)', "-8.0")
 
 
-@run_in_event_loop
+@run_async
 async def test_openapi_document_resolves_all_references():
     async with start_fake_cluster() as cluster:
         _, document = await cluster.send_request("GET", "/openapi.json", token=None)
@@ -149,7 +150,7 @@ async def test_openapi_document_resolves_all_references():
     assert document["paths"]["/v1/homes/{id}"]["get"]["parameters"][0]["in"] == "path"
 
 
-@run_in_event_loop
+@run_async
 async def test_metrics_cover_the_node_the_api_and_the_newest_report():
     async with start_fake_cluster() as cluster:
         Gauge("node_metric", "", registry=cluster.nodes[0].registry).set(3)
@@ -160,7 +161,7 @@ async def test_metrics_cover_the_node_the_api_and_the_newest_report():
     assert 'cellvpp_dispatch_mw{quantity="target"} -800.0' in text
 
 
-@run_in_event_loop
+@run_async
 async def test_monitoring_answers_while_the_dispatcher_does_not():
     async with start_fake_cluster() as cluster:
         cluster.nodes[0].is_frozen = True

@@ -6,9 +6,9 @@ import contextlib
 import msgspec
 import pytest
 
-from cellvpp.cli.main import main
 from cellvpp.control.requests import Refusal
-from tests.api.support import run_in_event_loop, start_fake_cluster
+from tests.api.support import start_fake_cluster
+from tests.support import run_async, run_cli
 
 
 @contextlib.asynccontextmanager
@@ -19,15 +19,10 @@ async def start_cluster_in(data_directory):
 
 
 async def run_command(data_directory, *arguments):
-    def get_exit_code():
-        with pytest.raises(SystemExit) as raised:
-            main([*map(str, arguments), "--data-dir", str(data_directory)])
-        return raised.value.code
-
-    return await asyncio.to_thread(get_exit_code)
+    return await asyncio.to_thread(run_cli, *arguments, "--data-dir", data_directory)
 
 
-@run_in_event_loop
+@run_async
 async def test_dispatch_and_status_print_their_views(tmp_path, capsys):
     async with start_cluster_in(tmp_path):
         assert await run_command(tmp_path, "dispatch", "--export-change-mw", -800) == 0
@@ -37,7 +32,7 @@ async def test_dispatch_and_status_print_their_views(tmp_path, capsys):
         assert expected in output
 
 
-@run_in_event_loop
+@run_async
 async def test_hold_renews_the_target_until_it_is_refused(tmp_path, monkeypatch):
     monkeypatch.setattr("cellvpp.cli.dispatch.RENEWAL_INTERVAL_S", 0.01)
     async with start_cluster_in(tmp_path) as cluster:
@@ -59,7 +54,7 @@ async def test_hold_renews_the_target_until_it_is_refused(tmp_path, monkeypatch)
         (["export", "--output", "."], "not a regular file"),
     ],
 )
-@run_in_event_loop
+@run_async
 async def test_bad_input_prints_one_line(tmp_path, capsys, arguments, expected_text):
     async with start_cluster_in(tmp_path) as cluster:
         assert await run_command(tmp_path, *arguments) == 2
@@ -68,13 +63,13 @@ async def test_bad_input_prints_one_line(tmp_path, capsys, arguments, expected_t
     assert not cluster.nodes[0].requests
 
 
-@run_in_event_loop
+@run_async
 async def test_missing_client_file_is_named(tmp_path, capsys):
     assert await run_command(tmp_path, "status") == 2
     assert str(tmp_path / "client.json") in capsys.readouterr().err
 
 
-@run_in_event_loop
+@run_async
 async def test_failed_export_keeps_the_previous_file(tmp_path):
     path = tmp_path / "reports.csv"
     arguments = ("export", "--output", path, "--since", "2030-01-01T00:00:08")

@@ -5,7 +5,8 @@ from cellvpp.runtime.provisioning import get_host_directory
 from cellvpp.simulator.field_plan import create_field_plan, write_field_plan
 from cellvpp.simulator.scenario import load_scenario
 from tests.live_cluster import SMALL_GRID
-from tests.runtime.live_cluster import LiveCluster, run_cli
+from tests.runtime.live_cluster import LiveCluster
+from tests.support import run_cli
 
 
 def test_desk_and_audit_work_on_a_provisioned_cluster(tmp_path):

@@ -2,8 +2,8 @@ import csv
 
 import pytest
 
-from cellvpp.cli.main import main
 from tests.grid.support import EXAMPLE_DIRECTORY, copy_example
+from tests.support import run_cli
 
 
 @pytest.fixture(autouse=True)
@@ -12,9 +12,7 @@ def working_directory(tmp_path, monkeypatch):
 
 
 def run_envelopes(network, options=""):
-    with pytest.raises(SystemExit) as raised:
-        main(["envelopes", str(network), *options.split()])
-    return raised.value.code
+    return run_cli("envelopes", network, *options.split())
 
 
 def read_rows(path):

@@ -3,14 +3,13 @@ import sys
 
 import pytest
 
-from cellvpp.cli.main import COMMAND_SUMMARIES, main
+from cellvpp.cli.main import COMMAND_SUMMARIES
+from tests.support import run_cli
 
 
 @pytest.mark.parametrize("command", COMMAND_SUMMARIES)
 def test_every_listed_command_loads(command, capsys):
-    with pytest.raises(SystemExit) as raised:
-        main([command, "--help"])
-    assert raised.value.code == 0
+    assert run_cli(command, "--help") == 0
     assert f"cellvpp {command}" in capsys.readouterr().out
 
 

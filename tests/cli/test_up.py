@@ -4,8 +4,8 @@ import urllib.request
 
 import psutil
 
-from tests.live_cluster import start_cluster, wait_until
-from tests.runtime.live_cluster import run_cli
+from tests.live_cluster import start_cluster
+from tests.support import block_until, has_exited, run_cli
 
 
 def call_api(cluster, path, body=None):
@@ -15,13 +15,6 @@ def call_api(cluster, path, body=None):
     )
     with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as response:
         return json.load(response)
-
-
-def has_exited(process):
-    try:
-        return process.status() == psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return True
 
 
 def test_cluster_dies_with_its_launcher_and_resumes_with_every_report(running_cluster, capsys):
@@ -36,7 +29,7 @@ def test_cluster_dies_with_its_launcher_and_resumes_with_every_report(running_cl
 
     children = psutil.Process(first.process.pid).children(recursive=True)
     first.process.kill()
-    wait_until(lambda: all(map(has_exited, children)))
+    block_until(lambda: all(map(has_exited, children)))
     assert run_cli("up", "--data-dir", data_directory, "--preset", "town") == 2
     assert "another grid" in capsys.readouterr().err
 
@@ -45,7 +38,7 @@ def test_cluster_dies_with_its_launcher_and_resumes_with_every_report(running_cl
         stored = call_api(second, f"/v1/dispatches/{report['sequence']}")
         assert (stored["request_id"], stored["delivered_mw"]) == ("a", report["delivered_mw"])
         call_api(second, "/v1/simulation/events", {"kind": "cut_cells"})
-        wait_until(lambda: call_api(second, "/v1/capacity")["unavailable_cell_count"] == 1, 60)
+        block_until(lambda: call_api(second, "/v1/capacity")["unavailable_cell_count"] == 1, 0.1)
     assert second.process.returncode == 0
     assert not (data_directory / "client.json").exists()
 

@@ -19,18 +19,6 @@ def start_cluster(events=(), **cluster_options):
     return cluster
 
 
-def record_messages(cluster, message_type):
-    """Return a list that collects each message of `message_type` sent from now on."""
-    messages = []
-
-    def observe(packet):
-        if isinstance(packet.message, message_type):
-            messages.append(packet.message)
-
-    cluster.network.observers.append(observe)
-    return messages
-
-
 def hold_messages(cluster, message_type):
     return cluster.network.hold_packets(lambda packet: isinstance(packet.message, message_type))
 

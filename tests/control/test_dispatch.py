@@ -9,7 +9,8 @@ from cellvpp.control.requests import GetCapacity, GetReport, ListReports, Refusa
 from cellvpp.control.topology import DISPATCHER_GROUP
 from cellvpp.control.views import Capacity, Report, ReportPage
 from cellvpp.simulator.field_events import CutCells
-from tests.control.support import hold_messages, record_messages, release_packets, start_cluster
+from tests.control.support import hold_messages, release_packets, start_cluster
+from tests.simulator.virtual.clusters import record_messages
 
 
 def test_setpoints_sum_to_a_feasible_target_and_are_metered():

@@ -7,7 +7,8 @@ from cellvpp.control.requests import DerateFeeder, GetCell, GetFeeder, GetHome, 
 from cellvpp.control.views import CellView, FeederTable, FeederView, HomeView
 from cellvpp.errors import ProtocolError
 from cellvpp.simulator.virtual.network import GATEWAY, Packet
-from tests.control.support import record_messages, start_cluster
+from tests.control.support import start_cluster
+from tests.simulator.virtual.clusters import record_messages
 
 
 def test_views_agree_with_the_frames_that_homes_received():

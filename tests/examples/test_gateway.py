@@ -9,7 +9,7 @@ from cellvpp.runtime.framing import encode_frames
 from cellvpp.runtime.provisioning import get_host_directory
 from examples import gateway
 from tests.runtime.live_cluster import LiveCluster
-from tests.runtime.support import block_until
+from tests.support import block_until
 
 TARGET_MW = -0.01
 SOLAR_HOME = {

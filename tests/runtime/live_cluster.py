@@ -11,7 +11,6 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 
 from cellvpp.api.client import Client
-from cellvpp.cli.main import main
 from cellvpp.runtime.cluster_directory import ClusterDirectory
 from cellvpp.runtime.credentials import read_client_config
 from cellvpp.runtime.endpoint import load_endpoint
@@ -21,17 +20,7 @@ from cellvpp.runtime.provisioning import get_host_directory
 from cellvpp.runtime.sockets import LOOPBACK_ADDRESS, reserve_port
 from cellvpp.runtime.supervisor import Supervisor
 from cellvpp.simulator.live.waiting import wait_until_ready
-from tests.runtime.support import TIMEOUT_S
-
-START_TIMEOUT_S = 400  # includes compiling every kernel on a busy machine
-
-
-def run_cli(*arguments):
-    """Return the command's exit status."""
-    try:
-        main([str(argument) for argument in arguments])
-    except SystemExit as result:
-        return result.code
+from tests.support import START_TIMEOUT_S, TIMEOUT_S, run_cli
 
 
 class LiveCluster(contextlib.ExitStack):

@@ -10,8 +10,7 @@ from cellvpp.runtime.cluster_directory import ClusterDirectory
 from cellvpp.runtime.cluster_file import ClusterSpec
 from cellvpp.runtime.local_cluster import prepare_local_cluster
 from cellvpp.runtime.sockets import LOOPBACK_ADDRESS, bind_socket
-from tests.runtime.live_cluster import run_cli
-from tests.runtime.support import read_tree
+from tests.support import read_tree, run_cli
 
 SPEC = ClusterSpec(GridSpec(homes=240, cells=12, feeders=6))
 

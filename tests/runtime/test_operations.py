@@ -9,7 +9,7 @@ import pytest
 from cellvpp.control.messages import Reply
 from cellvpp.runtime.framing import HEADER, MAX_FRAME_BYTES, encode_frames
 from tests.runtime.live_cluster import LiveCluster
-from tests.runtime.support import TIMEOUT_S, block_until
+from tests.support import TIMEOUT_S, block_until
 
 SCENARIO = {"grid": {"homes": 600, "cells": 6, "feeders": 3}}
 NODE_HOSTS = ["host-0", "host-1", "host-2"]

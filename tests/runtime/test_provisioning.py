@@ -7,8 +7,7 @@ from cellvpp.runtime.handshake import Peer
 from cellvpp.runtime.provisioning import get_host_directory
 from tests.grid.support import copy_example
 from tests.live_cluster import write_scenario
-from tests.runtime.live_cluster import run_cli
-from tests.runtime.support import read_tree
+from tests.support import read_tree, run_cli
 
 NODE_HOSTS = [{"name": site, "site": site, "nodes": 2} for site in ("north", "south", "west")]
 HOSTS = [*NODE_HOSTS, {"name": "field", "nodes": 0, "fleets": 2}]

@@ -6,16 +6,9 @@ import psutil
 import pytest
 
 from cellvpp.runtime.supervisor import Supervisor
-from tests.runtime.support import block_until
+from tests.support import block_until, has_exited
 
 BLOCKING_MODULE = "json.tool"  # waits for its standard input
-
-
-def is_alive(process):
-    try:
-        return process.status() != psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return False
 
 
 @pytest.fixture
@@ -45,7 +38,7 @@ def test_running_and_stopped_children_die_with_a_killed_launcher(signal_ignoring
         next(each for each in children if signal_ignoring_module in each.cmdline()).suspend()
         launcher.kill()
     assert len(children) == 3
-    block_until(lambda: not any(map(is_alive, children)))
+    block_until(lambda: all(map(has_exited, children)))
 
 
 def test_stop_escalates_from_sigterm_to_sigkill(tmp_path, signal_ignoring_module):

@@ -14,7 +14,7 @@ from cellvpp.runtime.endpoint import Endpoint, load_tls_contexts
 from cellvpp.runtime.framing import HEADER, MAX_FRAME_BYTES, encode_frames
 from cellvpp.runtime.handshake import MAX_HELLO_BYTES, Hello, NodeAddress, Peer
 from cellvpp.runtime.sockets import LOOPBACK_ADDRESS, bind_socket, reserve_port
-from tests.runtime.support import TIMEOUT_S, run_async, wait_until
+from tests.support import TIMEOUT_S, run_async, wait_until
 
 SERVER, NODE, GATEWAY = Peer("node", 0), Peer("node", 1), Peer("gateway", 0)
 

@@ -83,7 +83,7 @@ class DrainNode(BaseRequest, frozen=True):
 
 
 class RecoverGroups(BaseRequest, frozen=True):
-    """Re-forms the groups that have lost their majority for good. Answered by a `Status`."""
+    """Re-forms the groups that have lost their majority permanently. Answered by a `Status`."""
 
     lost_nodes: list[int]
 

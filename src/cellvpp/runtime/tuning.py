@@ -25,7 +25,7 @@ _DESCRIPTOR_LIMIT: Final = 8192
 def tune_interpreter() -> None:
     """Prepare this process for low latency. Call it once its long-lived objects exist."""
     gc.collect()
-    gc.freeze()  # a full collection would otherwise traverse every object of Numba and FastAPI
+    gc.freeze()  # a full collection would otherwise traverse every object of Numba
     sys.setswitchinterval(_SWITCH_INTERVAL_S)  # bounds the log writer's wait for the GIL
     soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     if soft_limit < _DESCRIPTOR_LIMIT <= hard_limit:

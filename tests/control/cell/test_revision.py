@@ -7,7 +7,8 @@ from cellvpp.grid.spec import GridSpec
 from cellvpp.simulator.field_events import DerateFeeders
 from cellvpp.simulator.scenario import DeskTable, Scenario, Target
 from cellvpp.simulator.virtual.run import run_virtual
-from tests.control.support import record_messages, start_cluster
+from tests.control.support import start_cluster
+from tests.simulator.virtual.clusters import record_messages
 
 
 def test_reported_power_stays_in_force_through_a_derate():

@@ -17,7 +17,7 @@ from cellvpp.simulator.live.disk import FaultyFileSystem
 from cellvpp.simulator.live.processes import ClusterProcesses
 from cellvpp.simulator.live.waiting import RunError
 from cellvpp.simulator.node_events import KillNode, PartitionNode, PauseNode
-from tests.live_cluster import wait_until
+from tests.support import block_until
 
 
 class IdleSupervisor(Supervisor):
@@ -46,7 +46,7 @@ def test_killed_node_restarts_with_the_chosen_disk(tmp_path, processes, disk, ex
     (tmp_path / "node-0/log").write_text("new")
     fault = ActiveFault(KillNode(at_s=0, node=0, disk=disk), [0])
     processes.start_fault(fault)
-    wait_until(lambda: not processes.get_pids())
+    block_until(lambda: not processes.get_pids())
     processes.check_processes()
     processes.end_fault(fault)
     assert list(processes.get_pids()) == ["node-0"]
@@ -58,19 +58,19 @@ def test_node_runs_only_after_its_last_overlapping_fault(processes):
     faults = [ActiveFault(event, [0]) for event in events]
     for fault in faults:
         processes.start_fault(fault)
-    wait_until(lambda: not processes.get_pids())
+    block_until(lambda: not processes.get_pids())
     processes.end_fault(faults[0])
     assert processes.get_pids() == {}
     processes.end_fault(faults[1])
     process = psutil.Process(processes.get_pids()["node-0"])
-    wait_until(lambda: process.status() == psutil.STATUS_STOPPED)
+    block_until(lambda: process.status() == psutil.STATUS_STOPPED)
     processes.end_fault(faults[2])
-    wait_until(lambda: process.status() != psutil.STATUS_STOPPED)
+    block_until(lambda: process.status() != psutil.STATUS_STOPPED)
 
 
 def test_unexplained_exit_is_an_error(processes):
     psutil.Process(processes.get_pids()["node-0"]).kill()
-    wait_until(lambda: not processes.get_pids())
+    block_until(lambda: not processes.get_pids())
     with pytest.raises(RunError, match="node-0 exited with status -9"):
         processes.check_processes()
 

@@ -4,12 +4,12 @@ import pytest
 
 from cellvpp.audit.records import Lapses
 from cellvpp.audit.run import audit_run
-from cellvpp.cli.main import main
 from cellvpp.grid.spec import GridSpec
 from cellvpp.simulator.field_events import CutCells, DerateFeeders
 from cellvpp.simulator.node_events import FailDisk, KillNode, PartitionNode, PauseNode, SlowDisk
 from cellvpp.simulator.scenario import DeskTable, Scenario, Target
 from cellvpp.simulator.virtual.run import run_virtual
+from tests.support import run_cli
 
 PERIOD = {"at_s": 7.0, "duration_s": 6.0}  # covers dispatches 2 and 3
 
@@ -72,9 +72,9 @@ def test_study_charges_batteries_in_the_morning(tmp_path, monkeypatch):
     monkeypatch.setattr("cellvpp.simulator.virtual.run.MAX_DETAILED_DURATION_S", 60)
     scenario = tmp_path / "study.toml"
     scenario.write_text('start_time = "09:00"\nduration_s = 600\n[grid]\nhomes = 600\n')
-    with pytest.raises(SystemExit) as raised:
-        main(["simulate", str(scenario), "--virtual-time", "--output", str(tmp_path / "run")])
-    assert raised.value.code == 0
+    assert (
+        run_cli("simulate", str(scenario), "--virtual-time", "--output", str(tmp_path / "run")) == 0
+    )
     rows = list(map(json.loads, (tmp_path / "run/dispatches.jsonl").read_text().splitlines()))
     assert len(rows) == 150
     assert rows[-1]["devices"]["battery_energy_wh"] > rows[0]["devices"]["battery_energy_wh"]

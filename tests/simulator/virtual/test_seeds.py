@@ -1,14 +1,12 @@
 import subprocess
 import sys
 
-import pytest
-
-from cellvpp.cli.main import main
 from cellvpp.control.gateway_protocol import Envelopes
 from cellvpp.simulator.flaws import FLAWS
 from cellvpp.simulator.virtual.seeds.coverage import COUNTER_NAMES, CoverageCounter
 from cellvpp.simulator.virtual.seeds.runner import run_seed
 from tests.simulator.virtual.clusters import CELL_GROUP, start_cluster
+from tests.support import run_cli
 
 # These once failed; see `journal/simulation-testing.md`.
 REGRESSION_SEEDS = (14, 25, 551, 560, 2364)
@@ -67,14 +65,10 @@ def test_failing_seed_exits_with_1_and_a_replay_command(monkeypatch, capsys):
         return run_seed(seed, FLAWS["nominal-neighbours"], write_trace)
 
     monkeypatch.setattr("cellvpp.cli.seeds.run_seed", run_flawed_seed)
-    with pytest.raises(SystemExit) as raised:
-        main(["seeds", "--count", "1"])
-    assert raised.value.code == 1
+    assert run_cli("seeds", "--count", "1") == 1
     assert "Replay: cellvpp seeds --first 0 --count 1 --trace" in capsys.readouterr().out
 
 
 def test_trace_of_several_seeds_is_refused(capsys):
-    with pytest.raises(SystemExit) as raised:
-        main(["seeds", "--trace"])
-    assert raised.value.code == 2
+    assert run_cli("seeds", "--trace") == 2
     assert "--trace needs --count 1" in capsys.readouterr().err
