@@ -17,7 +17,9 @@ class CurtailmentMeter:
         self.curtailed_wh = np.zeros(home_start[-1], np.float32)
 
     def accumulate_energy(self, powers: HomePowers, elapsed_s: float) -> None:
-        _accumulate(powers, np.float32(elapsed_s / 3600), self.available_wh, self.curtailed_wh)
+        _accumulate_curtailment(
+            powers, np.float32(elapsed_s / 3600), self.available_wh, self.curtailed_wh
+        )
 
     def find_most_curtailed_homes(self) -> Int32Array:
         """Return one local home index per cell."""
@@ -33,7 +35,7 @@ class CurtailmentMeter:
 
 
 @kernel
-def _accumulate(
+def _accumulate_curtailment(
     powers: HomePowers,
     elapsed_h: np.float32,
     available_wh: Float32Array,

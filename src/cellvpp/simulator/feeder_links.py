@@ -28,11 +28,15 @@ class FeederLinkFilter:
 
     def wrap_roles(self, roles: Roles) -> Roles:
         return roles._replace(
-            feeder=lambda context, state, model: roles.feeder(self._attach(context), state, model),
-            cell=lambda context, state, model: roles.cell(self._attach(context), state, model),
+            feeder=lambda context, state, model: roles.feeder(
+                self._wrap_context(context), state, model
+            ),
+            cell=lambda context, state, model: roles.cell(
+                self._wrap_context(context), state, model
+            ),
         )
 
-    def _attach(self, context: HeadContext) -> HeadContext:
+    def _wrap_context(self, context: HeadContext) -> HeadContext:
         send = context.send_to_head
         context.send_to_head = lambda message: send(self._filter_message(message, context.topology))
         return context

@@ -60,7 +60,7 @@ class Conditions:
     def add_event(self, event: FieldEvent, indices: NDArray[np.integer]) -> None:
         """Add `event`, with the `indices` that `select_targets` returns for it."""
         shard = self._shard
-        cells, ranks = _localise(indices, shard.cells)
+        cells, ranks = _localise_indices(indices, shard.cells)
         match event:
             case CloudEdge() if len(cells):
                 self._clouds.append((event, cells, ranks * (1 - _EDGE_WIDTH) * event.ramp_s))
@@ -69,7 +69,7 @@ class Conditions:
             case DerateFeeders():
                 self._derates.append(event)
             case SourceVoltage():
-                self._source_steps.append((event, _localise(indices, shard.feeders)[0]))
+                self._source_steps.append((event, _localise_indices(indices, shard.feeders)[0]))
             case CutCells() if len(cells):
                 self._cut_off_homes.append((event, self._list_homes(cells)))
             case FieldLink() if len(cells):
@@ -80,7 +80,7 @@ class Conditions:
                 )
             case RebootDevices():
                 first = self._settings.grid_source.layout.device_counts[: shard.cells.start].sum()
-                rebooted, _ = _localise(indices, range(first, first + shard.device_count))
+                rebooted, _ = _localise_indices(indices, range(first, first + shard.device_count))
                 self._cut_off_homes.append((event, np.unique(self._device_home[rebooted])))
 
     def compute_irradiance(self, time_s: float) -> Float32Array:
@@ -154,7 +154,7 @@ class Conditions:
         return np.flatnonzero(np.repeat(is_selected, np.diff(self._home_start))).astype(np.int32)
 
 
-def _localise(indices: NDArray[np.integer], span: range) -> tuple[Int32Array, Float32Array]:
+def _localise_indices(indices: NDArray[np.integer], span: range) -> tuple[Int32Array, Float32Array]:
     """Return the indices in `span`, counted from its start, and their positions from 0 to 1."""
     positions = np.flatnonzero((indices >= span.start) & (indices < span.stop))
     ranks = (positions / len(indices)).astype(np.float32)

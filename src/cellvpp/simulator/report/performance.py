@@ -48,7 +48,8 @@ def compute_performance_score(
     candidates = [
         PerformanceScore(precision, correlation, 1 - delay_s / MAX_DELAY_S)
         for delay_s in range(0, MAX_DELAY_S + 1, SAMPLE_INTERVAL_S)
-        if (correlation := _correlate(signal, response[delay_s // SAMPLE_INTERVAL_S :])) is not None
+        if (correlation := _compute_correlation(signal, response[delay_s // SAMPLE_INTERVAL_S :]))
+        is not None
     ]
     if not candidates:
         return PerformanceScore(precision)
@@ -59,7 +60,9 @@ def compute_performance_score(
     )
 
 
-def _correlate(signal: NDArray[np.float64], response: NDArray[np.float64]) -> float | None:
+def _compute_correlation(
+    signal: NDArray[np.float64], response: NDArray[np.float64]
+) -> float | None:
     """Return the correlation of `response` with the start of `signal`, but at least 0."""
     signal = signal[: len(response)]
     if len(signal) < _MIN_SAMPLE_COUNT or np.ptp(signal) == 0:

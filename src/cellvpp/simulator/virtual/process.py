@@ -84,9 +84,9 @@ class Process(ABC, Generic[_Machine]):
             wake_at_s = min(wake_at_s, now_s + _BACKGROUND_SLICE_S)
         if wake_at_s < self._wake_at_s:
             self._wake_at_s = wake_at_s
-            self._loop.call_at(wake_at_s, self._wake, wake_at_s)
+            self._loop.call_at(wake_at_s, self._handle_timer, wake_at_s)
 
-    def _wake(self, scheduled_s: float) -> None:
+    def _handle_timer(self, scheduled_s: float) -> None:
         if scheduled_s == self._wake_at_s:
             self._wake_at_s = math.inf
             self.run_step(self.machine.run_background if self._has_background_work else None)
