@@ -10,6 +10,7 @@ import os
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
@@ -24,6 +25,7 @@ from cellvpp.runtime.framing import HEADER, decode_payload, encode_frames
 
 SEGMENT_BYTES: Final = 32 << 20
 MAX_RECORD_BYTES: Final = 1 << 30  # per process
+SYNC_INTERVAL_S: Final = 5.0
 
 _MAGIC: Final = b"cellvpp records 1\n"
 
@@ -76,10 +78,27 @@ def list_record_names(directory: Path) -> list[str]:
     return sorted({path.name.rsplit(".", 2)[0] for path in directory.glob("*.*.records")})
 
 
+def _start_sync(segment: FileIO) -> threading.Thread:
+    """Sync `segment` on a new thread. The caller may close it meanwhile."""
+    duplicate = FileIO(os.dup(segment.fileno()), "w")
+
+    def sync_duplicate() -> None:
+        try:
+            with duplicate:
+                os.fsync(duplicate)
+        except OSError as error:
+            _logger.error("audit records not synced", extra={"reason": repr(error)})
+
+    thread = threading.Thread(target=sync_duplicate, daemon=True)
+    thread.start()
+    return thread
+
+
 class RecordWriter:
     """Appends one process's records, and deletes its oldest segments beyond `max_bytes`.
 
-    Records reach the kernel before `append` returns, so they survive SIGKILL. They are not synced.
+    Records reach the kernel before `append` returns, so they survive SIGKILL. A thread syncs them
+    about every `SYNC_INTERVAL_S`, which bounds what a power loss drops.
     """
 
     def __init__(
@@ -95,6 +114,8 @@ class RecordWriter:
         self._segment_bytes = segment_bytes
         self._max_bytes = max_bytes
         self._segment: FileIO | None = None
+        self._sync_thread = threading.Thread()
+        self._next_sync_s = self.clock.read_s() + SYNC_INTERVAL_S
 
     def append(self, records: Sequence[object]) -> None:
         """Write `records` with the present time. A disk error loses them and is only logged."""
@@ -104,7 +125,11 @@ class RecordWriter:
             self._segment = self._segment or self._open_segment()
             if self._segment.write(frames) != len(frames):
                 raise OSError(f"short write to {self._segment.name}")
-            if self._segment.tell() >= self._segment_bytes:
+            is_full = self._segment.tell() >= self._segment_bytes
+            if is_full or (time_s >= self._next_sync_s and not self._sync_thread.is_alive()):
+                self._next_sync_s = time_s + SYNC_INTERVAL_S
+                self._sync_thread = _start_sync(self._segment)
+            if is_full:
                 self.close()
         except OSError as error:
             _logger.error("audit records lost", extra={"reason": repr(error)})
