@@ -41,7 +41,7 @@ class Connection(asyncio.BufferedProtocol):
         self._reader = FrameReader(MAX_HELLO_BYTES)
         self._transport: asyncio.Transport | None = None
         self._has_sent = False
-        self._silence_s = 0.0
+        self.silence_s = 0.0
 
     def establish(
         self, handle_frame: Callable[[memoryview], None], handle_close: Callable[[], None]
@@ -81,8 +81,8 @@ class Connection(asyncio.BufferedProtocol):
         if not self._has_sent:
             self.send_messages(())
         self._has_sent = False
-        self._silence_s += KEEPALIVE_INTERVAL_S
-        if self._silence_s > SILENCE_TIMEOUT_S:
+        self.silence_s += KEEPALIVE_INTERVAL_S
+        if self.silence_s > SILENCE_TIMEOUT_S:
             self.abort(TimeoutError(f"nothing received for {SILENCE_TIMEOUT_S} s"))
 
     def abort(self, error: Exception | None = None) -> None:
@@ -105,7 +105,7 @@ class Connection(asyncio.BufferedProtocol):
         return self._reader.get_free_buffer()
 
     def buffer_updated(self, nbytes: int) -> None:
-        self._silence_s = 0.0
+        self.silence_s = 0.0
         self._counters.received_bytes += nbytes
         self._reader.commit_bytes(nbytes)
         try:

@@ -86,6 +86,7 @@ async def _serve_node(
         del recovered  # its snapshots would stay in memory for the life of the process
         services = [
             runtime.transport.run(),
+            runtime.monitor_gateways(),
             runtime.metrics.sample_loop_lag(),
             serve_api(runtime, api_socket, tokens, endpoint.tls.api if endpoint.tls else None),
             *(create_task(runtime) for create_task in environment.tasks),

@@ -23,6 +23,7 @@ from cellvpp.runtime.records import RecordWriter
 from cellvpp.runtime.transport import Transport, is_bulk_frame
 
 HAND_OFF_TIMEOUT_S: Final = 2.0
+_GATEWAY_POLL_INTERVAL_S: Final = 0.1
 _HAND_OFF_POLL_INTERVAL_S: Final = 0.02
 
 # Returns the message to pass on, or None to drop it.
@@ -57,8 +58,6 @@ class NodeRuntime(Driver):
         self._records = records
         self._message_filter = message_filter
         self._pending_request_count = 0
-        for gateway in node.settings.topology.gateways:
-            node.report_gateway_connection(gateway.id, False, clock())
 
     async def submit(self, request: Request) -> Response:
         """Forward `request` to the head that can answer it."""
@@ -87,18 +86,26 @@ class NodeRuntime(Driver):
             and _get_local_status(status).state == "up"
         )
 
+    async def monitor_gateways(self) -> None:
+        """Report a silent gateway to the node well before its connection times out."""
+        peers = [Peer("gateway", gateway.id) for gateway in self.node.settings.topology.gateways]
+        reported_ids: set[int] = set()
+        while True:
+            silent_ids = {peer.id for peer in peers if not self.transport.is_responsive(peer)}
+            for gateway_id in silent_ids ^ reported_ids:
+                is_connected = gateway_id not in silent_ids
+                self.deliver_input(self.node.report_gateway_connection, gateway_id, is_connected)
+            reported_ids = silent_ids
+            await asyncio.sleep(_GATEWAY_POLL_INTERVAL_S)
+
     def handle_connect(self, hello: Hello) -> None:
         if hello.kind == "node":
             info = NodeInfo(hello.id, hello.site, hello.host, hello.url, hello.pid)
             self.deliver_input(self.node.register_node, info)
-        elif hello.lane == "urgent":
-            self.deliver_input(self.node.report_gateway_connection, hello.id, True)
 
     def handle_disconnect(self, peer: Peer) -> None:
         if peer.kind == "node":
             self.deliver_input(self.node.report_disconnect, peer.id)
-        else:
-            self.deliver_input(self.node.report_gateway_connection, peer.id, False)
 
     def handle_message(self, peer: Peer, message: Any) -> None:
         if self._message_filter:

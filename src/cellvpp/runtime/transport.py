@@ -36,6 +36,7 @@ from cellvpp.runtime.handshake import (
 from cellvpp.runtime.sockets import LISTEN_BACKLOG, connect_socket, is_loopback
 
 HANDSHAKE_TIMEOUT_S: Final = 3.0
+MAX_KEEPALIVE_GAP_S: Final = 1.0
 MAX_PENDING_HANDSHAKES: Final = 512
 REDIAL_DELAY_S: Final = 0.1
 REDIAL_DELAY_AFTER_REJECTION_S: Final = 2.0
@@ -80,6 +81,11 @@ class Transport:
 
     def list_peers(self) -> list[Peer]:
         return list(self._connections["urgent"])
+
+    def is_responsive(self, peer: Peer) -> bool:
+        """Return whether `peer` is connected and its keepalive is not overdue."""
+        connection = self._connections["urgent"].get(peer)
+        return connection is not None and connection.silence_s <= MAX_KEEPALIVE_GAP_S
 
     def send_messages(self, peer: Peer, messages: Sequence[Any]) -> None:
         """Send `messages` as one batch per lane. The bulk lane is optional for a peer."""
