@@ -13,6 +13,9 @@ Task = Iterator[None]
 # Background work waits this long after a dispatch starts, at most once per period.
 _PAUSE_S: Final = 0.03
 _PAUSE_PERIOD_S: Final = 0.1
+# A desk posts at a fixed interval. No slice starts from this long before its next dispatch is due,
+# so that none is still running when it arrives.
+_PAUSE_LEAD_S: Final = 0.015
 
 
 class Scheduler:
@@ -24,6 +27,7 @@ class Scheduler:
         self._timer_ids = itertools.count()
         self._tasks: deque[tuple[int, Task]] = deque()
         self._paused_at_s = -math.inf
+        self._expected_dispatch_s = math.inf
 
     def call_at(self, time_s: float, group: int | None, callback: Callable[[], None]) -> None:
         heapq.heappush(self._timers, (time_s, next(self._timer_ids), group, callback))
@@ -38,6 +42,7 @@ class Scheduler:
     def pause_tasks(self) -> None:
         """Keep the thread free for a dispatch that is passing through this node."""
         if self.now_s > self._paused_at_s + _PAUSE_PERIOD_S:
+            self._expected_dispatch_s = 2 * self.now_s - self._paused_at_s
             self._paused_at_s = self.now_s
 
     def fire_timers(self) -> None:
@@ -47,18 +52,30 @@ class Scheduler:
     def run_slice(self) -> None:
         """Advance the task that has waited longest to its next yield."""
         if self.has_ready_task:
-            group, task = self._tasks.popleft()
-            if next(task, StopIteration) is None:
-                self._tasks.append((group, task))
+            self._advance_task()
+
+    def finish_tasks(self) -> None:
+        while self._tasks:
+            self._advance_task()
 
     @property
     def has_ready_task(self) -> bool:
-        return bool(self._tasks) and self.now_s >= self._paused_at_s + _PAUSE_S
+        return bool(self._tasks) and self.now_s >= self._resume_at_s
 
     @property
     def wake_at_s(self) -> float:
         """The time of the next timer, or of the end of a pause that holds tasks back."""
         timer_s = self._timers[0][0] if self._timers else math.inf
         if self._tasks and not self.has_ready_task:
-            return min(timer_s, self._paused_at_s + _PAUSE_S)
+            return min(timer_s, self._resume_at_s)
         return timer_s
+
+    @property
+    def _resume_at_s(self) -> float:
+        is_dispatch_near = self.now_s > self._expected_dispatch_s - _PAUSE_LEAD_S
+        return (self._expected_dispatch_s if is_dispatch_near else self._paused_at_s) + _PAUSE_S
+
+    def _advance_task(self) -> None:
+        group, task = self._tasks.popleft()
+        if next(task, StopIteration) is None:
+            self._tasks.append((group, task))

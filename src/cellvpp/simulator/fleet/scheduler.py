@@ -14,8 +14,3 @@ class ScenarioScheduler(Scheduler):
     def advance_to(self, now_s: float) -> None:
         self.now_s = float(now_s)
         self.fire_timers()
-
-    def finish_tasks(self) -> None:
-        self._paused_at_s = -math.inf
-        while self.has_ready_task:
-            self.run_slice()
