@@ -5,6 +5,8 @@ from typing import Any, TypeVar, cast
 
 import numba
 
+from cellvpp.kernel_cache import LOCATOR_CLASSES
+
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 
 _INNER_OPTIONS = {
@@ -17,7 +19,7 @@ _INNER_OPTIONS = {
 
 def kernel(function: _Function) -> _Function:
     """Compile `function` with Numba on first use, and cache the machine code on disk."""
-    return cast(_Function, numba.njit(cache=True, nogil=True, error_model="numpy")(function))
+    return _compile_cached(function)
 
 
 def inner_kernel(function: _Function) -> _Function:
@@ -40,5 +42,15 @@ def borrowing_kernel(function: _Function) -> _Function:
     Only such a kernel may call an `inner_kernel` that returns views: a counting caller would
     release references that the callee never took.
     """
-    compile_function = numba.njit(cache=True, nogil=True, error_model="numpy", _nrt=False)
-    return cast(_Function, compile_function(function))
+    return _compile_cached(function, _nrt=False)
+
+
+def _compile_cached(function: _Function, **options: bool) -> _Function:
+    # The setting is global, and other libraries in this process must keep their own.
+    previous_classes = numba.config.CACHE_LOCATOR_CLASSES
+    numba.config.CACHE_LOCATOR_CLASSES = LOCATOR_CLASSES
+    try:
+        compile_function = numba.njit(cache=True, nogil=True, error_model="numpy", **options)
+        return cast(_Function, compile_function(function))
+    finally:
+        numba.config.CACHE_LOCATOR_CLASSES = previous_classes

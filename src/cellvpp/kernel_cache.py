@@ -1,0 +1,62 @@
+"""Keys Numba's disk cache by everything that a kernel can inline.
+
+Numba checks only the file that defines a kernel. After an upgrade that changes a constant or a
+callee in another file, it would go on running the old machine code.
+"""
+
+import re
+from functools import cache
+from pathlib import Path
+from typing import Final
+
+import xxhash
+from numba.core import caching
+
+_PACKAGE_DIRECTORY: Final = Path(__file__).parent
+_IMPORT: Final = re.compile(r"^from cellvpp([\w.]*) import (\w*)", re.MULTILINE)
+
+
+@cache
+def _read_module(path: Path) -> tuple[bytes, list[Path]]:
+    """Return the digest of a module's source, and the modules of this package that it imports."""
+    source = path.read_text(encoding="utf-8")
+    candidates = [
+        Path(f"{_PACKAGE_DIRECTORY}{name.replace('.', '/')}.py")
+        for module, member in _IMPORT.findall(source)
+        for name in (module, f"{module}.{member}")
+    ]
+    return xxhash.xxh3_64_digest(source.encode()), [path for path in candidates if path.is_file()]
+
+
+@cache
+def compute_dependency_digest(path: Path) -> str:
+    """Return a digest of the module at `path` and of all that it imports from this package."""
+    paths = [path]
+    for visited in paths:
+        paths += [imported for imported in _read_module(visited)[1] if imported not in paths]
+    return xxhash.xxh3_64_hexdigest(b"".join(_read_module(path)[0] for path in paths))
+
+
+class _DependencyKey:
+    _py_file: str
+    _lineno: int
+
+    def get_disambiguator(self) -> str:
+        return f"{self._lineno}-{compute_dependency_digest(Path(self._py_file))}"
+
+
+class ConfiguredLocator(_DependencyKey, caching.UserProvidedCacheLocator):  # type: ignore[misc]
+    """In `NUMBA_CACHE_DIR`, if that is set."""
+
+
+class InTreeLocator(_DependencyKey, caching.InTreeCacheLocator):  # type: ignore[misc]
+    """Beside the source, if that is writable."""
+
+
+class UserLocator(_DependencyKey, caching.UserWideCacheLocator):  # type: ignore[misc]
+    """In the user's cache directory."""
+
+
+LOCATOR_CLASSES: Final = ",".join(
+    f"{__name__}.{locator.__name__}" for locator in (ConfiguredLocator, InTreeLocator, UserLocator)
+)

@@ -1,0 +1,31 @@
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import cellvpp
+
+CALLER = """
+from cellvpp.compiler import kernel
+from cellvpp.middle import VALUE
+
+@kernel
+def read_value():
+    return VALUE
+"""
+SCRIPT = "from cellvpp.caller import read_value as f; print(f(), len(f.stats.cache_hits))"
+
+
+def test_change_in_an_imported_module_invalidates_the_cache(tmp_path):
+    package = tmp_path / "cellvpp"
+    package.mkdir()
+    for name in ("__init__.py", "compiler.py", "kernel_cache.py"):
+        shutil.copy(Path(cellvpp.__file__).with_name(name), package)
+    (package / "caller.py").write_text(CALLER)
+    (package / "middle.py").write_text("from cellvpp.constants import VALUE")
+    outputs = []
+    for value in (1, 1, 2):
+        (package / "constants.py").write_text(f"VALUE = {value}")
+        command = [sys.executable, "-B", "-c", SCRIPT]
+        outputs.append(subprocess.check_output(command, cwd=tmp_path, text=True).strip())
+    assert outputs == ["1 0", "1 1", "2 0"]
