@@ -16,6 +16,8 @@ from cellvpp.consensus.replica import Replica
 from cellvpp.consensus.timing import ConsensusTiming
 
 TICKS_PER_RANK: Final = 2
+# A new cluster's nodes connect at different times. Waiting for the preferred head saves moving it.
+FIRST_ELECTION_TICKS_PER_RANK: Final = 20
 MAX_BACKOFF_FACTOR: Final = 16
 LEARNER_TIMEOUT_FACTOR: Final = 3
 RECOVERY_VALIDITY_S: Final = 10.0
@@ -131,9 +133,10 @@ class Elections:
             if timer.waited_ticks < LEARNER_TIMEOUT_FACTOR * self._timeout_ticks:
                 return
             electorate = self._plan_reformation(replica)
+        ticks_per_rank = TICKS_PER_RANK if replica.term else FIRST_ELECTION_TICKS_PER_RANK
         if electorate is None:
             timer.waited_ticks = 0
-        elif timer.waited_ticks >= TICKS_PER_RANK * self._get_rank(replica.group, electorate):
+        elif timer.waited_ticks >= ticks_per_rank * self._get_rank(replica.group, electorate):
             is_forced = len(electorate.nodes) < len(self._list_nodes(replica))
             if is_forced and not timer.has_stepped_term:
                 timer.has_stepped_term = True
