@@ -72,6 +72,7 @@ class ControlNode:
         self._roles = roles
         self._models: dict[int, ShardModel] = {}
         self._scheduler = Scheduler(now_s)
+        self._has_deferred_local = False
         self.role_replicas: dict[int, RoleReplica] = {}
         self.replicas: ReplicaHost = ReplicaHost(
             settings.node_id,
@@ -164,24 +165,19 @@ class ControlNode:
         scheduler.fire_timers()
         self.cluster.operations.review_placement(now_s)
         self._connectivity.review_groups(now_s)
-        write_batch = None
-        while True:
-            while outbox.local_messages:
-                self.receive_from_node(
-                    self.settings.node_id, outbox.local_messages.popleft(), now_s
-                )
-            ready = self.replicas.advance(now_s)
-            write_batch = write_batch or ready.write_batch
-            self._handle_ready(ready)
-            if not outbox.local_messages:
-                break
+        # Other nodes get their messages first, so that they work in parallel with this one.
+        while outbox.local_messages and (self._has_deferred_local or not outbox.node_messages):
+            self.receive_from_node(self.settings.node_id, outbox.local_messages.popleft(), now_s)
+        ready = self.replicas.advance(now_s)
+        self._handle_ready(ready)
+        self._has_deferred_local = bool(outbox.local_messages)
         output = Output(
             outbox.node_messages,
             outbox.gateway_frames,
-            write_batch,
+            ready.write_batch,
             outbox.records,
-            min(ready.wake_at_s, scheduler.wake_at_s),
-            scheduler.has_ready_task,
+            now_s if outbox.local_messages else min(ready.wake_at_s, scheduler.wake_at_s),
+            scheduler.has_ready_task and not outbox.local_messages,
         )
         outbox.clear()
         return output
