@@ -43,7 +43,7 @@ def _divide_pro_rata(
     for device in range(len(change_w)):
         part_w = np.int32(flexibility_w[device] * fraction) >> 16
         change_w[device] = sign * part_w
-        assigned_w += part_w
+        assigned_w += int(part_w)
     while assigned_w < taken_w:
         for device in range(len(change_w)):
             if assigned_w == taken_w:

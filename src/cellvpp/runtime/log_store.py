@@ -5,6 +5,7 @@ segment is obsolete once every group has a later checkpoint. Its file is then re
 fsync that allocates no block takes half as long.
 """
 
+import math
 import re
 from pathlib import Path
 from typing import Final
@@ -22,7 +23,10 @@ from cellvpp.runtime.log_format import decode_frames, encode_frame
 
 SEGMENT_BYTES: Final = 4 << 20
 MAX_OBSOLETE_PER_LIVE_SEGMENT: Final = 8
+SPARE_SEGMENT_COUNT: Final = 6  # enough to last until the first checkpoints free some
 
+# Linux caches a large write as one large page, and would later write all of it back for each fsync.
+_ZERO_PAGE: Final = bytes(4096)
 _SEGMENT_NAME: Final = re.compile(r"\d{10}\.wal", re.ASCII)
 
 
@@ -58,6 +62,17 @@ class LogStore:
         if self._segments:
             self._file_system.sync_file(self._get_path(self._segments[-1]))
         return state
+
+    def preallocate(self) -> None:
+        """Give a new log segments to reuse, so that its first fsyncs are as fast as later ones."""
+        if self._segments:
+            return
+        self._segments = list(range(1, SPARE_SEGMENT_COUNT + 1))
+        for path in map(self._get_path, self._segments):
+            self._file_system.create_file(path)
+            for offset in range(0, SEGMENT_BYTES, len(_ZERO_PAGE)):
+                self._file_system.write_file(path, offset, _ZERO_PAGE)
+            self._file_system.sync_file(path)
 
     def write(self, batch: WriteBatch) -> None:
         """Make `batch` durable with one write and one fsync.
@@ -104,14 +119,15 @@ class LogStore:
                     first_segments[record.group] = self._checkpoint_segments.pop(record.group)
 
     def _count_obsolete_segments(self) -> int:
-        first_live = min(self._first_segments.values(), default=0)
+        first_live = min(self._first_segments.values(), default=math.inf)
         return sum(segment < first_live for segment in self._segments)
 
     def _start_segment(self) -> Path:
         segment = self._segments[-1] + 1 if self._segments else 1
         path = self._get_path(segment)
         obsolete_count = self._count_obsolete_segments()
-        if obsolete_count > MAX_OBSOLETE_PER_LIVE_SEGMENT * (len(self._segments) - obsolete_count):
+        live_count = max(len(self._segments) - obsolete_count, 1)
+        if obsolete_count > MAX_OBSOLETE_PER_LIVE_SEGMENT * live_count:
             self._file_system.delete_file(self._get_path(self._segments.pop(0)))
         if obsolete_count:
             self._file_system.rename_file(self._get_path(self._segments.pop(0)), path)

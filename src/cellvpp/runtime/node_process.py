@@ -73,6 +73,7 @@ async def _serve_node(
         configure_logging(local.name)
         compile_kernels(settings.grid_source.phase_count)
         recovered = store.recover()
+        store.preallocate()
         if recovered.damaged_bytes:
             _logger.warning("log is damaged", extra={"damaged_bytes": recovered.damaged_bytes})
         runtime = NodeRuntime(
