@@ -4,6 +4,7 @@ A shard is a contiguous range of whole feeders. It has two Raft groups: one for 
 one for its cells. Group 0 is the dispatcher.
 """
 
+import math
 from bisect import bisect_right
 from collections.abc import Sequence
 from itertools import pairwise
@@ -15,7 +16,8 @@ import numpy as np
 from cellvpp.grid.model import Layout
 
 DISPATCHER_GROUP: Final = 0
-DEFAULT_CELLS_PER_GROUP: Final = 320
+DEFAULT_CELLS_PER_GROUP: Final = 1250
+MAX_MEAN_SHARD_HOMES: Final = 500_000  # keeps a telemetry frame well below the transport's limit
 
 Role = Literal["dispatcher", "feeder", "cell"]
 
@@ -56,7 +58,10 @@ def choose_shard_count(
     layout: Layout, node_count: int, cells_per_group: int = DEFAULT_CELLS_PER_GROUP
 ) -> int:
     """Return a multiple of `node_count`, so that heads balance, but at most one per feeder."""
-    shards_per_node = max(1, round(len(layout.device_counts) / cells_per_group / node_count))
+    shards_per_node = max(
+        round(len(layout.device_counts) / cells_per_group / node_count),
+        math.ceil(layout.home_start[-1] / MAX_MEAN_SHARD_HOMES / node_count),
+    )
     return min(shards_per_node * node_count, len(layout.cell_start) - 1)
 
 
