@@ -22,6 +22,7 @@ import numba
 import numpy as np
 
 from cellvpp.arrays import Int16Array
+from cellvpp.runtime.affinity import divide_cores, pin_process
 
 MESSAGE = struct.Struct("<BBi")  # kind, log, sequence
 APPEND, APPENDED, SHARE, DONE = range(4)
@@ -166,8 +167,9 @@ def measure_floor(
                 context.Process(target=node.run, args=arguments),
                 context.Process(target=run_fleet, args=(fleet_end, device_count // node_count)),
             ]
-        for process in processes:
+        for process, cores in zip(processes, divide_cores([1] * len(processes)), strict=True):
             process.start()
+            pin_process(process.pid, cores)
         try:
             latencies_ms = 1000 * np.array(json.loads(receiver.recv_bytes()))
         finally:

@@ -13,7 +13,8 @@ GIB = 2**30
     ("table", "home_count", "machine", "expected"),
     [
         ({}, 3_000_000, Machine(2, 4 * GIB), (3, 1)),
-        ({}, 3_000_000, Machine(32, 128 * GIB), (12, 12)),
+        ({}, 3_000_000, Machine(32, 128 * GIB), (6, 12)),
+        ({}, 30_000_000, Machine(32, 128 * GIB), (8, 16)),
         ({}, 3_000_000, Machine(32, 4 * GIB), (3, 3)),
         ({}, 30_000, Machine(32, 128 * GIB), (3, 1)),
         ({"replicas": 5}, 30_000, Machine(1, 4 * GIB), (5, 1)),

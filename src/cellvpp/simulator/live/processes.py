@@ -8,6 +8,7 @@ from typing import Final
 
 import msgspec
 
+from cellvpp.runtime.affinity import divide_cores, pin_process
 from cellvpp.runtime.cluster_directory import ClusterDirectory
 from cellvpp.runtime.supervisor import Supervisor
 from cellvpp.simulator.fault_state import ActiveFault, NodeOptions, compute_fault_state
@@ -34,15 +35,19 @@ class ClusterProcesses:
         self._options = options
         self._faults: list[ActiveFault] = []
         self._expected_exits: set[str] = set()
+        self._cores: list[list[int]] = []  # of each node, then of each gateway
 
     def start_processes(self, gateway_count: int) -> None:
+        # A node needs a second core for the thread that writes its log.
+        self._cores = divide_cores([2] * self.node_count + [1] * gateway_count)
         for gateway in range(gateway_count):
-            self._supervisor.start(
+            child = self._supervisor.start(
                 f"{GATEWAY_PREFIX}{gateway}",
                 "cellvpp.simulator.fleet_process",
                 str(self._directory.path),
                 str(gateway),
             )
+            pin_process(child.pid, self._cores[self.node_count + gateway])
         for node in range(self.node_count):
             self._start_node(node)
 
@@ -105,7 +110,8 @@ class ClusterProcesses:
     def _start_node(self, node: int) -> None:
         name, module = f"{NODE_PREFIX}{node}", "cellvpp.simulator.live.node_process"
         self._expected_exits.discard(name)
-        self._supervisor.start(name, module, str(self._directory.path), str(node))
+        child = self._supervisor.start(name, module, str(self._directory.path), str(node))
+        pin_process(child.pid, self._cores[node])
         self._send_line(node, self._options)
         self._send_line(node, compute_fault_state(self._faults, node, self.node_count))
 

@@ -12,7 +12,7 @@ import psutil
 from cellvpp.errors import InputError
 from cellvpp.simulator.scenario import ClusterTable
 
-HOMES_PER_PROCESS: Final = 250_000  # with fewer, another process only adds start-up time
+HOMES_PER_PROCESS: Final = 250_000  # per fleet; a node takes twice as many
 MAX_DEFAULT_NODE_COUNT: Final = 12
 
 # A fit to measured resident sets; see `journal/process-counts.md`.
@@ -72,7 +72,7 @@ def choose_process_counts(
     """Fill in the counts that `cluster` leaves out. Raise `InputError` if memory is too small."""
     spare_bytes = machine.memory_bytes - HOME_BYTES * home_count
     limit = min(math.ceil(home_count / HOMES_PER_PROCESS), int(spare_bytes / PROCESS_BYTES / 3))
-    node_count = min(limit, machine.core_count * 3 // 8, MAX_DEFAULT_NODE_COUNT)
+    node_count = min(limit // 2, machine.core_count // 4, MAX_DEFAULT_NODE_COUNT)
     counts = ProcessCounts(
         cluster.nodes or max(node_count, cluster.replicas, cluster.sites),
         cluster.fleets or max(min(limit, machine.core_count // 2), 1),
