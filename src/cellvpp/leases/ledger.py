@@ -7,8 +7,8 @@ for the holder, so the narrowest voltage band is an elementwise maximum like any
     issue_round -> live -> released by its holder, or expired -> forgotten
 """
 
-from collections.abc import Callable
-from typing import Final, NamedTuple
+from collections.abc import Callable, Generator, Iterator
+from typing import Final, NamedTuple, cast
 
 import numpy as np
 
@@ -83,20 +83,34 @@ class Ledger:
     def issue_round(
         self, desired: Int32Array, is_requesting: BoolArray, check_fit: FitCheck, now_s: float
     ) -> Round:
+        """Run `issue_round_in_steps` to its end."""
+        steps = self.issue_round_in_steps(desired, is_requesting, check_fit, now_s)
+        try:
+            while True:
+                next(steps)
+        except StopIteration as end:
+            return cast(Round, end.value)
+
+    def issue_round_in_steps(
+        self, desired: Int32Array, is_requesting: BoolArray, check_fit: FitCheck, now_s: float
+    ) -> Generator[None, None, Round]:
         """Move toward `desired` as far as rule 6 allows, and charge the result.
 
-        The round may only be sent with tokens that were received by `now_s` (rule 3).
+        The round may only be sent with tokens that were received by `now_s` (rule 3). Between
+        steps, holders may release, but no other round may start.
         """
         charges = self.compute_charges(now_s)
         limits = np.where(is_requesting, np.maximum(desired, self._defaults), self._defaults)
         new_charges = np.maximum(charges, limits)
+        yield
         fits = check_fit(new_charges, self._parents)
+        yield
         if not fits.all():
             blocked = self._parents[~fits]
             fits[blocked] = check_fit(charges, blocked)
-            self._scale_to_fit(self._defaults, limits, blocked, check_fit)
+            yield from self._scale_to_fit(self._defaults, limits, blocked, check_fit)
             ceiling = np.maximum(charges, limits)
-            self._scale_to_fit(charges, ceiling, blocked[fits[blocked]], check_fit)
+            yield from self._scale_to_fit(charges, ceiling, blocked[fits[blocked]], check_fit)
             may_grow = np.repeat(fits, np.diff(self._holder_start))
             limits = np.minimum(limits, np.where(may_grow, ceiling, self.limits))
             new_charges = np.maximum(charges, limits)
@@ -108,7 +122,7 @@ class Ledger:
     def reduce_to_fit(self, limits: Int32Array, check_fit: FitCheck) -> Int32Array:
         """Return `limits`, moved toward the defaults for each parent that they do not fit."""
         reduced = limits.copy()
-        self._scale_to_fit(self._defaults, reduced, self._parents, check_fit)
+        list(self._scale_to_fit(self._defaults, reduced, self._parents, check_fit))
         return reduced
 
     def _add_live_round(self, limits: Int32Array, now_s: float) -> None:
@@ -117,14 +131,16 @@ class Ledger:
 
     def _scale_to_fit(
         self, lower: Int32Array, upper: Int32Array, parents: Int32Array, check_fit: FitCheck
-    ) -> None:
+    ) -> Iterator[None]:
         """Move `upper` toward `lower`, which fits, until it fits each of `parents`."""
+        yield
         parents = parents[~check_fit(upper, parents)]
         if not len(parents):
             return
         fitting_fraction = np.zeros(len(parents))
         trial = upper.copy()
         for step in range(1, _BISECTION_STEP_COUNT + 1):
+            yield
             fraction = fitting_fraction + 0.5**step
             _interpolate(lower, upper, self._holder_start, parents, fraction, trial)
             fitting_fraction = np.where(check_fit(trial, parents), fraction, fitting_fraction)

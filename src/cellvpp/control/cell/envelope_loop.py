@@ -90,7 +90,7 @@ class EnvelopeLoop:
             )
             yield
         if has_grant:
-            self.issuer.start_round(
+            yield from self.issuer.start_round(
                 self.planner.desired_w, lambda: context.start_task(self._publish_offers())
             )
         else:

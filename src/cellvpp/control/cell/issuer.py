@@ -4,13 +4,14 @@ from collections.abc import Callable
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, BoolArray, Int32Array
+from cellvpp.arrays import EXPORT, IMPORT, BoolArray, Float64Array, Int32Array
 from cellvpp.control.cell.field import Field, Gateway
 from cellvpp.control.cell.grants import HeldGrants
 from cellvpp.control.cell_state import CellState
 from cellvpp.control.context import HeadContext
 from cellvpp.control.entries import LeaseRound
 from cellvpp.control.gateway_protocol import NO_LEASE, OFFLINE, Envelopes
+from cellvpp.control.scheduler import Task
 from cellvpp.envelopes.models import CellModel
 from cellvpp.leases.image import encode_change
 from cellvpp.leases.ledger import Ledger, Round
@@ -43,23 +44,34 @@ class EnvelopeIssuer:
         self.is_leased: BoolArray | None = None  # (homes,)
         self.expiry_s = np.full(len(field.home_counts), -np.inf)
 
-    def start_round(self, desired_w: Int32Array, on_sent: Callable[[], None]) -> None:
-        """Commit a round for the homes that have asked, send it, and then call `on_sent`."""
+    def start_round(self, desired_w: Int32Array, on_sent: Callable[[], None]) -> Task:
+        """Commit a round for the homes that have asked, send it, and then call `on_sent`.
+
+        The grants and the tokens are all read before the first yield. Any that arrive later wait
+        for the next round, as if the network had delayed them.
+        """
         context, field = self._context, self._field
         grants = self.grants.get_grants(context.now_s)
+        grant_expiry_s = self.grants.holders.expiry_s.copy()
+        requests = field.list_requests()
         grant_id = self.grants.newest_id
         holds_newest = self.grants.holders.lease_id == grant_id.pack()
         has_grant = self.grants.check_validity(context.now_s + context.timing.margins.settle_s)
         is_leased = (field.status != OFFLINE) & field.expand_to_homes(has_grant)
-        lease_round = self.ledger.issue_round(
+        lease_round = yield from self.ledger.issue_round_in_steps(
             desired_w,
             is_leased,
             lambda limits_w, cells: self._model.check_fit(limits_w, grants, cells),
             context.now_s,
         )
+        yield
         frames = [
-            (gateway, request, self._build_frame(gateway, request, lease_round, is_leased))
-            for gateway, request in field.list_requests()
+            (
+                gateway,
+                request,
+                self._build_frame(gateway, request, lease_round, is_leased, grant_expiry_s),
+            )
+            for gateway, request in requests
         ]
 
         def send_round() -> None:
@@ -75,11 +87,17 @@ class EnvelopeIssuer:
         context.commit(LeaseRound(encode_change(self._state.ledger, lease_round.image)), send_round)
 
     def _build_frame(
-        self, gateway: Gateway, request: LeaseRequest, lease_round: Round, is_leased: BoolArray
+        self,
+        gateway: Gateway,
+        request: LeaseRequest,
+        lease_round: Round,
+        is_leased: BoolArray,
+        grant_expiry_s: Float64Array,
     ) -> Envelopes:
         timing = self._context.timing
-        grant_expiry_s = self.grants.holders.expiry_s[gateway.cells]
-        longest_s = timing.margins.compute_settled_duration_s(request, grant_expiry_s)
+        longest_s = timing.margins.compute_settled_duration_s(
+            request, grant_expiry_s[gateway.cells]
+        )
         limits_w = lease_round.image.limits[:, gateway.homes].astype(np.int16)
         limits_w[EXPORT, ~is_leased[gateway.homes]] = NO_LEASE
         return Envelopes(
