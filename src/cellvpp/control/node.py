@@ -154,7 +154,7 @@ class ControlNode:
         self.replicas.confirm_durable(batch_id, now_s)
 
     def run_background(self, now_s: float) -> None:
-        """Do about a millisecond of envelope work."""
+        """Do one slice of envelope work."""
         self._scheduler.now_s = now_s
         self._scheduler.run_slice()
 
@@ -217,6 +217,7 @@ class ControlNode:
         roles = self._roles
 
         def create_context(epoch: int) -> HeadContext:
+            self._scheduler.resume_tasks()  # a dispatch may be waiting for the new head's offers
             propose = self.replicas.propose
             return HeadContext(self.settings, self._scheduler, self._outbox, propose, group, epoch)
 

@@ -7,15 +7,17 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from typing import Final
 
-# A task does about a millisecond of work between yields.
+# A task does at most a few milliseconds of work between yields.
 Task = Iterator[None]
 
-# Background work waits this long after a dispatch starts, at most once per period.
-_PAUSE_S: Final = 0.03
-_PAUSE_PERIOD_S: Final = 0.1
+# Background work waits for a fraction of the dispatch interval after a dispatch starts.
+_PAUSE_FRACTION: Final = 0.1
+_MIN_PAUSE_S: Final = 0.03
+_MAX_PAUSE_S: Final = 0.15
+_MIN_DISPATCH_INTERVAL_S: Final = 0.2  # messages that are closer count as one dispatch
 # A desk posts at a fixed interval. No slice starts from this long before its next dispatch is due,
-# so that none is still running when it arrives.
-_PAUSE_LEAD_S: Final = 0.015
+# so that neither a slice nor the messages that it causes are in the way.
+_PAUSE_LEAD_S: Final = 0.03
 
 
 class Scheduler:
@@ -27,6 +29,7 @@ class Scheduler:
         self._timer_ids = itertools.count()
         self._tasks: deque[tuple[int, Task]] = deque()
         self._paused_at_s = -math.inf
+        self._pause_s = _MIN_PAUSE_S
         self._expected_dispatch_s = math.inf
 
     def call_at(self, time_s: float, group: int | None, callback: Callable[[], None]) -> None:
@@ -41,9 +44,15 @@ class Scheduler:
 
     def pause_tasks(self) -> None:
         """Keep the thread free for a dispatch that is passing through this node."""
-        if self.now_s > self._paused_at_s + _PAUSE_PERIOD_S:
-            self._expected_dispatch_s = 2 * self.now_s - self._paused_at_s
+        interval_s = self.now_s - self._paused_at_s
+        if interval_s > _MIN_DISPATCH_INTERVAL_S:
             self._paused_at_s = self.now_s
+            self._pause_s = min(max(_PAUSE_FRACTION * interval_s, _MIN_PAUSE_S), _MAX_PAUSE_S)
+            self._expected_dispatch_s = self.now_s + interval_s
+
+    def resume_tasks(self) -> None:
+        """End the present pause, because the dispatch now depends on a task."""
+        self._pause_s = 0.0
 
     def fire_timers(self) -> None:
         while self._timers and self._timers[0][0] <= self.now_s:
@@ -72,8 +81,9 @@ class Scheduler:
 
     @property
     def _resume_at_s(self) -> float:
-        is_dispatch_near = self.now_s > self._expected_dispatch_s - _PAUSE_LEAD_S
-        return (self._expected_dispatch_s if is_dispatch_near else self._paused_at_s) + _PAUSE_S
+        if self.now_s > self._expected_dispatch_s - _PAUSE_LEAD_S:
+            return self._expected_dispatch_s + _MIN_PAUSE_S
+        return self._paused_at_s + self._pause_s
 
     def _advance_task(self) -> None:
         group, task = self._tasks.popleft()

@@ -127,7 +127,8 @@ class ShardGateway:
         )
 
     def _receive_setpoints(self, node_id: int, frame: Setpoints) -> None:
-        self._scheduler.pause_tasks()
+        if not frame.revision:
+            self._scheduler.pause_tasks()
         is_addressed = self._every_home
         if not frame.addressed.all():
             is_addressed = np.repeat(frame.addressed != 0, np.diff(self._home_start))
