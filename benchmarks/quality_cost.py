@@ -39,12 +39,22 @@ def instrument_cluster(stack, totals):
 
         stack.enter_context(patch.object(owner, name, call_and_count))
 
+    def issue_round_at_once(*arguments, original=Ledger.issue_round_in_steps):
+        yield
+        start_s, steps = time.thread_time(), original(*arguments)
+        try:
+            while True:
+                next(steps)
+        except StopIteration as end:
+            totals.update({"ledger_s": time.thread_time() - start_s})
+            return end.value
+
     def count_round(_, entry, *__):
         return {"round_bytes": len(entry.change)} if isinstance(entry, LeaseRound) else {}
 
     wrap_method(EnvelopePlanner, "plan_cells", lambda cpu_s, *_: {"planner_s": cpu_s})
     wrap_method(FeederModel, "allocate", lambda cpu_s, *_: {"planner_s": cpu_s})
-    wrap_method(Ledger, "issue_round", lambda cpu_s, *_: {"ledger_s": cpu_s})
+    stack.enter_context(patch.object(Ledger, "issue_round_in_steps", issue_round_at_once))
     wrap_method(HeadContext, "commit", count_round)
     wrap_method(
         VirtualDisk, "write_file", lambda *values: {"log_bytes": len(values[-1].rstrip(b"\0"))}

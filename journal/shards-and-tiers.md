@@ -38,3 +38,6 @@ return from a kernel would compete for the GIL with the dispatch path. A generat
 its own, which is that grants and telemetry change between yields. So everything that safety depends
 on (reading the grant, choosing tokens, planning the round, proposing it) is one function with no
 yield, `EnvelopeIssuer.start_round`, and the optimiser's output is only advisory.
+
+That function later proved too long (see `dispatch-latency.md`). It now yields, and reads all its
+inputs before the first yield.

@@ -75,11 +75,11 @@ def grow_directions_separately():
 
     def scale_to_fit(original, ledger, lower, upper, parents, check_fit):
         if lower is ledger._defaults:
-            return original(ledger, lower, upper, parents, check_fit)
+            return (yield from original(ledger, lower, upper, parents, check_fit))
         for direction in (IMPORT, EXPORT):
             trial = lower.copy()
             trial[direction::2] = upper[direction::2]
-            original(ledger, lower, trial, parents, check_fit)
+            yield from original(ledger, lower, trial, parents, check_fit)
             lower = trial
         return np.copyto(upper, lower)
 

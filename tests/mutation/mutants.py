@@ -47,7 +47,7 @@ MUTANTS = {
         "control.cell.issuer",
         "send_to_gateway(gateway.id, frame)",
         "send_to_gateway(gateway.id, "
-        "self._build_frame(gateway, gateway.request, lease_round, is_leased))",
+        "self._build_frame(gateway, gateway.request, lease_round, is_leased, grant_expiry_s))",
         CLUSTER_TESTS + "test_rule_3_slow_round_echoes_the_token_from_before_its_commit[cell]",
     ),
     "rule-3-feeder-chooses-token-after-commit": Mutant(
@@ -85,7 +85,7 @@ MUTANTS = {
     ),
     "rule-6-round-exceeds-a-reduced-grant": Mutant(
         "leases.ledger",
-        "self._scale_to_fit(self._defaults, limits, blocked, check_fit)",
+        "yield from self._scale_to_fit(self._defaults, limits, blocked, check_fit)",
         "pass",
         LEDGER_TESTS + "test_rule_6_round_fits_a_reduced_grant",
     ),
