@@ -6,6 +6,9 @@ import numpy as np
 
 PERTURBATION_W = 200.0
 
+# The points at which sensitivities are measured.
+NO_LOAD, FULL_EXPORT, WORST_CORNER = range(3)
+
 
 class Extremes(NamedTuple):
     voltage_min_pu: float
@@ -13,17 +16,29 @@ class Extremes(NamedTuple):
     max_loading: float
 
 
-def find_extremes(solver, export_w, import_w, planning, max_corner_count=None):
+class Harm(NamedTuple):
+    """A linear model of each node's severity."""
+
+    per_w: np.ndarray  # (nodes, homes) of device import
+    load_va: np.ndarray  # (nodes, homes) the worst spread of uncontrolled load
+    base_v: np.ndarray  # (nodes,) with that load and no device power
+
+
+def find_extremes(solver, export_w, import_w, planning, max_corner_count=None, harm_cache=None):
     """Return the extremes over the worst corner of every low-voltage bus and phase.
 
     At a corner, each home is at one of its limits, and the uncontrolled load is spread as badly
     as its bound allows. `max_corner_count` keeps only the corners predicted to be worst.
+    `harm_cache` is a dictionary that keeps each `Harm`, by point and side, for later calls.
     """
-    solutions = []
+    solutions, harm_cache = [], {} if harm_cache is None else harm_cache
     for is_high in (False, True):
         search = CornerSearch(solver, export_w, import_w, planning, is_high)
-        solve = search.solve_balanced if solver.is_balanced else search.solve_unbalanced
-        solutions += solve(max_corner_count)
+        if solver.is_balanced:
+            solutions += search.solve_balanced(max_corner_count)
+            solutions += search.solve_partial_export(max_corner_count)
+        else:
+            solutions += search.solve_unbalanced(max_corner_count, harm_cache)
     voltage_pu = np.array([each.voltage_v for each in solutions]) / planning.nominal_voltage_v
     max_loading = max(each.max_loading for each in solutions)
     return Extremes(float(np.nanmin(voltage_pu)), float(np.nanmax(voltage_pu)), max_loading)
@@ -66,15 +81,44 @@ class CornerSearch:
             solutions.append(self.solve(self._import_w + self._spread_load_va(harm)))
         return solutions
 
-    def solve_unbalanced(self, max_corner_count):
-        """Select corners by AC sensitivities at no load, then again at the worst corner found."""
-        point_va = np.zeros(len(self._export_w), complex)
-        solutions = []
-        for _ in range(2):
-            corners = self._list_corners(point_va)[:max_corner_count]
-            batch = [self.solve(corner) for corner in corners]
-            point_va = corners[np.argmax([(self._sign * each.voltage_v).max() for each in batch])]
-            solutions += batch
+    def solve_partial_export(self, max_corner_count):
+        """Under heavy export, distant homes lower a voltage through their reactive losses."""
+        nodes, export_va = self._solver.home_nodes, -self._export_w + 0j
+        import_va = self._import_w + self._load_steps_w.mean() * self._load_direction
+        solutions = [self.solve(export_va)]
+        export_v = solutions[0].voltage_v[nodes]
+        severity = export_v if self._is_high else -self.solve(import_va).voltage_v[nodes]
+        for _ in range(max_corner_count or len(nodes)):
+            is_worst = np.arange(len(nodes)) == np.argmax(severity)
+            harm = export_v - self.solve(export_va + PERTURBATION_W * is_worst).voltage_v[nodes]
+            is_near = harm >= 0
+            if is_near.all():
+                break
+            near_va, fractions = export_va, (0.0, 0.5)
+            if not self._is_high:
+                near_va, fractions = self._import_w + self._spread_load_va(harm), (1.0,)
+            solutions += [
+                self.solve(np.where(is_near, near_va, each * export_va)) for each in fractions
+            ]
+            severity = np.where(is_near, -np.inf, severity)
+            if np.isinf(severity).all():
+                break
+        return solutions
+
+    def solve_unbalanced(self, max_corner_count, harm_cache):
+        """Select corners by AC sensitivities at no load, full export and the worst corner."""
+        corners, solutions = [], []
+        for point in (NO_LOAD, FULL_EXPORT, WORST_CORNER):
+            key = point, self._is_high
+            if key not in harm_cache:
+                severities = [np.nanmax(self._sign * each.voltage_v) for each in solutions]
+                harm_cache[key] = self.measure_harm(
+                    corners[np.argmax(severities)]
+                    if point == WORST_CORNER
+                    else -self._export_w * (point == FULL_EXPORT) + 0j
+                )
+            corners += self._list_corners(harm_cache[key])[:max_corner_count]
+            solutions += map(self.solve, corners[len(solutions) :])
         return solutions
 
     def measure_sensitivities(self, point_va, direction):
@@ -84,18 +128,21 @@ class CornerSearch:
         return (voltages_v - self.solve(point_va).voltage_v).T / PERTURBATION_W
 
     def measure_harm(self, point_va):
-        """Return severity per watt of device import and of load, and each node's worst load."""
-        device_harm = self._sign * self.measure_sensitivities(point_va, 1)
-        load_harm = self._sign * self.measure_sensitivities(point_va, self._load_direction)
-        load_va = np.array([self._spread_load_va(harm) for harm in load_harm])
-        return device_harm, load_harm, load_va
+        per_w, per_var = (
+            self._sign * self.measure_sensitivities(point_va, each) for each in (1, 1j)
+        )
+        # An export limit bounds net export, so devices may cancel a load's watts, but not its var.
+        per_load_w = np.maximum(per_w, 0) + self._load_direction.imag * per_var
+        load_va = np.array([self._spread_load_va(harm) for harm in per_load_w])
+        base_v = self._sign * self.solve(point_va).voltage_v + (per_load_w * load_va.real).sum(1)
+        return Harm(per_w, load_va, base_v - per_w @ point_va.real - per_var @ point_va.imag)
 
-    def _list_corners(self, point_va):
+    def _list_corners(self, harm):
         """Return the distinct worst corners of all nodes, the most severe first."""
-        device_harm, load_harm, load_va = self.measure_harm(point_va)
-        device_w = np.where(device_harm > 0, self._import_w, -self._export_w)
-        severity = (device_harm * device_w + load_harm * load_va.real).sum(axis=1)
-        corners = (device_w + load_va)[np.argsort(-severity)]
+        device_w = np.where(harm.per_w > 0, self._import_w, -self._export_w)
+        severity = harm.base_v + (harm.per_w * device_w).sum(axis=1)
+        corners = device_w + harm.load_va - harm.load_va.real * (harm.per_w <= 0)
+        corners = corners[np.argsort(-severity)]
         return list({corner.round().tobytes(): corner for corner in corners}.values())
 
     def _spread_load_va(self, harm):

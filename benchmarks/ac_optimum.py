@@ -1,61 +1,117 @@
 """The widest AC-safe box that a linear program with tuned margins finds.
 
-The program has voltage limits only. Its sensitivities are measured in the AC solver at no load
-and split by sign. One margin per side is tuned until the worst AC corner just meets that limit.
+The program has voltage limits only. One margin per side, of either sign, is tuned until the worst
+AC corner just meets that limit. Sides are ordered low, then high.
 """
+
+from itertools import count
 
 import numpy as np
 from scipy.optimize import linprog
 
-from benchmarks.ac_corners import CornerSearch, find_extremes
+from benchmarks.ac_corners import NO_LOAD, CornerSearch, find_extremes
 from benchmarks.ac_solvers import DivergenceError
+from benchmarks.central_lp import JoinedTree
+from cellvpp.envelopes.models import build_models
 
-TUNING_ROUND_COUNT = 14
-TOLERANCE_PU = 1e-4
-DAMPING = 0.6
+MAX_ROUND_COUNT = 16
+LINEARISATION_PERIOD = 4  # rounds for which the corner search reuses its sensitivities under load
+TOLERANCE_PU = 4e-5
+INITIAL_GAIN = 0.7
 
 
-def find_widest_box_w(solver, home_count, request_w, planning, max_corner_count):
+def find_widest_box_w(solver, grid, request_w, planning, max_corner_count):
     """Return the largest sum of export and import limits that passed the AC check."""
-    sides = [_linearise_side(solver, home_count, planning, is_high) for is_high in (False, True)]
-    rows = np.vstack([side_rows for side_rows, _ in sides])
-    margins_pu, widest_w = np.array([0.02, 0.0]), np.nan
-    for _ in range(TUNING_ROUND_COUNT):
-        slack_pu = [slack - margin for (_, slack), margin in zip(sides, margins_pu, strict=True)]
-        limits_w = (
-            1000
-            * linprog(
-                -np.ones(2 * home_count),
-                A_ub=1e6 * rows,
-                b_ub=1000 * np.maximum(np.concatenate(slack_pu), 0),
-                bounds=(0, request_w / 1000),
-            ).x
-        )
+    program = (
+        TreeBoxProgram(grid, planning)
+        if solver.is_balanced
+        else DenseBoxProgram(solver, grid.home_count, planning)
+    )
+    harm_cache, check_indices = {}, count()
+
+    def measure_excess_pu(limits_w):
+        if next(check_indices) % LINEARISATION_PERIOD == 0:
+            for key in [key for key in harm_cache if key[0] != NO_LOAD]:
+                del harm_cache[key]
         try:
             low_pu, high_pu, _ = find_extremes(
-                solver, *limits_w.reshape(2, -1), planning, max_corner_count
+                solver, *limits_w, planning, max_corner_count, harm_cache
             )
         except DivergenceError:
-            low_pu, high_pu = 0.0, planning.voltage_max_pu
-        excess_pu = np.array([planning.voltage_min_pu - low_pu, high_pu - planning.voltage_max_pu])
-        if excess_pu.max() <= 0:
-            widest_w = np.fmax(widest_w, limits_w.sum())
-            if limits_w.min() > request_w - 1 or excess_pu.min() > -2 * TOLERANCE_PU:
-                break
-        margins_pu += np.clip(DAMPING * (excess_pu + TOLERANCE_PU), -0.01, 0.02)
-    return widest_w
+            return np.array([0.03, 0.015 * solver.is_balanced])
+        return np.array([planning.voltage_min_pu - low_pu, high_pu - planning.voltage_max_pu])
+
+    safe_w, unsafe_w = np.zeros((2, grid.home_count)), None
+    for limits_w, is_safe in tune_margins(program, request_w, measure_excess_pu):
+        if is_safe:
+            safe_w = max(safe_w, limits_w, key=np.sum)
+        else:
+            unsafe_w = limits_w
+    # The solution jumps where a margin exhausts one row, so also try the boxes in between.
+    while unsafe_w is not None and unsafe_w.sum() > 1.01 * safe_w.sum() + 1:
+        middle_w = (safe_w + unsafe_w) / 2
+        is_safe = measure_excess_pu(middle_w).max() <= 0
+        safe_w, unsafe_w = (middle_w, unsafe_w) if is_safe else (safe_w, middle_w)
+    return safe_w.sum()
 
 
-def _linearise_side(solver, home_count, planning, is_high):
-    """Return rows in pu per watt over (export limits, import limits), and each row's slack."""
-    no_load = np.zeros(home_count)
-    search = CornerSearch(solver, no_load, no_load, planning, is_high)
-    device_harm, load_harm, load_va = search.measure_harm(no_load + 0j)
-    limit_v = planning.nominal_voltage_v * (
-        planning.voltage_max_pu if is_high else planning.voltage_min_pu
-    )
-    slack_v = abs(limit_v - search.solve(no_load + 0j).voltage_v) - (load_harm * load_va.real).sum(
-        axis=1
-    )
-    rows = np.maximum(np.hstack([-device_harm, device_harm]), 0)
-    return rows / planning.nominal_voltage_v, slack_v / planning.nominal_voltage_v
+def tune_margins(program, request_w, measure_excess_pu):
+    """Yield each round's limits, and whether they are safe."""
+    margins_pu, gains, previous_pu = np.array([0.02, 0.0]), np.full(2, INITIAL_GAIN), np.zeros(2)
+    for _ in range(MAX_ROUND_COUNT):
+        limits_w = program.solve(margins_pu, request_w)
+        excess_pu = measure_excess_pu(limits_w)
+        yield limits_w, excess_pu.max() <= 0
+        is_at_request = limits_w.min(axis=1)[::-1] > request_w - 1
+        if excess_pu.max() <= 0 and (is_at_request | (excess_pu > -2 * TOLERANCE_PU)).all():
+            return
+        error_pu = excess_pu + TOLERANCE_PU
+        gains *= np.where(error_pu * previous_pu < 0, 0.6, 1.1)
+        margins_pu, previous_pu = margins_pu + np.clip(gains * error_pu, -0.01, 0.02), error_pu
+
+
+class DenseBoxProgram:
+    """For three phases: the AC solver's sensitivities at no load, split by sign."""
+
+    def __init__(self, solver, home_count, planning):
+        rows, self._slacks_pu = [], []
+        no_load, nominal_v = np.zeros(home_count), planning.nominal_voltage_v
+        for is_high, limit_pu in enumerate((planning.voltage_min_pu, planning.voltage_max_pu)):
+            search = CornerSearch(solver, no_load, no_load, planning, bool(is_high))
+            harm = search.measure_harm(no_load + 0j)
+            self._slacks_pu.append((limit_pu if is_high else -limit_pu) - harm.base_v / nominal_v)
+            rows.append(np.maximum(np.hstack([-harm.per_w, harm.per_w]), 0) / nominal_v)
+        self._rows = np.vstack(rows)
+
+    def solve(self, margins_pu, request_w):
+        slack_pu = np.maximum(np.array(self._slacks_pu) - margins_pu[:, None], 0)
+        result = linprog(
+            -np.ones(self._rows.shape[1]),
+            A_ub=1e6 * self._rows,
+            b_ub=1000 * slack_pu.ravel(),
+            bounds=(0, request_w / 1000),
+        )
+        return 1000 * result.x.reshape(2, -1)
+
+
+class TreeBoxProgram:
+    """For balanced grids of any size: LinDistFlow on each imported feeder, as a sparse program."""
+
+    def __init__(self, grid, planning):
+        models = build_models(grid, planning)
+        self._trees = [JoinedTree(grid, feeder, *models) for feeder in range(grid.feeder_count)]
+        self._capacities = [
+            tree.measure_capacities(np.zeros((2, len(tree.home_bus)))) for tree in self._trees
+        ]
+
+    def solve(self, margins_pu, request_w):
+        limits_w = []
+        for tree, capacities in zip(self._trees, self._capacities, strict=True):
+            floor_w, flow_w = np.zeros(len(tree.home_bus)), np.full(len(tree.parent), np.inf)
+            limits_w.append(
+                [
+                    tree.program.solve(floor_w, floor_w + request_w, flow_w, deviation - 2 * margin)
+                    for (_, deviation), margin in zip(capacities, margins_pu[::-1], strict=True)
+                ]
+            )
+        return np.hstack(limits_w)

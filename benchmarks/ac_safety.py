@@ -30,7 +30,12 @@ def parse_arguments():
     parser.add_argument("--policy", nargs="+", default=get_args(Policy))
     parser.add_argument("--request-kw", type=float, default=10.0)
     parser.add_argument("--load-kw", type=float, help="default: the bound with diversity")
-    parser.add_argument("--max-corners", type=int, default=20, help="per side and linearisation")
+    parser.add_argument(
+        "--max-corners",
+        type=int,
+        help="per side and linearisation; default: all in OpenDSS, 6 in pandapower",
+    )
+    parser.add_argument("--thermal", nargs="+", choices=("on", "off"), default=("on", "off"))
     parser.add_argument("--lp", action="store_true", help="compare max-total with the tuned LP")
     parser.add_argument("--network-directory", default="build/networks")
     return parser.parse_args()
@@ -46,12 +51,12 @@ def check_network(name, arguments):
     )
     request = {"export_kw": arguments.request_kw, "import_kw": arguments.request_kw}
     solvers, is_safe = {}, True
-    for policy, thermal_limits in product(arguments.policy, (True, False)):
-        label = f"| {name} | {policy} | {'on' if thermal_limits else 'off'}"
+    for policy, thermal in product(arguments.policy, arguments.thermal):
+        label = f"| {name} | {policy} | {thermal}"
         planning = msgspec.structs.replace(
             DEFAULT_PLANNING,
             policy=policy,
-            thermal_limits=thermal_limits,
+            thermal_limits=thermal == "on",
             source_voltage_pu=SOURCE_VOLTAGES_PU.get(name),
             **load_bound,
         )
@@ -68,18 +73,18 @@ def check_network(name, arguments):
 
 
 def check_case(label, solver, study, arguments):
-    planning = study.planning
-    low_pu, high_pu, loading = check_study(solver, study, arguments.max_corners)
+    planning, corner_count = study.planning, arguments.max_corners or solver.default_corner_count
+    low_pu, high_pu, loading = check_study(solver, study, corner_count)
     export_kw = sum(envelope.export_limit_kw for envelope in study.envelopes)
     import_kw = sum(envelope.import_limit_kw for envelope in study.envelopes)
     share = ""
     if arguments.lp and planning.policy == "max-total" and not planning.thermal_limits:
         widest_w = find_widest_box_w(
             solver,
-            len(study.envelopes),
+            study.source.grid,
             1000 * arguments.request_kw,
             planning,
-            arguments.max_corners,
+            corner_count,
         )
         share = f"{1000 * (export_kw + import_kw) / widest_w:.1%}"
     is_safe = planning.voltage_min_pu <= low_pu and high_pu <= planning.voltage_max_pu

@@ -30,6 +30,7 @@ class OpenDssSolver:
     """Each connection point draws constant power, which includes the devices behind it."""
 
     is_balanced = False
+    default_corner_count = None
 
     def __init__(self, path, connection_points):
         import opendssdirect
@@ -66,6 +67,7 @@ class OpenDssSolver:
             engine.Loads.kvar(power_va.imag / 1000)
         engine.Solution.Solve()
         if not engine.Solution.Converged():
+            engine.Solution.SolveDirect()  # the next solution must not start from these voltages
             raise DivergenceError("the OpenDSS power flow did not converge")
 
     def _get_voltages_v(self):
@@ -76,12 +78,15 @@ class OpenDssSolver:
 class PandapowerSolver:
     """As above. Other generators run at `generation_share`, and other loads at 1 minus that."""
 
+    default_corner_count = 6  # a power flow takes 0.1 to 0.5 s
+
     def __init__(self, path, connection_points):
         import pandapower
 
         self._net = net = pandapower.from_json(str(path))
         self.is_balanced = net.asymmetric_load.empty
         self._run_power_flow = pandapower.runpp if self.is_balanced else pandapower.runpp_3ph
+        self._divergence_error = pandapower.LoadflowNotConverged
         self._table = "load" if self.is_balanced else "asymmetric_load"
         loads = net[self._table]
         index_by_name = dict(zip(loads.name, loads.index, strict=True))
@@ -107,7 +112,10 @@ class PandapowerSolver:
         net.load["scaling"] = self._file_scaling["load"] * (1 - generation_share)
         net.storage["p_mw"] = net.storage.p_mw.abs() * (-1 if generation_share else 1)
         self._set_loads(np.asarray(load_va) / 1e6)
-        self._run_power_flow(net, numba=False)
+        try:
+            self._run_power_flow(net, numba=False)
+        except self._divergence_error as error:
+            raise DivergenceError("the pandapower power flow did not converge") from error
         suffix = "" if self.is_balanced else "_3ph"
         voltage_pu = net[f"res_bus{suffix}"].filter(like="vm_").loc[self._buses]
         voltage_v = voltage_pu.mul(net.bus.vn_kv[self._buses] * 1000 / math.sqrt(3), axis=0)

@@ -47,7 +47,7 @@ def build_single_cell(parent, impedance_pu, home_bus, rating_va=1e9, phases=1):
     impedance_pu = np.asarray(impedance_pu, complex)
     if impedance_pu.ndim == 1:
         impedance_pu = impedance_pu[:, None, None]
-    mv = build_forest([-1], np.zeros((1, 1, 1), complex), 1e9, [0], 1)
+    mv = build_forest([-1], 0 * impedance_pu[:1], 1e9, [0], 2 ** len(impedance_pu[0]) - 1)
     lv = build_forest(parent, impedance_pu, rating_va, home_bus, phases)
     rating_w = np.full(len(home_bus), 30_000, np.int32)
     homes = Homes(rating_w, 0 * rating_w, 0 * rating_w, rating_w)

@@ -5,7 +5,11 @@ from itertools import product
 import numpy as np
 import pytest
 
+from benchmarks.ac_admitted import check_admitted_boxes, draw_admitted_box
+from benchmarks.public_networks import OPENDSS_PATHS
 from cellvpp.envelopes.models import allocate_hierarchy, build_models
+from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.refinement import allocate_study
 from tests.envelopes.model_support import (
     build_single_cell,
     create_demand,
@@ -63,6 +67,35 @@ def test_every_vertex_is_safe_for_demands_outside_the_calibration_set(seed):
         voltage_pu = solve_vertices_pu(grid.lv, allocate_hierarchy(*models, demand)[0], planning)
         worst_slack_pu = min(worst_slack_pu, voltage_pu.min() - 0.94, 1.10 - voltage_pu.max())
     assert 0 <= worst_slack_pu < 0.02
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_every_vertex_is_safe_for_random_boxes_that_just_fit(seed):
+    rng = np.random.default_rng(seed)
+    grid, planning = build_unbalanced_cell(rng), create_planning(load_kw=0.2 * (seed % 3))
+    models = build_models(grid, planning)
+    for _ in range(12):
+        voltage_pu = solve_vertices_pu(grid.lv, draw_admitted_box(grid, models, rng), planning)
+        assert 0.94 <= voltage_pu.min() <= voltage_pu.max() <= 1.10
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_every_vertex_of_a_refined_study_is_safe_and_one_is_near_a_limit(seed):
+    grid = build_unbalanced_cell(np.random.default_rng(seed))
+    planning = create_planning(policy="max-total", load_kw=0.2, thermal_limits=seed % 2 == 0)
+    limits_w = allocate_study(grid, planning, create_demand(grid, 30_000)).limits_w
+    voltage_pu = solve_vertices_pu(grid.lv, limits_w, planning)
+    assert 0 <= min(voltage_pu.min() - 0.94, 1.10 - voltage_pu.max()) < 0.002
+
+
+@pytest.mark.parametrize("name", ["csiro-J", "csiro-M", "csiro-Q"])
+def test_boxes_that_a_cluster_admits_are_safe_in_opendss(name):
+    if not OPENDSS_PATHS[name].exists():
+        pytest.skip(f"public data is absent: {OPENDSS_PATHS[name]}")
+    low_pu, high_pu, _ = check_admitted_boxes(
+        OPENDSS_PATHS[name], Planning(), random_count=3, climb_count=1, step_count=150
+    ).T
+    assert 0 <= min(low_pu.min() - 0.94, 1.10 - high_pu.max()) < 0.01
 
 
 def test_some_vertex_is_unsafe_without_the_unbalance_margin():

@@ -52,26 +52,27 @@ def test_worst_corners_of_public_networks_are_safe_in_ac(name, tmp_path):
         )
 
 
-@pytest.mark.parametrize(
-    "name",
-    [
-        "csiro-F",
-        "csiro-V",
-        "cigre-lv",
-        pytest.param("csiro-M", marks=pytest.mark.xfail(strict=True, reason="reaches 87%")),
-        pytest.param("melbourne", marks=pytest.mark.xfail(strict=True, reason="reaches 69%")),
-    ],
-)
+@pytest.mark.parametrize("name", ["csiro-F", "csiro-V", "cigre-lv", "csiro-M", "melbourne"])
 def test_max_total_reaches_90_percent_of_the_tuned_linear_program(name, tmp_path):
     path = get_network_path(name, tmp_path)
     planning = replace(LIGHT_LOAD, policy="max-total", thermal_limits=False)
     study = study_network(path, export_kw=30, import_kw=30, planning=planning)
     solver = open_solver(path, study.source.names.homes.tolist())
 
-    widest_w = find_widest_box_w(solver, len(study.envelopes), 30_000, planning, 4)
+    widest_w = find_widest_box_w(solver, study.source.grid, 30_000, planning, None)
 
     width_kw = sum(each.export_limit_kw + each.import_limit_kw for each in study.envelopes)
     assert 1000 * width_kw >= 0.9 * widest_w
+
+
+def test_refusal_of_a_high_source_suggests_a_voltage_that_is_accepted(tmp_path):
+    path = get_network_path("ieee-european-lv", tmp_path)
+    with pytest.raises(InputError, match=r"set --source-voltage-pu 1\.04 1\.04$"):
+        study_network(path)
+
+    study = study_network(path, planning=replace(DEFAULT_PLANNING, source_voltage_pu=(1.04, 1.04)))
+
+    assert min(envelope.export_limit_kw for envelope in study.envelopes) > 0
 
 
 def test_corner_search_finds_a_violation_that_uniform_corners_miss(tmp_path):

@@ -3,14 +3,14 @@
 import numpy as np
 
 from cellvpp.arrays import EXPORT, IMPORT, Float64Array, Int32Array
-from cellvpp.envelopes.calibration import Calibration
+from cellvpp.envelopes.calibration import CLIMB_COUNT, Calibration
 from cellvpp.envelopes.cell_kernels import CellArrays
 from cellvpp.envelopes.cell_losses import bound_cell_losses
 from cellvpp.envelopes.defaults import compute_defaults
 from cellvpp.envelopes.extremes import compute_extremes
 from cellvpp.envelopes.feeder_kernels import FeederArrays
-from cellvpp.envelopes.grants import BAND, BAND_UNIT_PU, GRANT_ROW_COUNT, Demand
-from cellvpp.envelopes.hierarchy import CellModel, FeederModel, allocate_hierarchy
+from cellvpp.envelopes.grants import GRANT_ROW_COUNT
+from cellvpp.envelopes.hierarchy import CellModel, FeederModel
 from cellvpp.envelopes.network import PHASE_SHARE, Network, build_network, get_connection_buses
 from cellvpp.envelopes.paths import compute_sensitivity_row
 from cellvpp.envelopes.planning import Planning
@@ -19,32 +19,14 @@ from cellvpp.envelopes.violations import UnsafeNetworkError, list_violations
 from cellvpp.grid.model import FIXED_LOAD_VAR, FIXED_LOAD_W, FIXED_ROW_COUNT, Grid, Homes
 
 
-def build_models(grid: Grid, planning: Planning) -> tuple[FeederModel, CellModel]:
-    """Build both models. Raise `UnsafeNetworkError` if `grid` is unsafe with no device power."""
-    return _create_models(grid, planning, assemble_arrays(grid, planning))
-
-
-def build_study_models(
-    grid: Grid, planning: Planning, demand: Demand
+def build_models(
+    grid: Grid, planning: Planning, climb_count: int = CLIMB_COUNT
 ) -> tuple[FeederModel, CellModel]:
-    """Like `build_models`, but safe only for what `allocate_hierarchy` gives for `demand`.
+    """Build both models. Raise `UnsafeNetworkError` if `grid` is unsafe with no device power.
 
-    Three-phase margins that are fitted to one box are smaller than those that cover every demand.
-    They are kept only if the final limits pass the AC corner search.
+    With a `climb_count` of 0, three-phase margins cover uncontrolled power only.
     """
-    models = _create_models(grid, planning, assemble_arrays(grid, planning, is_demand_fixed=True))
-    if grid.lv.resistance_pu.shape[1] == 1:
-        return models
-    limits_w, grants = allocate_hierarchy(*models, demand)
-    terminal_pu = abs(grants[BAND:]).astype(np.float64) * BAND_UNIT_PU
-    calibration = Calibration(grid.lv, planning, models[1].arrays, terminal_pu, demand.request_w)
-    is_safe = all(calibration.check_box(cell, limits_w) for cell in range(grid.cell_count))
-    return models if is_safe else build_models(grid, planning)
-
-
-def _create_models(
-    grid: Grid, planning: Planning, arrays: tuple[FeederArrays, CellArrays]
-) -> tuple[FeederModel, CellModel]:
+    arrays = assemble_arrays(grid, planning, climb_count)
     defaults_w = compute_defaults(planning, *arrays, compute_installed_w(grid.homes))
     feeder_arrays, cell_arrays = _reserve_defaults(grid, planning, *arrays, defaults_w)
     # Compile the kernels of `find_binding_constraints` now, not on a running node's event loop.
@@ -82,7 +64,7 @@ def compute_installed_w(homes: Homes) -> Int32Array:
 
 
 def assemble_arrays(
-    grid: Grid, planning: Planning, is_demand_fixed: bool = False
+    grid: Grid, planning: Planning, climb_count: int = CLIMB_COUNT
 ) -> tuple[FeederArrays, CellArrays]:
     """Build the arrays of both models with no defaults, or raise `UnsafeNetworkError`."""
     source_pu = _get_source_band_pu(grid, planning) * grid.mv.voltage_ratio
@@ -93,10 +75,9 @@ def assemble_arrays(
     limits_w = np.zeros((2, grid.home_count), np.int32)
     cell_arrays = CellArrays(lv, *create_scratch(lv), ratio**2, limits_w, grants, grants[:2])
     if grid.lv.resistance_pu.shape[1] > 1:
-        installed_w = compute_installed_w(grid.homes)
-        calibration = Calibration(grid.lv, planning, cell_arrays, terminal_pu, installed_w)
-        for cell in range(grid.cell_count):
-            calibration.fit_margin(cell, is_demand_fixed)
+        model = CellModel(cell_arrays, planning)
+        for cell, cell_pu in enumerate(terminal_pu.T):
+            Calibration(grid.lv, planning, model, cell, cell_pu).fit_margins(climb_count)
     mv = _build_mv_network(grid, planning, lv, source_pu, terminal_pu * ratio)
     feeder_arrays = FeederArrays(
         mv,

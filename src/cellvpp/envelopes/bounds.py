@@ -12,7 +12,7 @@ import numpy as np
 
 from cellvpp.arrays import EXPORT, IMPORT, Int32Array
 from cellvpp.compiler import inline_kernel, inner_kernel
-from cellvpp.envelopes.network import EXCURSION, PHASE_SHARE, Network, Record, RecordArray
+from cellvpp.envelopes.network import PHASE_SHARE, Network, Record, RecordArray
 from cellvpp.grid.model import (
     FIXED_GENERATION_VAR,
     FIXED_GENERATION_W,
@@ -29,6 +29,7 @@ class Tree(NamedTuple):
     cell_losses: RecordArray
     rating_voltage_pu: float
     unbalance_margin: tuple[float, float]
+    loss_factor: float
     min_squared_pu: float
 
 
@@ -51,6 +52,7 @@ def load_tree(network: Network, index: int, limits_w: Int32Array) -> Tree:
         network.cell_losses[start:stop],
         network.rating_voltage_pu[index],
         (network.unbalance_margin[index, EXPORT], network.unbalance_margin[index, IMPORT]),
+        network.loss_factor,
         network.min_squared_pu,
     )
 
@@ -70,15 +72,15 @@ def compute_bounds(tree: Tree) -> None:
         parent = buses[branch.parent]
         for phase in range(len(bus.deviation)):
             flows_w = _apply_linear_model(branch, bus, phase)
-            _add_losses(branch, bus, parent, phase, flows_w, 1.0 / tree.min_squared_pu)
+            _add_losses(branch, bus, parent, phase, flows_w, tree.loss_factor)
         for phase_set in range(len(bus.power_w)):
             parent.power_w[phase_set, EXPORT] += bus.power_w[phase_set, EXPORT]
             parent.power_w[phase_set, IMPORT] += bus.power_w[phase_set, IMPORT]
     for index in range(1, len(branches)):
         deviation, above = buses[index].deviation, buses[branches[index].parent].deviation
         for phase in range(len(deviation)):
-            for column in range(3 if len(deviation) > 1 else 2):
-                deviation[phase, column] += above[phase, column]
+            for direction in range(2):
+                deviation[phase, direction] += above[phase, direction]
     if len(buses[0].deviation) > 1:
         _add_unbalance_margins(buses, tree.unbalance_margin)
 
@@ -108,25 +110,15 @@ def _apply_linear_model(branch: Record, bus: Record, phase: int) -> tuple[float,
     import_w = 1.0 * branch.flow[phase, FIXED_LOAD_W]
     rise = 1.0 * branch.deviation[phase, EXPORT]
     drop = 1.0 * branch.deviation[phase, IMPORT]
-    excursion = 1.0 * branch.deviation[phase, EXCURSION]
     for phase_set in range(len(bus.power_w)):
         set_export_w, set_import_w = bus.power_w[phase_set, EXPORT], bus.power_w[phase_set, IMPORT]
         sensitivity = 2.0 * branch.resistance_pu[phase, phase_set]
         rise += sensitivity * (set_export_w if sensitivity >= 0.0 else -set_import_w)
         drop += sensitivity * (set_import_w if sensitivity >= 0.0 else -set_export_w)
-        excursion += branch.impedance_pu[phase_set] * get_swing_w(bus, phase_set)
         export_w += PHASE_SHARE[phase_set, phase] * set_export_w
         import_w += PHASE_SHARE[phase_set, phase] * set_import_w
     bus.deviation[phase, EXPORT], bus.deviation[phase, IMPORT] = rise, drop
-    if len(bus.deviation) > 1:
-        bus.deviation[phase, EXCURSION] = excursion
     return export_w, import_w
-
-
-@inline_kernel
-def get_swing_w(bus: Record, phase_set: int) -> float:
-    """Return a smooth upper bound on a phase set's device power in either direction."""
-    return math.sqrt(bus.power_w[phase_set, EXPORT] ** 2 + bus.power_w[phase_set, IMPORT] ** 2)
 
 
 @inline_kernel
@@ -136,7 +128,7 @@ def _add_losses(
     parent: Record,
     phase: int,
     flows_w: tuple[float, float],
-    inverse_min_squared: float,
+    loss_factor: float,
 ) -> None:
     """Complete one branch's bounds by DistFlow, and pass its losses to `parent`.
 
@@ -153,19 +145,22 @@ def _add_losses(
     export_var = get_larger(load_var + angle * export_w, generation_var)
     squared_import = (import_w + loss_w) ** 2 + import_var**2
     squared_export = export_w**2 + export_var**2
-    squared_current = squared_import * inverse_min_squared
+    squared_current = squared_import * loss_factor
     squared_impedance = resistance**2 + reactance**2
     drop = 2.0 * (resistance * loss_w + reactance * loss_var) + squared_impedance * squared_current
     # Export lowers the voltage only where its reactive loss outweighs its rise: X * angle > R.
-    own_angle = reactance * export_w * inverse_min_squared
-    excess_current = get_larger(squared_export - squared_import, 0.0) * inverse_min_squared
+    own_angle = reactance * export_w * loss_factor
+    excess_current = get_larger(squared_export - squared_import, 0.0) * loss_factor
     loss_slope = reactance * (angle + 0.5 * own_angle)
     if loss_slope > resistance:
         excess = 2.0 * reactance * bus.export_loss_var[phase] + squared_impedance * excess_current
-        drop += excess * (1.0 - resistance / loss_slope)
+        export_drop = excess * (1.0 - resistance / loss_slope)
+        drop += export_drop
         # Prices use a smoothed slope: the true one jumps where export overtakes import.
         dominance = squared_export**2 / (squared_export**2 + squared_import**2 + 1.0)
-        bus.export_slope[phase] = 4.0 * (loss_slope - resistance) * dominance
+        bus.export_slope[phase] = get_larger(
+            4.0 * (loss_slope - resistance) * dominance, export_drop / (export_w + 1.0)
+        )
     bus.deviation[phase, IMPORT] += drop
     bus.squared_flow[phase, EXPORT], bus.squared_flow[phase, IMPORT] = (
         squared_export,
@@ -181,10 +176,20 @@ def _add_losses(
 def _add_unbalance_margins(buses: RecordArray, margin: tuple[float, float]) -> None:
     """Cover the second-order coupling of the phases, with factors from `calibration`."""
     for bus in buses:
+        squared_peak = get_peak_deviation(bus) ** 2
         for phase in range(len(bus.deviation)):
-            squared_excursion = bus.deviation[phase, EXCURSION] ** 2
-            bus.deviation[phase, EXPORT] += margin[EXPORT] * squared_excursion
-            bus.deviation[phase, IMPORT] += margin[IMPORT] * squared_excursion
+            bus.deviation[phase, EXPORT] += margin[EXPORT] * squared_peak
+            bus.deviation[phase, IMPORT] += margin[IMPORT] * squared_peak
+
+
+@inline_kernel
+def get_peak_deviation(bus: Record) -> float:
+    """Return the bus's largest deviation on any phase, in either direction."""
+    peak = 0.0
+    for phase in range(len(bus.deviation)):
+        for direction in range(2):
+            peak = get_larger(peak, bus.deviation[phase, direction])
+    return peak
 
 
 @inline_kernel

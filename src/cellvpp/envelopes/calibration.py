@@ -1,146 +1,155 @@
-"""Computes each three-phase cell's margin for the nonlinear coupling of its phases.
+"""Computes each three-phase cell's margins for the nonlinear coupling of its phases.
 
-The margin is a factor times the squared excursion of the voltage phasor, so it is monotone and
-grows with the loading as the error does. The factor depends on the cell. It is fitted to AC worst
-corners of boxes of very different shapes, each as large as the model admits.
+A margin is a factor times the squared peak deviation of a bus. The boxes that need the highest
+factors put a few large limits on one or two phases of one circuit, and no policy allocates them
+for a typical demand. So a seeded hill climb searches all boxes that the model admits.
 """
 
-from collections.abc import Iterator
-from itertools import product
-from typing import Final, get_args
+from collections.abc import Callable
+from functools import partial
+from typing import Final
 
-import msgspec
 import numpy as np
 
-from cellvpp.arrays import Float64Array, Int32Array
-from cellvpp.envelopes.cell_kernels import CellArrays
-from cellvpp.envelopes.corners import CornerSearch
+from cellvpp.arrays import IMPORT, MAX_HOME_POWER_W, BoolArray, Float64Array, Int32Array
+from cellvpp.envelopes.corners import Corner, CornerSearch, Target, find_largest_target
 from cellvpp.envelopes.extremes import compute_extremes
-from cellvpp.envelopes.grants import BAND, BAND_UNIT_PU, Demand
+from cellvpp.envelopes.grants import BAND, BAND_UNIT_PU
 from cellvpp.envelopes.hierarchy import CellModel
-from cellvpp.envelopes.network import EXCURSION
-from cellvpp.envelopes.planning import Planning, Policy
-from cellvpp.errors import InputError
+from cellvpp.envelopes.paths import trace_path
+from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.model import Forest
 
-_INITIAL_FACTOR: Final = 0.25
-_SAFETY_FACTOR: Final = 1.2  # over the highest factor that any box needs
-_MIN_SAFETY_FACTOR: Final = 1.1
-_MAX_ROUND_COUNT: Final = 30
-_FITTED_CORNER_COUNT: Final = 2  # per phase and direction
-_CHECKED_CORNER_COUNT: Final = 40
+CLIMB_COUNT: Final = 3  # per direction, each from an empty box
+
+_STEP_COUNT: Final = 80
+_SAFETY_FACTOR: Final = 1.4  # over the highest factor found; see journal/ac-margins.md
+_MIN_RATING_MARGIN: Final = 0.005
+_DIVERGENCE_STEP: Final = 0.25  # added to the factor for each box that has no AC solution
+_BISECTION_STEP_COUNT: Final = 9
+_SCORE_DECIMAL_COUNT: Final = 4  # hides rounding errors, so that all nodes take the same steps
 
 
 class Calibration:
-    """`terminal_pu`, of shape (2, cells), is the highest and lowest voltage to calibrate at."""
+    """One cell. `terminal_pu` holds its highest and lowest terminal voltage at no load."""
 
     def __init__(
         self,
         forest: Forest,
         planning: Planning,
-        arrays: CellArrays,
+        model: CellModel,
+        cell: int,
         terminal_pu: Float64Array,
-        installed_w: Int32Array,
+        seed: int = 0,
     ) -> None:
-        self._forest, self._planning, self._network = forest, planning, arrays.network
-        self._models = {
-            policy: CellModel(arrays, msgspec.structs.replace(planning, policy=policy))
-            for policy in get_args(Policy)
-        }
-        self._no_load_pu = terminal_pu * forest.voltage_ratio
-        self._installed_w = installed_w
-        self._request_w = np.zeros_like(installed_w)
-        self._limits_w = np.zeros_like(installed_w)
-        self._grants = np.full_like(arrays.default_grants, np.iinfo(np.int32).max)
-        self._grants[BAND:] = terminal_pu * [[-1], [1]] / BAND_UNIT_PU
+        self._forest, self._planning, self._model, self._cell = forest, planning, model, cell
+        self._network = network = model.arrays.network
+        self._linear_network = network._replace(unbalance_margin=0 * network.unbalance_margin)
+        self._margin = network.unbalance_margin[cell]
+        self._buses = slice(*forest.bus_start[cell : cell + 2])
+        self._homes = slice(*forest.connection_start[cell : cell + 2])
+        self._search = CornerSearch(forest, cell, planning)
+        self._narrowest_band = terminal_pu * [-1, 1] / BAND_UNIT_PU
+        self._no_load_pu = terminal_pu * forest.voltage_ratio[cell]
+        self._limits_w = np.zeros_like(model.default_limits_w)
+        self._box_w = self._limits_w[:, self._homes]
+        self._rng = np.random.default_rng(seed)
 
-    def check_box(self, cell: int, limits_w: Int32Array) -> bool:
-        """Return whether the AC corners of `limits_w` keep every limit."""
-        search = CornerSearch(self._forest, cell, self._planning)
-        _, current_va, deviation = self._measure_box(search, cell, limits_w, _CHECKED_CORNER_COUNT)
-        highest, lowest = self._no_load_pu[:, cell] ** 2 + deviation * [1, -1]
-        is_safe = self._network.min_squared_pu <= lowest and highest <= self._network.max_squared_pu
-        return bool(is_safe and self._compute_loading(cell, current_va).max() <= 1)
+    def fit_margins(self, climb_count: int) -> None:
+        """Raise the cell's `unbalance_margin`, and lower its ratings if a corner exceeds one."""
+        for direction in range(2):
+            self._cover_box(direction)
+        for _ in range(climb_count):
+            for direction in range(2):
+                self.find_worst_box(partial(self._cover_box, direction), _STEP_COUNT)
+        if climb_count and self._planning.thermal_limits:
+            loading, _ = self.find_worst_box(self.measure_loading, _STEP_COUNT)
+            if loading > 1:
+                margin = _MIN_RATING_MARGIN + _SAFETY_FACTOR * (loading - 1)
+                self._network.branches["rating_va"][self._buses] /= 1 + margin
 
-    def _compute_loading(self, cell: int, current_va: Float64Array) -> Float64Array:
-        rating_va = self._forest.rating_va[slice(*self._forest.bus_start[cell : cell + 2])]
-        return current_va / rating_va * self._planning.thermal_limits
+    def find_worst_box(
+        self, score_box: Callable[[], float], step_count: int
+    ) -> tuple[float, Int32Array]:
+        """Climb through boxes that fit, and return the highest score with its box."""
+        best_score, best_w = -np.inf, np.zeros_like(self._box_w)
+        for _ in range(step_count):
+            if not self._load_box(self._mutate_box(best_w)):
+                break  # unsafe with no device power, which the caller reports by bus
+            score = score_box()
+            if score > best_score:
+                best_score, best_w = score, self._box_w.copy()
+        return best_score, best_w
 
-    def fit_margin(self, cell: int, is_demand_fixed: bool) -> None:
-        """Set the cell's `unbalance_margin`, and lower any rating that a corner exceeds.
+    def measure_factor(self, direction: int) -> float:
+        """Return the factor that the loaded box needs, at the edge of its least grant's band."""
+        band = self._compute_least_band()[direction]
+        no_load_pu = abs(band) * BAND_UNIT_PU * self._forest.voltage_ratio[self._cell]
+        deviation = compute_extremes(
+            self._linear_network, self._cell, self._limits_w, self._no_load_pu
+        ).deviation
+        target = Target(direction, *divmod(int(deviation[direction].argmax()), 3))
+        error = self._find_corner(no_load_pu, target).deviation - deviation[target]
+        factor = error / (deviation[:, target.bus].max() ** 2 + 1e-5)
+        return round(float(factor), _SCORE_DECIMAL_COUNT)
 
-        The boxes depend on the margin, so this iterates. After one round the margin only grows.
-        """
-        search = CornerSearch(self._forest, cell, self._planning)
-        margin = self._network.unbalance_margin[cell]
-        buses = slice(*self._network.bus_start[cell : cell + 2])
-        margin[:] = _INITIAL_FACTOR
-        for round_index in range(_MAX_ROUND_COUNT):
-            results = [
-                self._measure_box(search, cell, box, _FITTED_CORNER_COUNT)
-                for box in self._allocate_boxes(cell, is_demand_fixed)
-            ]
-            required, current_va, _ = (
-                np.max(values, axis=0) for values in zip(*results, strict=True)
-            )
-            loading = self._compute_loading(cell, current_va)
-            if (
-                round_index
-                and (_MIN_SAFETY_FACTOR * required <= margin).all()
-                and loading.max() <= 1
-            ):
-                return
-            proposed = np.minimum(_SAFETY_FACTOR * required, 4 * margin + _INITIAL_FACTOR)
-            margin[:] = np.maximum(proposed, margin if round_index else 0.0)
-            self._network.branches["rating_va"][buses] /= np.where(loading > 1, 1.005 * loading, 1)
-            cells = np.array([cell], np.int32)
-            model = self._models[self._planning.policy]
-            if not model.check_fit(model.default_limits_w, self._grants, cells)[0]:
-                return  # unsafe with no device power, which the caller reports by bus
-        raise InputError(
-            f"cell {cell} has no AC-safe margin after {_MAX_ROUND_COUNT} rounds of calibration; "
-            "check its impedances and the planning bounds"
-        )
+    def measure_loading(self) -> float:
+        """Return the loaded box's highest AC current, as a fraction of its rating."""
+        loading = compute_extremes(
+            self._network, self._cell, self._limits_w, self._no_load_pu
+        ).loading
+        corner = self._find_corner(self._no_load_pu[IMPORT], find_largest_target(loading))
+        max_loading = (corner.current_va.max(axis=1) / self._forest.rating_va[self._buses]).max()
+        return round(float(max_loading), _SCORE_DECIMAL_COUNT)
 
-    def _allocate_boxes(self, cell: int, is_demand_fixed: bool) -> Iterator[Int32Array]:
-        """Yield limits for full requests under each policy, then for one-sided requests."""
-        homes = slice(*self._network.connection_start[cell : cell + 2])
-        phases = self._forest.connection_phases[homes]
-        shapes = [(policy, np.ones((2, 1))) for policy in self._models]
-        for policy in ("proportional", "max-total"):
-            shapes += [(policy, side[:, None]) for side in np.eye(2)]
-        for mask in range(1, 7):
-            exports = phases & mask > 0
-            shapes.append(("proportional", np.stack([exports, ~exports]).astype(np.float64)))
-        if is_demand_fixed:
-            shapes = [(self._planning.policy, np.ones((2, 1)))]
-        demand = Demand(self._request_w, self._request_w)
-        for policy, shape in shapes:
-            self._request_w[:, homes] = self._installed_w[:, homes] * shape
-            cells = np.array([cell], np.int32)
-            self._models[policy].allocate(demand, self._grants, cells, self._limits_w)
-            yield self._limits_w
+    def _find_corner(self, no_load_pu: float, target: Target) -> Corner:
+        starts = [self._rng.choice(self._search.uniform_starts)]
+        return self._search.find_worst_corner(self._box_w, no_load_pu, target, starts)
 
-    def _measure_box(
-        self, search: CornerSearch, cell: int, limits_w: Int32Array, corner_count: int
-    ) -> tuple[Float64Array, Float64Array, Float64Array]:
-        """Return the required factors, each branch's highest current, and the worst deviations."""
-        network, no_load_pu = self._network, self._no_load_pu[:, cell]
-        box_w = limits_w[:, slice(*network.connection_start[cell : cell + 2])]
-        is_leaf = network.branches["is_leaf"][slice(*network.bus_start[cell : cell + 2])]
-        deviation = compute_extremes(network, cell, limits_w, no_load_pu).deviation
-        required, worst, max_current_va = np.zeros(2), np.zeros(2), np.zeros(len(is_leaf))
-        squared_excursion = deviation[EXCURSION] ** 2
-        for direction, phase in product(range(2), range(3)):
-            bound = (
-                deviation[direction] - network.unbalance_margin[cell, direction] * squared_excursion
-            )
-            for bus in np.argsort(-deviation[direction, :, phase] * is_leaf)[:corner_count]:
-                actual, current_va = search.find_worst_corner(
-                    box_w, no_load_pu[direction], direction, bus, phase
-                )
-                factor = (actual - bound[bus, phase]) / (squared_excursion[bus, phase] + 1e-6)
-                required[direction] = max(required[direction], factor)
-                worst[direction] = max(worst[direction], actual)
-                max_current_va = np.maximum(max_current_va, current_va)
-        return required, max_current_va, worst
+    def _cover_box(self, direction: int) -> float:
+        """Raise one margin to cover the loaded box, and return the factor that the box needs."""
+        factor = self.measure_factor(direction)
+        if factor == np.inf:
+            self._margin[direction] += _DIVERGENCE_STEP
+            return -np.inf
+        self._margin[direction] = max(self._margin[direction], _SAFETY_FACTOR * factor)
+        return factor
+
+    def _mutate_box(self, box_w: Int32Array) -> Float64Array:
+        """Give a group of homes one limit in one direction, or rescale it or all other homes."""
+        rng, mutated_w, is_selected = self._rng, box_w.astype(np.float64), self._draw_group()
+        action = rng.integers(4)
+        if action < 2:
+            mutated_w *= rng.uniform(0.5, 1.0) * ~is_selected
+            mutated_w[action, is_selected] = MAX_HOME_POWER_W / is_selected.sum() ** rng.random()
+        else:
+            mutated_w[:, is_selected == (action == 2)] *= (0.0, 0.5, 2.0)[rng.integers(3)]
+        return mutated_w.clip(0, MAX_HOME_POWER_W)
+
+    def _draw_group(self) -> BoolArray:
+        """Select the homes of a random subtree, usually only those of one phase set."""
+        forest, rng = self._forest, self._rng
+        buses, phases = forest.connection_bus[self._homes], forest.connection_phases[self._homes]
+        home = rng.integers(len(buses))
+        depth = trace_path(forest.parent[self._buses], buses[home])[1][buses]
+        is_selected: BoolArray = depth >= np.sort(depth)[-int(len(buses) ** rng.random())]
+        if rng.random() < 0.8:
+            is_selected &= phases == phases[home]
+        return is_selected
+
+    def _load_box(self, box_w: Float64Array) -> bool:
+        """Load the largest fraction of `box_w` that fits, and return whether any does."""
+        if self._try_box(box_w):
+            return True
+        fraction = 0.0
+        for exponent in range(1, _BISECTION_STEP_COUNT + 1):
+            fraction += 0.5**exponent * self._try_box((fraction + 0.5**exponent) * box_w)
+        return self._try_box(fraction * box_w)
+
+    def _try_box(self, box_w: Float64Array) -> bool:
+        self._box_w[:] = box_w
+        return bool((self._compute_least_band() <= self._narrowest_band).all())
+
+    def _compute_least_band(self) -> Float64Array:
+        grants = self._model.compute_least_grants(self._limits_w, np.array([self._cell], np.int32))
+        return grants[BAND:, 0].astype(np.float64)

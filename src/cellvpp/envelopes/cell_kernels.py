@@ -92,17 +92,16 @@ def load_problem(
     count = 0
     first_home = np.uint32(network.connection_start[cell])
     for home in range(first_home, np.uint32(network.connection_start[cell + 1])):
+        bus, phase_set = network.connection_bus[home], network.connection_set[home]
         for direction in range(2):
             floor_w = arrays.default_limits_w[direction, home]
             request_w = demand.request_w[direction, home]
-            if request_w <= floor_w:
-                continue
             need_w = max(min(demand.need_w[direction, home], request_w), floor_w)
-            for tier, span_w in enumerate((need_w - floor_w, request_w - need_w)):
-                claim = arrays.claims[count]
+            for tier in range(2):
+                span_w = request_w - need_w if tier else need_w - floor_w
+                claim = arrays.claims[np.uint32(count)]
                 claim.connection, claim.direction, claim.tier = home, direction, tier
-                claim.bus = network.connection_bus[home]
-                claim.phase_set = network.connection_set[home]
+                claim.bus, claim.phase_set = bus, phase_set
                 claim.power_w = claim.span_w = span_w
                 claim.weight = method.priorities[tier]
                 count += span_w > 0
@@ -170,7 +169,7 @@ def trace_curves(
                     break
             for claim in problem.claims:
                 column = claim.direction * HALF_SIZE + claim.tier * POINT_COUNT + point
-                curve[column] += claim.power_w
+                curve[np.uint32(column)] += np.float32(claim.power_w)
                 claim.weight = method.priorities[claim.tier]
 
 

@@ -1,6 +1,6 @@
 """The envelope models of a range of feeders and of their cells: what other packages import."""
 
-from cellvpp.envelopes.assembly import build_models, build_study_models
+from cellvpp.envelopes.assembly import build_models
 from cellvpp.envelopes.curves import CURVE_SIZE
 from cellvpp.envelopes.grants import Demand, get_voltage_band_pu
 from cellvpp.envelopes.hierarchy import CellModel, FeederModel, allocate_hierarchy
@@ -15,6 +15,5 @@ __all__ = [
     "Violation",
     "allocate_hierarchy",
     "build_models",
-    "build_study_models",
     "get_voltage_band_pu",
 ]

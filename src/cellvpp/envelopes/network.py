@@ -26,10 +26,6 @@ PHASE_SHARE: Final = np.array(
 )
 UNLIMITED: Final = 1e12  # a rating or a budget that never binds
 
-# A deviation has three columns: the rise of squared voltage (EXPORT), its drop (IMPORT), and the
-# distance over which the voltage phasor can move.
-EXCURSION: Final = 2
-
 # Bounds on the LV losses that the budgets of the cells at an MV bus can cause.
 CELL_LOSSES: Final = np.dtype(
     [
@@ -53,10 +49,9 @@ def _get_branch_dtype(phase_count: int) -> np.dtype[Any]:
             # The rise of a phase's voltage per watt and per var that a phase set injects.
             ("resistance_pu", np.float32, (phase_count, 2**phase_count - 1)),
             ("reactance_pu", np.float32, (phase_count, 2**phase_count - 1)),
-            ("impedance_pu", np.float32, (2**phase_count - 1,)),  # the largest over the phases
             # Bounds on the uncontrolled flow, and on the deviation that it causes on this branch.
             ("flow", np.float32, (phase_count, FIXED_ROW_COUNT)),
-            ("deviation", np.float32, (phase_count, 3)),
+            ("deviation", np.float32, (phase_count, 2)),
         ]
     )
 
@@ -73,9 +68,9 @@ def _get_bus_dtype(phase_count: int) -> np.dtype[Any]:
             ("export_loss_var", np.float64, (phase_count,)),  # how much more export can cause
             ("export_angle", np.float64, (phase_count,)),  # the most of that per exported watt
             ("export_slope", np.float64, (phase_count,)),  # of the branch's drop, per watt
-            ("deviation", np.float64, (phase_count, 3)),
+            ("deviation", np.float64, (phase_count, 2)),  # the rise and drop of squared voltage
             ("squared_flow", np.float64, (phase_count, 2)),
-            ("deviation_price", np.float64, (phase_count, 3)),
+            ("deviation_price", np.float64, (phase_count, 2)),
             ("flow_price", np.float64, (phase_count, 2)),
             ("power_price", np.float64, by_set),
             ("merged_claim", np.int32, (*by_set, 2)),  # by tier
@@ -94,7 +89,8 @@ class Network(NamedTuple):
     buses: RecordArray  # scratch space for the largest tree and its source
     cell_losses: RecordArray  # (buses,) on the MV side, empty on the LV side
     rating_voltage_pu: Float64Array  # (trees,) the highest voltage for which a rating takes credit
-    unbalance_margin: Float64Array  # (trees, 2) rise and drop per squared excursion
+    unbalance_margin: Float64Array  # (trees, 2) rise and drop per squared peak deviation
+    loss_factor: float  # the most squared current per squared power: 1 / V_min^2
     min_squared_pu: float
     max_squared_pu: float
 
@@ -116,7 +112,6 @@ def build_network(
     branches["is_leaf"] = np.bincount(parents[forest.parent >= 0], minlength=bus_count) == 0
     branches["rating_va"] = forest.rating_va if planning.thermal_limits else UNLIMITED
     branches["resistance_pu"], branches["reactance_pu"] = _rotate_impedances(forest)
-    branches["impedance_pu"] = np.hypot(branches["resistance_pu"], branches["reactance_pu"]).max(1)
     _add_home_load(branches, _count_homes(forest, connection_set, home_counts), planning)
     if forest.fixed_power.size:
         _add_fixed_power(branches, forest)
@@ -130,6 +125,7 @@ def build_network(
         cell_losses=np.zeros(0, CELL_LOSSES),
         rating_voltage_pu=rating_voltage_pu,
         unbalance_margin=np.zeros((len(bus_counts), 2)),
+        loss_factor=planning.voltage_min_pu**-2,
         min_squared_pu=planning.voltage_min_pu**2,
         max_squared_pu=planning.voltage_max_pu**2,
     )
@@ -198,8 +194,6 @@ def _add_home_load(branches: RecordArray, counts: Float32Array, planning: Planni
     for direction, sign in ((EXPORT, -2), (IMPORT, 2)):
         effect = compute_load_effect(sign * resistance_pu, sign * reactance_pu, planning)
         branches["deviation"][..., direction] = bound(effect)
-    if phase_count > 1:
-        branches["deviation"][..., EXCURSION] = bound(branches["impedance_pu"][:, None])
 
 
 def _add_fixed_power(branches: RecordArray, forest: Forest) -> None:
@@ -214,9 +208,6 @@ def _add_fixed_power(branches: RecordArray, forest: Forest) -> None:
         active = np.maximum(sign * resistance_pu * generation_w, -sign * resistance_pu * load_w)
         reactive = np.maximum(sign * reactance_pu * generation_var, -sign * reactance_pu * load_var)
         branches["deviation"][..., direction] += (active + reactive).sum(axis=2)
-    range_va = np.hypot(load_w + generation_w, load_var + generation_var)
-    excursion = branches["impedance_pu"][:, None, single_phases] * range_va
-    branches["deviation"][..., EXCURSION] += excursion.sum(axis=2)
 
 
 @kernel

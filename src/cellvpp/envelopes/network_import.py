@@ -6,6 +6,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from cellvpp.envelopes.assembly import assemble_arrays
+from cellvpp.envelopes.calibration import CLIMB_COUNT
 from cellvpp.envelopes.load_assumptions import LoadAssumption, list_load_assumptions
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.violations import UnsafeNetworkError
@@ -20,6 +21,7 @@ from cellvpp.grid.spec import GridSpec
 from cellvpp.grid.stored import StoredGrid
 
 _MAX_ASSUMPTION_NAME_COUNT: Final = 3
+_SUGGESTED_HEADROOM_PU: Final = 0.01  # what a suggested source voltage leaves for export
 
 
 class ImportedGrid(NamedTuple):
@@ -45,7 +47,7 @@ def import_cluster_grid(path: Path, spec: GridSpec, planning: Planning) -> Impor
     options = ImportOptions(
         skip_invalid_cells=spec.skip_invalid_cells,
         reduce_load_bound=spec.reduce_load_bound,
-        reserve_large_loads=True,
+        reserve_large_loads=spec.reserve_large_loads,
         replaced_kinds=tuple(penetrations),
     )
     imported = import_network(network, planning, options)
@@ -53,7 +55,9 @@ def import_cluster_grid(path: Path, spec: GridSpec, planning: Planning) -> Impor
     return imported._replace(source=StoredGrid(grid, imported.source.names))
 
 
-def import_network(network: Network, planning: Planning, options: ImportOptions) -> ImportedGrid:
+def import_network(
+    network: Network, planning: Planning, options: ImportOptions, climb_count: int = CLIMB_COUNT
+) -> ImportedGrid:
     """Return a grid that is safe with no controllable power, or raise `InputError`."""
     nominal_v = planning.nominal_voltage_v
     radial, skipped_roots = validate_network(network, nominal_v, options.skip_invalid_cells)
@@ -69,12 +73,12 @@ def import_network(network: Network, planning: Planning, options: ImportOptions)
             connections.reserve_excess_loads(load.compute_bound_va)
         source = assemble_grid(network, radial, connections, nominal_v)
         try:
-            assemble_arrays(source.grid, load.planning)
+            assemble_arrays(source.grid, load.planning, climb_count)
             break
         except UnsafeNetworkError as error:
             index = (index + 1) % len(candidates)
             if index == 0:
-                cells = _skip_unsafe_cells(error, source, network, load, options.skip_invalid_cells)
+                cells = _skip_unsafe_cells(error, source, network, load, options)
                 skipped_roots |= {radial.get_bus(source.get_bus_name(cell, 0)) for cell in cells}
     if candidates[0].covers_file_loads and not load.covers_file_loads:
         network.warnings.add(
@@ -96,7 +100,7 @@ def _skip_unsafe_cells(
     source: StoredGrid,
     network: Network,
     load: LoadAssumption,
-    skip_invalid_cells: bool,
+    options: ImportOptions,
 ) -> set[int]:
     """Return the unsafe cells and warn of them, or raise an error that has the user's names."""
     findings, planning = Findings(), load.planning
@@ -111,7 +115,7 @@ def _skip_unsafe_cells(
             findings.add(f"{violation.kind} at bus", f"{bus} ({violation.value:.3f} pu)")
     cells = {violation.tree for violation in error.violations if violation.level == "lv"}
     is_skippable = 0 < len(cells) < source.grid.cell_count
-    if is_skippable and skip_invalid_cells:
+    if is_skippable and options.skip_invalid_cells:
         for statement, names in findings.names_by_statement.items():
             network.warnings.add(f"skipped, {statement}", *names)
         return cells
@@ -121,13 +125,28 @@ def _skip_unsafe_cells(
         f"This assumes that {load.describe_bound()}. Check --load-kw, "
         "--source-voltage-pu and --no-thermal-limits (the [planning] table in a scenario).",
     ]
-    if highs_pu := [each.value for each in error.violations if each.kind == "overvoltage"]:
-        source_pu = _get_source_range_pu(source, planning)[1]
-        fitting_pu = source_pu * planning.voltage_max_pu / max(highs_pu)
+    large_loads = [each.name for each in network.loads if is_too_large(each)]
+    if large_loads and options.reserve_large_loads:
         lines.append(
-            f"The source is at {source_pu:.3f} pu, and must be under about {fitting_pu:.3f} pu."
+            f"It also reserves the file's power of {len(large_loads)} large loads, such as "
+            f"{large_loads[0]}. To hold them to the same bound, set grid.reserve_large_loads = "
+            "false in a scenario, or omit --reserve-large-loads."
         )
+    if all(each.kind == "overvoltage" for each in error.violations):
+        highest_pu = max(each.value for each in error.violations)
+        lines.append(_suggest_source_voltage(source, planning, highest_pu))
     raise InputError("\n".join(lines + [SKIP_HINT] * is_skippable)) from error
+
+
+def _suggest_source_voltage(source: StoredGrid, planning: Planning, highest_pu: float) -> str:
+    min_pu, max_pu = _get_source_range_pu(source, planning)
+    fitting_pu = max_pu * planning.voltage_max_pu / highest_pu
+    suggested_pu = round(fitting_pu - _SUGGESTED_HEADROOM_PU, 2)
+    return (
+        f"The source is at {max_pu:.3f} pu, and must be under about {fitting_pu:.3f} pu. "
+        "If it can be lowered, set "
+        f"--source-voltage-pu {min(min_pu, suggested_pu):.4g} {suggested_pu:.4g}"
+    )
 
 
 def _get_source_range_pu(source: StoredGrid, planning: Planning) -> tuple[float, float]:

@@ -4,8 +4,8 @@ from typing import Final
 
 from cellvpp.arrays import EXPORT, IMPORT
 from cellvpp.compiler import inline_kernel, inner_kernel
-from cellvpp.envelopes.bounds import Tree, get_smaller, get_swing_w
-from cellvpp.envelopes.network import EXCURSION, PHASE_SHARE, Record, RecordArray
+from cellvpp.envelopes.bounds import Tree, get_peak_deviation, get_smaller
+from cellvpp.envelopes.network import PHASE_SHARE, Record, RecordArray
 from cellvpp.envelopes.problem import THERMAL, VOLTAGE, Problem
 
 _MIN_PRICE: Final = 1e-30
@@ -23,8 +23,8 @@ def respond_to_prices(problem: Problem, equalize: bool, rate: float) -> None:
     for index in range(len(branches) - 1, 0, -1):
         price, above = buses[index].deviation_price, buses[branches[index].parent].deviation_price
         for phase in range(len(price)):
-            for column in range(3 if len(price) > 1 else 2):
-                above[phase, column] += price[phase, column]
+            for direction in range(2):
+                above[phase, direction] += price[phase, direction]
     for index in range(len(branches)):
         _add_branch_price(branches[index], buses[index], buses[branches[index].parent])
     if equalize:
@@ -41,15 +41,14 @@ def _assign_prices(tree: Tree, constraints: RecordArray) -> None:
     for bus in tree.buses:
         for phase in range(len(bus.flow_price)):
             bus.flow_price[phase, EXPORT] = bus.flow_price[phase, IMPORT] = 0.0
-            for column in range(3):
-                bus.deviation_price[phase, column] = 0.0
+            bus.deviation_price[phase, EXPORT] = bus.deviation_price[phase, IMPORT] = 0.0
     for constraint in constraints:
         bus, phase, direction = tree.buses[constraint.bus], constraint.phase, constraint.direction
         price = constraint.price + constraint.surcharge
         if constraint.kind == VOLTAGE:
-            slope = 2.0 * tree.unbalance_margin[direction] * bus.deviation[phase, EXCURSION]
             bus.deviation_price[phase, direction] += price
-            bus.deviation_price[phase, EXCURSION] += price * slope
+            if len(bus.deviation) > 1 and price > 0.0:
+                _assign_peak_price(bus, price * tree.unbalance_margin[direction])
         elif constraint.kind == THERMAL:
             bus.flow_price[phase, direction] += price
             if direction == IMPORT:  # the current rises as the voltage falls
@@ -57,6 +56,18 @@ def _assign_prices(tree: Tree, constraints: RecordArray) -> None:
         else:
             for phase_set in range(len(bus.power_price)):
                 tree.buses[-1].power_price[phase_set, direction] = price + _MIN_PRICE
+
+
+@inline_kernel
+def _assign_peak_price(bus: Record, price: float) -> None:
+    """Divide the `price` of the squared peak deviation among the deviations near the peak."""
+    total = 1e-30
+    for phase in range(len(bus.deviation)):
+        total += bus.deviation[phase, EXPORT] ** 8 + bus.deviation[phase, IMPORT] ** 8
+    scale = 2.0 * price * get_peak_deviation(bus) / total
+    for phase in range(len(bus.deviation)):
+        for direction in range(2):
+            bus.deviation_price[phase, direction] += scale * bus.deviation[phase, direction] ** 8
 
 
 @inline_kernel
@@ -72,11 +83,6 @@ def _add_branch_price(branch: Record, bus: Record, parent: Record) -> None:
             export_price += PHASE_SHARE[phase_set, phase] * bus.export_slope[phase] * drop_price
             export_price += PHASE_SHARE[phase_set, phase] * bus.flow_price[phase, EXPORT]
             import_price += PHASE_SHARE[phase_set, phase] * bus.flow_price[phase, IMPORT]
-            if len(bus.flow_price) > 1:
-                slope = branch.impedance_pu[phase_set] * bus.deviation_price[phase, EXCURSION]
-                slope /= get_swing_w(bus, phase_set) + 1.0
-                export_price += slope * (bus.power_w[phase_set, EXPORT] + 1.0)
-                import_price += slope * (bus.power_w[phase_set, IMPORT] + 1.0)
         bus.power_price[phase_set, EXPORT] = parent.power_price[phase_set, EXPORT] + export_price
         bus.power_price[phase_set, IMPORT] = parent.power_price[phase_set, IMPORT] + import_price
 

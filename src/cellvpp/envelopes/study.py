@@ -9,9 +9,10 @@ import msgspec
 import numpy as np
 
 from cellvpp.arrays import EXPORT, IMPORT
-from cellvpp.envelopes.models import Demand, allocate_hierarchy, build_study_models
+from cellvpp.envelopes.models import Demand
 from cellvpp.envelopes.network_import import import_network
 from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.refinement import allocate_study
 from cellvpp.envelopes.sensitivities import Sensitivities, compute_sensitivities, find_feeder
 from cellvpp.errors import InputError
 from cellvpp.grid.importers.formats import read_network
@@ -77,7 +78,9 @@ def study_network(
     tolerance_pu = max(planning.source_tolerance_pu, float(imbalance_pu))
     planning = msgspec.structs.replace(planning, source_tolerance_pu=tolerance_pu)
     options = ImportOptions(skip_invalid_cells, reduce_load_bound, reserve_large_loads)
-    source, planning, is_too_large, notes = import_network(network, planning, options)
+    source, planning, is_too_large, notes = import_network(
+        network, planning, options, climb_count=0
+    )
     request = f"assumed: each home requests {export_kw:g} kW export and {import_kw:g} kW import"
     envelopes = _list_envelopes(source, is_too_large, planning, (export_kw, import_kw))
     return Study(envelopes, [request, *notes], source, planning)
@@ -96,10 +99,9 @@ def _list_envelopes(
     no_device = np.zeros_like(request_w[EXPORT])
     homes = Homes(request_w[EXPORT], no_device, no_device, request_w[IMPORT])
     demand = Demand(need_w=np.zeros_like(request_w), request_w=request_w)
-    feeder_model, cell_model = build_study_models(
+    cell_model, limits_w, grants = allocate_study(
         source.grid._replace(homes=homes), planning, demand
     )
-    limits_w, grants = allocate_hierarchy(feeder_model, cell_model, demand)
     limits_kw = (np.vstack([limits_w, cell_model.default_limits_w]).T / 1000).tolist()
     is_balanced = lv.resistance_pu.shape[1] == 1
     envelopes = []

@@ -60,6 +60,7 @@ class GridSpec(
     ev_penetration: float | None = None
     skip_invalid_cells: bool = False
     reduce_load_bound: bool = True  # if the network cannot carry the default bound
+    reserve_large_loads: bool = True  # a load too large for a home may draw its power in the file
 
     def __post_init__(self) -> None:
         if not 0 <= self.seed < 2**63:
