@@ -37,6 +37,9 @@ class ApiError(Exception):
     def is_retryable(self) -> bool:
         return self.status_code in (429, 503)
 
+    def describe_failure(self) -> str:
+        return f"{self} (the outcome is unknown)" if self.is_outcome_unknown else str(self)
+
 
 class NodeConnectionError(ApiError):
     """The connection to a node failed before the node answered."""

@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from cellvpp.cli import run_support
+from cellvpp.cli.output import print_next_step
 from cellvpp.cli.run_support import OutputOption, ScenarioArgument
 from cellvpp.errors import InputError
 from cellvpp.simulator.live.collection import collect_records
@@ -42,5 +43,5 @@ def run_command(
     output_directory = run_support.create_output_directory(output, f"{played.name}-audit")
     summary = write_run_output(output_directory, played, records, Execution())
     run_support.print_summary(summary)
-    run_support.print_next_step(output_directory / "report.html", "simulate", scenario)
+    print_next_step(output_directory / "report.html", "simulate", scenario)
     raise typer.Exit(0 if summary.has_passed else 1)

@@ -12,6 +12,7 @@ import typer
 from cellvpp.api.client import Client
 from cellvpp.cli import run_support
 from cellvpp.cli.host_options import StartAt, parse_start_time
+from cellvpp.cli.output import print_next_step
 from cellvpp.cli.run_support import OutputOption, ScenarioArgument
 from cellvpp.errors import InputError
 from cellvpp.runtime.cluster_directory import ClusterDirectory
@@ -46,7 +47,7 @@ def run_command(
     if played.node_events:
         typer.echo(f"The desk does not play the scenario's {len(played.node_events)} node events")
     output_directory = run_support.run_until_signal(_play_desk(played, data_dir, origin_s, output))
-    run_support.print_next_step(output_directory, "audit", scenario, output_directory, data_dir)
+    print_next_step(output_directory, "audit", scenario, output_directory, data_dir)
 
 
 async def _play_desk(

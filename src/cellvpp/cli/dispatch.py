@@ -12,11 +12,9 @@ from cellvpp.api.client import Client
 from cellvpp.api.errors import ApiError
 from cellvpp.cli.api_client import (
     DataDirectory,
-    describe_error,
-    print_next_command,
     run_with_client,
 )
-from cellvpp.control.views import Report
+from cellvpp.cli.output import format_report, print_next_command
 from cellvpp.errors import InputError
 
 RENEWAL_INTERVAL_S: Final = 4.0
@@ -43,11 +41,13 @@ def run_command(
 
     async def post_target(client: Client) -> None:
         report = await client.post_target(export_change_mw, net_export_mw=net_export_mw)
-        typer.echo(msgspec.json.encode(report).decode() if as_json else format_report(report))
+        line = f"Dispatch {report.sequence}: {format_report(report, report.latency_ms)}"
+        line += f"  (valid for {report.valid_for_s:g} s)"
+        typer.echo(msgspec.json.encode(report).decode() if as_json else line)
 
     run_with_client(data_directory, lambda client: hold_target(lambda: post_target(client), hold_s))
     if not as_json:
-        print_next_command("status", data_directory)
+        print_next_command("status", "--data-dir", data_directory)
 
 
 async def hold_target(post_target: Callable[[], Awaitable[None]], hold_s: float) -> None:
@@ -61,23 +61,9 @@ async def hold_target(post_target: Callable[[], Awaitable[None]], hold_s: float)
         except ApiError as error:
             if next_offset_s >= hold_s or not error.is_retryable:
                 raise
-            typer.echo(f"warning: {describe_error(error)}", err=True)
+            typer.echo(f"warning: {error.describe_failure()}", err=True)
         if next_offset_s >= hold_s:
             return
         elapsed_s = time.monotonic() - started_at_s
         next_offset_s = max(next_offset_s, elapsed_s)
         await asyncio.sleep(next_offset_s - elapsed_s)
-
-
-def format_report(report: Report) -> str:
-    causes = ", ".join(
-        f"{cause} {power_mw:,.3f}"
-        for cause, power_mw in msgspec.structs.asdict(report.shortfall_by_cause_mw).items()
-        if round(power_mw, 3)
-    )
-    return (
-        f"Dispatch {report.sequence}: target {report.target_mw:+,.3f} MW, "
-        f"delivered {report.delivered_mw:+,.3f} MW, shortfall {report.shortfall_mw:,.3f} MW"
-        + (f" ({causes})" if causes else "")
-        + f", {report.latency_ms:.1f} ms, valid for {report.valid_for_s:g} s"
-    )

@@ -5,7 +5,8 @@ from typing import Annotated
 import typer
 
 from cellvpp.api.client import Client
-from cellvpp.cli.api_client import DataDirectory, print_next_command, run_with_client
+from cellvpp.cli.api_client import DataDirectory, run_with_client
+from cellvpp.cli.output import print_next_command
 from cellvpp.cli.wait import DEFAULT_TIMEOUT_S, Timeout, wait_until_healthy
 
 
@@ -24,4 +25,4 @@ def run_command(
 
     run_with_client(data_directory, drain_node)
     typer.echo(f"Node {node_id} {'can hold replicas again' if undo else 'is drained'}.")
-    print_next_command("status", data_directory)
+    print_next_command("status", "--data-dir", data_directory)

@@ -2,7 +2,6 @@
 
 import csv
 import gc
-import shlex
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import product
 from pathlib import Path
@@ -13,6 +12,7 @@ import numpy as np
 import typer
 
 from cellvpp.api.report_csv import escape_formula
+from cellvpp.cli.output import print_next_command
 from cellvpp.envelopes.planning import Planning, Policy
 from cellvpp.envelopes.study import (
     DEFAULT_PLANNING,
@@ -122,7 +122,7 @@ def run_command(
     _write_table(output, Envelope._fields, study.envelopes)
     typer.echo(_summarise_study(study))
     typer.echo(f"Wrote {' and '.join(map(str, outputs))}")
-    typer.echo(f"Next: cellvpp up --network {shlex.quote(str(network))} --data-dir cluster")
+    print_next_command("up", "--network", network, "--data-dir", "cluster")
 
 
 def _resolve_planning(path: Path | None, options: dict[str, Any]) -> Planning:

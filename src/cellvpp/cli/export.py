@@ -9,7 +9,8 @@ import typer
 
 from cellvpp.api.client import Client
 from cellvpp.api.report_csv import CSV_HEADER, format_csv_rows
-from cellvpp.cli.api_client import DataDirectory, print_next_command, run_with_client
+from cellvpp.cli.api_client import DataDirectory, run_with_client
+from cellvpp.cli.output import print_next_command
 from cellvpp.errors import InputError
 
 _TIME_HELP: Final = "ISO 8601; UTC unless it has an offset."
@@ -54,4 +55,4 @@ def run_command(
     except OSError as error:
         raise InputError(f"cannot write --output {output_path}: {error.strerror}") from error
     typer.echo(f"Wrote {count:,} reports to {output_path}")
-    print_next_command("status", data_directory)
+    print_next_command("status", "--data-dir", data_directory)

@@ -12,6 +12,7 @@ from typing import Final
 
 import typer
 
+from cellvpp.api.errors import ApiError
 from cellvpp.errors import InputError
 
 COMMAND_SUMMARIES: Final = {
@@ -54,7 +55,7 @@ def create_app(invoked_command: str | None) -> typer.Typer:
 
 
 def main(arguments: Sequence[str] | None = None) -> None:
-    """Run a command and raise `SystemExit`. The exit code is 2 for bad input."""
+    """Run a command and raise `SystemExit`: 2 for bad input, 1 for an unavailable cluster."""
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # idle BLAS threads spin when NumPy loads
     arguments = sys.argv[1:] if arguments is None else arguments
     invoked_command = next((word for word in arguments if not word.startswith("-")), None)
@@ -63,3 +64,6 @@ def main(arguments: Sequence[str] | None = None) -> None:
     except InputError as error:
         typer.echo(f"error: {error}", err=True)
         raise SystemExit(2) from None
+    except ApiError as error:
+        typer.echo(f"error: {error.describe_failure()}", err=True)
+        raise SystemExit(1 if error.is_retryable else 2) from None

@@ -4,7 +4,8 @@ from typing import Annotated
 
 import typer
 
-from cellvpp.cli.api_client import DataDirectory, print_next_command, run_with_client
+from cellvpp.cli.api_client import DataDirectory, run_with_client
+from cellvpp.cli.output import print_next_command
 from cellvpp.errors import InputError
 
 
@@ -23,4 +24,4 @@ def run_command(
         )
     run_with_client(data_directory, lambda client: client.recover_groups(lost_node_ids))
     typer.echo(f"The groups that waited for nodes {lost_node_ids} are re-forming.")
-    print_next_command("status", data_directory)
+    print_next_command("status", "--data-dir", data_directory)

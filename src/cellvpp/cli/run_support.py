@@ -2,7 +2,6 @@
 
 import asyncio
 import re
-import shlex
 import signal
 import tempfile
 from collections.abc import Coroutine
@@ -10,11 +9,11 @@ from datetime import datetime
 from pathlib import Path
 from typing import Annotated, Any, Final, TypeVar
 
-import msgspec
 import typer
 import uvloop
 
 from cellvpp.audit.run_records import DeskRecord
+from cellvpp.cli.output import format_report
 from cellvpp.errors import InputError
 from cellvpp.simulator.live.waiting import RunError
 from cellvpp.simulator.scenario import list_bundled_names
@@ -71,19 +70,12 @@ def create_output_directory(output: Path | None, scenario_name: str) -> Path:
 
 
 def print_dispatch(record: DeskRecord, interval_s: float) -> None:
-    line = f"{record.index * interval_s:8.3f} s  target {record.target_mw:+10.3f} MW  "
-    if (report := record.report) is None:
-        typer.secho(f"{line}no report: {record.error}", fg="red")
-        return
-    line += (
-        f"delivered {report.delivered_mw:+10.3f} MW  shortfall {report.shortfall_mw:9.3f} MW  "
-        f"{1000 * record.latency_s:7.1f} ms"
-    )
-    causes_mw = msgspec.structs.asdict(report.shortfall_by_cause_mw)
-    notes = [cause for cause, power_mw in causes_mw.items() if round(power_mw, 3)]
-    if report.unavailable_cell_count:
-        notes.append(f"{report.unavailable_cell_count:,} cells unavailable")
-    typer.echo(f"{line}  {', '.join(notes)}".rstrip())
+    prefix = f"{record.index * interval_s:8.3f} s  "
+    if record.report is None:
+        line = f"{prefix}target {record.target_mw:+10,.3f} MW  no report: {record.error}"
+        typer.secho(line, fg="red")
+    else:
+        typer.echo(prefix + format_report(record.report, 1000 * record.latency_s, width=10))
 
 
 def print_summary(summary: Summary) -> None:
@@ -120,8 +112,3 @@ def print_summary(summary: Summary) -> None:
 def _format_figures(figures: dict[str, Any], number_format: str) -> str:
     known = {name: value for name, value in figures.items() if value is not None}
     return ", ".join(f"{name} {value:{number_format}}" for name, value in known.items())
-
-
-def print_next_step(output_path: Path, *next_arguments: object) -> None:
-    typer.echo(f"\nOutput: {output_path}")
-    typer.echo(f"Next:   cellvpp {shlex.join(map(str, next_arguments))}")

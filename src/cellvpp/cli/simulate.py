@@ -3,18 +3,22 @@
 from enum import StrEnum
 from functools import partial
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Final
 
 import typer
 from rich.progress import Progress
 
+from cellvpp.audit.run_records import DeskRecord
 from cellvpp.cli import run_support
+from cellvpp.cli.output import print_next_step
 from cellvpp.cli.run_support import OutputOption, ScenarioArgument
 from cellvpp.simulator.live.plan import LaunchPlan, plan_launch
 from cellvpp.simulator.live.run import CompletedRun, run_live
 from cellvpp.simulator.run_output import write_run_output
 from cellvpp.simulator.scenario import load_scenario
 from cellvpp.simulator.summary import Execution
+
+MAX_PRINTED_DISPATCH_COUNT: Final = 100  # in virtual time
 
 
 class Flaw(StrEnum):
@@ -48,9 +52,8 @@ def run_command(
             raise typer.Exit(130) from None
     summary = write_run_output(output_directory, *run)
     run_support.print_summary(summary)
-    run_support.print_next_step(
-        output_directory / "report.html", "up", "--scenario", scenario, "--data-dir", "runs/live"
-    )
+    next_arguments = ("up", "--scenario", scenario, "--data-dir", output_directory / "live")
+    print_next_step(output_directory / "report.html", *next_arguments)
     raise typer.Exit(0 if summary.has_passed else 1)
 
 
@@ -65,7 +68,16 @@ def _run_virtual(plan: LaunchPlan) -> CompletedRun:
     # Imported here because Numba loads slowly, and the launcher of a live run does not need it.
     from cellvpp.simulator.virtual.run import run_virtual
 
-    with Progress() as progress:
-        task = progress.add_task("Dispatching in virtual time", total=plan.scenario.dispatch_count)
-        records = run_virtual(plan.scenario, plan.flaw, lambda _: progress.advance(task))
-    return CompletedRun(plan.scenario, records, Execution(flaw=plan.flaw, virtual_time=True))
+    scenario = plan.scenario
+    with Progress(transient=True) as progress:
+        task = progress.add_task("Starting; the first run compiles kernels", total=None)
+
+        def on_dispatch(_: DeskRecord) -> None:
+            description = "Dispatching in virtual time"
+            progress.update(task, description=description, total=scenario.dispatch_count, advance=1)
+
+        records = run_virtual(scenario, plan.flaw, on_dispatch)
+    if scenario.dispatch_count <= MAX_PRINTED_DISPATCH_COUNT:
+        for record in records.desk:
+            run_support.print_dispatch(record, scenario.desk.interval_s)
+    return CompletedRun(scenario, records, Execution(flaw=plan.flaw, virtual_time=True))

@@ -9,7 +9,8 @@ from rich.console import Console
 from rich.table import Table
 
 from cellvpp.api.client import Client
-from cellvpp.cli.api_client import DataDirectory, print_next_command, run_with_client
+from cellvpp.cli.api_client import DataDirectory, run_with_client
+from cellvpp.cli.output import print_next_command
 from cellvpp.control.views import Capacity, Status
 
 
@@ -28,7 +29,7 @@ def run_command(
         typer.echo(format_groups(status))
         if status.dispatcher_head is not None:
             typer.echo(format_capacity(await client.get_capacity()))
-        print_next_command("export --output dispatches.csv", data_directory)
+        print_next_command("export", "--data-dir", data_directory, "--output", "dispatches.csv")
 
     run_with_client(data_directory, print_status)
 

@@ -8,7 +8,8 @@ import typer
 
 from cellvpp.api.client import Client
 from cellvpp.api.errors import ApiError
-from cellvpp.cli.api_client import DataDirectory, print_next_command, run_with_client
+from cellvpp.cli.api_client import DataDirectory, run_with_client
+from cellvpp.cli.output import print_next_command
 
 POLL_INTERVAL_S: Final = 0.2
 REQUIRED_HEALTHY_POLLS: Final = 5  # a node's view of the others lags by a few heartbeats
@@ -21,7 +22,7 @@ def run_command(data_directory: DataDirectory, timeout_s: Timeout = DEFAULT_TIME
     """Wait until every group has all of its replicas, so that one more host can stop."""
     run_with_client(data_directory, lambda client: wait_until_healthy(client, timeout_s))
     typer.echo("Every group is healthy.")
-    print_next_command("status", data_directory)
+    print_next_command("status", "--data-dir", data_directory)
 
 
 async def wait_until_healthy(
