@@ -1,8 +1,25 @@
-"""Fixtures for every test directory."""
+"""Hooks and fixtures for every test directory."""
+
+import asyncio
 
 import pytest
 
+from cellvpp.simulator.live.compilation import compile_kernels
+from cellvpp.simulator.live.sizing import measure_machine
 from tests.live_cluster import start_cluster, write_scenario
+
+
+@pytest.hookimpl(optionalhook=True)
+def pytest_xdist_auto_num_workers():
+    """The default ignores CPU affinity and cgroup limits."""
+    return measure_machine().core_count
+
+
+@pytest.hookimpl(optionalhook=True)
+def pytest_xdist_setupnodes(config):
+    """Compile the kernels once, instead of in every worker and in each process that it starts."""
+    for phase_count in (1, 3):
+        asyncio.run(compile_kernels(phase_count, config.cache.mkdir("compilation"), print))
 
 
 @pytest.fixture(scope="module")

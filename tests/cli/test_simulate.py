@@ -46,6 +46,7 @@ def test_run_tracks_targets_through_a_failover_and_can_be_audited_again(complete
     for text in ("Console: http://127.0.0.1", "kill_node", str(output / "report.html"), "Next:"):
         assert text in printed
 
+    assert run_cli("audit", "town", output, "--output", tmp_path / "again") == 2
     assert run_cli("audit", scenario, output, "--output", tmp_path / "again") == 0
     for name in ("dispatches.jsonl", "cells.csv"):
         assert (tmp_path / "again" / name).read_bytes() == (output / name).read_bytes()
@@ -55,6 +56,17 @@ def test_run_tracks_targets_through_a_failover_and_can_be_audited_again(complete
             output, tmp_path / f"copy-{index}", ignore=shutil.ignore_patterns(pattern)
         )
         assert run_cli("audit", scenario, copy, "--output", tmp_path / f"audit-{index}") == 1
+
+
+def test_summary_explains_lapsed_targets_and_excused_voltages(tmp_path, capsys):
+    desk = {"interval_s": 15, "targets": [{"at_s": 0, "export_change_mw": 100}]}
+    step = {"at_s": 1, "kind": "source_voltage", "feeders": 3, "step_pu": 0.03}
+    path = write_scenario(tmp_path, duration_s=15, desk=desk, events=[step])
+    assert run_cli("simulate", path, "--virtual-time", "--output", tmp_path / "output") == 0
+    printed = capsys.readouterr().out
+    for text in ("target lapses", "ms  capacity 9", "tracking_error 1", "voltage left its limits"):
+        assert text in printed
+    assert "stale" not in printed
 
 
 def test_interrupt_leaves_no_process(tmp_path):
@@ -81,6 +93,7 @@ def test_interrupt_leaves_no_process(tmp_path):
         ("[grid]\nhomes = 10\nbatteries = 11", "batteries"),
         ("[grid]\nhomes = 1_000_000_000", "memory"),
         ("[cluster]\nnodes = 3\nreplicas = 5", "replicas = 5"),
+        ("[planning]\nload_kw = 20", "unsafe at the planning bounds"),
         ("[cluster]\nreplicas = 4", "replicas"),
         (EVENT.format("flood", ""), "flood"),
         (EVENT.format("kill_node", "node = 3"), "node = 3"),

@@ -49,3 +49,10 @@ def test_port_in_use_changes_nothing(tmp_path, capsys):
         assert run_cli("up", "--data-dir", tmp_path / "data", "--port", port) == 2
     assert str(port) in capsys.readouterr().err
     assert list(tmp_path.iterdir()) == []
+
+
+def test_client_file_of_another_cluster_is_kept(tmp_path, capsys):
+    (tmp_path / "client.json").write_text("earlier")
+    assert run_cli("up", "--data-dir", tmp_path) == 2
+    assert "client.json" in capsys.readouterr().err
+    assert [path.read_text() for path in tmp_path.iterdir()] == ["earlier"]

@@ -5,13 +5,14 @@ from typing import Annotated
 
 import typer
 
+from cellvpp.audit.run_records import RunRecords
 from cellvpp.cli import run_support
 from cellvpp.cli.output import print_next_step
 from cellvpp.cli.run_support import OutputOption, ScenarioArgument
 from cellvpp.errors import InputError
 from cellvpp.simulator.live.collection import collect_records
 from cellvpp.simulator.run_output import write_run_output
-from cellvpp.simulator.scenario import load_scenario
+from cellvpp.simulator.scenario import Scenario, load_scenario
 from cellvpp.simulator.summary import Execution
 
 
@@ -40,8 +41,25 @@ def run_command(
     run_support.check_output_directory(output)
     played = load_scenario(scenario)
     records = collect_records(played, directories, clock_error_ms / 1000)
+    _check_scenario(played, records)
     output_directory = run_support.create_output_directory(output, f"{played.name}-audit")
     summary = write_run_output(output_directory, played, records, Execution())
     run_support.print_summary(summary)
     print_next_step(output_directory / "report.html", "simulate", scenario)
     raise typer.Exit(0 if summary.has_passed else 1)
+
+
+def _check_scenario(scenario: Scenario, records: RunRecords) -> None:
+    targets = dict(enumerate(scenario.list_dispatch_targets()))
+    for post in records.desk:
+        target = targets.get(post.index)
+        at_s = post.scheduled_s - records.origin_s
+        if (
+            not target
+            or target.export_change_mw != post.target_mw
+            or abs(target.at_s - at_s) > 1e-3
+        ):
+            raise InputError(
+                f"the records are not of scenario {scenario.name!r}: it has no target of "
+                f"{post.target_mw:g} MW at {at_s:.3f} s, which the desk posted"
+            )

@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from cellvpp.cli.host_options import HostsPath, print_hosts
+from cellvpp.envelopes.preparation import check_preset_planning
 from cellvpp.runtime.cluster_directory import ClusterDirectory
 from cellvpp.runtime.cluster_file import read_toml_file
 from cellvpp.runtime.hosts import HostsFile
@@ -24,6 +25,7 @@ def run_command(
     """Write the cluster file, certificates and tokens for several machines."""
     hosts = read_toml_file(hosts_path, HostsFile).hosts
     spec = load_scenario(scenario_name).create_cluster_spec()
+    check_preset_planning(spec.grid, spec.planning)
     config = initialise_cluster(ClusterDirectory(output_directory), spec, hosts)
     typer.echo(f"Wrote {output_directory}. It holds the authority's key: keep it off the hosts.")
     typer.echo("Copy each of these directories to its host:")

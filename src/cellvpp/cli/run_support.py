@@ -82,6 +82,7 @@ def print_summary(summary: Summary) -> None:
     count = summary.dispatch_count
     rows = {
         "On target": f"{summary.on_target_count} of {count} intervals",
+        "Off-target reasons": _format_figures(summary.off_target_reason_counts, "d"),
         "Requested target met": (
             f"{summary.requested_target_met_count} of {count} intervals, "
             f"shortfall {summary.shortfall_mwh:.3f} MWh"
@@ -98,7 +99,13 @@ def print_summary(summary: Summary) -> None:
     for label, text in rows.items():
         if text:
             typer.echo(f"{label:<22}{text}")
-    for line in summary.findings + summary.failures:
+    if summary.excused_voltage_count:
+        typer.secho(
+            f"  warning: voltage left its limits in {summary.excused_voltage_count:,} cell-steps "
+            "while a source was outside its planning band, where the promises do not apply",
+            fg="yellow",
+        )
+    for line in dict.fromkeys(summary.findings + summary.failures):
         typer.secho(f"  {line}", fg="red")
     if summary.has_passed:
         typer.secho("All four promises held.", fg="green", bold=True)

@@ -42,9 +42,10 @@ def run_command(
 
     Once the cluster is ready, DATA_DIR/client.json holds its URLs and token.
     """
-    base = (
-        load_scenario(scenario) if scenario else _load_stored_scenario(ClusterDirectory(data_dir))
-    )
+    directory = ClusterDirectory(data_dir)
+    base = load_scenario(scenario) if scenario else _load_stored_scenario(directory)
+    if directory.client_file.exists() and not directory.cluster_file.exists():
+        raise InputError(f"--data-dir {data_dir} holds the client.json of another cluster")
     if preset and network:
         raise InputError("--preset cannot be combined with --network")
     if preset or network:

@@ -1,5 +1,6 @@
 """The content of `summary.json`."""
 
+from collections import Counter
 from collections.abc import Sequence
 from typing import Any, Final
 
@@ -41,6 +42,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     node_count: int
     dispatch_count: int
     on_target_count: int
+    off_target_reason_counts: dict[str, int] = {}
     missed_deadline_count: int
     unforced_lapse_count: int
     latency_ms: dict[str, float | None]
@@ -98,6 +100,9 @@ def summarise_run(
         node_count=records.node_count,
         dispatch_count=records.dispatch_count,
         on_target_count=sum(score.on_target for score in scores),
+        off_target_reason_counts=dict(
+            Counter(reason for score in scores for reason in score.off_target_reasons)
+        ),
         missed_deadline_count=sum(score.missed_deadline for score in scores),
         unforced_lapse_count=result.unforced_lapse_count,
         latency_ms=_compute_percentiles(latencies_ms, p50=50, p99=99, max=100),

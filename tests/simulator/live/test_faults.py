@@ -71,7 +71,7 @@ def test_node_runs_only_after_its_last_overlapping_fault(processes):
 def test_unexplained_exit_is_an_error(processes):
     psutil.Process(processes.get_pids()["node-0"]).kill()
     block_until(lambda: not processes.get_pids())
-    with pytest.raises(RunError, match="node-0 exited with status -9"):
+    with pytest.raises(RunError, match="node-0 was ended by signal 9"):
         processes.check_processes()
 
 

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from cellvpp.envelopes.preparation import prepare_grid
+from cellvpp.envelopes.preparation import check_preset_planning, prepare_grid
 from cellvpp.grid.model import Layout
 from cellvpp.grid.source import open_grid
 from cellvpp.simulator.live.sizing import (
@@ -44,10 +44,25 @@ def plan_launch(scenario: Scenario, report_progress: Callable[[str], None]) -> I
         home_count = int(layout.home_start[-1])
         counts = choose_process_counts(scenario.cluster, home_count, machine)
         scenario.check_events(layout, counts.nodes)
-        report_progress(
-            f"{scenario.name}: {home_count:,} homes, {layout.device_counts.sum():,} devices, "
-            f"{len(layout.device_counts):,} cells, {len(layout.cell_start) - 1:,} feeders"
-        )
+        check_preset_planning(grid, planning)
+        report_progress(f"{scenario.name}: {_describe_layout(layout)}")
+        if scenario.desk.interval_s > scenario.timing.target_validity_s:
+            report_progress(
+                f"warning: desk.interval_s = {scenario.desk.interval_s:g}, but each target lapses "
+                f"after timing.target_validity_s = {scenario.timing.target_validity_s:g}"
+            )
         yield LaunchPlan(
             replace(scenario, grid=grid, planning=planning), layout, source.phase_count, counts
         )
+
+
+def _describe_layout(layout: Layout) -> str:
+    counts = {
+        "home": layout.home_start[-1],
+        "device": layout.device_counts.sum(),
+        "cell": len(layout.device_counts),
+        "feeder": len(layout.cell_start) - 1,
+    }
+    return ", ".join(
+        f"{count:,} {noun}{'' if count == 1 else 's'}" for noun, count in counts.items()
+    )

@@ -62,6 +62,10 @@ class ClusterProcesses:
             if child.poll() is not None and name not in self._expected_exits:
                 self._expected_exits.add(name)
                 log_file = self._directory.logs / f"{name}.log"
+                if child.returncode < 0:
+                    raise RunError(
+                        f"{name} was ended by signal {-child.returncode} (see {log_file})"
+                    )
                 last_line = log_file.read_text(errors="replace").strip().rpartition("\n")[2]
                 raise RunError(
                     f"{name} exited with status {child.returncode}: {last_line} (see {log_file})"
