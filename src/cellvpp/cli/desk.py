@@ -45,7 +45,7 @@ def run_command(
         raise InputError(f"--start-at {start_at} is in the past")
     run_support.check_output_directory(output)
     if played.node_events:
-        typer.echo(f"The desk does not play the scenario's {len(played.node_events)} node events")
+        typer.echo("warning: the desk does not play the scenario's node events", err=True)
     output_directory = run_support.run_until_signal(_play_desk(played, data_dir, origin_s, output))
     print_next_step(output_directory, "audit", scenario, output_directory, data_dir)
 

@@ -10,6 +10,7 @@ from typing import Annotated, Any, Final
 import msgspec
 import numpy as np
 import typer
+from rich.console import Console
 
 from cellvpp.api.report_csv import escape_formula
 from cellvpp.cli.output import print_next_command
@@ -105,15 +106,16 @@ def run_command(
     }
     outputs = [path for path in (output, sensitivities) if path]
     _validate_outputs(outputs, [*list_network_files(network), *filter(None, [planning])])
-    study = study_network(
-        network,
-        export_kw=export_kw,
-        import_kw=import_kw,
-        planning=_resolve_planning(planning, options),
-        skip_invalid_cells=skip_invalid_cells,
-        reduce_load_bound=not keep_load_bound,
-        reserve_large_loads=reserve_large_loads,
-    )
+    with Console(stderr=True).status("Computing envelopes; the first run compiles kernels"):
+        study = study_network(
+            network,
+            export_kw=export_kw,
+            import_kw=import_kw,
+            planning=_resolve_planning(planning, options),
+            skip_invalid_cells=skip_invalid_cells,
+            reduce_load_bound=not keep_load_bound,
+            reserve_large_loads=reserve_large_loads,
+        )
     typer.echo("\n".join(study.notes))
     if sensitivities:
         _validate_sensitivity_count(study)
@@ -122,7 +124,8 @@ def run_command(
     _write_table(output, Envelope._fields, study.envelopes)
     typer.echo(_summarise_study(study))
     typer.echo(f"Wrote {' and '.join(map(str, outputs))}")
-    print_next_command("up", "--network", network, "--data-dir", "cluster")
+    flags = ["--skip-invalid-cells"] if skip_invalid_cells else []
+    print_next_command("up", "--network", network, *flags, "--data-dir", "runs/network")
 
 
 def _resolve_planning(path: Path | None, options: dict[str, Any]) -> Planning:

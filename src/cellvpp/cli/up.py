@@ -29,6 +29,10 @@ def run_command(
     network: Annotated[
         Path | None, typer.Option(help="A network file, instead of a preset.")
     ] = None,
+    skip_invalid_cells: Annotated[
+        bool,
+        typer.Option("--skip-invalid-cells", help="Keep invalid cells as uncontrolled load."),
+    ] = False,
     scenario: Annotated[
         str | None, typer.Option(help="Take the grid, the cluster and the events from this.")
     ] = None,
@@ -53,6 +57,8 @@ def run_command(
             seed=base.grid.seed, preset=preset, network=str(network) if network else None
         )
         base = replace(base, grid=grid)
+    if skip_invalid_cells:
+        base = replace(base, grid=replace(base.grid, skip_invalid_cells=True))
     if nodes:
         base = replace(base, cluster=replace(base.cluster, nodes=nodes))
     # Without an end, the fleet is audited for as long as it runs.
