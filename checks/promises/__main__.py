@@ -1,6 +1,7 @@
 """Record a cluster under faults and check every promise. Exits with 1 if one is broken."""
 
 import argparse
+import gc
 import sys
 import time
 from pathlib import Path
@@ -20,6 +21,7 @@ def write_record(output_directory: Path, preset: str, seed: int) -> None:
     deployment = Deployment(output_directory, preset, seed)
     wall_clock_offset_s = time.time() - time.monotonic()
     record = Record(deployment.config["grid"], wall_clock_offset_s, deployment.default_limits_w)
+    gc.disable()  # a collection of the record would stall the proxy, and so the heartbeats
     try:
         uvloop.run(record_run(deployment, record, seed))
     finally:

@@ -77,6 +77,12 @@ class FaultPlayer:
         if self._deployment.kill_process(name):
             self._record.crashed_processes.append(name)
 
+    async def _wait_for_stable_heads(self) -> None:
+        previous = None
+        while (status := await self._desk.send_request("/v1/status", node=0)).response != previous:
+            previous = status.response
+            await asyncio.sleep(HEAD_RETURN_S)
+
     async def _hold_fault(self, name: str, duration_s: float, victim_count: int = 0) -> Phase:
         started_s = time.monotonic()
         await asyncio.sleep(duration_s)
@@ -126,7 +132,7 @@ class FaultPlayer:
         return phase
 
     async def _disconnect_gateway(self) -> Phase:
-        await asyncio.sleep(HEAD_RETURN_S)
+        await asyncio.wait_for(self._wait_for_stable_heads(), RECOVERY_TIMEOUT_S)
         links = list_links([("gateway", 0)], self._nodes)
         phase = await self._block_links(links, "cut gateway 0 from every node", LONG_FAULT_S)
         phase.has_stable_heads = True

@@ -84,7 +84,7 @@ def halve_shortfalls(record: Record) -> None:
 
 
 def misstate_metered_power(record: Record) -> None:
-    record.history[-1]["metered_mw"] += 0.001
+    next(report for report in record.history if report["metered_mw"])["metered_mw"] += 0.001
 
 
 def extend_setpoints(record: Record) -> None:

@@ -141,7 +141,7 @@ def _find_change_in_force_w(
     acknowledgements: list[Frame], expiries_s: dict, sequence: int, time_s: float
 ) -> int:
     """Return a shard's newest confirmed change for a dispatch up to `sequence`, if unexpired."""
-    for frame in reversed(acknowledgements):
+    for frame in sorted(acknowledgements, key=lambda each: each["lease_id"][1])[::-1]:
         if frame.sent_s <= time_s and frame["lease_id"][1] <= sequence:
             return frame["total_w"] * (expiries_s[frame["first_cell"], *frame["lease_id"]] > time_s)
     return 0
