@@ -110,3 +110,15 @@ def test_previous_setpoints_of_cut_cells_count_when_their_shard_fails_next():
     assert first.overshoot_mw > 0.2
     hold_messages(cluster, Shares)
     assert cluster.post_target(0).overshoot_mw == pytest.approx(first.overshoot_mw, rel=0.01)
+
+
+@pytest.mark.parametrize("victim", range(3))
+def test_previous_setpoints_count_when_a_head_dies_just_after_the_gateway(victim):
+    cluster = start_cluster()
+    cluster.post_target(-2.0)
+    hold_messages(cluster, GatewayFrame)
+    cluster.kill_node(victim)
+    for _ in range(3):
+        report = cluster.post_target(0)
+        assert report.overshoot_mw > abs(report.delivered_mw - 2.0) - 0.02
+        cluster.run_for(1)

@@ -19,6 +19,7 @@ class DispatcherState:
     def __init__(self) -> None:
         self.last_sequence = 0
         self.open_plan: Plan | None = None
+        self.reported_plan: Plan | None = None  # the newest
         self.client_sequences: dict[str, int] = {}
         self.silent_feeders: SilentChildren | None = None  # as of the newest report
         self.archive = ReportArchive()
@@ -29,13 +30,18 @@ class DispatcherState:
                 self._open(plan)
             case Reported(report, silent_feeders):
                 self.archive.add(report)
-                self.open_plan, self.silent_feeders = None, silent_feeders
+                self.reported_plan, self.open_plan = self.open_plan, None
+                self.silent_feeders = silent_feeders
             case Metered(sequence, change_mw, net_export_mw):
                 self.archive.set_metered(sequence, change_mw, net_export_mw)
 
     def create_snapshot(self) -> list[bytes]:
         header = DispatcherSnapshot(
-            self.last_sequence, self.open_plan, self.client_sequences, self.silent_feeders
+            self.last_sequence,
+            self.open_plan,
+            self.client_sequences,
+            self.reported_plan,
+            self.silent_feeders,
         )
         return [ENCODER.encode(header), *self.archive.create_snapshot()]
 
@@ -43,6 +49,7 @@ class DispatcherState:
         header: DispatcherSnapshot = _SNAPSHOT_DECODER.decode(parts[0])
         self.last_sequence = header.last_sequence
         self.open_plan = header.open_plan
+        self.reported_plan = header.reported_plan
         self.client_sequences = header.client_sequences
         self.silent_feeders = header.silent_feeders
         self.archive.restore_snapshot(parts[1:])

@@ -101,4 +101,5 @@ class DispatcherSnapshot(msgspec.Struct, frozen=True):
     last_sequence: int
     open_plan: Plan | None
     client_sequences: dict[str, int]
+    reported_plan: Plan | None = None
     silent_feeders: SilentChildren | None = None

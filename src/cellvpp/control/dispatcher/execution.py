@@ -14,6 +14,7 @@ from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.entries import Plan
 from cellvpp.control.messages import DELIVERED, OUTCOME_COLUMN_COUNT, RESIDUAL, UNCONFIRMED, Outcome
 from cellvpp.control.share_link import Deadlines
+from cellvpp.market.offers import SILENT_HIGH_W, SILENT_LOW_W, UNAVAILABLE_CELL_COUNT
 
 _OUTSTANDING_FRACTION: Final = 0.005  # of the target
 
@@ -42,7 +43,7 @@ class Execution:
         self.failed_cell_count = np.zeros(len(plan.share_w), np.int64)
         self.has_answered = np.zeros(len(plan.share_w), np.bool_)
         is_addressed = market.board.check_validity(context.now_s) | (self.share_w != 0)
-        self._is_addressed = is_addressed
+        self._totals = market.board.get_offers(context.now_s).totals.copy()
         market.board.record_shares(self.share_w, is_addressed)
         first_feeders = [feeders.start for feeders in market.feeders]
         self._unfinished_shards = set(
@@ -96,11 +97,22 @@ class Execution:
         if self._is_due:
             return
         self._is_due = True
-        board, now_s = self._market.board, self._context.now_s
-        in_force_w = self.power_w[:, DELIVERED] + self.power_w[:, RESIDUAL]
-        board.record_delivery(in_force_w, self.has_answered, now_s)
-        has_failed = self._is_addressed & ~self.has_answered
-        self.power_w[:, RESIDUAL] += board.get_residual_w(has_failed, now_s)
+        self._record_power_in_force()
         for shard in self._silent_shards:
-            board.withdraw(self._market.feeders[shard])
+            self._market.board.withdraw(self._market.feeders[shard])
         self._on_due(self)
+
+    def _record_power_in_force(self) -> None:
+        """Add the last setpoints of feeders where no cell answered, beyond their silent range.
+
+        The feeders' own head may be too new to know those setpoints.
+        """
+        board, now_s, totals = self._market.board, self._context.now_s, self._totals
+        unavailable_count = board.get_offers(now_s).totals[:, UNAVAILABLE_CELL_COUNT]
+        missing_count = self.failed_cell_count + unavailable_count
+        has_failed = ~self.has_answered | (missing_count >= self._market.cell_counts)
+        residual_w = self.power_w[:, RESIDUAL]
+        board.record_delivery(self.power_w[:, DELIVERED] + residual_w, ~has_failed, now_s)
+        known_w = board.get_residual_w(has_failed, now_s)
+        known_w -= known_w.clip(totals[:, SILENT_LOW_W], totals[:, SILENT_HIGH_W])
+        np.copyto(residual_w, known_w, where=np.abs(known_w) > np.abs(residual_w))

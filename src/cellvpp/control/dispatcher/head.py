@@ -34,6 +34,9 @@ class DispatcherHead:
         self.state = state
         self.market = Market(context)
         self.market.board.inherit(state.silent_feeders, context.now_s)
+        if plan := state.reported_plan:
+            share_w = plan.share_w.astype(np.int64)
+            self.market.board.record_delivery(share_w, share_w != 0, context.now_s)
         self.sequencer = Sequencer(context, state, self.market)
         # Readings of earlier dispatches may have gone to the previous head, so sums would be wrong.
         self._first_metered_sequence = state.last_sequence + (0 if state.open_plan else 1)
