@@ -12,6 +12,7 @@ from typing import Annotated, Any, Final, TypeVar
 import typer
 import uvloop
 
+from cellvpp.api.errors import ApiError
 from cellvpp.audit.run_records import DeskRecord
 from cellvpp.cli.output import format_report
 from cellvpp.errors import InputError
@@ -44,7 +45,7 @@ def run_until_signal(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
         return uvloop.run(run_cancellably())
     except asyncio.CancelledError:
         raise KeyboardInterrupt from None
-    except RunError as error:
+    except (RunError, ApiError) as error:
         typer.echo(f"error: {error}", err=True)
         raise typer.Exit(1) from None
 
