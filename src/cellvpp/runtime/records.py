@@ -117,9 +117,9 @@ class RecordWriter:
         self._sync_thread = threading.Thread()
         self._next_sync_s = self.clock.read_s() + SYNC_INTERVAL_S
 
-    def append(self, records: Sequence[object]) -> None:
-        """Write `records` with the present time. A disk error loses them and is only logged."""
-        time_s = self.clock.read_s()
+    def append(self, records: Sequence[object], time_s: float | None = None) -> None:
+        """Write `records`, by default with the present time. A disk error is only logged."""
+        time_s = self.clock.read_s() if time_s is None else time_s
         frames = encode_frames((time_s, record) for record in records)
         try:
             self._segment = self._segment or self._open_segment()

@@ -72,13 +72,15 @@ class FleetRuntime(Driver):
 
     def flush_output(self, now_s: float) -> FleetOutput:
         output = self._fleet.advance(now_s)
+        # Read before sending, so that no report is older than the record of its acknowledgements.
+        recorded_s = self._records.clock.read_s()
         frames_by_node = defaultdict[int, list[FieldFrame]](list)
         for node_id, frame in output.frames:
             frames_by_node[node_id].append(frame)
         for node_id, frames in frames_by_node.items():
             self.transport.send_messages(Peer("node", node_id), frames)
         if output.records:
-            self._records.append(output.records)
+            self._records.append(output.records, recorded_s)
         return output
 
     async def shut_down(self) -> None:
