@@ -8,7 +8,7 @@ from cellvpp.control.messages import Call, Shares
 from cellvpp.control.requests import GetCapacity, GetReport, ListReports, Refusal
 from cellvpp.control.topology import DISPATCHER_GROUP
 from cellvpp.control.views import Capacity, Report, ReportPage
-from cellvpp.simulator.field_events import CutCells
+from cellvpp.simulator.field_events import CutCells, FieldLink
 from tests.control.support import hold_messages, release_packets, start_cluster
 from tests.simulator.virtual.clusters import record_messages
 
@@ -111,6 +111,13 @@ def test_other_cells_make_up_for_cut_cells_without_overshoot():
     assert report.delivered_mw + report.unconfirmed_mw == pytest.approx(-2.0, rel=0.01)
     assert report.shortfall_by_cause_mw.unconfirmed == pytest.approx(-report.unconfirmed_mw)
     assert cluster.post_target(-100).shortfall_by_cause_mw.unreachable > 0.1
+
+
+def test_capacity_of_offline_homes_is_shortfall_by_unreachable():
+    cluster = start_cluster([FieldLink(at_s=0, offline=0.5)])
+    cluster.run_for(20)
+    report = cluster.post_target(-100)
+    assert report.shortfall_by_cause_mw.unreachable == pytest.approx(-report.delivered_mw, rel=0.2)
 
 
 def test_unknown_report_is_not_found():

@@ -64,3 +64,9 @@ class CellOffering:
         np.add.at(totals[:, column.FALLBACK_W], cells, change.fallback_w)
         np.add.at(totals[:, column.SILENT_LOW_W], cells, change.low_w)
         np.add.at(totals[:, column.SILENT_HIGH_W], cells, change.high_w)
+        # Silent homes would offer about as much as their neighbours do.
+        leased_count = np.maximum(totals[:, column.LEASED_HOME_COUNT], 1)
+        lost_w = self.offers.available_w.sum(axis=2).T * (
+            self._field.home_counts / leased_count - 1
+        )
+        totals[:, column.LOST_UP_W], totals[:, column.LOST_DOWN_W] = lost_w
