@@ -32,8 +32,8 @@ SUMMARY_KEYS = (
 class Case(NamedTuple):
     """The default interval does not divide the envelope period, so dispatches meet every phase."""
 
-    duration_s: float = 195
-    interval_s: float = 0.65
+    duration_s: float = 135
+    interval_s: float = 0.45
     list_events: Callable[[float], list[dict[str, Any]]] = lambda _: []
     preset: str = "ruvela"
     core_count: int | None = None
@@ -46,7 +46,7 @@ CASES = {
     "killed": Case(148, 4, cluster_cases.list_node_faults("kill_node")),
     "frozen": Case(148, 4, cluster_cases.list_node_faults("pause_node")),
     "two-cores": Case(1200, 4, cluster_cases.list_cloud_edges, core_count=2),
-    "national": Case(1200, 4, preset="national"),
+    "national": Case(390, 1.3, preset="national"),
     "hour": Case(3600, 4),
 }
 
