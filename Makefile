@@ -9,7 +9,7 @@ run: .venv/run.stamp .venv/kernels.stamp
 	$(BIN)/cellvpp simulate "$(SCENARIO)"
 
 test: lint .venv/kernels.stamp
-	OPENBLAS_NUM_THREADS=1 $(BIN)/pytest -rfEs --numprocesses auto --maxprocesses 8
+	OPENBLAS_NUM_THREADS=1 $(BIN)/pytest -rfEs --numprocesses auto --maxprocesses 8 --dist worksteal
 
 lint: .venv/dev.stamp
 	$(BIN)/ruff check .

@@ -11,8 +11,8 @@ from tests.live_cluster import start_cluster, write_scenario
 
 @pytest.hookimpl(optionalhook=True)
 def pytest_xdist_auto_num_workers():
-    """The default ignores CPU affinity and cgroup limits."""
-    return measure_machine().core_count
+    """Respect CPU affinity and cgroup limits. The extra worker runs while live tests wait."""
+    return measure_machine().core_count + 1
 
 
 @pytest.hookimpl(optionalhook=True)

@@ -1,6 +1,7 @@
 """Fills Numba's disk cache before the cluster starts, so that each kernel is compiled once."""
 
 import asyncio
+import gc
 import importlib.metadata
 import os
 import pkgutil
@@ -58,4 +59,5 @@ def _compute_stamp() -> str:
 
 
 if __name__ == "__main__":
+    gc.disable()  # collections take a tenth of the compile time
     pkgutil.resolve_name(sys.argv[1])(int(sys.argv[2]))
