@@ -3,7 +3,7 @@
 import pytest
 
 from cellvpp.control.dispatcher.sequencer import MAX_QUEUED_TARGETS
-from cellvpp.control.gateway_protocol import GatewayFrame, MeterReading, Setpoints
+from cellvpp.control.gateway_protocol import Acknowledgement, GatewayFrame, MeterReading, Setpoints
 from cellvpp.control.messages import Reply, Shares, Summary
 from cellvpp.control.requests import GetReport, ListReports, Refusal
 from cellvpp.control.topology import DISPATCHER_GROUP
@@ -121,4 +121,14 @@ def test_previous_setpoints_count_when_a_head_dies_just_after_the_gateway(victim
     for _ in range(3):
         report = cluster.post_target(0)
         assert report.overshoot_mw > abs(report.delivered_mw - 2.0) - 0.02
+        cluster.run_for(1)
+
+
+def test_setpoints_whose_acknowledgement_was_lost_count_in_later_reports():
+    cluster = start_cluster()
+    hold_messages(cluster, Acknowledgement)
+    cluster.post_target(-2.0)
+    hold_messages(cluster, GatewayFrame)
+    for _ in range(5):
+        assert cluster.post_target(0).overshoot_mw >= 1.99
         cluster.run_for(1)

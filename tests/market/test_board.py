@@ -28,7 +28,7 @@ def test_offer_is_withdrawn_when_its_validity_ends():
 
 def test_residual_ends_with_the_setpoints():
     board, has_failed = create_board(), np.array([True])
-    assert [board.get_residual_w(has_failed, now_s)[0] for now_s in (12, 17)] == [200, 0]
+    assert [board.get_residual_w(has_failed, now_s)[0, 1] for now_s in (12, 17)] == [200, 0]
 
 
 @pytest.mark.parametrize(

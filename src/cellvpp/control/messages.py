@@ -29,8 +29,8 @@ ACCEPTED: Final = 0
 DELIVERED: Final = 1
 UNCONFIRMED: Final = 2  # sent to homes that have not answered
 UNREACHABLE: Final = 3  # shares that did not reach their cells
-RESIDUAL: Final = 4  # earlier setpoints that cells without an answer may still follow
-OUTCOME_COLUMN_COUNT: Final = 5
+RESIDUAL: Final = slice(4, 6)  # the range of the setpoints that cells without an answer may follow
+OUTCOME_COLUMN_COUNT: Final = 6
 
 
 class GridHealth(NamedTuple):

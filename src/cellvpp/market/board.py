@@ -16,8 +16,7 @@ class SilentChildren(NamedTuple):
     indices: Int64Array
     silent_for_s: Float64Array
     offers: Offers
-    requested_w: Int64Array
-    confirmed_w: Int64Array
+    setpoint_range_w: Int64Array
 
 
 class OfferBoard:
@@ -34,8 +33,9 @@ class OfferBoard:
         self._received_s = np.full(child_count, -np.inf)
         self._valid_until_s = np.full(child_count, -np.inf)
         self._requested_w = np.zeros(child_count, np.int64)
-        self._confirmed_w = np.zeros(child_count, np.int64)
-        self._confirmed_s = np.full(child_count, -np.inf)
+        # The least and the greatest change that a child's setpoints may be making.
+        self._range_w = np.zeros((2, child_count), np.int64)
+        self._addressed_s = np.full(child_count, -np.inf)
 
     def post(self, children: slice, offers: Offers, is_offering: BoolArray, now_s: float) -> None:
         """Replace the offers of the marked children, and treat the others in range as silent."""
@@ -48,21 +48,24 @@ class OfferBoard:
         """Treat `children` as silent until they post again."""
         self._valid_until_s[children] = -np.inf
 
-    def record_shares(self, share_w: Int64Array, is_addressed: BoolArray) -> None:
+    def record_shares(self, share_w: Int64Array, is_addressed: BoolArray, now_s: float) -> None:
         """Note what children were asked for, in case they fall silent."""
         np.copyto(self._requested_w, share_w, where=is_addressed)
+        self._range_w[:, now_s >= self._addressed_s + self._timeline.setpoint_end_s] = 0
+        self._widen_range(share_w, is_addressed, now_s)
 
     def record_delivery(
         self, delivered_w: Int64Array, has_answered: BoolArray, now_s: float
     ) -> None:
         """Note what children confirmed, in case they fall silent."""
-        np.copyto(self._confirmed_w, delivered_w, where=has_answered)
-        self._confirmed_s[has_answered] = now_s
+        self._range_w *= ~has_answered
+        self._widen_range(self._requested_w, has_answered, now_s)
+        self._widen_range(delivered_w, has_answered, now_s)
 
     def get_residual_w(self, has_failed: BoolArray, now_s: float) -> Int64Array:
-        """Return what the marked children last confirmed, unless those setpoints have expired."""
-        may_follow = has_failed & (now_s < self._confirmed_s + self._timeline.setpoint_end_s)
-        return np.where(may_follow, self._confirmed_w, 0)
+        """Return the (children, 2) range of the marked children's unexpired setpoints."""
+        may_follow = has_failed & (now_s < self._addressed_s + self._timeline.setpoint_end_s)
+        return np.where(may_follow, self._range_w, 0).T
 
     def describe_silent_children(self, now_s: float) -> SilentChildren | None:
         """Return None unless a child that once offered is silent."""
@@ -73,8 +76,7 @@ class OfferBoard:
             indices,
             now_s - self._received_s[indices],
             Offers(self._offers.available_w[indices], self._offers.totals[indices]),
-            self._requested_w[indices],
-            self._confirmed_w[indices],
+            self._range_w[:, indices],
         )
 
     def inherit(self, children: SilentChildren | None, now_s: float) -> None:
@@ -83,8 +85,8 @@ class OfferBoard:
             indices = children.indices
             self._received_s[indices] = now_s - children.silent_for_s
             self._offers.available_w[indices], self._offers.totals[indices] = children.offers
-            self._requested_w[indices] = children.requested_w
-            self._confirmed_w[indices] = children.confirmed_w
+            self._range_w[:, indices] = children.setpoint_range_w
+            self._addressed_s[indices] = self._received_s[indices]
 
     def check_validity(self, now_s: float) -> BoolArray:
         return self._valid_until_s > now_s
@@ -99,12 +101,18 @@ class OfferBoard:
         available_w[~is_valid] = 0
         return Offers(available_w, totals)
 
+    def _widen_range(self, change_w: Int64Array, is_marked: BoolArray, now_s: float) -> None:
+        low_w, high_w = self._range_w
+        np.minimum(low_w, change_w, out=low_w, where=is_marked)
+        np.maximum(high_w, change_w, out=high_w, where=is_marked)
+        self._addressed_s[is_marked] = now_s
+
     def _estimate_totals(self, is_silent: BoolArray, now_s: float) -> Int64Array:
         totals = self._offers.totals[is_silent]
         lost_w = self._offers.available_w[is_silent].sum(axis=2)
         change = estimate_silent_change(
             now_s - self._received_s[is_silent],
-            (self._requested_w[is_silent], self._confirmed_w[is_silent]),
+            (self._range_w[0, is_silent], self._range_w[1, is_silent]),
             totals[:, column.LAPSE_CHANGE_W] + totals[:, column.FALLBACK_W],
             self._timeline,
         )

@@ -25,10 +25,10 @@ def choose_silent_change_w(target_w: int, totals: Int64Array) -> int:
 
 
 def widen_silent_range(totals: Int64Array, residual_w: Int64Array) -> Int64Array:
-    """Return `totals` with a silent range that allows for any subset of `residual_w`."""
+    """Return `totals` with a silent range that allows for the ranges in `residual_w`."""
     widened = totals.copy()
-    widened[SILENT_LOW_W] += np.minimum(residual_w, 0).sum()
-    widened[SILENT_HIGH_W] += np.maximum(residual_w, 0).sum()
+    widened[SILENT_LOW_W] += residual_w[:, 0].sum()
+    widened[SILENT_HIGH_W] += residual_w[:, 1].sum()
     return widened
 
 

@@ -44,7 +44,7 @@ class Execution:
         self.has_answered = np.zeros(len(plan.share_w), np.bool_)
         is_addressed = market.board.check_validity(context.now_s) | (self.share_w != 0)
         self._totals = market.board.get_offers(context.now_s).totals.copy()
-        market.board.record_shares(self.share_w, is_addressed)
+        market.board.record_shares(self.share_w, is_addressed, context.now_s)
         first_feeders = [feeders.start for feeders in market.feeders]
         self._unfinished_shards = set(
             np.flatnonzero(np.logical_or.reduceat(is_addressed, first_feeders)).tolist()
@@ -112,7 +112,7 @@ class Execution:
         missing_count = self.failed_cell_count + unavailable_count
         has_failed = ~self.has_answered | (missing_count >= self._market.cell_counts)
         residual_w = self.power_w[:, RESIDUAL]
-        board.record_delivery(self.power_w[:, DELIVERED] + residual_w, ~has_failed, now_s)
+        board.record_delivery(self.power_w[:, DELIVERED] + residual_w.sum(1), ~has_failed, now_s)
         known_w = board.get_residual_w(has_failed, now_s)
-        known_w -= known_w.clip(totals[:, SILENT_LOW_W], totals[:, SILENT_HIGH_W])
+        known_w -= known_w.clip(totals[:, [SILENT_LOW_W]], totals[:, [SILENT_HIGH_W]])
         np.copyto(residual_w, known_w, where=np.abs(known_w) > np.abs(residual_w))

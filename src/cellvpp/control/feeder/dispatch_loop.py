@@ -49,7 +49,7 @@ class DispatchLoop:
             available_w = self.board.get_offers(now_s).available_w
             share_w = clear_offers(message.share_w, available_w, self._cell_start)
             addressed = self.board.check_validity(now_s)
-            self.board.record_shares(share_w, addressed)
+            self.board.record_shares(share_w, addressed, now_s)
             self._division = _Division(message.sequence, deadlines, addressed, share_w)
         self.send_shares()
 
