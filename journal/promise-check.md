@@ -1,0 +1,65 @@
+# Checking the promises from outside
+
+## Problem
+
+The audit, the seeds and the control system were written together, so they can share a wrong idea.
+This check was written apart from them, from the documents' promises. `docs/guarantees.md` lists
+those, and `python -m checks.promises` runs the check.
+
+## Options
+
+| question | chosen | rejected, not built |
+| --- | --- | --- |
+| where to observe | a TCP proxy in front of each node, which also partitions. It sees frames that are never delivered | the fleet's audit records: the same code as the audit |
+| which cluster | `init`, `node` and `fleet`, with TLS off and `bind_address` on a second loopback address | `up`: its faults run inside the process under test |
+| proof that a check can fail | one mutation of the real record per check, in every run | synthetic records: they do not show that a real run reached the case |
+
+A build with four planted bugs was also run live. Without rule 9, 116 of 1,021 envelope sets passed
+1.10 pu and 30 of 676 feeder views showed too little headroom. Sending envelopes before their commit,
+ignoring old request ids and extending targets by 1 s each failed their own check.
+
+## Findings
+
+P1, P2 and P3 held in every checked run. In the first, the AC worst case was 0.9480 to 1.0987 pu.
+Every wrong answer concerned a partial failure. The audit had missed them because it compares the
+shortfall only with the present dispatch's confirmations, and does not check metered power.
+
+| # | found by | failure | fix |
+| --- | --- | --- | --- |
+| 1 | reading, live | Cells that failed in mid-dispatch kept their previous setpoints, and the report assumed none: 20 MW in force, 0 reported | outcomes carry that range |
+| 2 | reading, live | `metered_mw` summed whichever shards answered: 6 of 207 reports, such as 177 MW for 278 | it stays null |
+| 3 | reading | A new head forgot the estimate for cut cells: `fallback_mw` went from -0.70 to 0 on a 2 MW target | heads log their silent children |
+| 4 | live | A zero target's overshoot used the middle of the silent range: 10 of 239 reports, such as 1 MW with 107 MW delivered | the worse end |
+| 5 | reading | A late 429 for one copy of a forwarded target denied that a second copy was dispatched | ignored once two copies were sent |
+| 6 | reading | A head stayed on a node that had lost a gateway with under half of its shard | replicas compare their counts of unreachable cells |
+| 7 | live, Ruvela | A feeder head that took over just after its gateway fell silent knew no setpoints: 750 MW unreported | the dispatcher adds what it knows |
+| 8 | live | Homes applied a dispatch whose acknowledgement was lost, and the next share replaced it in the estimate: 13 MW unreported | a range over all unanswered shares |
+
+The tests are in `tests/control/test_partial_results.py`, `test_connectivity.py` and
+`tests/market/test_shortfall.py`. Reading `leases/` and the Raft core found nothing.
+
+## Wrong guesses
+
+- The first fix for 2 excused every feeder that the report listed as affected. An inherited dispatch
+  lists them all, and the next run had 2 wrong sums in 206. Now a feeder with a share is never excused.
+- The first fix for 1 kept one number per cell. Findings 7 and 8 are what that left out.
+- Two runs had elections with no fault injected. In one, the recorder had stalled for 0.34 s, and with
+  it all heartbeats; collecting its heap takes 0.15 s. The other has no such trace. The recorder now
+  runs without the garbage collector, and the stable-heads fault waits until no head is moving.
+- The checker took a late acknowledgement of an older dispatch as the setpoints in force, and did not
+  record cancelled requests.
+
+## Last runs
+
+| grid | seed | fixes | result |
+| --- | --- | --- | --- |
+| Ruvela | 3 | 1 to 7 | 24 of 24 checks, over 239 dispatches and 6,465 responses, in 281 s |
+| city | 4 | 1 to 7 | 23 of 24: finding 8 |
+| city | 4 | 1 to 8 | no verdict: a node ended while it was under SIGSTOP, so by an outside signal, as the shell that had started the run exited |
+| city | 5 | 1 to 8 | 24 of 24, in 224 s |
+
+## Left open
+
+- A cell head waits for a dead gateway until its telemetry expires, although the node knows of the
+  silence within 1.5 s. With two desks the queued reports took up to 5.3 s.
+- The omissions of the silent range that `docs/guarantees.md` lists.
