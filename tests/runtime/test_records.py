@@ -1,9 +1,19 @@
+import os
+import queue
+import threading
 import time
 
 import pytest
 
 from cellvpp.errors import InputError
-from cellvpp.runtime.records import AuditClock, RecordReader, RecordWriter, list_record_names
+from cellvpp.runtime.records import (
+    SYNC_INTERVAL_S,
+    AuditClock,
+    RecordReader,
+    RecordWriter,
+    list_record_names,
+)
+from tests.support import TIMEOUT_S
 
 
 def read_values(reader):
@@ -77,3 +87,19 @@ def test_audit_clock_ignores_a_wall_clock_step(tmp_path, monkeypatch):
     assert first.read_s() == pytest.approx(time.time(), abs=60)
     monkeypatch.setattr(time, "time", lambda: 0.0)
     assert AuditClock(tmp_path).offset_s == first.offset_s
+
+
+def test_records_are_synced_on_another_thread_once_the_interval_has_passed(tmp_path, monkeypatch):
+    writer = RecordWriter(tmp_path, "node-1")
+    syncs = queue.SimpleQueue()
+
+    def record_sync(file):
+        syncs.put((threading.current_thread(), os.fstat(file.fileno()).st_size))
+
+    monkeypatch.setattr(os, "fsync", record_sync)
+    writer.clock.offset_s += SYNC_INTERVAL_S
+    writer.append([1])
+    writer.close()
+    thread, synced_bytes = syncs.get(timeout=TIMEOUT_S)
+    assert thread is not threading.current_thread()
+    assert [synced_bytes] == [path.stat().st_size for path in tmp_path.glob("*.records")]

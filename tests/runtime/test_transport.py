@@ -301,3 +301,17 @@ async def test_client_refuses_a_server_with_another_certificate(
     ):
         await wait_until(lambda: client.transport.counters.failed_handshakes >= 2)
     assert client.lanes == []
+
+
+@run_async
+async def test_silent_peer_is_unresponsive_before_its_connection_times_out(
+    port, short_timeouts, monkeypatch
+):
+    monkeypatch.setattr(connection, "SILENCE_TIMEOUT_S", float("inf"))
+    async with create_server(port) as server:
+        _, writer = await asyncio.open_connection(LOOPBACK_ADDRESS, port)
+        writer.write(encode_frames([create_hello(GATEWAY)]))
+        await wait_until(lambda: server.transport.is_responsive(GATEWAY))
+        await wait_until(lambda: not server.transport.is_responsive(GATEWAY))
+        assert server.transport.list_peers() == [GATEWAY]
+        writer.close()
