@@ -1,0 +1,52 @@
+# A head with a quorum can still be useless
+
+## The problem
+
+Ruvela ran on 9 machines in 3 sites with 5 replicas, and its gateways in a fourth site. Isolating a
+whole site cost nothing: the slowest report took 0.6 s. Two *partial* partitions of 20 s each cost
+every interval that they lasted.
+
+| cut | why Raft did nothing | intervals off target | unforced lapses |
+| --- | --- | --- | --- |
+| north from south; both still reach west | every head kept a majority, but a third of them could not reach the dispatcher's head | 5 | 0 |
+| west from the gateways | no replica was missing at all | 6 | 1,001,924 |
+
+The first was worse than a shortfall. The dispatcher assumed that the silent shards fell to their
+defaults, by 1,692 MW, and compensated. They did not, because their heads kept renewing the leases.
+The fleet delivered +1,257 MW for a target of -96 MW.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| relay messages through a third node | not built. It needs routing state, and does nothing for gateways |
+| step down when the dispatcher or a gateway is unreachable | not built. If the fault is at the other end, every successor steps down too, and leases stop |
+| announce the groups that a node cannot serve, and hand off to a voter that can serve more | kept. If no voter is better, nothing moves |
+
+`control/connectivity.py` computes the declined groups, and they travel in the existing announcement.
+The head waits 0.5 s while another voter is better. Without that delay a gateway's own restart would
+move heads, because nodes notice its loss and its return at different times.
+
+## What each change gained
+
+| version | site cut from a site | head cut from its gateways |
+| --- | --- | --- |
+| before | 5 intervals per cut | 6 intervals per cut |
+| hand-off; a gateway is lost when its connection times out after 3 s | 0 | 1 interval in 3 of 7 cuts |
+| a gateway is lost when its keepalive is overdue, after 1 to 1.5 s | 0 | none lost in the run of `docs/scale.md` |
+
+Detection and hand-off still add up to about 2.3 s, against a report cutoff of 2 s. A cut just before
+a dispatch can therefore cost that interval.
+
+## Stalls that look like a frozen node
+
+A node that is silent for 0.25 s loses its heads, so nothing may block its thread for that long.
+
+- A replica that moves in builds its shard's model: about 20 ms per 300 cells. Each leader limited
+  its own additions, but a new node gets them from all leaders at once. Now the receiver creates one
+  replica per tick and drops the other requests, which their senders repeat. Building in slices would
+  have needed a replica that may vote but not lead.
+- Adapting the placement of 500 shards took 7 ms for one lost node of 100, 50 ms for a lost third, and
+  102 ms for growth from 50 to 100 nodes. It is linear in shards, of which `national` now has about 120.
+- Peers that share no group send a heartbeat every 0.5 s, and five could be missed, so status was
+  2.5 s late. The timeout is now two periods plus the usual slack, 1.15 s, at no cost in traffic.
