@@ -1,14 +1,13 @@
 PYTHON ?= python3
 SCENARIO ?= ruvela
 BIN := .venv/bin
-SOURCES := $(shell find src -name '*.py')
 
 .PHONY: run test lint
 
-run: .venv/run.stamp .venv/kernels.stamp
+run: .venv/run.stamp
 	$(BIN)/cellvpp simulate "$(SCENARIO)"
 
-test: lint .venv/kernels.stamp
+test: lint
 	OPENBLAS_NUM_THREADS=1 $(BIN)/pytest -rfEs --numprocesses auto --maxprocesses 8 --dist worksteal
 
 lint: .venv/dev.stamp
@@ -27,8 +26,3 @@ $(BIN)/pip:
 .venv/dev.stamp: pyproject.toml | $(BIN)/pip
 	$(BIN)/pip install --quiet --editable '.[dev]'
 	touch $@ .venv/run.stamp
-
-# Numba keeps a cached kernel when a function or constant that it uses changes in another file.
-.venv/kernels.stamp: $(SOURCES) | $(BIN)/pip
-	find src -name '*.nb[ci]' -delete -o -name 'kernels-*.stamp' -delete
-	touch $@
