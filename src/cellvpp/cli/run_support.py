@@ -100,21 +100,15 @@ def print_summary(summary: Summary) -> None:
     for label, text in rows.items():
         if text:
             typer.echo(f"{label:<22}{text}")
-    if summary.excused_voltage_count:
-        typer.secho(
-            f"  warning: voltage left its limits in {summary.excused_voltage_count:,} cell-steps "
-            "while a source was outside its planning band, where the promises do not apply",
-            fg="yellow",
-        )
     for line in dict.fromkeys(summary.findings + summary.failures):
         typer.secho(f"  {line}", fg="red")
     if summary.has_passed:
         typer.secho("All four promises held.", fg="green", bold=True)
-        for warning in summary.list_warnings():
-            typer.secho(f"warning: {warning}", fg="yellow")
     else:
         verdict = "A promise was broken." if summary.findings else "The run failed."
         typer.secho(verdict, fg="red", bold=True)
+    for warning in summary.list_warnings():
+        typer.secho(f"warning: {warning}", fg="yellow")
 
 
 def _format_figures(figures: dict[str, Any], number_format: str) -> str:
