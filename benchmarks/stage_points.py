@@ -15,7 +15,7 @@ class Point(NamedTuple):
 POINTS = [
     Point(
         "clear and commit the plan",
-        "control.dispatcher.sequencer.Sequencer._execute",
+        "control.dispatcher.sequencer.Sequencer._execute_plan",
         lambda plan, *_: plan.sequence,
     ),
     Point(
@@ -30,7 +30,7 @@ POINTS = [
     ),
     Point(
         "commit the shares",
-        "control.cell.dispatch_loop.DispatchLoop._actuate",
+        "control.cell.dispatch_loop.DispatchLoop._actuate_shares",
         lambda shares, *_: shares.sequence,
     ),
     Point(
@@ -45,7 +45,7 @@ POINTS = [
     ),
     Point(
         "outcomes to the dispatcher",
-        "control.dispatcher.sequencer.Sequencer._report",
+        "control.dispatcher.sequencer.Sequencer._commit_report",
         lambda execution, *_: execution.plan.sequence,
     ),
     Point(

@@ -12,6 +12,10 @@ Int32Array = NDArray[np.int32]
 Int64Array = NDArray[np.int64]
 Float32Array = NDArray[np.float32]
 Float64Array = NDArray[np.float64]
+ComplexArray = NDArray[np.complex128]
+
+# Unit phasors of phases 0, 1 and 2.
+PHASORS: Final = np.exp(-2j * np.pi / 3 * np.arange(3))
 
 # Rows of an envelope, shape (2, homes), and the first two rows of a grant. Both are magnitudes.
 EXPORT: Final = 0

@@ -109,7 +109,7 @@ class Process:
             self.replica.leader.send_entries()
         self.outbox.unsent_groups.clear()
 
-    def normalize_state(self):
+    def normalise_state(self):
         """Reset what cannot affect a vote or a commit, so that equivalent states compare equal."""
         replica = self.replica
         self.disk.groups.setdefault(0, StoredGroup()).log.commit_index = 0
@@ -287,7 +287,7 @@ class Model:
         if not self.bounds.defers_sync:
             process.sync_disk()
         process.send_entries()
-        process.normalize_state()
+        process.normalise_state()
         messages = process.outbox.take_messages()
         return self.add_process(process), messages
 

@@ -4,6 +4,7 @@ import pytest
 from benchmarks.central_lp import solve_central_lp
 from benchmarks.envelope_demand import draw_demand
 from cellvpp.arrays import EXPORT, IMPORT
+from cellvpp.envelopes.grants import BAND
 from cellvpp.envelopes.models import CURVE_SIZE, Demand, allocate_hierarchy, build_models
 from cellvpp.envelopes.planning import Planning
 from tests.envelopes.model_support import (
@@ -153,10 +154,10 @@ def test_small_change_of_demand_moves_the_allocation_little(grid, models):
         *models, Demand(*(each + each // 200 for each in demand))
     )
     assert abs(new_limits_w - limits_w).sum() < 0.02 * limits_w.sum()
-    assert abs(new_grants - grants)[:2].sum() < 0.02 * grants[:2].sum()
+    assert abs(new_grants - grants)[:2].sum() < 0.02 * grants[:BAND].sum()
 
 
-def test_a_cell_s_result_is_independent_of_other_calls(grid, models):
+def test_result_of_a_cell_is_independent_of_other_calls(grid, models):
     demand = draw_demand(grid.homes, "noon", seed=1)
     expected_w, grants = allocate_hierarchy(*models, demand)
     limits_w = np.full_like(expected_w, -1)

@@ -29,7 +29,7 @@ COMMAND_SUMMARIES: Final = {
     "fleet": "Run one gateway with its simulated homes.",
     "grow": "Add hosts to a running cluster.",
     "drain": "Move every replica off a node.",
-    "recover": "Continue after a majority of replicas is lost for good.",
+    "recover": "Continue after a majority of replicas is lost permanently.",
     "rekey": "Renew the certificates, replace the tokens, or revoke a node.",
     "wait": "Wait until every group has all of its replicas.",
     "desk": "Play a scenario's targets against a running cluster.",

@@ -1,4 +1,4 @@
-"""`cellvpp recover`: continue after a majority of replicas is lost for good."""
+"""`cellvpp recover`: continue after a majority of replicas is lost permanently."""
 
 from typing import Annotated
 

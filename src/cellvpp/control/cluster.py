@@ -4,7 +4,7 @@ from cellvpp.consensus.host import ReplicaHost
 from cellvpp.control.operations import ClusterOperations, UnknownNodeError
 from cellvpp.control.requests import DrainNode, OperatorRequest, RecoverGroups, Refusal
 from cellvpp.control.settings import NodeSettings
-from cellvpp.control.topology import get_role
+from cellvpp.control.topology import DISPATCHER_GROUP, get_role
 from cellvpp.control.views import GroupStatus, NodeStatus, Status
 from cellvpp.errors import InputError
 
@@ -36,7 +36,7 @@ class Cluster:
         settings, health = self._settings, self._replicas.describe_cluster()
         return Status(
             node=settings.node_id,
-            dispatcher_head=health.groups[0].head,
+            dispatcher_head=health.groups[DISPATCHER_GROUP].head,
             nodes=[
                 NodeStatus(
                     id=node_id,

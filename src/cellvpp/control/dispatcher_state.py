@@ -27,7 +27,7 @@ class DispatcherState:
     def apply(self, data: bytes) -> None:
         match _ENTRY_DECODER.decode(data):
             case Plan() as plan:
-                self._open(plan)
+                self._open_dispatch(plan)
             case Reported(report, silent_feeders):
                 self.archive.add(report)
                 self.reported_plan, self.open_plan = self.open_plan, None
@@ -54,7 +54,7 @@ class DispatcherState:
         self.silent_feeders = header.silent_feeders
         self.archive.restore_snapshot(parts[1:])
 
-    def _open(self, plan: Plan) -> None:
+    def _open_dispatch(self, plan: Plan) -> None:
         self.last_sequence = plan.sequence
         self.open_plan = plan
         if plan.request.client_sequence is not None:

@@ -31,12 +31,12 @@ class MeterCollector(Generic[_Reading]):
         if sequence > self._newest_sequence and len(self._readings) < _MAX_OPEN_COUNT:
             self._newest_sequence = sequence
             self._readings[sequence] = {}
-            self._context.call_later(self._timeout_s, lambda: self._complete(sequence))
+            self._context.call_later(self._timeout_s, lambda: self._complete_sequence(sequence))
         if sequence in self._readings:
             self._readings[sequence][sender] = reading
             if len(self._readings[sequence]) == self._sender_count:
-                self._complete(sequence)
+                self._complete_sequence(sequence)
 
-    def _complete(self, sequence: int) -> None:
+    def _complete_sequence(self, sequence: int) -> None:
         if sequence in self._readings:
             self._on_complete(sequence, self._readings.pop(sequence))

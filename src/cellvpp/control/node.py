@@ -182,7 +182,7 @@ class ControlNode:
         outbox.clear()
         return output
 
-    def get_status(self, now_s: float) -> Status:
+    def get_status(self) -> Status:
         return self.cluster.get_status()
 
     def get_head(self, group: int) -> Head | None:

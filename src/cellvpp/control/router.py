@@ -3,6 +3,7 @@
 import itertools
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import Literal
 
 from cellvpp.control.messages import Beacon, Call, Reply
 from cellvpp.control.outbox import Outbox
@@ -70,7 +71,7 @@ class Router:
     def handle_new_head(self, group: int) -> None:
         for call_id, call in self._calls.items():
             if call.group == group:
-                self._send(call_id, call)
+                self._send_call(call_id, call)
 
     def _send_until_answered(self, call_id: tuple[int, int]) -> None:
         call, timing, now_s = self._calls.get(call_id), self._settings.timing, self._scheduler.now_s
@@ -80,11 +81,11 @@ class Router:
         if now_s >= deadline_s:
             self._calls.pop(call_id).respond(_describe_timeout(call))
             return
-        self._send(call_id, call)
+        self._send_call(call_id, call)
         retry_at_s = min(now_s + timing.retry_s, deadline_s)
         self._scheduler.call_at(retry_at_s, None, lambda: self._send_until_answered(call_id))
 
-    def _send(self, call_id: tuple[int, int], call: _PendingCall) -> None:
+    def _send_call(self, call_id: tuple[int, int], call: _PendingCall) -> None:
         posted = self._convert_to_dispatcher_time(call.submitted_s)
         if self._outbox.get_head(call.group) is None:
             return
@@ -106,23 +107,20 @@ class Router:
 
 
 def _find_group(topology: Topology, request: Request) -> int | Refusal:
-    last_shard = topology.shards[-1]
+    axis: Literal["feeders", "cells", "homes"]
     match request:
         case GetFeeder(index) | DerateFeeder(index):
-            shard, name, count = (
-                topology.find_shard("feeders", index),
-                "feeder",
-                last_shard.feeders.stop,
-            )
+            axis = "feeders"
         case GetCell(index):
-            shard, name, count = topology.find_shard("cells", index), "cell", last_shard.cells.stop
+            axis = "cells"
         case GetHome(index):
-            shard, name, count = topology.find_shard("homes", index), "home", last_shard.homes.stop
+            axis = "homes"
         case _:
             return DISPATCHER_GROUP
-    if shard is None:
-        return Refusal("not_found", f"there is no {name} {index}: ids run from 0 to {count - 1}")
-    return shard.feeder_group if name == "feeder" else shard.cell_group
+    if shard := topology.find_shard(axis, index):
+        return shard.feeder_group if axis == "feeders" else shard.cell_group
+    name, last_index = axis.removesuffix("s"), getattr(topology.shards[-1], axis).stop - 1
+    return Refusal("not_found", f"there is no {name} {index}: ids run from 0 to {last_index}")
 
 
 def _describe_timeout(call: _PendingCall) -> Refusal:

@@ -2,14 +2,14 @@
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, Float64Array, Int32Array
+from cellvpp.arrays import EXPORT, GRANT_ROW_COUNT, IMPORT, Float64Array, Int32Array
 from cellvpp.envelopes.calibration import CLIMB_COUNT, Calibration
 from cellvpp.envelopes.cell_kernels import CellArrays
 from cellvpp.envelopes.cell_losses import bound_cell_losses
 from cellvpp.envelopes.defaults import compute_defaults
 from cellvpp.envelopes.extremes import compute_extremes
 from cellvpp.envelopes.feeder_kernels import FeederArrays
-from cellvpp.envelopes.grants import GRANT_ROW_COUNT
+from cellvpp.envelopes.grants import BAND
 from cellvpp.envelopes.hierarchy import CellModel, FeederModel
 from cellvpp.envelopes.network import PHASE_SHARE, Network, build_network, get_connection_buses
 from cellvpp.envelopes.paths import compute_sensitivity_row
@@ -73,7 +73,7 @@ def assemble_arrays(
     lv = build_network(grid.lv, None, terminal_pu[IMPORT] * ratio, planning)
     grants = np.zeros((GRANT_ROW_COUNT, grid.cell_count), np.int32)
     limits_w = np.zeros((2, grid.home_count), np.int32)
-    cell_arrays = CellArrays(lv, *create_scratch(lv), ratio**2, limits_w, grants, grants[:2])
+    cell_arrays = CellArrays(lv, *create_scratch(lv), ratio**2, limits_w, grants, grants[:BAND])
     if grid.lv.resistance_pu.shape[1] > 1:
         model = CellModel(cell_arrays, planning)
         for cell, cell_pu in enumerate(terminal_pu.T):

@@ -8,7 +8,7 @@ import numpy as np
 from cellvpp.arrays import EXPORT, Float64Array, Int32Array
 from cellvpp.envelopes.cell_kernels import CellArrays
 from cellvpp.envelopes.extremes import compute_extremes
-from cellvpp.envelopes.grants import Demand, get_voltage_band_pu
+from cellvpp.envelopes.grants import BAND, Demand, get_voltage_band_pu
 from cellvpp.envelopes.network import PHASE_SHARE
 from cellvpp.envelopes.paths import compute_sensitivity_row, trace_path
 
@@ -32,7 +32,7 @@ def describe_binding_constraints(
     """Name, for each curtailed direction of each home, the first limit that growth would reach."""
     homes = slice(*arrays.network.connection_start[cell : cell + 2])
     is_curtailed = limits_w[:, homes] < demand.request_w[:, homes]
-    slack_w = (1 + _TOLERANCE) * grants[:2, cell] - limits_w[:, homes].sum(axis=1)
+    slack_w = (1 + _TOLERANCE) * grants[:BAND, cell] - limits_w[:, homes].sum(axis=1)
     budget_rate = np.ones(is_curtailed.shape) / np.maximum(slack_w, 1.0)[:, None]
     candidates = [("the feeder's budget for the cell", budget_rate)]
     if is_curtailed.any():

@@ -135,7 +135,7 @@ def allocate_limits(
             fits &= constraint.usage < constraint.capacity
         if not fits:
             start_prices(problem)
-            respond_to_prices(problem, method.equalize, 1.0)
+            respond_to_prices(problem, method.equalise, 1.0)
             for iteration in range(MAX_ITERATION_COUNT):
                 if adjust_prices(problem, method, iteration) < method.tolerance:
                     break
@@ -163,7 +163,7 @@ def trace_curves(
             problem = _add_headroom(problem, (step * rise, step * drop))
             if point == 0:
                 start_prices(problem)
-            respond_to_prices(problem, method.equalize, 1.0)
+            respond_to_prices(problem, method.equalise, 1.0)
             for iteration in range(MAX_ITERATION_COUNT):
                 if adjust_prices(problem, method, iteration) < method.curve_tolerance:
                     break

@@ -5,9 +5,8 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, Float64Array, Int32Array
-from cellvpp.envelopes.network import PHASE_SHARE, PHASORS, compute_load_effect, spread_worst_load_w
-from cellvpp.envelopes.paths import ComplexArray
+from cellvpp.arrays import EXPORT, IMPORT, PHASORS, ComplexArray, Float64Array, Int32Array
+from cellvpp.envelopes.network import PHASE_SHARE, compute_load_effect, spread_worst_load_w
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.power_flow import AcTree, compute_gradient, solve_power_flow
 from cellvpp.grid.model import FIXED_ROW_COUNT, Forest
@@ -67,10 +66,10 @@ class CornerSearch:
         """
         powers_va = [np.zeros_like(self.uniform_starts[0])]
         powers_va += [self._select_corner(limits_w, effect) for effect in starts]
-        corners = [self._climb(limits_w, no_load_pu, target, each) for each in powers_va]
+        corners = [self._climb_gradient(limits_w, no_load_pu, target, each) for each in powers_va]
         return max(corners, key=lambda corner: corner.deviation)
 
-    def _climb(
+    def _climb_gradient(
         self, limits_w: Int32Array, no_load_pu: float, target: Target, power_va: ComplexArray
     ) -> Corner:
         """Select each corner by the signs of the gradient at the one before."""

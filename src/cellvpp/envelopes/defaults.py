@@ -20,7 +20,7 @@ def compute_defaults(
 ) -> Int32Array:
     """Return a share of each cell's largest safe equal limit, up to the configured defaults.
 
-    Defaults are reserved for ever, so they must leave most of the capacity to be allocated. Equal
+    Defaults are always reserved, so they must leave most of the capacity to be allocated. Equal
     limits cost `max-total` the most, so it reserves the least. The arrays must have no defaults.
     """
     divisor = 20 if planning.policy == "max-total" else 2

@@ -130,7 +130,7 @@ def allocate_grants(
         feeder = feeders[index] + 0  # widens to int64, so that callees compile once
         problem = _load_problem(arrays, method, curves, rating_factor[feeder], feeder)
         start_prices(problem)
-        respond_to_prices(problem, method.equalize, 1.0)
+        respond_to_prices(problem, method.equalise, 1.0)
         for iteration in range(MAX_ITERATION_COUNT):
             if adjust_prices(problem, method, iteration) < method.tolerance:
                 break

@@ -8,7 +8,6 @@ from cellvpp.arrays import EXPORT, IMPORT, Int32Array
 # BAND + EXPORT is minus the highest terminal voltage and row BAND + IMPORT is the lowest, so that
 # in every row a larger value is better for the cell.
 BAND: Final = 2
-GRANT_ROW_COUNT: Final = 4
 BAND_UNIT_PU: Final = 1e-6
 
 

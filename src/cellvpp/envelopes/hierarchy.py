@@ -9,13 +9,13 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float32Array, Int32Array, Int64Array
+from cellvpp.arrays import GRANT_ROW_COUNT, BoolArray, Float32Array, Int32Array, Int64Array
 from cellvpp.envelopes import cell_kernels, feeder_kernels
 from cellvpp.envelopes.binding import describe_binding_constraints
 from cellvpp.envelopes.cell_kernels import CellArrays
 from cellvpp.envelopes.curves import CURVE_SIZE
 from cellvpp.envelopes.feeder_kernels import FeederArrays, FeederLoading
-from cellvpp.envelopes.grants import GRANT_ROW_COUNT, Demand
+from cellvpp.envelopes.grants import Demand
 from cellvpp.envelopes.planning import Planning, Policy
 from cellvpp.envelopes.problem import Method
 
@@ -23,13 +23,13 @@ _FAIR_PRIORITIES: Final = (8.0, 1.0, 1 / 8)
 _TOTAL_PRIORITIES: Final = (2.0, 1.0, 0.2)
 _CELL_METHODS: Final[dict[Policy, Method]] = {
     "proportional": Method(_FAIR_PRIORITIES, 1, 0.15, 0.5),
-    "equal": Method(_FAIR_PRIORITIES, 1, 0.15, 0.5, equalize=True),
-    "max-total": Method(_TOTAL_PRIORITIES, 50, 0.005, 0.02, maximize=True),
+    "equal": Method(_FAIR_PRIORITIES, 1, 0.15, 0.5, equalise=True),
+    "max-total": Method(_TOTAL_PRIORITIES, 50, 0.005, 0.02, maximise=True),
 }
 _FEEDER_METHODS: Final[dict[Policy, Method]] = {
     "proportional": Method(_FAIR_PRIORITIES, 12, 0.03),
     "equal": Method(_FAIR_PRIORITIES, 12, 0.03),
-    "max-total": Method(_TOTAL_PRIORITIES, 100, 0.002, maximize=True),
+    "max-total": Method(_TOTAL_PRIORITIES, 100, 0.002, maximise=True),
 }
 
 

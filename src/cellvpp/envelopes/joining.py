@@ -4,8 +4,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import Float64Array
-from cellvpp.envelopes.network import PHASORS, get_connection_buses
+from cellvpp.arrays import PHASORS, Float64Array
+from cellvpp.envelopes.network import get_connection_buses
 from cellvpp.grid.model import FIXED_ROW_COUNT, Forest, Grid, accumulate_starts
 
 

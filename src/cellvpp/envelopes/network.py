@@ -10,7 +10,15 @@ from typing import Any, Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import EXPORT, IMPORT, Float32Array, Float64Array, Int32Array, UInt8Array
+from cellvpp.arrays import (
+    EXPORT,
+    IMPORT,
+    PHASORS,
+    Float32Array,
+    Float64Array,
+    Int32Array,
+    UInt8Array,
+)
 from cellvpp.compiler import kernel
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.model import FIXED_LOAD_VAR, FIXED_LOAD_W, FIXED_ROW_COUNT, Forest
@@ -19,7 +27,6 @@ Record = Any  # one element of a structured array
 RecordArray = NDArray[Any]
 FloatArray = NDArray[np.floating[Any]]
 
-PHASORS: Final = np.exp(-2j * np.pi / 3 * np.arange(3))
 # A phase set is a connection's phase mask minus 1. This is its share of power on each phase.
 PHASE_SHARE: Final = np.array(
     [[(mask >> phase & 1) / mask.bit_count() for phase in range(3)] for mask in range(1, 8)]

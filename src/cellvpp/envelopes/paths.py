@@ -3,11 +3,9 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import Int32Array
+from cellvpp.arrays import ComplexArray, Int32Array
 from cellvpp.compiler import kernel
 from cellvpp.envelopes.network import Network
-
-ComplexArray = NDArray[np.complex128]
 
 
 def compute_sensitivity_row(network: Network, tree: int, bus: int) -> ComplexArray:

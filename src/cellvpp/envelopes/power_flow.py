@@ -7,9 +7,8 @@ from typing import Any, Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import Int32Array
+from cellvpp.arrays import ComplexArray, Int32Array
 from cellvpp.compiler import borrowing_kernel, inner_kernel
-from cellvpp.envelopes.paths import ComplexArray
 
 _MAX_SWEEP_COUNT: Final = 100
 _TOLERANCE_PU: Final = 2e-6
@@ -32,7 +31,9 @@ def solve_power_flow(
     """Iterate V = V_0 + Z conj(S / V) on `voltage_pu`. Return whether it converged."""
     for _ in range(_MAX_SWEEP_COUNT):
         for bus, phase in np.ndindex(power_va.shape):
-            current_va[bus, phase] = np.conj(power_va[bus, phase] * _invert(voltage_pu[bus, phase]))
+            current_va[bus, phase] = np.conj(
+                power_va[bus, phase] * _compute_reciprocal(voltage_pu[bus, phase])
+            )
         if _sweep_tree(tree, no_load_pu, current_va, voltage_pu):
             return True
     return False
@@ -53,17 +54,17 @@ def compute_gradient(
     """
     for _ in range(_GRADIENT_SWEEP_COUNT):
         for bus, phase in np.ndindex(power_va.shape):
-            inverse = _invert(voltage_pu[bus, phase])
+            inverse = _compute_reciprocal(voltage_pu[bus, phase])
             admittance = power_va[bus, phase] * inverse * inverse
             adjoint[bus, phase] = -np.conj(gradient[bus, phase]) * admittance
         adjoint[node] += np.conj(voltage_pu[node])
         _sweep_tree(transposed, 0.0, adjoint, gradient)
     for bus, phase in np.ndindex(power_va.shape):
-        gradient[bus, phase] *= np.conj(_invert(voltage_pu[bus, phase]))
+        gradient[bus, phase] *= np.conj(_compute_reciprocal(voltage_pu[bus, phase]))
 
 
 @inner_kernel
-def _invert(value: Any) -> Any:
+def _compute_reciprocal(value: Any) -> Any:
     return value.conjugate() * (1.0 / (value.real**2 + value.imag**2))
 
 

@@ -12,7 +12,7 @@ _MIN_PRICE: Final = 1e-30
 
 
 @inner_kernel
-def respond_to_prices(problem: Problem, equalize: bool, rate: float) -> None:
+def respond_to_prices(problem: Problem, equalise: bool, rate: float) -> None:
     """Set each bus's `power_price` by the transposed sweeps, and each claim's `power_w`.
 
     A claim moves by the fraction `rate` of the way to what it takes at its price.
@@ -27,8 +27,8 @@ def respond_to_prices(problem: Problem, equalize: bool, rate: float) -> None:
                 above[phase, direction] += price[phase, direction]
     for index in range(len(branches)):
         _add_branch_price(branches[index], buses[index], buses[branches[index].parent])
-    if equalize:
-        _equalize_prices(buses, claims)
+    if equalise:
+        _equalise_prices(buses, claims)
     for claim in claims:
         power_w = claim.weight / buses[claim.bus].power_price[claim.phase_set, claim.direction]
         power_w = rate * get_smaller(power_w, 2.0 * claim.span_w) + (1.0 - rate) * claim.power_w
@@ -88,7 +88,7 @@ def _add_branch_price(branch: Record, bus: Record, parent: Record) -> None:
 
 
 @inline_kernel
-def _equalize_prices(buses: RecordArray, claims: RecordArray) -> None:
+def _equalise_prices(buses: RecordArray, claims: RecordArray) -> None:
     highest = buses[-1].power_price
     for claim in claims:
         price = buses[claim.bus].power_price[claim.phase_set, claim.direction]

@@ -73,8 +73,8 @@ class Method(NamedTuple):
     min_iteration_count: int
     tolerance: float  # of the constraints' relative errors
     curve_tolerance: float = 0.0  # the same at each point of a capacity curve
-    equalize: bool = False  # every claim pays the highest price of any
-    maximize: bool = False  # weights follow the allocation, which converges to the LP optimum
+    equalise: bool = False  # every claim pays the highest price of any
+    maximise: bool = False  # weights follow the allocation, which converges to the LP optimum
 
 
 class Problem(NamedTuple):

@@ -4,8 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import Float64Array
-from cellvpp.grid.importers.network import UNIT_PHASORS
+from cellvpp.arrays import PHASORS, Float64Array
 from cellvpp.grid.model import Forest
 from cellvpp.grid.stored import StoredGrid
 
@@ -46,7 +45,7 @@ def _sum_shared_resistance(forest: Forest, tree: int) -> Float64Array:
     buses = slice(*forest.bus_start[tree : tree + 2])
     connections = slice(*forest.connection_start[tree : tree + 2])
     parent, phase_count = forest.parent[buses], forest.resistance_pu.shape[1]
-    phasors = UNIT_PHASORS[:phase_count]
+    phasors = PHASORS[:phase_count]
     impedance_pu = forest.resistance_pu[buses] + 1j * forest.reactance_pu[buses]
     is_on_phase = forest.connection_phases[connections] >> np.arange(phase_count)[:, None] & 1
     is_below = forest.connection_bus[connections] == np.arange(len(parent))[:, None]

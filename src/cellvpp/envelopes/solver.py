@@ -114,10 +114,10 @@ def adjust_prices(problem: Problem, method: Method, iteration: int) -> float:
         total_spend += spend
         _scale_price(constraint, _compute_price_factor(constraint, ratio, damping), offsets)
     error = get_larger(violation, unused_spend / total_spend)
-    if method.maximize and iteration < method.min_iteration_count:
+    if method.maximise and iteration < method.min_iteration_count:
         _reweight_claims(problem.claims, method, _REWEIGHT_RATE / (1.0 + (3.0 * error) ** 2))
     respond_to_prices(
-        problem, method.equalize, 1.0 if iteration < _UNDAMPED_COUNT else 0.5 * damping
+        problem, method.equalise, 1.0 if iteration < _UNDAMPED_COUNT else 0.5 * damping
     )
     if iteration + 1 < method.min_iteration_count:
         return math.inf
@@ -202,7 +202,7 @@ def _raise_prices(problem: Problem, method: Method, gain: float) -> None:
         if _is_violated(constraint):
             factor = 1.0 + gain * (_get_ratio(constraint) - 0.995)
             _scale_price(constraint, get_smaller(factor, _MAX_REPAIR_FACTOR), offsets)
-    respond_to_prices(problem, method.equalize, 1.0)
+    respond_to_prices(problem, method.equalise, 1.0)
     for claim in problem.claims:
         floor_w = claim.previous_w / _MAX_REPAIR_FACTOR
         claim.power_w = get_smaller(get_larger(claim.power_w, floor_w), claim.previous_w)

@@ -10,10 +10,9 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import IMPORT, BoolArray, Float64Array, Int32Array
+from cellvpp.arrays import IMPORT, BoolArray, ComplexArray, Float64Array, Int32Array
 from cellvpp.envelopes.corners import Corner, CornerSearch, Target
 from cellvpp.envelopes.joining import JoinedFeeder
-from cellvpp.envelopes.paths import ComplexArray
 from cellvpp.envelopes.planning import Planning
 
 # Squared voltage left unused, for the difference between an imported network and its file.

@@ -34,7 +34,9 @@ class UnsafeNetworkError(InputError):
 
     def __init__(self, violations: list[Violation], grid: Grid) -> None:
         self.violations = violations
-        descriptions = [_describe(violation, grid) for violation in violations[:_MAX_LISTED_COUNT]]
+        descriptions = [
+            _describe_violation(violation, grid) for violation in violations[:_MAX_LISTED_COUNT]
+        ]
         if len(violations) > _MAX_LISTED_COUNT:
             descriptions.append(f"and {len(violations) - _MAX_LISTED_COUNT:,} more")
         super().__init__(
@@ -43,7 +45,7 @@ class UnsafeNetworkError(InputError):
         )
 
 
-def _describe(violation: Violation, grid: Grid) -> str:
+def _describe_violation(violation: Violation, grid: Grid) -> str:
     level, tree, bus, kind, value = violation
     name = (
         f"cell {grid.first_cell + tree}" if level == "lv" else f"feeder {grid.first_feeder + tree}"

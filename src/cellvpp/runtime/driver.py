@@ -35,7 +35,7 @@ class Schedule(Protocol):
 
 
 class Driver(ABC):
-    """Any exception from the machine, other than `ProtocolError`, stops it for good."""
+    """Any exception from the machine, other than `ProtocolError`, stops it permanently."""
 
     def __init__(self, clock: Clock) -> None:
         self.clock = clock

@@ -63,7 +63,7 @@ class LogStore:
             self._file_system.sync_file(self._get_path(self._segments[-1]))
         return state
 
-    def preallocate(self) -> None:
+    def preallocate_segments(self) -> None:
         """Give a new log segments to reuse, so that its first fsyncs are as fast as later ones."""
         if self._segments:
             return

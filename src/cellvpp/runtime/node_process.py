@@ -5,7 +5,7 @@ import os
 import secrets
 import socket
 import ssl
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import Callable, Coroutine
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -22,7 +22,7 @@ from cellvpp.runtime.file_system import FileSystem, LocalFileSystem
 from cellvpp.runtime.handshake import Peer
 from cellvpp.runtime.log_store import LogStore
 from cellvpp.runtime.logs import configure_logging
-from cellvpp.runtime.node_runtime import MessageFilter, NodeRuntime
+from cellvpp.runtime.node_runtime import NodeRuntime
 from cellvpp.runtime.records import RecordWriter
 from cellvpp.runtime.sockets import bind_socket
 from cellvpp.runtime.tuning import tune_interpreter
@@ -39,9 +39,8 @@ class NodeEnvironment:
 
     clock: Clock = read_monotonic_s
     file_system: FileSystem = field(default_factory=LocalFileSystem)
-    message_filter: MessageFilter | None = None
+    is_unreachable: Callable[[Peer], bool] | None = None  # messages to such a peer are dropped
     roles: Roles = PRODUCTION_ROLES
-    tasks: Sequence[Callable[[NodeRuntime], Service]] = ()
 
 
 def run_node(
@@ -73,7 +72,7 @@ async def _serve_node(
         configure_logging(local.name)
         compile_kernels(settings.grid_source.phase_count)
         recovered = store.recover()
-        store.preallocate()
+        store.preallocate_segments()
         if recovered.damaged_bytes:
             _logger.warning("log is damaged", extra={"damaged_bytes": recovered.damaged_bytes})
         runtime = NodeRuntime(
@@ -82,7 +81,7 @@ async def _serve_node(
             store.write,
             RecordWriter(directory.records, local.name),
             environment.clock,
-            environment.message_filter,
+            environment.is_unreachable,
         )
         del recovered  # its snapshots would stay in memory for the life of the process
         services = [
@@ -90,7 +89,6 @@ async def _serve_node(
             runtime.monitor_gateways(),
             runtime.metrics.sample_loop_lag(),
             serve_api(runtime, api_socket, tokens, endpoint.tls.api if endpoint.tls else None),
-            *(create_task(runtime) for create_task in environment.tasks),
         ]
         runtime.handle_stop_signals()
         tune_interpreter()

@@ -4,7 +4,7 @@ import asyncio
 import logging
 from collections import defaultdict
 from collections.abc import Callable
-from typing import Any, Final, Literal
+from typing import Any, Final
 
 from cellvpp.consensus.storage import WriteBatch
 from cellvpp.control.gateway_protocol import FieldFrame
@@ -26,8 +26,6 @@ HAND_OFF_TIMEOUT_S: Final = 2.0
 _GATEWAY_POLL_INTERVAL_S: Final = 0.1
 _HAND_OFF_POLL_INTERVAL_S: Final = 0.02
 
-# Returns the message to pass on, or None to drop it.
-MessageFilter = Callable[[Literal["send", "receive"], Peer, Any], Any]
 
 _logger = logging.getLogger(__name__)
 
@@ -42,7 +40,7 @@ class NodeRuntime(Driver):
         write_batch: Callable[[WriteBatch], object],
         records: RecordWriter,
         clock: Clock,
-        message_filter: MessageFilter | None = None,
+        is_unreachable: Callable[[Peer], bool] | None = None,
     ) -> None:
         super().__init__(clock)
         self.node = node
@@ -56,7 +54,7 @@ class NodeRuntime(Driver):
         self.registry = self.metrics.registry
         self._log_writer = LogWriter(write_batch, self._confirm_durable, self.stop_with_error)
         self._records = records
-        self._message_filter = message_filter
+        self._is_unreachable = is_unreachable
         self._pending_request_count = 0
 
     async def submit(self, request: Request) -> Response:
@@ -75,7 +73,7 @@ class NodeRuntime(Driver):
             self._pending_request_count -= 1
 
     def get_status(self) -> Status:
-        return self.node.get_status(self.clock())
+        return self.node.get_status()
 
     def is_ready(self) -> bool:
         """Return whether every replica here has caught up and a dispatch can be forwarded."""
@@ -108,10 +106,6 @@ class NodeRuntime(Driver):
             self.deliver_input(self.node.report_disconnect, peer.id)
 
     def handle_message(self, peer: Peer, message: Any) -> None:
-        if self._message_filter:
-            message = self._message_filter("receive", peer, message)
-            if message is None:
-                return
         node = self.node
         receive = node.receive_from_node if peer.kind == "node" else node.receive_from_gateway
         self.deliver_input(receive, peer.id, message)
@@ -150,9 +144,8 @@ class NodeRuntime(Driver):
         return not (self._pending_request_count or _get_local_status(self.get_status()).head_count)
 
     def _send_messages(self, peer: Peer, messages: list[Any]) -> None:
-        if self._message_filter:
-            filtered = (self._message_filter("send", peer, message) for message in messages)
-            messages = [message for message in filtered if message is not None]
+        if self._is_unreachable and self._is_unreachable(peer):
+            messages = []
         self.transport.send_messages(peer, messages)
 
     def _confirm_durable(self, batch: WriteBatch, duration_s: float) -> None:

@@ -69,13 +69,13 @@ class DispatchLoop:
             self._proposed_sequence = message.sequence
             share_w = (message.share_w * message.present).astype(np.int32)
             entry = AcceptedShares(message.sequence, message.present, share_w)
-            self._context.commit(entry, lambda: self._actuate(entry, deadlines))
+            self._context.commit(entry, lambda: self._actuate_shares(entry, deadlines))
         elif self.active and self.active.shares.sequence == message.sequence:
             self.active.deadlines = deadlines
             self._send_setpoints(self.active)
             self._send_outcome(self.active)
         elif accepted and accepted.sequence == message.sequence:
-            self._actuate(accepted, deadlines)
+            self._actuate_shares(accepted, deadlines)
 
     def handle_acknowledgement(self, gateway: Gateway, frame: Acknowledgement) -> None:
         check_lengths(frame, gateway.homes, "confirmed_w")
@@ -116,7 +116,7 @@ class DispatchLoop:
             self._offering.setpoints_w = revision.setpoints_w
             self._send_frames(active, revision.addressed, active.acknowledgements)
 
-    def _actuate(self, shares: AcceptedShares, deadlines: Deadlines) -> None:
+    def _actuate_shares(self, shares: AcceptedShares, deadlines: Deadlines) -> None:
         if self._context.now_s > deadlines.start_s:
             return
         offering = self._offering

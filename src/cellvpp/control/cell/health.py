@@ -26,7 +26,7 @@ def assess_cells(
     field: Field, limits_w: Int32Array, model: CellModel, planning: Planning
 ) -> CellHealth:
     home_start = field.table.home_start
-    voltage_pu, load_w = _summarise(home_start, field.status, field.voltage_mpu, field.load_w)
+    voltage_pu, load_w = _summarise_cells(home_start, field.status, field.voltage_mpu, field.load_w)
     tolerance_pu = _VOLTAGE_RESOLUTION_PU / 2
     alarms = {
         "voltage is below the limit": voltage_pu[:, 0] < planning.voltage_min_pu - tolerance_pu,
@@ -37,7 +37,7 @@ def assess_cells(
 
 
 @kernel
-def _summarise(
+def _summarise_cells(
     home_start: Int32Array, status: UInt8Array, voltage_mpu: Int16Array, load_w: Int16Array
 ) -> tuple[Float32Array, Int64Array]:
     """Return each cell's voltage extremes and total load, over the homes that are online."""

@@ -12,6 +12,7 @@ from cellvpp.arrays import Float32Array, Int32Array
 from cellvpp.control.cell.demand import add_demand, adopt_material_changes, create_demand
 from cellvpp.control.cell.field import Field
 from cellvpp.control.scheduler import Task
+from cellvpp.envelopes.grants import BAND
 from cellvpp.envelopes.models import CURVE_SIZE, CellModel
 
 # Grants that move this fraction of a shard's budgets get a round at once, not in the next period.
@@ -47,8 +48,8 @@ class EnvelopePlanner:
         """
         if self._pass_count <= self._throttled_pass:
             return False
-        change_w = np.abs(grants[:2] - self._planned_grants[:2]).sum()
-        if change_w <= URGENT_BUDGET_CHANGE * grants[:2].sum():
+        change_w = np.abs(grants[:BAND] - self._planned_grants[:BAND]).sum()
+        if change_w <= URGENT_BUDGET_CHANGE * grants[:BAND].sum():
             return False
         self._throttled_pass = self._pass_count + 1
         return True

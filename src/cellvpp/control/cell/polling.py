@@ -28,7 +28,7 @@ class Poller:
         self._changed_home_count = 0
 
     def start(self, shard_id: int) -> None:
-        self._poll()
+        self._start_poll()
         phase = 0.25 + shard_id * _GOLDEN_RATIO % 1
         self._context.call_later(phase * self._context.timing.renewal_s, self._start_period)
 
@@ -40,15 +40,15 @@ class Poller:
         self._changed_home_count += home_count
 
     def _start_period(self) -> None:
-        self._poll()
+        self._start_poll()
         self._context.call_later(self._context.timing.renewal_s / 2, self._poll_if_changed)
         self._context.call_later(self._context.timing.renewal_s, self._start_period)
 
     def _poll_if_changed(self) -> None:
         if self._changed_home_count > _EARLY_POLL_FRACTION * len(self._field.status):
-            self._poll()
+            self._start_poll()
 
-    def _poll(self) -> None:
+    def _start_poll(self) -> None:
         self._poll_count += 1
         self._changed_home_count = 0
         self._is_overdue = False
@@ -58,9 +58,11 @@ class Poller:
     def _send_polls(self, poll_number: int) -> None:
         for gateway in self._unanswered.values():
             self._context.send_to_gateway(gateway.id, Poll(gateway.first_cell, gateway.cell_count))
-        self._context.call_later(self._context.timing.retry_s, lambda: self._retry(poll_number))
+        self._context.call_later(
+            self._context.timing.retry_s, lambda: self._retry_poll(poll_number)
+        )
 
-    def _retry(self, poll_number: int) -> None:
+    def _retry_poll(self, poll_number: int) -> None:
         if poll_number != self._poll_count or not self._unanswered:
             return
         self._send_polls(poll_number)

@@ -53,7 +53,9 @@ class Execution:
 
     def start(self) -> None:
         self._send_until_due()
-        self._context.call_later(self._deadlines.start_s - self._context.now_s, self._finish)
+        self._context.call_later(
+            self._deadlines.start_s - self._context.now_s, self._finish_dispatch
+        )
         self._check_progress()
 
     def send_shares(self, shard: int) -> None:
@@ -86,14 +88,14 @@ class Execution:
 
     def _check_progress(self) -> None:
         if not self._unfinished_shards:
-            self._finish()
+            self._finish_dispatch()
         elif not self._silent_shards and not self._is_in_grace:
             outstanding_w = np.abs(self.power_w[:, UNCONFIRMED]).sum()
             if outstanding_w <= _OUTSTANDING_FRACTION * abs(self.plan.target_w):
                 self._is_in_grace = True
-                self._context.call_later(self._context.timing.report_grace_s, self._finish)
+                self._context.call_later(self._context.timing.report_grace_s, self._finish_dispatch)
 
-    def _finish(self) -> None:
+    def _finish_dispatch(self) -> None:
         if self._is_due:
             return
         self._is_due = True

@@ -73,7 +73,7 @@ class Sequencer:
         if plan and not self._is_busy and (self._targets or now_s >= self._retry_due_s):
             self._finish_inherited(plan)
         while self._targets and not self._is_busy:
-            self._start(next(iter(self._targets.values())))
+            self._start_dispatch(next(iter(self._targets.values())))
 
     def _find_response(self, request: PostTarget) -> Report | Refusal | None:
         """Return the answer to a request that does not need to wait for a dispatch."""
@@ -93,11 +93,11 @@ class Sequencer:
             return report
         return Refusal("conflict", f"request_id {request.request_id!r} has another target")
 
-    def _start(self, target: _Target) -> None:
+    def _start_dispatch(self, target: _Target) -> None:
         request = target.request
         last_sequence = self._state.client_sequences.get(request.client_id, -1)
         if self._is_expired(target):
-            # Its callers have timed out or will send it again, so silence is the true answer.
+            # Its callers have timed out or will resend it, so a refusal could be false.
             del self._targets[request.request_id]
         elif request.client_sequence is not None and request.client_sequence <= last_sequence:
             message = f"client_sequence {request.client_sequence} is not above {last_sequence}"
@@ -105,18 +105,18 @@ class Sequencer:
         else:
             self._is_busy = True
             plan = self._market.create_plan(self._state.last_sequence + 1, request)
-            self._context.commit(plan, lambda: self._execute(plan, target))
+            self._context.commit(plan, lambda: self._execute_plan(plan, target))
 
     def _finish_inherited(self, plan: Plan) -> None:
         self._is_busy = True
         now_s = self._context.now_s
         retry = self._targets.get(plan.request.request_id)
         if retry and not self._is_expired(retry):
-            self._execute(plan, retry)
+            self._execute_plan(plan, retry)
         else:
             target = _Target(plan.request, now_s, now_s, {})
             target = self._targets.setdefault(plan.request.request_id, target)
-            self._report(self._create_execution(plan, target), target)
+            self._commit_report(self._create_execution(plan, target), target)
 
     def _is_expired(self, target: _Target) -> bool:
         return self._context.now_s > target.posted_s + self._context.timing.request_timeout_s
@@ -127,14 +127,14 @@ class Sequencer:
             context.now_s + timing.report_cutoff_s, target.posted_s + timing.target_validity_s
         )
         return Execution(
-            context, self._market, plan, deadlines, lambda due: self._report(due, target)
+            context, self._market, plan, deadlines, lambda due: self._commit_report(due, target)
         )
 
-    def _execute(self, plan: Plan, target: _Target) -> None:
+    def _execute_plan(self, plan: Plan, target: _Target) -> None:
         self.execution = self._create_execution(plan, target)
         self.execution.start()
 
-    def _report(self, execution: Execution, target: _Target) -> None:
+    def _commit_report(self, execution: Execution, target: _Target) -> None:
         report = build_report(
             self._context, self._market, execution, target.request, target.received_s
         )

@@ -15,6 +15,7 @@ from cellvpp.control.records import HeadroomRecord
 from cellvpp.control.repeater import Repeater
 from cellvpp.control.scheduler import Task
 from cellvpp.control.shard_model import ShardModel
+from cellvpp.envelopes.grants import BAND
 from cellvpp.leases.image import encode_change
 from cellvpp.leases.ledger import Ledger
 from cellvpp.market.offers import sum_by_parent
@@ -50,7 +51,7 @@ class GrantLoop:
 
     def sum_budgets(self, grants: Int32Array) -> Int64Array:
         """Return each feeder's export and import total, with shape (feeders, 2)."""
-        return sum_by_parent(grants[:2].T.astype(np.int64), self._cell_start)
+        return sum_by_parent(grants[:BAND].T.astype(np.int64), self._cell_start)
 
     def check_fit(self, grants: Int32Array, feeders: Int32Array) -> BoolArray:
         return self._model.feeders.check_fit(grants, self._state.rating_factor, feeders)

@@ -10,9 +10,9 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import Float64Array, Int32Array
+from cellvpp.arrays import ComplexArray, Float64Array, Int32Array
 from cellvpp.grid.importers.connections import Connections
-from cellvpp.grid.importers.network import ALL_PHASES, SEQUENCE_PROJECTORS, ComplexArray, Network
+from cellvpp.grid.importers.network import ALL_PHASES, SEQUENCE_PROJECTORS, Network
 from cellvpp.grid.importers.radial import RadialNetwork
 from cellvpp.grid.model import UNRATED_VA, Forest, Grid, accumulate_starts
 from cellvpp.grid.stored import Names, StoredGrid

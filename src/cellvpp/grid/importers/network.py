@@ -6,16 +6,14 @@ from dataclasses import dataclass, field
 from typing import Final, NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
-ComplexArray = NDArray[np.complex128]
+from cellvpp.arrays import PHASORS, ComplexArray
 
 ALL_PHASES: Final = 0b111
-UNIT_PHASORS: Final = np.exp(-2j * np.pi / 3 * np.arange(3))
 
 # Projectors onto the zero, positive and negative sequence.
 SEQUENCE_PROJECTORS: Final = np.array(
-    [np.outer(UNIT_PHASORS**order, UNIT_PHASORS**-order) / 3 for order in range(3)]
+    [np.outer(PHASORS**order, PHASORS**-order) / 3 for order in range(3)]
 )
 
 

@@ -13,12 +13,10 @@ from typing import Any, Final, NamedTuple
 import numpy as np
 import opendssdirect
 
-from cellvpp.arrays import BATTERY, SOLAR
+from cellvpp.arrays import BATTERY, PHASORS, SOLAR, ComplexArray
 from cellvpp.errors import InputError
 from cellvpp.grid.importers.network import (
-    UNIT_PHASORS,
     Branch,
-    ComplexArray,
     Device,
     Load,
     Network,
@@ -167,7 +165,7 @@ class _CircuitReader:
         impedance_ohm = np.zeros((3, 3), np.complex128)
         admittance_s = self._get_admittance_s()[:count, :count]
         impedance_ohm[np.ix_(phases, phases)] = np.linalg.pinv(admittance_s)
-        phasors_pu = first_phasor * UNIT_PHASORS[:count]
+        phasors_pu = first_phasor * PHASORS[:count]
         part = _SourcePart(element.name, phases, base_voltage_v, phasors_pu, impedance_ohm)
         self._source_parts[element.buses[0]].append(part)
 
@@ -177,7 +175,7 @@ class _CircuitReader:
         phasors_pu = np.zeros(3, np.complex128)
         for part in parts:
             phasors_pu[part.phases] += part.phasors_pu * part.base_voltage_v / base_voltage_v
-        aligned_pu = phasors_pu / UNIT_PHASORS
+        aligned_pu = phasors_pu / PHASORS
         voltage_pu, imbalance_pu = abs(aligned_pu.mean()), max(abs(aligned_pu - aligned_pu.mean()))
         if imbalance_pu > 0.1:
             self._network.add_unmodelled("a source other than three phases in order 1-2-3", name)
@@ -203,7 +201,7 @@ class _CircuitReader:
 
     def _add_shunt(self, element: _Element, bus: str, admittance_s: ComplexArray) -> None:
         conductors, phases = element.list_phase_conductors(), element.list_phases()
-        phasors = UNIT_PHASORS[phases]
+        phasors = PHASORS[phases]
         if total_s := phasors.conj() @ admittance_s[np.ix_(conductors, conductors)] @ phasors:
             is_line = element.name.lower().startswith("line.")
             shunt = Shunt(bus, total_s / len(phases), build_phase_mask(phases), is_line)

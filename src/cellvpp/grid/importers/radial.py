@@ -6,10 +6,10 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
+from cellvpp.arrays import ComplexArray
 from cellvpp.grid.importers.network import (
     ALL_PHASES,
     Branch,
-    ComplexArray,
     Defect,
     Network,
     Source,

@@ -8,7 +8,7 @@ from datetime import timedelta
 from functools import partial
 from io import FileIO
 from pathlib import Path
-from typing import Any, BinaryIO
+from typing import BinaryIO
 
 import msgspec
 
@@ -45,7 +45,7 @@ class SimulatedNode:
         environment = NodeEnvironment(
             clock=self._clock.read_s,
             file_system=self._file_system,
-            message_filter=self._filter_message,
+            is_unreachable=self._is_unreachable,
             roles=self._link_filter.wrap_roles(FLAWS[flaw] if flaw else PRODUCTION_ROLES),
         )
         run_node(self._directory, node_id, self._serve_api, environment)
@@ -56,9 +56,8 @@ class SimulatedNode:
         self._file_system.faults = faults
         self._link_filter.set_cuts(faults.feeder_cuts)
 
-    def _filter_message(self, direction: str, peer: Peer, message: Any) -> Any:
-        is_unreachable = peer.kind == "node" and peer.id in self._faults.unreachable_nodes
-        return None if is_unreachable and direction == "send" else message
+    def _is_unreachable(self, peer: Peer) -> bool:
+        return peer.kind == "node" and peer.id in self._faults.unreachable_nodes
 
     async def _serve_api(
         self,

@@ -175,7 +175,7 @@ class VirtualCluster:
 
     def get_status(self) -> Status:
         for process in self.list_running_processes():
-            return process.machine.get_status(process.clock.read_s())
+            return process.machine.get_status()
         return Status(node=0, dispatcher_head=None, nodes=[], groups=[])
 
     def _deliver_packet(self, packet: Packet) -> None:
