@@ -62,6 +62,11 @@ def check_network(name, arguments):
         )
         try:
             study = study_network(path, planning=planning, skip_invalid_cells=True, **request)
+            if arguments.lp and study.planning.load_kw != planning.load_kw:
+                # A stated bound reserves none of the file's loads, which the LP does not carry.
+                study = study_network(
+                    path, planning=study.planning, skip_invalid_cells=True, **request
+                )
         except InputError as error:
             print(f"{label} | refused: {' '.join(str(error).split())[:200]} |", flush=True)
             continue

@@ -22,8 +22,8 @@ from cellvpp.grid.model import Forest
 
 CLIMB_COUNT: Final = 3  # per direction, each from an empty box
 
-_STEP_COUNT: Final = 80
-_SAFETY_FACTOR: Final = 1.4  # over the highest factor found; see journal/ac-margins.md
+_STEP_COUNT: Final = 160
+_SAFETY_FACTOR: Final = 2.0  # over the highest factor found; see journal/ac-margins.md
 _MIN_RATING_MARGIN: Final = 0.005
 _DIVERGENCE_STEP: Final = 0.25  # added to the factor for each box that has no AC solution
 _BISECTION_STEP_COUNT: Final = 9

@@ -21,13 +21,15 @@ from cellvpp.grid.model import Grid
 
 # Without ratings, the loss margin only steers the allocation away from large flows. All of it is
 # too much, and none leaves corrections that do not converge: see journal/study-refinement.md.
-_UNRATED_LOSS_SHARE: Final = 0.6
+# By phase count, these are the shares kept of branch losses, and of LV losses on the feeder.
+_UNRATED_LOSS_SHARES: Final = {1: (0.6, 0.25), 3: (0.4, 0.0)}
 _FREE_ROUND_COUNT: Final = 10  # afterwards, corrections only grow
 _MAX_ROUND_COUNT: Final = 16
 _INITIAL_GAIN: Final = 0.7
 _MAX_CHANGE: Final = 0.03  # of squared voltage in one round
 # The last check searches each node whose bound is this near a limit, by phase count.
 _CHECKED_RANGE: Final = {1: 0.01, 3: 0.1}
+_RATING_MARGIN: Final = 1.005
 _INITIAL_SHRINK: Final = 0.01
 _SHRINK_GROWTH: Final = 1.5
 
@@ -85,8 +87,11 @@ def _refine_allocation(grid: Grid, planning: Planning, demand: Demand) -> StudyA
 
 def _reduce_margins(mv: Network, lv: Network, planning: Planning) -> tuple[Network, Network]:
     if not planning.thermal_limits:
-        loss_factor = _UNRATED_LOSS_SHARE * lv.loss_factor
-        mv = mv._replace(loss_factor=loss_factor, cell_losses=mv.cell_losses[:0])
+        branch_share, cell_share = _UNRATED_LOSS_SHARES[lv.buses["deviation"].shape[1]]
+        loss_factor = branch_share * lv.loss_factor
+        for name in ("active_ratio", "reactive_ratio", "export_angle", "transformer_pu"):
+            mv.cell_losses[name] *= cell_share
+        mv = mv._replace(loss_factor=loss_factor)
         lv = lv._replace(loss_factor=loss_factor)
     return mv, lv._replace(unbalance_margin=np.zeros_like(lv.unbalance_margin))
 
@@ -106,6 +111,7 @@ class _Correction:
         start, stop = grid.lv.bus_start[[self._cells.start, self._cells.stop]]
         self._model_rating_va = self._lv.branches["rating_va"][start:stop]
         self._rating_va = self._model_rating_va * joined.voltage_ratio[start - stop :]
+        self._loading: Float64Array = np.zeros(stop - start)  # at the last check
         defaults = models[1].default_limits_w, models[1].default_grants
         self._headroom = -self._bound_severity(*defaults).max(axis=1)
         self._error = np.zeros_like(self._headroom)
@@ -123,8 +129,7 @@ class _Correction:
         """Move the bounds toward the AC values, or if `is_final`, tighten the violated ones."""
         bound = self._bound_severity(limits_w, grants)
         self._verifier.track_worst_nodes(bound)
-        severity, current_va = self._verifier.measure_box(limits_w)
-        excess = severity.max(axis=1)
+        excess = self._verifier.measure_box(limits_w).severity.max(axis=1)
         error = excess - bound.max(axis=1)
         self._gain *= np.where(error * self._error < 0, 0.6, 1.0)
         change, self._error = self._gain * error, error
@@ -135,8 +140,7 @@ class _Correction:
         change = change.clip(-_MAX_CHANGE, self._headroom / 2)
         self._headroom -= change
         self._lv.branches["deviation"][self._lv.bus_start[self._cells]] += change.T
-        loading = self._compute_loading(current_va)
-        self._model_rating_va /= np.where(loading > 1, 1.002 * loading, 1)
+        self._model_rating_va /= np.where(self._loading > 1, _RATING_MARGIN * self._loading, 1)
 
     def shrink_box(self, limits_w: Int32Array, grants: Int32Array) -> None:
         """Scale down whichever direction gains more per watt, until `check_box` passes."""
@@ -155,10 +159,8 @@ class _Correction:
     def _measure_excess(self, limits_w: Int32Array, is_target: BoolArray | bool = False) -> float:
         """Return the largest severity or relative overload."""
         severity, current_va = self._verifier.measure_box(limits_w, is_target)
-        return float(max(severity.max(), self._compute_loading(current_va).max() - 1))
-
-    def _compute_loading(self, current_va: Float64Array) -> Float64Array:
-        return np.asarray(current_va[-len(self._rating_va) :] / self._rating_va)
+        self._loading = current_va[-len(self._rating_va) :] / self._rating_va
+        return float(max(severity.max(), self._loading.max() - 1))
 
     def _bound_severity(self, limits_w: Int32Array, grants: Int32Array) -> Float64Array:
         mv_pu = compute_extremes(self._mv, self._feeder, grants, self._source_pu).voltage_pu
