@@ -29,12 +29,45 @@ can halve what is left.
   headroom. A study publishes one box, so it fits that box and verifies it: J rose from 76% to 95% of
   the LP, Q from 90% to 96%, Melbourne from 73% to 85% (0.3 kW of load, 10 kW requests).
 
+## The fitted margin was unsafe
+
+The 13 shapes all spread power over many homes. Of 40 random boxes per network, scaled until
+`check_fit` just passed, up to 19 left the limits in AC: CSIRO M fell to 0.933 pu, Q and V to 0.935,
+Melbourne to 0.937. A few large limits on one or two phases need up to six times the factor.
+
+Raising the factor was too expensive, because the excursion also grows with flows that cancel. For each
+form below I fitted the factor by hill climbs. The table has the margin, in 0.001 pu, that it then
+puts on the rise and the drop of a proportional box, with 0.3 kW of load.
+
+| factor times | J | M | Q | Melbourne |
+| --- | --- | --- | --- | --- |
+| excursion squared | 9.7, 2.0 | 50, 71 | 25, 25 | 9.6, 6.2 |
+| excursion | 3.1, 0.7 | 17, 26 | 12, 12 | 8.0, 4.4 |
+| own deviation squared | 2.4, 0.6 | 9.1, 12 | 14, 5.5 | 13, 0.8 |
+| (rise + drop) squared | 17, 0.7 | 45, 25 | 47, 12 | 28, 2.1 |
+| the bus's peak deviation squared (chosen) | 1.6, 0.6 | 7.0, 12 | 4.8, 5.5 | 1.8, 0.8 |
+
+The best form also removed a column from every sweep. A climb does not find the true maximum, so the
+factor has a safety factor. I tested seven cases with three climbs of 400 steps a side and a new
+seed. The last column is export + import on M and J at the default load bound.
+
+| safety factor, steps per climb | worst AC excess over the bound, pu | kW |
+| --- | --- | --- |
+| 1.4, 80 | 0.0022 (Q), 0.0006 (M, Melbourne) | 493, 379 |
+| 2.0, 80 | 0.0004 (Q), 0.0002 (Melbourne) | 474, 316 |
+| 2.0, 160 (chosen) | 0.0004 (Melbourne) | 475, 319 |
+| 2.5, 100 | 0.0001 (Melbourne); a cluster refuses J | 463, 293 |
+
+What remains is on Melbourne's high side with 0.3 kW of load, with the terminal held at the edge of
+its band. The default load bounds showed no excess.
+
 ## What is still conservative
+
+A study removes most of this: see [study-refinement.md](study-refinement.md).
 
 - Losses use the minimum voltage on every branch. On CSIRO V at the default load bound, the load's
   drop is bounded 2.5% too high, and that is nearly all that AC leaves for devices.
 - The rise takes no credit for losses, which matters far beyond the ratings.
 - A band hides from the cell that its own imports lower its terminal voltage in its highest corner.
-  Melbourne, behind a long MV line, appears to lose most from this.
 - The feeder carries the worst LV loss that a budget can cause, about 20% of it. A preset feeder whose
   rating binds on import is loaded to 89 to 95% in AC.

@@ -63,3 +63,42 @@ calls it. Hence `borrowing_kernel`.
 
 Not tried: linear sweeps with frozen loss margins inside the iteration (a bound evaluation is 1
 microsecond of an iteration's 2.5), and SIMD across the curve points, which Numba does not generate.
+
+## A profile, and why the refresh stays at 0.9 core-seconds
+
+One binary took 51 and 94 microseconds a cell within a minute, depending on other work on the
+machine. That explains the earlier median of 1.15. Best of six, in microseconds a cell:
+
+| stage | curves | limits |
+| --- | --- | --- |
+| list and evaluate 215 claims | 5.2 | 5.2 |
+| merge them | 1.5 | |
+| starting prices and iterations | 19.2 | 11.1 |
+| repair | | 10.7 |
+
+| change, by itself | time | export | kept |
+| --- | --- | --- | --- |
+| branch-free listing of claims, unsigned indices | -3% at most | same | yes |
+| sweeps in order of depth (I guessed that store forwarding limited them) | within the noise | same | no |
+| fast-math flags | not separable from the noise | same | no |
+| twice the first repair step | -3% | -0.36% | no |
+| curve tolerance 0.75, or 1.0 | -4%, -7% | -0.29%, -0.49% | no |
+| 8 feeder iterations and twice the tolerance | -4% | -0.19% | no |
+| cell tolerance 0.2 | -4% at most | -0.11%, import -0.38% | no |
+
+Each further 0.04 core-seconds costs 20 to 35 MW on Ruvela, so the tolerances stay.
+
+## The worst feeder under `proportional`
+
+It has four cells and gets 84% (noon) and 83% (evening) of the LP's import. That is mostly the policy:
+
+| variant | noon | evening |
+| --- | --- | --- |
+| feeder run to a tolerance of 0.001 | 84.1% | 83.1% |
+| cells run to 0.001 | 87.4% | 84.5% |
+| both | 76.5% | 83.9% |
+| both, with no spare budget | 87.2% | 83.8% |
+| both, with need weighted like flexibility | 97.5% | 86.7% |
+
+Convergence is worth 2 to 3.5 points. I did not trace the 76.5%, which disappears with the spare
+budget.

@@ -102,7 +102,7 @@ def test_some_vertex_is_unsafe_without_the_unbalance_margin():
     planning, unsafe_count = create_planning(policy="max-total"), 0
     for seed in range(12):
         grid = build_unbalanced_cell(np.random.default_rng(seed))
-        models = build_models(grid, planning)
+        models = build_models(grid, planning, climb_count=0)
         models[1].arrays.network.unbalance_margin[:] = 0
         limits_w, _ = allocate_hierarchy(*models, create_demand(grid, 30_000))
         voltage_pu = solve_vertices_pu(grid.lv, limits_w, planning)
