@@ -44,9 +44,9 @@ the budget and 0.0005 pu, so the feeder never adopted it. With import thresholds
 ## What remains
 
 - A voltage-limited EV climbs in three or four steps, since its neighbours must release first.
-- The feeder optimiser is discontinuous. On seed 11, demands under 1% apart gave one cell 619 or
+- The feeder optimiser was discontinuous. On seed 11, demands under 1% apart gave one cell 619 or
   692 kW, and the loop kept the lower result for the remaining 40 s of the trace. No threshold changed
-  that. The regression test first bounded the worst cell, failed on this, and now bounds the mean and
-  the 95th percentile.
+  that. The regression test failed on its worst cell until the fix in
+  [envelope-solver.md](envelope-solver.md), which leaves smaller jumps.
 
 The variants are in `benchmarks/alternatives/replanning.py`.

@@ -100,5 +100,21 @@ It has four cells and gets 84% (noon) and 83% (evening) of the LP's import. That
 | both, with no spare budget | 87.2% | 83.8% |
 | both, with need weighted like flexibility | 97.5% | 86.7% |
 
-Convergence is worth 2 to 3.5 points. I did not trace the 76.5%, which disappears with the spare
-budget.
+Convergence is worth 2 to 3.5 points. These figures predate the next fix.
+
+## The feeder's iteration oscillated
+
+More iterations made grants less repeatable, so the iteration was unstable, not slow. Spans and
+surcharges followed the curves at a constant rate, while the claims were damped ever more. The table
+has the 99th percentile (and maximum) of the change in a cell's import budget, on 200 feeders, when
+demand changes by under 1%.
+
+| variant | at least 12 iterations | at least 100 |
+| --- | --- | --- |
+| a rate of 0.3 | 5.6% (78%) | 32% (540%) |
+| undamped claims | 9.7% (138%) | 31% (3,900%) |
+| surcharges at 0.08 | 1.6% (49%) | 38% (148%) |
+| a rate of at most 1.5 / iteration (chosen) | 1.3% (23%) | 0.8% (4%) |
+
+It costs no time and releases 0.2% more in each direction. The largest jump of an export budget fell
+from 9.6 to 5.7%. `max-total` keeps the constant rate; I did not try the falling one there.

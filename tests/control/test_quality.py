@@ -29,4 +29,4 @@ def test_shrinking_grants_do_not_starve_growth_while_a_cloud_clears():
     case = CASES["cloud-clears"]._replace(window_s=(70, 125))
     delays_s = measure_cell_delays(*trace_case(case, 11, "proportional"))
     assert len(delays_s) > 50
-    assert delays_s.mean() < 14 and np.quantile(delays_s, 0.95) < 20
+    assert delays_s.mean() < 14 and delays_s.max() < 20

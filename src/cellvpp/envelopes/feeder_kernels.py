@@ -34,6 +34,7 @@ from cellvpp.envelopes.solver import MAX_ITERATION_COUNT, adjust_prices, repair_
 _SPARE_HEADROOM: Final = 0.02
 _HOME_CLAIM_W: Final = 3000.0  # a cell's claim has the weight of one home's per this much power
 _DAMPING: Final = 0.3
+_RATE_SCALE: Final = 1.5  # over the iteration count
 _SLOPE_WIDTH: Final = 0.1  # of a curve's extent; makes the slope continuous at its points
 
 
@@ -134,7 +135,9 @@ def allocate_grants(
         for iteration in range(MAX_ITERATION_COUNT):
             if adjust_prices(problem, method, iteration) < method.tolerance:
                 break
-            _follow_curves(problem, curves)
+            # A constant rate oscillates. `maximise` keeps one, to follow its moving weights.
+            rate = _DAMPING if method.maximise else min(_DAMPING, _RATE_SCALE / (iteration + 1))
+            _follow_curves(problem, curves, rate)
         repair_claims(problem, method)
         for cell in range(cell_start[feeder], cell_start[feeder + 1]):
             for direction in range(2):
@@ -183,7 +186,7 @@ def _load_problem(
 
 
 @inner_kernel
-def _follow_curves(problem: Problem, curves: Float32Array) -> None:
+def _follow_curves(problem: Problem, curves: Float32Array, rate: float) -> None:
     """Move each span toward what the cell can use at its present terminal voltage.
 
     A cell that its curve holds back charges its neighbours for moving that voltage: the surcharge
@@ -199,7 +202,7 @@ def _follow_curves(problem: Problem, curves: Float32Array) -> None:
         for tier in range(TIER_COUNT - 1):
             claim = claims[index * TIER_COUNT + tier]
             half = curves[claim.connection, claim.direction * HALF_SIZE :]
-            claim.span_w += _DAMPING * (interpolate_curve(half, tier, headroom) - claim.span_w)
+            claim.span_w += rate * (interpolate_curve(half, tier, headroom) - claim.span_w)
             width = _SLOPE_WIDTH * half[EXTENT] + 1e-9
             gain_w = interpolate_curve(half, tier, headroom + width)
             gain_w -= interpolate_curve(half, tier, headroom - width)
@@ -207,4 +210,4 @@ def _follow_curves(problem: Problem, curves: Float32Array) -> None:
             surplus = claim.weight / (claim.span_w + 1.0) - price
             surcharge += max(surplus, 0.0) * max(gain_w, 0.0) / (2.0 * width)
         for band in bands:
-            band.surcharge += _DAMPING * (surcharge / phase_count - band.surcharge)
+            band.surcharge += rate * (surcharge / phase_count - band.surcharge)
