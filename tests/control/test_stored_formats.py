@@ -5,7 +5,7 @@ from pathlib import Path
 import msgspec
 
 from cellvpp.control.requests import GetFeeder, ListReports
-from cellvpp.control.views import FeederView, ReportPage
+from cellvpp.control.views import FeederView, Report, ReportPage
 from cellvpp.grid.spec import GridSpec
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
@@ -28,4 +28,6 @@ def test_cluster_resumes_from_checkpoints_and_entries_of_format_1():
     assert cluster.send_request(ListReports(), ReportPage) == expected
     feeders = [cluster.send_request(GetFeeder(index), FeederView) for index in range(2)]
     assert [feeder.rating_factor for feeder in feeders] == [0.5, 0.75]
-    assert cluster.post_target(-0.01).sequence == 5
+    assert cluster.post_target(-0.01) == expected.dispatches[0]  # it has the same request_id
+    new_target = cluster.create_target(-0.01, client_id="other")
+    assert cluster.send_request(new_target, Report).sequence == 5
