@@ -30,15 +30,15 @@ the machine's load average fell from 25 to 15, so the spread is wide. Values are
 | variant | cores | ns per device |
 | --- | --- | --- |
 | finished | 0.24, 0.41, 0.44 | 2.6, 3.4, 3.7 |
-| helpers compiled with `kernel`, not `inline_kernel` | 0.53, 0.68, 0.84 | 2.4, 3.8, 4.4 |
+| callees compiled with `kernel`, not `inline_kernel` | 0.53, 0.68, 0.84 | 2.4, 3.8, 4.4 |
 | acknowledge after the bookkeeping | 0.31, 0.43, 0.55 | 11.6, 17.6, 22.3 |
 | worst-case corners from a flat start | 0.34, 0.45, 0.50 | 2.8, 3.4, 3.7 |
 | finished, lossy link | 0.32, 0.47, 0.48 | 7.8, 10.5, 10.6 |
 | lossy link, acknowledge after the bookkeeping | 0.31, 0.41, 0.63 | 16.9, 19.7, 31.6 |
 
 **Inlining.** The guess was that the power flow would dominate. It took 37 ns per home per second,
-but four trivial loops took 59. Each passed arrays to a helper or had a signed range, and ran scalar.
-Helpers without reference counting, forced inline, let LLVM vectorise them.
+but four trivial loops took 59. Each passed arrays to a callee or had a signed range, and ran scalar.
+Callees without reference counting, forced inline, let LLVM vectorise them.
 
 **Unsigned ranges.** `range(max(start, 0), stop)` was meant to remove Numba's negative-index check. The
 loops stayed scalar. An unsigned range (`get_span`) works: `_count_changes` fell from 9.8 to 1.3 ns.
