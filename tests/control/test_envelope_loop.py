@@ -6,6 +6,7 @@ from cellvpp.control.gateway_protocol import ChangeNotice, Envelopes, Poll, Tele
 from cellvpp.control.requests import DerateFeeder, GetCell, GetFeeder, GetHome, ListFeeders
 from cellvpp.control.views import CellView, FeederTable, FeederView, HomeView
 from cellvpp.errors import ProtocolError
+from cellvpp.simulator.field_events import FieldLink
 from cellvpp.simulator.virtual.network import GATEWAY, Packet
 from tests.control.support import start_cluster
 from tests.simulator.virtual.clusters import record_messages
@@ -54,6 +55,14 @@ def test_flood_of_changes_at_most_doubles_the_polls():
         cluster.network.deliver_packet(packet)
         cluster.run_for(0.01)
     assert sum(poll.first_cell == 0 for poll in polls) == 4
+
+
+def test_repeated_polls_of_slow_homes_share_one_exchange():
+    cluster = start_cluster([FieldLink(at_s=0, delay_s=0.4)])
+    cluster.run_for(4)
+    polls, answers = record_messages(cluster, Poll), record_messages(cluster, Telemetry)
+    cluster.run_for(8)
+    assert len(polls) == 2 * len(answers) == 12
 
 
 @pytest.mark.parametrize(

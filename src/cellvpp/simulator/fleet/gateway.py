@@ -41,6 +41,10 @@ class _Dispatch:
     confirmed_w: Int16Array | None = None  # (homes,) valid where a copy was delivered
     is_finished: bool = False
 
+    def is_delivering(self, node_id: int, frame: Setpoints) -> bool:
+        own_key = self.node_id, self.frame.lease_id, self.frame.revision
+        return not self.is_finished and own_key == (node_id, frame.lease_id, frame.revision)
+
 
 class ShardGateway:
     def __init__(
@@ -61,6 +65,9 @@ class ShardGateway:
         self._has_answered = ~self._every_home  # a poll, since the last telemetry
         self._envelope_id = LeaseId(0, 0)
         self._polling_node: int | None = None
+        # A repeat joins the exchange in progress, or each retry would slow a slow gateway further.
+        self._is_polling = False
+        self._dispatch: _Dispatch | None = None
         self._unmetered: _Dispatch | None = None
         self._acknowledgement: Acknowledgement | None = None  # of the highest lease id
         self._noticed_w = np.zeros(len(shard.homes), np.int16)
@@ -91,7 +98,9 @@ class ShardGateway:
             start_exchange(exchange, self.impairments, self._scheduler, seed)
 
     def _receive_poll(self, node_id: int) -> None:
-        self._polling_node = node_id
+        if self._is_polling and node_id == self._polling_node:
+            return
+        self._polling_node, self._is_polling = node_id, True
         collect = partial(self._collect_poll_answers, node_id, self._scheduler.now_s)
         # A slow home that is reported offline makes the dispatcher compensate for its lapse.
         timeout_s = self._settings.timing.renewal_s / 4
@@ -105,6 +114,7 @@ class ShardGateway:
         self._homes.leases.record_tokens(has_answered, polled_at_s)
         self._has_answered |= has_answered
         if is_final:
+            self._is_polling = False
             self._is_online, self._has_answered = self._has_answered, ~self._every_home
             self._send(node_id, self._create_telemetry())
 
@@ -127,12 +137,14 @@ class ShardGateway:
         )
 
     def _receive_setpoints(self, node_id: int, frame: Setpoints) -> None:
+        if self._dispatch and self._dispatch.is_delivering(node_id, frame):
+            return
         if not frame.revision:
             self._scheduler.pause_tasks()
         is_addressed = self._every_home
         if not frame.addressed.all():
             is_addressed = np.repeat(frame.addressed != 0, np.diff(self._home_start))
-        dispatch = _Dispatch(node_id, frame, is_addressed)
+        dispatch = self._dispatch = _Dispatch(node_id, frame, is_addressed)
         self._schedule_meter_reading(dispatch)
         self._start_exchange(
             Exchange(
