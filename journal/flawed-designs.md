@@ -34,3 +34,9 @@ home's limit never exceeds its request, so the online homes can take only part o
 
 The flawed feeder model calls the real allocator once per cell, with every other cell at its default
 grant, and checks the fit in the same way. It needed no tuning: the first run reached 1.122 pu.
+
+## The group size matters to the failover scenario
+
+When the default rose from 320 to 1,250 cells per group, the flawed run still broke headroom 673 times,
+but its highest true voltage fell to 1.0997 pu. The scenario now states 320 (1.1025 pu). Three other
+spreads of the same number of offline homes reached only 1.0977 to 1.0994 pu.

@@ -45,3 +45,12 @@ and 2 fleet processes, p50 was 81 ms and p99 367 ms.
 | 0 and 4 s | A derate shrank envelopes after the report. The true change was -772 and -766 MW of -800 |
 | 40 s | 1,000 cells had just reconnected. The true change was +408 MW of +400 |
 | 56 and 60 s | Links had 10% loss and up to 0.5 s of delay. The reports closed after about 480 ms with about 24 and 96 MW unconfirmed. That power moved in the first interval, and not in the second |
+
+## A starved gateway
+
+After processes were pinned to cores, `field-faults` scored 22 of 25, with 3 missed deadlines and 227,017
+unforced lapses. The gateway whose links had 0.5 s of delay sent nothing for 7 s. I first suspected a
+kernel that was compiled at run time, but the cache had no new file. Two things coincided. A test suite was
+pinned to that gateway's two cores. And each repeated poll or setpoint frame started a new exchange with
+250,000 homes, at about 55 ms of CPU, twice a second, so the slower it got the more work it was given. A
+repeat now joins the exchange in progress. Pinning still means that a process cannot leave busy cores.
