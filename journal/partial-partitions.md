@@ -50,3 +50,14 @@ A node that is silent for 0.25 s loses its heads, so nothing may block its threa
   102 ms for growth from 50 to 100 nodes. It is linear in shards, of which `national` now has about 120.
 - Peers that share no group send a heartbeat every 0.5 s, and five could be missed, so status was
   2.5 s late. The timeout is now two periods plus the usual slack, 1.15 s, at no cost in traffic.
+
+## The one interval that the 15-minute run lost
+
+A node was paused 0.3 s before a dispatch. The report came after 0.63 s and left out one shard. The likely
+cause is that the shard's new head needed over 0.5 s for its first telemetry across sites.
+`tests/control/test_failover.py` gets the same result with late telemetry.
+
+The first guess was the new dispatcher's 0.5 s wait for offers, but doubling it alone did not pass that test.
+The new cell head's own poll also timed out after 0.5 s, and it then declared its cells unavailable. Both
+waits are now 1 s, and still end as soon as everything has answered. They cost another 0.5 s only when a
+gateway or a shard is really gone. The 15-minute run was not repeated.

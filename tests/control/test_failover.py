@@ -1,11 +1,11 @@
 import msgspec
 import pytest
 
-from cellvpp.control.gateway_protocol import Acknowledgement
+from cellvpp.control.gateway_protocol import Acknowledgement, Telemetry
 from cellvpp.control.requests import GetReport
 from cellvpp.control.topology import DISPATCHER_GROUP
 from cellvpp.control.views import Report
-from tests.control.support import hold_messages, start_cluster
+from tests.control.support import hold_messages, release_packets, start_cluster
 
 
 def interrupt_dispatch(cluster, victim, api_node):
@@ -61,3 +61,17 @@ def test_shard_without_a_majority_is_shortfall_by_no_quorum():
     second = cluster.post_target(-0.5)
     assert second.affected_feeders == first.affected_feeders != []
     assert second.latency_ms < 100 < first.latency_ms
+
+
+def test_new_dispatcher_waits_for_a_shard_whose_new_head_gets_telemetry_late():
+    cluster = start_cluster()
+    victim = cluster.find_head_node(DISPATCHER_GROUP)
+    held, responses = hold_messages(cluster, Telemetry), []
+    cluster.kill_node(victim, discard_unsynced=False)
+    cluster.submit_request((victim + 1) % 3, cluster.create_target(-0.5), responses.append)
+    cluster.run_for(0.7)
+    release_packets(cluster, held)
+    cluster.wait_until(lambda: responses)
+    report = msgspec.json.decode(responses[0], type=Report)
+    assert report.unavailable_cell_count == 0
+    assert report.delivered_mw == pytest.approx(-0.5, rel=0.01)

@@ -11,6 +11,8 @@ from cellvpp.control.gateway_protocol import Poll
 _GOLDEN_RATIO: Final = 0.6180339887
 # A shard is also polled in mid-period once this fraction of its homes has changed.
 _EARLY_POLL_FRACTION: Final = 0.25
+# A new head has no older telemetry, so a timeout of its first poll withdraws the gateway's offers.
+_FIRST_POLL_ATTEMPT_COUNT: Final = 2
 
 
 class Poller:
@@ -53,19 +55,19 @@ class Poller:
         self._changed_home_count = 0
         self._is_overdue = False
         self._unanswered = dict(self._field.gateways)
-        self._send_polls(self._poll_count)
+        self._send_polls(self._poll_count, attempt_number=1)
 
-    def _send_polls(self, poll_number: int) -> None:
+    def _send_polls(self, poll_number: int, attempt_number: int) -> None:
         for gateway in self._unanswered.values():
             self._context.send_to_gateway(gateway.id, Poll(gateway.first_cell, gateway.cell_count))
         self._context.call_later(
-            self._context.timing.retry_s, lambda: self._retry_poll(poll_number)
+            self._context.timing.retry_s, lambda: self._retry_poll(poll_number, attempt_number)
         )
 
-    def _retry_poll(self, poll_number: int) -> None:
+    def _retry_poll(self, poll_number: int, attempt_number: int) -> None:
         if poll_number != self._poll_count or not self._unanswered:
             return
-        self._send_polls(poll_number)
-        if not self._is_overdue:
+        self._send_polls(poll_number, attempt_number + 1)
+        if attempt_number == (_FIRST_POLL_ATTEMPT_COUNT if poll_number == 1 else 1):
             self._is_overdue = True
             self._on_telemetry()

@@ -46,11 +46,12 @@ class Sequencer:
         self._targets: dict[str, _Target] = {}
         self._is_busy = False
         # A new head waits for offers until the first time, and for a retry until the second.
-        self._offers_due_s = context.now_s + context.timing.retry_s
+        offer_timeout_s = context.timing.report_cutoff_s / 2
+        self._offers_due_s = context.now_s + offer_timeout_s
         self._retry_due_s = context.now_s + context.timing.request_timeout_s
         self.execution: Execution | None = None
         self.reported_plans: deque[Plan] = deque(maxlen=MAX_QUEUED_TARGETS)
-        context.call_later(context.timing.retry_s, self.start_next)
+        context.call_later(offer_timeout_s, self.start_next)
         context.call_later(context.timing.request_timeout_s, self.start_next)
 
     def submit(self, call: Call, request: PostTarget, respond: Respond) -> None:
