@@ -5,11 +5,12 @@ import pytest
 from cellvpp.control.dispatcher.sequencer import MAX_QUEUED_TARGETS
 from cellvpp.control.gateway_protocol import Acknowledgement, GatewayFrame, MeterReading, Setpoints
 from cellvpp.control.messages import Reply, Shares, Summary
-from cellvpp.control.requests import GetReport, ListReports, Refusal
+from cellvpp.control.requests import DerateFeeder, GetReport, ListReports, Refusal
 from cellvpp.control.topology import DISPATCHER_GROUP
 from cellvpp.control.views import Report, ReportPage
 from cellvpp.simulator.field_events import CutCells
 from tests.control.support import hold_messages, release_packets, start_cluster
+from tests.simulator.virtual.clusters import record_messages
 
 
 def drop_frames_of_first_shard(cluster, frame_type):
@@ -132,3 +133,17 @@ def test_setpoints_whose_acknowledgement_was_lost_count_in_later_reports():
     for _ in range(5):
         assert cluster.post_target(0).overshoot_mw >= 1.99
         cluster.run_for(1)
+
+
+@pytest.mark.parametrize("target_mw", [-7.0, 2.0])
+def test_report_omits_power_that_envelopes_clipped_while_it_waited_for_another_shard(target_mw):
+    cluster = start_cluster()
+    cluster.submit_request(0, DerateFeeder(2, 0.1), lambda _: None)
+    cluster.run_for(1)  # the reduced envelopes follow within the next second
+    drop_frames_of_first_shard(cluster, Setpoints)
+    readings = record_messages(cluster, MeterReading)
+    report = cluster.post_target(target_mw)
+    cluster.run_for(2)
+    metered_mw = sum(int(reading.change_w.sum()) for reading in readings) / 1e6
+    assert abs(metered_mw) < 0.9 * abs(report.accepted_mw - report.unconfirmed_mw)
+    assert report.delivered_mw == pytest.approx(metered_mw, rel=0.02)

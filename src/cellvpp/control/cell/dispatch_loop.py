@@ -9,16 +9,23 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Int64Array
+from cellvpp.arrays import BoolArray, Int16Array, Int64Array
 from cellvpp.control.cell.field import Field, Gateway, check_lengths
 from cellvpp.control.cell.offering import CellOffering
-from cellvpp.control.cell.revision import plan_revision
+from cellvpp.control.cell.revision import compute_clipped_w, plan_revision
 from cellvpp.control.cell.tally import tally_acknowledgement
 from cellvpp.control.cell_state import CellState
 from cellvpp.control.context import HeadContext
 from cellvpp.control.entries import AcceptedShares
 from cellvpp.control.gateway_protocol import NO_ANSWER, REVISION_COUNT, Acknowledgement, Setpoints
-from cellvpp.control.messages import ACCEPTED, OUTCOME_COLUMN_COUNT, UNCONFIRMED, Outcome, Shares
+from cellvpp.control.messages import (
+    ACCEPTED,
+    DELIVERED,
+    OUTCOME_COLUMN_COUNT,
+    UNCONFIRMED,
+    Outcome,
+    Shares,
+)
 from cellvpp.control.share_link import Deadlines, read_deadlines
 from cellvpp.control.topology import Shard
 from cellvpp.leases.terms import LeaseId
@@ -36,6 +43,7 @@ class ActiveDispatch:
     deadlines: Deadlines
     power_w: Int64Array  # (cells, OUTCOME_COLUMN_COUNT)
     has_failed: Int64Array  # (cells,) 1 while no home has answered
+    clipped_w: Int64Array  # (cells,) confirmed power that newer offers no longer allow
     awaited_gateways: set[int]
     acknowledgements: dict[int, Acknowledgement]
     revision: int = 0
@@ -100,21 +108,27 @@ class DispatchLoop:
     def revise_setpoints(self) -> None:
         """Move the power that new envelopes have clipped to other devices of the same cell."""
         active, field = self.active, self._field
-        if (
-            not active
-            or active.awaited_gateways
-            or active.revision + 1 == REVISION_COUNT
-            or self._context.now_s >= active.deadlines.expiry_s
-        ):
+        if not active or self._context.now_s >= active.deadlines.expiry_s:
             return
         confirmed_w = np.zeros(len(field.status), np.int16)
         for gateway_id, frame in active.acknowledgements.items():
             confirmed_w[field.gateways[gateway_id].homes] = frame.confirmed_w
         confirmed_w *= confirmed_w != NO_ANSWER
+        if self._context.now_s < active.deadlines.start_s:
+            self._report_clipped_power(active, confirmed_w)
+        if active.awaited_gateways or active.revision + 1 == REVISION_COUNT:
+            return
         if revision := plan_revision(field.table, self._offering, confirmed_w):
             active.revision += 1
             self._offering.setpoints_w = revision.setpoints_w
             self._send_frames(active, revision.addressed, active.acknowledgements)
+
+    def _report_clipped_power(self, active: ActiveDispatch, confirmed_w: Int16Array) -> None:
+        """Update the outcome, because the report may still be waiting for another shard."""
+        clipped_w = compute_clipped_w(self._field.table, self._offering, confirmed_w)
+        if (clipped_w != active.clipped_w).any():
+            active.clipped_w = clipped_w
+            self._send_outcome(active)
 
     def _actuate_shares(self, shares: AcceptedShares, deadlines: Deadlines) -> None:
         if self._context.now_s > deadlines.start_s:
@@ -135,6 +149,7 @@ class DispatchLoop:
             deadlines,
             power_w,
             has_failed=np.ones_like(share_w),
+            clipped_w=np.zeros_like(share_w),
             awaited_gateways={gateway.id for gateway, _ in self._field.list_requests()},
             acknowledgements={},
         )
@@ -165,6 +180,8 @@ class DispatchLoop:
                 self._context.send_to_gateway(gateway.id, frame)
 
     def _send_outcome(self, active: ActiveDispatch) -> None:
+        power_w = active.power_w.copy()
+        power_w[:, DELIVERED] -= active.clipped_w
         self._context.send_to_head(
             Outcome(
                 self._shard.feeder_group,
@@ -172,7 +189,7 @@ class DispatchLoop:
                 active.shares.sequence,
                 not active.awaited_gateways,
                 active.shares.addressed,
-                active.power_w.copy(),
+                power_w,
                 active.has_failed.copy(),
             )
         )

@@ -27,12 +27,7 @@ def plan_revision(
 
     A home that has fallen silent may still follow its setpoints, so its part is not moved.
     """
-    share_w, kept_w = _sum_shares(
-        table,
-        confirmed_w * offering.is_offering,
-        offering.setpoints_w,
-        offering.flexibility.device_w,
-    )
+    share_w, kept_w = _sum_offering_homes(table, offering, confirmed_w)
     available_w = offering.offers.available_w
     offered_w = np.where(share_w > 0, available_w[:, UP].sum(1), available_w[:, DOWN].sum(1))
     recovered_w = np.minimum(np.abs(share_w), offered_w) - np.abs(kept_w)
@@ -42,6 +37,23 @@ def plan_revision(
     new_w = compute_setpoints(share_w, available_w, table.band_start, offering.flexibility.device_w)
     is_new = np.repeat(addressed, np.diff(table.band_start[::KIND_COUNT]))
     return Revision(addressed, np.where(is_new, new_w, offering.setpoints_w))
+
+
+def compute_clipped_w(
+    table: DeviceTable, offering: CellOffering, confirmed_w: Int16Array
+) -> Int64Array:
+    """Return each cell's confirmed power beyond its offer, which no revision can restore."""
+    share_w: Int64Array = _sum_offering_homes(table, offering, confirmed_w)[0]
+    offered_w = offering.offers.available_w.sum(axis=2)
+    share_w -= share_w.clip(-offered_w[:, DOWN], offered_w[:, UP])
+    return share_w
+
+
+def _sum_offering_homes(
+    table: DeviceTable, offering: CellOffering, confirmed_w: Int16Array
+) -> Int64Array:
+    offering_w = confirmed_w * offering.is_offering
+    return _sum_shares(table, offering_w, offering.setpoints_w, offering.flexibility.device_w)
 
 
 @kernel

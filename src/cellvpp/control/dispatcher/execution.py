@@ -69,7 +69,9 @@ class Execution:
             )
 
     def handle_outcome(self, outcome: Outcome) -> None:
-        if outcome.sequence != self.plan.sequence or outcome.shard not in self._unfinished_shards:
+        """Store a shard's newest outcome. Only a final outcome replaces a final one."""
+        is_expected = outcome.is_final or outcome.shard in self._unfinished_shards
+        if outcome.sequence != self.plan.sequence or not is_expected:
             return
         feeders = self._market.feeders[outcome.shard]
         self.power_w[feeders] = outcome.power_w
@@ -77,7 +79,7 @@ class Execution:
         self.has_answered[feeders] = True
         self._silent_shards.discard(outcome.shard)
         if outcome.is_final:
-            self._unfinished_shards.remove(outcome.shard)
+            self._unfinished_shards.discard(outcome.shard)
         self._check_progress()
 
     def _send_until_due(self) -> None:
