@@ -13,6 +13,7 @@ class Mutant(NamedTuple):
 
 HOLDER_TESTS = "leases/test_holder.py::"
 LEDGER_TESTS = "leases/test_ledger.py::"
+ISSUER_TESTS = "control/cell/test_issuer.py::"
 HOME_TESTS = "simulator/fleet/test_home_leases.py::"
 CLUSTER_TESTS = "simulator/virtual/test_rules.py::"
 
@@ -49,6 +50,12 @@ MUTANTS = {
         "send_to_gateway(gateway.id, "
         "self._build_frame(gateway, gateway.request, lease_round, is_leased, grant_expiry_s))",
         CLUSTER_TESTS + "test_rule_3_slow_round_echoes_the_token_from_before_its_commit[cell]",
+    ),
+    "rule-3-cell-chooses-token-after-planning": Mutant(
+        "control.cell.issuer",
+        "for gateway, request in requests",
+        "for gateway, request in field.list_requests()",
+        ISSUER_TESTS + "test_round_ignores_a_token_and_a_grant_that_arrive_between_its_steps",
     ),
     "rule-3-feeder-chooses-token-after-commit": Mutant(
         "control.feeder.grant_loop",
@@ -113,6 +120,18 @@ MUTANTS = {
         "context.commit(",
         "self.released_id = grant_id; context.commit(",
         CLUSTER_TESTS + "test_rule_7_cell_releases_a_grant_only_after_the_commit",
+    ),
+    "rule-7-cell-releases-for-a-grant-that-arrived-in-mid-round": Mutant(
+        "control.cell.issuer",
+        "self.has_released = grant_id,",
+        "self.has_released = self.grants.newest_id,",
+        ISSUER_TESTS + "test_round_ignores_a_token_and_a_grant_that_arrive_between_its_steps",
+    ),
+    "rule-8-envelope-takes-the-expiry-of-a-later-grant": Mutant(
+        "control.cell.issuer",
+        "expiry_s.copy()",
+        "expiry_s",
+        ISSUER_TESTS + "test_round_ignores_a_token_and_a_grant_that_arrive_between_its_steps",
     ),
     "rule-8-envelope-outlives-its-grant": Mutant(
         "control.cell.issuer",

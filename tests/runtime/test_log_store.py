@@ -96,6 +96,19 @@ def test_reused_file_does_not_replay_its_old_frames(tmp_path):
     assert (stored.snapshot_parts, stored.log.last) == ([b"statestate"], (1, 6))
 
 
+@pytest.mark.parametrize("restarts_before_writing", [False, True])
+def test_entries_outlast_the_spare_segments(tmp_path, monkeypatch, restarts_before_writing):
+    monkeypatch.setattr(log_store, "SEGMENT_BYTES", 1)
+    for indices in [[]] * restarts_before_writing + [range(1, 4), range(4, 10)]:
+        store = LogStore(tmp_path)
+        assert store.recover().damaged_bytes == 0
+        store.preallocate_segments()
+        assert len(list(tmp_path.iterdir())) == log_store.SPARE_SEGMENT_COUNT
+        for index in indices:
+            store.write(WriteBatch(0, [create_entry_record(index)]))
+    assert len(read_group(tmp_path).list_commands()) == 9
+
+
 def test_write_error_is_permanent():
     disk = MemoryDisk()
     store = LogStore(Path("log"), disk)

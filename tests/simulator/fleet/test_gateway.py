@@ -180,14 +180,15 @@ def test_malformed_frame_is_refused_with_the_field_named(field, value):
         head.send_frame(frame)
 
 
-def test_acknowledgements_stay_cumulative_when_the_head_repeats_a_frame():
+@pytest.mark.parametrize("revision", [0, 1])
+def test_acknowledgements_stay_cumulative_when_the_head_repeats_or_revises_a_frame(revision):
     head = ScriptedHead(FieldLink(at_s=1, delay_s=0.5))
     head.renew_leases()
     head.run_for(1)
     frame = head.create_setpoints(CURTAILMENT_W)
 
     head.send_frame(frame, wait_s=0.5)
-    head.send_frame(frame, wait_s=1.5)
+    head.send_frame(msgspec.structs.replace(frame, revision=revision), wait_s=1.5)
 
     counts = [(each.confirmed_w != NO_ANSWER).sum() for each in head.list_frames(Acknowledgement)]
     assert counts == sorted(counts) and counts[0] < counts[-1] == 1200

@@ -176,7 +176,7 @@ class ShardGateway:
         has_answered = has_answered & dispatch.is_addressed
         previous = self._acknowledgement
         if not has_answered.all():
-            # A repeated frame has its own exchange, but acknowledgements are cumulative.
+            # A revised frame has its own exchange, but acknowledgements are cumulative.
             if previous and previous.lease_id == frame.lease_id:
                 earlier_w = previous.confirmed_w
             else:
