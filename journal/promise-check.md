@@ -34,6 +34,7 @@ shortfall only with the present dispatch's confirmations, and does not check met
 | 6 | reading | A head stayed on a node that had lost a gateway with under half of its shard | replicas compare their counts of unreachable cells |
 | 7 | live, Ruvela | A feeder head that took over just after its gateway fell silent knew no setpoints: 750 MW unreported | the dispatcher adds what it knows |
 | 8 | live | Homes applied a dispatch whose acknowledgement was lost, and the next share replaced it in the estimate: 13 MW unreported | a range over all unanswered shares |
+| 9 | live | While a report waited 2 s for a dead gateway, new envelopes clipped the setpoints of a shard that had already answered: 104.9 MW reported, 99.5 in force | until the cutoff, a cell head sends its outcome again without the power beyond its new offers, and the dispatcher takes it |
 
 The tests are in `tests/control/test_partial_results.py`, `test_connectivity.py` and
 `tests/market/test_shortfall.py`. Reading `leases/` and the Raft core found nothing.
@@ -57,6 +58,25 @@ The tests are in `tests/control/test_partial_results.py`, `test_connectivity.py`
 | city | 4 | 1 to 7 | 23 of 24: finding 8 |
 | city | 4 | 1 to 8 | no verdict: a node ended while it was under SIGSTOP, so by an outside signal, as the shell that had started the run exited |
 | city | 5 | 1 to 8 | 24 of 24, in 224 s |
+| city | 4 | 1 to 8 (325788e) | 23 of 24: finding 9, in 1 of 237 reports |
+| city | 4 | 1 to 9 (0e9176a) | 24 of 24 |
+
+A seed does not fix a live run's timing, so the proof of fix 9 is its test in virtual time. Without
+the fix, that reports 5.23 MW where the meters read 4.26.
+
+## Review of later changes
+
+These were reviewed apart from their authors. None was found unsafe, but three lacked a test.
+
+| change | why it holds | added |
+| --- | --- | --- |
+| the checker orders acknowledgements by sequence, and waits for stable heads | homes refuse an older sequence; the wait ends before the fault starts, and fails after 60 s | |
+| the fleet timestamps records before sending | the time is still read after the homes have acted | |
+| a round is planned in steps | grants, expiries and tokens are copied before the first step, and a release in between only leaves the charges too high | a test and three mutants that read them late |
+| other nodes' messages leave first | a node's own messages keep their order, and wait for one `advance` at most | |
+| spare log segments | only a log with no valid frame counts every segment as obsolete, and an unknown format raises first | a test with restarts |
+| a repeated frame joins the exchange | a revision, another epoch or another node still starts its own | the test of cumulative acknowledgements now passed without that logic, so it also sends a revision |
+| with `max-total`, the example binds on its transformer | a separate AC power flow over 16 corners gives 1.091 pu and 93% of the rated current | |
 
 ## Left open
 
