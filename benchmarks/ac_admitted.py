@@ -13,7 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from benchmarks.ac_corners import find_extremes
-from benchmarks.ac_solvers import open_solver
+from benchmarks.ac_solvers import PandapowerSolver, open_solver
 from benchmarks.public_networks import OPENDSS_PATHS, SOURCE_VOLTAGES_PU, export_network
 from cellvpp.arrays import MAX_HOME_POWER_W
 from cellvpp.envelopes.calibration import Calibration
@@ -73,7 +73,11 @@ def check_admitted_boxes(path, planning, random_count, climb_count, step_count):
     band_pu = grid.source_voltage_pu[0] + planning.source_tolerance_pu * np.array([-1, 1])
     planning = replace(planning, source_voltage_pu=planning.source_voltage_pu or tuple(band_pu))
     solver = open_solver(path, source.names.homes.tolist())
-    return np.array([find_extremes(solver, *box_w, planning, 8) for box_w in boxes_w])
+    # Sensitivities take minutes in pandapower, so there all boxes use those of the last one.
+    harm_cache = {} if isinstance(solver, PandapowerSolver) else None
+    return np.array(
+        [find_extremes(solver, *box_w, planning, 8, harm_cache) for box_w in reversed(boxes_w)]
+    )
 
 
 def main():
@@ -82,18 +86,21 @@ def main():
     parser.add_argument("--boxes", type=int, default=20)
     parser.add_argument("--climbs", type=int, default=3, help="per direction")
     parser.add_argument("--steps", type=int, default=400, help="per climb")
+    parser.add_argument("--thermal", nargs="+", choices=("on", "off"), default=("on", "off"))
     arguments = parser.parse_args()
     print("| network | thermal | min pu | max pu | max loading | unsafe boxes |")
     print("| --- | --- | --- | --- | --- | --- |")
     counts, is_safe = (arguments.boxes, arguments.climbs, arguments.steps), True
-    for name, thermal in product(arguments.networks, (True, False)):
-        planning = Planning(thermal_limits=thermal, source_voltage_pu=SOURCE_VOLTAGES_PU.get(name))
+    for name, thermal in product(arguments.networks, arguments.thermal):
+        planning = Planning(
+            thermal_limits=thermal == "on", source_voltage_pu=SOURCE_VOLTAGES_PU.get(name)
+        )
         path = export_network(name, "build/networks")
         low_pu, high_pu, loading = check_admitted_boxes(path, planning, *counts).T
         is_unsafe = (low_pu < planning.voltage_min_pu) | (high_pu > planning.voltage_max_pu)
         is_safe &= not is_unsafe.any()
         print(
-            f"| {name} | {'on' if thermal else 'off'} | {low_pu.min():.4f} | {high_pu.max():.4f} "
+            f"| {name} | {thermal} | {low_pu.min():.4f} | {high_pu.max():.4f} "
             f"| {loading.max():.1%} | {is_unsafe.sum()} of {len(is_unsafe)} |",
             flush=True,
         )

@@ -7,9 +7,15 @@ import pytest
 
 from benchmarks.ac_admitted import check_admitted_boxes, draw_admitted_box
 from benchmarks.public_networks import OPENDSS_PATHS
+from cellvpp.arrays import EXPORT
+from cellvpp.envelopes import calibration
+from cellvpp.envelopes.extremes import compute_extremes
 from cellvpp.envelopes.models import allocate_hierarchy, build_models
+from cellvpp.envelopes.network_import import import_network
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.refinement import allocate_study
+from cellvpp.grid.importers.formats import read_network
+from cellvpp.grid.importers.network import ImportOptions
 from tests.envelopes.model_support import (
     build_single_cell,
     create_demand,
@@ -96,6 +102,39 @@ def test_boxes_that_a_cluster_admits_are_safe_in_opendss(name):
         OPENDSS_PATHS[name], Planning(), random_count=3, climb_count=1, step_count=150
     ).T
     assert 0 <= min(low_pu.min() - 0.94, 1.10 - high_pu.max()) < 0.01
+
+
+def test_voltage_slack_covers_a_box_that_the_calibration_misses(monkeypatch):
+    path, planning = OPENDSS_PATHS["melbourne"], Planning(load_kw=0.3, load_diversity_kw=0.0)
+    if not path.exists():
+        pytest.skip(f"public data is absent: {path}")
+    grid = import_network(read_network(path), planning, ImportOptions(), climb_count=0).source.grid
+    feeder_model, with_slack = build_models(grid, planning)
+    monkeypatch.setattr(calibration, "_VOLTAGE_SLACK_PU", 0.0)
+    without_slack = build_models(grid, planning)[1]
+    terminal_pu = np.sqrt(abs(feeder_model.arrays.source_squares[:, 0]))
+    search = calibration.Calibration(grid.lv, planning, without_slack, 0, terminal_pu, seed=11)
+    factor, excesses = without_slack.arrays.network.unbalance_margin[0, EXPORT], []
+
+    def score_box():
+        error, peak = search.measure_error(EXPORT)
+        excesses.append(error - factor * peak**2)
+        return error / peak**2
+
+    _, box_w = search.find_worst_box(score_box, 400)
+
+    bounds = [
+        compute_extremes(model.arrays.network, 0, box_w, terminal_pu).deviation[EXPORT]
+        for model in (with_slack, without_slack)
+    ]
+    assert 0 < max(excesses) < np.subtract(*bounds).min()
+
+
+def test_voltage_slack_admits_a_cell_with_less_headroom_than_the_slack():
+    grid = build_unbalanced_cell(np.random.default_rng(0))
+    models = build_models(grid, create_planning(source_voltage_pu=(1.0, 1.0995)))
+    limits_w, _ = allocate_hierarchy(*models, create_demand(grid, 30_000))
+    assert limits_w[EXPORT].sum() > 0
 
 
 def test_some_vertex_is_unsafe_without_the_unbalance_margin():

@@ -24,6 +24,8 @@ CLIMB_COUNT: Final = 3  # per direction, each from an empty box
 
 _STEP_COUNT: Final = 160
 _SAFETY_FACTOR: Final = 2.0  # over the highest factor found; see journal/ac-margins.md
+_VOLTAGE_SLACK_PU: Final = 0.0008  # twice the largest excess that longer climbs have found
+_MAX_SLACK_SHARE: Final = 0.1  # of the headroom with no device power
 _MIN_RATING_MARGIN: Final = 0.005
 _DIVERGENCE_STEP: Final = 0.25  # added to the factor for each box that has no AC solution
 _BISECTION_STEP_COUNT: Final = 9
@@ -67,6 +69,8 @@ class Calibration:
             if loading > 1:
                 margin = _MIN_RATING_MARGIN + _SAFETY_FACTOR * (loading - 1)
                 self._network.branches["rating_va"][self._buses] /= 1 + margin
+        if climb_count:
+            self._add_voltage_slack()
 
     def find_worst_box(
         self, score_box: Callable[[], float], step_count: int
@@ -83,6 +87,11 @@ class Calibration:
 
     def measure_factor(self, direction: int) -> float:
         """Return the factor that the loaded box needs, at the edge of its least grant's band."""
+        error, peak = self.measure_error(direction)
+        return round(error / (peak**2 + 1e-5), _SCORE_DECIMAL_COUNT)
+
+    def measure_error(self, direction: int) -> tuple[float, float]:
+        """Return the worst node's AC deviation minus its bound with no factor, and its peak."""
         band = self._compute_least_band()[direction]
         no_load_pu = abs(band) * BAND_UNIT_PU * self._forest.voltage_ratio[self._cell]
         deviation = compute_extremes(
@@ -90,8 +99,7 @@ class Calibration:
         ).deviation
         target = Target(direction, *divmod(int(deviation[direction].argmax()), 3))
         error = self._find_corner(no_load_pu, target).deviation - deviation[target]
-        factor = error / (deviation[:, target.bus].max() ** 2 + 1e-5)
-        return round(float(factor), _SCORE_DECIMAL_COUNT)
+        return float(error), float(deviation[:, target.bus].max())
 
     def measure_loading(self) -> float:
         """Return the loaded box's highest AC current, as a fraction of its rating."""
@@ -101,6 +109,14 @@ class Calibration:
         corner = self._find_corner(self._no_load_pu[IMPORT], find_largest_target(loading))
         max_loading = (corner.current_va.max(axis=1) / self._forest.rating_va[self._buses]).max()
         return round(float(max_loading), _SCORE_DECIMAL_COUNT)
+
+    def _add_voltage_slack(self) -> None:
+        """Add a constant to every bus's voltage bounds, through the cell's first branch."""
+        self._box_w[:] = 0
+        headroom_pu = (self._narrowest_band - self._compute_least_band()) * BAND_UNIT_PU
+        slack_pu = (_MAX_SLACK_SHARE * headroom_pu).clip(0, _VOLTAGE_SLACK_PU)
+        limits_pu = np.array([self._planning.voltage_max_pu, self._planning.voltage_min_pu])
+        self._network.branches["deviation"][self._buses.start] += 2 * limits_pu * slack_pu
 
     def _find_corner(self, no_load_pu: float, target: Target) -> Corner:
         starts = [self._rng.choice(self._search.uniform_starts)]
