@@ -1,6 +1,7 @@
 import pytest
 
-from tests.grid.support import import_file
+from cellvpp.errors import InputError
+from tests.grid.support import copy_example, import_file
 
 TABLES = {
     "buses": "name,voltage_kv,source_voltage_pu\ngrid,20,1.01\nbusbar,0.42\nlink,0.42\nend,0.42",
@@ -27,3 +28,23 @@ def test_balanced_tables_convert_to_per_unit(tmp_path):
     assert (homes.solar_w.tolist(), homes.battery_wh.tolist()) == ([0, 6600], [8000, 0])
     assert "assumed: no capacity, taken as 2 hours: battery_kw of first" in imported.notes
     assert "warning: unknown columns of homes.csv are ignored: solar_kwp" in imported.notes
+
+
+@pytest.mark.parametrize("row", ["Total,48.2,1.0,120,40", "Summe,48.2,1.0", "Minimum,0.4,1.0"])
+def test_summary_row_in_buses_is_refused_by_name(tmp_path, row):
+    with pytest.raises(InputError, match=rf"summary row\): {row.split(',')[0]}"):
+        import_file(copy_example(tmp_path, buses=[row]), skip_invalid_cells=True)
+
+
+def test_isolated_bus_and_source_without_homes_are_named_in_warnings(tmp_path):
+    path = copy_example(
+        tmp_path,
+        buses=["spare,11", "second-source,11,1.0", "pump,11,,50"],
+        branches=["pump-line,second-source,pump,1,1"],
+    )
+
+    imported = import_file(path)
+
+    assert imported.source.grid.feeder_count == 1
+    assert "warning: no branch or home at this bus, so left out: spare" in imported.notes
+    assert "warning: source supplies no home, so left out: second-source" in imported.notes

@@ -2,6 +2,7 @@
 
 import math
 import re
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Final, TypeVar
 
@@ -80,7 +81,22 @@ def read_network(path: Path) -> Network:
             network.defects += [Defect("not in buses.csv", name, ()) for name in unknown]
         else:
             _add_branch(network, branch, [buses[bus] for bus in ends])
+    _report_isolated_buses(network, buses.values())
     return network
+
+
+def _report_isolated_buses(network: Network, buses: Iterable[_BusRow]) -> None:
+    """Report rows that no other table references, such as a spreadsheet's row of totals."""
+    referenced = {load.bus for load in network.loads}
+    referenced.update(*((branch.from_bus, branch.to_bus) for branch in network.branches))
+    for bus in buses:
+        if bus.name in referenced:
+            continue
+        if bus.source_voltage_pu is None:
+            network.warnings.add("no branch or home at this bus, so left out", bus.name)
+        else:
+            cause = "source in buses.csv with no branch or home (delete any summary row)"
+            network.defects.append(Defect(cause, bus.name, ()))
 
 
 def _read_rows(network: Network, path: Path, row_type: type[_Row]) -> list[_Row]:
