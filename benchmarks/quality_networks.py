@@ -15,7 +15,6 @@ from tempfile import TemporaryDirectory
 import numpy as np
 from msgspec.structs import replace
 
-from benchmarks.ac_cluster import FIXED_SHARE
 from benchmarks.ac_solvers import open_solver
 from benchmarks.public_networks import SIMBENCH_CODE, export_network
 from benchmarks.quality_runs import create_scenario, require_no_violation, run_live
@@ -25,6 +24,8 @@ from cellvpp.envelopes.preparation import prepare_grid
 from cellvpp.grid.source import open_grid
 from cellvpp.simulator.scenario import DeskTable, Target
 
+# The simulated fleet runs fixed loads and generators at this share of their size.
+FIXED_SHARE = 0.5
 PENETRATIONS = {"solar_penetration": 0.8, "battery_penetration": 0.3, "ev_penetration": 0.3}
 # The two infeasible targets hold every home at the edge of its envelope during a failover.
 TARGET_KW_PER_HOME = {0: -0.27, 12: 30.0, 32: -30.0, 52: -0.27}
