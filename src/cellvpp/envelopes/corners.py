@@ -69,6 +69,13 @@ class CornerSearch:
         corners = [self._climb_gradient(limits_w, no_load_pu, target, each) for each in powers_va]
         return max(corners, key=lambda corner: corner.deviation)
 
+    def estimate_worst_corner(
+        self, limits_w: Int32Array, no_load_pu: float, target: Target
+    ) -> Corner:
+        """Return the local worst corner that one climb from full export reaches."""
+        power_va = self._select_corner(limits_w, self.uniform_starts[0])
+        return self._climb_gradient(limits_w, no_load_pu, target, power_va)
+
     def _climb_gradient(
         self, limits_w: Int32Array, no_load_pu: float, target: Target, power_va: ComplexArray
     ) -> Corner:

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import PHASORS, Float64Array
+from cellvpp.arrays import PHASORS, Float64Array, Int32Array
 from cellvpp.envelopes.network import get_connection_buses
 from cellvpp.grid.model import FIXED_ROW_COUNT, Forest, Grid, accumulate_starts
 
@@ -12,6 +12,7 @@ from cellvpp.grid.model import FIXED_ROW_COUNT, Forest, Grid, accumulate_starts
 class JoinedFeeder(NamedTuple):
     forest: Forest  # one tree on the MV base: the MV buses, then each cell's LV buses
     voltage_ratio: Float64Array  # (buses,) a voltage on the bus's own base over that on the MV base
+    cell_roots: Int32Array  # (cells,) the first bus of each
     cells: range
     homes: slice
 
@@ -51,4 +52,4 @@ def join_feeder(grid: Grid, feeder: int) -> JoinedFeeder:
         connection_phases=lv.connection_phases[homes],
         fixed_power=fixed_power,
     )
-    return JoinedFeeder(joined, ratio, cells, homes)
+    return JoinedFeeder(joined, ratio, roots, cells, homes)

@@ -1,7 +1,7 @@
 """Allocation for a study, with the bounds fitted to the one box that it publishes.
 
 A cluster's margins must cover every box. A study replaces them by the error of the bounds at its
-own box, measured in AC for each feeder, direction and phase. That correction may have either sign.
+own box, measured in AC for each tree, direction and phase. That correction may have either sign.
 """
 
 from typing import Final, NamedTuple
@@ -22,13 +22,14 @@ from cellvpp.grid.model import Grid
 # Without ratings, the loss margin only steers the allocation away from large flows. All of it is
 # too much, and none leaves corrections that do not converge: see journal/study-refinement.md.
 # By phase count, these are the shares kept of branch losses, and of LV losses on the feeder.
-_UNRATED_LOSS_SHARES: Final = {1: (0.6, 0.25), 3: (0.4, 0.0)}
-_FREE_ROUND_COUNT: Final = 10  # afterwards, corrections only grow
+_UNRATED_LOSS_SHARES: Final = {1: (0.3, 0.25), 3: (0.4, 0.0)}
+_FREE_ROUND_COUNTS: Final = {1: 6, 3: 10}  # by phase count; afterwards, corrections only grow
 _MAX_ROUND_COUNT: Final = 16
 _INITIAL_GAIN: Final = 0.7
 _MAX_CHANGE: Final = 0.03  # of squared voltage in one round
 # The last check searches each node whose bound is this near a limit, by phase count.
 _CHECKED_RANGE: Final = {1: 0.01, 3: 0.1}
+_CORRECTED_RANGE: Final = 0.01  # trees further from a limit keep their bounds, except an only cell
 _RATING_MARGIN: Final = 1.005
 _INITIAL_SHRINK: Final = 0.01
 _SHRINK_GROWTH: Final = 1.5
@@ -73,7 +74,7 @@ def _refine_allocation(grid: Grid, planning: Planning, demand: Demand) -> StudyA
         bands = cell_model.compute_least_grants(defaults_w, cells)[BAND:]
         cell_model.default_grants[BAND:] = np.minimum(bands, cell_model.arrays.narrowest_bands)
         limits_w, grants = allocate_hierarchy(*models, demand)
-        is_final = round_index >= _FREE_ROUND_COUNT
+        is_final = round_index >= _FREE_ROUND_COUNTS[grid.lv.resistance_pu.shape[1]]
         unsafe = [each for each in feeders if not (is_final and each.check_box(limits_w, grants))]
         if not unsafe:
             break
@@ -97,7 +98,7 @@ def _reduce_margins(mv: Network, lv: Network, planning: Planning) -> tuple[Netwo
 
 
 class _Correction:
-    """Corrects the bounds of one feeder's cells, through the deviations of their first branches."""
+    """Corrects the bounds of a feeder and its cells, through each tree's first branch."""
 
     def __init__(
         self, grid: Grid, planning: Planning, models: tuple[FeederModel, CellModel], feeder: int
@@ -113,7 +114,7 @@ class _Correction:
         self._rating_va = self._model_rating_va * joined.voltage_ratio[start - stop :]
         self._loading: Float64Array = np.zeros(stop - start)  # at the last check
         defaults = models[1].default_limits_w, models[1].default_grants
-        self._headroom = -self._bound_severity(*defaults).max(axis=1)
+        self._headroom = -self._verifier.compute_tree_maxima(self._bound_severity(*defaults))
         self._error = np.zeros_like(self._headroom)
         self._gain = np.full_like(self._headroom, _INITIAL_GAIN)
         self._final_gain = np.ones_like(self._headroom)
@@ -123,14 +124,21 @@ class _Correction:
         if self._measure_excess(limits_w) > 0:
             return False
         bound = self._bound_severity(limits_w, grants)
-        return self._measure_excess(limits_w, bound > -_CHECKED_RANGE[bound.shape[2]]) <= 0
+        is_target = bound > -_CHECKED_RANGE[bound.shape[2]]
+        is_target |= self._verifier.select_tree_maxima(bound)
+        return self._measure_excess(limits_w, is_target) <= 0
 
     def correct_bounds(self, limits_w: Int32Array, grants: Int32Array, is_final: bool) -> None:
         """Move the bounds toward the AC values, or if `is_final`, tighten the violated ones."""
         bound = self._bound_severity(limits_w, grants)
         self._verifier.track_worst_nodes(bound)
-        excess = self._verifier.measure_box(limits_w).severity.max(axis=1)
-        error = excess - bound.max(axis=1)
+        is_estimated = self._verifier.select_tree_maxima(bound) & (bound > -_CORRECTED_RANGE)
+        severity = self._verifier.measure_box(limits_w, is_estimated=is_estimated).severity
+        excess = self._verifier.compute_tree_maxima(severity)
+        # Grants vary slightly between rounds. Without slack, some cell fails every final check.
+        slack = RESERVE if len(self._cells) > 1 else 0.0
+        max_bound = self._verifier.compute_tree_maxima(bound)
+        error = excess + slack - max_bound
         self._gain *= np.where(error * self._error < 0, 0.6, 1.0)
         change, self._error = self._gain * error, error
         if is_final:
@@ -138,8 +146,14 @@ class _Correction:
             self._final_gain *= np.where(excess > 0, 2.0, 1.0)
         # A node with no headroom above the defaults would block every home that affects it.
         change = change.clip(-_MAX_CHANGE, self._headroom / 2)
+        is_corrected = np.maximum(excess, max_bound) > -_CORRECTED_RANGE
+        is_corrected[:, 1:] |= len(self._cells) == 1
+        # A power flow that diverges in one cell gives every node an excess, MV nodes included.
+        is_corrected[:, 0] = max_bound[:, 0] > -_CORRECTED_RANGE
+        change[:, 0] = np.minimum(change[:, 0], _CORRECTED_RANGE)
+        change *= is_corrected
         self._headroom -= change
-        self._lv.branches["deviation"][self._lv.bus_start[self._cells]] += change.T
+        self._shift_bounds(change.transpose(1, 2, 0))
         self._model_rating_va /= np.where(self._loading > 1, _RATING_MARGIN * self._loading, 1)
 
     def shrink_box(self, limits_w: Int32Array, grants: Int32Array) -> None:
@@ -155,6 +169,12 @@ class _Correction:
                 row_w[:] = original_w
             box_w[:] = box_w * (1 - fraction * np.equal(rates, max(rates)))[:, None]
             fraction = min(_SHRINK_GROWTH * fraction, 1.0)
+
+    def _shift_bounds(self, change: Float64Array) -> None:
+        """Add `change`, (1 + cells, P, 2), to the bounds of the MV tree and of each cell."""
+        self._mv.branches["deviation"][self._mv.bus_start[self._feeder]] += change[0]
+        inherited = self._cell_ratio[self._cells, None, None] ** 2 * change[0]
+        self._lv.branches["deviation"][self._lv.bus_start[self._cells]] += change[1:] - inherited
 
     def _measure_excess(self, limits_w: Int32Array, is_target: BoolArray | bool = False) -> float:
         """Return the largest severity or relative overload."""
