@@ -61,6 +61,35 @@ seed. The last column is export + import on M and J at the default load bound.
 What remains is on Melbourne's high side with 0.3 kW of load, with the terminal held at the edge of
 its band. The default load bounds showed no excess.
 
+## Slack for what the climbs miss
+
+Of 36 further climbs on Melbourne, with 0.1 or 0.3 kW of load, 13 passed the bound, by up to 0.0003 pu.
+Twelve of those boxes have one exporter and 37 to 54 importers. They need a factor of up to 0.74, where
+the calibration finds about 0.25. The excess is small all the same, and in these climbs another bus
+always had a bound above the AC voltage, so no limit was passed.
+
+| option | outcome |
+| --- | --- |
+| a safety factor of 3 | not tried: 2.5 already refuses CSIRO J |
+| all eight starts in each corner search | a wrong guess at the cause: five such climbs found at most 0.28 |
+| a constant 0.0005 or 0.001 pu | refuses J, which has less headroom than that |
+| 0.0008 pu, or a tenth of the headroom with no device power (chosen) | no network is refused or changes its load bound |
+
+The cost, in kW of export + import, with default planning values and requests of 10 kW:
+
+| network | without | with | change |
+| --- | --- | --- | --- |
+| Melbourne | 42.8 + 47.7 | 40.8 + 44.4 | -6.0% |
+| CSIRO J | 5.3 + 45.1 | 5.1 + 42.6 | -5.3% |
+| IEEE European LV | 32.3 + 29.8 | 31.0 + 28.9 | -3.6% |
+| CSIRO B | 102.0 + 196.2 | 92.3 + 196.0 | -3.3% |
+| CSIRO C, E, F, H | | | -1.3 to -2.6%; export alone -5 to -9% |
+| CSIRO A, M, O, Q, U, V | | | within 0.5% |
+
+IEEE European LV needs none of it: without the slack, 12 climbs on its high side stayed 0.001 pu under
+the bound. With it, six random boxes and four climbs span 0.9465 to 1.0814 pu in pandapower, with
+thermal limits on or off. Those ten share one set of sensitivities, which takes minutes to measure.
+
 ## What is still conservative
 
 A study removes most of this: see [study-refinement.md](study-refinement.md).

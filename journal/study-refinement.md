@@ -57,5 +57,23 @@ floor. I did not measure that change by itself.
 | 0.6, 0.45 | 44.3 + 26.7 |
 | 0.33, 0.25 | 52.3 + 19.9 |
 
-That is 79% of the LP. One offset serves 133 cells, and the weakest cell's headroom caps it. An offset
-per cell should close the gap, at the cost of a corner search per cell and round.
+That is 79% of the LP's 104.6 MW, because one offset served 133 cells and the weakest cell set it.
+
+## An offset per cell
+
+| change, cumulative | urban, MW | note |
+| --- | --- | --- |
+| an offset per cell | 59.0 + 32.9 | after three rounds |
+| 0.4 of branch losses | 61.1 + 33.1 | after seven rounds |
+| 0.3 of them (chosen) | 62.7 + 33.1 | three final checks in a row failed, at 47 s each |
+| 0.00015 pu of slack between rounds | 62.3 + 32.8 | |
+| one climb per cell, only near a limit (chosen) | 62.4 + 32.7, 90.9% of the LP | a round on SimBench rural falls from 10 to 2.5 s |
+
+The share was tuned on this grid. SimBench rural at 30 kW requests rose from 58.7 to 63.8 MW, and its
+study from 33 to 67 s. Two generated feeders gained 2 to 5%, and five small LV networks moved by under 1%.
+
+- **MV buses were not verified.** The check took the leaves of the joined tree, and an MV bus that
+  supplies a cell is not one. With the smaller loss margin, a new test found such a bus at 0.9397 pu,
+  behind a transformer that raises the voltage. The MV tree now has its own leaves and offset.
+- **Correcting the MV tree by its measured excess.** One divergent corner gives every node an excess,
+  and the resulting offset left CSIRO J with 1.4 kW. Only an MV bound near its limit is corrected.
