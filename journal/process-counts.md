@@ -22,3 +22,6 @@ A process costs as much memory as 300,000 homes, hence at most one node and one 
 of 174 ms and used 62 core-seconds on 2 cores, against 23 ms and 101 core-seconds with 12 nodes and
 12 fleet processes. Both had 15 of 15 intervals on target. The ratios of nodes and fleet processes to
 cores are a first choice; no other ratio was measured.
+
+The node count was later halved, to one per 500,000 homes and per 4 cores; `dispatch-latency.md` has the
+measurements.
