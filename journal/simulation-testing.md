@@ -46,3 +46,10 @@ are weak evidence for those rules. The exhaustive model and the directed tests c
 Two directed tests first let their mutant survive. The feeder's inheritance was invisible because
 the cells asked for the same grants again, so the test now cuts their link. The restart rule's mutant
 was hidden for 10 s by heartbeat sequence numbers, so that test now waits 15 s.
+
+## A headroom that was stale when it was published
+
+A later run of the 10,000 seeds failed once. In seed 4865 a round of grants was planned 20.4 s after a
+derate, while an old grant was still live, and faults delayed its commit by 5.5 s. The head then published
+the headroom that it had computed before the commit, although the grant had expired meanwhile and the
+derate's pending time was over. No home held too much. The head now reads its charges when it publishes.

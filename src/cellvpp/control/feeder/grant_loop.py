@@ -66,12 +66,6 @@ class GrantLoop:
         lease_id, image, _ = self.ledger.issue_round(
             self._planner.desired, summary.present, self.check_fit, context.now_s
         )
-        record = HeadroomRecord(
-            shard.feeders.start,
-            lease_id,
-            self.sum_budgets(image.charges).T,
-            self._state.rating_factor.copy(),
-        )
         message = Grants(
             shard.cell_group,
             summary.token,
@@ -82,6 +76,13 @@ class GrantLoop:
         )
 
         def send_round() -> None:
+            # Grants may have expired during a slow commit, so the charges are read again.
+            record = HeadroomRecord(
+                shard.feeders.start,
+                lease_id,
+                self.sum_budgets(self.ledger.compute_charges(context.now_s)).T,
+                self._state.rating_factor.copy(),
+            )
             context.publish(context.group, record)
             context.send_to_head(message)
             self._rounds.finish()
