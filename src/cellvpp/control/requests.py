@@ -88,6 +88,7 @@ class RecoverGroups(BaseRequest, frozen=True):
     lost_nodes: list[int]
 
 
+WriteRequest = PostTarget | DerateFeeder  # may take effect although it is never answered
 OperatorRequest = DrainNode | RecoverGroups
 HeadRequest = (
     PostTarget

@@ -16,6 +16,7 @@ from cellvpp.control.requests import (
     Refusal,
     Request,
     Response,
+    WriteRequest,
 )
 from cellvpp.control.scheduler import Scheduler
 from cellvpp.control.settings import NodeSettings
@@ -125,6 +126,6 @@ def _find_group(topology: Topology, request: Request) -> int | Refusal:
 
 def _describe_timeout(call: _PendingCall) -> Refusal:
     group = f"{get_role(call.group)} group {call.group}"
-    if call.send_count and isinstance(call.request, PostTarget | DerateFeeder):
+    if call.send_count and isinstance(call.request, WriteRequest):
         return Refusal("outcome_unknown", f"{group} did not answer; send the same request again")
     return Refusal("unavailable", f"{group} has no head that this node can reach")

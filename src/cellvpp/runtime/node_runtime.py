@@ -10,7 +10,7 @@ from cellvpp.consensus.storage import WriteBatch
 from cellvpp.control.gateway_protocol import FieldFrame
 from cellvpp.control.messages import NodeMessage, is_bulk
 from cellvpp.control.node import ControlNode, Output
-from cellvpp.control.requests import Request, Response
+from cellvpp.control.requests import Refusal, Request, Response, WriteRequest
 from cellvpp.control.settings import NodeInfo
 from cellvpp.control.views import NodeStatus, Status
 from cellvpp.runtime.clock import Clock
@@ -65,11 +65,19 @@ class NodeRuntime(Driver):
             if not future.done():
                 future.set_result(response)
 
+        def refuse_after_stop(_: object) -> None:
+            is_write = isinstance(request, WriteRequest)
+            respond(
+                Refusal("outcome_unknown" if is_write else "unavailable", "the node has stopped")
+            )
+
         self._pending_request_count += 1
+        self._outcome.add_done_callback(refuse_after_stop)
         try:
             self.deliver_input(self.node.submit, request, respond)
             return await future
         finally:
+            self._outcome.remove_done_callback(refuse_after_stop)
             self._pending_request_count -= 1
 
     def get_status(self) -> Status:
