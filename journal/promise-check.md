@@ -35,6 +35,7 @@ shortfall only with the present dispatch's confirmations, and does not check met
 | 7 | live, Ruvela | A feeder head that took over just after its gateway fell silent knew no setpoints: 750 MW unreported | the dispatcher adds what it knows |
 | 8 | live | Homes applied a dispatch whose acknowledgement was lost, and the next share replaced it in the estimate: 13 MW unreported | a range over all unanswered shares |
 | 9 | live | While a report waited 2 s for a dead gateway, new envelopes clipped the setpoints of a shard that had already answered: 104.9 MW reported, 99.5 in force | until the cutoff, a cell head sends its outcome again without the power beyond its new offers, and the dispatcher takes it |
+| 10 | live, Ruvela | A zero target gives every feeder a share of 0, so fix 2 excused the feeders of a gateway that had just stalled. `metered_mw` was 0 where the meters read -21.7, and `metered_net_export_mw` was 3,740 on a baseline of 7,493 | open |
 
 The tests are in `tests/control/test_partial_results.py`, `test_connectivity.py` and
 `tests/market/test_shortfall.py`. Reading `leases/` and the Raft core found nothing.
@@ -60,6 +61,7 @@ The tests are in `tests/control/test_partial_results.py`, `test_connectivity.py`
 | city | 5 | 1 to 8 | 24 of 24, in 224 s |
 | city | 4 | 1 to 8 (325788e) | 23 of 24: finding 9, in 1 of 237 reports |
 | city | 4 | 1 to 9 (0e9176a) | 24 of 24 |
+| Ruvela | 71 | 1 to 9 (04c9e3f) | 23 of 24: finding 10, in 1 of 183 metered reports |
 
 A seed does not fix a live run's timing, so the proof of fix 9 is its test in virtual time. Without
 the fix, that reports 5.23 MW where the meters read 4.26.
@@ -80,6 +82,10 @@ These were reviewed apart from their authors. None was found unsafe, but three l
 
 ## Left open
 
+- The stall in finding 10 lasted about 5 s and was not injected. Its cause is unknown; the host's
+  load average was about 20 on 32 cores.
+- `metered_net_export_mw` omits feeders that were unavailable before the dispatch, and the check does
+  not read it.
 - A cell head waits for a dead gateway until its telemetry expires, although the node knows of the
   silence within 1.5 s. With two desks the queued reports took up to 5.3 s.
 - The omissions of the silent range that `docs/guarantees.md` lists.
