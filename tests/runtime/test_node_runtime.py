@@ -2,6 +2,8 @@ import asyncio
 from datetime import UTC, datetime
 from unittest.mock import MagicMock
 
+import pytest
+
 from cellvpp.control.requests import GetCapacity, PostTarget
 from cellvpp.runtime.clock import read_monotonic_s
 from cellvpp.runtime.node_runtime import NodeRuntime
@@ -14,6 +16,8 @@ def test_requests_are_refused_once_the_node_has_stopped():
         node.advance.side_effect = OSError("the node stops at its first step")
         try:
             pending = await runtime.submit(PostTarget("first", datetime.now(UTC), -1.0))
+            with pytest.raises(OSError, match="first step"):
+                await runtime.run_until_stopped([])
             return pending, await runtime.submit(GetCapacity())
         finally:
             runtime.close()
