@@ -14,10 +14,11 @@ def test_requests_are_refused_once_the_node_has_stopped():
         node, endpoint, write_batch, records = (MagicMock() for _ in range(4))
         runtime = NodeRuntime(node, endpoint, write_batch, records, read_monotonic_s)
         node.advance.side_effect = OSError("the node stops at its first step")
+        running = asyncio.create_task(runtime.run_until_stopped([]))
         try:
             pending = await runtime.submit(PostTarget("first", datetime.now(UTC), -1.0))
             with pytest.raises(OSError, match="first step"):
-                await runtime.run_until_stopped([])
+                await running
             return pending, await runtime.submit(GetCapacity())
         finally:
             runtime.close()
