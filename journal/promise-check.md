@@ -35,7 +35,7 @@ shortfall only with the present dispatch's confirmations, and does not check met
 | 7 | live, Ruvela | A feeder head that took over just after its gateway fell silent knew no setpoints: 750 MW unreported | the dispatcher adds what it knows |
 | 8 | live | Homes applied a dispatch whose acknowledgement was lost, and the next share replaced it in the estimate: 13 MW unreported | a range over all unanswered shares |
 | 9 | live | While a report waited 2 s for a dead gateway, new envelopes clipped the setpoints of a shard that had already answered: 104.9 MW reported, 99.5 in force | until the cutoff, a cell head sends its outcome again without the power beyond its new offers, and the dispatcher takes it |
-| 10 | live, Ruvela | A zero target gives every feeder a share of 0, so fix 2 excused the feeders of a gateway that had just stalled. `metered_mw` was 0 where the meters read -21.7, and `metered_net_export_mw` was 3,740 on a baseline of 7,493 | open |
+| 10 | live, Ruvela | A zero target gives every feeder a share of 0, so fix 2 excused the feeders of a gateway that had just stalled. `metered_mw` was 0 where the meters read -21.7, and `metered_net_export_mw` was 3,740 on a baseline of 7,493 | no feeder is excused if more cells are unavailable than the plan knew of |
 
 The tests are in `tests/control/test_partial_results.py`, `test_connectivity.py` and
 `tests/market/test_shortfall.py`. Reading `leases/` and the Raft core found nothing.

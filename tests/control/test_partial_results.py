@@ -147,3 +147,10 @@ def test_report_omits_power_that_envelopes_clipped_while_it_waited_for_another_s
     metered_mw = sum(int(reading.change_w.sum()) for reading in readings) / 1e6
     assert abs(metered_mw) < 0.9 * abs(report.accepted_mw - report.unconfirmed_mw)
     assert report.delivered_mw == pytest.approx(metered_mw, rel=0.02)
+
+
+def test_metered_power_of_a_zero_target_is_unknown_without_a_shard_that_has_just_failed():
+    cluster = start_cluster()
+    cluster.post_target(-2.0)
+    drop_frames_of_first_shard(cluster, GatewayFrame)
+    assert read_metered_mw(cluster, cluster.post_target(0)) is None

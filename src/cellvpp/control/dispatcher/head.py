@@ -22,6 +22,7 @@ from cellvpp.control.requests import (
     Refusal,
 )
 from cellvpp.control.views import Report
+from cellvpp.market.offers import UNAVAILABLE_CELL_COUNT
 
 _BEACON_PERIOD_S: Final = 0.5
 
@@ -97,7 +98,13 @@ class DispatcherHead:
             is_missing[self.market.feeders[shard]] = ~reading.present
         report = self.state.archive.get(sequence)
         for plan in self.sequencer.reported_plans:
-            if report and plan.sequence == sequence:
+            # A share of zero is a setpoint too, so a cell that failed after the plan counts.
+            known_count = plan.totals[UNAVAILABLE_CELL_COUNT]
+            if (
+                report
+                and plan.sequence == sequence
+                and report.unavailable_cell_count <= known_count
+            ):
                 is_missing[report.affected_feeders] &= plan.share_w[report.affected_feeders] != 0
         if is_missing.any():
             return
