@@ -62,6 +62,7 @@ The tests are in `tests/control/test_partial_results.py`, `test_connectivity.py`
 | city | 4 | 1 to 8 (325788e) | 23 of 24: finding 9, in 1 of 237 reports |
 | city | 4 | 1 to 9 (0e9176a) | 24 of 24 |
 | Ruvela | 71 | 1 to 9 (04c9e3f) | 23 of 24: finding 10, in 1 of 183 metered reports |
+| Ruvela | 71 | 1 to 10 (904da0e with fix 10) | 24 of 24 |
 
 A seed does not fix a live run's timing, so the proof of fix 9 is its test in virtual time. Without
 the fix, that reports 5.23 MW where the meters read 4.26.
