@@ -81,6 +81,10 @@ These were reviewed apart from their authors. None was found unsafe, but three l
 | a repeated frame joins the exchange | a revision, another epoch or another node still starts its own | the test of cumulative acknowledgements now passed without that logic, so it also sends a revision |
 | with `max-total`, the example binds on its transformer | a separate AC power flow over 16 corners gives 1.091 pu and 93% of the rated current | |
 
+## After the metering fix
+
+Commit `7cac1c8`, Ruvela, seed 83, one run: all 24 checks pass.
+
 ## Left open
 
 - The stall in finding 10 lasted about 5 s and was not injected. Its cause is unknown; the host's
