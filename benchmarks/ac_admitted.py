@@ -12,9 +12,9 @@ from itertools import product
 import numpy as np
 from msgspec.structs import replace
 
-from benchmarks.ac_corners import find_extremes
-from benchmarks.ac_solvers import PandapowerSolver, open_solver
-from benchmarks.public_networks import OPENDSS_PATHS, SOURCE_VOLTAGES_PU, export_network
+from benchmarks.reference.ac_corners import find_extremes
+from benchmarks.reference.ac_solvers import PandapowerSolver, open_solver
+from benchmarks.workloads.public_networks import OPENDSS_PATHS, SOURCE_VOLTAGES_PU, export_network
 from cellvpp.arrays import MAX_HOME_POWER_W
 from cellvpp.envelopes.calibration import Calibration
 from cellvpp.envelopes.models import build_models

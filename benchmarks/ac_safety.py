@@ -11,10 +11,10 @@ from typing import get_args
 
 import msgspec
 
-from benchmarks.ac_corners import check_study
-from benchmarks.ac_optimum import find_widest_box_w
-from benchmarks.ac_solvers import open_solver
-from benchmarks.public_networks import DEFAULT_NAMES, SOURCE_VOLTAGES_PU, export_network
+from benchmarks.reference.ac_corners import check_study
+from benchmarks.reference.ac_optimum import find_widest_box_w
+from benchmarks.reference.ac_solvers import open_solver
+from benchmarks.workloads.public_networks import DEFAULT_NAMES, SOURCE_VOLTAGES_PU, export_network
 from cellvpp.envelopes.planning import Policy
 from cellvpp.envelopes.study import DEFAULT_PLANNING, study_network
 from cellvpp.errors import InputError

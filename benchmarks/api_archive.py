@@ -6,8 +6,7 @@ import time
 import uuid
 from datetime import timedelta
 
-import numpy as np
-
+from benchmarks.timing.percentiles import print_percentiles
 from cellvpp.control.report_archive import RETAINED_REPORT_COUNT, ReportArchive
 from cellvpp.control.requests import ListReports
 from cellvpp.control.views import ShortfallByCause
@@ -38,8 +37,7 @@ def print_timing(label, function, arguments):
         started_at_s = time.thread_time()
         function(argument)
         durations_ms.append(1000 * (time.thread_time() - started_at_s))
-    p50, p999, maximum = np.percentile(durations_ms, [50, 99.9, 100])
-    print(f"{label:22} p50 {p50:.3f}  p99.9 {p999:.3f}  max {maximum:.3f} ms of CPU")
+    print_percentiles(f"{label}, CPU time", durations_ms)
 
 
 def main():

@@ -10,10 +10,10 @@ import time
 from pathlib import Path
 
 import aiohttp
-import numpy as np
 import typer
 import uvloop
 
+from benchmarks.timing.percentiles import print_percentiles
 from cellvpp.api.client import Client
 from cellvpp.runtime.credentials import read_client_config
 
@@ -72,11 +72,6 @@ async def time_dispatches(client, count, interval_s):
         await client.post_target(random.uniform(-2 * amplitude_mw, 0))
         durations_ms.append(1000 * (time.perf_counter() - started_at_s))
     return durations_ms
-
-
-def print_percentiles(label, durations_ms):
-    p50, p90, p99 = np.percentile(durations_ms, [50, 90, 99])
-    print(f"{label:36} p50 {p50:6.2f}  p90 {p90:6.2f}  p99 {p99:6.2f} ms", flush=True)
 
 
 async def time_reads(url, token):

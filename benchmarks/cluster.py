@@ -16,8 +16,8 @@ import msgspec
 import numpy as np
 import psutil
 
-from benchmarks import cluster_cases
-from benchmarks.released_capacity import compute_released_shares
+from benchmarks.reference.released_capacity import compute_released_shares
+from benchmarks.workloads import cluster_cases
 from cellvpp.audit.records import FeederSample
 from cellvpp.grid.source import open_grid
 from cellvpp.simulator.live.collection import collect_records

@@ -6,8 +6,8 @@ from typing import get_args
 
 import numpy as np
 
-from benchmarks.central_lp import solve_central_lp
-from benchmarks.envelope_demand import CASES, draw_demand
+from benchmarks.reference.central_lp import solve_central_lp
+from benchmarks.workloads.envelope_demand import CASES, draw_demand
 from cellvpp.arrays import EXPORT
 from cellvpp.envelopes.models import allocate_hierarchy, build_models
 from cellvpp.envelopes.planning import Planning, Policy

@@ -11,9 +11,9 @@ import time
 import highspy
 import numpy as np
 
-from benchmarks.balanced_ac import BalancedAcModel
-from benchmarks.central_lp import TreeProgram
-from benchmarks.envelope_demand import CASES, draw_demand
+from benchmarks.reference.balanced_ac import BalancedAcModel
+from benchmarks.reference.central_lp import TreeProgram
+from benchmarks.workloads.envelope_demand import CASES, draw_demand
 from cellvpp.arrays import EXPORT, IMPORT
 from cellvpp.envelopes.curves import POINT_FRACTIONS
 from cellvpp.envelopes.grants import BAND, BAND_UNIT_PU

@@ -12,6 +12,7 @@ import time
 import numpy as np
 import uvloop
 
+from benchmarks.timing.percentiles import print_percentiles
 from cellvpp.runtime.log_writer import LogWriter
 
 WRITE_COUNT = 300
@@ -36,8 +37,7 @@ async def time_writes(label, write, is_busy):
         if sum(durations_s) > 3:
             break
     background.cancel()
-    p50_ms, p99_ms = np.percentile(durations_s, [50, 99]) * 1e3
-    print(f"{label:<52} p50 {p50_ms:6.2f} ms   p99 {p99_ms:6.2f} ms")
+    print_percentiles(label, np.multiply(durations_s, 1000))
 
 
 async def compare_writers(descriptor):

@@ -11,9 +11,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from benchmarks.central_lp import solve_central_lp
-from benchmarks.quality_runs import create_scenario, require_no_violation, run_live
-from benchmarks.released_capacity import compute_true_demand, find_equal_limits
+from benchmarks.reference.central_lp import solve_central_lp
+from benchmarks.reference.released_capacity import compute_true_demand, find_equal_limits
+from benchmarks.workloads.quality_runs import create_scenario, require_no_violation, run_live
 from cellvpp.arrays import BATTERY, EV_CHARGER, EXPORT, SOLAR
 from cellvpp.audit.records import FeederSample
 from cellvpp.envelopes.models import build_models

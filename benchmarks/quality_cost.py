@@ -12,7 +12,7 @@ from unittest.mock import patch
 import numpy as np
 
 from benchmarks.quality_response import TrueState
-from benchmarks.quality_runs import create_scenario, require_no_violation
+from benchmarks.workloads.quality_runs import create_scenario, require_no_violation
 from cellvpp.control.cell.planner import EnvelopePlanner
 from cellvpp.control.context import HeadContext
 from cellvpp.control.entries import LeaseRound

@@ -15,9 +15,9 @@ from tempfile import TemporaryDirectory
 import numpy as np
 from msgspec.structs import replace
 
-from benchmarks.ac_solvers import open_solver
-from benchmarks.public_networks import SIMBENCH_CODE, export_network
-from benchmarks.quality_runs import create_scenario, require_no_violation, run_live
+from benchmarks.reference.ac_solvers import open_solver
+from benchmarks.workloads.public_networks import SIMBENCH_CODE, export_network
+from benchmarks.workloads.quality_runs import create_scenario, require_no_violation, run_live
 from cellvpp.audit.power_flow import Injections, PowerFlow
 from cellvpp.audit.records import FeederSample, IntervalSample
 from cellvpp.envelopes.preparation import prepare_grid

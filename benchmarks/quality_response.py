@@ -11,8 +11,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from benchmarks.quality_runs import create_scenario, require_no_violation
-from benchmarks.released_capacity import compute_true_demand
+from benchmarks.reference.released_capacity import compute_true_demand
+from benchmarks.workloads.quality_runs import create_scenario, require_no_violation
 from cellvpp.arrays import EXPORT, IMPORT
 from cellvpp.envelopes.models import allocate_hierarchy, build_models
 from cellvpp.simulator.virtual.cluster import VirtualCluster

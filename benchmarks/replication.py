@@ -9,6 +9,7 @@ import time
 from pathlib import Path
 from unittest import mock
 
+from benchmarks.timing.percentiles import print_percentiles
 from cellvpp.consensus.host import ReplicaHost
 from cellvpp.consensus.log import ORIGIN, Entry
 from cellvpp.consensus.storage import EntriesRecord, TombstoneRecord, WriteBatch
@@ -79,11 +80,8 @@ def report_fsync(reuses_files):
             start_s = time.perf_counter()
             store.write(WriteBatch(0, records))
             times_s.append(time.perf_counter() - start_s)
-    quantiles = statistics.quantiles(times_s[600:], n=100)
-    print(
-        f"15 KB batch, {'reused' if reuses_files else 'new'} files: "
-        f"p50 {quantiles[49] * 1e3:.2f} ms, p99 {quantiles[98] * 1e3:.2f} ms"
-    )
+    label = f"15 KB batch, {'reused' if reuses_files else 'new'} files"
+    print_percentiles(label, [1000 * time_s for time_s in times_s[600:]])
 
 
 def report_placement():

@@ -8,7 +8,8 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.cluster import measure_case, parse_arguments
-from benchmarks.stage_points import MAX_SEQUENCE, POINTS
+from benchmarks.timing.percentiles import print_percentiles
+from benchmarks.timing.stage_points import MAX_SEQUENCE, POINTS
 
 
 def read_stages_ms(directory: Path, trace_directory: Path) -> dict[str, np.ndarray]:
@@ -32,12 +33,8 @@ if __name__ == "__main__":
         tempfile.TemporaryDirectory() as directory,
         tempfile.TemporaryDirectory(dir="/dev/shm") as traces,
     ):
-        os.environ["PYTHONPATH"] = os.pathsep.join([str(root / "tracing"), str(root.parent)])
+        os.environ["PYTHONPATH"] = os.pathsep.join([str(root / "timing"), str(root.parent)])
         os.environ["CELLVPP_TRACE_DIRECTORY"] = traces
         print(json.dumps(measure_case(case, seed, Path(directory), **options)))
-        print(f"{'stage':30}{'p50':>8}{'p90':>8}{'p99':>8}")
         for stage, stage_ms in read_stages_ms(Path(directory), Path(traces)).items():
-            print(
-                f"{stage:30}"
-                + "".join(f"{ms:8.2f}" for ms in np.percentile(stage_ms, [50, 90, 99]))
-            )
+            print_percentiles(stage, stage_ms)

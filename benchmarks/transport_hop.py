@@ -17,6 +17,7 @@ import msgspec
 import numpy as np
 import uvloop
 
+from benchmarks.timing.percentiles import print_percentiles
 from cellvpp.arrays import Int16Array
 from cellvpp.runtime.certificates import create_authority, extract_certificate, issue_certificate
 from cellvpp.runtime.clock import read_monotonic_s
@@ -154,8 +155,7 @@ def time_transport(messages, uses_tls=False, uses_bulk_lane=True):
 
 
 def print_hop(label, durations_s):
-    p50_us, p99_us = np.percentile(durations_s, [50, 99]) * 1e6
-    print(f"{label:<42} p50 {p50_us:7.0f} us   p99 {p99_us:7.0f} us", flush=True)
+    print_percentiles(label, np.multiply(durations_s, 1000))
 
 
 def main():

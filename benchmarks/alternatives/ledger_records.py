@@ -14,7 +14,7 @@ import numpy as np
 import zstandard
 
 from benchmarks.quality_response import CLOUD
-from benchmarks.quality_runs import create_scenario, require_no_violation
+from benchmarks.workloads.quality_runs import create_scenario, require_no_violation
 from cellvpp.control import cell_state, feeder_state
 from cellvpp.control.cell import issuer
 from cellvpp.control.feeder import grant_loop

@@ -5,7 +5,7 @@ import pytest
 
 from benchmarks.quality import compare_limits, sample_feeders
 from benchmarks.quality_response import CASES, measure_cell_delays, trace_case
-from benchmarks.quality_runs import create_scenario
+from benchmarks.workloads.quality_runs import create_scenario
 from cellvpp.arrays import EXPORT
 
 

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from benchmarks.balanced_ac import BalancedAcModel
-from benchmarks.central_lp import JoinedTree
+from benchmarks.reference.balanced_ac import BalancedAcModel
+from benchmarks.reference.central_lp import JoinedTree
 from cellvpp.arrays import EXPORT, IMPORT
 from cellvpp.envelopes.extremes import compute_extremes
 from cellvpp.envelopes.models import allocate_hierarchy, build_models

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from benchmarks.ac_admitted import check_admitted_boxes, draw_admitted_box
-from benchmarks.public_networks import OPENDSS_PATHS
+from benchmarks.workloads.public_networks import OPENDSS_PATHS
 from cellvpp.arrays import EXPORT
 from cellvpp.envelopes import calibration
 from cellvpp.envelopes.extremes import compute_extremes

@@ -1,8 +1,8 @@
 import numpy as np
 import pytest
 
-from benchmarks.central_lp import solve_central_lp
-from benchmarks.envelope_demand import draw_demand
+from benchmarks.reference.central_lp import solve_central_lp
+from benchmarks.workloads.envelope_demand import draw_demand
 from cellvpp.arrays import EXPORT, IMPORT
 from cellvpp.envelopes.grants import BAND
 from cellvpp.envelopes.models import CURVE_SIZE, Demand, allocate_hierarchy, build_models

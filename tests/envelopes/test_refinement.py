@@ -1,6 +1,6 @@
 import numpy as np
 
-from benchmarks.balanced_ac import BalancedAcModel
+from benchmarks.reference.balanced_ac import BalancedAcModel
 from cellvpp.arrays import EXPORT, IMPORT
 from cellvpp.envelopes.joining import join_feeder
 from cellvpp.envelopes.refinement import allocate_study

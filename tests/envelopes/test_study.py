@@ -2,10 +2,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from benchmarks.ac_corners import check_study, find_extremes
-from benchmarks.ac_optimum import find_widest_box_w
-from benchmarks.ac_solvers import open_solver
-from benchmarks.public_networks import OPENDSS_PATHS, SIMBENCH_CODE, export_network
+from benchmarks.reference.ac_corners import check_study, find_extremes
+from benchmarks.reference.ac_optimum import find_widest_box_w
+from benchmarks.reference.ac_solvers import open_solver
+from benchmarks.workloads.public_networks import OPENDSS_PATHS, SIMBENCH_CODE, export_network
 from cellvpp.envelopes.study import DEFAULT_PLANNING, study_network
 from cellvpp.errors import InputError
 from tests.grid.support import LIGHT_LOAD, copy_example

@@ -6,8 +6,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from benchmarks.ac_corners import CornerSearch
-from benchmarks.ac_solvers import open_solver
+from benchmarks.reference.ac_corners import CornerSearch
+from benchmarks.reference.ac_solvers import open_solver
 from cellvpp.envelopes.network_import import import_network
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.sensitivities import compute_sensitivities

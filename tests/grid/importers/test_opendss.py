@@ -2,8 +2,8 @@ from pathlib import Path
 
 import pytest
 
-from benchmarks.ac_corners import check_study
-from benchmarks.ac_solvers import open_solver
+from benchmarks.reference.ac_corners import check_study
+from benchmarks.reference.ac_solvers import open_solver
 from cellvpp.envelopes.study import study_network
 from cellvpp.errors import InputError
 from tests.grid.support import LIGHT_LOAD, assert_matches_power_flow, import_file

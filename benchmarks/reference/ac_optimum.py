@@ -9,9 +9,9 @@ from itertools import count
 import numpy as np
 from scipy.optimize import linprog
 
-from benchmarks.ac_corners import NO_LOAD, CornerSearch, find_extremes
-from benchmarks.ac_solvers import DivergenceError
-from benchmarks.central_lp import JoinedTree
+from benchmarks.reference.ac_corners import NO_LOAD, CornerSearch, find_extremes
+from benchmarks.reference.ac_solvers import DivergenceError
+from benchmarks.reference.central_lp import JoinedTree
 from cellvpp.envelopes.models import build_models
 
 MAX_ROUND_COUNT = 16

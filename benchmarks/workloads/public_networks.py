@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-DATA_DIRECTORY = Path(__file__).resolve().parents[2] / "shared" / "data"
+DATA_DIRECTORY = Path(__file__).resolve().parents[3] / "shared" / "data"
 
 OPENDSS_PATHS = {
     **{

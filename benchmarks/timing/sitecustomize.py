@@ -9,7 +9,7 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.stage_points import MAX_SEQUENCE, POINTS
+from benchmarks.timing.stage_points import MAX_SEQUENCE, POINTS
 
 
 def trace_method(method, get_sequence, times_s):

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from benchmarks.central_lp import solve_central_lp
+from benchmarks.reference.central_lp import solve_central_lp
 from cellvpp.arrays import BATTERY, EV_CHARGER, MAX_HOME_POWER_W, SOLAR
 from cellvpp.audit.records import FeederSample
 from cellvpp.envelopes.models import Demand
