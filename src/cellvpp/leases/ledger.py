@@ -72,12 +72,12 @@ class Ledger:
             or _clear_released(live_round.limits, self._defaults, has_released, first_holder)
         ]
 
-    def compute_charges(self, now_s: float) -> Int32Array:
+    def compute_charges(self, now_s: float, holders: slice = slice(None)) -> Int32Array:
         """Return the maximum of the default and every lease that may be live (rule 5)."""
         self._live_rounds = [entry for entry in self._live_rounds if entry.expiry_s > now_s]
-        charges = self._defaults.copy()
+        charges = self._defaults[:, holders].copy()
         for live_round in self._live_rounds:
-            np.maximum(charges, live_round.limits, out=charges)
+            np.maximum(charges, live_round.limits[:, holders], out=charges)
         return charges
 
     def issue_round(

@@ -23,15 +23,21 @@ class CellHealth(NamedTuple):
 
 
 def assess_cells(
-    field: Field, limits_w: Int32Array, model: CellModel, planning: Planning
+    field: Field,
+    limits_w: Int32Array,
+    model: CellModel,
+    planning: Planning,
+    cell: int | None = None,
 ) -> CellHealth:
-    home_start = field.table.home_start
+    """Assess every cell of the shard, or only `cell`."""
+    start, stop = (0, len(model.load_bound_w)) if cell is None else (cell, cell + 1)
+    home_start, bound_w = field.table.home_start[start : stop + 1], model.load_bound_w[start:stop]
     voltage_pu, load_w = _summarise_cells(home_start, field.status, field.voltage_mpu, field.load_w)
     tolerance_pu = _VOLTAGE_RESOLUTION_PU / 2
     alarms = {
         "voltage is below the limit": voltage_pu[:, 0] < planning.voltage_min_pu - tolerance_pu,
         "voltage is above the limit": voltage_pu[:, 1] > planning.voltage_max_pu + tolerance_pu,
-        "uncontrolled load is above the planning bound": load_w > model.load_bound_w,
+        "uncontrolled load is above the planning bound": load_w > bound_w,
     }
     return CellHealth(voltage_pu, _sum_limits(home_start, limits_w), alarms)
 

@@ -1,11 +1,14 @@
 """Describes a cell or a home to users. Indices are local to the shard unless they are ids."""
 
+from functools import partial
+
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, KIND_COUNT
+from cellvpp.arrays import EXPORT, IMPORT, KIND_COUNT, Float64Array, Int32Array
 from cellvpp.control.cell.dispatch_loop import ActiveDispatch, DispatchLoop
 from cellvpp.control.cell.envelope_loop import EnvelopeLoop
 from cellvpp.control.cell.field import Field
+from cellvpp.control.cell.health import assess_cells
 from cellvpp.control.context import HeadContext
 from cellvpp.control.formatting import describe_grant
 from cellvpp.control.gateway_protocol import NO_ANSWER, OFFLINE
@@ -35,11 +38,13 @@ class CellInspector:
         self._dispatch = dispatch
 
     def describe_cell(self, cell: int) -> CellView:
-        context, grants = self._context, self._issuer.grants
-        start, stop = self._field.table.home_start[cell : cell + 2].tolist()
-        charged_w = self._issuer.ledger.compute_charges(context.now_s)[:, start:stop].sum(axis=1)
+        context, grants, ledger = self._context, self._issuer.grants, self._issuer.ledger
+        homes = slice(*self._field.table.home_start[cell : cell + 2].tolist())
+        charged_w = ledger.compute_charges(context.now_s, homes).sum(axis=1)
         active = self._get_active_dispatch()
-        alarms = self._envelopes.assess_cells().alarms
+        alarms = assess_cells(
+            self._field, ledger.limits, self._model.cells, context.settings.planning, cell
+        ).alarms
         grant_id = LeaseId.unpack(int(grants.holders.lease_id[cell]))
         return CellView(
             id=self._model.shard.cells[cell],
@@ -52,81 +57,91 @@ class CellInspector:
             import_charged_w=int(charged_w[IMPORT]),
             dispatch_sequence=active.shares.sequence if active else 0,
             share_w=int(active.shares.share_w[cell]) if active else 0,
-            alarms=[text for text, is_raised in alarms.items() if is_raised[cell]],
-            homes=self._describe_homes(cell, range(start, stop)),
+            alarms=[text for text, is_raised in alarms.items() if is_raised.item()],
+            homes=self._describe_homes(cell, homes),
         )
 
     def describe_home(self, home: int) -> HomeView:
         cell = int(np.searchsorted(self._field.table.home_start, home, side="right")) - 1
-        return self._describe_homes(cell, range(home, home + 1))[0]
+        return self._describe_homes(cell, slice(home, home + 1))[0]
 
-    def _describe_homes(self, cell: int, homes: range) -> list[HomeView]:
+    def _describe_homes(self, cell: int, homes: slice) -> list[HomeView]:
+        """Convert whole columns first, because indexing an array for each home is much slower."""
         model, field, issuer = self._model, self._field, self._issuer
         settings = self._context.settings
+        ids = model.shard.homes[homes]
         cell_id, feeder_id = model.shard.cells[cell], self._find_feeder_id(cell)
-        constraints = model.cells.find_binding_constraints(
-            self._envelopes.planner.demand,
-            issuer.ledger.limits,
-            issuer.grants.get_grants(self._context.now_s),
-            cell,
-            lambda bus: settings.grid_source.get_bus_name(cell_id, bus),
-        )
-        resistance_ohm = _sum_path_resistance(
-            model.grid.lv, cell, settings.planning.nominal_voltage_v
-        )
-        cell_lease = self._describe_lease(issuer.ledger.lease_id, issuer.expiry_s[cell])
-        setpoints_w = self._list_setpoints(cell)
-        views = []
-        for home in homes:
-            is_online = bool(field.status[home] != OFFLINE)
-            lease = cell_lease if issuer.is_leased is not None and issuer.is_leased[home] else None
-            default = _describe_envelope(model.cells.default_limits_w[:, home].tolist())
-            leased = _describe_envelope(issuer.ledger.limits[:, home].tolist())
-            views.append(
-                HomeView(
-                    id=model.shard.homes[home],
-                    name=settings.grid_source.get_home_name(model.shard.homes[home]),
-                    cell=cell_id,
-                    feeder=feeder_id,
-                    is_online=is_online,
-                    voltage_pu=int(field.voltage_mpu[home]) / 1000 if is_online else None,
-                    path_resistance_ohm=resistance_ohm[model.grid.lv.connection_bus[home]],
-                    load_w=int(field.load_w[home]),
-                    envelope=leased if lease else default,
-                    default=default,
-                    lease=lease,
-                    binding_constraint=constraints[home - field.table.home_start[cell]],
-                    setpoints_w=setpoints_w.get(home, {}),
-                    confirmed_w=self._find_confirmed_w(home),
-                )
+        lease = self._describe_lease(issuer.ledger.lease_id, issuer.expiry_s[cell])
+        is_leased = [False] * len(ids)
+        if lease and issuer.is_leased is not None:
+            is_leased = issuer.is_leased[homes].tolist()
+        is_online = (field.status[homes] != OFFLINE).tolist()
+        voltage_pu = (field.voltage_mpu[homes] / 1000).tolist()
+        load_w = field.load_w[homes].tolist()
+        path_ohm = _sum_path_resistance(model.grid.lv, cell, settings.planning.nominal_voltage_v)
+        resistance_ohm = path_ohm[model.grid.lv.connection_bus[homes]].round(5).tolist()
+        defaults = _describe_envelopes(model.cells.default_limits_w[:, homes])
+        envelopes = _describe_envelopes(issuer.ledger.limits[:, homes])
+        constraints = self._list_constraints(cell, homes)
+        setpoints_w, confirmed_w = self._list_setpoints(cell, homes), self._list_confirmed_w(homes)
+        return [
+            HomeView(
+                id=home_id,
+                name=settings.grid_source.get_home_name(home_id),
+                cell=cell_id,
+                feeder=feeder_id,
+                is_online=is_online[index],
+                voltage_pu=voltage_pu[index] if is_online[index] else None,
+                path_resistance_ohm=resistance_ohm[index],
+                load_w=load_w[index],
+                envelope=envelopes[index] if is_leased[index] else defaults[index],
+                default=defaults[index],
+                lease=lease if is_leased[index] else None,
+                binding_constraint=constraints[index],
+                setpoints_w=setpoints_w[index],
+                confirmed_w=None if confirmed_w[index] == NO_ANSWER else confirmed_w[index],
             )
-        return views
+            for index, home_id in enumerate(ids)
+        ]
+
+    def _list_constraints(self, cell: int, homes: slice) -> list[str]:
+        constraints = self._model.cells.find_binding_constraints(
+            self._envelopes.planner.demand,
+            self._issuer.ledger.limits,
+            self._issuer.grants.get_grants(self._context.now_s),
+            cell,
+            partial(self._context.settings.grid_source.get_bus_name, self._model.shard.cells[cell]),
+        )
+        first_home = int(self._field.table.home_start[cell])
+        return constraints[homes.start - first_home : homes.stop - first_home]
 
     def _get_active_dispatch(self) -> ActiveDispatch | None:
         active = self._dispatch.active
         return active if active and active.deadlines.expiry_s > self._context.now_s else None
 
-    def _list_setpoints(self, cell: int) -> dict[int, dict[str, int]]:
+    def _list_setpoints(self, cell: int, homes: slice) -> list[dict[str, int]]:
         table = self._field.table
         is_in_force = self._get_active_dispatch() is not None
-        setpoints_w: dict[int, dict[str, int]] = {}
+        setpoints_w: list[dict[str, int]] = [{} for _ in range(homes.start, homes.stop)]
         for band, name in enumerate(BAND_NAMES, start=cell * KIND_COUNT):
             devices = slice(*table.band_start[band : band + 2])
+            indices = table.home[devices] - homes.start
             changes_w = self._envelopes.offering.setpoints_w[devices] * is_in_force
-            for home, change_w in zip(
-                table.home[devices].tolist(), changes_w.tolist(), strict=True
-            ):
-                setpoints_w.setdefault(home, {})[name] = change_w
+            for index, change_w in zip(indices.tolist(), changes_w.tolist(), strict=True):
+                if 0 <= index < len(setpoints_w):
+                    setpoints_w[index][name] = change_w
         return setpoints_w
 
-    def _find_confirmed_w(self, home: int) -> int | None:
+    def _list_confirmed_w(self, homes: slice) -> list[int]:
+        """Return the change that each home has acknowledged, or `NO_ANSWER`."""
+        confirmed_w = [NO_ANSWER] * (homes.stop - homes.start)
         active = self._get_active_dispatch()
         for gateway_id, frame in active.acknowledgements.items() if active else ():
-            homes = self._field.gateways[gateway_id].homes
-            if homes.start <= home < homes.stop:
-                confirmed_w = int(frame.confirmed_w[home - homes.start])
-                return None if confirmed_w == NO_ANSWER else confirmed_w
-        return None
+            served = self._field.gateways[gateway_id].homes  # always whole cells
+            if served.start <= homes.start < served.stop:
+                in_frame = slice(homes.start - served.start, homes.stop - served.start)
+                confirmed_w = frame.confirmed_w[in_frame].tolist()
+        return confirmed_w
 
     def _find_feeder_id(self, cell: int) -> int:
         feeder = np.searchsorted(self._model.grid.mv.connection_start, cell, side="right") - 1
@@ -141,15 +156,19 @@ class CellInspector:
         )
 
 
-def _describe_envelope(limits_w: list[int]) -> EnvelopeView:
-    return EnvelopeView(export_limit_w=limits_w[EXPORT], import_limit_w=limits_w[IMPORT])
+def _describe_envelopes(limits_w: Int32Array) -> list[EnvelopeView]:
+    return [
+        EnvelopeView(export_limit_w=export_w, import_limit_w=import_w)
+        for export_w, import_w in zip(*limits_w[[EXPORT, IMPORT]].tolist(), strict=True)
+    ]
 
 
-def _sum_path_resistance(lv: Forest, cell: int, nominal_voltage_v: float) -> list[float]:
+def _sum_path_resistance(lv: Forest, cell: int, nominal_voltage_v: float) -> Float64Array:
     """Return the resistance of one phase, in ohms, from the cell's terminal to each bus."""
     buses = slice(*lv.bus_start[cell : cell + 2])
     base_ohm = nominal_voltage_v**2 * 3 / lv.resistance_pu.shape[1]
-    path_ohm: list[float] = (lv.resistance_pu[buses].max(axis=(1, 2)) * base_ohm).tolist()
+    path_ohm = (lv.resistance_pu[buses].max(axis=(1, 2)) * base_ohm).tolist()
     for bus, parent in enumerate(lv.parent[buses].tolist()):
-        path_ohm[bus] = round(path_ohm[bus] + (path_ohm[parent] if parent >= 0 else 0), 5)
-    return path_ohm
+        if parent >= 0:
+            path_ohm[bus] += path_ohm[parent]
+    return np.array(path_ohm)

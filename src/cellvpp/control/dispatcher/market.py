@@ -5,7 +5,7 @@ import numpy as np
 from cellvpp.arrays import EXPORT, IMPORT
 from cellvpp.control.context import HeadContext
 from cellvpp.control.entries import Plan
-from cellvpp.control.formatting import convert_to_mega, round_voltage
+from cellvpp.control.formatting import convert_to_mega
 from cellvpp.control.messages import Summary, create_grid_health
 from cellvpp.control.requests import PostTarget
 from cellvpp.control.share_link import ShareLink
@@ -86,6 +86,7 @@ class Market:
             (health.headroom_w / 1e6).round(3),
             (health.leased_w / 1e6).round(3),
         )
+        voltage_pu = health.voltage_pu.astype(np.float64).round(3)  # JSON encodes NaN as null
         return FeederTable(
             is_fresh=self.board.check_validity(now_s).tolist(),
             net_export_mw=(totals[:, column.BASELINE_W] / 1e6).round(3).tolist(),
@@ -93,8 +94,8 @@ class Market:
             import_headroom_mw=headroom_mw[:, IMPORT].tolist(),
             export_leased_mw=leased_mw[:, EXPORT].tolist(),
             import_leased_mw=leased_mw[:, IMPORT].tolist(),
-            voltage_min_pu=list(map(round_voltage, health.voltage_pu[:, 0].tolist())),
-            voltage_max_pu=list(map(round_voltage, health.voltage_pu[:, 1].tolist())),
+            voltage_min_pu=voltage_pu[:, 0].tolist(),
+            voltage_max_pu=voltage_pu[:, 1].tolist(),
             unavailable_cell_count=totals[:, column.UNAVAILABLE_CELL_COUNT].tolist(),
             alarm_cell_count=health.alarm_cell_count.tolist(),
             voltage_limits_pu=(planning.voltage_min_pu, planning.voltage_max_pu),

@@ -1,0 +1,26 @@
+import pytest
+from msgspec.structs import replace
+
+from cellvpp.control.requests import GetCell, GetHome
+from cellvpp.control.views import CellView, HomeView
+from tests.control.support import start_cluster
+
+
+def test_cell_inside_a_shard_agrees_with_its_homes_and_has_only_its_own_alarms():
+    cluster = start_cluster()
+    cluster.post_target(-0.5)
+    shard = cluster.topology.shards[-1]
+    cell = cluster.send_request(GetCell(shard.cells[1]), CellView)
+    setpoint_sum_w = sum(sum(home.setpoints_w.values()) for home in cell.homes)
+    assert setpoint_sum_w == cell.share_w < 0
+    assert sum(home.confirmed_w for home in cell.homes) == pytest.approx(cell.share_w, rel=0.02)
+    limit_sum_w = sum(home.envelope.export_limit_w for home in cell.homes)
+    assert 0 < limit_sum_w <= cell.export_charged_w <= 1.1 * limit_sum_w
+    expected = min(cell.homes, key=lambda home: home.confirmed_w)
+    home = cluster.send_request(GetHome(expected.id), HomeView)
+    assert replace(home, lease=None) == replace(expected, lease=None)
+
+    (head,) = cluster.list_heads(shard.cell_group)
+    head.field.voltage_mpu[home.id - shard.homes.start] = 1200
+    alarms = [cluster.send_request(GetCell(index), CellView).alarms for index in shard.cells[:2]]
+    assert alarms == [[], ["voltage is above the limit"]]
