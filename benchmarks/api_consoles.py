@@ -24,7 +24,7 @@ CHROMIUM_HEADERS = {
     "accept-language": "en-US,en;q=0.9",
     "cache-control": "max-stale",
     "connection": "keep-alive",
-    "sec-ch-ua": '"Chromium";v="140"',
+    "sec-ch-ua": '"Chromium";v="156"',
     "sec-ch-ua-mobile": "?0",
     "sec-ch-ua-platform": '"Linux"',
     "sec-fetch-dest": "empty",

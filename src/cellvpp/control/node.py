@@ -6,6 +6,7 @@ then calls `advance`. It calls `advance` again by `wake_at_s`, and `run_backgrou
 
 import random
 from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -24,9 +25,17 @@ from cellvpp.control.feeder_state import FeederState
 from cellvpp.control.gateway_protocol import FieldFrame, HeadFrame
 from cellvpp.control.messages import Beacon, Call, HeadMessage, NodeMessage, Reply, Shares
 from cellvpp.control.outbox import Outbox
+from cellvpp.control.read_queue import MAX_QUEUED_CALL_COUNT, ReadQueue
 from cellvpp.control.records import HeadroomRecord
 from cellvpp.control.replica import Head, RoleReplica
-from cellvpp.control.requests import OperatorRequest, PostTarget, Refusal, Request, Response
+from cellvpp.control.requests import (
+    BackgroundRead,
+    OperatorRequest,
+    PostTarget,
+    Refusal,
+    Request,
+    Response,
+)
 from cellvpp.control.router import Router
 from cellvpp.control.scheduler import Scheduler
 from cellvpp.control.settings import NodeInfo, NodeSettings
@@ -90,6 +99,7 @@ class ControlNode:
             settings.node_id, self.cluster.nodes, self.replicas.get_leader, self.replicas.list_nodes
         )
         self._router = Router(settings, self._scheduler, self._outbox)
+        self._reads = ReadQueue(self._scheduler, self._answer_call)
 
     def receive_from_node(self, sender: int, message: NodeMessage, now_s: float) -> None:
         self._scheduler.now_s = now_s
@@ -154,7 +164,7 @@ class ControlNode:
         self.replicas.confirm_durable(batch_id, now_s)
 
     def run_background(self, now_s: float) -> None:
-        """Do one slice of envelope work."""
+        """Do one slice of envelope work, or answer one queued read."""
         self._scheduler.now_s = now_s
         self._scheduler.run_slice()
 
@@ -199,13 +209,20 @@ class ControlNode:
             self._remove_replica(group)
 
     def _handle_call(self, call: Call) -> None:
-        def respond(result: View | Refusal) -> None:
-            self._outbox.send_to_node(call.caller, Reply(call.call_id, _encode_response(result)))
-
         if isinstance(call.request, PostTarget):
             self._scheduler.pause_tasks()
+        if not isinstance(call.request, BackgroundRead):
+            self._answer_call(call)
+        elif not self._reads.try_enqueue(call):
+            message = f"{MAX_QUEUED_CALL_COUNT} reads are queued at node {self.settings.node_id}"
+            self._send_reply(call, Refusal("overloaded", message))
+
+    def _answer_call(self, call: Call) -> None:
         if head := self.get_head(call.group):
-            head.handle_call(call, respond)
+            head.handle_call(call, partial(self._send_reply, call))
+
+    def _send_reply(self, call: Call, result: View | Refusal) -> None:
+        self._outbox.send_to_node(call.caller, Reply(call.call_id, _encode_response(result)))
 
     def _handle_new_head(self, group: int) -> None:
         self._router.handle_new_head(group)

@@ -89,6 +89,8 @@ class RecoverGroups(BaseRequest, frozen=True):
 
 
 WriteRequest = PostTarget | DerateFeeder  # may take effect although it is never answered
+# A derate starts with `GetFeeder`, which therefore does not queue behind these.
+BackgroundRead = ListFeeders | GetCell | GetHome
 OperatorRequest = DrainNode | RecoverGroups
 HeadRequest = (
     PostTarget

@@ -21,13 +21,13 @@ _PAUSE_LEAD_S: Final = 0.03
 
 
 class Scheduler:
-    """Each timer and task belongs to a group, and is cancelled when the node stops heading it."""
+    """A timer or task that has a group is cancelled when the node stops heading that group."""
 
     def __init__(self, now_s: float) -> None:
         self.now_s = now_s
         self._timers: list[tuple[float, int, int | None, Callable[[], None]]] = []
         self._timer_ids = itertools.count()
-        self._tasks: deque[tuple[int, Task]] = deque()
+        self._tasks: deque[tuple[int | None, Task]] = deque()
         self._paused_at_s = -math.inf
         self._pause_s = _MIN_PAUSE_S
         self._expected_dispatch_s = math.inf
@@ -35,7 +35,7 @@ class Scheduler:
     def call_at(self, time_s: float, group: int | None, callback: Callable[[], None]) -> None:
         heapq.heappush(self._timers, (time_s, next(self._timer_ids), group, callback))
 
-    def start_task(self, group: int, task: Task) -> None:
+    def start_task(self, group: int | None, task: Task) -> None:
         self._tasks.append((group, task))
 
     def cancel_group(self, group: int) -> None:

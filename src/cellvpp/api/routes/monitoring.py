@@ -1,6 +1,7 @@
 """Routes for status, probes, metrics and the console's overview. All answer without a quorum."""
 
 import asyncio
+from contextlib import suppress
 from datetime import UTC, datetime
 from typing import Any, Final
 
@@ -17,7 +18,8 @@ from cellvpp.api.schemas import Acknowledgement, Input
 from cellvpp.control.requests import GetCapacity, ListFeeders, ListReports, Request
 from cellvpp.control.views import Capacity, FeederTable, ReportPage, Status
 
-VIEW_TIMEOUT_S: Final = 0.25
+# Above the 0.21 s that a read can wait for a dispatch, and below the console's 1 s hedge delay.
+VIEW_TIMEOUT_S: Final = 0.75
 _NEWEST_REPORTS: Final = ListReports(limit=8, descending=True)
 
 
@@ -33,22 +35,26 @@ class Overview(msgspec.Struct, frozen=True):
     is_simulation: bool
 
 
-async def _fetch_view_or_null(backend: Backend, request: Request) -> Any:
-    """Return a view as `msgspec.Raw`, which encodes in place of its struct without parsing."""
-    try:
+async def _fetch_views_or_null(backend: Backend, *requests: Request) -> list[Any]:
+    """Return views as `msgspec.Raw`, which encodes in place of its struct without parsing."""
+    views = dict.fromkeys(requests, msgspec.Raw(b"null"))
+    with suppress(TimeoutError, ApiError):
         async with asyncio.timeout(VIEW_TIMEOUT_S):
-            return msgspec.Raw(await fetch_view_json(backend, request))
-    except (TimeoutError, ApiError):
-        return msgspec.Raw(b"null")
+            for request in requests:
+                views[request] = msgspec.Raw(await fetch_view_json(backend, request))
+    return list(views.values())
 
 
 async def get_overview(call: Call[Input, None]) -> Response:
     """Return status, capacity, feeders and the newest reports, each at most a second old."""
     cache = call.services.console_cache
+    capacity, reports, feeders = await _fetch_views_or_null(
+        cache, GetCapacity(), _NEWEST_REPORTS, ListFeeders()
+    )
     overview = Overview(
-        capacity=await _fetch_view_or_null(cache, GetCapacity()),
-        feeders=await _fetch_view_or_null(cache, ListFeeders()),
-        reports=await _fetch_view_or_null(cache, _NEWEST_REPORTS),
+        capacity=capacity,
+        feeders=feeders,
+        reports=reports,
         status=cache.get_status(),
         created_at=datetime.now(UTC),
         permissions=call.permissions,
@@ -77,8 +83,7 @@ async def check_readiness(call: Call[Input, None]) -> Response:
 async def get_metrics(call: Call[Input, None]) -> Response:
     """Return metrics in the Prometheus text format."""
     cache = call.services.console_cache
-    capacity_json = await _fetch_view_or_null(cache, GetCapacity())
-    page_json = await _fetch_view_or_null(cache, _NEWEST_REPORTS)
+    capacity_json, page_json = await _fetch_views_or_null(cache, GetCapacity(), _NEWEST_REPORTS)
     page = msgspec.json.decode(page_json, type=ReportPage | None)
     views = ViewCollector(
         status=cache.get_status(),
