@@ -1,6 +1,7 @@
 """Names the constraint that keeps each home under its request."""
 
 from collections.abc import Callable, Iterator
+from functools import cache
 from typing import Final
 
 import numpy as np
@@ -38,15 +39,15 @@ def describe_binding_constraints(
     if is_curtailed.any():
         candidates += _list_candidates(arrays, limits_w, grants, cell, get_bus_name)
     binding = np.argmax([rate for _, rate in candidates], axis=0)
-    return [
-        "; ".join(
-            f"{name}: {candidates[index][0]}"
-            for name, index, is_listed in zip(_DIRECTION_NAMES, indices, flags, strict=True)
-            if is_listed
-        )
-        or "request"
-        for indices, flags in zip(binding.T.tolist(), is_curtailed.T.tolist(), strict=True)
-    ]
+
+    @cache
+    def format_label(*indices: int) -> str:
+        """Take a candidate index for each direction, or -1 if it is not curtailed."""
+        pairs = zip(_DIRECTION_NAMES, indices, strict=True)
+        labels = [f"{name}: {candidates[index][0]}" for name, index in pairs if index >= 0]
+        return "; ".join(labels) or "request"
+
+    return list(map(format_label, *np.where(is_curtailed, binding, -1).tolist()))
 
 
 def _list_candidates(
