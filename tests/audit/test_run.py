@@ -285,6 +285,27 @@ def test_infeasible_target_is_scored_against_the_feasible_one(run):
 
 
 @pytest.mark.parametrize(
+    ("start_w", "end_w", "delivered_mw", "metered_mw", "is_on_target"),
+    [
+        (-800_000, -600_000, -0.8, -0.6, True),
+        (-800_000, -600_000, -0.8, None, False),
+        (-800_000, -600_000, -0.8, -0.62, False),
+        (-800_000, -600_000, -0.78, -0.6, False),
+        (-800_000, -600_000, -0.82, -0.6, False),
+        (-600_000, -600_000, -0.8, -0.6, False),
+    ],
+)
+def test_report_must_match_both_ends_of_an_interval_whose_capacity_moved(
+    run, start_w, end_w, delivered_mw, metered_mw, is_on_target
+):
+    for power_w in (start_w, end_w):
+        change_first_tracking(run, true_w=power_w, reachable_w=power_w, reachable_minimum_w=power_w)
+    report = replace(run.stored_reports[1], delivered_mw=delivered_mw, metered_mw=metered_mw)
+    run.stored_reports[1], run.desk[1] = report, replace(run.desk[1], report=report)
+    assert audit_run(run).scores[1].on_target == is_on_target
+
+
+@pytest.mark.parametrize(
     ("reachable_w", "expected"), [(-700_000, {}), (-650_000, {0: ["tracking_error"]})]
 )
 def test_only_the_uncertain_range_of_cut_off_homes_is_allowed(run, reachable_w, expected):

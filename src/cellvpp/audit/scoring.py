@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from typing import Final, NamedTuple, TypeVar
 
 import msgspec
@@ -10,6 +10,7 @@ import msgspec
 from cellvpp.audit.deadlines import find_missed_deadlines, has_timely_report
 from cellvpp.audit.records import DeviceTotals, IntervalSample, Lapses, Tracking
 from cellvpp.audit.run_records import DeskRecord, RunRecords
+from cellvpp.control.views import Report
 
 RELATIVE_TOLERANCE: Final = 0.02
 TOLERANCE_PER_HOME_W: Final = 2.0
@@ -51,6 +52,7 @@ def score_intervals(records: RunRecords) -> list[IntervalScore]:
     missed_deadlines = find_missed_deadlines(records)
     lapse_counts = count_unforced_lapses(records)
     home_count = records.topology.shards[-1].homes.stop
+    metered_mw = {report.sequence: report.metered_mw for report in records.stored_reports or ()}
     scores = []
     for post in sorted(records.desk, key=lambda post: post.index):
         failures = {
@@ -68,7 +70,10 @@ def score_intervals(records: RunRecords) -> list[IntervalScore]:
             off_target_reasons=[reason for reason, has_failed in failures.items() if has_failed],
         )
         if post.index in true_intervals:
-            _add_true_values(score, post, true_intervals[post.index], home_count)
+            end = true_intervals[post.index]
+            start = true_intervals.get(post.index - 1, end)
+            reading_mw = metered_mw.get(post.report.sequence) if post.report else None
+            _add_true_values(score, post, start.tracking, end, reading_mw, home_count)
         score.on_target = not score.off_target_reasons
         scores.append(score)
     return scores
@@ -114,13 +119,24 @@ def _compute_tolerance_w(target_w: float, home_count: int) -> float:
 
 
 def _add_true_values(
-    score: IntervalScore, post: DeskRecord, interval: TrueInterval, home_count: int
+    score: IntervalScore,
+    post: DeskRecord,
+    start: Tracking,
+    interval: TrueInterval,
+    metered_mw: float | None,
+    home_count: int,
 ) -> None:
     tracking, target_w = interval.tracking, post.target_mw * 1e6
     cut_off_w = tracking.true_w - tracking.reachable_w
     feasible_w = cut_off_w + _clip_to_reachable(target_w - cut_off_w, tracking)
     tolerance_w = _compute_tolerance_w(feasible_w, home_count)
-    score.off_target_reasons += _find_tracking_failures(post, tracking, tolerance_w)
+    if _compute_tracking_error_w(target_w, tracking) > tolerance_w:
+        score.off_target_reasons.append("tracking_error")
+    if (
+        post.report
+        and _compute_report_error_w(post.report, metered_mw, start, tracking) > tolerance_w
+    ):
+        score.off_target_reasons.append("report_mismatch")
     error_w = target_w - tracking.true_w
     score.requested_target_met = abs(error_w) <= _compute_tolerance_w(target_w, home_count)
     score.true_mw = tracking.true_w / 1e6
@@ -131,17 +147,27 @@ def _add_true_values(
     score.devices = interval.devices
 
 
-def _find_tracking_failures(
-    post: DeskRecord, tracking: Tracking, tolerance_w: float
-) -> Iterator[str]:
+def _compute_tracking_error_w(target_w: float, tracking: Tracking) -> float:
     # The dispatcher cannot know where in their range the cut-off homes are, so the reachable
     # homes may complement any value in it.
-    target_w = post.target_mw * 1e6
     minimum_w = _clip_to_reachable(target_w - tracking.uncertain_maximum_w, tracking)
     maximum_w = _clip_to_reachable(target_w - tracking.uncertain_minimum_w, tracking)
-    if not minimum_w - tolerance_w <= tracking.reachable_w <= maximum_w + tolerance_w:
-        yield "tracking_error"
-    if post.report is not None:
-        reported_w = post.report.delivered_mw * 1e6 - tracking.cut_off_confirmed_w
-        if abs(reported_w - tracking.reachable_w) > tolerance_w:
-            yield "report_mismatch"
+    return max(minimum_w - tracking.reachable_w, tracking.reachable_w - maximum_w)
+
+
+def _compute_report_error_w(
+    report: Report, metered_mw: float | None, start: Tracking, end: Tracking
+) -> float:
+    """Return how far `report` is from the true change of the reachable homes.
+
+    If their capacity moved the feasible target during the interval, no one value describes it.
+    `delivered_mw` may then differ from the end by that move, if `metered_mw` matches the end.
+    """
+    error_w = report.delivered_mw * 1e6 - end.cut_off_confirmed_w - end.reachable_w
+    if metered_mw is None or start.cut_off_home_count != end.cut_off_home_count:
+        return abs(error_w)
+    needed_w = report.target_mw * 1e6 - (end.true_w - end.reachable_w)
+    move_w = _clip_to_reachable(needed_w, end) - _clip_to_reachable(needed_w, start)
+    # Homes count as cut off for one lease after their link returns, but are metered at once.
+    meter_error_w = min(abs(metered_mw * 1e6 - true_w) for true_w in (end.reachable_w, end.true_w))
+    return min(abs(error_w), max(abs(error_w + move_w), meter_error_w))
