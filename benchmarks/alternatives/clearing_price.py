@@ -36,9 +36,12 @@ def switch_to_prices(stack):
         prices.append(round(np.sign(change_w[0]) * price * PRICE_SCALE))
         return clear_offers(change_w, available_w, bounds)
 
-    def send_price(link, sequence, deadlines, present, share_w, send=ShareLink.send_shares):
+    def send_price(
+        link, sequence, deadlines, present, share_w, allowance_w=0, send=ShareLink.send_shares
+    ):
         is_to_feeder = get_role(link._group) == "feeder"
-        send(link, sequence, deadlines, present, np.array(prices[-1:]) if is_to_feeder else share_w)
+        values = np.array(prices[-1:]) if is_to_feeder else share_w
+        send(link, sequence, deadlines, present, values, allowance_w)
 
     def apply_price(price, available_w, _):
         fractions = (abs(price[0]) / PRICE_SCALE - np.arange(KIND_COUNT)).clip(0, 1)

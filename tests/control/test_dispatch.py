@@ -8,7 +8,7 @@ from cellvpp.control.messages import Call, Shares
 from cellvpp.control.requests import GetCapacity, GetReport, ListReports, Refusal
 from cellvpp.control.topology import DISPATCHER_GROUP
 from cellvpp.control.views import Capacity, Report, ReportPage
-from cellvpp.simulator.field_events import CutCells, FieldLink
+from cellvpp.simulator.field_events import CloudEdge, CutCells, FieldLink
 from tests.control.support import hold_messages, release_packets, start_cluster
 from tests.simulator.virtual.clusters import record_messages
 
@@ -35,6 +35,27 @@ def test_infeasible_target_falls_short_by_capacity(target_mw, capacity_name):
     assert report.shortfall_by_cause_mw.capacity == pytest.approx(100 - available_mw)
     assert report.shortfall_mw == pytest.approx(100 - abs(report.delivered_mw))
     assert sum(asdict(report.shortfall_by_cause_mw).values()) == pytest.approx(report.shortfall_mw)
+
+
+def test_infeasible_target_uses_capacity_that_appears_during_its_interval():
+    cluster = start_cluster([CloudEdge(at_s=0, duration_s=9, solar_systems=1400, ramp_s=0)])
+    cluster.run_for(8)
+    report = cluster.post_target(-20)
+    cluster.run_for(4)
+    assert (
+        cluster.send_request(GetReport(report.sequence), Report).metered_mw
+        < 1.5 * report.delivered_mw
+    )
+
+
+@pytest.mark.parametrize("target_mw", [-8, 3])
+def test_setpoints_never_exceed_an_infeasible_target(target_mw):
+    cluster = start_cluster()
+    frames = record_messages(cluster, Setpoints)
+    report = cluster.post_target(target_mw)
+    assert 0.999 < sum(int(frame.change_w.sum()) for frame in frames) / (1e6 * target_mw) <= 1
+    assert 0.99 < report.delivered_mw / report.accepted_mw <= 1
+    assert report.shortfall_by_cause_mw.capacity > 0.1
 
 
 def test_absolute_target_is_cleared_against_the_baseline():

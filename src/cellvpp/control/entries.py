@@ -46,6 +46,7 @@ class Plan(Entry, frozen=True, tag=4):
     target_w: int
     share_w: Int32Array  # (feeders,)
     totals: Int64Array  # (TOTAL_COUNT,) of the offers that it was cleared against
+    allowance_w: int = 0  # per device: its part of the target that the offers could not cover
 
 
 class Reported(Entry, frozen=True, tag=5):

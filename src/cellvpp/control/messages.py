@@ -97,6 +97,7 @@ class Shares(HeadMessage, frozen=True):
     duration_s: float
     present: BoolArray
     share_w: Int64Array
+    allowance_w: int = 0  # of the `Plan`; feeders add it to their cells' shares
 
 
 class Outcome(HeadMessage, frozen=True):

@@ -41,7 +41,12 @@ class ShareLink:
         return True
 
     def send_shares(
-        self, sequence: int, deadlines: Deadlines, present: BoolArray, share_w: Int64Array
+        self,
+        sequence: int,
+        deadlines: Deadlines,
+        present: BoolArray,
+        share_w: Int64Array,
+        allowance_w: int = 0,
     ) -> None:
         if self.request:
             margins = self._context.timing.margins
@@ -54,5 +59,6 @@ class ShareLink:
                     margins.compute_duration_s(self.request, deadlines.expiry_s),
                     present,
                     share_w,
+                    allowance_w,
                 )
             )

@@ -2,8 +2,16 @@
 
 import numpy as np
 
-from cellvpp.arrays import KIND_COUNT, Int16Array, Int32Array, Int64Array
+from cellvpp.arrays import (
+    KIND_COUNT,
+    MAX_HOME_POWER_W,
+    BoolArray,
+    Int16Array,
+    Int32Array,
+    Int64Array,
+)
 from cellvpp.compiler import kernel
+from cellvpp.market.devices import DeviceTable
 from cellvpp.market.offers import DOWN, UP
 
 
@@ -30,6 +38,37 @@ def compute_setpoints(
                 band_w = flexibility_w[direction][start:stop]
                 _divide_pro_rata(taken_w, offered_w, sign, band_w, change_w[start:stop])
                 remaining_w -= taken_w
+    return change_w
+
+
+@kernel
+def compute_remainder_w(share_w: Int64Array, available_w: Int64Array) -> Int64Array:
+    """Return the part of each share, of shape (cells,), that exceeds its cell's offer."""
+    remainder_w = np.empty_like(share_w)
+    for cell in range(len(share_w)):
+        up_w, down_w = available_w[cell, UP].sum(), available_w[cell, DOWN].sum()
+        remainder_w[cell] = share_w[cell] - min(max(share_w[cell], -down_w), up_w)
+    return remainder_w
+
+
+@kernel
+def spread_remainder(
+    remainder_w: Int64Array, setpoints_w: Int16Array, table: DeviceTable, is_offering: BoolArray
+) -> Int16Array:
+    """Add an equal part of its cell's remainder to the setpoint of each offering home's devices.
+
+    Homes clamp the result, so they use capacity that appears later, and never exceed the share.
+    `remainder_w` has shape (cells,), `setpoints_w` (devices,) and `is_offering` (homes,).
+    """
+    change_w = setpoints_w.copy()
+    for cell in range(len(remainder_w)):
+        start, stop = table.band_start[cell * KIND_COUNT], table.band_start[(cell + 1) * KIND_COUNT]
+        part_w = int(remainder_w[cell] / max(stop - start, 1))
+        if not part_w:
+            continue
+        for device in range(np.uint32(start), np.uint32(stop)):
+            total_w = setpoints_w[device] + part_w * is_offering[np.uint32(table.home[device])]
+            change_w[device] = min(max(total_w, -MAX_HOME_POWER_W), MAX_HOME_POWER_W)
     return change_w
 
 

@@ -38,8 +38,9 @@ def test_revision_leaves_out_the_power_of_silent_homes():
     confirmed_w = head.dispatch.active.acknowledgements[0].confirmed_w
     is_offering = np.arange(len(confirmed_w)) % 2 == 0
     offering.update(head.envelopes.issuer.ledger.limits, is_offering, head.context.now_s)
-    offering.setpoints_w = np.zeros_like(offering.setpoints_w)
+    offering.setpoints_w = np.full_like(offering.setpoints_w, 100)  # only batteries can follow
 
     revision = plan_revision(table, offering, confirmed_w)
 
-    assert confirmed_w.sum() < revision.setpoints_w.sum() == confirmed_w[is_offering].sum() < 0
+    assert revision.setpoints_w.sum() == 100 * is_offering[table.home].sum()
+    assert not revision.setpoints_w[~is_offering[table.home]].any()

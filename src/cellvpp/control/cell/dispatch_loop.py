@@ -29,7 +29,6 @@ from cellvpp.control.messages import (
 from cellvpp.control.share_link import Deadlines, read_deadlines
 from cellvpp.control.topology import Shard
 from cellvpp.leases.terms import LeaseId
-from cellvpp.market.setpoints import compute_setpoints
 
 _METERING_POINT: Final = 0.9  # of the dispatch interval
 
@@ -41,6 +40,7 @@ class ActiveDispatch:
     shares: AcceptedShares
     lease_id: LeaseId
     deadlines: Deadlines
+    offered_w: Int16Array  # (devices,) the part of the setpoints that was on offer
     power_w: Int64Array  # (cells, OUTCOME_COLUMN_COUNT)
     has_failed: Int64Array  # (cells,) 1 while no home has answered
     clipped_w: Int64Array  # (cells,) confirmed power that newer offers no longer allow
@@ -98,7 +98,7 @@ class DispatchLoop:
         tally_acknowledgement(
             self._field.table,
             gateway.cells.start,
-            self._offering.setpoints_w,
+            active.offered_w,
             frame.confirmed_w,
             active.power_w[gateway.cells],
             active.has_failed[gateway.cells],
@@ -110,10 +110,9 @@ class DispatchLoop:
         active, field = self.active, self._field
         if not active or self._context.now_s >= active.deadlines.expiry_s:
             return
-        confirmed_w = np.zeros(len(field.status), np.int16)
+        confirmed_w = np.full(len(field.status), NO_ANSWER, np.int16)
         for gateway_id, frame in active.acknowledgements.items():
             confirmed_w[field.gateways[gateway_id].homes] = frame.confirmed_w
-        confirmed_w *= confirmed_w != NO_ANSWER
         if self._context.now_s < active.deadlines.start_s:
             self._report_clipped_power(active, confirmed_w)
         if active.awaited_gateways or active.revision + 1 == REVISION_COUNT:
@@ -133,20 +132,15 @@ class DispatchLoop:
     def _actuate_shares(self, shares: AcceptedShares, deadlines: Deadlines) -> None:
         if self._context.now_s > deadlines.start_s:
             return
-        offering = self._offering
         share_w = shares.share_w.astype(np.int64)
-        offering.setpoints_w = compute_setpoints(
-            share_w,
-            offering.offers.available_w,
-            self._field.table.band_start,
-            offering.flexibility.device_w,
-        )
+        self._offering.setpoints_w, offered_w = self._offering.divide_shares(share_w)
         power_w = np.zeros((len(share_w), OUTCOME_COLUMN_COUNT), np.int64)
         power_w[:, ACCEPTED] = power_w[:, UNCONFIRMED] = share_w
         self.active = ActiveDispatch(
             shares,
             LeaseId(self._context.epoch, shares.sequence),
             deadlines,
+            offered_w,
             power_w,
             has_failed=np.ones_like(share_w),
             clipped_w=np.zeros_like(share_w),

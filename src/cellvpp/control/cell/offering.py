@@ -7,6 +7,7 @@ from cellvpp.control.cell.field import Field
 from cellvpp.market import offers as column
 from cellvpp.market.flexibility import HomeLimits, compute_flexibility, create_flexibility
 from cellvpp.market.offers import create_offers
+from cellvpp.market.setpoints import compute_remainder_w, compute_setpoints, spread_remainder
 from cellvpp.market.silence import SilenceTimeline, estimate_silent_change
 
 
@@ -44,9 +45,20 @@ class CellOffering:
         if not is_offering.all():
             self._add_silent_homes(np.flatnonzero(~is_offering), now_s)
 
+    def divide_shares(self, share_w: Int64Array) -> tuple[Int16Array, Int16Array]:
+        """Return the devices' setpoints for `share_w`, and the part of them that is on offer."""
+        table, available_w = self._field.table, self.offers.available_w
+        offered_w = compute_setpoints(
+            share_w, available_w, table.band_start, self.flexibility.device_w
+        )
+        remainder_w = compute_remainder_w(share_w, available_w)
+        return spread_remainder(remainder_w, offered_w, table, self.is_offering), offered_w
+
     def _record_newly_silent(self, is_newly_silent: BoolArray) -> None:
         if is_newly_silent.any():
-            home_w = np.bincount(self._field.table.home, self.setpoints_w, len(is_newly_silent))
+            up_w, down_w = self.flexibility.device_w
+            offered_w = self.setpoints_w.clip(-down_w, up_w)
+            home_w = np.bincount(self._field.table.home, offered_w, len(is_newly_silent))
             self._silent_setpoint_w[is_newly_silent] = home_w[is_newly_silent]
             self._silent_since_s[is_newly_silent] = self._updated_s
 

@@ -66,6 +66,7 @@ class Execution:
                 self._deadlines,
                 self._all_feeders[feeders],
                 self.share_w[feeders],
+                self.plan.allowance_w,
             )
 
     def handle_outcome(self, outcome: Outcome) -> None:

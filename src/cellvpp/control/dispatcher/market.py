@@ -13,7 +13,7 @@ from cellvpp.control.topology import Shard
 from cellvpp.control.views import BandCapacity, Capacity, FeederTable
 from cellvpp.market import offers as column
 from cellvpp.market.board import OfferBoard
-from cellvpp.market.clearing import clear_offers
+from cellvpp.market.clearing import clear_offers, compute_allowance_w
 from cellvpp.market.offers import BAND_NAMES, DOWN, UP
 from cellvpp.market.shortfall import choose_silent_change_w
 
@@ -25,6 +25,7 @@ class Market:
         topology, timing = context.topology, context.timing
         self._context = context
         self.cell_counts = np.diff(topology.layout.cell_start).astype(np.int64)
+        self._device_count = int(topology.layout.device_counts.sum())
         self._feeder_bounds = np.array([0, len(self.cell_counts)], np.int32)
         self._health = create_grid_health(len(self.cell_counts))
         self.board = OfferBoard(self.cell_counts, timing.offer_validity_s, timing.cell_silence)
@@ -55,7 +56,8 @@ class Market:
             target_w = round(1e6 * request.net_export_mw) - int(totals[column.BASELINE_W])
         change_w = np.array([target_w - choose_silent_change_w(target_w, totals)])
         share_w = clear_offers(change_w, available_w, self._feeder_bounds)
-        return Plan(sequence, request, target_w, share_w.astype(np.int32), totals)
+        allowance_w = compute_allowance_w(int(change_w[0] - share_w.sum()), self._device_count)
+        return Plan(sequence, request, target_w, share_w.astype(np.int32), totals, allowance_w)
 
     def describe_capacity(self) -> Capacity:
         offers = self.board.get_offers(self._context.now_s)

@@ -1,12 +1,21 @@
 """The dispatch loop of a shard's feeders: divides shares among cells, and sums the outcomes."""
 
 from dataclasses import dataclass
+from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Int64Array
+from cellvpp.arrays import KIND_COUNT, BoolArray, Int64Array
 from cellvpp.control.context import HeadContext
-from cellvpp.control.messages import DELIVERED, RESIDUAL, UNREACHABLE, Outcome, Shares
+from cellvpp.control.messages import (
+    ACCEPTED,
+    DELIVERED,
+    RESIDUAL,
+    UNCONFIRMED,
+    UNREACHABLE,
+    Outcome,
+    Shares,
+)
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.control.share_link import Deadlines, ShareLink, read_deadlines
 from cellvpp.control.topology import DISPATCHER_GROUP
@@ -14,13 +23,16 @@ from cellvpp.market.board import OfferBoard
 from cellvpp.market.clearing import clear_offers
 from cellvpp.market.offers import sum_by_parent
 
+_MAX_SHARE_W: Final = np.iinfo(np.int32).max  # as cells log it
+
 
 @dataclass
 class _Division:
     sequence: int
     deadlines: Deadlines
     addressed: BoolArray  # (cells,)
-    share_w: Int64Array  # (cells,)
+    cleared_w: Int64Array  # (cells,)
+    share_w: Int64Array  # (cells,) `cleared_w` plus the allowance
 
 
 class DispatchLoop:
@@ -31,6 +43,7 @@ class DispatchLoop:
         self._context = context
         self._shard = model.shard
         self._cell_start = model.grid.mv.connection_start
+        self._device_counts = np.diff(model.devices.band_start[::KIND_COUNT]).astype(np.int64)
         self._division: _Division | None = None
         self.all_feeders = np.ones(len(model.shard.feeders), np.bool_)
         self.link = ShareLink(context, model.shard.cell_group)
@@ -47,10 +60,13 @@ class DispatchLoop:
         else:
             now_s = self._context.now_s
             available_w = self.board.get_offers(now_s).available_w
-            share_w = clear_offers(message.share_w, available_w, self._cell_start)
+            cleared_w = share_w = clear_offers(message.share_w, available_w, self._cell_start)
+            if message.allowance_w:
+                share_w = cleared_w + message.allowance_w * self._device_counts
+                share_w = share_w.clip(-_MAX_SHARE_W, _MAX_SHARE_W)
             addressed = self.board.check_validity(now_s)
-            self.board.record_shares(share_w, addressed, now_s)
-            self._division = _Division(message.sequence, deadlines, addressed, share_w)
+            self.board.record_shares(cleared_w, addressed, now_s)
+            self._division = _Division(message.sequence, deadlines, addressed, cleared_w, share_w)
         self.send_shares()
 
     def send_shares(self) -> None:
@@ -65,7 +81,9 @@ class DispatchLoop:
         if not division or message.sequence != division.sequence:
             return
         power_w = message.power_w * message.present[:, None]
-        power_w[:, UNREACHABLE] = division.share_w * ~message.present
+        power_w[:, UNREACHABLE] = division.cleared_w * ~message.present
+        if division.share_w is not division.cleared_w:
+            _omit_unused_allowance(power_w, division.cleared_w)
         has_answered = message.present & (message.failed_cell_count == 0)
         self.board.record_delivery(power_w[:, DELIVERED], has_answered, self._context.now_s)
         has_failed = division.addressed & ~has_answered
@@ -81,3 +99,10 @@ class DispatchLoop:
                 sum_by_parent(has_failed.astype(np.int64), self._cell_start),
             )
         )
+
+
+def _omit_unused_allowance(power_w: Int64Array, cleared_w: Int64Array) -> None:
+    """Limit each cell's accepted and unconfirmed power to what it offered or has delivered."""
+    limit_w = np.maximum(np.abs(cleared_w), np.abs(power_w[:, DELIVERED]))
+    for column in (ACCEPTED, UNCONFIRMED):
+        power_w[:, column] = power_w[:, column].clip(-limit_w, limit_w)
