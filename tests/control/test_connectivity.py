@@ -87,6 +87,30 @@ def test_outage_of_the_gateway_itself_moves_no_head():
     assert cluster.get_status().groups == initial_groups
 
 
+def test_dispatch_waits_for_the_head_to_leave_a_node_that_lost_its_gateway():
+    cluster = start_cluster()
+    isolated_node = cluster.find_head_node(cluster.topology.shards[0].cell_group)
+    cut_link(cluster, isolated_node, GATEWAY)
+    report_gateway_connection(cluster, isolated_node, False)
+    check_full_delivery(cluster)
+
+
+def test_disconnected_gateway_delays_no_report_and_serves_again_at_once():
+    cluster = start_cluster()
+    for node_id in range(3):
+        cut_link(cluster, node_id, GATEWAY)
+        report_gateway_connection(cluster, node_id, False)
+    cluster.run_for(1.1)
+    report = cluster.post_target(-0.5)
+    assert report.latency_ms < 100
+    assert report.unavailable_cell_count == 9
+    cluster.network.drop_rules.clear()
+    for node_id in range(3):
+        report_gateway_connection(cluster, node_id, True)
+    cluster.run_for(0.3)
+    check_full_delivery(cluster)
+
+
 def test_every_replica_records_the_published_headroom():
     cluster = start_cluster()
     recording_nodes = set()

@@ -154,3 +154,14 @@ def test_metered_power_of_a_zero_target_is_unknown_without_a_shard_that_has_just
     cluster.post_target(-2.0)
     drop_frames_of_first_shard(cluster, GatewayFrame)
     assert read_metered_mw(cluster, cluster.post_target(0)) is None
+
+
+def test_share_of_a_gateway_that_missed_one_dispatch_moves_to_other_cells():
+    cluster = start_cluster()
+    drop_frames_of_first_shard(cluster, GatewayFrame)
+    assert cluster.post_target(-2.0).latency_ms > 1500
+    cluster.run_for(0.1)
+    report = cluster.post_target(-2.0)
+    assert report.latency_ms < 100
+    assert report.delivered_mw == pytest.approx(report.accepted_mw, rel=0.01)
+    assert report.delivered_mw + report.unconfirmed_mw == pytest.approx(-2.0, rel=0.01)

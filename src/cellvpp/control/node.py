@@ -153,6 +153,9 @@ class ControlNode:
             self._connectivity.disconnected_gateways.discard(gateway_id)
         else:
             self._connectivity.disconnected_gateways.add(gateway_id)
+        for replica in self.role_replicas.values():
+            if isinstance(replica.head, CellHead):
+                replica.head.handle_connection(gateway_id, is_connected)
 
     def begin_shutdown(self, now_s: float) -> None:
         """Start to hand off every head."""

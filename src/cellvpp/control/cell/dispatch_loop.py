@@ -11,6 +11,7 @@ import numpy as np
 
 from cellvpp.arrays import BoolArray, Int16Array, Int64Array
 from cellvpp.control.cell.field import Field, Gateway, check_lengths
+from cellvpp.control.cell.gateway_monitor import GatewayMonitor
 from cellvpp.control.cell.offering import CellOffering
 from cellvpp.control.cell.revision import compute_clipped_w, plan_revision
 from cellvpp.control.cell.tally import tally_acknowledgement
@@ -59,12 +60,14 @@ class DispatchLoop:
         shard: Shard,
         field: Field,
         offering: CellOffering,
+        monitor: GatewayMonitor,
     ) -> None:
         self._context = context
         self._state = state
         self._shard = shard
         self._field = field
         self._offering = offering
+        self._monitor = monitor
         self._proposed_sequence = state.last_sequence
         self.active: ActiveDispatch | None = None
 
@@ -79,9 +82,7 @@ class DispatchLoop:
             entry = AcceptedShares(message.sequence, message.present, share_w)
             self._context.commit(entry, lambda: self._actuate_shares(entry, deadlines))
         elif self.active and self.active.shares.sequence == message.sequence:
-            self.active.deadlines = deadlines
-            self._send_setpoints(self.active)
-            self._send_outcome(self.active)
+            self._retry_dispatch(self.active, deadlines)
         elif accepted and accepted.sequence == message.sequence:
             self._actuate_shares(accepted, deadlines)
 
@@ -104,6 +105,11 @@ class DispatchLoop:
             active.has_failed[gateway.cells],
         )
         self._send_outcome(active)
+
+    def stop_awaiting(self, gateway: Gateway) -> None:
+        if self.active and gateway.id in self.active.awaited_gateways:
+            self.active.awaited_gateways.remove(gateway.id)
+            self._send_outcome(self.active)
 
     def revise_setpoints(self) -> None:
         """Move the power that new envelopes have clipped to other devices of the same cell."""
@@ -144,12 +150,21 @@ class DispatchLoop:
             power_w,
             has_failed=np.ones_like(share_w),
             clipped_w=np.zeros_like(share_w),
-            awaited_gateways={gateway.id for gateway, _ in self._field.list_requests()},
+            awaited_gateways={
+                gateway.id for gateway, _ in self._field.list_requests() if gateway.is_responsive
+            },
             acknowledgements={},
         )
         self._send_setpoints(self.active)
         if not self.active.awaited_gateways:
             self._send_outcome(self.active)
+
+    def _retry_dispatch(self, active: ActiveDispatch, deadlines: Deadlines) -> None:
+        active.deadlines = deadlines
+        for gateway_id in active.awaited_gateways - active.acknowledgements.keys():
+            self._monitor.expect_frame(self._field.gateways[gateway_id], deadlines.start_s)
+        self._send_setpoints(active)
+        self._send_outcome(active)
 
     def _send_setpoints(self, active: ActiveDispatch) -> None:
         self._send_frames(active, active.shares.addressed, active.awaited_gateways)

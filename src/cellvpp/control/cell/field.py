@@ -23,6 +23,7 @@ class Gateway:
     homes: slice
     devices: slice
     request: LeaseRequest | None = None  # None while its telemetry is missing or out of date
+    is_responsive: bool = True  # see `GatewayMonitor`
 
 
 def check_lengths(frame: GatewayFrame, indices: slice, *field_names: str) -> None:

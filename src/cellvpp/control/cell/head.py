@@ -4,7 +4,8 @@ import numpy as np
 
 from cellvpp.control.cell.dispatch_loop import DispatchLoop
 from cellvpp.control.cell.envelope_loop import EnvelopeLoop
-from cellvpp.control.cell.field import Field, check_lengths
+from cellvpp.control.cell.field import Field, Gateway, check_lengths
+from cellvpp.control.cell.gateway_monitor import GatewayMonitor
 from cellvpp.control.cell.inspector import CellInspector
 from cellvpp.control.cell.polling import Poller
 from cellvpp.control.cell_state import CellState
@@ -35,8 +36,9 @@ class CellHead:
         self.envelopes = EnvelopeLoop(
             context, state, model, self.field, lambda: self.dispatch.revise_setpoints()
         )
+        self._monitor = GatewayMonitor(context, self._handle_responsiveness)
         self.dispatch: DispatchLoop = DispatchLoop(
-            context, state, shard, self.field, self.envelopes.offering
+            context, state, shard, self.field, self.envelopes.offering, self._monitor
         )
         self._inspector = CellInspector(context, model, self.field, self.envelopes, self.dispatch)
         self._meters = MeterCollector(
@@ -54,6 +56,7 @@ class CellHead:
 
     def handle_frame(self, gateway_id: int, frame: FieldFrame) -> None:
         gateway = self.field.find_gateway(gateway_id, frame)
+        self._monitor.record_frame(gateway)
         match frame:
             case Acknowledgement():
                 self.dispatch.handle_acknowledgement(gateway, frame)
@@ -70,6 +73,14 @@ class CellHead:
                 check_lengths(frame, gateway.cells, "changed_home_count")
                 self._poller.record_changes(int(frame.changed_home_count.sum()))
 
+    def handle_connection(self, gateway_id: int, is_connected: bool) -> None:
+        context, gateway = self.context, self.field.gateways.get(gateway_id)
+        if gateway and is_connected:
+            self._poller.start_poll()  # a restarted gateway refuses its old token
+        elif gateway:
+            # If only this node has lost the gateway, the head moves within that time.
+            self._monitor.expect_frame(gateway, context.now_s + context.timing.report_cutoff_s / 2)
+
     def handle_call(self, call: Call, respond: Respond) -> None:
         match call.request:
             case GetCell(cell):
@@ -79,6 +90,11 @@ class CellHead:
 
     def handle_new_parent(self) -> None:
         self.envelopes.resend_summary()
+
+    def _handle_responsiveness(self, gateway: Gateway) -> None:
+        self.envelopes.refresh.request()
+        if not gateway.is_responsive:
+            self.dispatch.stop_awaiting(gateway)
 
     def _send_metering(self, sequence: int, readings: dict[int, MeterReading]) -> None:
         shard = self.model.shard

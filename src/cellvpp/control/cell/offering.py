@@ -31,7 +31,10 @@ class CellOffering:
 
     def update(self, limits_w: Int32Array, is_offering: BoolArray, now_s: float) -> None:
         """Recompute the offers from the newest telemetry and the envelopes that homes hold."""
-        field = self._field
+        field, is_offering = self._field, is_offering.copy()
+        for gateway in field.gateways.values():
+            if not gateway.is_responsive:
+                is_offering[gateway.homes] = False
         self._record_newly_silent(self.is_offering & ~is_offering)
         self.is_offering, self._updated_s = is_offering, now_s
         self.offers = create_offers(len(field.home_counts))

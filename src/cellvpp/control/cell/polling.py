@@ -30,7 +30,7 @@ class Poller:
         self._changed_home_count = 0
 
     def start(self, shard_id: int) -> None:
-        self._start_poll()
+        self.start_poll()
         phase = 0.25 + shard_id * _GOLDEN_RATIO % 1
         self._context.call_later(phase * self._context.timing.renewal_s, self._start_period)
 
@@ -42,15 +42,15 @@ class Poller:
         self._changed_home_count += home_count
 
     def _start_period(self) -> None:
-        self._start_poll()
+        self.start_poll()
         self._context.call_later(self._context.timing.renewal_s / 2, self._poll_if_changed)
         self._context.call_later(self._context.timing.renewal_s, self._start_period)
 
     def _poll_if_changed(self) -> None:
         if self._changed_home_count > _EARLY_POLL_FRACTION * len(self._field.status):
-            self._start_poll()
+            self.start_poll()
 
-    def _start_poll(self) -> None:
+    def start_poll(self) -> None:
         self._poll_count += 1
         self._changed_home_count = 0
         self._is_overdue = False
