@@ -75,8 +75,9 @@ class LiveCluster(contextlib.ExitStack):
     def wait_until_ready(self):
         self.call_api(lambda client: wait_until_ready(client, START_TIMEOUT_S))
 
-    def send_until_closed(self, node_id, frame):
-        """Send `frame` to a node as gateway 0, and return once the node closes the connection."""
+    @contextlib.contextmanager
+    def connect_as_gateway(self, node_id, frame=b""):
+        """Yield a socket on which gateway 0 has sent its `Hello` and `frame`."""
         config = self.operator.load_config()
         node = config.nodes[node_id]
         directory = get_host_directory(self.operator, config.gateways[0].host)
@@ -84,9 +85,16 @@ class LiveCluster(contextlib.ExitStack):
         plain = socket.create_connection((node.address, node.port), TIMEOUT_S)
         with gateway.tls.client.wrap_socket(plain, server_hostname=f"node-{node_id}") as connection:
             connection.sendall(encode_frames([gateway.hello]) + frame)
-            with contextlib.suppress(ConnectionError, ssl.SSLEOFError):
-                while connection.recv(1 << 16):
-                    pass
+            yield connection
+
+    def send_until_closed(self, node_id, frame):
+        """Send `frame` to a node as gateway 0, and return once the node closes the connection."""
+        with (
+            self.connect_as_gateway(node_id, frame) as connection,
+            contextlib.suppress(ConnectionError, ssl.SSLEOFError),
+        ):
+            while connection.recv(1 << 16):
+                pass
 
     def read_log(self, name):
         return (self.path / "logs" / f"{name}.log").read_text()

@@ -38,9 +38,9 @@ def read_payloads(stream, chunk_bytes, reader=None):
         assert byte_count > 0
         buffer[:byte_count], stream = stream[:byte_count], stream[byte_count:]
         reader.commit_bytes(byte_count)
-        while payload := reader.read_frame():
+        while (payload := reader.read_frame()) is not None:
             payloads.append(bytes(payload))
-    return payloads
+    return list(filter(None, payloads))  # without the keepalives
 
 
 @settings(derandomize=True, deadline=None)

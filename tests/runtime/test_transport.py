@@ -1,5 +1,4 @@
 import asyncio
-import contextlib
 import ssl
 
 import msgspec
@@ -8,113 +7,24 @@ from msgspec.structs import replace
 
 from cellvpp.errors import ProtocolError
 from cellvpp.runtime import connection, transport
-from cellvpp.runtime.certificates import create_authority, extract_certificate, issue_certificate
-from cellvpp.runtime.cluster_directory import ClusterDirectory, write_file_atomically
-from cellvpp.runtime.endpoint import Endpoint, load_tls_contexts
+from cellvpp.runtime.certificates import create_authority
+from cellvpp.runtime.endpoint import Endpoint
 from cellvpp.runtime.framing import HEADER, MAX_FRAME_BYTES, encode_frames
 from cellvpp.runtime.handshake import MAX_HELLO_BYTES, Hello, NodeAddress, Peer
-from cellvpp.runtime.sockets import LOOPBACK_ADDRESS, bind_socket, reserve_port
+from cellvpp.runtime.sockets import LOOPBACK_ADDRESS
+from tests.runtime.support import (
+    GATEWAY,
+    NODE,
+    SERVER,
+    Blob,
+    Process,
+    Vote,
+    create_client,
+    create_hello,
+    create_server,
+    exchange_bytes,
+)
 from tests.support import TIMEOUT_S, run_async, wait_until
-
-SERVER, NODE, GATEWAY = Peer("node", 0), Peer("node", 1), Peer("gateway", 0)
-
-
-class Vote(msgspec.Struct, tag=True):
-    term: int
-
-
-class Blob(msgspec.Struct, tag=True):
-    data: bytes
-
-
-def create_hello(peer):
-    return Hello(cluster_id="secret", fingerprint="grid", kind=peer.kind, id=peer.id)
-
-
-class Process:
-    """A transport with a record of its events. Gateways may send only blobs, which are bulk."""
-
-    def __init__(self, endpoint):
-        self.messages, self.lanes, self.disconnects = [], [], []
-        is_bulk = dict.fromkeys(["node", "gateway"], lambda message: isinstance(message, Blob))
-        message_types = {"node": Vote | Blob | NodeAddress, "gateway": Blob}
-        self.transport = transport.Transport(endpoint, self, message_types, is_bulk)
-        self._listener = endpoint.listener
-
-    async def __aenter__(self):
-        self._task = asyncio.create_task(self.transport.run())
-        await asyncio.sleep(0.001)
-        return self
-
-    async def __aexit__(self, *_):
-        self._task.cancel()
-        with contextlib.suppress(asyncio.CancelledError):
-            await self._task
-        if self._listener:
-            self._listener.close()
-
-    def handle_connect(self, hello):
-        self.lanes.append((hello.peer, hello.lane))
-
-    def handle_message(self, peer, message):
-        if message == Blob(b"foreign cells"):
-            raise ProtocolError("foreign cells")
-        self.messages.append((peer, message))
-
-    def handle_disconnect(self, peer):
-        self.disconnects.append(peer)
-
-
-@pytest.fixture
-def port():
-    with reserve_port() as reservation:
-        yield reservation.getsockname()[1]
-
-
-@pytest.fixture
-def create_tls(tmp_path):
-    trusted_authority = create_authority("cluster")
-
-    def create_contexts(peer, authority=trusted_authority):
-        directory = ClusterDirectory(tmp_path)
-        address = LOOPBACK_ADDRESS if peer.kind == "node" else None
-        certificate = issue_certificate(authority, peer.name, address)
-        write_file_atomically(directory.get_key_file(peer.name), certificate)
-        write_file_atomically(directory.ca_file, extract_certificate(trusted_authority))
-        return load_tls_contexts(directory, peer.name)
-
-    return create_contexts
-
-
-@pytest.fixture
-def short_timeouts(monkeypatch):
-    """Run the liveness checks 25 times as often."""
-    monkeypatch.setattr(transport, "KEEPALIVE_INTERVAL_S", 0.02)
-
-
-def create_server(port, **options):
-    listener = bind_socket(LOOPBACK_ADDRESS, port)
-    listener.listen()
-    return Process(Endpoint(create_hello(SERVER), [], listener, **options))
-
-
-def create_client(port, peer=NODE, **options):
-    return Process(
-        Endpoint(create_hello(peer), [NodeAddress(0, LOOPBACK_ADDRESS, port)], **options)
-    )
-
-
-async def exchange_bytes(port, data, **options):
-    """Send `data` and return all that arrives until the server closes the connection."""
-    received = b""
-    async with asyncio.timeout(TIMEOUT_S):
-        with contextlib.suppress(ConnectionError, ssl.SSLError):
-            reader, writer = await asyncio.open_connection(LOOPBACK_ADDRESS, port, **options)
-            with contextlib.closing(writer):
-                writer.write(data)
-                while chunk := await reader.read(4096):
-                    received += chunk
-    return received
 
 
 @pytest.mark.parametrize("uses_tls", [False, True])

@@ -14,6 +14,7 @@ import msgspec
 
 from cellvpp.api.errors import ApiError
 from cellvpp.runtime.cluster_directory import Tokens
+from cellvpp.runtime.rate_limiter import RateLimiter
 
 Permission = Literal["read", "dispatch", "operate"]
 _PERMISSIONS: Final[list[Permission]] = ["read", "dispatch", "operate"]
@@ -32,26 +33,6 @@ class ApiLimits(msgspec.Struct, frozen=True):
     reads_per_s: float = 500.0
     writes_per_s: float = 200.0
     refusals_per_s: float = 100.0
-
-
-class RateLimiter:
-    """A token bucket that holds one second's requests."""
-
-    def __init__(self, rate_per_s: float, clock: Callable[[], float]) -> None:
-        self._rate_per_s = rate_per_s
-        self._clock = clock
-        self._available = rate_per_s
-        self._updated_at_s = clock()
-
-    def try_acquire(self) -> bool:
-        now_s = self._clock()
-        refill = (now_s - self._updated_at_s) * self._rate_per_s
-        self._available = min(self._rate_per_s, self._available + refill)
-        self._updated_at_s = now_s
-        if self._available < 1:
-            return False
-        self._available -= 1
-        return True
 
 
 class AdmissionControl:

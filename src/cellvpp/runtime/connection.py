@@ -1,17 +1,23 @@
-"""One framed TCP connection with a bounded send queue and a keepalive."""
+"""One framed TCP connection with a bounded send queue, a keepalive and a receive rate limit."""
 
 import asyncio
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Final, cast
 
 from cellvpp.errors import ProtocolError
 from cellvpp.runtime.framing import KEEPALIVE_FRAME, MAX_FRAME_BYTES, FrameReader, encode_frames
 from cellvpp.runtime.handshake import MAX_HELLO_BYTES
+from cellvpp.runtime.rate_limiter import RateLimiter
 
 MAX_QUEUE_BYTES: Final = 64 << 20
 KEEPALIVE_INTERVAL_S: Final = 0.5
 SILENCE_TIMEOUT_S: Final = 3.0
+THROTTLE_TIMEOUT_S: Final = 3.0
+# A received frame costs one token, and one more per `BYTES_PER_TOKEN`. A sent frame adds
+# `ANSWERS_PER_FRAME` times its own cost, so the limit rises with the dispatch rate and shard size.
+BYTES_PER_TOKEN: Final = 128 << 10
+ANSWERS_PER_FRAME: Final = 20
 
 
 @dataclass(slots=True)
@@ -23,6 +29,7 @@ class TrafficCounters:
     dropped_batches: int = 0
     protocol_errors: int = 0
     failed_handshakes: int = 0
+    throttled_frames: int = 0
 
 
 class Connection(asyncio.BufferedProtocol):
@@ -40,14 +47,21 @@ class Connection(asyncio.BufferedProtocol):
         self._counters = counters
         self._reader = FrameReader(MAX_HELLO_BYTES)
         self._transport: asyncio.Transport | None = None
+        self._rate_limiter: RateLimiter | None = None
         self._has_sent = False
+        self._was_throttled = False  # since the last `check_liveness`
+        self._throttled_s = 0.0
         self.silence_s = 0.0
 
     def establish(
-        self, handle_frame: Callable[[memoryview], None], handle_close: Callable[[], None]
+        self,
+        handle_frame: Callable[[memoryview], None],
+        handle_close: Callable[[], None],
+        rate_limiter: RateLimiter | None,
     ) -> None:
         """End the handshake and accept frames of full size."""
         self._handle_frame, self._handle_close = handle_frame, handle_close
+        self._rate_limiter = rate_limiter
         self._reader.max_frame_bytes = MAX_FRAME_BYTES
         self.is_established = True
         self.handshake_ended.set()
@@ -58,7 +72,7 @@ class Connection(asyncio.BufferedProtocol):
         subject = certificate["subject"] if certificate else ()
         return dict[str, str](attributes[0] for attributes in subject).get("commonName")
 
-    def send_messages(self, messages: Iterable[object]) -> None:
+    def send_messages(self, messages: Sequence[object]) -> None:
         """Write `messages` with one system call, or drop them all if the send queue is full."""
         transport = self._transport
         if (
@@ -72,11 +86,15 @@ class Connection(asyncio.BufferedProtocol):
         transport.write(memoryview(frames))  # uvloop would copy the unsent part of a bytearray
         self._counters.sent_bytes += len(frames)
         self._has_sent = True
+        if self._rate_limiter:
+            token_count = len(messages) + len(frames) / BYTES_PER_TOKEN
+            self._rate_limiter.add_tokens(ANSWERS_PER_FRAME * token_count)
 
     def check_liveness(self) -> None:
-        """Send a keepalive if idle, and close if silent. Call it every `KEEPALIVE_INTERVAL_S`.
+        """Send a keepalive if idle, and close if silent or throttled for too long.
 
-        Silence is counted in calls, so a stall of this process does not count against the peer.
+        Call it every `KEEPALIVE_INTERVAL_S`. Time is counted in calls, so a stall of this process
+        does not count against the peer.
         """
         if not self._has_sent:
             self.send_messages(())
@@ -84,6 +102,10 @@ class Connection(asyncio.BufferedProtocol):
         self.silence_s += KEEPALIVE_INTERVAL_S
         if self.silence_s > SILENCE_TIMEOUT_S:
             self.abort(TimeoutError(f"nothing received for {SILENCE_TIMEOUT_S} s"))
+        self._throttled_s = self._throttled_s + KEEPALIVE_INTERVAL_S if self._was_throttled else 0.0
+        self._was_throttled = False
+        if self._throttled_s > THROTTLE_TIMEOUT_S:
+            self.abort(ProtocolError(f"above the frame rate limit for {THROTTLE_TIMEOUT_S} s"))
 
     def abort(self, error: Exception | None = None) -> None:
         self.error = self.error or error
@@ -105,12 +127,37 @@ class Connection(asyncio.BufferedProtocol):
         return self._reader.get_free_buffer()
 
     def buffer_updated(self, nbytes: int) -> None:
-        self.silence_s = 0.0
         self._counters.received_bytes += nbytes
         self._reader.commit_bytes(nbytes)
+        self._handle_frames()
+
+    def _handle_frames(self) -> bool:
+        """Handle the buffered frames. Return False if the rate limit has paused reading."""
+        self.silence_s = 0.0
         try:
-            while self._transport and (payload := self._reader.read_frame()):
-                self._handle_frame(payload)
+            while (transport := self._transport) and (
+                payload := self._reader.read_frame()
+            ) is not None:
+                if payload:
+                    self._handle_frame(payload)
+                if self._throttle_reading(transport, len(payload)):
+                    return False
         except ProtocolError as error:
             self._counters.protocol_errors += 1
             self.abort(error)
+        return True
+
+    def _throttle_reading(self, transport: asyncio.Transport, payload_bytes: int) -> bool:
+        """Charge for one frame. Return whether reading has paused until the deficit is refilled."""
+        limiter = self._rate_limiter
+        delay_s = limiter.reserve_tokens(1 + payload_bytes / BYTES_PER_TOKEN) if limiter else 0.0
+        if delay_s:
+            self._was_throttled = True
+            self._counters.throttled_frames += 1
+            transport.pause_reading()
+            asyncio.get_running_loop().call_later(delay_s, self._resume_reading)
+        return delay_s > 0
+
+    def _resume_reading(self) -> None:
+        if self._handle_frames() and self._transport:
+            self._transport.resume_reading()

@@ -69,19 +69,19 @@ class FrameReader:
     def read_frame(self) -> memoryview | None:
         """Return the next payload, valid until `get_free_buffer`, or None if it is incomplete."""
         self._required_bytes = HEADER.size
-        while (payload_start := self._start + HEADER.size) <= self._end:
-            (length,) = HEADER.unpack_from(self._buffer, self._start)
-            if length > self.max_frame_bytes:
-                raise ProtocolError(
-                    f"frame of {length} bytes exceeds the limit of {self.max_frame_bytes}"
-                )
-            if payload_start + length > self._end:
-                self._required_bytes += length
-                break
-            self._start = payload_start + length
-            if length:
-                return self._buffer[payload_start : self._start]
-        return None
+        payload_start = self._start + HEADER.size
+        if payload_start > self._end:
+            return None
+        (length,) = HEADER.unpack_from(self._buffer, self._start)
+        if length > self.max_frame_bytes:
+            raise ProtocolError(
+                f"frame of {length} bytes exceeds the limit of {self.max_frame_bytes}"
+            )
+        if payload_start + length > self._end:
+            self._required_bytes += length
+            return None
+        self._start = payload_start + length
+        return self._buffer[payload_start : self._start]
 
     def _move_input(self, buffer: memoryview) -> None:
         byte_count = self._end - self._start

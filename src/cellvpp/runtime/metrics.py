@@ -24,6 +24,7 @@ _TRAFFIC_DESCRIPTIONS: Final = {
     "dropped_batches": "Message batches dropped for a disconnected peer or a full send queue",
     "protocol_errors": "Connections closed for a malformed or unauthorised frame",
     "failed_handshakes": "Connections that ended before the handshake did",
+    "throttled_frames": "Frames after which a gateway's rate limit paused reading",
 }
 
 _logger = logging.getLogger(__name__)

@@ -12,6 +12,8 @@ import asyncio
 import logging
 import socket
 import ssl
+import time
+from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from typing import Any, Final, Protocol, get_args
@@ -33,8 +35,11 @@ from cellvpp.runtime.handshake import (
     Rejection,
     decode_hello,
 )
+from cellvpp.runtime.rate_limiter import RateLimiter
 from cellvpp.runtime.sockets import LISTEN_BACKLOG, connect_socket, is_loopback
 
+GATEWAY_FRAMES_PER_S: Final = 500.0  # per lane, in addition to answers
+GATEWAY_BURST_S: Final = 2.0
 HANDSHAKE_TIMEOUT_S: Final = 3.0
 MAX_KEEPALIVE_GAP_S: Final = 1.0
 MAX_PENDING_HANDSHAKES: Final = 512
@@ -77,6 +82,10 @@ class Transport:
         self._connections: dict[Lane, dict[Peer, Connection]] = {"urgent": {}, "bulk": {}}
         self._dial_addresses: dict[Peer, NodeAddress] = {}
         self._node_addresses: dict[int, NodeAddress] = {}  # of every node that has connected
+        # A limiter outlives its connection, so a gateway that reconnects gets no new burst.
+        self._rate_limiters = defaultdict[tuple[Peer, Lane], RateLimiter](
+            lambda: RateLimiter(GATEWAY_FRAMES_PER_S, time.monotonic, GATEWAY_BURST_S)
+        )
         self._tasks = asyncio.TaskGroup()
 
     def list_peers(self) -> list[Peer]:
@@ -245,6 +254,7 @@ class Transport:
         connection.establish(
             lambda payload: handle_message(peer, decode_payload(decoder, payload)),
             partial(self._unregister_connection, connection, hello),
+            self._rate_limiters[peer, hello.lane] if peer.kind == "gateway" else None,
         )
         if hello.lane == "urgent":
             _logger.info("connected", extra={"peer": peer.name})

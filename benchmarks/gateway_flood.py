@@ -1,0 +1,89 @@
+"""Dispatch latency while one faulty gateway sends valid frames as fast as the nodes read them.
+
+Run `python -m benchmarks.gateway_flood [PRESET]`. It starts 3 nodes and 3 fleets with TLS on
+loopback, and replaces the first fleet with a mock gateway that redials at once when it is closed.
+"""
+
+import contextlib
+import io
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks.timing.percentiles import print_percentiles
+from cellvpp.control.gateway_protocol import ChangeNotice, Telemetry
+from cellvpp.grid.spec import PRESETS
+from cellvpp.leases.terms import LeaseId, Token
+from cellvpp.runtime.framing import KEEPALIVE_FRAME, encode_frames
+from cellvpp.runtime.provisioning import get_host_directory
+from tests.runtime.live_cluster import LiveCluster
+
+NODE_COUNT = 3
+DURATION_S = 15
+INTERVAL_S = 0.1
+TARGET_W_PER_HOME = -2500  # exceeds the fall of the mock gateway's homes to their defaults
+
+
+def create_payloads(shard):
+    cell_range = int(shard.cells.start), len(shard.cells)
+    cells, homes = np.zeros(len(shard.cells), np.int32), np.zeros(len(shard.homes), np.int16)
+    devices = np.zeros(shard.device_count, np.int16)
+    arrays = [homes.astype(np.uint8), homes, homes, devices, devices, devices, cells, cells]
+    return {
+        "keepalives": KEEPALIVE_FRAME * 10_000,
+        "change notices": encode_frames([ChangeNotice(*cell_range, cells)] * 100),
+        "telemetry": encode_frames([Telemetry(*cell_range, Token(1, 0.0), LeaseId(0, 0), *arrays)]),
+    }
+
+
+def send_until_deadline(cluster, payload, deadline_s, node_id):
+    while time.monotonic() < deadline_s:
+        with contextlib.suppress(OSError), cluster.connect_as_gateway(node_id) as connection:
+            while time.monotonic() < deadline_s:
+                connection.sendall(payload)
+
+
+def measure_payload(cluster, label, payload, target_mw):
+    initial_epoch_sum = sum(group.epoch for group in cluster.get_status().groups)
+    send = partial(send_until_deadline, cluster, payload, time.monotonic() + DURATION_S)
+    with cluster.run_desk(target_mw, INTERVAL_S) as results, ThreadPoolExecutor() as executor:
+        senders = executor.map(send, range(NODE_COUNT if payload else 0))
+        time.sleep(DURATION_S)
+        list(senders)
+    election_count = sum(group.epoch for group in cluster.get_status().groups) - initial_epoch_sum
+    lowest_mw = min(abs(report.delivered_mw) for report, _ in results)
+    label += f": {election_count} elections, at least {lowest_mw:.0f} MW"
+    print_percentiles(label, [1e3 * latency_s for _, latency_s in results])
+
+
+def main(preset, path):
+    target_mw = PRESETS[preset].homes * TARGET_W_PER_HOME / 1e6
+    with LiveCluster(path) as cluster:
+        node_hosts = [cluster.create_host(f"host-{index}") for index in range(NODE_COUNT)]
+        field_host = cluster.create_host("field", nodes=0, fleets=NODE_COUNT)
+        with contextlib.redirect_stdout(io.StringIO()):
+            cluster.initialise_cluster({"grid": {"preset": preset}}, [*node_hosts, field_host])
+        cluster.start_hosts(*(host["name"] for host in node_hosts))
+        field_path = str(get_host_directory(cluster.operator, "field").path)
+        command = ("cellvpp", "fleet", "--data-dir", field_path, "--id")
+        fleets = [
+            cluster.supervisor.start(f"fleet-{index}", *command, str(index))
+            for index in range(NODE_COUNT)
+        ]
+        cluster.wait_until_ready()
+        fleets[0].kill()
+        config = cluster.operator.load_config()
+        time.sleep(config.timing.grant_lease_s)
+        shard = config.create_topology(config.open_grid().layout).shards[0]
+        for label, payload in {"none": None, **create_payloads(shard)}.items():
+            measure_payload(cluster, label, payload, target_mw)
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as directory:
+        main(sys.argv[1] if len(sys.argv) > 1 else "ruvela", Path(directory))
