@@ -3,11 +3,13 @@ import pytest
 
 from cellvpp.runtime.cluster_directory import ClusterDirectory
 from cellvpp.runtime.endpoint import load_endpoint
-from cellvpp.runtime.handshake import Peer
+from cellvpp.runtime.handshake import NodeAddress, Peer
 from cellvpp.runtime.provisioning import get_host_directory
+from cellvpp.runtime.sockets import LOOPBACK_ADDRESS, bind_socket
 from tests.grid.support import copy_example
 from tests.live_cluster import write_scenario
-from tests.support import read_tree, run_cli
+from tests.runtime.support import Process
+from tests.support import read_tree, run_async, run_cli, wait_until
 
 NODE_HOSTS = [{"name": site, "site": site, "nodes": 2} for site in ("north", "south", "west")]
 HOSTS = [*NODE_HOSTS, {"name": "field", "nodes": 0, "fleets": 2}]
@@ -94,6 +96,8 @@ def test_refused_commands_leave_a_cluster_unchanged(operator, tmp_path):
     assert run_cli("grow", write_hosts(tmp_path, HOSTS[:1]), "--data-dir", operator.path) == 2
     assert run_cli("grow", write_hosts(tmp_path, [{"name": "east"}]), "--data-dir", north) == 2
     assert run_cli("rekey", "--revoke-node", 6, "--data-dir", operator.path) == 2
+    assert run_cli("rekey", "--revoke-gateway", -1, "--data-dir", operator.path) == 2
+    assert run_cli("rekey", "--revoke-gateway", 2, "--data-dir", operator.path) == 2
     assert run_cli("host", "--data-dir", operator.path) == 2
     assert run_cli("host", "--data-dir", north, "--scenario", "town", "--start-at", "12:00") == 2
     assert run_cli("node", "--data-dir", north) == 2
@@ -130,3 +134,32 @@ def test_rekey_without_a_revocation_replaces_tokens_only_on_request(operator, op
     tokens = operator.load_tokens()
     assert run_cli("rekey", *options, "--data-dir", operator.path) == 0
     assert (operator.load_tokens() != tokens) == bool(options)
+
+
+def load_host_endpoint(operator, host_name, peer):
+    directory = get_host_directory(operator, host_name)
+    return load_endpoint(directory, directory.load_config(), peer)._replace(dial_addresses=[])
+
+
+async def is_accepted(node, gateway, port):
+    addresses = [NodeAddress(0, LOOPBACK_ADDRESS, port)]
+    async with (
+        Process(node._replace(listener=bind_socket(LOOPBACK_ADDRESS, port))) as server,
+        Process(gateway._replace(dial_addresses=addresses)),
+    ):
+        await wait_until(lambda: len(server.lanes) + server.transport.counters.protocol_errors >= 2)
+    return bool(server.lanes)
+
+
+@run_async
+async def test_revoking_a_gateway_refuses_only_its_earlier_certificates(operator, port):
+    other_gateway = load_host_endpoint(operator, "field", Peer("gateway", 1))
+    nodes, gateways = [], [load_host_endpoint(operator, "field", Peer("gateway", 0))]
+    for options in ([], ["--revoke-gateway", 0], []):
+        assert run_cli("rekey", *options, "--data-dir", operator.path) == 0
+        nodes.append(load_host_endpoint(operator, "north", Peer("node", 0)))
+        gateways.append(load_host_endpoint(operator, "field", Peer("gateway", 0)))
+    results = [await is_accepted(nodes[-1], gateway, port) for gateway in gateways]
+    assert results == [False, False, True, True]
+    assert await is_accepted(nodes[-1], other_gateway, port)
+    assert await is_accepted(nodes[0], gateways[-1], port)  # before the node's restart

@@ -30,7 +30,7 @@ COMMAND_SUMMARIES: Final = {
     "grow": "Add hosts to a running cluster.",
     "drain": "Move every replica off a node.",
     "recover": "Continue after a majority of replicas is lost permanently.",
-    "rekey": "Renew the certificates, replace the tokens, or revoke a node.",
+    "rekey": "Renew the certificates, replace the tokens, or revoke a key.",
     "wait": "Wait until every group has all of its replicas.",
     "desk": "Play a scenario's targets against a running cluster.",
     "audit": "Check the collected records of a run against the promises.",

@@ -30,7 +30,9 @@ def extract_certificate(pem: bytes) -> bytes:
     return x509.load_pem_x509_certificate(pem).public_bytes(_PEM)
 
 
-def issue_certificate(authority_pem: bytes, name: str, server_address: str | None) -> bytes:
+def issue_certificate(
+    authority_pem: bytes, name: str, server_address: str | None, generation: int = 0
+) -> bytes:
     """Return a new key and certificate as PEM. Without `server_address` it cannot be a server's."""
     authority = x509.load_pem_x509_certificate(authority_pem)
     authority_key = serialization.load_pem_private_key(authority_pem, password=None)
@@ -43,8 +45,9 @@ def issue_certificate(authority_pem: bytes, name: str, server_address: str | Non
         usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
     key = ec.generate_private_key(ec.SECP256R1())
     key_identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(authority_key.public_key())
+    qualifier = x509.NameAttribute(NameOID.GENERATION_QUALIFIER, str(generation))
     builder = (
-        _start_certificate(_create_name(name), key, is_authority=False)
+        _start_certificate(x509.Name([*_create_name(name), qualifier]), key, is_authority=False)
         .issuer_name(authority.subject)
         .add_extension(x509.SubjectAlternativeName(names), critical=False)
         .add_extension(x509.ExtendedKeyUsage(usages), critical=False)

@@ -43,11 +43,12 @@ class NodeConfig(Table, frozen=True):
         return NodeAddress(self.id, self.address, self.port)
 
 
-class GatewayConfig(GatewayRange, frozen=True):
+class GatewayConfig(GatewayRange, frozen=True, omit_defaults=True):
     """`cellvpp fleet` runs a gateway unless it `is_external`."""
 
     host: str
     is_external: bool = False
+    certificate_generation: int = 0  # certificates of a lower generation are revoked
 
 
 class ClusterSpec(Table, frozen=True):
@@ -109,6 +110,9 @@ class ClusterConfig(Table, frozen=True, kw_only=True):
     def get_url(self, node: NodeConfig) -> str:
         address = f"[{node.address}]" if ":" in node.address else node.address
         return f"{'https' if self.tls else 'http'}://{address}:{node.api_port}"
+
+    def get_certificate_generation(self, peer: Peer) -> int:
+        return self.gateways[peer.id].certificate_generation if peer.kind == "gateway" else 0
 
     def compute_fingerprint(self) -> str:
         """Return a digest of the settings that cannot differ between two processes."""

@@ -66,11 +66,11 @@ class Connection(asyncio.BufferedProtocol):
         self.is_established = True
         self.handshake_ended.set()
 
-    def get_certificate_name(self) -> str | None:
-        """Return the common name in the peer's verified certificate, if there is one."""
+    def get_certificate_subject(self) -> dict[str, str]:
+        """Return the subject attributes of the peer's verified certificate, if there is one."""
         certificate = self._transport.get_extra_info("peercert") if self._transport else None
         subject = certificate["subject"] if certificate else ()
-        return dict[str, str](attributes[0] for attributes in subject).get("commonName")
+        return dict[str, str](attributes[0] for attributes in subject)
 
     def send_messages(self, messages: Sequence[object]) -> None:
         """Write `messages` with one system call, or drop them all if the send queue is full."""

@@ -2,10 +2,10 @@
 
 import socket
 import ssl
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
-from cellvpp.errors import InputError
+from cellvpp.errors import InputError, ProtocolError
 from cellvpp.runtime.cluster_directory import ClusterDirectory
 from cellvpp.runtime.cluster_file import ClusterConfig
 from cellvpp.runtime.handshake import Hello, NodeAddress, Peer
@@ -27,6 +27,16 @@ class Endpoint(NamedTuple):
     listener: socket.socket | None = None
     tls: TlsContexts | None = None
     revoked_peers: Collection[Peer] = ()
+    certificate_generations: Mapping[Peer, int] = {}
+
+    def check_identity(self, peer: Peer, subject: Mapping[str, str]) -> None:
+        """Raise `ProtocolError` unless a certificate with `subject` may connect as `peer`."""
+        if self.tls and (name := subject.get("commonName")) != peer.name:
+            raise ProtocolError(f"the certificate names {name}, not {peer.name}")
+        if peer in self.revoked_peers:
+            raise ProtocolError(f"{peer.name} is revoked")
+        if int(subject.get("generationQualifier", 0)) < self.certificate_generations.get(peer, 0):
+            raise ProtocolError(f"this certificate of {peer.name} is revoked")
 
 
 def load_endpoint(directory: ClusterDirectory, config: ClusterConfig, local: Peer) -> Endpoint:
@@ -38,7 +48,10 @@ def load_endpoint(directory: ClusterDirectory, config: ClusterConfig, local: Pee
     ]
     tls = load_tls_contexts(directory, local.name) if config.tls else None
     revoked_peers = {Peer("node", node_id) for node_id in config.revoked_nodes}
-    return Endpoint(hello, addresses, tls=tls, revoked_peers=revoked_peers)
+    generations = {
+        Peer("gateway", each.id): each.certificate_generation for each in config.gateways
+    }
+    return Endpoint(hello, addresses, None, tls, revoked_peers, generations)
 
 
 def load_tls_contexts(directory: ClusterDirectory, name: str) -> TlsContexts:

@@ -73,17 +73,33 @@ def add_hosts(operator: ClusterDirectory, hosts: Sequence[Host]) -> ClusterConfi
 
 
 def renew_secrets(
-    operator: ClusterDirectory, replace_tokens: bool, revoked_node_ids: Sequence[int]
+    operator: ClusterDirectory,
+    replace_tokens: bool,
+    revoked_node_ids: Sequence[int],
+    revoked_gateway_ids: Sequence[int],
 ) -> None:
-    """Give every process a new key and certificate, except the revoked nodes."""
+    """Give every process a new key and certificate, except the revoked nodes.
+
+    A gateway keeps its id and its cells, so only its earlier certificates are revoked.
+    """
     authority = _read_authority(operator)
     with operator.lock():
-        config = operator.load_config()
+        config = _advance_generations(operator.load_config(), revoked_gateway_ids)
         revoked_nodes = tuple(sorted({*config.revoked_nodes, *revoked_node_ids}))
         operator.save_config(replace(config, revoked_nodes=revoked_nodes))
         if replace_tokens or revoked_node_ids:  # a revoked node knows the old tokens
             operator.save_tokens(generate_tokens())
         _write_host_directories(operator, authority, list_host_names(config))
+
+
+def _advance_generations(config: ClusterConfig, gateway_ids: Sequence[int]) -> ClusterConfig:
+    gateways = list(config.gateways)
+    for gateway_id in gateway_ids:
+        if gateway_id not in range(len(gateways)):
+            raise InputError(f"there is no gateway {gateway_id} to revoke")
+        generation = gateways[gateway_id].certificate_generation + 1
+        gateways[gateway_id] = replace(gateways[gateway_id], certificate_generation=generation)
+    return replace(config, gateways=tuple(gateways))
 
 
 def _read_authority(operator: ClusterDirectory) -> bytes:
@@ -107,7 +123,8 @@ def _write_host_directories(
         write_file_atomically(directory.ca_file, extract_certificate(authority))
         for peer in config.list_peers(host_name):
             address = config.nodes[peer.id].address if peer.kind == "node" else None
-            certificate = issue_certificate(authority, peer.name, address)
+            generation = config.get_certificate_generation(peer)
+            certificate = issue_certificate(authority, peer.name, address, generation)
             write_file_atomically(directory.get_key_file(peer.name), certificate, 0o600)
             if peer.kind == "node":
                 directory.save_tokens(operator.load_tokens())

@@ -234,15 +234,11 @@ class Transport:
         self._register_connection(connection, hello)
 
     def _authenticate_peer(self, connection: Connection, payload: memoryview) -> Hello:
-        endpoint = self._endpoint
-        hello = decode_hello(payload, endpoint.hello)
-        name = hello.peer.name
-        if hello.kind not in self._decoders or hello.peer == endpoint.hello.peer:
-            raise ProtocolError(f"{name} cannot connect to {endpoint.hello.peer.name}")
-        if endpoint.tls and (certificate_name := connection.get_certificate_name()) != name:
-            raise ProtocolError(f"the certificate names {certificate_name}, not {name}")
-        if hello.peer in endpoint.revoked_peers:
-            raise ProtocolError(f"{name} is revoked")
+        local = self._endpoint.hello
+        hello = decode_hello(payload, local)
+        if hello.kind not in self._decoders or hello.peer == local.peer:
+            raise ProtocolError(f"{hello.peer.name} cannot connect to {local.peer.name}")
+        self._endpoint.check_identity(hello.peer, connection.get_certificate_subject())
         return hello
 
     def _register_connection(self, connection: Connection, hello: Hello) -> None:
