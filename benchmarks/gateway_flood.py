@@ -14,6 +14,7 @@ from functools import partial
 from pathlib import Path
 
 import numpy as np
+import psutil
 
 from benchmarks.timing.percentiles import print_percentiles
 from cellvpp.control.gateway_protocol import ChangeNotice, Telemetry
@@ -29,36 +30,49 @@ INTERVAL_S = 0.1
 TARGET_W_PER_HOME = -2500  # exceeds the fall of the mock gateway's homes to their defaults
 
 
-def create_payloads(shard):
+def create_cases(shard):
+    """Return the payload of each case, and the pause in seconds after sending it."""
     cell_range = int(shard.cells.start), len(shard.cells)
     cells, homes = np.zeros(len(shard.cells), np.int32), np.zeros(len(shard.homes), np.int16)
     devices = np.zeros(shard.device_count, np.int16)
     arrays = [homes.astype(np.uint8), homes, homes, devices, devices, devices, cells, cells]
+    telemetry = encode_frames([Telemetry(*cell_range, Token(1, 0.0), LeaseId(0, 0), *arrays)])
     return {
-        "keepalives": KEEPALIVE_FRAME * 10_000,
-        "change notices": encode_frames([ChangeNotice(*cell_range, cells)] * 100),
-        "telemetry": encode_frames([Telemetry(*cell_range, Token(1, 0.0), LeaseId(0, 0), *arrays)]),
+        "2 keepalives a second": (KEEPALIVE_FRAME, 0.5),
+        "keepalives": (KEEPALIVE_FRAME * 10_000, 0),
+        "change notices": (encode_frames([ChangeNotice(*cell_range, cells)] * 100), 0),
+        "2 telemetry frames a second": (telemetry, 0.5),
+        "telemetry": (telemetry, 0),
     }
 
 
-def send_until_deadline(cluster, payload, deadline_s, node_id):
+def send_until_deadline(cluster, payload, pause_s, deadline_s, node_id):
     while time.monotonic() < deadline_s:
         with contextlib.suppress(OSError), cluster.connect_as_gateway(node_id) as connection:
             while time.monotonic() < deadline_s:
                 connection.sendall(payload)
+                time.sleep(pause_s)
 
 
-def measure_payload(cluster, label, payload, target_mw):
-    initial_epoch_sum = sum(group.epoch for group in cluster.get_status().groups)
-    send = partial(send_until_deadline, cluster, payload, time.monotonic() + DURATION_S)
+def read_totals(cluster):
+    """Return the sum of the groups' epochs, and the nodes' CPU seconds."""
+    status = cluster.get_status()
+    cpu_s = sum(sum(psutil.Process(node.pid).cpu_times()[:2]) for node in status.nodes)
+    return np.array([sum(group.epoch for group in status.groups), cpu_s])
+
+
+def measure_payload(cluster, label, payload, pause_s, target_mw):
+    initial_totals = read_totals(cluster)
+    send = partial(send_until_deadline, cluster, payload, pause_s, time.monotonic() + DURATION_S)
     with cluster.run_desk(target_mw, INTERVAL_S) as results, ThreadPoolExecutor() as executor:
-        senders = executor.map(send, range(NODE_COUNT if payload else 0))
-        time.sleep(DURATION_S)
-        list(senders)
-    election_count = sum(group.epoch for group in cluster.get_status().groups) - initial_epoch_sum
+        list(executor.map(send, range(NODE_COUNT)))
+    election_count, cpu_s = read_totals(cluster) - initial_totals
     lowest_mw = min(abs(report.delivered_mw) for report, _ in results)
-    label += f": {election_count} elections, at least {lowest_mw:.0f} MW"
     print_percentiles(label, [1e3 * latency_s for _, latency_s in results])
+    print(
+        f"  {cpu_s / DURATION_S / NODE_COUNT:.0%} of a core per node, "
+        f"{election_count:.0f} elections, at least {lowest_mw:.0f} MW delivered"
+    )
 
 
 def main(preset, path):
@@ -80,8 +94,8 @@ def main(preset, path):
         config = cluster.operator.load_config()
         time.sleep(config.timing.grant_lease_s)
         shard = config.create_topology(config.open_grid().layout).shards[0]
-        for label, payload in {"none": None, **create_payloads(shard)}.items():
-            measure_payload(cluster, label, payload, target_mw)
+        for label, case in create_cases(shard).items():
+            measure_payload(cluster, label, *case, target_mw)
 
 
 if __name__ == "__main__":

@@ -129,6 +129,7 @@ ReplicaMessage = (
     | TimeoutNow
     | StaleTerm
 )
+CreatingMessage = Append | InstallChunk | VoteRequest  # creates a missing replica on its receiver
 ConsensusMessage = ReplicaMessage | Heartbeat | ForceRecovery
 
 

@@ -5,7 +5,7 @@ from typing import Final
 
 from cellvpp.consensus.log import Position
 from cellvpp.consensus.machine import StateMachine
-from cellvpp.consensus.messages import Append, Claim, InstallChunk, ReplicaMessage, VoteRequest
+from cellvpp.consensus.messages import Claim, CreatingMessage, ReplicaMessage, VoteRequest
 from cellvpp.consensus.outbox import Outbox
 from cellvpp.consensus.replica import Replica
 from cellvpp.consensus.storage import RecoveredState, StoredGroup, TombstoneRecord
@@ -46,7 +46,7 @@ class ReplicaTable:
     def find_receiver(self, message: ReplicaMessage) -> Replica | None:
         """Return the replica for `message`. A leader's or a candidate's request creates it."""
         replica = self.replicas.get(message.group)
-        if replica or not isinstance(message, Append | InstallChunk | VoteRequest):
+        if replica or not isinstance(message, CreatingMessage):
             return replica
         self._check_group(message.group)
         if self._creation_count == CREATIONS_PER_TICK:

@@ -12,6 +12,7 @@ from typing import NamedTuple
 import msgspec
 
 from cellvpp.consensus.host import Ready, ReplicaHost
+from cellvpp.consensus.messages import ConsensusMessage, CreatingMessage
 from cellvpp.consensus.storage import RecoveredState, WriteBatch
 from cellvpp.control.cell.head import CellHead
 from cellvpp.control.cell_state import CellState
@@ -39,7 +40,7 @@ from cellvpp.control.requests import (
 from cellvpp.control.router import Router
 from cellvpp.control.scheduler import Scheduler
 from cellvpp.control.settings import NodeInfo, NodeSettings
-from cellvpp.control.shard_model import ShardModel, build_shard_model
+from cellvpp.control.shard_model import ModelPoller, ShardModel, ShardModels
 from cellvpp.control.topology import DISPATCHER_GROUP, get_role
 from cellvpp.control.views import Status, View
 from cellvpp.errors import ProtocolError
@@ -76,10 +77,11 @@ class ControlNode:
         recovered: RecoveredState,
         now_s: float,
         roles: Roles = PRODUCTION_ROLES,
+        poll_model: ModelPoller | None = None,
     ) -> None:
         self.settings = settings
         self._roles = roles
-        self._models: dict[int, ShardModel] = {}
+        self._models = ShardModels(settings, poll_model)
         self._scheduler = Scheduler(now_s)
         self._has_deferred_local = False
         self.role_replicas: dict[int, RoleReplica] = {}
@@ -117,7 +119,7 @@ class ControlNode:
                 self._router.handle_beacon(message)
             case HeadroomRecord():
                 self._outbox.records.append(message)
-            case _:
+            case _ if not self._is_awaiting_model(message):
                 self.replicas.receive(sender, message, now_s)
 
     def receive_from_gateway(self, gateway_id: int, frame: FieldFrame, now_s: float) -> None:
@@ -203,6 +205,14 @@ class ControlNode:
         replica = self.role_replicas.get(group)
         return replica.head if replica else None
 
+    def _is_awaiting_model(self, message: ConsensusMessage) -> bool:
+        """Return whether `message` would create a replica before its model. The sender retries."""
+        return (
+            isinstance(message, CreatingMessage)
+            and message.group not in self.role_replicas
+            and not self._models.request_model(message.group)
+        )
+
     def _handle_ready(self, ready: Ready) -> None:
         for node_id, messages in ready.messages.items():
             self._outbox.node_messages[node_id].extend(messages)
@@ -247,13 +257,13 @@ class ControlNode:
                 state, lambda epoch: roles.dispatcher(create_context(epoch), state)
             )
         elif get_role(group) == "feeder":
-            model = self._get_model(group)
+            model = self._models.get_model(group)
             feeders = FeederState(model.shard)
             replica = RoleReplica(
                 feeders, lambda epoch: roles.feeder(create_context(epoch), feeders, model)
             )
         else:
-            model = self._get_model(group)
+            model = self._models.get_model(group)
             cells = CellState(model.shard)
             replica = RoleReplica(
                 cells, lambda epoch: roles.cell(create_context(epoch), cells, model)
@@ -264,20 +274,7 @@ class ControlNode:
     def _remove_replica(self, group: int) -> None:
         if group not in self.replicas.replicas:
             self.role_replicas.pop(group, None)
-        self._models = {
-            shard_id: model
-            for shard_id, model in self._models.items()
-            if {model.shard.feeder_group, model.shard.cell_group} & self.role_replicas.keys()
-        }
-
-    def _get_model(self, group: int) -> ShardModel:
-        settings = self.settings
-        shard = settings.topology.get_shard(group)
-        if shard.id not in self._models:
-            self._models[shard.id] = build_shard_model(
-                shard, settings.grid_source, settings.planning
-            )
-        return self._models[shard.id]
+        self._models.discard_unused(self.role_replicas.keys())
 
 
 def _encode_response(result: View | Refusal) -> Response:

@@ -22,6 +22,7 @@ from cellvpp.runtime.file_system import FileSystem, LocalFileSystem
 from cellvpp.runtime.handshake import Peer
 from cellvpp.runtime.log_store import LogStore
 from cellvpp.runtime.logs import configure_logging
+from cellvpp.runtime.model_builder import ModelBuilder
 from cellvpp.runtime.node_runtime import NodeRuntime
 from cellvpp.runtime.records import RecordWriter
 from cellvpp.runtime.sockets import bind_socket
@@ -75,8 +76,9 @@ async def _serve_node(
         store.preallocate_segments()
         if recovered.damaged_bytes:
             _logger.warning("log is damaged", extra={"damaged_bytes": recovered.damaged_bytes})
+        poll_model = ModelBuilder(settings).poll_model
         runtime = NodeRuntime(
-            ControlNode(settings, recovered, environment.clock(), environment.roles),
+            ControlNode(settings, recovered, environment.clock(), environment.roles, poll_model),
             endpoint._replace(listener=peer_socket),
             store.write,
             RecordWriter(directory.records, local.name),
