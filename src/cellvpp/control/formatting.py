@@ -21,6 +21,6 @@ def describe_grant(grants: Int32Array, cell: int) -> GrantView:
     return GrantView(
         export_budget_w=int(grants[EXPORT, cell]),
         import_budget_w=int(grants[IMPORT, cell]),
-        voltage_min_pu=float(minimum_pu),
-        voltage_max_pu=float(maximum_pu),
+        voltage_min_pu=round(float(minimum_pu), 6),
+        voltage_max_pu=round(float(maximum_pu), 6),
     )
