@@ -171,3 +171,18 @@ async def test_monitoring_answers_while_the_dispatcher_does_not():
     assert [status for status, _ in responses] == [200, 200, 200, 503]
     assert responses[0][1]["capacity"] is None
     assert "cellvpp_capacity_mw" not in responses[1][1]
+
+
+@pytest.mark.parametrize("query", ["", "?cursor=0"])
+@run_async
+async def test_stream_resumes_after_the_last_event_id_header(query):
+    path = f"/v1/dispatches/stream{query}"
+    headers = {"authorization": f"Bearer {TOKENS.read}", "last-event-id": "1"}
+    async with start_fake_cluster() as cluster:
+        for _ in range(3):
+            cluster.add_report()
+        async with cluster.http.get(cluster.nodes[0].url + path, headers=headers) as response:
+            assert await response.content.readuntil(b"\n\n") == b"id: 1\n\n"
+            assert (await response.content.readline()).startswith(b'data: {"sequence":2,')
+        status, _ = await cluster.send_request("GET", path, headers={"last-event-id": "x"})
+    assert status == 422

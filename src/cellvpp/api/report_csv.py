@@ -9,12 +9,9 @@ import msgspec
 
 from cellvpp.control.views import Report, ShortfallByCause
 
-_COLUMN_BY_CAUSE: Final = {
-    cause: f"shortfall_{cause}_mw" for cause in ShortfallByCause.__struct_fields__
-}
 COLUMNS: Final = (
     *(name for name in Report.__struct_fields__ if name != "shortfall_by_cause_mw"),
-    *_COLUMN_BY_CAUSE.values(),
+    *(f"shortfall_{cause}_mw" for cause in ShortfallByCause.__struct_fields__),
 )
 CSV_HEADER: Final = ",".join(COLUMNS) + "\r\n"
 

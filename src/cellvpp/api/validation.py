@@ -3,6 +3,7 @@
 import msgspec
 from starlette.requests import ClientDisconnect, Request
 
+from cellvpp.api.endpoint import ParametersT
 from cellvpp.api.errors import ApiError
 from cellvpp.api.schemas import Input
 
@@ -13,6 +14,10 @@ def parse_parameters(request: Request, parameters_type: type[Input]) -> Input:
         if name in values:
             raise ApiError("invalid_request", f"parameter `{name}` is given more than once")
         values[name] = value
+    return convert_parameters(values, parameters_type)
+
+
+def convert_parameters(values: dict[str, str], parameters_type: type[ParametersT]) -> ParametersT:
     # Lax conversion parses numbers and booleans, but would also read the text "null" as None.
     request_id = values.get("request_id")
     try:

@@ -20,6 +20,7 @@ from cellvpp.api.schemas import (
     StreamParameters,
     Target,
 )
+from cellvpp.api.validation import convert_parameters
 from cellvpp.control.requests import GetReport, ListReports, PostTarget
 from cellvpp.control.views import Report, ReportPage
 
@@ -71,9 +72,11 @@ async def stream_dispatches(call: Call[StreamParameters, None]) -> Response:
     """Stream reports in sequence order as server-sent events.
 
     Without `cursor` the stream starts after the newest report. To resume at any node, pass the
-    last event id as `cursor`.
+    last event id as `cursor` or in the `Last-Event-ID` header, which takes precedence.
     """
     cursor = call.parameters.cursor
+    if event_id := call.headers.get("last-event-id"):
+        cursor = convert_parameters({"cursor": event_id}, StreamParameters).cursor
     if cursor is None:
         cursor = await fetch_newest_sequence(call.services.reads)
     events = _generate_events(call.services.stream_cache, cursor)
