@@ -52,6 +52,34 @@ def check_drill_down(page):
     expect(page.get_by_role("alert")).to_contain_text(re.compile("Not available.*999"))
 
 
+def check_long_table_grows_on_scroll(page):
+    page.evaluate("""async () => {
+        const { createTable } = await import("/console/elements.js");
+        const table = createTable({ Index: String });
+        table.element.id = "long";
+        document.querySelector("main").append(table.element);
+        table.setItems([...Array(300).keys()]);
+    }""")
+    rows = page.locator("#long tbody tr")
+    expect(rows).to_have_count(250)
+    rows.last.scroll_into_view_if_needed()
+    expect(rows.last).to_have_text("299")
+
+
+def check_renewal_without_page_timers(page):
+    """A browser runs the timers of a hidden tab once a minute, and a target lapses after 12 s."""
+    request_ids = set()
+
+    def is_renewal(request):
+        if request.method == "POST" and request.post_data_json["export_change_mw"] == -3:
+            request_ids.add(request.post_data_json["request_id"])
+        return len(request_ids) > 1
+
+    page.evaluate("() => { window.setInterval = window.setTimeout = () => 0; }")
+    with page.expect_request(is_renewal):
+        post_target(page, -3)
+
+
 def test_user_dispatches_drills_down_and_starts_an_event(data_directory):
     config = read_client_config(data_directory)
     run_with_client(data_directory, lambda client: client.post_target(-1, request_id=MARKUP))
@@ -75,6 +103,7 @@ def test_user_dispatches_drills_down_and_starts_an_event(data_directory):
         with page.expect_download() as download:
             page.get_by_role("button", name="CSV").click()
         assert MARKUP in download.value.path().read_text()
+        check_long_table_grows_on_scroll(page)
 
         page.get_by_role("link", name="Overview").click()
         page.get_by_role("button", name="Cut cells").click()
@@ -101,3 +130,4 @@ def test_console_outlives_its_node_and_marks_stale_data(data_directory):
                 expect(banner).to_contain_text("Stale data: no answer from any node")
                 expect(page.locator(".tile").last).to_have_css("filter", "grayscale(1)")
         expect(banner).to_be_hidden()
+        check_renewal_without_page_timers(page)

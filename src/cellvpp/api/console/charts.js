@@ -2,13 +2,14 @@
 // that a report can inline it.
 
 const AXIS_FONT = "11px Inter, system-ui, sans-serif";
+const INTEGER_TICKS = { incrs: [1, 2, 5, 10, 20, 50, 100, 200, 500, 1000] };
 
 function getColor(name) {
   return getComputedStyle(document.documentElement).getPropertyValue(`--${name}`).trim();
 }
 
 function formatNumber(value) {
-  return (value + 0).toLocaleString("en-US", { maximumSignificantDigits: 5 });
+  return (value + 0).toLocaleString("en-US", { maximumSignificantDigits: 6 }).replace("-", "−");
 }
 
 function createSeries({ label, color, style = "line" }, unit) {
@@ -50,12 +51,14 @@ function drawMarkers(plot, markers) {
 
 /**
  * Return `{element, setData}` for a chart that follows the width of its element.
- * Without `xUnit`, x values are Unix times in seconds. `markers` are labelled vertical lines.
+ * Without `xUnit`, x values are Unix times in seconds; with an empty one, they are ids.
+ * `markers` are labelled vertical lines.
  */
 export function createChart({ series, unit, xLabel = "Time", xUnit, height = 220, markers = [] }) {
   const element = document.createElement("div");
   element.className = "chart";
   const isTimeAxis = xUnit === undefined;
+  const isIdAxis = xUnit === "";
   const formatX = (x) =>
     isTimeAxis ? new Date(1000 * x).toLocaleTimeString("en-GB") : `${formatNumber(x)} ${xUnit}`;
   let smallestMaximum = 0;
@@ -64,8 +67,14 @@ export function createChart({ series, unit, xLabel = "Time", xUnit, height = 220
   const options = {
     width: 300,
     height,
-    scales: { x: { time: isTimeAxis }, y: unit === "pu" ? {} : { range: getRangeWithZero } },
-    axes: [{ ...createAxis(xUnit, 30), space: 80 }, createAxis(unit, 78)],
+    scales: {
+      x: { time: isTimeAxis, range: isIdAxis ? (_, low, high) => [low - 0.5, high + 0.5] : null },
+      y: unit === "pu" ? {} : { range: getRangeWithZero },
+    },
+    axes: [
+      { ...createAxis(xUnit, 30), space: 80, ...(isIdAxis && INTEGER_TICKS) },
+      createAxis(unit, 78),
+    ],
     series: [
       { label: xLabel, value: (_, x) => (x == null ? "" : formatX(x)) },
       ...series.map((definition) => createSeries(definition, unit)),

@@ -1,5 +1,7 @@
 // Builds DOM elements. Strings always become text nodes, so users' names are never markup.
 
+const ROWS_PER_BATCH = 250; // laying out all rows of a 5,000-home cell takes 2 s
+
 export function createElement(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
   element.append(...children);
@@ -33,20 +35,36 @@ export function createTile(title, className = "") {
   };
 }
 
-/** Return a table. `columns` maps each heading to a function from an item to a cell's content. */
+/**
+ * Return a table that adds rows as the user scrolls. `columns` maps each heading to a function
+ * from an item to a cell's content.
+ */
 export function createTable(columns) {
   const createRow = (tag, contents) =>
     createElement("tr", {}, ...contents.map((content) => createElement(tag, {}, content)));
   const head = createElement("thead", {}, createRow("th", Object.keys(columns)));
   const body = createElement("tbody", {});
   const getContents = (item) => Object.values(columns).map((getContent) => getContent(item));
-  return {
-    element: createElement("div", { className: "scroll" }, createElement("table", {}, head, body)),
-    setItems(items) {
-      while (body.rows.length > items.length) body.deleteRow(-1);
-      items.forEach((item, index) => mergeRow(body, index, createRow("td", getContents(item))));
-    },
-  };
+  const table = createElement("table", {}, head, body);
+  const element = createElement("div", { className: "scroll", onscroll: extendRows }, table);
+  let items = [];
+  let rowLimit = ROWS_PER_BATCH;
+
+  function setItems(newItems) {
+    items = newItems;
+    while (body.rows.length > items.length) body.deleteRow(-1);
+    const rows = items.slice(0, rowLimit).map((item) => createRow("td", getContents(item)));
+    rows.forEach((row, index) => mergeRow(body, index, row));
+  }
+
+  function extendRows() {
+    const isNearEnd = element.scrollHeight - element.scrollTop < 2 * element.clientHeight;
+    if (!isNearEnd || rowLimit >= items.length) return;
+    rowLimit += ROWS_PER_BATCH;
+    setItems(items);
+  }
+
+  return { element, setItems };
 }
 
 /** Replace only the cells that changed, so that a refresh keeps the focus and the selection. */

@@ -1,6 +1,7 @@
 // Numbers and times as text. A missing value is a dash.
 
 const MISSING = "–";
+const DEVICE_LABELS = { battery: "Battery", ev_charger: "EV charger", solar: "Solar" };
 const THREE_DIGITS = new Intl.NumberFormat("en-US", { maximumSignificantDigits: 3 });
 const INTEGER = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0 });
 
@@ -19,6 +20,7 @@ export const formatWattsAsKw = (powerW) =>
 export const formatVoltage = (pu) => (pu == null ? MISSING : `${pu.toFixed(3)}\u00a0pu`);
 export const formatTime = (time) => new Date(time).toLocaleTimeString("en-GB");
 export const formatIdentifier = (identifier) => identifier.replaceAll("_", " ");
+export const formatDeviceKind = (kind) => DEVICE_LABELS[kind] ?? kind;
 
 export function formatCount(count, noun) {
   return `${INTEGER.format(count)} ${noun}${count === 1 ? "" : "s"}`;

@@ -3,10 +3,12 @@
 import { ClusterApi, sleep } from "./api.js";
 import { formatTime } from "./format.js";
 import { ClusterStore } from "./store.js";
+import { createCellView } from "./views/cell.js";
 import { createClusterView } from "./views/cluster.js";
 import { createControls } from "./views/controls.js";
 import { createDispatchesView } from "./views/dispatches.js";
-import { createCellView, createFeederView, createHomeView } from "./views/grid.js";
+import { createFeederView } from "./views/feeder.js";
+import { createHomeView } from "./views/home.js";
 import { createOverview } from "./views/overview.js";
 
 const REFRESH_INTERVAL_MS = 2000;

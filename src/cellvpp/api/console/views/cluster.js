@@ -9,6 +9,11 @@ const getSeverity = (state) => SEVERITY_BY_STATE[state] ?? "warning";
 const createStateLabel = ({ state }) => createText(getSeverity(state), formatIdentifier(state));
 const formatNodeName = ({ id }, status) => `Node ${id}${id === status.dispatcher_head ? " ★" : ""}`;
 
+function createNodeCard(className, content) {
+  const heading = createHeading("Nodes", "★ heads the dispatcher");
+  return createCard(`from-status ${className}`, heading, content);
+}
+
 export function createNodeSummary() {
   const element = createElement("div", { className: "nodes scroll" });
   function createNode(node, status) {
@@ -22,7 +27,7 @@ export function createNodeSummary() {
   }
   const render = (status) =>
     element.replaceChildren(...status.nodes.map((node) => createNode(node, status)));
-  return { element, render };
+  return { element: createNodeCard("span-4", element), render };
 }
 
 export function createClusterView() {
@@ -47,7 +52,7 @@ export function createClusterView() {
   const isHealthy = (group) => group.state === "healthy";
   return {
     elements: [
-      createCard("from-status", createHeading("Nodes", "★ heads the dispatcher"), nodes.element),
+      createNodeCard("", nodes.element),
       createCard("from-status", createHeading("Groups", "unhealthy first"), groups.element),
     ],
     render({ status }) {

@@ -19,10 +19,29 @@ async function showOutcome(output, performAction) {
   }
 }
 
-function createTargetForm(api) {
+/** Return a function that posts a target, safely retried, and describes its report. */
+function createTargetPoster(api) {
   const clientId = `console-${crypto.getRandomValues(new BigUint64Array(1))[0].toString(36)}`;
   let clientSequence = 0;
-  let renewalTimer;
+  return async (target) => {
+    clientSequence += 1;
+    const body = {
+      ...target,
+      request_id: `${clientId}-${clientSequence}`,
+      client_id: clientId,
+      client_sequence: clientSequence,
+    };
+    const report = await api.post("/v1/dispatches", body, { isIdempotent: true });
+    const [delivered, shortfall] = [report.delivered_mw, report.shortfall_mw].map(formatMw);
+    return `Dispatch ${report.sequence}: delivered ${delivered}, shortfall ${shortfall}.`;
+  };
+}
+
+function createTargetForm(api) {
+  const postTarget = createTargetPoster(api);
+  // Created now, because the node that serves its script may fail before the first post.
+  const renewalTimer = new Worker("/console/timer_worker.js");
+  let renewedTarget = null;
 
   const field = createElement(
     "select",
@@ -39,30 +58,18 @@ function createTargetForm(api) {
   });
   const renewal = createElement("input", {
     type: "checkbox",
-    onchange: () => clearInterval(renewalTimer),
+    onchange: () => (renewedTarget = null),
   });
   const output = createElement("p", { className: "note", role: "status" });
-
-  async function postTarget(target) {
-    clientSequence += 1;
-    const body = {
-      ...target,
-      request_id: `${clientId}-${clientSequence}`,
-      client_id: clientId,
-      client_sequence: clientSequence,
-    };
-    const report = await api.post("/v1/dispatches", body, { isIdempotent: true });
-    const [delivered, shortfall] = [report.delivered_mw, report.shortfall_mw].map(formatMw);
-    return `Dispatch ${report.sequence}: delivered ${delivered}, shortfall ${shortfall}.`;
-  }
+  const sendTarget = (target) => showOutcome(output, () => postTarget(target));
+  renewalTimer.onmessage = () => renewedTarget && sendTarget(renewedTarget);
 
   function submitForm(event) {
     event.preventDefault();
     const target = { [field.value]: power.valueAsNumber };
-    const sendTarget = () => showOutcome(output, () => postTarget(target));
-    clearInterval(renewalTimer);
-    if (renewal.checked) renewalTimer = setInterval(sendTarget, RENEWAL_INTERVAL_MS);
-    sendTarget();
+    renewedTarget = renewal.checked ? target : null;
+    renewalTimer.postMessage(RENEWAL_INTERVAL_MS);
+    sendTarget(target);
   }
 
   const form = createElement(

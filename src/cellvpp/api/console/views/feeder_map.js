@@ -20,6 +20,7 @@ const MARGIN_LEGEND = {
   3: "≤ 0.01 pu",
   alarm: "alarm",
   violation: "outside",
+  stale: "no data",
 };
 
 function describeHeadroomUse(feeders, id) {

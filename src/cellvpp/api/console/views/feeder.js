@@ -1,0 +1,64 @@
+// One feeder: its headroom, and each cell's grant and voltage range.
+
+import { createChart } from "../charts.js";
+import { createCard, createHeading, createLink, createTable } from "../elements.js";
+import { formatMw, formatVoltageRange, formatWattsAsKw } from "../format.js";
+import {
+  LIMIT_SERIES,
+  createLimitColumns,
+  createLinkState,
+  createResourceView,
+} from "./resource.js";
+
+function describeHeadroom(feeder, direction) {
+  const headroom = formatMw(feeder[`${direction}_headroom_mw`]);
+  const pendingMw = feeder[`pending_${direction}_headroom_mw`];
+  if (pendingMw !== null) {
+    return [headroom, `A reduction to ${formatMw(pendingMw)} is pending.`, "warning"];
+  }
+  return [headroom, `${formatMw(feeder[`default_${direction}_mw`])} is reserved for defaults.`];
+}
+
+export function createFeederView() {
+  const chart = createChart({
+    series: [
+      { label: "Highest home", color: "amber", style: "points" },
+      { label: "Lowest home", color: "blue", style: "points" },
+      ...LIMIT_SERIES,
+    ],
+    unit: "pu",
+    xLabel: "Cell",
+    xUnit: "",
+  });
+  const table = createTable({
+    Cell: (cell) => createLink("Cell", cell.id),
+    Link: (cell) => createLinkState(cell.is_reachable),
+    Homes: (cell) => cell.home_count,
+    "Export budget": (cell) => formatWattsAsKw(cell.grant.export_budget_w),
+    "Import budget": (cell) => formatWattsAsKw(cell.grant.import_budget_w),
+    "Granted terminal voltage": (cell) => formatVoltageRange(cell.grant),
+    "Voltage at homes": formatVoltageRange,
+  });
+  return createResourceView({
+    getBreadcrumb: (feeder) => [`Feeder ${feeder.id}`],
+    tiles: {
+      "Export headroom": (feeder) => describeHeadroom(feeder, "export"),
+      "Import headroom": (feeder) => describeHeadroom(feeder, "import"),
+      Rating: ({ rating_factor }) => [
+        `${Math.round(100 * rating_factor)}%`,
+        ...(rating_factor < 1 ? ["Derated by an operator.", "warning"] : ["Not derated."]),
+      ],
+      Head: (feeder) => [`Node ${feeder.head}`, `Epoch ${feeder.epoch}.`],
+    },
+    cards: [
+      createCard("", createHeading("Voltage profile", "by cell"), chart.element),
+      createCard("", createHeading("Cells and their grants"), table.element),
+    ],
+    renderCards(store, { cells }) {
+      const fields = ["id", "voltage_max_pu", "voltage_min_pu"];
+      const columns = fields.map((field) => cells.map((cell) => cell[field]));
+      chart.setData([...columns, ...createLimitColumns(store, cells)]);
+      table.setItems(cells);
+    },
+  });
+}
