@@ -8,7 +8,7 @@ log store deletes the older segments.
 from collections.abc import Iterator
 from typing import Final
 
-from cellvpp.consensus.log import ENTRY_OVERHEAD_BYTES, count_fitting_entries
+from cellvpp.consensus.log import ENTRY_OVERHEAD_BYTES
 from cellvpp.consensus.outbox import Outbox
 from cellvpp.consensus.peers import Peers
 from cellvpp.consensus.replica import Replica
@@ -93,11 +93,7 @@ def _estimate_log_bytes(batch: WriteBatch) -> int:
 def _trim_log(replica: Replica) -> None:
     """Discard old applied entries, except those that a follower's catch-up will need."""
     log = replica.log
-    newest_first = log.entries[: -RETAINED_ENTRY_COUNT - 1 : -1]
-    limits = [
-        replica.applied_index,
-        log.last_index - count_fitting_entries(newest_first, RETAINED_BYTES),
-    ]
+    limits = [replica.applied_index, log.find_tail_base(RETAINED_ENTRY_COUNT, RETAINED_BYTES)]
     if replica.leader:
         followers = replica.leader.followers.values()
         limits += [progress.sent_index for progress in followers if not progress.is_paused]

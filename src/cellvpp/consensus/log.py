@@ -38,6 +38,7 @@ class Log:
         self.base = base
         self.base_membership = membership
         self.entries: list[Entry] = []
+        self._size_bytes = 0  # of `entries`
         self.last_index = base.log_index
         self.commit_index = base.log_index
         self.membership = membership
@@ -69,8 +70,19 @@ class Log:
                 return entry.payload
         return self.base_membership
 
+    def find_tail_base(self, max_count: int, max_bytes: int) -> int:
+        """Return the index before the longest tail within both limits, of at least one entry."""
+        index, size_bytes = self.base.log_index, self._size_bytes
+        for entry in self.entries:
+            count = self.last_index - index
+            if count == 1 or (count <= max_count and size_bytes <= max_bytes):
+                break
+            index, size_bytes = index + 1, size_bytes - entry.size_bytes
+        return index
+
     def append_entry(self, entry: Entry) -> None:
         self.entries.append(entry)
+        self._size_bytes += entry.size_bytes
         self.last_index += 1
         if isinstance(entry.payload, Membership):
             self.membership = entry.payload
@@ -98,13 +110,17 @@ class Log:
 
     def discard_prefix(self, last_index: int) -> None:
         base, membership = self.get_position(last_index), self.find_membership(last_index)
-        self.entries = self.list_entries_after(last_index)
+        self._delete_entries(slice(last_index - self.base.log_index))
         self.base, self.base_membership = base, membership
 
     def _discard_suffix(self, first_index: int) -> None:
         self.last_index = first_index - 1
-        del self.entries[self.last_index - self.base.log_index :]
+        self._delete_entries(slice(self.last_index - self.base.log_index, None))
         self.membership = self.find_membership(self.last_index)
+
+    def _delete_entries(self, offsets: slice) -> None:
+        self._size_bytes -= sum([entry.size_bytes for entry in self.entries[offsets]])
+        del self.entries[offsets]
 
 
 def count_fitting_entries(entries: Sequence[Entry], limit_bytes: int) -> int:
