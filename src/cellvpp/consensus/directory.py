@@ -54,6 +54,8 @@ class Directory:
 
     def take_changes(self) -> list[int]:
         """Return the groups whose serving leader or its term has changed since the last call."""
+        if not self._changed_groups:
+            return []
         groups = sorted(self._changed_groups)
         self._changed_groups.clear()
         return groups

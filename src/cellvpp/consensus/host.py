@@ -7,7 +7,8 @@ after the fsync. Messages that depend on a write are held back here until then.
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from random import Random
-from typing import NamedTuple
+
+import msgspec
 
 from cellvpp.consensus.checkpoints import Checkpointer
 from cellvpp.consensus.directory import Directory
@@ -31,7 +32,7 @@ from cellvpp.consensus.timing import ConsensusTiming
 from cellvpp.errors import SafetyError
 
 
-class Ready(NamedTuple):
+class Ready(msgspec.Struct, frozen=True, gc=False):
     """What the driver must do next."""
 
     messages: dict[int, list[ConsensusMessage]]

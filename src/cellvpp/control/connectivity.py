@@ -26,17 +26,22 @@ class Connectivity:
         """Update the declined groups. Call this before each `advance`."""
         if now_s >= self._next_review_s:
             self._next_review_s = now_s + REVIEW_INTERVAL_S
-            groups = self._replicas.replicas.keys() - {DISPATCHER_GROUP}
-            counts = {group: self._count_unserved_cells(group) for group in groups}
-            self._replicas.decline_groups(
-                {group: count for group, count in counts.items() if count}
-            )
+            self._replicas.decline_groups(self._find_unserved_groups())
 
-    def _count_unserved_cells(self, group: int) -> int:
+    def _find_unserved_groups(self) -> dict[int, int]:
+        """Return the number of unserved cells of each group that has any."""
+        has_dispatcher = self._replicas.get_leader(DISPATCHER_GROUP) is not None
+        if has_dispatcher and not self.disconnected_gateways:
+            return {}
+        groups = self._replicas.replicas.keys() - {DISPATCHER_GROUP}
+        counts = {group: self._count_unserved_cells(group, has_dispatcher) for group in groups}
+        return {group: count for group, count in counts.items() if count}
+
+    def _count_unserved_cells(self, group: int, has_dispatcher: bool) -> int:
         shard = self._topology.get_shard(group)
-        if self._replicas.get_leader(DISPATCHER_GROUP) is None:
+        if not has_dispatcher:
             return len(shard.cells)
-        if not self.disconnected_gateways or get_role(group) != "cell":
+        if get_role(group) != "cell":
             return 0
         return sum(
             gateway.cell_count

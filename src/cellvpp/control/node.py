@@ -57,7 +57,7 @@ class Roles(NamedTuple):
 PRODUCTION_ROLES = Roles(DispatcherHead, FeederHead, CellHead)
 
 
-class Output(NamedTuple):
+class Output(msgspec.Struct, frozen=True, gc=False):
     """What the driver must do next. It stores `records` before it sends anything."""
 
     node_messages: dict[int, list[NodeMessage]]

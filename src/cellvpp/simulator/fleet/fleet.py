@@ -1,7 +1,8 @@
 """One gateway with the homes of whole shards: frames and time in, frames and records out."""
 
 import math
-from typing import NamedTuple
+
+import msgspec
 
 from cellvpp.audit.recorder import Recorder
 from cellvpp.audit.records import FieldRecord
@@ -22,7 +23,7 @@ from cellvpp.simulator.fleet.shard import ShardSimulation
 from cellvpp.simulator.fleet.warm_up import compile_kernels
 
 
-class FleetOutput(NamedTuple):
+class FleetOutput(msgspec.Struct, frozen=True, gc=False):
     frames: list[tuple[int, FieldFrame]]  # with the node to send each to
     records: list[FieldRecord]
     wake_at_s: float

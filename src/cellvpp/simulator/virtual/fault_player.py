@@ -35,7 +35,9 @@ class FaultPlayer:
         self._posting_since_s: dict[int, float] = {}  # by feeder
         self.derate_delays: list[DerateDelay] = []
         self.outages: list[NodeOutage] = []
-        cluster.network.drop_rules.append(lambda packet: packet[:2] in self._blocked_links)
+        cluster.network.drop_rules.append(
+            lambda packet: (packet.source, packet.destination) in self._blocked_links
+        )
 
     def schedule_events(self) -> None:
         cluster, call_at = self._cluster, self._cluster.loop.call_at

@@ -5,11 +5,13 @@ from collections import Counter
 from collections.abc import Callable
 from typing import Any, Final, NamedTuple
 
+import msgspec
+
 GATEWAY: Final = -1  # the fleet's address; a node's address is its id
 LATENCY_S: Final = 0.0002
 
 
-class Packet(NamedTuple):
+class Packet(msgspec.Struct, frozen=True, gc=False):
     source: int
     destination: int
     message: Any  # a `NodeMessage`, `HeadFrame` or `FieldFrame`

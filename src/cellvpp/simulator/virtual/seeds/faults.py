@@ -143,7 +143,7 @@ class FaultInjector:
         )
 
     def _is_cut(self, packet: Packet) -> bool:
-        return packet[:2] in self._cut_links
+        return (packet.source, packet.destination) in self._cut_links
 
     def _skew_clocks(self) -> None:
         """Put every node's clock at one end of the drift bound, for the whole run."""

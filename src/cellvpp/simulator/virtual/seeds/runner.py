@@ -66,7 +66,7 @@ def _trace_cluster(cluster: VirtualCluster, write_trace: Callable[[str], None]) 
         write_trace(f"{cluster.loop.now_s:9.4f}  {' '.join(text.split())}")
 
     def write_packet(packet: Packet) -> None:
-        source, destination, message = packet
+        source, destination, message = packet.source, packet.destination, packet.message
         is_routine = isinstance(message, Heartbeat) and not message.announcement
         if not is_routine and not isinstance(message, Beacon | ChangeNotice):
             write_line(f"{source} -> {destination} {message}")
