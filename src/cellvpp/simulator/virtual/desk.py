@@ -56,9 +56,11 @@ class VirtualDesk:
 
     def schedule_targets(self) -> None:
         cluster = self._cluster
-        for index, target in enumerate(cluster.scenario.list_dispatch_targets()):
-            due_s = cluster.origin_s + target.at_s
-            cluster.loop.call_at(due_s, self.post_target, index, target.export_change_mw)
+        targets = cluster.scenario.list_dispatch_targets()
+        cluster.loop.call_at_each(
+            [cluster.origin_s + target.at_s for target in targets],
+            lambda index: self.post_target(index, targets[index].export_change_mw),
+        )
 
     def post_target(self, index: int, target_mw: float) -> None:
         self.send_target(index, self._cluster.create_target(target_mw, self._client_id))

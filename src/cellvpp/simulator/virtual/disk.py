@@ -71,5 +71,6 @@ class VirtualDisk:
 
 
 def _overwrite_bytes(content: bytearray, offset: int, data: bytes) -> None:
-    content.extend(bytes(max(offset - len(content), 0)))
+    if offset > len(content):
+        content.extend(bytes(offset - len(content)))
     content[offset : offset + len(data)] = data

@@ -2,7 +2,7 @@
 
 import heapq
 import itertools
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 
@@ -18,13 +18,30 @@ class EventLoop:
         return self.now_s
 
     def call_at(self, time_s: float, callback: Callable[..., object], *arguments: Any) -> None:
-        event = (max(time_s, self.now_s), next(self._event_ids), callback, arguments)
-        heapq.heappush(self._events, event)
+        due_s = time_s if time_s > self.now_s else self.now_s
+        heapq.heappush(self._events, (due_s, next(self._event_ids), callback, arguments))
 
     def call_later(self, delay_s: float, callback: Callable[..., object], *arguments: Any) -> None:
-        self.call_at(self.now_s + delay_s, callback, *arguments)
+        due_s = self.now_s + delay_s if delay_s > 0 else self.now_s
+        heapq.heappush(self._events, (due_s, next(self._event_ids), callback, arguments))
 
-    def run_until(self, end_s: float, is_done: Callable[[], object] = lambda: False) -> bool:
+    def call_at_each(self, times_s: Iterable[float], callback: Callable[[int], object]) -> None:
+        """Do `call_at(time_s, callback, index)` for increasing `times_s`, with one queued event."""
+        event_id, remaining = next(self._event_ids), enumerate(times_s)
+
+        def queue_next() -> None:
+            for index, time_s in itertools.islice(remaining, 1):
+                heapq.heappush(
+                    self._events, (max(time_s, self.now_s), event_id, run_call, (index,))
+                )
+
+        def run_call(index: int) -> None:
+            queue_next()
+            callback(index)
+
+        queue_next()
+
+    def run_until(self, end_s: float, is_done: Callable[[], object] = bool) -> bool:
         """Run to `end_s` and return False, or return True as soon as `is_done()` is true."""
         events = self._events
         while not is_done():

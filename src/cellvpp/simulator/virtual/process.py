@@ -78,8 +78,8 @@ class Process(ABC, Generic[_Machine]):
     def _emit_output(self, output: Any) -> None: ...
 
     def _schedule_wake(self, local_s: float) -> None:
-        now_s = self._loop.now_s
-        wake_at_s = max(self.clock.convert_to_true_s(local_s), now_s) + _TIMER_LATENCY_S
+        now_s, due_s = self._loop.now_s, self.clock.convert_to_true_s(local_s)
+        wake_at_s = (due_s if due_s > now_s else now_s) + _TIMER_LATENCY_S
         if self._has_background_work:
             wake_at_s = min(wake_at_s, now_s + _BACKGROUND_SLICE_S)
         if wake_at_s < self._wake_at_s:
@@ -100,6 +100,7 @@ class FleetProcess(Process[Fleet]):
 
     def _emit_output(self, output: FleetOutput) -> None:
         environment = self._environment
-        environment.field_records += [(self._loop.now_s, record) for record in output.records]
+        for record in output.records:
+            environment.field_records.append((self._loop.now_s, record))
         for node_id, frame in output.frames:
             environment.network.send_packet(Packet(GATEWAY, node_id, frame))
