@@ -100,7 +100,8 @@ class Ledger:
         steps, holders may release, but no other round may start.
         """
         charges = self.compute_charges(now_s)
-        limits = np.where(is_requesting, np.maximum(desired, self._defaults), self._defaults)
+        limits = np.maximum(desired, self._defaults)
+        np.copyto(limits, self._defaults, where=~is_requesting)
         new_charges = np.maximum(charges, limits)
         yield
         fits = check_fit(new_charges, self._parents)
@@ -112,8 +113,9 @@ class Ledger:
             ceiling = np.maximum(charges, limits)
             yield from self._scale_to_fit(charges, ceiling, blocked[fits[blocked]], check_fit)
             may_grow = np.repeat(fits, np.diff(self._holder_start))
-            limits = np.minimum(limits, np.where(may_grow, ceiling, self.limits))
-            new_charges = np.maximum(charges, limits)
+            np.copyto(ceiling, self.limits, where=~may_grow)
+            np.minimum(limits, ceiling, out=limits)
+            np.maximum(charges, limits, out=new_charges)
         self.lease_id = LeaseId(self.lease_id.epoch, self.lease_id.sequence + 1)
         self.limits = limits
         self._add_live_round(limits, now_s)
