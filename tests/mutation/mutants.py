@@ -98,8 +98,8 @@ MUTANTS = {
     ),
     "rule-6-round-exceeds-the-round-before": Mutant(
         "leases.ledger",
-        "ceiling, self.limits)",
-        "ceiling, charges)",
+        "ceiling, self.limits, ",
+        "ceiling, charges, ",
         LEDGER_TESTS + "test_rule_6_no_holder_grows_while_charges_exceed_the_grant",
     ),
     "rule-7-home-releases-before-settling": Mutant(

@@ -14,7 +14,7 @@ from cellvpp.audit.leases import LeaseChecker
 from cellvpp.audit.power_flow import PowerFlow, Solution, split_into_slices
 from cellvpp.audit.recorder import Recorder
 from cellvpp.audit.tracking import TrackingMeter
-from cellvpp.audit.true_state import ControllerState, HomePowers, get_span
+from cellvpp.audit.true_state import ControllerState, HomePowers
 from cellvpp.audit.voltage import TOLERANCE_PU, NetworkLimits, VoltageChecker
 from cellvpp.audit.worst_case import Corners
 from cellvpp.compiler import kernel
@@ -22,6 +22,7 @@ from cellvpp.control.gateway_protocol import Setpoints
 from cellvpp.control.timing import Timing
 from cellvpp.grid.model import Grid
 from cellvpp.market.devices import DeviceTable
+from cellvpp.vectorisation import get_span
 
 
 class FieldAudit:

@@ -17,10 +17,11 @@ from cellvpp.arrays import (
     Int32Array,
     Int64Array,
 )
-from cellvpp.audit.true_state import ControllerState, HomePowers, get_span, sum_devices
+from cellvpp.audit.true_state import ControllerState, HomePowers, sum_devices
 from cellvpp.compiler import inline_kernel, kernel
 from cellvpp.control.gateway_protocol import Envelopes, Setpoints
 from cellvpp.control.timing import Timing
+from cellvpp.vectorisation import get_span, narrow_int32
 
 
 class _Permissions(NamedTuple):
@@ -88,13 +89,14 @@ class LeaseChecker:
 @inline_kernel
 def _get_permitted_w(permissions: _Permissions, direction: int, home: int, now_s: float) -> int:
     settled_s = now_s - permissions.settle_s
-    deadline_s = permissions.deadline_s[home]
-    return int(
+    default_w = permissions.default_w[direction, home]
+    limit_w = permissions.limits_w[direction, home]
+    replaced_w = permissions.replaced_w[direction, home]
+    return narrow_int32(
         max(
-            permissions.default_w[direction, home],
-            permissions.limits_w[direction, home] * (settled_s <= deadline_s),
-            permissions.replaced_w[direction, home]
-            * (settled_s <= permissions.replaced_at_s[home]),
+            default_w,
+            limit_w if settled_s <= permissions.deadline_s[home] else default_w,
+            replaced_w if settled_s <= permissions.replaced_at_s[home] else default_w,
         )
     )
 
@@ -108,19 +110,19 @@ def _record_envelopes(
     home_start: Int32Array,
     now_s: float,
 ) -> None:
-    for cell in range(len(deadline_s)):
-        for home in get_span(home_start, cell):
+    for direction in range(2):
+        new_w = limits_w[direction]
+        for home in range(len(is_accepted)):
+            permitted_w = _get_permitted_w(permissions, direction, home, now_s)
             if is_accepted[home]:
-                permissions.replaced_w[EXPORT, home] = _get_permitted_w(
-                    permissions, EXPORT, home, now_s
-                )
-                permissions.replaced_w[IMPORT, home] = _get_permitted_w(
-                    permissions, IMPORT, home, now_s
-                )
-                permissions.replaced_at_s[home] = now_s
-                permissions.limits_w[EXPORT, home] = limits_w[EXPORT][home]
-                permissions.limits_w[IMPORT, home] = limits_w[IMPORT][home]
-                permissions.deadline_s[home] = deadline_s[cell]
+                permissions.replaced_w[direction, home] = permitted_w
+                permissions.limits_w[direction, home] = new_w[home]
+    for cell in range(len(deadline_s)):
+        cell_deadline_s = deadline_s[cell]
+        for index in get_span(home_start, cell):
+            if is_accepted[index]:
+                permissions.replaced_at_s[index] = now_s
+                permissions.deadline_s[index] = cell_deadline_s
 
 
 @kernel
@@ -153,9 +155,9 @@ def _count_outside(permissions: _Permissions, powers: HomePowers, now_s: float) 
     count = 0
     for home in range(len(powers.load_w)):
         total_w = sum_devices(powers.actual_w, home)
-        count += (
-            total_w - powers.load_w[home] > _get_permitted_w(permissions, EXPORT, home, now_s)
-        ) | (-total_w > _get_permitted_w(permissions, IMPORT, home, now_s))
+        export_w, import_w = narrow_int32(total_w - powers.load_w[home]), narrow_int32(-total_w)
+        exceeds_export = export_w > _get_permitted_w(permissions, EXPORT, home, now_s)
+        count += exceeds_export | (import_w > _get_permitted_w(permissions, IMPORT, home, now_s))
     return count
 
 
@@ -167,8 +169,10 @@ def _count_dispatched(
     count = 0
     for home in range(len(powers.load_w)):
         baseline_w = min(
-            max(sum_devices(powers.preferred_w, home), -state.applied_w[IMPORT, home]),
-            state.applied_w[EXPORT, home] + powers.load_w[home],
+            max(
+                sum_devices(powers.preferred_w, home), narrow_int32(-state.applied_w[IMPORT, home])
+            ),
+            narrow_int32(state.applied_w[EXPORT, home] + powers.load_w[home]),
         )
         deadline_s = min(permissions.deadline_s[home], permissions.setpoint_deadline_s[home])
         count += (now_s > deadline_s) & (sum_devices(powers.actual_w, home) != baseline_w)

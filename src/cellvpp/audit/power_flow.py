@@ -17,7 +17,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cellvpp.arrays import Float32Array, Int16Array
-from cellvpp.audit.true_state import get_span
 from cellvpp.compiler import inline_kernel, kernel
 from cellvpp.grid.model import (
     FIXED_GENERATION_VAR,
@@ -27,6 +26,7 @@ from cellvpp.grid.model import (
     Forest,
     Grid,
 )
+from cellvpp.vectorisation import get_span
 
 ComplexArray = NDArray[np.complex64]
 # One unit phasor per phase. Numba specialises on a tuple's length, which unrolls the phase loops.

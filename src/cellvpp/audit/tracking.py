@@ -11,6 +11,7 @@ from cellvpp.audit.true_state import ControllerState, HomePowers, sum_devices
 from cellvpp.compiler import inline_kernel, kernel
 from cellvpp.control.gateway_protocol import NO_ANSWER
 from cellvpp.control.timing import Timing
+from cellvpp.vectorisation import narrow_int32
 
 # Rows of the per-home changes.
 _TRUE: Final = 0
@@ -79,8 +80,8 @@ class TrackingMeter:
 
 @inline_kernel
 def _clamp_total(power_w: Int16Array, limits_w: Int16Array, load_w: Int16Array, home: int) -> int:
-    total_w = max(sum_devices(power_w, home), -limits_w[IMPORT, home])
-    return int(min(total_w, limits_w[EXPORT, home] + load_w[home]))
+    total_w = max(sum_devices(power_w, home), narrow_int32(-limits_w[IMPORT, home]))
+    return min(total_w, narrow_int32(limits_w[EXPORT, home] + load_w[home]))
 
 
 @inline_kernel

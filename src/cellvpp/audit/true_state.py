@@ -2,10 +2,9 @@
 
 from typing import NamedTuple
 
-import numpy as np
-
-from cellvpp.arrays import BoolArray, Int16Array, Int32Array
+from cellvpp.arrays import BoolArray, Int16Array
 from cellvpp.compiler import inline_kernel
+from cellvpp.vectorisation import narrow_int32
 
 
 class HomePowers(NamedTuple):
@@ -30,11 +29,5 @@ class ControllerState(NamedTuple):
 
 
 @inline_kernel
-def get_span(starts: Int32Array, index: int) -> range:
-    """Return range `index` of `starts`. It is unsigned, so indexing needs no wraparound check."""
-    return range(np.uint64(starts[index]), np.uint64(starts[index + 1]))
-
-
-@inline_kernel
 def sum_devices(power_w: Int16Array, home: int) -> int:
-    return int(power_w[0, home] + power_w[1, home] + power_w[2, home])
+    return narrow_int32(power_w[0, home] + power_w[1, home] + power_w[2, home])

@@ -17,6 +17,7 @@ from cellvpp.compiler import kernel
 from cellvpp.market.devices import DeviceRanges, DeviceTable
 from cellvpp.market.home import clip_change, clip_to_envelope
 from cellvpp.market.offers import BASELINE_W, DOWN, LAPSE_CHANGE_W, LEASED_HOME_COUNT, UP, Offers
+from cellvpp.vectorisation import get_span, narrow_int32
 
 
 class HomeLimits(NamedTuple):
@@ -61,14 +62,13 @@ def compute_flexibility(
     down_room_w = np.empty(home_count, np.int32)
     for device in range(len(table.home)):
         shift_w[np.uint32(table.home[device])] -= powers.preferred_w[device]
-    _compute_baselines(table.home_start, homes, (shift_w, up_room_w, down_room_w), result, offers)
+    _compute_baselines(homes, (shift_w, up_room_w, down_room_w), result)
+    _sum_homes(table.home_start, homes.is_offering, result, offers)
 
     device_up_w, device_down_w = result.device_w[UP], result.device_w[DOWN]
     for band in range(len(table.band_start) - 1):
         band_up_w = band_down_w = 0
-        for device in range(
-            np.uint32(table.band_start[band]), np.uint32(table.band_start[band + 1])
-        ):
+        for device in get_span(table.band_start, band):
             home = np.uint32(table.home[device])
             minimum_w, maximum_w = powers.minimum_w[device], powers.maximum_w[device]
             step_w = clip_change(shift_w[home], powers.preferred_w[device], minimum_w, maximum_w)
@@ -87,36 +87,40 @@ def compute_flexibility(
 
 @kernel
 def _compute_baselines(
-    home_start: Int32Array,
-    homes: HomeLimits,
-    work: tuple[Int32Array, Int32Array, Int32Array],
-    result: Flexibility,
-    offers: Offers,
+    homes: HomeLimits, work: tuple[Int32Array, Int32Array, Int32Array], result: Flexibility
 ) -> None:
     """Turn `work` = (-S, unset, unset) into (B - S, room above B, room below B)."""
     shift_w, up_room_w, down_room_w = work
     export_w, import_w = homes.limits_w[EXPORT], homes.limits_w[IMPORT]
     default_export_w = homes.default_limits_w[EXPORT]
     default_import_w = homes.default_limits_w[IMPORT]
+    for home in range(len(shift_w)):
+        preferred_w, load_w = -shift_w[home], homes.load_w[home]
+        power_w = clip_to_envelope(preferred_w, load_w, export_w[home], import_w[home])
+        lapsed_w = clip_to_envelope(
+            preferred_w, load_w, default_export_w[home], default_import_w[home]
+        )
+        max_room_w = narrow_int32(MAX_HOME_POWER_W)
+        up_w = min(narrow_int32(export_w[home] + load_w - power_w), max_room_w)
+        down_w = min(narrow_int32(power_w + import_w[home]), max_room_w)
+        is_offering = homes.is_offering[home]
+        shift_w[home] += power_w * is_offering
+        up_room_w[home], down_room_w[home] = up_w * is_offering, down_w * is_offering
+        if is_offering:
+            result.baseline_w[home] = power_w - load_w
+            result.lapse_change_w[home] = lapsed_w - power_w
+
+
+@kernel
+def _sum_homes(
+    home_start: Int32Array, is_offering: BoolArray, result: Flexibility, offers: Offers
+) -> None:
     for cell in range(len(home_start) - 1):
-        cell_baseline_w = cell_lapse_change_w = leased_count = 0
-        for home in range(np.uint32(home_start[cell]), np.uint32(home_start[cell + 1])):
-            if homes.is_offering[home]:
-                preferred_w, load_w = -shift_w[home], homes.load_w[home]
-                power_w = clip_to_envelope(preferred_w, load_w, export_w[home], import_w[home])
-                lapsed_w = clip_to_envelope(
-                    preferred_w, load_w, default_export_w[home], default_import_w[home]
-                )
-                shift_w[home] += power_w
-                up_room_w[home] = min(export_w[home] + load_w - power_w, MAX_HOME_POWER_W)
-                down_room_w[home] = min(power_w + import_w[home], MAX_HOME_POWER_W)
-                result.baseline_w[home] = power_w - load_w
-                result.lapse_change_w[home] = lapsed_w - power_w
-                cell_lapse_change_w += lapsed_w - power_w
-                leased_count += 1
-            else:
-                up_room_w[home] = down_room_w[home] = 0
-            cell_baseline_w += result.baseline_w[home]
-        offers.totals[cell, BASELINE_W] = cell_baseline_w
-        offers.totals[cell, LAPSE_CHANGE_W] = cell_lapse_change_w
+        baseline_w = lapse_change_w = leased_count = 0
+        for home in get_span(home_start, cell):
+            baseline_w += result.baseline_w[home]
+            lapse_change_w += result.lapse_change_w[home] * is_offering[home]
+            leased_count += is_offering[home]
+        offers.totals[cell, BASELINE_W] = baseline_w
+        offers.totals[cell, LAPSE_CHANGE_W] = lapse_change_w
         offers.totals[cell, LEASED_HOME_COUNT] = leased_count

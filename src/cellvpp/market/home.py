@@ -1,23 +1,26 @@
 """How one home's devices share a change of power. All values are watts, export positive."""
 
-from cellvpp.compiler import kernel
+from cellvpp.compiler import inline_kernel
+from cellvpp.vectorisation import narrow_int32
 
 DevicePowers = tuple[int, int, int]  # in merit order: battery, EV charger, solar
 
 
-@kernel
+@inline_kernel
 def clip_change(change_w: int, power_w: int, minimum_w: int, maximum_w: int) -> int:
     """Return the part of `change_w` that a device at `power_w` can take."""
-    return min(max(change_w, min(minimum_w - power_w, 0)), max(maximum_w - power_w, 0))
+    power_w, target_w = narrow_int32(power_w), narrow_int32(power_w + change_w)
+    return min(max(target_w, min(minimum_w, power_w)), max(maximum_w, power_w)) - power_w
 
 
-@kernel
+@inline_kernel
 def clip_to_envelope(total_w: int, load_w: int, export_limit_w: int, import_limit_w: int) -> int:
     """Return the sum of device powers nearest to `total_w` that the envelope allows."""
-    return min(max(total_w, -import_limit_w), export_limit_w + load_w)
+    lowest_w, highest_w = narrow_int32(-import_limit_w), narrow_int32(export_limit_w + load_w)
+    return min(max(narrow_int32(total_w), lowest_w), highest_w)
 
 
-@kernel
+@inline_kernel
 def shift_in_merit_order(
     change_w: int, power_w: DevicePowers, minimum_w: DevicePowers, maximum_w: DevicePowers
 ) -> DevicePowers:

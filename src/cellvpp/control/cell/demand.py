@@ -25,6 +25,7 @@ from cellvpp.compiler import kernel
 from cellvpp.control.gateway_protocol import OFFLINE
 from cellvpp.envelopes.models import Demand
 from cellvpp.market.devices import DeviceRanges, DeviceTable
+from cellvpp.vectorisation import get_span
 
 # A cell's demand is replaced when it has moved by this fraction in all, or by this much at a home.
 MATERIAL_FRACTION: Final = 0.01
@@ -44,9 +45,7 @@ def add_demand(
     export_request_w, import_request_w = demand.request_w[EXPORT], demand.request_w[IMPORT]
     for band in range(len(table.band_start) - 1):
         kind = band % KIND_COUNT
-        for device in range(
-            np.uint32(table.band_start[band]), np.uint32(table.band_start[band + 1])
-        ):
+        for device in get_span(table.band_start, band):
             home = np.uint32(table.home[device])
             if status[home] == OFFLINE:
                 continue
@@ -70,7 +69,7 @@ def adopt_material_changes(
 ) -> None:
     """Copy `new` into `current` for each cell where they differ materially, and mark the cell."""
     for cell in range(len(is_changed)):
-        homes = range(np.uint32(home_start[cell]), np.uint32(home_start[cell + 1]))
+        homes = get_span(home_start, cell)
         for direction in range(2):
             new_need_w, new_request_w = new.need_w[direction], new.request_w[direction]
             need_w, request_w = current.need_w[direction], current.request_w[direction]

@@ -13,10 +13,11 @@ from cellvpp.arrays import (
     Int16Array,
     Int32Array,
 )
-from cellvpp.audit.true_state import ControllerState, HomePowers, get_span, sum_devices
+from cellvpp.audit.true_state import ControllerState, HomePowers, sum_devices
 from cellvpp.compiler import inline_kernel, kernel
 from cellvpp.market.devices import DeviceTable
 from cellvpp.market.home import DevicePowers, clip_change, clip_to_envelope, shift_in_merit_order
+from cellvpp.vectorisation import get_span, narrow_int32
 
 _DOWN: Final = 0
 _UP: Final = 1
@@ -24,7 +25,7 @@ _UP: Final = 1
 
 @inline_kernel
 def _get_devices(power_w: Int16Array, home: int) -> DevicePowers:
-    return int(power_w[0, home] + 0), int(power_w[1, home] + 0), int(power_w[2, home] + 0)
+    return power_w[0, home], power_w[1, home], power_w[2, home]
 
 
 @inline_kernel
@@ -48,8 +49,9 @@ def actuate_devices(powers: HomePowers, state: ControllerState) -> None:
         minimum_w = _get_devices(powers.minimum_w, home)
         battery_w, ev_charger_w, solar_w = _get_devices(powers.maximum_w, home)
         # The import limit overrides the charging that a vehicle needs for its departure.
-        excess_w = max(-(battery_w + ev_charger_w + solar_w) - state.applied_w[IMPORT, home], 0)
-        maximum_w = (battery_w, ev_charger_w + excess_w, solar_w)
+        excess_w = narrow_int32(-sum_devices(powers.maximum_w, home) - envelope[2])
+        ev_charger_w = max(narrow_int32(ev_charger_w + excess_w), ev_charger_w)
+        maximum_w = (battery_w, ev_charger_w, solar_w)
 
         preferred_total_w = sum_devices(powers.preferred_w, home)
         baseline_total_w = clip_to_envelope(preferred_total_w, *envelope)
@@ -83,8 +85,9 @@ def compute_change_range(powers: HomePowers, state: ControllerState, range_w: In
         baseline_w = _clip_total(powers.preferred_w, powers.load_w, state.held_w, home)
         down_w = _clip_total(powers.minimum_w, powers.load_w, state.held_w, home) - baseline_w
         up_w = _clip_total(powers.maximum_w, powers.load_w, state.held_w, home) - baseline_w
-        limit_w = MAX_HOME_POWER_W if state.is_leased[home] else 0
-        range_w[_DOWN, home], range_w[_UP, home] = max(down_w, -limit_w), min(up_w, limit_w)
+        limit_w = narrow_int32(MAX_HOME_POWER_W * state.is_leased[home])
+        range_w[_DOWN, home] = max(narrow_int32(down_w), narrow_int32(-limit_w))
+        range_w[_UP, home] = min(narrow_int32(up_w), limit_w)
 
 
 @kernel

@@ -13,7 +13,7 @@ from cellvpp.arrays import (
 )
 from cellvpp.audit.power_flow import PowerFlow
 from cellvpp.audit.records import DeviceTotals
-from cellvpp.audit.true_state import HomePowers, get_span
+from cellvpp.audit.true_state import HomePowers
 from cellvpp.compiler import kernel
 from cellvpp.grid.model import Grid
 from cellvpp.market.devices import DeviceTable, build_device_table
@@ -21,6 +21,7 @@ from cellvpp.simulator.fleet.batteries import create_batteries, step_batteries, 
 from cellvpp.simulator.fleet.load import Loads
 from cellvpp.simulator.fleet.solar import SolarSystems
 from cellvpp.simulator.fleet.vehicles import create_vehicles, step_vehicles
+from cellvpp.vectorisation import get_span
 
 
 class Equipment:

@@ -8,7 +8,7 @@ from typing import Final
 import numpy as np
 
 from cellvpp.arrays import EV_CHARGER, SOLAR, BoolArray, Int16Array, Int32Array
-from cellvpp.audit.true_state import HomePowers, get_span
+from cellvpp.audit.true_state import HomePowers
 from cellvpp.compiler import kernel
 from cellvpp.control.gateway_protocol import (
     NO_ANSWER,
@@ -29,6 +29,7 @@ from cellvpp.simulator.fleet.homes import SimulatedHomes
 from cellvpp.simulator.fleet.link import Exchange, Impairments, start_exchange
 from cellvpp.simulator.fleet.scheduler import ScenarioScheduler
 from cellvpp.simulator.fleet.settings import FleetSettings
+from cellvpp.vectorisation import get_span
 
 CHANGE_THRESHOLD_W: Final = 100
 

@@ -19,7 +19,7 @@ from cellvpp.arrays import (
     Int32Array,
     UInt8Array,
 )
-from cellvpp.audit.true_state import ControllerState, get_span
+from cellvpp.audit.true_state import ControllerState
 from cellvpp.compiler import inline_kernel, kernel
 from cellvpp.control.gateway_protocol import (
     LAPSED,
@@ -33,6 +33,7 @@ from cellvpp.control.gateway_protocol import (
 from cellvpp.control.timing import Timing
 from cellvpp.leases.holder import Holders, accept_lease, create_holders
 from cellvpp.leases.terms import LeaseId
+from cellvpp.vectorisation import get_span
 
 # Keeps the drawn clock rates inside the drift bound after rounding to float32.
 _DRIFT_SHARE: Final = 0.99

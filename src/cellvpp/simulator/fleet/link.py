@@ -12,9 +12,9 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from cellvpp.arrays import BoolArray, Float32Array, Float64Array, Int32Array, UInt8Array
-from cellvpp.audit.true_state import get_span
 from cellvpp.compiler import inline_kernel, kernel
 from cellvpp.simulator.fleet.scheduler import ScenarioScheduler
+from cellvpp.vectorisation import get_span
 
 ATTEMPT_OFFSETS_S: Final = (0.0, 0.004, 0.008, 0.012, 0.016, 0.032, 0.048, 0.064)
 

@@ -6,9 +6,9 @@ from typing import Final
 import numpy as np
 
 from cellvpp.arrays import Float32Array, Int16Array, Int32Array
-from cellvpp.audit.true_state import get_span
 from cellvpp.compiler import kernel
 from cellvpp.simulator.fleet.daily import DAY_S
+from cellvpp.vectorisation import get_span
 
 _LATITUDE: Final = math.radians(35)
 _DECLINATION: Final = math.radians(12)  # late spring
