@@ -168,12 +168,9 @@ def _count_dispatched(
     """Count the homes that differ from their baseline without a live lease and setpoint."""
     count = 0
     for home in range(len(powers.load_w)):
-        baseline_w = min(
-            max(
-                sum_devices(powers.preferred_w, home), narrow_int32(-state.applied_w[IMPORT, home])
-            ),
-            narrow_int32(state.applied_w[EXPORT, home] + powers.load_w[home]),
-        )
+        lowest_w = narrow_int32(-state.applied_w[IMPORT, home])
+        highest_w = narrow_int32(state.applied_w[EXPORT, home] + powers.load_w[home])
+        baseline_w = min(max(sum_devices(powers.preferred_w, home), lowest_w), highest_w)
         deadline_s = min(permissions.deadline_s[home], permissions.setpoint_deadline_s[home])
         count += (now_s > deadline_s) & (sum_devices(powers.actual_w, home) != baseline_w)
     return count

@@ -11,11 +11,16 @@ from typing import Final, NamedTuple
 import numpy as np
 import zstandard
 
-from cellvpp.arrays import Int32Array
-from cellvpp.compiler import kernel
+from cellvpp.arrays import Int32Array, UInt8Array
+from cellvpp.compiler import inline_kernel, kernel
 
 # Below every default, including a grant's negated voltage in 1e-6 pu.
 _NO_LIMIT: Final = -(2**24)
+_PLANE_COUNT: Final = 12  # three int32 values
+_BLOCK_LENGTH: Final = 128  # residuals that one vectorised test can skip
+# Creating a context takes longer than a small change. Only the control thread uses these.
+_COMPRESSOR: Final = zstandard.ZstdCompressor(level=1)
+_DECOMPRESSOR: Final = zstandard.ZstdDecompressor()
 
 
 class LedgerImage(NamedTuple):
@@ -36,14 +41,14 @@ def is_empty(image: LedgerImage) -> bool:
 
 def encode_change(old: LedgerImage, new: LedgerImage) -> bytes:
     """Return the bytes with which `apply_change` turns `old` into `new`."""
-    residuals = _list_residuals(old.limits.ravel(), new.limits.ravel(), new.charges.ravel())
-    return zstandard.compress(residuals.view(np.uint8).T.tobytes(), level=1)
+    planes = _list_residuals(old.limits.ravel(), new.limits.ravel(), new.charges.ravel())
+    return _COMPRESSOR.compress(planes.tobytes())
 
 
 def apply_change(image: LedgerImage, change: bytes) -> None:
     """Update `image` in place."""
-    planes = np.frombuffer(zstandard.decompress(change), np.uint8).reshape(12, -1)
-    _add_residuals(image.limits.ravel(), image.charges.ravel(), planes.T.copy().view(np.int32))
+    planes = np.frombuffer(_DECOMPRESSOR.decompress(change), np.uint8).reshape(_PLANE_COUNT, -1)
+    _add_residuals(image.limits.ravel(), image.charges.ravel(), planes)
 
 
 def encode_image(image: LedgerImage) -> bytes:
@@ -56,29 +61,53 @@ def decode_image(data: bytes, shape: tuple[int, ...]) -> LedgerImage:
     return image
 
 
-@kernel
-def _list_residuals(old_limits: Int32Array, limits: Int32Array, charges: Int32Array) -> Int32Array:
-    """Return a row (index gap, limit residual, charge residual) where either is not zero."""
-    residuals = np.empty((len(limits), 3), np.int32)
-    row_count = previous_index = 0
-    for index in range(len(limits)):
-        limit_residual = limits[index] - old_limits[index]
-        charge_residual = charges[index] - max(limits[index], old_limits[index])
-        if limit_residual | charge_residual:
-            residuals[row_count, 0] = index - previous_index
-            residuals[row_count, 1] = limit_residual
-            residuals[row_count, 2] = charge_residual
-            previous_index = index
-            row_count += 1
-    return residuals[:row_count]
+@inline_kernel
+def _compute_residuals(
+    old_limits: Int32Array, limits: Int32Array, charges: Int32Array, index: int
+) -> tuple[int, int]:
+    return limits[index] - old_limits[index], charges[index] - max(limits[index], old_limits[index])
 
 
 @kernel
-def _add_residuals(limits: Int32Array, charges: Int32Array, residuals: Int32Array) -> None:
+def _list_residuals(old_limits: Int32Array, limits: Int32Array, charges: Int32Array) -> UInt8Array:
+    """Return the planes of (index gap, limit residual, charge residual) where either is not 0."""
+    values = np.empty((3, len(limits)), np.int32)
+    count = previous_index = 0
+    for start in range(0, len(limits), _BLOCK_LENGTH):
+        block = range(np.uint64(start), np.uint64(min(start + _BLOCK_LENGTH, len(limits))))
+        changed_bits = 0
+        for index in block:
+            limit_residual, charge_residual = _compute_residuals(old_limits, limits, charges, index)
+            changed_bits |= limit_residual | charge_residual
+        if not changed_bits:
+            continue
+        for index in block:
+            limit_residual, charge_residual = _compute_residuals(old_limits, limits, charges, index)
+            if limit_residual | charge_residual:
+                values[0, count] = np.int64(index) - previous_index
+                values[1, count], values[2, count] = limit_residual, charge_residual
+                count, previous_index = count + 1, int(np.int64(index))
+    planes = np.empty((_PLANE_COUNT, count), np.uint8)
+    for plane in range(_PLANE_COUNT):
+        for column in range(count):
+            planes[plane, column] = values[plane // 4, column] >> plane % 4 * 8 & 0xFF
+    return planes
+
+
+@inline_kernel
+def _read_value(planes: UInt8Array, row: int, column: int) -> np.int32:
+    value = 0
+    for byte in range(4):
+        value |= np.int64(planes[4 * row + byte, column]).item() << 8 * byte
+    return np.int32(value)
+
+
+@kernel
+def _add_residuals(limits: Int32Array, charges: Int32Array, planes: UInt8Array) -> None:
     for index in range(len(limits)):
         charges[index] = limits[index]
     index = 0
-    for row in range(len(residuals)):
-        index += residuals[row, 0]
-        limits[index] += residuals[row, 1]
-        charges[index] = max(charges[index], limits[index]) + residuals[row, 2]
+    for column in range(planes.shape[1]):
+        index += int(_read_value(planes, 0, column))
+        limits[index] += _read_value(planes, 1, column)
+        charges[index] = max(charges[index], limits[index]) + _read_value(planes, 2, column)
