@@ -104,7 +104,7 @@ MUTANTS = {
     ),
     "rule-7-home-releases-before-settling": Mutant(
         "simulator.fleet.home_leases",
-        " & (not _is_settling(state, home))",
+        " & (not is_settling(state, home))",
         "",
         HOME_TESTS + "test_home_releases_a_larger_lease_only_after_it_has_settled",
         is_in_kernel=True,

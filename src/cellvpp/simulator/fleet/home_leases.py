@@ -9,8 +9,6 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from cellvpp.arrays import (
-    EXPORT,
-    IMPORT,
     KIND_COUNT,
     BoolArray,
     Float32Array,
@@ -20,7 +18,7 @@ from cellvpp.arrays import (
     UInt8Array,
 )
 from cellvpp.audit.true_state import ControllerState
-from cellvpp.compiler import inline_kernel, kernel
+from cellvpp.compiler import kernel
 from cellvpp.control.gateway_protocol import (
     LAPSED,
     LEASED,
@@ -33,6 +31,7 @@ from cellvpp.control.gateway_protocol import (
 from cellvpp.control.timing import Timing
 from cellvpp.leases.holder import Holders, accept_lease, create_holders
 from cellvpp.leases.terms import LeaseId
+from cellvpp.simulator.fleet.settling import Settling, is_settling
 from cellvpp.vectorisation import get_span
 
 # Keeps the drawn clock rates inside the drift bound after rounding to float32.
@@ -73,8 +72,7 @@ class HomeLeases:
             np.full(count, -np.inf),
         )
         self._envelopes, self._setpoints = create_holders(count), create_holders(count)
-        self._settle_s = generator.random(count, np.float32) * np.float32(timing.margins.settle_s)
-        self._settled_at_s = np.full(count, np.inf)
+        self._settling = Settling(self.state, timing.margins.settle_s, generator)
         self._last_boot_s = now_s
         self._oldest_token_s = -np.inf  # among the leased homes
         # Lower bounds on the next change of each kind, so that most updates cost nothing.
@@ -83,7 +81,7 @@ class HomeLeases:
 
     def record_tokens(self, has_answered: BoolArray, token_s: float) -> None:
         tokens_s = self._clocks.token_s
-        np.maximum(tokens_s, token_s, out=tokens_s, where=has_answered)
+        _record_tokens(tokens_s, has_answered, token_s)
         self._oldest_token_s = _find_oldest_token_s(tokens_s, self.state.is_leased)
 
     def reboot_homes(self, homes: Int32Array, now_s: float) -> None:
@@ -102,10 +100,11 @@ class HomeLeases:
     ) -> BoolArray:
         is_offered = is_delivered & (frame.export_limit_w >= 0) & (frame.import_limit_w >= 0)
         is_accepted = self._offer_lease(self._envelopes, frame, frame.duration_s, is_offered, now_s)
-        limits_w = np.stack((frame.export_limit_w, frame.import_limit_w))
+        limits_w = np.array((frame.export_limit_w, frame.import_limit_w))
         _copy_accepted(limits_w, is_accepted, self.state.held_w)
-        self.state.is_leased[:] |= is_accepted
-        self._oldest_token_s = _find_oldest_token_s(self._clocks.token_s, self.state.is_leased)
+        if (is_accepted > self.state.is_leased).any():
+            self.state.is_leased[:] |= is_accepted
+            self._oldest_token_s = _find_oldest_token_s(self._clocks.token_s, self.state.is_leased)
         self.next_lapse_s = _find_earliest_s(self._envelopes.expiry_s, now_s)
         self._settle_devices(now_s)
         return is_accepted
@@ -181,9 +180,7 @@ class HomeLeases:
         self._next_forget_s = _find_earliest_s(expiry_s, now_s - memory_s) + memory_s
 
     def _settle_devices(self, now_s: float) -> None:
-        self._is_settling = _settle_devices(
-            self.state, self._envelopes.expiry_s, self._settle_s, self._settled_at_s, now_s
-        )
+        self._is_settling = self._settling.apply_limits(self._envelopes.expiry_s, now_s)
         # A home would settle without a dispatch too, so its baseline follows the applied limits.
         _copy_accepted(self.state.applied_w, self.state.is_leased, self.state.remembered_w)
 
@@ -224,9 +221,16 @@ def _copy_accepted(source_w: Int16Array, is_accepted: BoolArray, target_w: Int16
 def _find_earliest_s(times_s: Float64Array, after_s: float) -> float:
     earliest_s = np.inf
     for index in range(len(times_s)):
-        if after_s < times_s[index] < earliest_s:
-            earliest_s = times_s[index]
+        time_s = times_s[index] if times_s[index] > after_s else np.inf
+        earliest_s = time_s if time_s < earliest_s else earliest_s
     return earliest_s
+
+
+@kernel
+def _record_tokens(tokens_s: Float64Array, has_answered: BoolArray, token_s: float) -> None:
+    for home in range(len(tokens_s)):
+        if has_answered[home] & (token_s > tokens_s[home]):
+            tokens_s[home] = token_s
 
 
 @kernel
@@ -238,43 +242,13 @@ def _find_oldest_token_s(tokens_s: Float64Array, is_leased: BoolArray) -> float:
     return oldest_s
 
 
-@inline_kernel
-def _is_settling(state: ControllerState, home: int) -> bool:
-    return bool(
-        (state.applied_w[EXPORT, home] > state.held_w[EXPORT, home])
-        | (state.applied_w[IMPORT, home] > state.held_w[IMPORT, home])
-    )
-
-
-@kernel
-def _settle_devices(
-    state: ControllerState,
-    expiry_s: Float64Array,
-    settle_s: Float32Array,
-    settled_at_s: Float64Array,
-    now_s: float,
-) -> bool:
-    """Apply higher limits at once and lower ones after `settle_s`. Return whether any remain."""
-    remaining_count = 0
-    for home in range(len(settle_s)):
-        due_s = min(settled_at_s[home], min(now_s, expiry_s[home]) + settle_s[home])
-        is_waiting = _is_settling(state, home) & (now_s < due_s)
-        settled_at_s[home] = due_s if is_waiting else np.inf
-        remaining_count += is_waiting
-    for direction in range(2):
-        for home in range(len(settle_s)):
-            previous_w = state.applied_w[direction, home] * (settled_at_s[home] < np.inf)
-            state.applied_w[direction, home] = max(state.held_w[direction, home], previous_w)
-    return remaining_count > 0
-
-
 @kernel
 def _compute_status(
     state: ControllerState, holders: Holders, has_answered: BoolArray, lease_id: int
 ) -> UInt8Array:
     statuses = np.empty(len(has_answered), np.uint8)
     for home in range(len(statuses)):
-        is_settled = (holders.lease_id[home] == lease_id) & (not _is_settling(state, home))
+        is_settled = (holders.lease_id[home] == lease_id) & (not is_settling(state, home))
         status = (SETTLED if is_settled else LEASED) if state.is_leased[home] else LAPSED
         statuses[home] = status if has_answered[home] else OFFLINE
     return statuses
