@@ -1,6 +1,6 @@
 """Nonlinear AC power flow over the MV and LV trees, by backward and forward sweeps.
 
-    I = conj(S / V)                         at each connection, with constant power
+    I = conj(S / V)                         at each bus, with constant power
     J[bus] = I[bus] + sum(J[children])      backward
     V[bus] = V[parent] + Z[bus] J[bus]      forward
 
@@ -55,6 +55,7 @@ class Flow(NamedTuple):
     active_w: Float32Array  # (connections,) injected
     reactive_var: Float32Array  # (connections,) injected
     fixed_shares: tuple[float, float]
+    power_va: ComplexArray  # injected by the connections and the fixed power
     voltage_pu: ComplexArray
     current_pu: ComplexArray  # towards the source, on a base of 1 W
 
@@ -83,10 +84,9 @@ class PowerFlow:
     def solve_feeders(self, injections: Injections, feeders: range) -> Solution:
         grid, shares = self._grid, injections.fixed_shares
         cell_power = np.empty((2, grid.cell_count), np.float32)
-        mv_pu, lv_pu = self._mv_voltage_pu, self._lv_voltage_pu
         solution = Solution(
-            Flow(cell_power[0], cell_power[1], shares, mv_pu, np.empty_like(mv_pu)),
-            Flow(injections.active_w, injections.reactive_var, shares, lv_pu, np.empty_like(lv_pu)),
+            _create_flow(cell_power[0], cell_power[1], shares, self._mv_voltage_pu),
+            _create_flow(injections.active_w, injections.reactive_var, shares, self._lv_voltage_pu),
             np.ones((2, grid.cell_count), np.float32),
         )
         terminal_va = injections.terminal_va
@@ -117,6 +117,16 @@ def split_into_slices(grid: Grid) -> list[range]:
     return [range(start, stop) for start, stop in pairwise([*starts, grid.feeder_count])]
 
 
+def _create_flow(
+    active_w: Float32Array,
+    reactive_var: Float32Array,
+    fixed_shares: tuple[float, float],
+    voltage_pu: ComplexArray,
+) -> Flow:
+    power_va, current_pu = np.empty_like(voltage_pu), np.empty_like(voltage_pu)
+    return Flow(active_w, reactive_var, fixed_shares, power_va, voltage_pu, current_pu)
+
+
 @inline_kernel
 def _square_magnitude(value: np.complex64) -> np.float32:
     return value.real * value.real + value.imag * value.imag
@@ -131,16 +141,14 @@ def _get_phase_share(phase_mask: int, phase: int, phase_count: int) -> np.float3
 
 
 @inline_kernel
-def _compute_current(
-    active_w: np.float32, reactive_var: np.float32, voltage_pu: np.complex64
-) -> np.complex64:
+def _compute_current(power_va: np.complex64, voltage_pu: np.complex64) -> np.complex64:
     squared = max(_square_magnitude(voltage_pu), np.float32(_CONSTANT_POWER_MIN_PU**2))
     scale = np.float32(1) / squared
-    return np.complex64(complex(active_w * scale, -reactive_var * scale)) * voltage_pu
+    return np.complex64(complex(power_va.real * scale, -power_va.imag * scale)) * voltage_pu
 
 
 @inline_kernel
-def _add_fixed_currents(fixed_power: Float32Array, start: int, stop: int, flow: Flow) -> None:
+def _add_fixed_power(fixed_power: Float32Array, start: int, stop: int, flow: Flow) -> None:
     load, generation = flow.fixed_shares
     phase_count = fixed_power.shape[2]
     for bus in range(start, stop):
@@ -148,10 +156,25 @@ def _add_fixed_currents(fixed_power: Float32Array, start: int, stop: int, flow: 
             power = fixed_power[:, bus, phase]
             active_w = generation * power[FIXED_GENERATION_W] - load * power[FIXED_LOAD_W]
             reactive_var = generation * power[FIXED_GENERATION_VAR] - load * power[FIXED_LOAD_VAR]
-            node = bus * phase_count + phase
-            flow.current_pu[node] += _compute_current(
-                np.float32(active_w), np.float32(reactive_var), flow.voltage_pu[node]
-            )
+            flow.power_va[bus * phase_count + phase] += complex(active_w, reactive_var)
+
+
+@inline_kernel
+def _sum_bus_power(forest: Forest, phasors: Phasors, tree: int, flow: Flow) -> None:
+    """Set the tree's part of `flow.power_va`."""
+    phase_count = len(phasors)
+    start, stop = forest.bus_start[tree], forest.bus_start[tree + 1]
+    power_va = flow.power_va[start * phase_count : stop * phase_count]
+    for index in range(len(power_va)):
+        power_va[index] = 0
+    for connection in get_span(forest.connection_start, tree):
+        active_w, reactive_var = flow.active_w[connection], flow.reactive_var[connection]
+        for phase in range(phase_count):
+            node = np.uint32(forest.connection_bus[connection] * phase_count + phase)
+            share = _get_phase_share(forest.connection_phases[connection], phase, phase_count)
+            power_va[node] += np.complex64(complex(active_w * share, reactive_var * share))
+    if forest.fixed_power.size:
+        _add_fixed_power(forest.fixed_power, start, stop, flow)
 
 
 @inline_kernel
@@ -160,22 +183,11 @@ def _sweep_backward(forest: Forest, phasors: Phasors, tree: int, flow: Flow) -> 
     phase_count = len(phasors)
     start, stop = forest.bus_start[tree], forest.bus_start[tree + 1]
     parents = forest.parent[start:stop]
+    power_va = flow.power_va[start * phase_count : stop * phase_count]
     voltage_pu = flow.voltage_pu[start * phase_count : stop * phase_count]
     current_pu = flow.current_pu[start * phase_count : stop * phase_count]
-    for index in range(len(current_pu)):
-        current_pu[index] = 0
-    first, last = forest.connection_start[tree], forest.connection_start[tree + 1]
-    buses, phase_masks = forest.connection_bus[first:last], forest.connection_phases[first:last]
-    active_w, reactive_var = flow.active_w[first:last], flow.reactive_var[first:last]
-    for connection in range(len(buses)):
-        for phase in range(phase_count):
-            node = np.uint32(buses[connection] * phase_count + phase)
-            share = _get_phase_share(phase_masks[connection], phase, phase_count)
-            current_pu[node] += _compute_current(
-                active_w[connection] * share, reactive_var[connection] * share, voltage_pu[node]
-            )
-    if forest.fixed_power.size:
-        _add_fixed_currents(forest.fixed_power, start, stop, flow)
+    for node in range(len(current_pu)):
+        current_pu[node] = _compute_current(power_va[node], voltage_pu[node])
     export = 0j
     for offset in range(len(parents)):
         bus = np.uint32(len(parents) - 1 - offset)
@@ -243,6 +255,8 @@ def _solve_feeders(
 ) -> None:
     for feeder in range(*feeder_span):
         cells = range(mv.connection_start[feeder], mv.connection_start[feeder + 1])
+        for cell in cells:
+            _sum_bus_power(lv, phasors, cell, solution.lv)
         for _ in range(_MAX_SWEEP_COUNT):
             for cell in cells:
                 bus = mv.bus_start[feeder] + mv.connection_bus[cell]
@@ -251,6 +265,7 @@ def _solve_feeders(
                 )
                 solution.mv.active_w[cell] = export.real + terminal_va[cell].real
                 solution.mv.reactive_var[cell] = export.imag + terminal_va[cell].imag
+            _sum_bus_power(mv, phasors, feeder, solution.mv)
             _sweep_backward(mv, phasors, feeder, solution.mv)
             _sweep_forward(mv, phasors, feeder, source_pu[feeder], solution.mv)
             is_converged = True
@@ -271,10 +286,19 @@ def _solve_feeders(
 
 @kernel
 def _measure_voltages_mpu(lv: Forest, phasors: Phasors, voltage_pu: ComplexArray) -> Int16Array:
-    voltages_mpu = np.empty(len(lv.connection_bus), np.int16)
+    phase_count = len(phasors)
+    magnitude_pu = np.empty(len(voltage_pu), np.float32)
+    for index in range(len(voltage_pu)):
+        magnitude_pu[index] = np.sqrt(_square_magnitude(voltage_pu[index]))
+    mean_pu = np.zeros(len(lv.connection_bus), np.float32)
     for cell in range(len(lv.bus_start) - 1):
+        first_bus = lv.bus_start[cell]
         for home in get_span(lv.connection_start, cell):
-            bus = lv.bus_start[cell] + lv.connection_bus[home]
-            mean_pu = _measure_voltage_pu(voltage_pu, bus, lv.connection_phases[home], len(phasors))
-            voltages_mpu[home] = min(1000 * mean_pu + 0.5, 32_000)
+            for phase in range(phase_count):
+                node = np.uint32((first_bus + lv.connection_bus[home]) * phase_count + phase)
+                share = _get_phase_share(lv.connection_phases[home], phase, phase_count)
+                mean_pu[home] += share * magnitude_pu[node]
+    voltages_mpu = np.empty(len(mean_pu), np.int16)
+    for index in range(len(mean_pu)):
+        voltages_mpu[index] = min(1000 * mean_pu[index] + 0.5, 32_000)
     return voltages_mpu
