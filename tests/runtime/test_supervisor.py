@@ -1,3 +1,4 @@
+import os
 import signal
 import subprocess
 import sys
@@ -5,7 +6,7 @@ import sys
 import psutil
 import pytest
 
-from cellvpp.runtime.supervisor import Supervisor
+from cellvpp.runtime.supervisor import MAX_LOG_BYTES, Supervisor
 from tests.support import block_until, has_exited
 
 BLOCKING_MODULE = "json.tool"  # waits for its standard input
@@ -59,3 +60,16 @@ def test_restart_replaces_a_child_and_appends_to_its_log(tmp_path, signal_ignori
         block_until(lambda: (tmp_path / "node.log").read_text() == "ready\n" * 2)
         assert (first.poll(), second.poll()) == (-signal.SIGKILL, None)
     assert second.returncode == -signal.SIGKILL
+
+
+def test_log_above_the_limit_is_rotated_while_its_child_writes(tmp_path):
+    log_file, backup_file = tmp_path / "node.log", tmp_path / "node.log.1"
+    with Supervisor(tmp_path) as supervisor:
+        child = supervisor.start("node", BLOCKING_MODULE)
+        for size_bytes in (MAX_LOG_BYTES, MAX_LOG_BYTES + 1):
+            assert not backup_file.exists()
+            os.truncate(log_file, size_bytes)
+            supervisor.rotate_logs()
+        child.communicate(b"7")
+    assert backup_file.stat().st_size == MAX_LOG_BYTES + 1
+    assert log_file.read_bytes() == b"7\n"

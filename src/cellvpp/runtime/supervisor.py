@@ -6,6 +6,7 @@ nothing from the children, so it also ends those that are stopped.
 """
 
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -15,6 +16,8 @@ from pathlib import Path
 from typing import Final, Self
 
 from cellvpp.runtime.tuning import TUNED_ENVIRONMENT
+
+MAX_LOG_BYTES: Final = 8 << 20
 
 # The kernel sends SIGHUP to an orphaned process group that has a stopped member.
 _WATCHDOG_SCRIPT: Final = "trap '' HUP INT TERM; echo; read _; kill -s KILL 0"
@@ -75,6 +78,19 @@ class Supervisor:
                 process.wait(deadline_s - time.monotonic())
             process.kill()
             process.wait()
+
+    def rotate_logs(self) -> None:
+        """Move the content of each log above `MAX_LOG_BYTES` to `NAME.log.1`.
+
+        The child keeps its descriptor, so a line that it writes during the move can be lost.
+        """
+        if self._log_directory is None:
+            return
+        for name in self.processes:
+            path = self._log_directory / f"{name}.log"
+            if path.exists() and path.stat().st_size > MAX_LOG_BYTES:
+                shutil.copyfile(path, f"{path}.1")
+                os.truncate(path, 0)
 
     def _open_log(self, name: str) -> int:
         if self._log_directory is None:

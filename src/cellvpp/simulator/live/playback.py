@@ -77,6 +77,7 @@ class Playback:
         for at_s in itertools.count(-MONITOR_INTERVAL_S / 2, MONITOR_INTERVAL_S):
             await sleep_until(cluster.clock, self.origin_s + at_s)
             self._check_processes()
+            cluster.processes.rotate_logs()
             self.usage.sample_processes(cluster.processes.get_pids())
             start_s = at_s + PLAN_DELAY_S
             for event in take_requested_events(cluster.directory.path, cluster.layout, start_s):

@@ -71,6 +71,9 @@ class ClusterProcesses:
                     f"{name} exited with status {child.returncode}: {last_line} (see {log_file})"
                 )
 
+    def rotate_logs(self) -> None:
+        self._supervisor.rotate_logs()
+
     def stop_processes(self, name_prefix: str) -> None:
         """Send SIGKILL. Records and logs need no shutdown to be complete."""
         for name, child in self._supervisor.processes.items():
