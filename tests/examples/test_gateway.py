@@ -29,6 +29,7 @@ def test_two_gateways_of_one_shard_deliver_a_dispatch_and_speak_only_for_their_c
         cluster.initialise_cluster({"grid": {"homes": 80, "cells": 2, "feeders": 1}}, hosts)
         cluster.start_hosts(*"abc")
         for manifest in get_host_directory(cluster.operator, "field").path.glob("gateway-*.json"):
+            assert manifest.stat().st_mode & 0o077 == 0  # it names the homes
             command = [sys.executable, gateway.__file__, manifest]
             cluster.callback(cluster.enter_context(subprocess.Popen(command)).kill)
         cluster.wait_until_ready()

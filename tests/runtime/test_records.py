@@ -103,3 +103,8 @@ def test_records_are_synced_on_another_thread_once_the_interval_has_passed(tmp_p
     thread, synced_bytes = syncs.get(timeout=TIMEOUT_S)
     assert thread is not threading.current_thread()
     assert [synced_bytes] == [path.stat().st_size for path in tmp_path.glob("*.records")]
+
+
+def test_other_users_cannot_read_the_records(tmp_path):
+    RecordWriter(tmp_path / "records", "gateway-0").close()
+    assert (tmp_path / "records").stat().st_mode & 0o077 == 0

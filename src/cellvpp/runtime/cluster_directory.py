@@ -23,6 +23,7 @@ from msgspec.structs import replace
 from cellvpp.errors import InputError
 from cellvpp.runtime.cluster_file import ClusterConfig, Table, encode_toml, read_toml_file
 from cellvpp.runtime.credentials import ClientConfig
+from cellvpp.runtime.file_system import LocalFileSystem
 from cellvpp.runtime.handshake import Peer
 
 
@@ -53,14 +54,14 @@ def generate_tokens() -> Tokens:
 
 
 def write_file_atomically(path: Path, content: bytes, mode: int = 0o644) -> None:
-    """Replace `path` so that a reader or a crash sees the old content or the new."""
+    """Replace `path` durably, so that a reader or a crash sees the old content or the new."""
     path.parent.mkdir(parents=True, exist_ok=True)
     with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as draft:
         draft.write(content)
         draft.flush()
         os.fchmod(draft.fileno(), mode)
         os.fsync(draft.fileno())
-    Path(draft.name).replace(path)
+    LocalFileSystem().rename_file(Path(draft.name), path)
 
 
 class ClusterDirectory:

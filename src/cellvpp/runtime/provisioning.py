@@ -136,5 +136,5 @@ def _write_host_directories(
             from cellvpp.runtime.manifest import encode_manifest
 
             path = get_host_directory(operator, gateway.host).path / f"gateway-{gateway.id}.json"
-            write_file_atomically(path, encode_manifest(config, gateway))
+            write_file_atomically(path, encode_manifest(config, gateway), 0o600)
     operator.write_client_file()

@@ -55,7 +55,7 @@ class AuditClock:
     """
 
     def __init__(self, directory: Path) -> None:
-        directory.mkdir(parents=True, exist_ok=True)
+        directory.mkdir(0o700, parents=True, exist_ok=True)  # records hold reports and homes' data
         path = directory / f"{_read_boot_id()}.offset"
         if not path.exists():
             _store_offset(path)
