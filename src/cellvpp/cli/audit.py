@@ -6,9 +6,14 @@ from typing import Annotated
 import typer
 
 from cellvpp.audit.run_records import RunRecords
-from cellvpp.cli import run_support
 from cellvpp.cli.output import print_next_step
-from cellvpp.cli.run_support import OutputOption, ScenarioArgument
+from cellvpp.cli.run_options import (
+    OutputOption,
+    ScenarioArgument,
+    check_output_directory,
+    create_output_directory,
+)
+from cellvpp.cli.run_printing import print_summary
 from cellvpp.errors import InputError
 from cellvpp.simulator.live.collection import collect_records
 from cellvpp.simulator.run_output import write_run_output
@@ -17,7 +22,7 @@ from cellvpp.simulator.summary import Execution
 
 
 def run_command(
-    scenario: ScenarioArgument,
+    scenario_name: ScenarioArgument,
     directories: Annotated[
         list[Path],
         typer.Argument(
@@ -38,14 +43,14 @@ def run_command(
     """
     if not 0 <= clock_error_ms <= 1000:
         raise InputError(f"--clock-error-ms must be from 0 to 1000, not {clock_error_ms}")
-    run_support.check_output_directory(output)
-    played = load_scenario(scenario)
-    records = collect_records(played, directories, clock_error_ms / 1000)
-    _check_scenario(played, records)
-    output_directory = run_support.create_output_directory(output, f"{played.name}-audit")
-    summary = write_run_output(output_directory, played, records, Execution())
-    run_support.print_summary(summary)
-    print_next_step(output_directory / "report.html", "simulate", scenario)
+    check_output_directory(output)
+    scenario = load_scenario(scenario_name)
+    records = collect_records(scenario, directories, clock_error_ms / 1000)
+    _check_scenario(scenario, records)
+    output_directory = create_output_directory(output, f"{scenario.name}-audit")
+    summary = write_run_output(output_directory, scenario, records, Execution())
+    print_summary(summary)
+    print_next_step(output_directory / "report.html", "simulate", scenario_name)
     raise typer.Exit(0 if summary.has_passed else 1)
 
 

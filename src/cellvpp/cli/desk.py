@@ -10,10 +10,16 @@ from typing import Annotated, Final
 import typer
 
 from cellvpp.api.client import Client
-from cellvpp.cli import run_support
+from cellvpp.cli.event_loop import run_until_signal
 from cellvpp.cli.host_options import StartAt, parse_start_time
 from cellvpp.cli.output import print_next_step
-from cellvpp.cli.run_support import OutputOption, ScenarioArgument
+from cellvpp.cli.run_options import (
+    OutputOption,
+    ScenarioArgument,
+    check_output_directory,
+    create_output_directory,
+)
+from cellvpp.cli.run_printing import print_dispatch
 from cellvpp.errors import InputError
 from cellvpp.runtime.cluster_directory import ClusterDirectory
 from cellvpp.runtime.credentials import read_client_config
@@ -28,7 +34,7 @@ READ_BACK_TIMEOUT_S: Final = 300.0
 
 
 def run_command(
-    scenario: ScenarioArgument,
+    scenario_name: ScenarioArgument,
     data_dir: Annotated[
         Path, typer.Option(envvar="CELLVPP_DATA_DIR", help="The directory of `init` or `up`.")
     ],
@@ -39,15 +45,15 @@ def run_command(
 
     For an audit, give the fleets the same scenario and --start-at. Node events are not played.
     """
-    played = load_scenario(scenario)
+    scenario = load_scenario(scenario_name)
     origin_s = parse_start_time(start_at) if start_at else None
     if origin_s is not None and origin_s < time.time():
         raise InputError(f"--start-at {start_at} is in the past")
-    run_support.check_output_directory(output)
-    if played.node_events:
+    check_output_directory(output)
+    if scenario.node_events:
         typer.echo("warning: the desk does not play the scenario's node events", err=True)
-    output_directory = run_support.run_until_signal(_play_desk(played, data_dir, origin_s, output))
-    print_next_step(output_directory, "audit", scenario, output_directory, data_dir)
+    output_directory = run_until_signal(_play_desk(scenario, data_dir, origin_s, output))
+    print_next_step(output_directory, "audit", scenario_name, output_directory, data_dir)
 
 
 async def _play_desk(
@@ -63,8 +69,8 @@ async def _play_desk(
         except RunError as error:
             await client.get_status()  # an unreachable cluster is an error; a degraded one is not
             typer.echo(f"warning: {error}", err=True)
-        output_directory = run_support.create_output_directory(output, f"{scenario.name}-desk")
-        on_dispatch = partial(run_support.print_dispatch, interval_s=scenario.desk.interval_s)
+        output_directory = create_output_directory(output, f"{scenario.name}-desk")
+        on_dispatch = partial(print_dispatch, interval_s=scenario.desk.interval_s)
         with closing(RecordWriter(output_directory / "records", DESK_RECORD_NAME)) as writer:
             desk = Desk(client, writer, on_dispatch)
             origin_s = origin_s or writer.clock.read_s()

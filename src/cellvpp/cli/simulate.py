@@ -9,9 +9,15 @@ import typer
 from rich.progress import Progress
 
 from cellvpp.audit.run_records import DeskRecord
-from cellvpp.cli import run_support
+from cellvpp.cli.event_loop import run_until_signal
 from cellvpp.cli.output import print_next_step
-from cellvpp.cli.run_support import OutputOption, ScenarioArgument
+from cellvpp.cli.run_options import (
+    OutputOption,
+    ScenarioArgument,
+    check_output_directory,
+    create_output_directory,
+)
+from cellvpp.cli.run_printing import print_dispatch, print_summary
 from cellvpp.simulator.live.plan import LaunchPlan, plan_launch
 from cellvpp.simulator.live.run import CompletedRun, run_live
 from cellvpp.simulator.run_output import write_run_output
@@ -30,7 +36,7 @@ class Flaw(StrEnum):
 
 
 def run_command(
-    scenario: ScenarioArgument,
+    scenario_name: ScenarioArgument,
     output: OutputOption = None,
     flaw: Annotated[Flaw | None, typer.Option(help="Run a naive design instead.")] = None,
     virtual_time: Annotated[
@@ -41,9 +47,9 @@ def run_command(
 
     The exit code is 0 if every promise held, 1 if one broke or the run failed, and 2 for bad input.
     """
-    run_support.check_output_directory(output)
-    with plan_launch(load_scenario(scenario), typer.echo) as plan:
-        output_directory = run_support.create_output_directory(output, plan.scenario.name)
+    check_output_directory(output)
+    with plan_launch(load_scenario(scenario_name), typer.echo) as plan:
+        output_directory = create_output_directory(output, plan.scenario.name)
         plan = plan._replace(flaw=flaw.value if flaw else None)
         try:
             run = _run_virtual(plan) if virtual_time else _run_live(plan, output_directory)
@@ -51,17 +57,15 @@ def run_command(
             typer.echo(f"\nInterrupted, so nothing was audited. Output: {output_directory}")
             raise typer.Exit(130) from None
     summary = write_run_output(output_directory, *run)
-    run_support.print_summary(summary)
-    next_arguments = ("up", "--scenario", scenario, "--data-dir", output_directory / "live")
+    print_summary(summary)
+    next_arguments = ("up", "--scenario", scenario_name, "--data-dir", output_directory / "live")
     print_next_step(output_directory / "report.html", *next_arguments)
     raise typer.Exit(0 if summary.has_passed else 1)
 
 
 def _run_live(plan: LaunchPlan, output_directory: Path) -> CompletedRun:
-    on_dispatch = partial(run_support.print_dispatch, interval_s=plan.scenario.desk.interval_s)
-    return run_support.run_until_signal(
-        run_live(plan, output_directory / "cluster", typer.echo, on_dispatch)
-    )
+    on_dispatch = partial(print_dispatch, interval_s=plan.scenario.desk.interval_s)
+    return run_until_signal(run_live(plan, output_directory / "cluster", typer.echo, on_dispatch))
 
 
 def _run_virtual(plan: LaunchPlan) -> CompletedRun:
@@ -79,5 +83,5 @@ def _run_virtual(plan: LaunchPlan) -> CompletedRun:
         records = run_virtual(scenario, plan.flaw, on_dispatch)
     if scenario.dispatch_count <= MAX_PRINTED_DISPATCH_COUNT:
         for record in records.desk:
-            run_support.print_dispatch(record, scenario.desk.interval_s)
+            print_dispatch(record, scenario.desk.interval_s)
     return CompletedRun(scenario, records, Execution(flaw=plan.flaw, virtual_time=True))

@@ -9,8 +9,8 @@ from typing import Annotated
 import typer
 from msgspec.structs import replace
 
+from cellvpp.cli.event_loop import run_until_signal
 from cellvpp.cli.output import print_next_step
-from cellvpp.cli.run_support import run_until_signal
 from cellvpp.errors import InputError
 from cellvpp.grid.spec import PRESETS, GridSpec
 from cellvpp.runtime.cluster_directory import ClusterDirectory

@@ -1,0 +1,55 @@
+"""Terminal output of a run: one line per dispatch, and the summary."""
+
+from typing import Any
+
+import typer
+
+from cellvpp.audit.run_records import DeskRecord
+from cellvpp.cli.output import format_report
+from cellvpp.simulator.summary import Summary
+
+
+def print_dispatch(record: DeskRecord, interval_s: float) -> None:
+    prefix = f"{record.index * interval_s:8.3f} s  "
+    if record.report is None:
+        line = f"{prefix}target {record.target_mw:+10,.3f} MW  no report: {record.error}"
+        typer.secho(line, fg="red")
+    else:
+        typer.echo(prefix + format_report(record.report, 1000 * record.latency_s, width=10))
+
+
+def print_summary(summary: Summary) -> None:
+    count = summary.dispatch_count
+    rows = {
+        "On target": f"{summary.on_target_count} of {count} intervals",
+        "Off-target reasons": _format_figures(summary.off_target_reason_counts, "d"),
+        "Requested target met": (
+            f"{summary.requested_target_met_count} of {count} intervals, "
+            f"shortfall {summary.shortfall_mwh:.3f} MWh"
+        ),
+        "Missed deadlines": str(summary.missed_deadline_count),
+        "Unforced lapses": str(summary.unforced_lapse_count),
+        "Latency (ms)": _format_figures(summary.latency_ms, ".1f"),
+        "Voltage (pu)": _format_figures(summary.voltage_pu, ".4f"),
+        "Violations": _format_figures(summary.violations, "d"),
+        "CPU (s)": _format_figures(summary.cpu_s, ".1f"),
+        "Memory (MB)": _format_figures({"peak": summary.peak_rss_mb}, ",.0f"),
+    }
+    typer.echo()
+    for label, text in rows.items():
+        if text:
+            typer.echo(f"{label:<22}{text}")
+    for line in dict.fromkeys(summary.findings + summary.failures):
+        typer.secho(f"  {line}", fg="red")
+    if summary.has_passed:
+        typer.secho("All four promises held.", fg="green", bold=True)
+    else:
+        verdict = "A promise was broken." if summary.findings else "The run failed."
+        typer.secho(verdict, fg="red", bold=True)
+    for warning in summary.list_warnings():
+        typer.secho(f"warning: {warning}", fg="yellow")
+
+
+def _format_figures(figures: dict[str, Any], number_format: str) -> str:
+    known = {name: value for name, value in figures.items() if value is not None}
+    return ", ".join(f"{name} {value:{number_format}}" for name, value in known.items())
