@@ -1,20 +1,28 @@
 import json
 from datetime import UTC, datetime, timedelta
 
+import pytest
+
+from cellvpp.grid.spec import GridSpec
+from cellvpp.runtime.cluster_directory import ClusterDirectory
+from cellvpp.runtime.cluster_file import ClusterSpec
+from cellvpp.runtime.local_cluster import prepare_local_cluster
 from cellvpp.runtime.provisioning import get_host_directory
 from cellvpp.simulator.field_plan import create_field_plan, write_field_plan
 from cellvpp.simulator.scenario import load_scenario
-from tests.live_cluster import SMALL_GRID
+from tests.live_cluster import SMALL_GRID, write_scenario
 from tests.runtime.live_cluster import LiveCluster
 from tests.support import run_cli
 
 
 def test_desk_and_audit_work_on_a_provisioned_cluster(tmp_path):
     desk = {"interval_s": 1, "targets": [{"at_s": 0, "export_change_mw": -0.5}]}
+    kill = {"at_s": 1, "kind": "kill_node", "node": 0}
     scenario = tmp_path / "scenario.toml"
     with LiveCluster(tmp_path) as cluster:
         hosts = [*map(cluster.create_host, "abc"), cluster.create_host("field", nodes=0, fleets=1)]
-        cluster.initialise_cluster({"duration_s": 3, "grid": SMALL_GRID, "desk": desk}, hosts)
+        table = {"duration_s": 3, "grid": SMALL_GRID, "desk": desk, "events": [kill]}
+        cluster.initialise_cluster(table, hosts)
         cluster.start_hosts(*"abc")
         # The fleet gets its origin once it is ready, so that no start-up time is assumed.
         field = get_host_directory(cluster.operator, "field")
@@ -30,4 +38,23 @@ def test_desk_and_audit_work_on_a_provisioned_cluster(tmp_path):
     hosts_directory, output = cluster.operator.path / "hosts", tmp_path / "audit"
     assert run_cli("audit", scenario, hosts_directory, "--output", output) == 2
     assert run_cli("audit", scenario, tmp_path / "desk", hosts_directory, "--output", output) == 0
-    assert json.loads((output / "summary.json").read_text())["on_target_count"] == 3
+    summary = json.loads((output / "summary.json").read_text())
+    assert (summary["on_target_count"], summary["events"]) == (3, [])
+
+
+@pytest.mark.parametrize(
+    ("table", "cause"),
+    [
+        ({"desk": {"interval_s": 11}}, "target_validity_s = 12"),
+        ({"events": [{"at_s": 1, "kind": "cut_cells", "cells": 1, "link": "feeder"}]}, "link"),
+        ({"events": [{"at_s": 1, "kind": "derate_feeders", "feeders": 4, "factor": 1}]}, "only 3"),
+    ],
+)
+def test_desk_refuses_a_scenario_that_the_cluster_cannot_follow(tmp_path, capsys, table, cause):
+    directory, output = ClusterDirectory(tmp_path / "data"), tmp_path / "output"
+    with prepare_local_cluster(directory, ClusterSpec(GridSpec(**SMALL_GRID)), 3, 1):
+        directory.write_client_file()
+        scenario = write_scenario(tmp_path, **table)
+        assert run_cli("desk", scenario, "--data-dir", directory.path, "--output", output) == 2
+    assert cause in capsys.readouterr().err
+    assert not output.exists()

@@ -50,6 +50,7 @@ def test_run_tracks_targets_through_a_failover_and_can_be_audited_again(complete
     assert run_cli("audit", scenario, output, "--output", tmp_path / "again") == 0
     for name in ("dispatches.jsonl", "cells.csv"):
         assert (tmp_path / "again" / name).read_bytes() == (output / name).read_bytes()
+    assert json.loads((tmp_path / "again/summary.json").read_text())["events"] == summary["events"]
 
     for index, pattern in enumerate(["gateway-*.records", "*.wal"]):
         copy = shutil.copytree(
@@ -61,12 +62,20 @@ def test_run_tracks_targets_through_a_failover_and_can_be_audited_again(complete
 def test_summary_explains_lapsed_targets_and_excused_voltages(tmp_path, capsys):
     desk = {"interval_s": 15, "targets": [{"at_s": 0, "export_change_mw": 100}]}
     step = {"at_s": 1, "kind": "source_voltage", "feeders": 3, "step_pu": 0.03}
-    path = write_scenario(tmp_path, duration_s=15, desk=desk, events=[step])
+    timing = {"target_validity_s": 12}
+    path = write_scenario(tmp_path, duration_s=15, desk=desk, timing=timing, events=[step])
     assert run_cli("simulate", path, "--virtual-time", "--output", tmp_path / "output") == 0
     printed = capsys.readouterr().out
     for text in ("target lapses", "ms  capacity 9", "tracking_error 1", "beyond a voltage limit"):
         assert text in printed
     assert "stale" not in printed
+
+
+def test_target_holds_through_a_long_interval(tmp_path):
+    desk = {"interval_s": 15, "targets": [{"at_s": 0, "export_change_mw": -0.8}]}
+    path = write_scenario(tmp_path, duration_s=15, desk=desk)
+    assert run_cli("simulate", path, "--virtual-time", "--output", tmp_path / "output") == 0
+    assert json.loads((tmp_path / "output/summary.json").read_text())["on_target_count"] == 1
 
 
 def test_interrupt_leaves_no_process(tmp_path):

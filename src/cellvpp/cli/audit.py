@@ -4,6 +4,7 @@ from pathlib import Path
 from typing import Annotated
 
 import typer
+from msgspec.structs import replace
 
 from cellvpp.audit.run_records import RunRecords
 from cellvpp.cli.output import print_next_step
@@ -15,7 +16,7 @@ from cellvpp.cli.run_options import (
 )
 from cellvpp.cli.run_printing import print_summary
 from cellvpp.errors import InputError
-from cellvpp.simulator.live.collection import collect_records
+from cellvpp.simulator.live.collection import collect_records, is_simulated_run
 from cellvpp.simulator.run_output import write_run_output
 from cellvpp.simulator.scenario import Scenario, load_scenario
 from cellvpp.simulator.summary import Execution
@@ -47,6 +48,8 @@ def run_command(
     scenario = load_scenario(scenario_name)
     records = collect_records(scenario, directories, clock_error_ms / 1000)
     _check_scenario(scenario, records)
+    if not is_simulated_run(directories):  # `cellvpp desk` plays no node event
+        scenario = replace(scenario, events=tuple(scenario.field_events))
     output_directory = create_output_directory(output, f"{scenario.name}-audit")
     summary = write_run_output(output_directory, scenario, records, Execution())
     print_summary(summary)

@@ -20,10 +20,13 @@ from cellvpp.cli.run_options import (
     create_output_directory,
 )
 from cellvpp.cli.run_printing import print_dispatch
+from cellvpp.control.timing import Timing
 from cellvpp.errors import InputError
+from cellvpp.grid.model import Layout
 from cellvpp.runtime.cluster_directory import ClusterDirectory
 from cellvpp.runtime.credentials import read_client_config
 from cellvpp.runtime.records import RecordWriter
+from cellvpp.simulator.field_events import CutCells, check_event
 from cellvpp.simulator.live.derates import post_derates
 from cellvpp.simulator.live.desk import DESK_RECORD_NAME, Desk
 from cellvpp.simulator.live.waiting import RunError, wait_until_ready
@@ -50,17 +53,36 @@ def run_command(
     if origin_s is not None and origin_s < time.time():
         raise InputError(f"--start-at {start_at} is in the past")
     check_output_directory(output)
-    if scenario.node_events:
-        typer.echo("warning: the desk does not play the scenario's node events", err=True)
     output_directory = run_until_signal(_play_desk(scenario, data_dir, origin_s, output))
     print_next_step(output_directory, "audit", scenario_name, output_directory, data_dir)
+
+
+def _check_scenario(scenario: Scenario, layout: Layout, timing: Timing) -> None:
+    """Raise `InputError` if a cluster with `layout` and `timing` cannot follow `scenario`."""
+    validity_s = timing.target_validity_s
+    if scenario.desk.lets_targets_lapse(timing) and validity_s < scenario.timing.target_validity_s:
+        raise InputError(
+            f"desk.interval_s = {scenario.desk.interval_s:g} is too long for this cluster, whose "
+            f"targets lapse after timing.target_validity_s = {validity_s:g}"
+        )
+    for event in scenario.field_events:
+        check_event(event, layout)
+        if isinstance(event, CutCells) and event.link == "feeder":
+            raise InputError(
+                f'cut_cells event at_s = {event.at_s:g} has link = "feeder", which only '
+                "`cellvpp simulate` and `cellvpp up` can play"
+            )
 
 
 async def _play_desk(
     scenario: Scenario, data_directory: Path, origin_s: float | None, output: Path | None
 ) -> Path:
     config = read_client_config(data_directory)
-    layout = ClusterDirectory(data_directory).load_config().open_grid().layout
+    cluster = ClusterDirectory(data_directory).load_config()
+    layout = cluster.open_grid().layout
+    _check_scenario(scenario, layout, cluster.timing)
+    for event in scenario.node_events:
+        typer.echo(f"warning: the desk does not play {event.kind} at {event.at_s:g} s", err=True)
     async with Client(config) as client:
         try:
             await wait_until_ready(

@@ -24,6 +24,7 @@ from cellvpp.simulator.node_events import NodeEvent, NodeFault, check_node_event
 
 BUNDLED_DIRECTORY: Final = Path(__file__).with_name("scenarios")
 MAX_DURATION_S: Final = 31 * 86_400
+VALID_INTERVAL_COUNT: Final = 3  # as in the default timing, a target outlasts two missed posts
 
 ScenarioEvent = FieldEvent | NodeEvent
 
@@ -70,6 +71,10 @@ class DeskTable(Table, frozen=True):
                     f"targets must have increasing at_s, but {target.at_s:g} "
                     f"follows {previous.at_s:g}"
                 )
+
+    def lets_targets_lapse(self, timing: Timing) -> bool:
+        """Return whether a target can expire before the next post has replaced it."""
+        return self.interval_s + timing.report_cutoff_s > timing.target_validity_s
 
 
 class Scenario(Table, frozen=True):
@@ -149,14 +154,17 @@ def load_scenario(name_or_path: str | Path) -> Scenario:
     except (ValueError, msgspec.ValidationError) as error:
         raise InputError(f"{path}: {error}") from error
 
-    grid, desk = scenario.grid, scenario.desk
+    grid, desk, timing = scenario.grid, scenario.desk, scenario.timing
     if "seed" not in table.get("grid", {}):
         grid = replace(grid, seed=scenario.seed)
     if grid.network is not None:
         grid = replace(grid, network=str((path.parent / grid.network).resolve()))
     if desk.targets_file is not None:
         desk = _read_targets_file(path.parent / desk.targets_file, desk.interval_s)
-    return replace(scenario, grid=grid, desk=desk)
+    if "target_validity_s" not in table.get("timing", {}) and desk.lets_targets_lapse(timing):
+        validity_s = max(timing.target_validity_s, VALID_INTERVAL_COUNT * desk.interval_s)
+        timing = replace(timing, target_validity_s=validity_s)
+    return replace(scenario, grid=grid, desk=desk, timing=timing)
 
 
 def _find_scenario_file(name_or_path: str | Path) -> Path:

@@ -57,6 +57,12 @@ def collect_records(
     )
 
 
+def is_simulated_run(directories: Sequence[Path]) -> bool:
+    """Return whether the desk was that of `simulate`, which records inside the data directory."""
+    paths = _find_files(directories, f"{DESK_RECORD_NAME}*.records")
+    return all(ClusterDirectory(path.parents[1]).cluster_file.exists() for path in paths)
+
+
 async def wait_for_summaries(directory: ClusterDirectory, timeout_s: float) -> None:
     """Wait for every shard's last record. After a timeout, the audit reports it as missing."""
     pending_shards = set(range(directory.load_config().shard_count))

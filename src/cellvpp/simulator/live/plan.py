@@ -46,7 +46,7 @@ def plan_launch(scenario: Scenario, report_progress: Callable[[str], None]) -> I
         scenario.check_events(layout, counts.nodes)
         check_preset_planning(grid, planning)
         report_progress(f"{scenario.name}: {_describe_layout(layout)}")
-        if scenario.desk.interval_s > scenario.timing.target_validity_s:
+        if scenario.desk.lets_targets_lapse(scenario.timing):
             report_progress(
                 f"warning: desk.interval_s = {scenario.desk.interval_s:g}, but each target lapses "
                 f"after timing.target_validity_s = {scenario.timing.target_validity_s:g}"
