@@ -56,6 +56,8 @@ def compute_fault_state(faults: Sequence[ActiveFault], node: int, node_count: in
         match event:
             case CutCells():
                 state.feeder_cuts.append(event)
+            case PartitionNode() if len(nodes) == node_count:
+                state.unreachable_nodes |= set(nodes) - {node}
             case PartitionNode() if is_selected:
                 state.unreachable_nodes |= set(range(node_count)) - set(nodes)
             case PartitionNode(one_way=False):

@@ -39,7 +39,7 @@ class PauseNode(NodeFault, frozen=True, kw_only=True, tag="pause_node"):
 class PartitionNode(NodeFault, frozen=True, kw_only=True, tag="partition_node"):
     """Drops the messages between the selected nodes and the others. Gateways reach both sides.
 
-    With `one_way`, the selected nodes still receive.
+    With `one_way`, the selected nodes still receive. If every node is selected, each is isolated.
     """
 
     one_way: bool = False

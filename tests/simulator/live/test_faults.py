@@ -83,6 +83,11 @@ def test_partition_separates_the_selected_nodes_from_the_others(one_way, expecte
     assert [compute_fault_state(faults, node, 3).unreachable_nodes for node in range(3)] == expected
 
 
+def test_partition_of_all_nodes_isolates_each():
+    faults = [ActiveFault(PartitionNode(at_s=0, node="all"), [0, 1, 2])]
+    assert compute_fault_state(faults, 1, 3).unreachable_nodes == {0, 2}
+
+
 def test_clock_changes_its_rate_without_a_step():
     clock = DriftingClock(iter([100.0, 110.0, 110.0, 120.0]).__next__, 100.0)
     clock.set_rate(1.5)
