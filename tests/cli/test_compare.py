@@ -11,7 +11,7 @@ def test_runs_appear_side_by_side(tmp_path, capsys):
     assert re.search(r"P2 Headroom +broken: 2 headroom +held", output)
     assert MARKUP in output
     page = (tmp_path / "b" / "compare.html").read_text()
-    assert page.index("a promise broke") < page.index("all promises held")
+    assert page.index("A promise was broken") < page.index("All four promises held")
 
 
 def test_missing_or_corrupt_file_is_named(tmp_path, capsys):

@@ -69,6 +69,7 @@ def test_summary_explains_lapsed_targets_and_excused_voltages(tmp_path, capsys):
     for text in ("target lapses", "ms  capacity 9", "tracking_error 1", "beyond a voltage limit"):
         assert text in printed
     assert "stale" not in printed
+    assert "promises held" not in printed
 
 
 def test_target_holds_through_a_long_interval(tmp_path):

@@ -2,7 +2,7 @@
 
 import shlex
 from pathlib import Path
-from typing import Annotated, Final
+from typing import Annotated
 
 import typer
 from rich.console import Console
@@ -13,8 +13,6 @@ from cellvpp.errors import InputError
 from cellvpp.simulator.report.figures import PROMISES, judge_promise, list_figures
 from cellvpp.simulator.report.page import render_page
 from cellvpp.simulator.report.run import Run, read_run
-
-_STYLE_BY_SEVERITY: Final = {"good": "green", "warning": "yellow", "bad": "red"}
 
 
 def run_command(
@@ -40,7 +38,7 @@ def create_comparison_table(first: Run, second: Run) -> Table:
     table = Table("", f"A: {first.title}", f"B: {second.title}", box=None)
     for promise in PROMISES:
         verdicts = (judge_promise(run.summary, promise) for run in (first, second))
-        cells = (Text(text, _STYLE_BY_SEVERITY[severity]) for text, severity in verdicts)
+        cells = (Text(verdict.text, verdict.terminal_color) for verdict in verdicts)
         table.add_row(promise.name, *cells)
     second_figures = list_figures(second)
     for label, value in list_figures(first).items():

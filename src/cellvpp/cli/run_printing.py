@@ -6,6 +6,7 @@ import typer
 
 from cellvpp.audit.run_records import DeskRecord
 from cellvpp.cli.output import format_report
+from cellvpp.simulator.report.figures import judge_run
 from cellvpp.simulator.summary import Summary
 
 
@@ -41,11 +42,8 @@ def print_summary(summary: Summary) -> None:
             typer.echo(f"{label:<22}{text}")
     for line in dict.fromkeys(summary.findings + summary.failures):
         typer.secho(f"  {line}", fg="red")
-    if summary.has_passed:
-        typer.secho("All four promises held.", fg="green", bold=True)
-    else:
-        verdict = "A promise was broken." if summary.findings else "The run failed."
-        typer.secho(verdict, fg="red", bold=True)
+    verdict = judge_run(summary)
+    typer.secho(verdict.text, fg=verdict.terminal_color, bold=True)
     for warning in summary.list_warnings():
         typer.secho(f"warning: {warning}", fg="yellow")
 

@@ -12,7 +12,7 @@ def test_report_draws_its_charts_from_one_file_and_keeps_names_as_text(tmp_path)
     with open_page(write_run_report(write_run(tmp_path)).as_uri()) as page:
         expect(page.locator("canvas")).to_have_count(5)
         expect(page.locator("[src], link")).to_have_count(0)
-        expect(page.locator("h1")).to_have_text(f"{MARKUP}: all promises held")
+        expect(page.locator("h1")).to_have_text(f"{MARKUP}: All four promises held.")
         expect(page.locator(".tile", has_text="PJM-style score")).to_contain_text("0.750")
         cell_rows = page.locator(".card", has_text="Most curtailed cells").get_by_role("row")
         expect(cell_rows.nth(1)).to_contain_text(MARKUP)
@@ -47,3 +47,4 @@ def test_passed_run_warns_of_excused_voltages_and_missed_deadlines(tmp_path):
     page = write_run_report(write_run(tmp_path, excused_voltage_count=7)).read_text()
     for expected in ("P1 guarantees nothing: 7.", "not guaranteed", "Missed deadlines: 3."):
         assert expected in page
+    assert "promises held" not in page

@@ -36,6 +36,20 @@ class Verdict(NamedTuple):
     text: str
     severity: str  # a CSS class: good, warning or bad
 
+    @property
+    def terminal_color(self) -> str:
+        return {"good": "green", "warning": "yellow", "bad": "red"}[self.severity]
+
+
+def judge_run(summary: Summary) -> Verdict:
+    if any(summary.violations.values()):
+        return Verdict("A promise was broken.", "bad")
+    if summary.failures:
+        return Verdict("The run failed.", "bad")
+    if summary.excused_voltage_count:
+        return Verdict("No promise was broken, but voltages left their limits.", "warning")
+    return Verdict("All four promises held.", "good")
+
 
 def judge_promise(summary: Summary, promise: Promise) -> Verdict:
     counts = [

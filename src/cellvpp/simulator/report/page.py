@@ -10,7 +10,7 @@ import msgspec
 
 from cellvpp.api.console_files import CONSOLE_DIRECTORY
 from cellvpp.simulator.report.charts import list_charts
-from cellvpp.simulator.report.figures import PROMISES, judge_promise, list_figures
+from cellvpp.simulator.report.figures import PROMISES, judge_promise, judge_run, list_figures
 from cellvpp.simulator.report.run import Run, read_run
 
 LISTED_CELL_COUNT: Final = 10
@@ -46,6 +46,7 @@ def _create_context(run: Run) -> dict[str, Any]:
         "title": run.title,
         "summary": run.summary,
         "figures": list_figures(run),
+        "verdict": judge_run(run.summary),
         "verdicts": [(promise, judge_promise(run.summary, promise)) for promise in PROMISES],
         "cells": heapq.nlargest(LISTED_CELL_COUNT, curtailed_cells, lambda row: row.curtailed_kwh),
         "events": events,
