@@ -52,9 +52,11 @@ def test_desk_and_audit_work_on_a_provisioned_cluster(tmp_path):
 )
 def test_desk_refuses_a_scenario_that_the_cluster_cannot_follow(tmp_path, capsys, table, cause):
     directory, output = ClusterDirectory(tmp_path / "data"), tmp_path / "output"
+    start = datetime.now(UTC) + timedelta(seconds=60)
     with prepare_local_cluster(directory, ClusterSpec(GridSpec(**SMALL_GRID)), 3, 1):
         directory.write_client_file()
         scenario = write_scenario(tmp_path, **table)
-        assert run_cli("desk", scenario, "--data-dir", directory.path, "--output", output) == 2
+        options = ["--data-dir", directory.path, "--start-at", start.isoformat()]
+        assert run_cli("desk", scenario, *options, "--output", output) == 2
     assert cause in capsys.readouterr().err
     assert not output.exists()

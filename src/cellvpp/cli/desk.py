@@ -26,11 +26,11 @@ from cellvpp.grid.model import Layout
 from cellvpp.runtime.cluster_directory import ClusterDirectory
 from cellvpp.runtime.credentials import read_client_config
 from cellvpp.runtime.records import RecordWriter
-from cellvpp.simulator.field_events import CutCells, check_event
+from cellvpp.simulator.field_events import CutCells, DerateFeeders, check_event
 from cellvpp.simulator.live.derates import post_derates
 from cellvpp.simulator.live.desk import DESK_RECORD_NAME, Desk
 from cellvpp.simulator.live.waiting import RunError, wait_until_ready
-from cellvpp.simulator.scenario import Scenario, load_scenario
+from cellvpp.simulator.scenario import Scenario, acts_on_nodes, load_scenario
 
 READY_TIMEOUT_S: Final = 10.0  # without --start-at
 READ_BACK_TIMEOUT_S: Final = 300.0
@@ -53,6 +53,7 @@ def run_command(
     if origin_s is not None and origin_s < time.time():
         raise InputError(f"--start-at {start_at} is in the past")
     check_output_directory(output)
+    _check_unplayed_events(scenario, is_audited=origin_s is not None)
     output_directory = run_until_signal(_play_desk(scenario, data_dir, origin_s, output))
     print_next_step(output_directory, "audit", scenario_name, output_directory, data_dir)
 
@@ -65,13 +66,20 @@ def _check_scenario(scenario: Scenario, layout: Layout, timing: Timing) -> None:
             f"desk.interval_s = {scenario.desk.interval_s:g} is too long for this cluster, whose "
             f"targets lapse after timing.target_validity_s = {validity_s:g}"
         )
-    for event in scenario.field_events:
-        check_event(event, layout)
-        if isinstance(event, CutCells) and event.link == "feeder":
+    for event in scenario.events:
+        if isinstance(event, DerateFeeders):
+            check_event(event, layout)
+
+
+def _check_unplayed_events(scenario: Scenario, is_audited: bool) -> None:
+    """An audit would excuse the cells of a cut feeder link, although nothing cuts it."""
+    for event in filter(acts_on_nodes, scenario.events):
+        if is_audited and isinstance(event, CutCells):
             raise InputError(
                 f'cut_cells event at_s = {event.at_s:g} has link = "feeder", which only '
                 "`cellvpp simulate` and `cellvpp up` can play"
             )
+        typer.echo(f"warning: the desk does not play {event.kind} at {event.at_s:g} s", err=True)
 
 
 async def _play_desk(
@@ -81,8 +89,6 @@ async def _play_desk(
     cluster = ClusterDirectory(data_directory).load_config()
     layout = cluster.open_grid().layout
     _check_scenario(scenario, layout, cluster.timing)
-    for event in scenario.node_events:
-        typer.echo(f"warning: the desk does not play {event.kind} at {event.at_s:g} s", err=True)
     async with Client(config) as client:
         try:
             await wait_until_ready(

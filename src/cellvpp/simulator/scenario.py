@@ -5,7 +5,7 @@ import tomllib
 from bisect import bisect_right
 from itertools import pairwise
 from pathlib import Path
-from typing import Annotated, Final, Literal
+from typing import Annotated, Final, Literal, TypeGuard
 
 import msgspec
 from msgspec.structs import replace
@@ -19,7 +19,7 @@ from cellvpp.grid.model import Layout
 from cellvpp.grid.spec import GridSpec
 from cellvpp.grid.tables import read_table
 from cellvpp.runtime.cluster_file import ClusterSpec, Table
-from cellvpp.simulator.field_events import FieldEvent, Seconds, check_event
+from cellvpp.simulator.field_events import CutCells, FieldEvent, Seconds, check_event
 from cellvpp.simulator.node_events import NodeEvent, NodeFault, check_node_event
 
 BUNDLED_DIRECTORY: Final = Path(__file__).with_name("scenarios")
@@ -27,6 +27,11 @@ MAX_DURATION_S: Final = 31 * 86_400
 VALID_INTERVAL_COUNT: Final = 3  # as in the default timing, a target outlasts two missed posts
 
 ScenarioEvent = FieldEvent | NodeEvent
+
+
+def acts_on_nodes(event: ScenarioEvent) -> TypeGuard[NodeEvent | CutCells]:
+    """Return whether `event` needs simulated nodes, which a provisioned cluster does not have."""
+    return isinstance(event, NodeFault) or (isinstance(event, CutCells) and event.link == "feeder")
 
 
 class Target(Table, frozen=True):

@@ -12,11 +12,10 @@ import msgspec
 from cellvpp.api.errors import ApiError
 from cellvpp.control.views import Status
 from cellvpp.simulator.fault_state import ActiveFault
-from cellvpp.simulator.field_events import CutCells
 from cellvpp.simulator.live.cluster import LiveCluster
 from cellvpp.simulator.live.waiting import sleep_until
 from cellvpp.simulator.node_events import NodeFault, select_nodes
-from cellvpp.simulator.scenario import ScenarioEvent
+from cellvpp.simulator.scenario import ScenarioEvent, acts_on_nodes
 
 # A head is looked up this long before its fault, so that the lookup cannot delay the fault.
 HEAD_LOOKUP_S: Final = 0.4
@@ -37,7 +36,7 @@ class EventPlayer:
         nodes = await self._resolve_nodes(event) if isinstance(event, NodeFault) else []
         await self._sleep_until(event.at_s)
         fault, start_s = None, self._cluster.clock.read_s()
-        if isinstance(event, NodeFault) or (isinstance(event, CutCells) and event.link == "feeder"):
+        if acts_on_nodes(event):
             fault = ActiveFault(event, nodes)
             self._cluster.processes.start_fault(fault)
             self._active.append((fault, start_s))
