@@ -26,5 +26,6 @@ def pytest_xdist_setupnodes(config):
 def running_cluster(tmp_path_factory):
     """Three node processes and one fleet process with 3,000 homes, started by `cellvpp up`."""
     directory = tmp_path_factory.mktemp("running-cluster")
-    with start_cluster(directory / "data", "--scenario", write_scenario(directory)) as cluster:
+    scenario = write_scenario(directory, start_time="12:00:30")
+    with start_cluster(directory / "data", "--scenario", scenario) as cluster:
         yield cluster

@@ -4,6 +4,8 @@ import urllib.request
 
 import psutil
 
+from cellvpp.runtime.cluster_directory import ClusterDirectory
+from cellvpp.simulator.field_plan import read_field_plan
 from tests.live_cluster import start_cluster
 from tests.support import block_until, has_exited, run_cli
 
@@ -35,6 +37,7 @@ def test_cluster_dies_with_its_launcher_and_resumes_with_every_report(running_cl
 
     with start_cluster(data_directory) as second:
         assert (second.urls, second.token) == (first.urls, first.token)
+        assert read_field_plan(ClusterDirectory(data_directory)).start_time_s == 12 * 3600 + 30
         stored = call_api(second, f"/v1/dispatches/{report['sequence']}")
         assert (stored["request_id"], stored["delivered_mw"]) == ("a", report["delivered_mw"])
         call_api(second, "/v1/simulation/events", {"kind": "cut_cells"})

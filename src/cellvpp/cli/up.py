@@ -3,6 +3,7 @@
 import asyncio
 import math
 from contextlib import suppress
+from datetime import timedelta
 from pathlib import Path
 from typing import Annotated
 
@@ -14,6 +15,7 @@ from cellvpp.cli.output import print_next_step
 from cellvpp.errors import InputError
 from cellvpp.grid.spec import PRESETS, GridSpec
 from cellvpp.runtime.cluster_directory import ClusterDirectory
+from cellvpp.simulator.field_plan import read_field_plan
 from cellvpp.simulator.live.cluster import launch_cluster
 from cellvpp.simulator.live.plan import LaunchPlan, plan_launch
 from cellvpp.simulator.live.playback import Playback
@@ -75,10 +77,11 @@ def _load_stored_scenario(directory: ClusterDirectory) -> Scenario:
     defaults = Scenario(name="Grid")
     if not directory.cluster_file.exists():
         return defaults
-    config = directory.load_config()
+    config, field_plan = directory.load_config(), read_field_plan(directory)
     return replace(
         defaults,
-        seed=config.grid.seed,
+        seed=field_plan.seed,
+        start_time=str(timedelta(seconds=field_plan.start_time_s)),
         grid=config.grid,
         planning=config.planning,
         timing=config.timing,
