@@ -1,5 +1,6 @@
 import subprocess
 import sys
+from importlib import metadata
 
 import pytest
 
@@ -19,3 +20,8 @@ def test_light_commands_do_not_import_numba(arguments):
     import_log = subprocess.run(command, capture_output=True, text=True, check=True).stderr
     assert "typer" in import_log
     assert "numba" not in import_log
+
+
+def test_version_option_prints_the_installed_version(capsys):
+    assert run_cli("--version") == 0
+    assert capsys.readouterr().out == f"cellvpp {metadata.version('cellvpp')}\n"

@@ -7,8 +7,8 @@ command's module is imported, so an API client or `--help` never waits for Numba
 import os
 import sys
 from collections.abc import Sequence
-from importlib import import_module
-from typing import Final
+from importlib import import_module, metadata
+from typing import Annotated, Final
 
 import typer
 
@@ -38,10 +38,25 @@ COMMAND_SUMMARIES: Final = {
 }
 
 
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        typer.echo(f"cellvpp {metadata.version('cellvpp')}")
+        raise typer.Exit
+
+
+def _declare_global_options(
+    _: Annotated[
+        bool, typer.Option("--version", callback=_print_version, help="Print the version and exit.")
+    ] = False,
+) -> None:
+    """Typer reads the options that precede a command from this signature."""
+
+
 def create_app(invoked_command: str | None) -> typer.Typer:
     """Return the application. Commands other than `invoked_command` only appear in its help."""
     app = typer.Typer(
         help="Dispatch millions of homes as one voltage-safe virtual power plant.",
+        callback=_declare_global_options,
         add_completion=False,
         no_args_is_help=True,
         pretty_exceptions_enable=False,
