@@ -22,7 +22,7 @@ def list_links(sources: list[Peer], nodes: list[int], is_one_way: bool = False) 
 
 
 class FaultPlayer:
-    """`_nodes` starts with the dispatcher's head, and a fault takes its victims from the front."""
+    """`_nodes` starts with the dispatcher's head, and a fault affects a prefix of it."""
 
     def __init__(self, deployment: Deployment, proxy: Proxy, desk: Desk, record: Record) -> None:
         self._deployment = deployment
@@ -83,26 +83,26 @@ class FaultPlayer:
             previous = status.response
             await asyncio.sleep(HEAD_RETURN_S)
 
-    async def _hold_fault(self, name: str, duration_s: float, victim_count: int = 0) -> Phase:
+    async def _hold_fault(self, name: str, duration_s: float, node_count: int = 0) -> Phase:
         started_s = time.monotonic()
         await asyncio.sleep(duration_s)
-        nodes = self._nodes if victim_count > 1 else self._nodes[:victim_count]
-        return Phase(name, started_s, time.monotonic(), nodes, is_tolerated=victim_count == 1)
+        nodes = self._nodes if node_count > 1 else self._nodes[:node_count]
+        return Phase(name, started_s, time.monotonic(), nodes, is_tolerated=node_count == 1)
 
     async def _block_links(
-        self, links: set[Link], name: str, duration_s: float, victim_count: int = 0
+        self, links: set[Link], name: str, duration_s: float, node_count: int = 0
     ) -> Phase:
         self._proxy.blocked_links = links
-        phase = await self._hold_fault(name, duration_s, victim_count)
+        phase = await self._hold_fault(name, duration_s, node_count)
         self._proxy.blocked_links = set()
         return phase
 
     async def _restart_nodes(self, disks: list[str], duration_s: float) -> Phase:
-        victims = dict(zip(self._nodes, disks, strict=False))
-        for node in victims:
+        faulty_nodes = dict(zip(self._nodes, disks, strict=False))
+        for node in faulty_nodes:
             await asyncio.to_thread(self.kill_process, f"node-{node}")
-        phase = await self._hold_fault(f"kill nodes {victims}", duration_s, len(victims))
-        for node, disk in victims.items():
+        phase = await self._hold_fault(f"kill nodes {faulty_nodes}", duration_s, len(faulty_nodes))
+        for node, disk in faulty_nodes.items():
             await asyncio.to_thread(self._deployment.replace_disk, node, disk)
             self._deployment.start_process("node", node)
         return phase
@@ -119,9 +119,9 @@ class FaultPlayer:
     async def _partition_nodes(
         self, count: int, duration_s: float, is_one_way: bool = False
     ) -> Phase:
-        victims = self._nodes[:count]
-        links = list_links([("node", node) for node in victims], self._nodes, is_one_way)
-        name = f"partition nodes {victims}{' one way' if is_one_way else ''}"
+        faulty_nodes = self._nodes[:count]
+        links = list_links([("node", node) for node in faulty_nodes], self._nodes, is_one_way)
+        name = f"partition nodes {faulty_nodes}{' one way' if is_one_way else ''}"
         return await self._block_links(links, name, duration_s, count)
 
     async def _disconnect_cell_head(self) -> Phase:

@@ -35,12 +35,12 @@ def check_quorum(record: Record) -> Results:
         if post.status == 200
     ]
     for phase in record.phases:
-        for victim in phase.nodes_without_quorum:
+        for faulty_node in phase.nodes_without_quorum:
             count = sum(
-                node == victim and phase.started_s < cause_s and effect_s < phase.ended_s
+                node == faulty_node and phase.started_s < cause_s and effect_s < phase.ended_s
                 for node, cause_s, effect_s in effects
             )
-            yield count == 0, f"{count} effects of node {victim} during {phase.name!r}"
+            yield count == 0, f"{count} effects of node {faulty_node} during {phase.name!r}"
 
 
 def check_one_head_per_epoch(record: Record) -> Results:

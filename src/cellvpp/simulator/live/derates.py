@@ -1,4 +1,4 @@
-"""Tells a cluster of each change of a feeder's rating, as its operator would."""
+"""Posts each change of a feeder's rating to the API, as an operator would."""
 
 import math
 from functools import partial
