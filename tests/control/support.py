@@ -27,3 +27,10 @@ def release_packets(cluster, packets):
     cluster.network.drop_rules.clear()
     for packet in packets:
         cluster.network.deliver_packet(packet)
+
+
+def restart_every_node(cluster):
+    for node_id, node in enumerate(cluster.nodes):
+        cluster.kill_node(node_id)
+        node.start()
+    cluster.run_for(10)

@@ -8,12 +8,12 @@ from cellvpp.control.views import Report
 from tests.control.support import hold_messages, release_packets, start_cluster
 
 
-def interrupt_dispatch(cluster, victim, api_node):
-    """Kill `victim` once every cell has accepted its share, and return the list of responses."""
+def interrupt_dispatch(cluster, killed_node, api_node):
+    """Kill `killed_node` once every cell has accepted its share, and return the responses."""
     held, responses = hold_messages(cluster, Acknowledgement), []
     cluster.submit_request(api_node, cluster.create_target(-0.5), responses.append)
     cluster.wait_until(lambda: len(held) == len(cluster.topology.shards))
-    cluster.kill_node(victim)
+    cluster.kill_node(killed_node)
     cluster.network.drop_rules.clear()
     return responses
 
@@ -22,8 +22,8 @@ def interrupt_dispatch(cluster, victim, api_node):
 @pytest.mark.parametrize("group", [DISPATCHER_GROUP, 1, 2], ids=["dispatcher", "feeder", "cell"])
 def test_dispatch_completes_with_its_accepted_shares_when_a_head_dies(group, separate_heads):
     cluster = start_cluster(separate_heads=separate_heads)
-    victim = cluster.find_head_node(group)
-    responses = interrupt_dispatch(cluster, victim, api_node=(victim + 1) % 3)
+    killed_node = cluster.find_head_node(group)
+    responses = interrupt_dispatch(cluster, killed_node, api_node=(killed_node + 1) % 3)
     cluster.wait_until(lambda: responses, timeout_s=1.5)
     report = msgspec.json.decode(responses[0], type=Report)
     assert (report.sequence, report.accepted_mw, report.unavailable_cell_count) == (1, -0.5, 0)
@@ -32,8 +32,8 @@ def test_dispatch_completes_with_its_accepted_shares_when_a_head_dies(group, sep
 
 def test_inherited_target_that_nobody_retries_is_reported_as_unconfirmed():
     cluster = start_cluster()
-    victim = cluster.find_head_node(DISPATCHER_GROUP)
-    interrupt_dispatch(cluster, victim, api_node=victim)
+    killed_node = cluster.find_head_node(DISPATCHER_GROUP)
+    interrupt_dispatch(cluster, killed_node, api_node=killed_node)
     cluster.run_for(5)
     report = cluster.send_request(GetReport(1), Report)
     assert (report.delivered_mw, report.unconfirmed_mw, report.shortfall_mw) == (0, -0.5, 0.5)
@@ -51,11 +51,11 @@ def test_target_is_refused_while_the_dispatcher_has_no_majority():
 def test_shard_without_a_majority_is_shortfall_by_no_quorum():
     cluster = start_cluster(nodes=9)
     placement = cluster.settings.placement
-    victims = max(
+    killed_nodes = max(
         (set(nodes) - set(placement[DISPATCHER_GROUP]) for nodes in placement.values()), key=len
     )
-    for victim in sorted(victims)[:2]:
-        cluster.kill_node(victim)
+    for killed_node in sorted(killed_nodes)[:2]:
+        cluster.kill_node(killed_node)
     first = cluster.post_target(-0.5)
     assert first.shortfall_by_cause_mw.no_quorum == pytest.approx(0.5 + first.accepted_mw)
     second = cluster.post_target(-0.5)
@@ -65,10 +65,10 @@ def test_shard_without_a_majority_is_shortfall_by_no_quorum():
 
 def test_new_dispatcher_waits_for_a_shard_whose_new_head_gets_telemetry_late():
     cluster = start_cluster()
-    victim = cluster.find_head_node(DISPATCHER_GROUP)
+    killed_node = cluster.find_head_node(DISPATCHER_GROUP)
     held, responses = hold_messages(cluster, Telemetry), []
-    cluster.kill_node(victim, discard_unsynced=False)
-    cluster.submit_request((victim + 1) % 3, cluster.create_target(-0.5), responses.append)
+    cluster.kill_node(killed_node, discard_unsynced=False)
+    cluster.submit_request((killed_node + 1) % 3, cluster.create_target(-0.5), responses.append)
     cluster.run_for(0.7)
     release_packets(cluster, held)
     cluster.wait_until(lambda: responses)

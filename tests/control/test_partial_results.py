@@ -9,7 +9,7 @@ from cellvpp.control.requests import DerateFeeder, GetReport, ListReports, Refus
 from cellvpp.control.topology import DISPATCHER_GROUP
 from cellvpp.control.views import Report, ReportPage
 from cellvpp.simulator.field_events import CutCells
-from tests.control.support import hold_messages, release_packets, start_cluster
+from tests.control.support import hold_messages, release_packets, restart_every_node, start_cluster
 from tests.simulator.virtual.clusters import record_messages
 
 
@@ -17,13 +17,6 @@ def drop_frames_of_first_shard(cluster, frame_type):
     cluster.network.drop_rules.append(
         lambda packet: isinstance(packet.message, frame_type) and packet.message.first_cell == 0
     )
-
-
-def restart_every_node(cluster):
-    for node_id, node in enumerate(cluster.nodes):
-        cluster.kill_node(node_id)
-        node.start()
-    cluster.run_for(10)
 
 
 def read_metered_mw(cluster, report):
@@ -89,7 +82,9 @@ def test_new_feeder_head_inherits_the_estimate_for_cut_cells():
     assert after.fallback_mw == before.fallback_mw < -0.1
     assert after.delivered_mw + after.fallback_mw == pytest.approx(-2.0, rel=0.01)
     cluster.run_for(cluster.scenario.timing.baseline_memory_s - 10)
-    assert cluster.post_target(-2.0).fallback_mw == 0
+    last = cluster.post_target(-2.0)
+    assert last.fallback_mw == 0
+    assert last.baseline_mw == pytest.approx(after.baseline_mw + after.fallback_mw, rel=0.05)
 
 
 def test_new_dispatcher_head_inherits_the_estimate_for_a_silent_shard():
@@ -113,12 +108,12 @@ def test_previous_setpoints_of_cut_cells_count_when_their_shard_fails_next():
     assert cluster.post_target(0).overshoot_mw == pytest.approx(first.overshoot_mw, rel=0.01)
 
 
-@pytest.mark.parametrize("victim", range(3))
-def test_previous_setpoints_count_when_a_head_dies_just_after_the_gateway(victim):
+@pytest.mark.parametrize("killed_node", range(3))
+def test_previous_setpoints_count_when_a_head_dies_just_after_the_gateway(killed_node):
     cluster = start_cluster()
     cluster.post_target(-2.0)
     hold_messages(cluster, GatewayFrame)
-    cluster.kill_node(victim)
+    cluster.kill_node(killed_node)
     for _ in range(3):
         report = cluster.post_target(0)
         assert report.overshoot_mw > abs(report.delivered_mw - 2.0) - 0.02

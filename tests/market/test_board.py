@@ -37,10 +37,10 @@ def test_residual_ends_with_the_setpoints():
         (1.0, [0, 200, 0, 1000]),
         (10.0, [-300, 200, 0, 1000]),
         (30.0, [-300, 0, -300, 1000]),
-        (330.0, [0, 0, 0, 700]),
+        (330.0, [0, 0, 0, 0]),
     ],
 )
-def test_silent_cell_moves_from_setpoint_to_default_to_baseline(now_s, expected):
+def test_silent_cell_moves_from_setpoint_to_default_to_an_unknown_baseline(now_s, expected):
     board = create_board()
     board.withdraw(slice(None))
     columns = [column.SILENT_LOW_W, column.SILENT_HIGH_W, column.FALLBACK_W, column.BASELINE_W]

@@ -1,7 +1,9 @@
 """The replicated state of the dispatcher: the open plan and the reports."""
 
+import math
 from typing import Final
 
+from cellvpp.arrays import Int64Array
 from cellvpp.codec import ENCODER, create_decoder
 from cellvpp.control.entries import DispatcherEntry, DispatcherSnapshot, Metered, Plan, Reported
 from cellvpp.control.report_archive import ReportArchive
@@ -22,18 +24,22 @@ class DispatcherState:
         self.reported_plan: Plan | None = None  # the newest
         self.client_sequences: dict[str, int] = {}
         self.silent_feeders: SilentChildren | None = None  # as of the newest report
+        self.baselines_w: Int64Array | None = None
         self.archive = ReportArchive()
 
     def apply(self, data: bytes) -> None:
         match _ENTRY_DECODER.decode(data):
             case Plan() as plan:
                 self._open_dispatch(plan)
-            case Reported(report, silent_feeders):
+            case Reported(report, silent_feeders, baselines_w):
                 self.archive.add(report)
                 self.reported_plan, self.open_plan = self.open_plan, None
                 self.silent_feeders = silent_feeders
+                if baselines_w is not None:
+                    self.baselines_w = baselines_w
             case Metered(sequence, change_mw, net_export_mw):
-                self.archive.set_metered(sequence, change_mw, net_export_mw)
+                known_mw = None if math.isnan(net_export_mw) else net_export_mw
+                self.archive.set_metered(sequence, change_mw, known_mw)
 
     def create_snapshot(self) -> list[bytes]:
         header = DispatcherSnapshot(
@@ -42,6 +48,7 @@ class DispatcherState:
             self.client_sequences,
             self.reported_plan,
             self.silent_feeders,
+            self.baselines_w,
         )
         return [ENCODER.encode(header), *self.archive.create_snapshot()]
 
@@ -51,7 +58,7 @@ class DispatcherState:
         self.open_plan = header.open_plan
         self.reported_plan = header.reported_plan
         self.client_sequences = header.client_sequences
-        self.silent_feeders = header.silent_feeders
+        self.silent_feeders, self.baselines_w = header.silent_feeders, header.baselines_w
         self.archive.restore_snapshot(parts[1:])
 
     def _open_dispatch(self, plan: Plan) -> None:

@@ -54,6 +54,7 @@ class Reported(Entry, frozen=True, tag=5):
 
     report: Report
     silent_feeders: SilentChildren | None = None
+    baselines_w: Int64Array | None = None  # (feeders, 3) if they have moved
 
 
 class Metered(Entry, frozen=True, tag=6):
@@ -61,7 +62,7 @@ class Metered(Entry, frozen=True, tag=6):
 
     sequence: int
     change_mw: float
-    net_export_mw: float
+    net_export_mw: float  # NaN if unknown
 
 
 class Barrier(Entry, frozen=True, tag=7):
@@ -72,6 +73,7 @@ class SilentCells(Entry, frozen=True, tag=8):
     """Replaces what a shard's feeders last knew of their silent cells."""
 
     cells: SilentChildren | None
+    baselines_w: Int64Array | None = None  # (cells, 3) if they have moved
 
 
 CellEntry = LeaseRound | AcceptedShares
@@ -94,6 +96,7 @@ class FeederSnapshot(msgspec.Struct, frozen=True):
     rating_factor: Float32Array
     rating_version: Int64Array
     silent_cells: SilentChildren | None = None
+    baselines_w: Int64Array | None = None
 
 
 class DispatcherSnapshot(msgspec.Struct, frozen=True):
@@ -104,3 +107,4 @@ class DispatcherSnapshot(msgspec.Struct, frozen=True):
     client_sequences: dict[str, int]
     reported_plan: Plan | None = None
     silent_feeders: SilentChildren | None = None
+    baselines_w: Int64Array | None = None

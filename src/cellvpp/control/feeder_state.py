@@ -23,6 +23,7 @@ class FeederState:
         self.rating_factor: Float32Array = np.ones(len(shard.feeders), np.float32)
         self.rating_version: Int64Array = np.zeros(len(shard.feeders), np.int64)
         self.silent_cells: SilentChildren | None = None
+        self.baselines_w: Int64Array | None = None
 
     def apply(self, data: bytes) -> None:
         match _ENTRY_DECODER.decode(data):
@@ -31,13 +32,15 @@ class FeederState:
             case Derate(feeder, factor, version) if version == self.rating_version[feeder]:
                 self.rating_factor[feeder] = factor
                 self.rating_version[feeder] += 1
-            case SilentCells(cells):
+            case SilentCells(cells, baselines_w):
                 self.silent_cells = cells
+                if baselines_w is not None:
+                    self.baselines_w = baselines_w
 
     def create_snapshot(self) -> list[bytes]:
         ledger = encode_image(self.ledger)
         snapshot = FeederSnapshot(
-            ledger, self.rating_factor, self.rating_version, self.silent_cells
+            ledger, self.rating_factor, self.rating_version, self.silent_cells, self.baselines_w
         )
         return [ENCODER.encode(snapshot)]
 
@@ -45,4 +48,4 @@ class FeederState:
         snapshot: FeederSnapshot = _SNAPSHOT_DECODER.decode(parts[0])
         self.ledger = decode_image(snapshot.ledger, self.ledger.limits.shape)
         self.rating_factor, self.rating_version = snapshot.rating_factor, snapshot.rating_version
-        self.silent_cells = snapshot.silent_cells
+        self.silent_cells, self.baselines_w = snapshot.silent_cells, snapshot.baselines_w

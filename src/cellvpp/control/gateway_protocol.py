@@ -103,6 +103,7 @@ class MeterReading(GatewayFrame, frozen=True):
     sequence: int
     change_w: Int32Array  # (cells,) net export minus baseline
     net_export_w: Int32Array  # (cells,)
+    home_count: Int32Array | None = None  # (cells,) by default, those online in the telemetry
 
 
 class ChangeNotice(GatewayFrame, frozen=True):

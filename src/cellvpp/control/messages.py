@@ -29,7 +29,9 @@ ACCEPTED: Final = 0
 DELIVERED: Final = 1
 UNCONFIRMED: Final = 2  # sent to homes that have not answered
 UNREACHABLE: Final = 3  # shares that did not reach their cells
-RESIDUAL: Final = slice(4, 6)  # the range of the setpoints that cells without an answer may follow
+RESIDUAL_LOW: Final = 4  # the range of the setpoints that homes without an answer may follow
+RESIDUAL_HIGH: Final = 5
+RESIDUAL: Final = slice(RESIDUAL_LOW, RESIDUAL_HIGH + 1)
 OUTCOME_COLUMN_COUNT: Final = 6
 
 
@@ -117,7 +119,7 @@ class Metering(HeadMessage, frozen=True):
     shard: int
     sequence: int
     present: BoolArray
-    power_w: Int64Array  # (rows, 2) change from the baseline, and net export
+    power_w: Int64Array  # (rows, 3) change from the baseline, net export, and homes metered
 
 
 class Call(HeadMessage, frozen=True):

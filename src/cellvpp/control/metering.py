@@ -7,7 +7,7 @@ from cellvpp.control.context import HeadContext
 
 _Reading = TypeVar("_Reading")
 
-_MAX_OPEN_COUNT: Final = 64
+MAX_OPEN_COUNT: Final = 64
 
 
 class MeterCollector(Generic[_Reading]):
@@ -28,7 +28,7 @@ class MeterCollector(Generic[_Reading]):
         self._newest_sequence = 0
 
     def add(self, sequence: int, sender: int, reading: _Reading) -> None:
-        if sequence > self._newest_sequence and len(self._readings) < _MAX_OPEN_COUNT:
+        if sequence > self._newest_sequence and len(self._readings) < MAX_OPEN_COUNT:
             self._newest_sequence = sequence
             self._readings[sequence] = {}
             self._context.call_later(self._timeout_s, lambda: self._complete_sequence(sequence))

@@ -92,7 +92,9 @@ class ReportArchive:
             self._seal_chunk(min(self._unsealed) // SEQUENCES_PER_CHUNK)
             self._evict_oldest_segment()
 
-    def set_metered(self, sequence: int, metered_mw: float, metered_net_export_mw: float) -> None:
+    def set_metered(
+        self, sequence: int, metered_mw: float, metered_net_export_mw: float | None
+    ) -> None:
         """Add the metered power to a report. An unknown `sequence` is ignored."""
         if report := self.get(sequence):
             self.add(

@@ -18,6 +18,7 @@ from cellvpp.leases.terms import LeaseId, Token
 
 _STEP_S: Final = 0.02
 _STEPS_PER_REQUEST: Final = 100
+_INFEASIBLE_TARGET_MW: Final = -1.0  # it needs one more kernel than a feasible target
 
 
 def create_node(phase_count: int) -> ControlNode:
@@ -34,7 +35,9 @@ def compile_kernels(phase_count: int) -> None:
     """Lease, dispatch and describe one cell, and discard the output."""
     node, now_s = create_node(phase_count), 0.0
     (shard,) = node.settings.topology.shards
-    target = PostTarget("warm-up", datetime.fromtimestamp(0, UTC), export_change_mw=-0.001)
+    target = PostTarget(
+        "warm-up", datetime.fromtimestamp(0, UTC), export_change_mw=_INFEASIBLE_TARGET_MW
+    )
     for request in (GetFeeder(0), target, GetCell(0)):
         node.submit(request, lambda _: None, now_s)
         for _ in range(_STEPS_PER_REQUEST):

@@ -1,6 +1,6 @@
 """One slot per child for its newest offer, so that nothing queues however fast offers change."""
 
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 import numpy as np
 
@@ -8,6 +8,10 @@ from cellvpp.arrays import BoolArray, Float64Array, Int64Array
 from cellvpp.market import offers as column
 from cellvpp.market.offers import DOWN, UP, Offers, create_offers
 from cellvpp.market.silence import SilenceTimeline, estimate_silent_change
+
+# Baselines are logged again once they have moved by this fraction in all.
+_MATERIAL_BASELINE_CHANGE: Final = 0.02
+_BASELINE_COLUMNS: Final = slice(column.BASELINE_W, column.FALLBACK_W + 1)
 
 
 class SilentChildren(NamedTuple):
@@ -79,8 +83,23 @@ class OfferBoard:
             self._range_w[:, indices],
         )
 
-    def inherit(self, children: SilentChildren | None, now_s: float) -> None:
+    def describe_moved_baselines(self, logged_w: Int64Array | None) -> Int64Array | None:
+        """Return each child's baseline, lapse change and fallback, unless `logged_w` is close.
+
+        A new head needs them for the children that fell silent before the old one noticed.
+        """
+        baselines_w = self._offers.totals[:, _BASELINE_COLUMNS].copy()
+        change_w = baselines_w if logged_w is None else baselines_w - logged_w
+        has_moved = np.abs(change_w).sum() > _MATERIAL_BASELINE_CHANGE * np.abs(baselines_w).sum()
+        return baselines_w if has_moved else None
+
+    def inherit(
+        self, baselines_w: Int64Array | None, children: SilentChildren | None, now_s: float
+    ) -> None:
         """Continue a previous head's estimates. The time since it logged them counts as zero."""
+        if baselines_w is not None:
+            self._offers.totals[:, _BASELINE_COLUMNS] = baselines_w
+            self._received_s[baselines_w.any(axis=1)] = now_s
         if children:
             indices = children.indices
             self._received_s[indices] = now_s - children.silent_for_s
@@ -112,12 +131,12 @@ class OfferBoard:
         lost_w = self._offers.available_w[is_silent].sum(axis=2)
         change = estimate_silent_change(
             now_s - self._received_s[is_silent],
-            (self._range_w[0, is_silent], self._range_w[1, is_silent]),
+            self._range_w[:, is_silent],
             totals[:, column.LAPSE_CHANGE_W] + totals[:, column.FALLBACK_W],
             self._timeline,
         )
         estimate = np.zeros_like(totals)
-        estimate[:, column.BASELINE_W] = totals[:, column.BASELINE_W] + change.baseline_shift_w
+        estimate[:, column.BASELINE_W] = totals[:, column.BASELINE_W] * ~change.is_forgotten
         estimate[:, column.FALLBACK_W] = change.fallback_w
         estimate[:, column.SILENT_LOW_W] = change.low_w
         estimate[:, column.SILENT_HIGH_W] = change.high_w

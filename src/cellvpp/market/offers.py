@@ -12,7 +12,7 @@ DOWN: Final = 1
 BAND_NAMES: Final = ("battery", "ev_charger", "solar")
 
 # Columns of `Offers.totals`.
-BASELINE_W: Final = 0  # net export without a dispatch
+BASELINE_W: Final = 0  # net export without a dispatch; 0 if unknown
 LAPSE_CHANGE_W: Final = 1  # how export would change if the offering homes fell to their defaults
 FALLBACK_W: Final = 2  # how export has changed through leases that have lapsed
 SILENT_LOW_W: Final = 3  # the range of the change that silent homes make

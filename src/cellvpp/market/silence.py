@@ -8,7 +8,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import Float64Array, Int64Array
+from cellvpp.arrays import BoolArray, Float64Array, Int64Array
+from cellvpp.market.offers import BASELINE_W, FALLBACK_W, LAPSE_CHANGE_W
 
 
 class SilenceTimeline(NamedTuple):
@@ -26,16 +27,16 @@ class SilentChange(NamedTuple):
     low_w: Int64Array
     high_w: Int64Array
     fallback_w: Int64Array  # the change made by leases that have certainly lapsed
-    baseline_shift_w: Int64Array  # the same change, once it belongs to the baseline
+    is_forgotten: BoolArray  # the baseline is the default now, so the last one is out of date
 
 
 def estimate_silent_change(
     silent_for_s: Float64Array,
-    setpoint_range_w: tuple[Int64Array, Int64Array],
+    setpoint_range_w: Int64Array,
     lapse_change_w: Int64Array,
     timeline: SilenceTimeline,
 ) -> SilentChange:
-    """`setpoint_range_w` holds two setpoints, in any order, of which either may be in force."""
+    """`setpoint_range_w`, of shape (2, parties), bounds the setpoints that may be in force."""
     may_follow = silent_for_s < timeline.setpoint_end_s
     is_forgotten = silent_for_s > timeline.latest_lapse_s + timeline.baseline_memory_s
     remembered_w = lapse_change_w * ~is_forgotten
@@ -50,5 +51,19 @@ def estimate_silent_change(
         candidates_w.min(axis=0, initial=0),
         candidates_w.max(axis=0, initial=0),
         remembered_w * (silent_for_s > timeline.latest_lapse_s),
-        lapse_change_w * is_forgotten,
+        is_forgotten,
     )
+
+
+def estimate_baselines_w(totals: Int64Array, home_counts: Int64Array) -> Int64Array:
+    """Return the offers' baselines, with an estimate for each that is unknown and therefore 0.
+
+    Its homes are taken to export what the other offers' homes would on their default limits.
+    """
+    baseline_w = totals[:, BASELINE_W]
+    is_known = baseline_w != 0
+    if is_known.all():
+        return baseline_w
+    lapsed_w = totals[is_known][:, [BASELINE_W, LAPSE_CHANGE_W, FALLBACK_W]].sum()
+    mean_w = lapsed_w // max(home_counts[is_known].sum(), 1)
+    return np.where(is_known, baseline_w, home_counts * mean_w)

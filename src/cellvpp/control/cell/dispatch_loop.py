@@ -14,7 +14,7 @@ from cellvpp.control.cell.field import Field, Gateway, check_lengths
 from cellvpp.control.cell.gateway_monitor import GatewayMonitor
 from cellvpp.control.cell.offering import CellOffering
 from cellvpp.control.cell.revision import compute_clipped_w, plan_revision
-from cellvpp.control.cell.tally import tally_acknowledgement
+from cellvpp.control.cell.tally import SentSetpoints, tally_acknowledgement
 from cellvpp.control.cell_state import CellState
 from cellvpp.control.context import HeadContext
 from cellvpp.control.entries import AcceptedShares
@@ -41,7 +41,7 @@ class ActiveDispatch:
     shares: AcceptedShares
     lease_id: LeaseId
     deadlines: Deadlines
-    offered_w: Int16Array  # (devices,) the part of the setpoints that was on offer
+    sent: SentSetpoints
     power_w: Int64Array  # (cells, OUTCOME_COLUMN_COUNT)
     has_failed: Int64Array  # (cells,) 1 while no home has answered
     clipped_w: Int64Array  # (cells,) confirmed power that newer offers no longer allow
@@ -94,12 +94,13 @@ class DispatchLoop:
         if gateway.id not in active.awaited_gateways:
             return
         active.acknowledgements[gateway.id] = frame
+        self._offering.pending_answers[gateway.id] = frame.confirmed_w
         if frame.is_final:
             active.awaited_gateways.remove(gateway.id)
         tally_acknowledgement(
             self._field.table,
             gateway.cells.start,
-            active.offered_w,
+            active.sent,
             frame.confirmed_w,
             active.power_w[gateway.cells],
             active.has_failed[gateway.cells],
@@ -139,14 +140,14 @@ class DispatchLoop:
         if self._context.now_s > deadlines.start_s:
             return
         share_w = shares.share_w.astype(np.int64)
-        self._offering.setpoints_w, offered_w = self._offering.divide_shares(share_w)
+        has_expired = not self.active or self._context.now_s > self.active.deadlines.expiry_s
         power_w = np.zeros((len(share_w), OUTCOME_COLUMN_COUNT), np.int64)
         power_w[:, ACCEPTED] = power_w[:, UNCONFIRMED] = share_w
         self.active = ActiveDispatch(
             shares,
             LeaseId(self._context.epoch, shares.sequence),
             deadlines,
-            offered_w,
+            self._offering.replace_setpoints(share_w, has_expired),
             power_w,
             has_failed=np.ones_like(share_w),
             clipped_w=np.zeros_like(share_w),

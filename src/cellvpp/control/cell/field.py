@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from cellvpp.arrays import KIND_COUNT, BoolArray
+from cellvpp.arrays import KIND_COUNT, BoolArray, Int32Array
 from cellvpp.control.gateway_protocol import OFFLINE, GatewayFrame, Telemetry
 from cellvpp.control.topology import GatewayRange
 from cellvpp.errors import ProtocolError
@@ -88,6 +88,10 @@ class Field:
     def list_requests(self) -> list[tuple[Gateway, LeaseRequest]]:
         """Return the gateways that are in contact, each with its newest token."""
         return [(gateway, gateway.request) for gateway in self.gateways.values() if gateway.request]
+
+    def count_online_homes(self) -> Int32Array:
+        online_homes = np.flatnonzero(self.status != OFFLINE)
+        return np.diff(np.searchsorted(online_homes, self.table.home_start)).astype(np.int32)
 
     def expand_to_homes(self, cell_flags: BoolArray) -> BoolArray:
         return np.repeat(cell_flags, self.home_counts)

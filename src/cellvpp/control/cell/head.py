@@ -1,6 +1,7 @@
 """The head of a shard's cells: routes each message to the envelope loop or the dispatch loop."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from cellvpp.control.cell.dispatch_loop import DispatchLoop
 from cellvpp.control.cell.envelope_loop import EnvelopeLoop
@@ -66,7 +67,11 @@ class CellHead:
                 ledger.release(frame.lease_id, frame.status == SETTLED, gateway.homes.start)
                 self._poller.record_answer(gateway)
             case MeterReading():
-                check_lengths(frame, gateway.cells, "change_w", "net_export_w")
+                if frame.home_count is None:
+                    frame = replace(
+                        frame, home_count=self.field.count_online_homes()[gateway.cells]
+                    )
+                check_lengths(frame, gateway.cells, "change_w", "net_export_w", "home_count")
                 if frame.sequence <= self.state.last_sequence:
                     self._meters.add(frame.sequence, gateway.id, frame)
             case ChangeNotice():
@@ -99,11 +104,13 @@ class CellHead:
     def _send_metering(self, sequence: int, readings: dict[int, MeterReading]) -> None:
         shard = self.model.shard
         present = np.zeros(len(shard.cells), np.bool_)
-        power_w = np.zeros((len(shard.cells), 2), np.int64)
+        power_w = np.zeros((len(shard.cells), 3), np.int64)
         for gateway_id, reading in readings.items():
             cells = self.field.gateways[gateway_id].cells
             present[cells] = True
-            power_w[cells] = np.column_stack([reading.change_w, reading.net_export_w])
+            power_w[cells] = np.column_stack(
+                [reading.change_w, reading.net_export_w, np.asarray(reading.home_count)]
+            )
         self.context.send_to_head(
             Metering(shard.feeder_group, shard.id, sequence, present, power_w)
         )

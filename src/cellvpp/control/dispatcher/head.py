@@ -7,10 +7,10 @@ import numpy as np
 
 from cellvpp.control.context import HeadContext, Respond
 from cellvpp.control.dispatcher.market import Market
+from cellvpp.control.dispatcher.metering import find_excused_feeders, sum_readings
 from cellvpp.control.dispatcher.sequencer import Sequencer
 from cellvpp.control.dispatcher_state import DispatcherState
-from cellvpp.control.entries import Barrier, Metered
-from cellvpp.control.formatting import convert_to_mega
+from cellvpp.control.entries import Barrier
 from cellvpp.control.messages import Beacon, Call, Metering, Outcome, RoleMessage, Summary
 from cellvpp.control.metering import MeterCollector
 from cellvpp.control.requests import (
@@ -22,7 +22,6 @@ from cellvpp.control.requests import (
     Refusal,
 )
 from cellvpp.control.views import Report
-from cellvpp.market.offers import UNAVAILABLE_CELL_COUNT
 
 _BEACON_PERIOD_S: Final = 0.5
 
@@ -34,7 +33,7 @@ class DispatcherHead:
         self.context = context
         self.state = state
         self.market = Market(context)
-        self.market.board.inherit(state.silent_feeders, context.now_s)
+        self.market.board.inherit(state.baselines_w, state.silent_feeders, context.now_s)
         if plan := state.reported_plan:
             share_w = plan.share_w.astype(np.int64)
             self.market.board.record_delivery(share_w, share_w != 0, context.now_s)
@@ -92,27 +91,10 @@ class DispatcherHead:
         return report or Refusal("not_found", f"there is no report with sequence {sequence}")
 
     def _log_metered(self, sequence: int, readings: dict[int, Metering]) -> None:
-        """Log the sums, if they lack only feeders that were unavailable and had no share."""
-        is_missing = np.ones(len(self.market.cell_counts), np.bool_)
-        for shard, reading in readings.items():
-            is_missing[self.market.feeders[shard]] = ~reading.present
-        report = self.state.archive.get(sequence)
-        for plan in self.sequencer.reported_plans:
-            # A share of zero is a setpoint too, so a cell that failed after the plan counts.
-            known_count = plan.totals[UNAVAILABLE_CELL_COUNT]
-            if (
-                report
-                and plan.sequence == sequence
-                and report.unavailable_cell_count <= known_count
-            ):
-                is_missing[report.affected_feeders] &= plan.share_w[report.affected_feeders] != 0
-        if is_missing.any():
-            return
-        change_mw, net_export_mw = (
-            convert_to_mega(sum(reading.power_w[:, index].sum() for reading in readings.values()))
-            for index in range(2)
-        )
-        self.context.commit(Metered(sequence, change_mw, net_export_mw), lambda: None)
+        plans = (plan for plan in self.sequencer.reported_plans if plan.sequence == sequence)
+        excused_feeders = find_excused_feeders(next(plans, None), self.state.archive.get(sequence))
+        if entry := sum_readings(self.market, sequence, readings, excused_feeders):
+            self.context.commit(entry, lambda: None)
 
     def _send_beacons(self) -> None:
         self.context.broadcast(Beacon(self.context.epoch, self.context.create_token()))

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT
+from cellvpp.arrays import EXPORT, IMPORT, Int64Array
 from cellvpp.control.context import HeadContext
 from cellvpp.control.entries import Plan
 from cellvpp.control.formatting import convert_to_mega
@@ -16,6 +16,7 @@ from cellvpp.market.board import OfferBoard
 from cellvpp.market.clearing import clear_offers, compute_allowance_w
 from cellvpp.market.offers import BAND_NAMES, DOWN, UP
 from cellvpp.market.shortfall import choose_silent_change_w
+from cellvpp.market.silence import estimate_baselines_w
 
 
 class Market:
@@ -25,6 +26,9 @@ class Market:
         topology, timing = context.topology, context.timing
         self._context = context
         self.cell_counts = np.diff(topology.layout.cell_start).astype(np.int64)
+        self.home_counts = np.diff(topology.layout.home_start[topology.layout.cell_start]).astype(
+            np.int64
+        )
         self._device_count = int(topology.layout.device_counts.sum())
         self._feeder_bounds = np.array([0, len(self.cell_counts)], np.int32)
         self._health = create_grid_health(len(self.cell_counts))
@@ -49,7 +53,7 @@ class Market:
     def create_plan(self, sequence: int, request: PostTarget) -> Plan:
         """Clear the target, less what silent homes may contribute, against the valid offers."""
         available_w, feeder_totals = self.board.get_offers(self._context.now_s)
-        totals = feeder_totals.sum(axis=0)
+        totals = self._sum_totals(feeder_totals)
         if request.net_export_mw is None:
             target_w = round(1e6 * (request.export_change_mw or 0))
         else:
@@ -59,9 +63,17 @@ class Market:
         allowance_w = compute_allowance_w(int(change_w[0] - share_w.sum()), self._device_count)
         return Plan(sequence, request, target_w, share_w.astype(np.int32), totals, allowance_w)
 
+    def compute_mean_lapse_change_w(self) -> float:
+        """Return how the export of an average leased home would change on its default limits."""
+        totals = self.board.get_offers(self._context.now_s).totals.sum(axis=0)
+        return int(totals[column.LAPSE_CHANGE_W]) / max(int(totals[column.LEASED_HOME_COUNT]), 1)
+
     def describe_capacity(self) -> Capacity:
         offers = self.board.get_offers(self._context.now_s)
-        available_w, totals = offers.available_w.sum(axis=0), offers.totals.sum(axis=0).tolist()
+        available_w, totals = (
+            offers.available_w.sum(axis=0),
+            self._sum_totals(offers.totals).tolist(),
+        )
         return Capacity(
             baseline_mw=convert_to_mega(totals[column.BASELINE_W]),
             up_mw=convert_to_mega(available_w[UP].sum()),
@@ -91,7 +103,7 @@ class Market:
         voltage_pu = health.voltage_pu.astype(np.float64).round(3)  # JSON encodes NaN as null
         return FeederTable(
             is_fresh=self.board.check_validity(now_s).tolist(),
-            net_export_mw=(totals[:, column.BASELINE_W] / 1e6).round(3).tolist(),
+            net_export_mw=(estimate_baselines_w(totals, self.home_counts) / 1e6).round(3).tolist(),
             export_headroom_mw=headroom_mw[:, EXPORT].tolist(),
             import_headroom_mw=headroom_mw[:, IMPORT].tolist(),
             export_leased_mw=leased_mw[:, EXPORT].tolist(),
@@ -102,3 +114,9 @@ class Market:
             alarm_cell_count=health.alarm_cell_count.tolist(),
             voltage_limits_pu=(planning.voltage_min_pu, planning.voltage_max_pu),
         )
+
+    def _sum_totals(self, feeder_totals: Int64Array) -> Int64Array:
+        """Return the totals of all feeders' offers, with estimates for unknown baselines."""
+        totals: Int64Array = feeder_totals.sum(axis=0)
+        totals[column.BASELINE_W] = estimate_baselines_w(feeder_totals, self.home_counts).sum()
+        return totals

@@ -45,6 +45,7 @@ class DispatchLoop:
         self._cell_start = model.grid.mv.connection_start
         self._device_counts = np.diff(model.devices.band_start[::KIND_COUNT]).astype(np.int64)
         self._division: _Division | None = None
+        self._addressed_sequence = np.zeros(cell_count, np.int64)  # each cell's newest
         self.all_feeders = np.ones(len(model.shard.feeders), np.bool_)
         self.link = ShareLink(context, model.shard.cell_group)
         self.board = OfferBoard(
@@ -66,6 +67,8 @@ class DispatchLoop:
                 share_w = share_w.clip(-_MAX_SHARE_W, _MAX_SHARE_W)
             addressed = self.board.check_validity(now_s)
             self.board.record_shares(cleared_w, addressed, now_s)
+            # A previous head may have addressed any cell, up to this head's first dispatch.
+            self._addressed_sequence[addressed | (self._division is None)] = message.sequence
             self._division = _Division(message.sequence, deadlines, addressed, cleared_w, share_w)
         self.send_shares()
 
@@ -75,6 +78,10 @@ class DispatchLoop:
             self.link.send_shares(
                 division.sequence, division.deadlines, division.addressed, division.share_w
             )
+
+    def find_unaddressed_cells(self, sequence: int) -> BoolArray:
+        """Mark the cells that certainly have no share of dispatch `sequence`."""
+        return (self._addressed_sequence < sequence) & (self._division is not None)
 
     def handle_outcome(self, message: Outcome) -> None:
         division = self._division
@@ -87,7 +94,9 @@ class DispatchLoop:
         has_answered = message.present & (message.failed_cell_count == 0)
         self.board.record_delivery(power_w[:, DELIVERED], has_answered, self._context.now_s)
         has_failed = division.addressed & ~has_answered
-        power_w[:, RESIDUAL] = self.board.get_residual_w(has_failed, self._context.now_s)
+        if has_failed.any():
+            residual_w = self.board.get_residual_w(has_failed, self._context.now_s)
+            power_w[has_failed, RESIDUAL] = residual_w[has_failed]
         self._context.send_to_head(
             Outcome(
                 DISPATCHER_GROUP,

@@ -22,7 +22,8 @@ from cellvpp.control.requests import DerateFeeder, GetFeeder, Refusal
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.control.topology import DISPATCHER_GROUP
 from cellvpp.control.views import FeederCellView, FeederView
-from cellvpp.market.offers import UNAVAILABLE_CELL_COUNT, Offers, sum_by_parent
+from cellvpp.market.offers import BASELINE_W, UNAVAILABLE_CELL_COUNT, Offers, sum_by_parent
+from cellvpp.market.silence import estimate_baselines_w
 
 
 class FeederHead:
@@ -34,8 +35,9 @@ class FeederHead:
         self.model = model
         self.grants = GrantLoop(context, state, model)
         self.dispatch = DispatchLoop(context, model)
-        self.dispatch.board.inherit(state.silent_cells, context.now_s)
+        self.dispatch.board.inherit(state.baselines_w, state.silent_cells, context.now_s)
         self._cell_start = model.grid.mv.connection_start
+        self._home_counts = np.diff(model.grid.lv.connection_start).astype(np.int64)
         self._cell_health = create_grid_health(len(model.shard.cells))
 
     def handle_message(self, message: RoleMessage) -> None:
@@ -46,14 +48,8 @@ class FeederHead:
                 self.dispatch.handle_outcome(message)
             case Summary():
                 self._handle_summary(message)
-            case Metering(shard=shard, sequence=sequence):
-                power_w = sum_by_parent(
-                    message.power_w * message.present[:, None], self._cell_start
-                )
-                present = np.logical_and.reduceat(message.present, self._cell_start[:-1])
-                self.context.send_to_head(
-                    Metering(DISPATCHER_GROUP, shard, sequence, present, power_w)
-                )
+            case Metering():
+                self._forward_metering(message)
 
     def handle_call(self, call: Call, respond: Respond) -> None:
         first_feeder = self.model.shard.feeders.start
@@ -87,13 +83,26 @@ class FeederHead:
         self._log_silent_cells()
 
     def _log_silent_cells(self) -> None:
-        cells = self.dispatch.board.describe_silent_children(self.context.now_s)
-        if cells or self.state.silent_cells:
-            self.context.commit(SilentCells(cells), lambda: None)
+        board = self.dispatch.board
+        cells = board.describe_silent_children(self.context.now_s)
+        baselines_w = board.describe_moved_baselines(self.state.baselines_w)
+        if cells or self.state.silent_cells or baselines_w is not None:
+            self.context.commit(SilentCells(cells, baselines_w), lambda: None)
+
+    def _forward_metering(self, message: Metering) -> None:
+        """A feeder's reading is complete if it lacks only cells that were given no share."""
+        is_complete = message.present | self.dispatch.find_unaddressed_cells(message.sequence)
+        present = np.logical_and.reduceat(is_complete, self._cell_start[:-1])
+        power_w = sum_by_parent(message.power_w * message.present[:, None], self._cell_start)
+        self.context.send_to_head(
+            Metering(DISPATCHER_GROUP, message.shard, message.sequence, present, power_w)
+        )
 
     def _send_summary(self) -> None:
         context, cell_start, cells = self.context, self._cell_start, self._cell_health
         available_w, totals = self.dispatch.board.get_offers(context.now_s)
+        totals = totals.copy()
+        totals[:, BASELINE_W] = estimate_baselines_w(totals, self._home_counts)
         lowest_pu = np.fmin.reduceat(cells.voltage_pu[:, 0], cell_start[:-1])
         highest_pu = np.fmax.reduceat(cells.voltage_pu[:, 1], cell_start[:-1])
         health = GridHealth(
@@ -139,7 +148,6 @@ class FeederHead:
         )
         is_pending = not grants.check_fit(charges, np.array([feeder], np.int32))[0]
         is_reachable = self.dispatch.board.check_validity(context.now_s)
-        home_counts = np.diff(self.model.grid.lv.connection_start)
         return FeederView(
             id=self.model.shard.feeders[feeder],
             head=context.settings.node_id,
@@ -155,7 +163,7 @@ class FeederHead:
             cells=[
                 FeederCellView(
                     id=self.model.shard.cells[cell],
-                    home_count=int(home_counts[cell]),
+                    home_count=int(self._home_counts[cell]),
                     is_reachable=bool(is_reachable[cell]),
                     grant=describe_grant(grants.ledger.limits, cell),
                     voltage_min_pu=round_voltage(self._cell_health.voltage_pu[cell, 0]),

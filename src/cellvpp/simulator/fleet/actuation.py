@@ -116,14 +116,15 @@ def compute_injections(powers: HomePowers, reactive_ratio: np.float32) -> Float3
 def read_meters(
     powers: HomePowers, state: ControllerState, home_start: Int32Array, is_reachable: BoolArray
 ) -> Int32Array:
-    """Return the reachable homes' change from baseline and net export, of shape (2, cells)."""
-    sums_w = np.empty((2, len(home_start) - 1), np.int32)
+    """Return the reachable homes' change from baseline, net export and count, as (3, cells)."""
+    sums_w = np.empty((3, len(home_start) - 1), np.int32)
     for cell in range(len(home_start) - 1):
-        change_w = net_export_w = 0
+        change_w = net_export_w = home_count = 0
         for home in get_span(home_start, cell):
             total_w = sum_devices(powers.actual_w, home)
             baseline_w = _clip_total(powers.preferred_w, powers.load_w, state.remembered_w, home)
             change_w += (total_w - baseline_w) * is_reachable[home]
             net_export_w += (total_w - powers.load_w[home]) * is_reachable[home]
-        sums_w[0, cell], sums_w[1, cell] = change_w, net_export_w
+            home_count += is_reachable[home]
+        sums_w[0, cell], sums_w[1, cell], sums_w[2, cell] = change_w, net_export_w, home_count
     return sums_w

@@ -1,0 +1,104 @@
+"""What reports say of the homes that a head cannot reach."""
+
+import pytest
+from msgspec.structs import replace
+
+from cellvpp.control.messages import Summary
+from cellvpp.control.requests import GetReport
+from cellvpp.control.topology import DISPATCHER_GROUP
+from cellvpp.control.views import Report
+from cellvpp.simulator.field_events import CutCells, FieldLink
+from tests.control.support import restart_every_node, start_cluster
+
+LOAD_NOISE_MW = 0.06
+
+
+def measure_net_export_mw(cluster):
+    total_w = 0
+    for shard in cluster.fleet.machine.simulations.values():
+        shard.homes.actuate_devices()
+        powers = shard.homes.equipment.powers
+        total_w += int(powers.actual_w.sum()) - int(powers.load_w.sum())
+    return total_w / 1e6
+
+
+def check_range(report, true_mw):
+    below_mw = report.shortfall_mw if report.target_mw > 0 else report.overshoot_mw
+    above_mw = report.shortfall_mw if report.target_mw < 0 else report.overshoot_mw
+    assert -below_mw - LOAD_NOISE_MW < true_mw - report.target_mw < above_mw + LOAD_NOISE_MW
+
+
+def read_metered_report(cluster, report):
+    cluster.run_for(4)
+    return cluster.send_request(GetReport(report.sequence), Report)
+
+
+def test_metered_net_export_includes_an_estimate_for_a_few_offline_homes():
+    cluster = start_cluster([FieldLink(at_s=0, offline=0.04)])
+    cluster.run_for(20)
+    report = read_metered_report(cluster, cluster.post_target(-2.0))
+    assert report.metered_net_export_mw == pytest.approx(measure_net_export_mw(cluster), abs=0.02)
+
+
+@pytest.mark.parametrize(
+    "cut", [CutCells(at_s=11, cells=1), CutCells(at_s=0, cells=1, link="feeder")]
+)
+def test_metered_net_export_is_unknown_without_many_homes(cut):
+    cluster = start_cluster([cut])
+    cluster.feeder_links.set_cuts([cut] if cut.link == "feeder" else [])
+    cluster.post_target(0)
+    cluster.run_for(8)
+    report = read_metered_report(cluster, cluster.post_target(-2.0))
+    assert report.metered_mw < -1
+    assert report.metered_net_export_mw is None
+
+
+@pytest.mark.parametrize("event", [FieldLink(at_s=0, offline=0.2), CutCells(at_s=0.5, cells=2)])
+def test_absolute_target_allows_for_homes_that_no_new_head_has_heard_from(event):
+    cluster = start_cluster([event])
+    cluster.post_target(0)
+    restart_every_node(cluster)
+    cluster.run_for(20)
+    request = replace(cluster.create_target(0), export_change_mw=None, net_export_mw=1.0)
+    cluster.send_request(request, Report)
+    assert measure_net_export_mw(cluster) == pytest.approx(1.0, abs=LOAD_NOISE_MW)
+
+
+def test_new_dispatcher_head_estimates_a_shard_that_fell_silent_with_the_old_one():
+    cluster = start_cluster()
+    before = cluster.post_target(0)
+    cluster.network.drop_rules.append(
+        lambda packet: isinstance(packet.message, Summary) and packet.message.shard == 0
+    )
+    restart_every_node(cluster)
+    report = cluster.post_target(-2.0)
+    assert report.unavailable_cell_count > 0
+    assert report.baseline_mw == pytest.approx(before.baseline_mw, rel=0.02)
+    assert report.unconfirmed_mw < -0.1
+
+
+@pytest.mark.parametrize("target_mw", [-0.1, 0, 0.3])
+def test_range_includes_the_previous_setpoints_of_single_homes_that_miss_a_dispatch(target_mw):
+    cluster = start_cluster([FieldLink(at_s=0.1, offline=0.1)])
+    baseline_mw = measure_net_export_mw(cluster)
+    cluster.post_target(-3.0)
+    cluster.run_for(0.1)
+    for _ in range(2):  # before and after the homes are known to be offline
+        report = cluster.post_target(target_mw)
+        check_range(report, measure_net_export_mw(cluster) - baseline_mw)
+        cluster.run_for(5)
+
+
+def test_range_includes_a_silent_shard_that_still_renews_its_leases():
+    cluster = start_cluster()
+    baseline_mw = measure_net_export_mw(cluster)
+    head = cluster.list_heads(cluster.topology.shards[0].feeder_group)[-1]
+    send = head.context.send_to_head
+    head.context.send_to_head = lambda message: message.group == DISPATCHER_GROUP or send(message)
+    cluster.run_for(30)
+    for target_mw in (-2.0, -0.1, 0, 0.3):
+        report = cluster.post_target(target_mw)
+        assert report.unavailable_cell_count > 0
+        true_mw = measure_net_export_mw(cluster) - baseline_mw
+        assert true_mw == pytest.approx(report.delivered_mw, abs=LOAD_NOISE_MW)
+        check_range(report, true_mw)
