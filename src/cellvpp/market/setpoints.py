@@ -83,10 +83,11 @@ def _divide_pro_rata(
         part_w = np.int32(flexibility_w[device] * fraction) >> 16
         change_w[device] = sign * part_w
         assigned_w += int(part_w)
+    start = 0
     while assigned_w < taken_w:
-        for device in range(len(change_w)):
-            if assigned_w == taken_w:
-                break
+        stop = min(start + taken_w - assigned_w, len(change_w))
+        for device in range(np.uint32(start), np.uint32(stop)):
             has_room = abs(change_w[device]) < flexibility_w[device]
             change_w[device] += sign * has_room
             assigned_w += has_room
+        start = stop if stop < len(change_w) else 0
