@@ -13,6 +13,7 @@ import msgspec
 from cellvpp.consensus.checkpoints import Checkpointer
 from cellvpp.consensus.directory import Directory
 from cellvpp.consensus.elections import Elections
+from cellvpp.consensus.group_commit import GroupCommit
 from cellvpp.consensus.health import ClusterHealth, describe_cluster
 from cellvpp.consensus.machine import StateMachine
 from cellvpp.consensus.maintenance import Maintenance
@@ -63,6 +64,7 @@ class ReplicaHost:
         self._has_storage_failed = False
         self._is_withdrawn = False
         self._outbox = outbox = Outbox(Member(node_id, incarnation))
+        self._group_commit = GroupCommit()
         self._table = ReplicaTable(placement, recovered, create_machine, outbox)
         self.replicas = replicas = self._table.replicas
         self.peers = peers = Peers(outbox, timing, recovered.drain_counts)
@@ -96,6 +98,11 @@ class ReplicaHost:
             raise SafetyError(f"node {self._node_id} does not lead group {group}")
         return leader.append_entry(data)
 
+    def expect_entries(self, groups: Iterable[int], now_s: float) -> None:
+        """Let the entries that the leaders of `groups` are about to append share one fsync."""
+        if not self._outbox.is_writing:
+            self._group_commit.expect_entries(groups, now_s)
+
     def confirm_durable(self, batch_id: int, now_s: float) -> None:
         self._outbox.confirm_batch(batch_id)
         self._write_ticks, self._is_withdrawn = 0, self._has_storage_failed
@@ -112,12 +119,13 @@ class ReplicaHost:
             self._deliver_own_messages(now_s)
         if outbox.changed_groups or outbox.supported_candidates or self.peers.is_announcement_stale:
             self._publish_changes()
-        if batch := outbox.take_batch():
+        may_write = self._group_commit.admit_write(outbox.records, now_s)
+        if batch := outbox.take_batch() if may_write else None:
             self._checkpointer.written_batches.append(batch)
         return Ready(
             outbox.take_messages(),
             batch,
-            self._next_tick_s,
+            min(self._next_tick_s, self._group_commit.deadline_s),
             self._directory.take_changes(),
             self._table.take_removed_groups(),
         )

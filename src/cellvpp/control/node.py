@@ -110,7 +110,7 @@ class ControlNode:
                 self._handle_call(message)
             case HeadMessage():
                 if isinstance(message, Shares):
-                    self._scheduler.pause_tasks()
+                    self._prepare_for_dispatch(now_s)
                 if head := self.get_head(message.group):
                     head.handle_message(message)
             case Reply():
@@ -212,6 +212,12 @@ class ControlNode:
             and message.group not in self.role_replicas
             and not self._models.request_model(message.group)
         )
+
+    def _prepare_for_dispatch(self, now_s: float) -> None:
+        """Every cell head is about to log its shares."""
+        self._scheduler.pause_tasks()
+        cell_groups = (group for group in self.role_replicas if get_role(group) == "cell")
+        self.replicas.expect_entries(cell_groups, now_s)
 
     def _handle_ready(self, ready: Ready) -> None:
         for node_id, messages in ready.messages.items():
