@@ -4,13 +4,14 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import KIND_COUNT, BoolArray, Int16Array, Int64Array
+from cellvpp.arrays import KIND_COUNT, BoolArray, Int16Array, Int32Array, Int64Array
 from cellvpp.compiler import kernel
 from cellvpp.control.cell.offering import CellOffering
 from cellvpp.control.gateway_protocol import NO_ANSWER
 from cellvpp.market.devices import DeviceTable
 from cellvpp.market.offers import DOWN, UP
 from cellvpp.market.setpoints import compute_remainder_w
+from cellvpp.vectorisation import get_span
 
 # A revision must restore this fraction of the power that was asked of the shard's homes.
 MATERIAL_RECOVERY: Final = 0.005
@@ -28,7 +29,9 @@ def plan_revision(
 
     A home that has fallen silent may still follow its setpoints, so its part is not moved.
     """
-    _, share_w, kept_w = _sum_offering_homes(table, offering, confirmed_w)
+    is_counted = offering.is_offering & (confirmed_w != NO_ANSWER)
+    flexibility_w = offering.flexibility.device_w
+    share_w, kept_w = _sum_shares(table, is_counted, offering.setpoints_w, flexibility_w)
     offered_w = share_w - compute_remainder_w(share_w, offering.offers.available_w)
     recovered_w = np.abs(offered_w) - np.abs(kept_w)
     addressed = recovered_w > 0
@@ -43,33 +46,45 @@ def compute_clipped_w(
     table: DeviceTable, offering: CellOffering, confirmed_w: Int16Array
 ) -> Int64Array:
     """Return each cell's confirmed power beyond its offer, which no revision can restore."""
-    total_w = _sum_offering_homes(table, offering, confirmed_w)[0]
+    total_w = _sum_confirmed(table.home_start, offering.is_offering, confirmed_w)
     return compute_remainder_w(total_w, offering.offers.available_w)
 
 
-def _sum_offering_homes(
-    table: DeviceTable, offering: CellOffering, confirmed_w: Int16Array
+@kernel
+def _sum_confirmed(
+    home_start: Int32Array, is_offering: BoolArray, confirmed_w: Int16Array
 ) -> Int64Array:
-    offering_w = np.where(offering.is_offering, confirmed_w, NO_ANSWER)
-    return _sum_shares(table, offering_w, offering.setpoints_w, offering.flexibility.device_w)
+    sums_w = np.empty(len(home_start) - 1, np.int64)
+    for cell in range(len(sums_w)):
+        total_w = 0
+        for home in get_span(home_start, cell):
+            total_w += confirmed_w[home] * (is_offering[home] & (confirmed_w[home] != NO_ANSWER))
+        sums_w[cell] = total_w
+    return sums_w
 
 
 @kernel
 def _sum_shares(
-    table: DeviceTable, confirmed_w: Int16Array, setpoints_w: Int16Array, flexibility_w: Int16Array
+    table: DeviceTable, is_counted: BoolArray, setpoints_w: Int16Array, flexibility_w: Int16Array
 ) -> Int64Array:
-    """Return the confirmed, requested and still achieved power, of shape (3, cells)."""
-    home_w = np.zeros((len(confirmed_w), 3), np.int32)
-    for device in range(len(setpoints_w)):
-        home = np.uint32(table.home[device])
-        home_w[home, 0] += setpoints_w[device]
-        home_w[home, 1] -= flexibility_w[DOWN, device]
-        home_w[home, 2] += flexibility_w[UP, device]
-    sums_w = np.zeros((3, len(table.home_start) - 1), np.int64)
+    """Return the counted homes' requested and still achieved power, of shape (2, cells)."""
+    sums_w = np.zeros((2, len(table.home_start) - 1), np.int64)
+    device_start = table.band_start[::KIND_COUNT].copy()
     for cell in range(sums_w.shape[1]):
-        for index in range(table.home_start[cell], table.home_start[cell + 1]):
-            if confirmed_w[index] != NO_ANSWER:
-                sums_w[0, cell] += confirmed_w[index]
-                sums_w[1, cell] += home_w[index, 0]
-                sums_w[2, cell] += min(max(home_w[index, 0], home_w[index, 1]), home_w[index, 2])
+        if not np.count_nonzero(setpoints_w[device_start[cell] : device_start[cell + 1]]):
+            continue
+        first_home = table.home_start[cell]
+        cell_is_counted = is_counted[first_home : table.home_start[cell + 1]]
+        home_w = np.zeros((3, len(cell_is_counted)), np.int32)
+        for device in get_span(device_start, cell):
+            home = np.uint32(table.home[device] - first_home)
+            home_w[0, home] += setpoints_w[device]
+            home_w[1, home] -= flexibility_w[DOWN, device]
+            home_w[2, home] += flexibility_w[UP, device]
+        share_w = kept_w = 0
+        for index in range(len(cell_is_counted)):
+            achieved_w = min(max(home_w[0, index], home_w[1, index]), home_w[2, index])
+            share_w += home_w[0, index] * cell_is_counted[index]
+            kept_w += achieved_w * cell_is_counted[index]
+        sums_w[0, cell], sums_w[1, cell] = share_w, kept_w
     return sums_w
