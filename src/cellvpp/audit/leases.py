@@ -41,6 +41,7 @@ class LeaseChecker:
         home_count = default_w.shape[1]
         self._slowest_rate = 1 - timing.margins.clock_drift
         self._sequences = np.zeros(home_count, np.int64)
+        self._envelopes_live_until_s = self._setpoints_live_until_s = -np.inf  # at every home
         self._permissions = _Permissions(
             default_w=default_w,
             limits_w=default_w.copy(),
@@ -57,19 +58,23 @@ class LeaseChecker:
         deadline_s = frame.token.time_s + frame.duration_s.astype(np.float64) / self._slowest_rate
         limits_w = (frame.export_limit_w, frame.import_limit_w)
         _record_envelopes(self._permissions, is_accepted, limits_w, deadline_s, home_start, now_s)
+        self._envelopes_live_until_s = self._permissions.deadline_s.min()
 
     def observe_setpoints(self, frame: Setpoints, is_accepted: BoolArray) -> int:
         """Return the number of homes that accepted `frame` after a higher sequence."""
-        return _record_setpoints(
+        count = _record_setpoints(
             self._sequences,
             self._permissions.setpoint_deadline_s,
             is_accepted,
             frame.lease_id.sequence,
             frame.token.time_s + frame.duration_s / self._slowest_rate,
         )
+        self._setpoints_live_until_s = self._permissions.setpoint_deadline_s.min()
+        return count
 
     def observe_reboot(self, homes: Int32Array) -> None:
         self._sequences[homes] = 0
+        self._envelopes_live_until_s = self._setpoints_live_until_s = -np.inf
         self._permissions.deadline_s[homes] = -np.inf
         self._permissions.replaced_at_s[homes] = -np.inf
         self._permissions.setpoint_deadline_s[homes] = -np.inf
@@ -79,10 +84,14 @@ class LeaseChecker:
     ) -> dict[str, int]:
         """Return the number of homes that commit each kind of fault."""
         permissions = self._permissions
+        expired_count = dispatched_count = 0
+        if not (now_s <= self._envelopes_live_until_s and now_s <= self._setpoints_live_until_s):
+            expired_count = _count_expired(permissions, state.is_leased, now_s)
+            dispatched_count = _count_dispatched(permissions, powers, state, now_s)
         return {
-            "hold an expired lease": _count_expired(permissions, state.is_leased, now_s),
+            "hold an expired lease": expired_count,
             "exceed their envelope": _count_outside(permissions, powers, now_s),
-            "follow an expired setpoint": _count_dispatched(permissions, powers, state, now_s),
+            "follow an expired setpoint": dispatched_count,
         }
 
 
