@@ -58,6 +58,9 @@ class TrackingMeter:
     def measure_interval(self, time_s: float) -> Tracking:
         powers, state, homes = self._powers, self._state, self._cut_off_homes
         totals_w = _sum_all_homes(powers, state)
+        lapsed_count = int(np.count_nonzero(~(state.is_leased | self._is_cut_off)))
+        if not len(homes):
+            return Tracking(totals_w[_TRUE], *totals_w, 0, 0, 0, 0, lapsed_home_count=lapsed_count)
         changes_w = _measure_homes(powers, state, homes)
         reachable_w = (totals_w - changes_w[:_FALLBACK].sum(axis=1)).tolist()
         is_known = time_s - self._cut_at_s < self._known_for_s
@@ -74,7 +77,7 @@ class TrackingMeter:
             uncertain_maximum_w=int(candidates_w.max(axis=0, initial=0).sum()),
             cut_off_confirmed_w=sum_answers(self._dispatches.confirmed_w[homes]),
             cut_off_home_count=len(homes),
-            lapsed_home_count=int(np.count_nonzero(~(state.is_leased | self._is_cut_off))),
+            lapsed_home_count=lapsed_count,
         )
 
 

@@ -69,13 +69,12 @@ class Equipment:
 
     def sum_devices(self) -> DeviceTotals:
         powers, vehicles = self.powers, self._vehicles
-        actual_w = powers.actual_w.sum(axis=1).tolist()
         return DeviceTotals(
-            load_w=int(powers.load_w.sum()),
-            solar_available_w=int(powers.maximum_w[SOLAR].sum()),
-            solar_w=actual_w[SOLAR],
-            battery_w=actual_w[BATTERY],
-            ev_charger_w=actual_w[EV_CHARGER],
+            load_w=_sum_power_w(powers.load_w),
+            solar_available_w=_sum_power_w(powers.maximum_w[SOLAR]),
+            solar_w=_sum_power_w(powers.actual_w[SOLAR]),
+            battery_w=_sum_power_w(powers.actual_w[BATTERY]),
+            ev_charger_w=_sum_power_w(powers.actual_w[EV_CHARGER]),
             battery_energy_wh=float(self._batteries.energy_wh.sum()),
             battery_capacity_wh=float(self._batteries.capacity_wh.sum()),
             ev_connected_count=int(np.count_nonzero(vehicles.is_scheduled | vehicles.is_surging)),
@@ -83,6 +82,15 @@ class Equipment:
             ev_departure_count=self._departure_count,
             ev_undercharged_count=self._undercharged_count,
         )
+
+
+@kernel
+def _sum_power_w(power_w: Int16Array) -> int:
+    """NumPy would first convert the array to int64."""
+    total_w = 0
+    for home in range(len(power_w)):
+        total_w += power_w[home]
+    return total_w
 
 
 @kernel

@@ -36,6 +36,7 @@ from cellvpp.vectorisation import get_span
 
 # Keeps the drawn clock rates inside the drift bound after rounding to float32.
 _DRIFT_SHARE: Final = 0.99
+_BLOCK_LENGTH: Final = 256
 
 
 class _Clocks(NamedTuple):
@@ -219,11 +220,14 @@ def _copy_accepted(source_w: Int16Array, is_accepted: BoolArray, target_w: Int16
 
 @kernel
 def _find_earliest_s(times_s: Float64Array, after_s: float) -> float:
-    earliest_s = np.inf
-    for index in range(len(times_s)):
-        time_s = times_s[index] if times_s[index] > after_s else np.inf
-        earliest_s = time_s if time_s < earliest_s else earliest_s
-    return earliest_s
+    """Keep many running minima, because LLVM does not vectorise a reduction of floats."""
+    minima_s = np.full(_BLOCK_LENGTH, np.inf)
+    for start in range(0, len(times_s), _BLOCK_LENGTH):
+        block_s = times_s[start : start + _BLOCK_LENGTH]
+        for index in range(len(block_s)):
+            is_earlier = (block_s[index] > after_s) & (block_s[index] < minima_s[index])
+            minima_s[index] = block_s[index] if is_earlier else minima_s[index]
+    return float(minima_s.min())
 
 
 @kernel

@@ -43,8 +43,11 @@ class SolarSystems:
     ) -> None:
         """`irradiance`, of shape (cells,), is the fraction that the scenario's clouds transmit."""
         sun = _compute_sun_direction(solar_time_s)
+        if sun[2] <= 0:
+            available_w.fill(0)
+            return
         # Transmittance of the air mass 1 / sin(elevation), relative to the zenith.
-        clear_sky = 0.7 ** (sun[2] ** -0.678 - 1) if sun[2] > 0 else 0.0
+        clear_sky = 0.7 ** (sun[2] ** -0.678 - 1)
         waves = np.sin(self._wave_phase - (_WAVE_VECTORS @ _WIND_KM_PER_S * solar_time_s)[:, None])
         thin_cloud = 1 - _THIN_CLOUD_DEPTH / 2 * (1 + waves[0] * waves[1])
         intensity = (_SYSTEM_EFFICIENCY * clear_sky * thin_cloud * irradiance).astype(np.float32)
