@@ -51,6 +51,7 @@ class Ledger:
     ) -> None:
         self._defaults = defaults
         self._holder_start = holder_start
+        self._holder_counts = np.diff(holder_start)
         self._duration_s = duration_s
         self._margins = margins
         self._parents = np.arange(len(holder_start) - 1, dtype=np.int32)
@@ -112,7 +113,7 @@ class Ledger:
             yield from self._scale_to_fit(self._defaults, limits, blocked, check_fit)
             ceiling = np.maximum(charges, limits)
             yield from self._scale_to_fit(charges, ceiling, blocked[fits[blocked]], check_fit)
-            may_grow = np.repeat(fits, np.diff(self._holder_start))
+            may_grow = fits.repeat(self._holder_counts)
             np.copyto(ceiling, self.limits, where=~may_grow)
             np.minimum(limits, ceiling, out=limits)
             np.maximum(charges, limits, out=new_charges)

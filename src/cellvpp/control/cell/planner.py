@@ -4,6 +4,7 @@ Nothing here is needed for safety. The ledger scales whatever it is given until 
 """
 
 from collections.abc import Callable
+from itertools import pairwise
 from typing import Final
 
 import numpy as np
@@ -63,16 +64,18 @@ class EnvelopePlanner:
     def optimise(self, grants: Int32Array, is_overdue: Callable[[], bool]) -> Task:
         """Plan the cells that need it, longest waiting first, until `is_overdue`."""
         self._pass_count += 1
-        is_outdated = self._has_new_demand | (grants != self._planned_grants).any(axis=0)
-        outdated = np.flatnonzero(is_outdated).astype(np.int32)
-        outdated = outdated[np.argsort(self._planned_in_pass[outdated], kind="stable")]
-        slice_index = np.cumsum(self._field.home_counts[outdated]) // _HOMES_PER_SLICE
-        for cells in np.split(outdated, np.flatnonzero(np.diff(slice_index)) + 1):
+        (outdated,) = (
+            self._has_new_demand | (grants != self._planned_grants).any(axis=0)
+        ).nonzero()
+        outdated = outdated[self._planned_in_pass[outdated].argsort(kind="stable")].astype(np.int32)
+        slice_index = self._field.home_counts[outdated].cumsum() // _HOMES_PER_SLICE
+        (last_cells,) = (slice_index[1:] != slice_index[:-1]).nonzero()
+        for start, stop in pairwise([0, *(last_cells + 1).tolist(), len(outdated)]):
             if is_overdue():
                 self._throttled_pass = max(self._throttled_pass, self._pass_count)
                 return
-            if len(cells):
-                self.plan_cells(cells, grants)
+            if start < stop:
+                self.plan_cells(outdated[start:stop], grants)
                 yield
 
     def plan_cells(self, cells: Int32Array, grants: Int32Array) -> None:

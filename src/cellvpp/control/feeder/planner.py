@@ -25,6 +25,7 @@ class GrantPlanner:
     def __init__(self, model: FeederModel, cell_start: Int32Array, inherited: Int32Array) -> None:
         self._model = model
         self._cell_start = cell_start
+        self._cell_counts = np.diff(cell_start)
         self._curves: Float32Array | None = None
         self._planned_curves: Float32Array = np.full(
             (cell_start[-1], CURVE_SIZE), np.nan, np.float32
@@ -73,14 +74,14 @@ class GrantPlanner:
         self.desired = self._merge_grants(candidate, is_adopted)
 
     def _merge_grants(self, candidate: Int32Array, is_adopted: BoolArray) -> Int32Array:
-        is_new = np.repeat(np.tile(is_adopted, (2, 1)), np.diff(self._cell_start), axis=1)
+        is_new = np.concatenate((is_adopted, is_adopted)).repeat(self._cell_counts, axis=1)
         return np.where(is_new, candidate, self.desired)
 
     def _check_material_gain(self, candidate: Int32Array) -> BoolArray:
         """Return an array of shape (2, feeders)."""
         first_cells = self._cell_start[:-1]
         budget_w = self.desired[:2]
-        gain_w, band_gain_upu = np.split(np.maximum(candidate - self.desired, 0), 2)
+        gain_w, band_gain_upu = np.maximum(candidate - self.desired, 0).reshape(2, 2, -1)
         cell_gains = band_gain_upu > np.array(MATERIAL_BAND_GAIN_UPU)[:, None]
         cell_gains[EXPORT] |= gain_w[EXPORT] > MATERIAL_EXPORT_GAIN * budget_w[EXPORT]
         cell_gains[IMPORT] |= gain_w[IMPORT] > MATERIAL_IMPORT_GAIN_W
