@@ -6,7 +6,6 @@ replays to a valid and possibly old state, and a damaged disk is no worse than a
 
 from collections import defaultdict
 from dataclasses import dataclass, field
-from typing import NamedTuple
 
 import msgspec
 
@@ -58,7 +57,7 @@ class DrainRecord(msgspec.Struct, frozen=True, array_like=True, tag=5):
 Record = TermRecord | EntriesRecord | ChunkRecord | TombstoneRecord | DrainRecord
 
 
-class WriteBatch(NamedTuple):
+class WriteBatch(msgspec.Struct, frozen=True, gc=False):
     """Records to write with one fsync. The next batch follows `confirm_durable(id)`."""
 
     id: int

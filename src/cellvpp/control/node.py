@@ -184,7 +184,8 @@ class ControlNode:
         while outbox.local_messages and (self._has_deferred_local or not outbox.node_messages):
             self.receive_from_node(self.settings.node_id, outbox.local_messages.popleft(), now_s)
         ready = self.replicas.advance(now_s)
-        self._handle_ready(ready)
+        if ready.messages or ready.leader_changes or ready.removed_groups:
+            self._handle_ready(ready)
         self._has_deferred_local = bool(outbox.local_messages)
         output = Output(
             outbox.node_messages,
