@@ -18,6 +18,7 @@ from cellvpp.grid.model import Layout
 DISPATCHER_GROUP: Final = 0
 DEFAULT_CELLS_PER_GROUP: Final = 1250
 MAX_MEAN_SHARD_HOMES: Final = 500_000  # keeps a telemetry frame well below the transport's limit
+_GOLDEN_RATIO: Final = (1 + math.sqrt(5)) / 2
 
 Role = Literal["dispatcher", "feeder", "cell"]
 
@@ -46,6 +47,11 @@ class Shard(NamedTuple):
     @property
     def cell_group(self) -> int:
         return 2 * self.id + 2
+
+    @property
+    def stagger(self) -> float:
+        """The phase of periodic work, from 0 to 1. Any number of shards spreads evenly."""
+        return self.id * _GOLDEN_RATIO % 1
 
 
 def get_role(group: int) -> Role:

@@ -46,7 +46,7 @@ class CellHead:
             context, len(self.field.gateways), context.timing.retry_s, self._send_metering
         )
         self._poller = Poller(context, self.field, self.envelopes.refresh.request)
-        self._poller.start(shard.id)
+        self._poller.start(shard.stagger)
 
     def handle_message(self, message: RoleMessage) -> None:
         match message:

@@ -64,9 +64,8 @@ class EnvelopePlanner:
     def optimise(self, grants: Int32Array, is_overdue: Callable[[], bool]) -> Task:
         """Plan the cells that need it, longest waiting first, until `is_overdue`."""
         self._pass_count += 1
-        (outdated,) = (
-            self._has_new_demand | (grants != self._planned_grants).any(axis=0)
-        ).nonzero()
+        is_outdated = self._has_new_demand | (grants != self._planned_grants).any(axis=0)
+        (outdated,) = is_outdated.nonzero()
         outdated = outdated[self._planned_in_pass[outdated].argsort(kind="stable")].astype(np.int32)
         slice_index = self._field.home_counts[outdated].cumsum() // _HOMES_PER_SLICE
         (last_cells,) = (slice_index[1:] != slice_index[:-1]).nonzero()

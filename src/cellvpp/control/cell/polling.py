@@ -7,8 +7,6 @@ from cellvpp.control.cell.field import Field, Gateway
 from cellvpp.control.context import HeadContext
 from cellvpp.control.gateway_protocol import Poll
 
-# Multiples of this, modulo 1, spread evenly however many shards a node heads.
-_GOLDEN_RATIO: Final = 0.6180339887
 # A shard is also polled in mid-period once this fraction of its homes has changed.
 _EARLY_POLL_FRACTION: Final = 0.25
 # A new head has no older telemetry, so a timeout of its first poll withdraws the gateway's offers.
@@ -29,9 +27,9 @@ class Poller:
         self._poll_count = 0
         self._changed_home_count = 0
 
-    def start(self, shard_id: int) -> None:
+    def start(self, stagger: float) -> None:
         self.start_poll()
-        phase = 0.25 + shard_id * _GOLDEN_RATIO % 1
+        phase = 0.25 + stagger
         self._context.call_later(phase * self._context.timing.renewal_s, self._start_period)
 
     def record_answer(self, gateway: Gateway) -> None:

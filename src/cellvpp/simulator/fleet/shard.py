@@ -29,7 +29,6 @@ from cellvpp.simulator.fleet.settings import FleetSettings
 
 # Samples are staggered from 1.5 to 0.5 times this long before each scheduled post.
 _SAMPLE_LEAD_S: Final = 0.1
-_GOLDEN_RATIO: Final = (1 + math.sqrt(5)) / 2
 
 
 class ShardSimulation:
@@ -47,10 +46,9 @@ class ShardSimulation:
         self.gateway = ShardGateway(settings, shard, self.homes, scheduler, send)
         self._conditions = Conditions(settings, shard, self.homes.equipment.table)
         self._slices = split_into_slices(self._grid)
-        self._stagger = shard.id * _GOLDEN_RATIO % 1
         self._source_pu = self._grid.source_voltage_pu
         self._apply_transition(-math.inf)
-        self._step_due_s = scheduler.now_s - self._stagger * settings.physics_step_s
+        self._step_due_s = scheduler.now_s - shard.stagger * settings.physics_step_s
         self._start_step()
 
     def start_sampling(self) -> None:
@@ -121,7 +119,7 @@ class ShardSimulation:
 
     def _schedule_sample(self, interval: int) -> None:
         interval_s = self._settings.interval_s
-        lead_s = min(_SAMPLE_LEAD_S, interval_s / 4) * (0.5 + self._stagger)
+        lead_s = min(_SAMPLE_LEAD_S, interval_s / 4) * (0.5 + self.shard.stagger)
         due_s = self._scheduler.origin_s + (interval + 1) * interval_s - lead_s
         self._scheduler.call_at(due_s, None, partial(self._take_sample, interval))
 
