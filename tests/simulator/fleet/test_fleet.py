@@ -1,6 +1,8 @@
 import pytest
 
+from cellvpp.audit.records import FeederSample
 from cellvpp.control.gateway_protocol import OFFLINE, Acknowledgement
+from cellvpp.envelopes.planning import Planning
 from cellvpp.simulator.field_events import CutCells
 from tests.simulator.fleet.scripted_head import ScriptedHead
 
@@ -15,6 +17,13 @@ def test_event_added_during_a_run_is_played_even_if_it_is_late(at_s):
 
     assert (head.poll_homes(wait_s=4).status == OFFLINE).all()
     assert not (head.poll_homes().status == OFFLINE).any()
+
+
+def test_source_moves_into_a_planning_band_that_excludes_its_setpoint():
+    head = ScriptedHead(planning=Planning(source_voltage_pu=(0.99, 1.0)), sampled_feeders=[0])
+    head.run_for(4)
+
+    assert [sample.source_voltage_pu for sample in head.list_records(FeederSample)] == [1.0]
 
 
 def test_setpoints_are_answered_at_once_and_postpone_the_background_work():

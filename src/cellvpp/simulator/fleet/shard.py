@@ -8,6 +8,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
+from cellvpp.arrays import Float32Array
 from cellvpp.audit.field import FieldAudit
 from cellvpp.audit.power_flow import Injections, split_into_slices
 from cellvpp.audit.recorder import Recorder
@@ -42,11 +43,12 @@ class ShardSimulation:
     ) -> None:
         self._settings, self.shard, self._scheduler = settings, shard, scheduler
         self._grid = settings.grid_source.build(shard.feeders)
-        self.homes = _create_homes(settings, self._grid, scheduler, recorder)
+        limits = derive_network_limits(self._grid, settings.planning)
+        self.homes = _create_homes(settings, self._grid, limits, scheduler, recorder)
         self.gateway = ShardGateway(settings, shard, self.homes, scheduler, send)
         self._conditions = Conditions(settings, shard, self.homes.equipment.table)
         self._slices = split_into_slices(self._grid)
-        self._source_pu = self._grid.source_voltage_pu
+        self._source_pu = self._setpoint_pu = derive_source_setpoint_pu(self._grid, limits)
         self._apply_transition(-math.inf)
         self._step_due_s = scheduler.now_s - shard.stagger * settings.physics_step_s
         self._start_step()
@@ -81,7 +83,7 @@ class ShardSimulation:
         )
         homes.audit.record_ratings(conditions.compute_rating_factor(time_s))
         self.gateway.impairments = conditions.compute_impairments(time_s)
-        self._source_pu = self._grid.source_voltage_pu + conditions.compute_source_step_pu(time_s)
+        self._source_pu = self._setpoint_pu + conditions.compute_source_step_pu(time_s)
 
     def _start_step(self) -> None:
         self._scheduler.start_task(0, self._run_step())
@@ -142,7 +144,11 @@ class ShardSimulation:
 
 
 def _create_homes(
-    settings: FleetSettings, grid: Grid, scheduler: ScenarioScheduler, recorder: Recorder
+    settings: FleetSettings,
+    grid: Grid,
+    limits: NetworkLimits,
+    scheduler: ScenarioScheduler,
+    recorder: Recorder,
 ) -> SimulatedHomes:
     generator = np.random.default_rng([settings.seed, grid.first_cell])
     position_km = settings.grid_source.layout.position_km[grid.first_cell :][: grid.cell_count]
@@ -151,11 +157,15 @@ def _create_homes(
     leases = HomeLeases(
         default_w, grid.lv.connection_start, settings.timing, scheduler.now_s, generator
     )
-    limits = derive_network_limits(grid, settings.planning)
     audit = FieldAudit(
         grid, equipment.table, limits, settings.timing, equipment.powers, leases.state, recorder
     )
     return SimulatedHomes(equipment, leases, audit, scheduler)
+
+
+def derive_source_setpoint_pu(grid: Grid, limits: NetworkLimits) -> Float32Array:
+    """Return the voltage in each feeder's planning band that is nearest to the grid's setpoint."""
+    return grid.source_voltage_pu.clip(limits.source_band_pu[0], limits.source_band_pu[1])
 
 
 def derive_network_limits(grid: Grid, planning: Planning) -> NetworkLimits:
