@@ -21,7 +21,7 @@ from cellvpp.control.placement import place_groups
 from cellvpp.control.settings import NodeInfo, NodeSettings
 from cellvpp.control.topology import Shard
 from cellvpp.runtime.log_store import LogStore
-from tests.consensus.memory_disk import MemoryDisk
+from cellvpp.simulator.virtual.disk import VirtualDisk
 
 DECODER = msgspec.msgpack.Decoder(list[ConsensusMessage])
 
@@ -131,7 +131,7 @@ class Cluster:
         self.infos = [create_node_info(node) for node in range(node_count)]
         self.placement = place_groups(self.shards, self.infos, replica_count)
         self.histories = defaultdict(History)
-        self.disks = defaultdict(MemoryDisk)
+        self.disks = defaultdict(VirtualDisk)
         self.processes = {}
         self.now_s = 0.0
         self.delay_s = 0.0002

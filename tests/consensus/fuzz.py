@@ -7,8 +7,8 @@ from unittest import mock
 from cellvpp.consensus import checkpoints, progress, snapshots
 from cellvpp.errors import InputError
 from cellvpp.runtime import log_store
+from cellvpp.simulator.virtual.disk import VirtualDisk
 from tests.consensus.cluster import start_cluster
-from tests.consensus.memory_disk import MemoryDisk
 
 SHAPES = [(3, 3), (5, 5), (5, 3), (6, 5)]  # nodes and replicas
 FAULT_COUNT = 30
@@ -64,13 +64,14 @@ class FaultInjector:
 
     def start_node(self, node):
         disks = self.cluster.disks
-        disks[node].is_full = False
+        disks[node].failures = []
         if len(self.damaged_nodes | {node}) <= self.damage_limit and self.random.random() < 0.7:
             self.damaged_nodes.add(node)
-            corrupt = MemoryDisk(disks[node].files)
-            corrupt.corrupt_bytes(self.random)
-            stale = MemoryDisk(self.backups.get(node))
-            disks[node] = self.random.choice([MemoryDisk(), stale, corrupt])
+            corrupt = disks[node].copy_durable_files()
+            for data in filter(None, corrupt.durable_files.values()):
+                data[self.random.randrange(len(data))] ^= 0xFF
+            stale = self.backups.get(node, VirtualDisk()).copy_durable_files()
+            disks[node] = self.random.choice([VirtualDisk(), stale, corrupt])
         self.cluster.start_node(node)
 
     def restart_node(self, node):
@@ -103,10 +104,10 @@ class FaultInjector:
         self.cluster.fsync_s[node] = self.random.choice([0.02, 0.25, 2.0])
 
     def fill_disk(self, node):
-        self.cluster.disks[node].is_full = True
+        self.cluster.disks[node].failures = ["full"]
 
     def copy_disk(self, node):
-        self.backups[node] = MemoryDisk(self.cluster.disks[node].files).files
+        self.backups[node] = self.cluster.disks[node].copy_durable_files()
 
     def toggle_drain(self, node):
         process = self.cluster.processes[node]
@@ -121,7 +122,7 @@ class FaultInjector:
         for node in range(len(cluster.infos)):
             if node not in cluster.processes:
                 self.start_node(node)
-            elif cluster.disks[node].is_full:
+            elif cluster.disks[node].failures:
                 self.restart_node(node)
 
 

@@ -27,9 +27,9 @@ def commit_commands(cluster, count, group=0):
 def test_disk_and_memory_stay_flat_and_checkpoints_add_little(cluster):
     disk = cluster.disks[0]
     commit_commands(cluster, 400)
-    disk_bytes, written_bytes = sum(map(len, disk.files.values())), disk.written_bytes
+    disk_bytes, written_bytes = sum(map(len, disk.durable_files.values())), disk.written_bytes
     commit_commands(cluster, 1200)
-    assert sum(map(len, disk.files.values())) < 1.25 * disk_bytes
+    assert sum(map(len, disk.durable_files.values())) < 1.25 * disk_bytes
     assert disk.written_bytes - written_bytes < 1.3 * 1200 * ENTRY_BYTES
     for node in range(3):
         entry_count = len(cluster.get_host(node).replicas[0].log.entries)
@@ -41,9 +41,9 @@ def test_idle_group_and_drain_flags_survive_segment_reuse(cluster):
     cluster.call_host(0, lambda host: host.set_drained(7, True))
     commit_commands(cluster, 400)
     state = log_store.LogStore(
-        next(iter(cluster.disks[1].files)).parent, cluster.disks[1]
+        next(iter(cluster.disks[1].durable_files)).parent, cluster.disks[1]
     ).recover()
-    assert min(cluster.disks[1].files).stem != "0000000001"
+    assert min(cluster.disks[1].durable_files).stem != "0000000001"
     assert state.drain_counts == {7: 1}
     for group, replica in cluster.get_host(1).replicas.items():
         stored = state.groups[group]

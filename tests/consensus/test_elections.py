@@ -80,11 +80,11 @@ def test_distant_lossy_links_cause_no_election():
 def test_leader_with_a_full_disk_hands_off_and_acknowledges_nothing_more():
     cluster = start_cluster()
     leader, successor, third = cluster.placement[0]
-    cluster.disks[leader].is_full = True
+    cluster.disks[leader].failures = ["full"]
     cluster.commit_command()
     cluster.run_for(0.15)
     assert cluster.list_servers() == [successor]
-    cluster.disks[leader].is_full = False
+    cluster.disks[leader].failures = []
     cluster.kill_node(third)
     with pytest.raises(TimeoutError):
         cluster.commit_command()

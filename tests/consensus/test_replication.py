@@ -4,8 +4,8 @@ import pytest
 
 from cellvpp.consensus.messages import Append
 from cellvpp.errors import ProtocolError, SafetyError
+from cellvpp.simulator.virtual.disk import VirtualDisk
 from tests.consensus.cluster import Cluster, start_cluster
-from tests.consensus.memory_disk import MemoryDisk
 
 
 @pytest.mark.parametrize(("node_count", "replica_count"), [(3, 3), (7, 5)])
@@ -95,7 +95,7 @@ def test_empty_follower_receives_a_chunked_snapshot_under_load(loss):
     cluster.start_load()
     cluster.loss = loss
     follower = cluster.placement[0][1]
-    cluster.restart_node(follower, MemoryDisk())
+    cluster.restart_node(follower, VirtualDisk())
     cluster.run_until(cluster.is_healthy)
     assert cluster.message_counts["InstallChunk"] >= 13
     assert cluster.get_machine(follower).restore_count == 1

@@ -6,8 +6,8 @@ from cellvpp.consensus.host import ReplicaHost
 from cellvpp.consensus.membership import Member, Membership
 from cellvpp.consensus.outbox import Outbox
 from cellvpp.consensus.reconfiguration import list_steps
+from cellvpp.simulator.virtual.disk import VirtualDisk
 from tests.consensus.cluster import ViolationError, start_cluster
-from tests.consensus.memory_disk import MemoryDisk
 
 
 def lose_power_after_commit():
@@ -24,7 +24,7 @@ def erase_follower_and_isolate_leader():
     """The only other copy of a commit is erased while the third replica lacks it."""
     cluster = start_cluster()
     leader, lagging, erased = cluster.placement[0]
-    backup = MemoryDisk(cluster.disks[erased].files)
+    backup = cluster.disks[erased].copy_durable_files()
     cluster.cut_links.add((leader, lagging))
     cluster.commit_command()
     cluster.isolate_node(leader)
@@ -40,8 +40,7 @@ def test_commit_survives_a_power_loss_of_every_node():
 
 
 def test_removing_the_fsync_is_detected(monkeypatch):
-    monkeypatch.setattr(MemoryDisk, "sync_file", lambda disk, path: None)
-    monkeypatch.setattr(MemoryDisk, "lose_power", lambda disk, _: disk.unsynced_writes.clear())
+    monkeypatch.setattr(VirtualDisk, "sync_file", lambda disk, path: None)
     with pytest.raises(ViolationError):
         lose_power_after_commit()
 
@@ -79,7 +78,7 @@ def test_full_restart_finds_a_commit_on_its_only_surviving_disk(replica_count):
     cluster.cut_links = {(nodes[0], node) for node in nodes[-minority:]}
     cluster.commit_command()
     for node in nodes:
-        cluster.restart_node(node, MemoryDisk() if node in nodes[:minority] else None)
+        cluster.restart_node(node, VirtualDisk() if node in nodes[:minority] else None)
     cluster.cut_links.clear()
     cluster.run_until(cluster.is_healthy, 1.0)
     assert cluster.list_servers() == [nodes[minority]]

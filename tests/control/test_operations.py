@@ -3,8 +3,8 @@
 import pytest
 
 from cellvpp.errors import InputError
+from cellvpp.simulator.virtual.disk import VirtualDisk
 from tests.consensus.cluster import start_cluster
-from tests.consensus.memory_disk import MemoryDisk
 
 
 def describe_nodes(cluster, node=0):
@@ -65,7 +65,7 @@ def test_former_nodes_cannot_form_a_group_that_has_moved_away():
     cluster.commit_command()
     cluster.cut_links = {(new, old) for new in range(3, 6) for old in range(3)}
     for node in range(3):
-        cluster.restart_node(node, MemoryDisk() if node else None)
+        cluster.restart_node(node, VirtualDisk() if node else None)
     cluster.run_for(10.0)
     assert [node >= 3 for node in cluster.list_servers()] == [True]
 

@@ -10,7 +10,7 @@ from cellvpp.consensus.storage import ChunkRecord, EntriesRecord, WriteBatch
 from cellvpp.errors import InputError
 from cellvpp.runtime import log_format, log_store
 from cellvpp.runtime.log_store import LogStore
-from tests.consensus.memory_disk import MemoryDisk
+from cellvpp.simulator.virtual.disk import VirtualDisk
 
 
 def create_entry_record(index, term=1, previous_term=1):
@@ -110,10 +110,10 @@ def test_entries_outlast_the_spare_segments(tmp_path, monkeypatch, restarts_befo
 
 
 def test_write_error_is_permanent():
-    disk = MemoryDisk()
+    disk = VirtualDisk()
     store = LogStore(Path("log"), disk)
-    for is_full in (True, False):
-        disk.is_full = is_full
+    for failures in (["full"], []):
+        disk.failures = failures
         with pytest.raises(OSError, match="No space"):
             store.write(WriteBatch(0, [create_entry_record(1)]))
     assert disk.written_bytes == 0

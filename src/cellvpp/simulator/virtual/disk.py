@@ -13,6 +13,7 @@ class VirtualDisk:
     def __init__(self) -> None:
         self.durable_files: dict[Path, bytearray] = {}
         self.failures: Collection[str] = ()  # as in `FailDisk.failure`
+        self.written_bytes = self.sync_count = 0  # of the calls that succeeded
         self._unsynced_writes: dict[Path, list[tuple[int, bytes]]] = {}
 
     def list_files(self, directory: Path) -> list[Path]:
@@ -30,10 +31,12 @@ class VirtualDisk:
         self._unsynced_writes.setdefault(path, []).append((offset, written))
         if is_full:
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        self.written_bytes += len(data)
 
     def sync_file(self, path: Path) -> None:
         if "fsync" in self.failures:
             raise OSError(errno.EIO, os.strerror(errno.EIO))
+        self.sync_count += 1
         for offset, data in self._unsynced_writes.pop(path, ()):
             _overwrite_bytes(self.durable_files[path], offset, data)
 
