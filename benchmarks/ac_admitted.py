@@ -36,6 +36,7 @@ def draw_admitted_box(grid, models, rng):
     shape = (2, grid.home_count)
     is_used = rng.random(shape) < grid.home_count ** -rng.random((2, 1))
     is_used &= (rng.random((2, 8)) < 0.7)[:, grid.lv.connection_phases]
+    is_used &= models[1].withholding.is_allowed
     weights = is_used * rng.random(shape) ** rng.uniform(0, 2)
 
     def scale_box(scale_w):
@@ -62,9 +63,7 @@ def climb_admitted_boxes(grid, planning, models, climb_count, step_count):
 
 def check_admitted_boxes(path, planning, random_count, climb_count, step_count):
     """Return the AC extremes of each box, of shape (boxes, 3), with the source at its limits."""
-    # CSIRO Q is at 0.902 pu with no devices if its two large loads draw their power in the file.
-    is_reserved = path != OPENDSS_PATHS["csiro-Q"]
-    spec = GridSpec(network=str(path), skip_invalid_cells=True, reserve_large_loads=is_reserved)
+    spec = GridSpec(network=str(path), skip_invalid_cells=True, reserve_large_loads=False)
     source, planning, *_ = import_cluster_grid(path, spec, planning)
     grid, rng = source.grid, np.random.default_rng(1)
     models = build_models(grid, planning)

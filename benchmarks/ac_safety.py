@@ -1,6 +1,6 @@
 """Check envelopes on public networks in AC: python -m benchmarks.ac_safety [NETWORK ...]
 
-Prints a Markdown table, and exits with 1 if any corner leaves the voltage limits.
+Prints a Markdown table, and exits with 1 if devices can cause or worsen a violation.
 """
 
 import argparse
@@ -11,7 +11,7 @@ from typing import get_args
 
 import msgspec
 
-from benchmarks.reference.ac_corners import check_study
+from benchmarks.reference.ac_corners import get_limits_w, measure_excess
 from benchmarks.reference.ac_optimum import find_widest_box_w
 from benchmarks.reference.ac_solvers import open_solver
 from benchmarks.workloads.public_networks import DEFAULT_NAMES, SOURCE_VOLTAGES_PU, export_network
@@ -62,13 +62,11 @@ def check_network(name, arguments):
         )
         try:
             study = study_network(path, planning=planning, skip_invalid_cells=True, **request)
-            if arguments.lp and study.planning.load_kw != planning.load_kw:
-                # A stated bound reserves none of the file's loads, which the LP does not carry.
-                study = study_network(
-                    path, planning=study.planning, skip_invalid_cells=True, **request
-                )
         except InputError as error:
             print(f"{label} | refused: {' '.join(str(error).split())[:200]} |", flush=True)
+            continue
+        if not get_limits_w(study).any():
+            print(f"{label} | 0 | 0 | all withheld |", flush=True)
             continue
         points = tuple(envelope.connection_point for envelope in study.envelopes)
         if points not in solvers:
@@ -79,7 +77,7 @@ def check_network(name, arguments):
 
 def check_case(label, solver, study, arguments):
     planning, corner_count = study.planning, arguments.max_corners or solver.default_corner_count
-    low_pu, high_pu, loading = check_study(solver, study, corner_count)
+    (low_pu, high_pu, loading), excess = measure_excess(solver, study, corner_count)
     export_kw = sum(envelope.export_limit_kw for envelope in study.envelopes)
     import_kw = sum(envelope.import_limit_kw for envelope in study.envelopes)
     share = ""
@@ -92,10 +90,10 @@ def check_case(label, solver, study, arguments):
             corner_count,
         )
         share = f"{1000 * (export_kw + import_kw) / widest_w:.1%}"
-    is_safe = planning.voltage_min_pu <= low_pu and high_pu <= planning.voltage_max_pu
+    is_safe = excess <= 0
     print(
         f"{label} | {export_kw:,.0f} | {import_kw:,.0f} | {low_pu:.4f} | {high_pu:.4f} "
-        f"| {loading:.0%} | {share} |{'' if is_safe else ' UNSAFE'}",
+        f"| {loading:.0%} | {share} |{'' if is_safe else f' UNSAFE by {excess:.4f}'}",
         flush=True,
     )
     return is_safe

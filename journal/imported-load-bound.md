@@ -62,7 +62,70 @@ The last three cannot carry their own loads. J and M can, but fail the model's w
 each load is anywhere from zero to its value. Refusing those five would fail a first run on the best
 known networks, so they get a warning that says so. A cluster with real gateways is refused instead.
 
+## A warning was no fix
+
+Those five networks got limits that were unsafe at their own loads, and the lower steps were never
+tested against any load. So I put the simulator's load on each network, on 365 days (100 on SimBench),
+with the devices of each phase at their import or export limits, and solved it in AC. The table has
+the share of days with a voltage violation at 19:00, and in parentheses the share with no devices.
+
+| network | 0.85, 3.6 | 0.6, 1.8 | 0.5, 0 | 0.85, 3.6, with the load times 1.8 |
+| --- | --- | --- | --- | --- |
+| CSIRO J | refused | refused | 1.4% (0.3%) | |
+| CSIRO M | 0 | 8.8% (0) | 35% (0) | 23% (6.3%) |
+| CSIRO O | 0 | 0 | 0 | 0.3% (0) |
+| CSIRO Q | refused | refused | 100% (33%) | |
+| CSIRO V | 0 | 0 | 0 | 1.9% (0.3%) |
+| Melbourne | 0 | 0.3% (0) | 1.9% (0) | 41% (0.5%) |
+| SimBench rural | 0 | 9% (0) | 100% (0) | 100% (51%) |
+
+At noon, Q failed on 63% of days and M on up to 1.9%. The two lower steps are unsafe on an ordinary
+day, so they are gone. The first step held on every ordinary day. It fails at 1.8 times that load, about
+the ratio of the metered annual peak to the simulated one.
+
+| option | outcome |
+| --- | --- |
+| refuse what fails at the file's loads | the five networks no longer run |
+| withhold, and never reduce the bound | Melbourne and M get zero in both directions, and V no import |
+| withhold, and halve the bound only if that withholds less | chosen |
+| a bound per cell | not built: every cell's import lowers the weak cell's voltage through the feeder, so the feeder's import is withheld all the same |
+
+Halving is the one relaxation that is left, and a cluster with real gateways never uses it. One weak
+cell can still halve the bound of all, but only where that frees limits. SimBench and CIGRE now keep the
+whole bound. Sums of export + import limits in kW, with no option:
+
+| network | before | after | what changed it |
+| --- | --- | --- | --- |
+| CSIRO J | 99 + 93 | 0 + 0 | withholding |
+| CSIRO M | 184 + 89 | 82 + 0 | withholding |
+| CSIRO Q | 148 + 186 | 0 + 0 | withholding |
+| CIGRE LV | 150 + 150 | 150 + 10 | withholding |
+| SimBench rural | 17,331 + 9,298 | 17,310 + 0 | withholding |
+| CSIRO O | 189 + 82 | 95 + 0 | no lower steps |
+| Melbourne | 66 + 167 | 71 + 103 | the file's kvar, which had been taken at the bound's power factor |
+
+J and Q get nothing even with a bound of zero and only their own loads: the model then reaches
+1.103 pu and 106% on J, and a collapse on Q. The IEEE European feeder at 1.05 pu gets nothing
+either (1.123 pu). It is no longer refused, and the output suggests a source voltage.
+
+## Loss margins blocked the export
+
+The first version simply dropped the violated constraints. SimBench then released 50 kW of export:
+some other bus is always just inside its limit, and the margin for export's reactive loss used its
+last slack. It also left the dropped buses unguarded. Now every bus whose import is withheld keeps a
+constraint, at its bound with no devices plus an allowance.
+
+| allowance, squared voltage | 0.0001 | 0.002 | 0.005 | 0.01 (chosen) | 0.04 |
+| --- | --- | --- | --- | --- | --- |
+| SimBench export, kW | 1,050 | 9,309 | 15,044 | 17,309 | 17,258 |
+
+At each, the worst AC corner of the weakest bus of all 90 cells was no further beyond its limit than
+with no devices.
+
 ## Left open
 
-The bound is one pair of numbers for the whole grid. One weak cell that passes at a reduced step
-lowers it for all. A bound per cell would fix that.
+- The excess of the file's loads is added to a bound that may be spread differently, so some load
+  counts twice. In AC, O reaches 97% and M 0.966 pu at the worse of the two, yet both lose their import.
+  The larger of the two per branch needs each home's load in the stored grid.
+- The allowance is compared with the worst case. At a lighter load that leaves a bus exactly on its
+  limit, export's reactive loss elsewhere could still move it by a second-order amount.

@@ -5,6 +5,8 @@ from typing import NamedTuple
 import numpy as np
 
 PERTURBATION_W = 200.0
+SEVERITY_SIGNS = np.array([-1, 1, 1])  # of the fields of `Extremes`
+SOLVER_TOLERANCE = 1e-6
 
 # The points at which sensitivities are measured.
 NO_LOAD, FULL_EXPORT, WORST_CORNER = range(3)
@@ -39,14 +41,64 @@ def find_extremes(solver, export_w, import_w, planning, max_corner_count=None, h
             solutions += search.solve_partial_export(max_corner_count)
         else:
             solutions += search.solve_unbalanced(max_corner_count, harm_cache)
+    return summarise_solutions(solutions, planning)
+
+
+def summarise_solutions(solutions, planning):
     voltage_pu = np.array([each.voltage_v for each in solutions]) / planning.nominal_voltage_v
     max_loading = max(each.max_loading for each in solutions)
     return Extremes(float(np.nanmin(voltage_pu)), float(np.nanmax(voltage_pu)), max_loading)
 
 
-def check_study(solver, study, max_corner_count=None):
+def get_limits_w(study):
     limits_kw = [(each.export_limit_kw, each.import_limit_kw) for each in study.envelopes]
-    return find_extremes(solver, *1000 * np.array(limits_kw).T, study.planning, max_corner_count)
+    return 1000 * np.array(limits_kw).T
+
+
+def check_study(solver, study, max_corner_count=None):
+    return find_extremes(solver, *get_limits_w(study), study.planning, max_corner_count)
+
+
+def find_file_load_extremes(solver, export_w, import_w, planning, max_corner_count=None):
+    """Return the extremes with each home at its load in the file, or at its export limit."""
+    load_va = solver.file_load_va - solver.file_load_va.real.clip(max=0)
+    low_va = np.where(export_w > 0, 1j * load_va.imag - export_w, load_va)
+    high_va, solutions = load_va + import_w, []
+    for is_high in (False, True):
+        search = CornerSearch(solver, export_w, import_w, planning, is_high)
+        corners_va = [low_va, high_va]
+        if not solver.is_balanced and (low_va != high_va).any():
+            sign = 1 if is_high else -1
+            harm = sign * search.measure_sensitivities(load_va, 1)
+            by_node_va = np.where(harm > 0, high_va, low_va)
+            severity = sign * search.solve(load_va).voltage_v
+            severity += (harm * (by_node_va - load_va).real).sum(axis=1)
+            corners_va += list(by_node_va[np.argsort(-severity)[:max_corner_count]])
+        solutions += map(search.solve, corners_va)
+    return summarise_solutions(solutions, planning)
+
+
+def measure_excess(solver, study, max_corner_count=None):
+    """Return the extremes, and how far devices take a voltage or a loading beyond its limit.
+
+    Where the study withholds capacity, a limit that load alone violates moves to that value.
+    """
+    planning, limits_w = study.planning, get_limits_w(study)
+    searches = [find_extremes]
+    if any("or up to their load in the file" in note for note in study.notes):
+        searches.append(find_file_load_extremes)
+    max_loading = 1 if planning.thermal_limits else np.inf
+    allowed = SEVERITY_SIGNS * (planning.voltage_min_pu, planning.voltage_max_pu, max_loading)
+
+    def measure_severity(box_w):
+        return SEVERITY_SIGNS * [
+            search(solver, *box_w, planning, max_corner_count) for search in searches
+        ]
+
+    severity = measure_severity(limits_w)
+    if any(note.startswith("withheld") for note in study.notes):
+        allowed = np.maximum(allowed, measure_severity(0 * limits_w) + SOLVER_TOLERANCE)
+    return Extremes(*SEVERITY_SIGNS * severity.max(axis=0)), (severity - allowed).max()
 
 
 class CornerSearch:

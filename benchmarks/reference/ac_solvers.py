@@ -44,6 +44,8 @@ class OpenDssSolver:
         engine.Text.Command("batchedit load..* model=1 vminpu=0.3 vlowpu=0.2 vmaxpu=2")
         engine.Text.Command("set mode=snapshot controlmode=off tolerance=1e-8 maxiterations=200")
         self._source_pu = {source.Name(): source.PU() for source in engine.Vsources}
+        file_kva = {load.Name(): complex(load.kW(), load.kvar()) for load in engine.Loads}
+        self.file_load_va = np.array([1000 * file_kva[name] for name in connection_points])
         self._run_power_flow(np.zeros(len(connection_points)), None)
         nodes = engine.Circuit.AllNodeNames()
         index_by_node = {node: index for index, node in enumerate(nodes)}
@@ -94,6 +96,11 @@ class PandapowerSolver:
             index_by_name[name] if name in index_by_name else int(name.split()[-1])
             for name in connection_points
         ]
+        homes = loads.loc[self._rows]
+        active_mw, reactive_mvar = (
+            homes.filter(regex=each).sum(axis=1) for each in ("^p_(._)?mw$", "^q_(._)?mvar$")
+        )
+        self.file_load_va = (1e6 * homes.scaling * (active_mw + 1j * reactive_mvar)).to_numpy()
         home_buses = loads.bus[self._rows]
         for devices in (net.sgen, net.storage):
             devices["in_service"] &= ~devices.bus.isin(home_buses)

@@ -3,6 +3,7 @@ import pytest
 
 from cellvpp.arrays import EXPORT, IMPORT
 from cellvpp.audit.power_flow import Injections, PowerFlow
+from cellvpp.audit.voltage import TOLERANCE_PU, VoltageChecker
 from cellvpp.audit.worst_case import Corners
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.source import open_grid
@@ -45,3 +46,17 @@ def test_import_corner_draws_exactly_the_load_bound_of_each_cell_and_of_the_feed
         assert np.sort(load_w)[::-1].cumsum() == pytest.approx(bounds_w, rel=1e-5)
     feeder_w = -corner.active_w.sum() - corner.terminal_va.real.sum()
     assert feeder_w == pytest.approx(planning.compute_load_bound_w(600), rel=1e-5)
+
+
+def test_undervoltage_from_load_alone_is_excused_only_if_no_envelope_worsens_it():
+    grid = open_grid(GridSpec(homes=90, cells=1, feeders=1)).build(range(1))
+    limits = derive_network_limits(grid, Planning(load_kw=5))
+    corners = Corners(grid, limits)
+    checker, counts = VoltageChecker(grid, limits, corners.compute_load_only_extremes_pu), []
+
+    for limit_w in (0, 20):
+        _, corner = corners.iterate_injections(np.full((2, 90), limit_w, np.int16))
+        extremes_pu = PowerFlow(grid, TOLERANCE_PU).solve_feeders(corner, range(1)).extremes_pu
+        counts.append(checker.check_feeders(extremes_pu, range(1), corner.source_pu)[0])
+
+    assert (counts, checker.excused_count) == ([0, 1], 1)

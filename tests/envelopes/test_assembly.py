@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from cellvpp.arrays import EXPORT
-from cellvpp.envelopes.assembly import compute_installed_w
+from cellvpp.envelopes.assembly import assemble_arrays, compute_installed_w
 from cellvpp.envelopes.models import UnsafeNetworkError, allocate_hierarchy, build_models
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.model import FIXED_GENERATION_W, FIXED_ROW_COUNT
@@ -49,5 +49,5 @@ def test_fixed_generation_takes_export_capacity():
 def test_network_that_is_unsafe_without_devices_is_refused_by_bus(changes, rating_va, kind, bus):
     grid = build_single_cell([-1, 0], [1e-6, 4e-6], home_bus=[1], rating_va=rating_va)
     with pytest.raises(UnsafeNetworkError, match=f"{kind} of [^;]* at bus {bus} of cell 0") as info:
-        build_models(grid, create_planning(**changes))
+        assemble_arrays(grid, create_planning(**changes))
     assert ("lv", 0, bus, kind) in [violation[:4] for violation in info.value.violations]

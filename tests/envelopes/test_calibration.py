@@ -94,12 +94,16 @@ def test_every_vertex_of_a_refined_study_is_safe_and_one_is_near_a_limit(seed):
     assert 0 <= min(voltage_pu.min() - 0.94, 1.10 - voltage_pu.max()) < 0.002
 
 
-@pytest.mark.parametrize("name", ["csiro-J", "csiro-M", "csiro-Q"])
-def test_boxes_that_a_cluster_admits_are_safe_in_opendss(name):
+@pytest.mark.parametrize(
+    ("name", "load_kw", "diversity_kw"),
+    [("csiro-J", 0.5, 0), ("csiro-M", 0.85, 3.6), ("csiro-Q", 0.5, 0)],
+)
+def test_boxes_that_a_cluster_admits_are_safe_in_opendss(name, load_kw, diversity_kw):
     if not OPENDSS_PATHS[name].exists():
         pytest.skip(f"public data is absent: {OPENDSS_PATHS[name]}")
+    planning = Planning(load_kw=load_kw, load_diversity_kw=diversity_kw)
     low_pu, high_pu, _ = check_admitted_boxes(
-        OPENDSS_PATHS[name], Planning(), random_count=3, climb_count=1, step_count=150
+        OPENDSS_PATHS[name], planning, random_count=3, climb_count=1, step_count=150
     ).T
     assert 0 <= min(low_pu.min() - 0.94, 1.10 - high_pu.max()) < 0.01
 

@@ -2,13 +2,23 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from benchmarks.reference.ac_corners import check_study, find_extremes
+from benchmarks.reference.ac_corners import find_extremes, get_limits_w, measure_excess
 from benchmarks.reference.ac_optimum import find_widest_box_w
 from benchmarks.reference.ac_solvers import open_solver
 from benchmarks.workloads.public_networks import OPENDSS_PATHS, SIMBENCH_CODE, export_network
 from cellvpp.envelopes.study import DEFAULT_PLANNING, study_network
 from cellvpp.errors import InputError
 from tests.grid.support import LIGHT_LOAD, copy_example
+
+# The loads in these files can violate a limit by themselves, so the defaults withhold capacity.
+FULLY_WITHHELD = ("csiro-J", "csiro-Q")
+STATED_BOUNDS = {
+    **{name: {"load_kw": 0.5, "load_diversity_kw": 0.0} for name in FULLY_WITHHELD},
+    **{
+        name: {"load_kw": 0.85, "load_diversity_kw": 3.6}
+        for name in ("csiro-M", "cigre-lv", SIMBENCH_CODE)
+    },
+}
 
 
 def get_network_path(name, directory):
@@ -30,10 +40,9 @@ def add_weak_service(directory, resistance_ohm):
 @pytest.mark.parametrize("name", [*OPENDSS_PATHS, "cigre-lv", SIMBENCH_CODE])
 def test_worst_corners_of_public_networks_are_safe_in_ac(name, tmp_path):
     path, solver = get_network_path(name, tmp_path), None
-    for planning in (
-        DEFAULT_PLANNING,
-        replace(DEFAULT_PLANNING, policy="max-total", thermal_limits=False),
-    ):
+    unrated = replace(DEFAULT_PLANNING, **STATED_BOUNDS.get(name, {}))
+    rated = unrated if name in FULLY_WITHHELD else DEFAULT_PLANNING
+    for planning in (rated, replace(unrated, policy="max-total", thermal_limits=False)):
         study = study_network(
             path,
             export_kw=30,
@@ -43,13 +52,20 @@ def test_worst_corners_of_public_networks_are_safe_in_ac(name, tmp_path):
         )
         solver = solver or open_solver(path, study.source.names.homes.tolist())
 
-        low_pu, high_pu, loading = check_study(solver, study, max_corner_count=4)
+        _, excess = measure_excess(solver, study, max_corner_count=4)
 
-        assert 0.94 <= low_pu < high_pu <= 1.10
-        assert loading <= 1 or not planning.thermal_limits
+        assert excess <= 0
         assert sum(each.export_limit_kw + each.import_limit_kw for each in study.envelopes) > len(
             study.envelopes
         )
+
+
+@pytest.mark.parametrize("name", FULLY_WITHHELD)
+def test_network_that_its_own_loads_violate_on_every_phase_gets_no_capacity(name, tmp_path):
+    study = study_network(get_network_path(name, tmp_path))
+
+    assert not get_limits_w(study).any()
+    assert study.notes[-1].startswith("withheld")
 
 
 @pytest.mark.parametrize("name", ["csiro-F", "csiro-V", "cigre-lv", "csiro-M", "melbourne"])
@@ -65,12 +81,11 @@ def test_max_total_reaches_90_percent_of_the_tuned_linear_program(name, tmp_path
     assert 1000 * width_kw >= 0.9 * widest_w
 
 
-def test_refusal_of_a_high_source_suggests_a_voltage_that_is_accepted(tmp_path):
+def test_withholding_for_a_high_source_suggests_a_voltage_that_releases_capacity(tmp_path):
     path = get_network_path("ieee-european-lv", tmp_path)
-    with pytest.raises(InputError, match=r"set --source-voltage-pu 1\.04 1\.04$"):
-        study_network(path)
+    assert study_network(path).notes[-1].endswith("set --source-voltage-pu 1.01 1.01")
 
-    study = study_network(path, planning=replace(DEFAULT_PLANNING, source_voltage_pu=(1.04, 1.04)))
+    study = study_network(path, planning=replace(DEFAULT_PLANNING, source_voltage_pu=(1.01, 1.01)))
 
     assert min(envelope.export_limit_kw for envelope in study.envelopes) > 0
 
@@ -91,13 +106,20 @@ def test_only_the_default_load_bound_is_reduced(tmp_path):
     study = study_network(network)
 
     assert (study.planning.load_kw, study.planning.load_diversity_kw) == (0.85, 3.6)
-    assert "Limits hold only while n homes draw up to 0.85 n + 3.6 sqrt(n) kW" in study.notes[-1]
+    assert "assumed: half of the default load bound" in "".join(study.notes)
     for options in (
         {"reduce_load_bound": False},
         {"planning": replace(DEFAULT_PLANNING, load_kw=1.6)},
     ):
         with pytest.raises(InputError, match=r"undervoltage at bus: hut \(0\.\d+ pu\)"):
             study_network(network, **options)
+
+
+def test_load_bound_is_never_reduced_below_half(tmp_path):
+    study = study_network(add_weak_service(tmp_path, 1.5))
+
+    assert study.planning.load_kw >= 0.85
+    assert max(envelope.import_limit_kw for envelope in study.envelopes) == 0
 
 
 def test_unsafe_cell_is_skipped_without_reducing_the_load_bound_of_the_rest(tmp_path):

@@ -39,14 +39,15 @@ class FieldAudit:
         self._grid, self._limits, self._recorder = grid, limits, recorder
         self._powers, self._state = powers, state
         self.leases = LeaseChecker(state.default_w, timing)
-        self.voltages = VoltageChecker(grid, limits)
+        self._corners = Corners(grid, limits)
+        compute_load_only_pu = self._corners.compute_load_only_extremes_pu
+        self.voltages = VoltageChecker(grid, limits, compute_load_only_pu)
         self.curtailment = CurtailmentMeter(grid.lv.connection_start)
         self.dispatches = DispatchObserver(devices, recorder)
         self._tracking = TrackingMeter(powers, state, self.dispatches, timing)
         self._is_impaired = np.zeros(grid.home_count, np.bool_)
         self._rating_factor = np.zeros(grid.feeder_count, np.float32)
-        self._corners = Corners(grid, limits)
-        self._corner_voltages = VoltageChecker(grid, limits)
+        self._corner_voltages = VoltageChecker(grid, limits, compute_load_only_pu)
         # A corner can lie exactly on a limit, so its error must be well below the tolerance.
         self._corner_flows: dict[int, PowerFlow] = defaultdict(
             lambda: PowerFlow(grid, change_pu=TOLERANCE_PU)

@@ -25,7 +25,10 @@ class NetworkLimits(NamedTuple):
 
 
 class VoltageChecker:
-    def __init__(self, grid: Grid, limits: NetworkLimits) -> None:
+    def __init__(
+        self, grid: Grid, limits: NetworkLimits, compute_load_only_pu: Callable[[], Float32Array]
+    ) -> None:
+        self._compute_load_only_pu = compute_load_only_pu
         self._grid = grid
         self._limits = limits
         self.minimum_pu = np.full(grid.cell_count, np.inf, np.float32)
@@ -38,7 +41,8 @@ class VoltageChecker:
     ) -> tuple[int, str]:
         """Return the number of cells of `feeders` that are beyond a limit, and the worst of them.
 
-        A cell whose source is outside the planning band counts in `excused_count` instead.
+        A cell whose source is outside the planning band counts in `excused_count` instead. So
+        does one that is no further out than uncontrolled power within its bounds can take it.
         """
         limits, cell_start = self._limits, self._grid.mv.connection_start
         cells = slice(cell_start[feeders.start], cell_start[feeders.stop])
@@ -56,6 +60,12 @@ class VoltageChecker:
         is_beyond = ~(excess_pu <= TOLERANCE_PU)  # true for NaN as well
         is_in_band = np.isclose(source_pu.clip(*limits.source_band_pu), source_pu)
         is_guaranteed = np.repeat(is_in_band, np.diff(cell_start))[cells]
+        if (is_beyond & is_guaranteed).any():
+            load_only_pu = self._compute_load_only_pu()[:, cells]
+            floor_pu = np.minimum(load_only_pu[MINIMUM], limits.voltage_min_pu)
+            ceiling_pu = np.maximum(load_only_pu[MAXIMUM], limits.voltage_max_pu)
+            worsening_pu = np.maximum(floor_pu - minimum_pu, maximum_pu - ceiling_pu)
+            is_guaranteed &= ~(worsening_pu <= TOLERANCE_PU)
         self.excused_count += int(np.count_nonzero(is_beyond & ~is_guaranteed))
         worst = int(np.where(is_guaranteed, excess_pu, -np.inf).argmax())
         return int(np.count_nonzero(is_beyond & is_guaranteed)), (

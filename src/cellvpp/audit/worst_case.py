@@ -14,9 +14,9 @@ from itertools import pairwise
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, Int16Array, Int64Array
+from cellvpp.arrays import EXPORT, IMPORT, Float32Array, Int16Array, Int64Array
 from cellvpp.audit.power_flow import MAXIMUM, MINIMUM, Injections, PowerFlow
-from cellvpp.audit.voltage import NetworkLimits
+from cellvpp.audit.voltage import TOLERANCE_PU, NetworkLimits
 from cellvpp.grid.model import Grid
 
 
@@ -31,6 +31,20 @@ class Corners:
         share_w = limits.compute_load_bound_w(feeder_counts) * home_counts / feeder_counts.clip(1)
         relief_w = limits.compute_load_bound_w(home_counts) - share_w
         self._relief_va = (relief_w * complex(1, limits.reactive_ratio)).astype(np.complex64)
+        self._load_only_pu: Float32Array | None = None
+
+    def compute_load_only_extremes_pu(self) -> Float32Array:
+        """Return each cell's extremes over the corners of zero envelopes, of shape (2, cells)."""
+        if self._load_only_pu is None:
+            grid, feeders = self._grid, range(self._grid.feeder_count)
+            extremes_pu = [
+                PowerFlow(grid, change_pu=TOLERANCE_PU).solve_feeders(corner, feeders).extremes_pu
+                for corner in self.iterate_injections(np.zeros((2, grid.home_count), np.int16))
+            ]
+            self._load_only_pu = np.stack(
+                [np.min(extremes_pu, (0, 1)), np.max(extremes_pu, (0, 1))]
+            )
+        return self._load_only_pu
 
     def iterate_injections(self, held_w: Int16Array) -> Iterator[Injections]:
         """Yield each corner of `held_w`, of shape (2, homes), starting with all-export."""

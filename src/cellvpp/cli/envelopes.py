@@ -85,7 +85,7 @@ def run_command(
         bool,
         typer.Option(
             "--reserve-large-loads",
-            help="Reserve capacity for loads and devices too large for a home, as a cluster does.",
+            help="Reserve loads and devices too large for a home on top of a stated load bound.",
         ),
     ] = False,
     sensitivities: Annotated[

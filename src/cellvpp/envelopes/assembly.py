@@ -1,5 +1,7 @@
 """Builds the models of a grid: joins its MV and LV networks, and reserves defaults in both."""
 
+from typing import Final
+
 import numpy as np
 
 from cellvpp.arrays import EXPORT, GRANT_ROW_COUNT, IMPORT, Float64Array, Int32Array
@@ -15,34 +17,48 @@ from cellvpp.envelopes.network import PHASE_SHARE, Network, build_network, get_c
 from cellvpp.envelopes.paths import compute_sensitivity_row
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.problem import create_scratch
-from cellvpp.envelopes.violations import UnsafeNetworkError, list_violations
+from cellvpp.envelopes.violations import TreeCheck, UnsafeNetworkError, check_trees, list_violations
+from cellvpp.envelopes.withholding import (
+    NO_WITHHOLDING,
+    Withholding,
+    relax_constraints,
+    withhold_capacity,
+)
 from cellvpp.grid.model import FIXED_LOAD_VAR, FIXED_LOAD_W, FIXED_ROW_COUNT, Grid, Homes
+
+ModelArrays = tuple[FeederArrays, CellArrays]
+
+_RELAXED_FIELDS: Final = ["is_rating_waived", "allowance"]
+_MAX_EXCESS: Final = 1e4  # of squared voltage; a larger allowance is too coarse in float32
 
 
 def build_models(
     grid: Grid, planning: Planning, climb_count: int = CLIMB_COUNT
 ) -> tuple[FeederModel, CellModel]:
-    """Build both models. Raise `UnsafeNetworkError` if `grid` is unsafe with no device power.
+    """Build both models, with zero limits for homes that would worsen an unavoidable violation.
 
     With a `climb_count` of 0, three-phase margins cover uncontrolled power only.
     """
-    arrays = assemble_arrays(grid, planning, climb_count)
-    defaults_w = compute_defaults(planning, *arrays, compute_installed_w(grid.homes))
-    feeder_arrays, cell_arrays = _reserve_defaults(grid, planning, *arrays, defaults_w)
+    arrays, withholding = assemble_arrays(grid, planning, climb_count, may_withhold=True)
+    installed_w = compute_installed_w(grid.homes) * withholding.is_allowed
+    defaults_w = compute_defaults(planning, *arrays, installed_w)
+    (feeder_arrays, cell_arrays), checks = _reserve_defaults(grid, planning, arrays, defaults_w)
+    if checks:
+        raise UnsafeNetworkError(list_violations(checks, grid))
     # Compile the kernels of `find_binding_constraints` now, not on a running node's event loop.
     compute_extremes(cell_arrays.network, 0, defaults_w, np.ones(2))
     compute_sensitivity_row(cell_arrays.network, 0, 0)
-    return FeederModel(feeder_arrays, planning), CellModel(cell_arrays, planning)
+    return FeederModel(feeder_arrays, planning), CellModel(cell_arrays, planning, withholding)
 
 
 def _reserve_defaults(
-    grid: Grid,
-    planning: Planning,
-    feeder_arrays: FeederArrays,
-    cell_arrays: CellArrays,
-    limits_w: Int32Array,
-) -> tuple[FeederArrays, CellArrays]:
-    """Make `limits_w` the defaults, and the least grants that they need the default grants."""
+    grid: Grid, planning: Planning, arrays: ModelArrays, limits_w: Int32Array
+) -> tuple[ModelArrays, list[TreeCheck]]:
+    """Make `limits_w` the defaults, and the least grants that they need the default grants.
+
+    Also return the checks of the feeders that do not fit, and of their cells.
+    """
+    feeder_arrays, cell_arrays = arrays
     cells = np.arange(grid.cell_count, dtype=np.int32)
     feeders = np.arange(grid.feeder_count, dtype=np.int32)
     grants = CellModel(cell_arrays, planning).compute_least_grants(limits_w, cells).astype(np.int32)
@@ -53,9 +69,8 @@ def _reserve_defaults(
     cell_arrays = cell_arrays._replace(
         default_limits_w=limits_w, default_grants=grants, narrowest_bands=bands
     )
-    if not fits.all():
-        raise UnsafeNetworkError(list_violations(feeder_arrays, cell_arrays, feeders[~fits]), grid)
-    return feeder_arrays, cell_arrays
+    checks = list(check_trees(feeder_arrays, cell_arrays, feeders[~fits]))
+    return (feeder_arrays, cell_arrays), checks
 
 
 def compute_installed_w(homes: Homes) -> Int32Array:
@@ -64,21 +79,51 @@ def compute_installed_w(homes: Homes) -> Int32Array:
 
 
 def assemble_arrays(
-    grid: Grid, planning: Planning, climb_count: int = CLIMB_COUNT
-) -> tuple[FeederArrays, CellArrays]:
-    """Build the arrays of both models with no defaults, or raise `UnsafeNetworkError`."""
+    grid: Grid, planning: Planning, climb_count: int = CLIMB_COUNT, *, may_withhold: bool = False
+) -> tuple[ModelArrays, Withholding]:
+    """Build the arrays of both models with no defaults.
+
+    Unless `may_withhold`, raise `UnsafeNetworkError` if `grid` is unsafe with no device power.
+    """
+    withholding = NO_WITHHOLDING
+    arrays, checks = _build_arrays(grid, planning, climb_count, withholding, None)
+    while checks:  # margins that are fitted after a relaxation can expose further violations
+        violations = list_violations(checks, grid)
+        is_bounded = all(each.excess.max() < _MAX_EXCESS for each in checks)
+        if not (may_withhold and violations and is_bounded):
+            raise UnsafeNetworkError(violations)
+        mv, lv = (each.network for each in arrays)
+        withholding = withhold_capacity(withholding, violations, mv, lv)
+        for check in checks:
+            relax_constraints(check, withholding, lv)
+        arrays, checks = _build_arrays(grid, planning, climb_count, withholding, arrays)
+    return arrays, withholding
+
+
+def _build_arrays(
+    grid: Grid,
+    planning: Planning,
+    climb_count: int,
+    withholding: Withholding,
+    relaxed: ModelArrays | None,
+) -> tuple[ModelArrays, list[TreeCheck]]:
+    """Build and check arrays that have the allowances and waivers of `relaxed`."""
     source_pu = _get_source_band_pu(grid, planning) * grid.mv.voltage_ratio
     terminal_pu = np.repeat(source_pu, np.diff(grid.mv.connection_start), axis=1)
     ratio = grid.lv.voltage_ratio.astype(np.float64)
     lv = build_network(grid.lv, None, terminal_pu[IMPORT] * ratio, planning)
+    if relaxed:
+        lv.branches[_RELAXED_FIELDS] = relaxed[1].network.branches[_RELAXED_FIELDS]
     grants = np.zeros((GRANT_ROW_COUNT, grid.cell_count), np.int32)
     limits_w = np.zeros((2, grid.home_count), np.int32)
     cell_arrays = CellArrays(lv, *create_scratch(lv), ratio**2, limits_w, grants, grants[:BAND])
     if grid.lv.resistance_pu.shape[1] > 1:
-        model = CellModel(cell_arrays, planning)
+        model = CellModel(cell_arrays, planning, withholding)
         for cell, cell_pu in enumerate(terminal_pu.T):
             Calibration(grid.lv, planning, model, cell, cell_pu).fit_margins(climb_count)
     mv = _build_mv_network(grid, planning, lv, source_pu, terminal_pu * ratio)
+    if relaxed:
+        mv.branches[_RELAXED_FIELDS] = relaxed[0].network.branches[_RELAXED_FIELDS]
     feeder_arrays = FeederArrays(
         mv,
         *create_scratch(mv),
@@ -87,7 +132,7 @@ def assemble_arrays(
         root_rating_va=grid.mv.rating_va[grid.mv.bus_start[:-1]].astype(np.float64),
         default_root_va=np.zeros((2, grid.feeder_count)),
     )
-    return _reserve_defaults(grid, planning, feeder_arrays, cell_arrays, limits_w)
+    return _reserve_defaults(grid, planning, (feeder_arrays, cell_arrays), limits_w)
 
 
 def _get_source_band_pu(grid: Grid, planning: Planning) -> Float64Array:

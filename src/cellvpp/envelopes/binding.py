@@ -10,8 +10,9 @@ from cellvpp.arrays import EXPORT, Float64Array, Int32Array
 from cellvpp.envelopes.cell_kernels import CellArrays
 from cellvpp.envelopes.extremes import compute_extremes
 from cellvpp.envelopes.grants import BAND, Demand, get_voltage_band_pu
-from cellvpp.envelopes.network import PHASE_SHARE
+from cellvpp.envelopes.network import PHASE_SHARE, get_branches
 from cellvpp.envelopes.paths import compute_sensitivity_row, trace_path
+from cellvpp.envelopes.withholding import Withholding
 
 _DIRECTION_NAMES: Final = ("export", "import")
 _VOLTAGE_NAMES: Final = ("maximum voltage", "minimum voltage")
@@ -24,6 +25,7 @@ _Candidate = tuple[str, Float64Array]
 
 def describe_binding_constraints(
     arrays: CellArrays,
+    withholding: Withholding,
     demand: Demand,
     limits_w: Int32Array,
     grants: Int32Array,
@@ -39,12 +41,16 @@ def describe_binding_constraints(
     if is_curtailed.any():
         candidates += _list_candidates(arrays, limits_w, grants, cell, get_bus_name)
     binding = np.argmax([rate for _, rate in candidates], axis=0)
+    violations, cause = withholding.select_homes(homes)
+    binding = np.where(cause < 0, binding, len(candidates) + cause)
+    names = [name for name, _ in candidates]
+    names += [f"withheld, assumed load alone can cause {each.describe()}" for each in violations]
 
     @cache
     def format_label(*indices: int) -> str:
         """Take a candidate index for each direction, or -1 if it is not curtailed."""
         pairs = zip(_DIRECTION_NAMES, indices, strict=True)
-        labels = [f"{name}: {candidates[index][0]}" for name, index in pairs if index >= 0]
+        labels = [f"{name}: {names[index]}" for name, index in pairs if index >= 0]
         return "; ".join(labels) or "request"
 
     return list(map(format_label, *np.where(is_curtailed, binding, -1).tolist()))
@@ -58,11 +64,11 @@ def _list_candidates(
     get_bus_name: Callable[[int], str],
 ) -> Iterator[_Candidate]:
     network = arrays.network
-    branches = network.branches[slice(*network.bus_start[cell : cell + 2])]
+    branches = get_branches(network, cell)
     homes = slice(*network.connection_start[cell : cell + 2])
     no_load_pu = np.sqrt(arrays.squared_ratio[cell]) * np.flip(get_voltage_band_pu(grants, cell))
-    _, loading, deviation = compute_extremes(network, cell, limits_w, no_load_pu)
-    headroom = abs(no_load_pu**2 - [network.max_squared_pu, network.min_squared_pu]) + 1e-9
+    _, loading, deviation, headroom = compute_extremes(network, cell, limits_w, no_load_pu)
+    headroom = abs(headroom) + 1e-9
     suffixes = [" on phase A", " on phase B", " on phase C"] if loading.shape[2] > 1 else [""]
     for direction in range(2):
         usage = deviation[direction] * branches["is_leaf"][:, None] / headroom[direction]

@@ -220,19 +220,22 @@ def compute_required_headroom(tree: Tree) -> tuple[float, float]:
     result is infinite in a direction in which a flow exceeds its rating at any voltage.
     """
     squared_rating_pu = tree.rating_voltage_pu * tree.rating_voltage_pu
-    rise = drop = 0.0
+    rise = 0.0 - tree.branches[0].allowance[0, EXPORT]
+    drop = 0.0 - tree.branches[0].allowance[0, IMPORT]
     for index in range(len(tree.branches)):
-        bus, rating_va = tree.buses[index], 1.0 * tree.branches[index].rating_va
-        squared_rating = rating_va * rating_va
+        bus, branch = tree.buses[index], tree.branches[index]
+        squared_rating = (1.0 * branch.rating_va) ** 2
         for phase in range(len(bus.deviation)):
-            bus_drop = bus.deviation[phase, IMPORT]
-            if bus.squared_flow[phase, IMPORT] > squared_rating * squared_rating_pu:
+            bus_drop = bus.deviation[phase, IMPORT] - branch.allowance[phase, IMPORT]
+            flow, is_waived = bus.squared_flow[phase, IMPORT], branch.is_rating_waived
+            if flow > squared_rating * squared_rating_pu and not is_waived[phase, IMPORT]:
                 bus_drop = math.inf
-            elif bus.squared_flow[phase, IMPORT] > squared_rating * tree.min_squared_pu:
-                bus_drop += bus.squared_flow[phase, IMPORT] / squared_rating - tree.min_squared_pu
-            if bus.squared_flow[phase, EXPORT] > squared_rating * squared_rating_pu:
+            elif flow > squared_rating * tree.min_squared_pu and not is_waived[phase, IMPORT]:
+                bus_drop += flow / squared_rating - tree.min_squared_pu
+            flow = bus.squared_flow[phase, EXPORT]
+            if flow > squared_rating * squared_rating_pu and not is_waived[phase, EXPORT]:
                 rise = math.inf
-            rise = get_larger(rise, bus.deviation[phase, EXPORT])
+            rise = get_larger(rise, bus.deviation[phase, EXPORT] - branch.allowance[phase, EXPORT])
             drop = get_larger(drop, bus_drop)
     return rise, drop
 

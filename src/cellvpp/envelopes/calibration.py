@@ -16,6 +16,7 @@ from cellvpp.envelopes.corners import Corner, CornerSearch, Target, find_largest
 from cellvpp.envelopes.extremes import compute_extremes
 from cellvpp.envelopes.grants import BAND, BAND_UNIT_PU
 from cellvpp.envelopes.hierarchy import CellModel
+from cellvpp.envelopes.network import get_branches
 from cellvpp.envelopes.paths import trace_path
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.model import Forest
@@ -48,17 +49,21 @@ class Calibration:
         self._network = network = model.arrays.network
         self._linear_network = network._replace(unbalance_margin=0 * network.unbalance_margin)
         self._margin = network.unbalance_margin[cell]
-        self._buses = slice(*forest.bus_start[cell : cell + 2])
+        self._branches = get_branches(network, cell)
+        self._rating_va = forest.rating_va[slice(*forest.bus_start[cell : cell + 2])]
         self._homes = slice(*forest.connection_start[cell : cell + 2])
         self._search = CornerSearch(forest, cell, planning)
         self._narrowest_band = terminal_pu * [-1, 1] / BAND_UNIT_PU
         self._no_load_pu = terminal_pu * forest.voltage_ratio[cell]
         self._limits_w = np.zeros_like(model.default_limits_w)
         self._box_w = self._limits_w[:, self._homes]
+        self._is_allowed = model.withholding.select_homes(self._homes).is_allowed
         self._rng = np.random.default_rng(seed)
 
     def fit_margins(self, climb_count: int) -> None:
         """Raise the cell's `unbalance_margin`, and lower its ratings if a corner exceeds one."""
+        if not self._is_allowed.any():
+            return
         for direction in range(2):
             self._cover_box(direction)
         for _ in range(climb_count):
@@ -68,7 +73,7 @@ class Calibration:
             loading, _ = self.find_worst_box(self.measure_loading, _STEP_COUNT)
             if loading > 1:
                 margin = _MIN_RATING_MARGIN + _SAFETY_FACTOR * (loading - 1)
-                self._network.branches["rating_va"][self._buses] /= 1 + margin
+                self._branches["rating_va"] /= 1 + margin
         if climb_count:
             self._add_voltage_slack()
 
@@ -97,7 +102,8 @@ class Calibration:
         deviation = compute_extremes(
             self._linear_network, self._cell, self._limits_w, self._no_load_pu
         ).deviation
-        target = Target(direction, *divmod(int(deviation[direction].argmax()), 3))
+        usage = deviation[direction] - self._branches["allowance"][..., direction]
+        target = Target(direction, *divmod(int(usage.argmax()), 3))
         error = self._find_corner(no_load_pu, target).deviation - deviation[target]
         return float(error), float(deviation[:, target.bus].max())
 
@@ -106,8 +112,10 @@ class Calibration:
         loading = compute_extremes(
             self._network, self._cell, self._limits_w, self._no_load_pu
         ).loading
-        corner = self._find_corner(self._no_load_pu[IMPORT], find_largest_target(loading))
-        max_loading = (corner.current_va.max(axis=1) / self._forest.rating_va[self._buses]).max()
+        is_enforced = ~self._branches["is_rating_waived"].any(axis=2)
+        target = find_largest_target(is_enforced * loading)
+        current_va = is_enforced * self._find_corner(self._no_load_pu[IMPORT], target).current_va
+        max_loading = (current_va.max(axis=1) / self._rating_va).max()
         return round(float(max_loading), _SCORE_DECIMAL_COUNT)
 
     def _add_voltage_slack(self) -> None:
@@ -116,7 +124,7 @@ class Calibration:
         headroom_pu = (self._narrowest_band - self._compute_least_band()) * BAND_UNIT_PU
         slack_pu = (_MAX_SLACK_SHARE * headroom_pu).clip(0, _VOLTAGE_SLACK_PU)
         limits_pu = np.array([self._planning.voltage_max_pu, self._planning.voltage_min_pu])
-        self._network.branches["deviation"][self._buses.start] += 2 * limits_pu * slack_pu
+        self._branches["deviation"][0] += 2 * limits_pu * slack_pu
 
     def _find_corner(self, no_load_pu: float, target: Target) -> Corner:
         starts = [self._rng.choice(self._search.uniform_starts)]
@@ -140,14 +148,14 @@ class Calibration:
             mutated_w[action, is_selected] = MAX_HOME_POWER_W / is_selected.sum() ** rng.random()
         else:
             mutated_w[:, is_selected == (action == 2)] *= (0.0, 0.5, 2.0)[rng.integers(3)]
-        return mutated_w.clip(0, MAX_HOME_POWER_W)
+        return mutated_w.clip(0, MAX_HOME_POWER_W * self._is_allowed)
 
     def _draw_group(self) -> BoolArray:
         """Select the homes of a random subtree, usually only those of one phase set."""
         forest, rng = self._forest, self._rng
         buses, phases = forest.connection_bus[self._homes], forest.connection_phases[self._homes]
         home = rng.integers(len(buses))
-        depth = trace_path(forest.parent[self._buses], buses[home])[1][buses]
+        depth = trace_path(self._branches["parent"].astype(np.int32), buses[home])[1][buses]
         is_selected: BoolArray = depth >= np.sort(depth)[-int(len(buses) ** rng.random())]
         if rng.random() < 0.8:
             is_selected &= phases == phases[home]

@@ -7,7 +7,7 @@ import numpy as np
 from cellvpp.arrays import EXPORT, IMPORT, Float64Array, Int32Array
 from cellvpp.compiler import borrowing_kernel
 from cellvpp.envelopes.bounds import compute_bounds, get_loading_va, load_tree
-from cellvpp.envelopes.network import Network
+from cellvpp.envelopes.network import Network, get_branches
 
 
 class Extremes(NamedTuple):
@@ -15,22 +15,23 @@ class Extremes(NamedTuple):
 
     voltage_pu: Float64Array  # (2, buses, P) the highest and the lowest
     loading: Float64Array  # (2, buses, P) fractions of the rating
-    deviation: Float64Array  # (3, buses, P)
+    deviation: Float64Array  # (2, buses, P) of squared voltage
+    headroom: Float64Array  # (2,) the deviation at which a voltage reaches its limit
 
 
 def compute_extremes(
     network: Network, index: int, limits_w: Int32Array, no_load_pu: Float64Array
 ) -> Extremes:
     """Bound tree `index`, whose no-load voltage has the maximum and minimum `no_load_pu`."""
-    branches = network.branches[network.bus_start[index] : network.bus_start[index + 1]]
+    branches = get_branches(network, index)
     loading_va = np.empty((2, *branches["flow"].shape[:2]))
-    headroom = float(no_load_pu[IMPORT]) ** 2 - network.min_squared_pu
-    _evaluate_tree(network, int(index), limits_w, headroom, loading_va)
+    headroom = ([network.max_squared_pu, network.min_squared_pu] - no_load_pu**2) * [1, -1]
+    _evaluate_tree(network, int(index), limits_w, float(headroom[IMPORT]), loading_va)
     deviation = network.buses["deviation"][: len(branches)].transpose(2, 0, 1).copy()
     highest = no_load_pu[EXPORT] ** 2 + deviation[EXPORT]
     lowest = np.maximum(no_load_pu[IMPORT] ** 2 - deviation[IMPORT], 0.0)
     loading = loading_va / branches["rating_va"][:, None]
-    return Extremes(np.sqrt([highest, lowest]), loading, deviation)
+    return Extremes(np.sqrt([highest, lowest]), loading, deviation, headroom)
 
 
 @borrowing_kernel

@@ -80,6 +80,8 @@ def _get_narrowest_band(tree: Tree, bus: int, direction: int, source_square: flo
     deviation = 0.0
     for phase in range(len(tree.buses[bus].deviation)):
         deviation = max(deviation, tree.buses[bus].deviation[phase, direction])
+    if direction == IMPORT and deviation > source_square:
+        return 0  # the bound admits a voltage collapse
     return round_band_down(source_square - deviation)
 
 

@@ -18,6 +18,7 @@ from cellvpp.envelopes.feeder_kernels import FeederArrays, FeederLoading
 from cellvpp.envelopes.grants import Demand
 from cellvpp.envelopes.planning import Planning, Policy
 from cellvpp.envelopes.problem import Method
+from cellvpp.envelopes.withholding import NO_WITHHOLDING, Withholding
 
 _FAIR_PRIORITIES: Final = (8.0, 1.0, 1 / 8)
 _TOTAL_PRIORITIES: Final = (2.0, 1.0, 0.2)
@@ -36,8 +37,10 @@ _FEEDER_METHODS: Final[dict[Policy, Method]] = {
 class CellModel:
     """Keeps a cell's LV network within limits for any terminal voltage in its granted band."""
 
-    def __init__(self, arrays: CellArrays, planning: Planning) -> None:
-        self.arrays = arrays
+    def __init__(
+        self, arrays: CellArrays, planning: Planning, withholding: Withholding = NO_WITHHOLDING
+    ) -> None:
+        self.arrays, self.withholding = arrays, withholding
         self.method = _CELL_METHODS[planning.policy]
         self.default_limits_w = arrays.default_limits_w
         self.default_grants = arrays.default_grants
@@ -45,12 +48,14 @@ class CellModel:
 
     def compute_curves(self, demand: Demand, cells: Int32Array, curves: Float32Array) -> None:
         """Write each cell's row of `curves`, of shape (cells, CURVE_SIZE)."""
+        demand = self._mask_demand(demand)
         cell_kernels.trace_curves(self.arrays, self.method, demand, cells, curves)
 
     def allocate(
         self, demand: Demand, grants: Int32Array, cells: Int32Array, limits_w: Int32Array
     ) -> None:
         """Write limits that fit `grants`, from each default up to max(default, request)."""
+        demand = self._mask_demand(demand)
         cell_kernels.allocate_limits(self.arrays, self.method, demand, grants, cells, limits_w)
 
     def compute_least_grants(self, limits_w: Int32Array, cells: Int32Array) -> Int64Array:
@@ -63,6 +68,10 @@ class CellModel:
     def check_fit(self, limits_w: Int32Array, grants: Int32Array, cells: Int32Array) -> BoolArray:
         """Return whether every combination of powers within `limits_w` is safe under `grants`."""
         rows_fit = self.compute_least_grants(limits_w, cells) <= grants.take(cells, axis=1)
+        if self.withholding.violations:
+            is_permitted = (self.withholding.is_allowed | (limits_w == 0)).all(axis=0)
+            first_homes = self.arrays.network.connection_start[:-1]
+            rows_fit &= np.logical_and.reduceat(is_permitted, first_homes)[cells]
         return np.asarray(rows_fit.all(axis=0))
 
     def find_binding_constraints(
@@ -75,8 +84,13 @@ class CellModel:
     ) -> list[str]:
         """Name what keeps each home of `cell` under its request."""
         return describe_binding_constraints(
-            self.arrays, demand, limits_w, grants, cell, get_bus_name
+            self.arrays, self.withholding, demand, limits_w, grants, cell, get_bus_name
         )
+
+    def _mask_demand(self, demand: Demand) -> Demand:
+        if not self.withholding.violations:
+            return demand
+        return Demand(*(power_w * self.withholding.is_allowed for power_w in demand))
 
 
 class FeederModel:

@@ -5,17 +5,21 @@ from typing import Final, NamedTuple
 from msgspec.structs import replace
 
 from cellvpp.envelopes.planning import Planning
-from cellvpp.grid.importers.network import Network
 
-# Pairs of load_kw and load_diversity_kw. The default describes large Australian homes, and many
-# real networks cannot carry it. The last reduced bound is a home's mean load.
-_DEFAULT_BOUND_KW: Final = (Planning().load_kw, Planning().load_diversity_kw)
-_REDUCED_BOUNDS_KW: Final = ((0.85, 3.6), (0.6, 1.8), (0.5, 0.0))
+DEFAULT_BOUND_KW: Final = (Planning().load_kw, Planning().load_diversity_kw)
+
+_MEAN_LOAD_KW: Final = 0.5
 
 
 class LoadAssumption(NamedTuple):
     planning: Planning  # with the load bound
     covers_file_loads: bool  # their excess over the bound is reserved
+
+    def halve_bound(self) -> "LoadAssumption":
+        """Half the default covers ordinary days. Less does not: journal/imported-load-bound.md."""
+        load_kw, diversity_kw = self.planning.load_kw / 2, self.planning.load_diversity_kw / 2
+        planning = replace(self.planning, load_kw=load_kw, load_diversity_kw=diversity_kw)
+        return self._replace(planning=planning)
 
     def compute_bound_va(self, home_count: int) -> complex:
         bound_w = float(self.planning.compute_load_bound_w(home_count))
@@ -31,18 +35,11 @@ class LoadAssumption(NamedTuple):
         )
 
 
-def list_load_assumptions(
-    planning: Planning, network: Network, reduce_load_bound: bool
-) -> list[LoadAssumption]:
-    """Return the assumptions to try in turn. A bound other than the default is used as it is."""
-    is_default = (planning.load_kw, planning.load_diversity_kw) == _DEFAULT_BOUND_KW
-    if not (is_default and reduce_load_bound):
-        return [LoadAssumption(planning, covers_file_loads=is_default)]
-    has_file_loads = any(load.power_va for load in network.loads)
-    return [
-        LoadAssumption(
-            replace(planning, load_kw=load_kw, load_diversity_kw=diversity_kw), covers_file_loads
-        )
-        for covers_file_loads in ((True, False) if has_file_loads else (True,))
-        for load_kw, diversity_kw in (_DEFAULT_BOUND_KW, *_REDUCED_BOUNDS_KW)
-    ]
+def list_plausibility_checks(planning: Planning) -> list[LoadAssumption]:
+    """Return what any network in service is safe under: no load, and the mean load.
+
+    The mean load may cause an overvoltage, because its worst case has whole phases at zero.
+    """
+    no_load = replace(planning, load_kw=0.0, load_diversity_kw=0.0)
+    mean_load = replace(no_load, load_kw=_MEAN_LOAD_KW, voltage_max_pu=1.2)
+    return [LoadAssumption(each, covers_file_loads=False) for each in (no_load, mean_load)]

@@ -51,7 +51,10 @@ def _get_branch_dtype(phase_count: int) -> np.dtype[Any]:
     return np.dtype(
         [
             ("parent", np.uint32),  # of the first bus: the tree's bus count, for its source
-            ("is_leaf", np.uint32),
+            ("is_leaf", np.uint16),
+            # By phase and direction, where uncontrolled power alone can violate a constraint:
+            ("is_rating_waived", np.uint8, (phase_count, 2)),
+            ("allowance", np.float32, (phase_count, 2)),  # squared voltage beyond the limit
             ("rating_va", np.float32),
             # The rise of a phase's voltage per watt and per var that a phase set injects.
             ("resistance_pu", np.float32, (phase_count, 2**phase_count - 1)),
@@ -136,6 +139,10 @@ def build_network(
         min_squared_pu=planning.voltage_min_pu**2,
         max_squared_pu=planning.voltage_max_pu**2,
     )
+
+
+def get_branches(network: Network, tree: int) -> RecordArray:
+    return network.branches[network.bus_start[tree] : network.bus_start[tree + 1]]
 
 
 def get_connection_buses(forest: Forest) -> Int32Array:

@@ -3,9 +3,9 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import ComplexArray, Int32Array
+from cellvpp.arrays import BoolArray, ComplexArray, Int32Array
 from cellvpp.compiler import kernel
-from cellvpp.envelopes.network import Network
+from cellvpp.envelopes.network import Network, get_branches
 
 
 def compute_sensitivity_row(network: Network, tree: int, bus: int) -> ComplexArray:
@@ -13,7 +13,7 @@ def compute_sensitivity_row(network: Network, tree: int, bus: int) -> ComplexArr
 
     The real part is per watt that a connection of `tree` exports, and the imaginary part per var.
     """
-    branches = network.branches[network.bus_start[tree] : network.bus_start[tree + 1]]
+    branches = get_branches(network, tree)
     connections = slice(network.connection_start[tree], network.connection_start[tree + 1])
     path, junctions = trace_path(branches["parent"].astype(np.int32), bus)
     on_path = branches[path]
@@ -39,3 +39,19 @@ def _mark_path(parent: Int32Array, bus: int, is_on_path: Int32Array, junctions: 
         bus = parent[bus]
     for index in range(1, len(parent)):
         junctions[index] = junctions[parent[index]] + is_on_path[index]
+
+
+@kernel
+def mark_ancestors(parent: Int32Array, is_marked: BoolArray) -> None:
+    """In each column of `is_marked`, of shape (buses, N), mark the buses above a marked bus."""
+    for bus in range(len(parent) - 1, 0, -1):
+        for column in range(is_marked.shape[1]):
+            is_marked[parent[bus], column] |= is_marked[bus, column]
+
+
+@kernel
+def mark_descendants(parent: Int32Array, is_marked: BoolArray) -> None:
+    """In each column of `is_marked`, of shape (buses, N), mark the buses below a marked bus."""
+    for bus in range(1, len(parent)):
+        for column in range(is_marked.shape[1]):
+            is_marked[bus, column] |= is_marked[parent[bus], column]

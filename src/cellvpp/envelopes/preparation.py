@@ -19,12 +19,12 @@ def check_preset_planning(spec: GridSpec, planning: Planning) -> None:
     """
     if spec.network is not None or planning == Planning(policy=planning.policy):
         return
-    from cellvpp.envelopes.models import build_models  # here because Numba loads slowly
+    from cellvpp.envelopes.assembly import assemble_arrays  # here because Numba loads slowly
 
     source = open_grid(spec)
     feeders = range(len(source.layout.cell_start) - 1)
     for first in feeders[::_FEEDERS_PER_BATCH]:
-        build_models(source.build(feeders[first : first + _FEEDERS_PER_BATCH]), planning)
+        assemble_arrays(source.build(feeders[first : first + _FEEDERS_PER_BATCH]), planning)
 
 
 def prepare_grid(

@@ -129,20 +129,23 @@ def list_constraints(tree: Tree, limits: Limits, constraints: RecordArray) -> in
     """
     count = 0
     for direction in range(2):
-        headroom = limits.headroom[direction]
         define_constraint(constraints[count], (BUDGET, direction, 0, 0), limits.budget_w[direction])
         count += 1
         for index in range(len(tree.branches)):
             branch, bus = tree.branches[index], tree.buses[index]
             rating_va = 1.0 * branch.rating_va if index else limits.root_rating_va[direction]
             for phase in range(len(bus.deviation)):
+                headroom = limits.headroom[direction] + branch.allowance[phase, direction]
                 # Deviations grow along every path, so the leaves imply the other buses.
                 if branch.is_leaf and bus.deviation[phase, direction] > headroom:
                     define_constraint(
                         constraints[count], (VOLTAGE, direction, index, phase), headroom
                     )
                     count += 1
-                if bus.squared_flow[phase, direction] > rating_va**2 * tree.min_squared_pu:
+                may_overload = (
+                    bus.squared_flow[phase, direction] > rating_va**2 * tree.min_squared_pu
+                )
+                if may_overload and not branch.is_rating_waived[phase, direction]:
                     define_constraint(
                         constraints[count], (THERMAL, direction, index, phase), rating_va
                     )

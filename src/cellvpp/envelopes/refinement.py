@@ -51,14 +51,18 @@ def allocate_study(grid: Grid, planning: Planning, demand: Demand) -> StudyAlloc
         is_refined = planning.policy == "max-total" and not planning.thermal_limits
     else:
         is_refined = grid.cell_count == grid.feeder_count
-    if not is_refined:
-        models = build_models(grid, planning)
-        return StudyAllocation(models[1], *allocate_hierarchy(*models, demand))
-    return _refine_allocation(grid, planning, demand)
+    if is_refined:
+        models = build_models(grid, planning, climb_count=0)
+        if not models[1].withholding.violations:
+            return _refine_allocation(grid, planning, models, demand)
+    models = build_models(grid, planning)
+    return StudyAllocation(models[1], *allocate_hierarchy(*models, demand))
 
 
-def _refine_allocation(grid: Grid, planning: Planning, demand: Demand) -> StudyAllocation:
-    feeder_model, cell_model = models = build_models(grid, planning, climb_count=0)
+def _refine_allocation(
+    grid: Grid, planning: Planning, models: tuple[FeederModel, CellModel], demand: Demand
+) -> StudyAllocation:
+    feeder_model, cell_model = models
     mv, lv = _reduce_margins(feeder_model.arrays.network, cell_model.arrays.network, planning)
     feeder_model.arrays = feeder_model.arrays._replace(network=mv)
     indices = np.arange(grid.feeder_count, dtype=np.int32)

@@ -9,15 +9,16 @@ import msgspec
 import numpy as np
 
 from cellvpp.arrays import EXPORT, IMPORT
+from cellvpp.envelopes.import_messages import list_withholding_notes, name_violations
 from cellvpp.envelopes.models import Demand
 from cellvpp.envelopes.network_import import import_network
 from cellvpp.envelopes.planning import Planning
-from cellvpp.envelopes.refinement import allocate_study
+from cellvpp.envelopes.refinement import StudyAllocation, allocate_study
 from cellvpp.envelopes.sensitivities import Sensitivities, compute_sensitivities, find_feeder
 from cellvpp.errors import InputError
 from cellvpp.grid.importers.formats import read_network
 from cellvpp.grid.importers.network import ALL_PHASES, ImportOptions, list_phases
-from cellvpp.grid.model import Homes
+from cellvpp.grid.model import Grid, Homes
 from cellvpp.grid.stored import StoredGrid
 
 DEFAULT_REQUEST_KW: Final = 10.0
@@ -78,30 +79,33 @@ def study_network(
     tolerance_pu = max(planning.source_tolerance_pu, float(imbalance_pu))
     planning = msgspec.structs.replace(planning, source_tolerance_pu=tolerance_pu)
     options = ImportOptions(skip_invalid_cells, reduce_load_bound, reserve_large_loads)
-    source, planning, is_too_large, notes = import_network(
+    source, planning, is_too_large, notes, _ = import_network(
         network, planning, options, climb_count=0
     )
     request = f"assumed: each home requests {export_kw:g} kW export and {import_kw:g} kW import"
-    envelopes = _list_envelopes(source, is_too_large, planning, (export_kw, import_kw))
-    return Study(envelopes, [request, *notes], source, planning)
+    demand, allocation = _allocate_requests(source.grid, planning, (export_kw, import_kw))
+    withholding = allocation.cell_model.withholding
+    violations = name_violations(withholding.violations, source)
+    allocation.cell_model.withholding = withholding._replace(violations=violations)
+    notes = [request, *notes, *list_withholding_notes(withholding, source, planning)]
+    return Study(_list_envelopes(source, is_too_large, demand, allocation), notes, source, planning)
 
 
-def _list_envelopes(
-    source: StoredGrid,
-    is_too_large: list[bool],
-    planning: Planning,
-    request_kw: tuple[float, float],
-) -> list[Envelope]:
-    lv = source.grid.lv
-    request_w = np.rint(np.outer(request_kw, np.full(source.grid.home_count, 1000))).astype(
-        np.int32
-    )
+def _allocate_requests(
+    grid: Grid, planning: Planning, request_kw: tuple[float, float]
+) -> tuple[Demand, StudyAllocation]:
+    request_w = np.rint(np.outer(request_kw, np.full(grid.home_count, 1000))).astype(np.int32)
     no_device = np.zeros_like(request_w[EXPORT])
     homes = Homes(request_w[EXPORT], no_device, no_device, request_w[IMPORT])
     demand = Demand(need_w=np.zeros_like(request_w), request_w=request_w)
-    cell_model, limits_w, grants = allocate_study(
-        source.grid._replace(homes=homes), planning, demand
-    )
+    return demand, allocate_study(grid._replace(homes=homes), planning, demand)
+
+
+def _list_envelopes(
+    source: StoredGrid, is_too_large: list[bool], demand: Demand, allocation: StudyAllocation
+) -> list[Envelope]:
+    lv = source.grid.lv
+    cell_model, limits_w, grants = allocation
     limits_kw = (np.vstack([limits_w, cell_model.default_limits_w]).T / 1000).tolist()
     is_balanced = lv.resistance_pu.shape[1] == 1
     envelopes = []

@@ -1,42 +1,71 @@
-"""The refusal of a network that is unsafe before any dispatch."""
+"""The constraints that uncontrolled power can violate with no device power."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from itertools import product
 from typing import Final, Literal, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, Int32Array
+from cellvpp.arrays import BoolArray, Float64Array, Int32Array
 from cellvpp.envelopes.cell_kernels import CellArrays
 from cellvpp.envelopes.extremes import Extremes, compute_extremes
 from cellvpp.envelopes.feeder_kernels import FeederArrays
 from cellvpp.envelopes.grants import BAND_UNIT_PU
-from cellvpp.envelopes.network import Network
+from cellvpp.envelopes.network import Network, RecordArray, get_branches
+from cellvpp.envelopes.problem import THERMAL, VOLTAGE
 from cellvpp.errors import InputError
 from cellvpp.grid.model import Grid
 
 Level = Literal["mv", "lv"]
+Kind = Literal["undervoltage", "overvoltage", "overload"]
 
+_MASK_BY_KIND: Final[dict[Kind, BoolArray]] = {  # over the last three axes of a `TreeCheck`
+    "overvoltage": np.array([[[True, False]], [[False, False]]]),
+    "undervoltage": np.array([[[False, True]], [[False, False]]]),
+    "overload": np.array([[[False, False]], [[True, True]]]),
+}
 _MAX_LISTED_COUNT: Final = 10
+_TOLERANCE: Final = 5 * BAND_UNIT_PU  # a constraint this near its limit can fail by band rounding
 
 
-class Violation(NamedTuple):
-    """The worst bus of one tree for one kind of limit."""
+class TreeCheck(NamedTuple):
+    """One tree at its defaults. Arrays have shape (buses, VOLTAGE or THERMAL, P, direction)."""
 
     level: Level
     tree: int  # the local index of the feeder or cell
+    branches: RecordArray
+    values: Float64Array  # per-unit voltages, and fractions of ratings
+    excess: Float64Array  # of the squared value over its limit and allowance
+
+    @property
+    def is_violated(self) -> BoolArray:
+        return ~(self.excess <= -_TOLERANCE)  # true for NaN, from a bound that overflows
+
+
+class Violation(NamedTuple):
+    """The violated constraints of one kind in one tree, and the worst of them."""
+
+    level: Level
+    tree: int
     bus: int  # counted from the tree's first
-    kind: Literal["undervoltage", "overvoltage", "overload"]
+    kind: Kind
     value: float  # in per unit, or as a fraction of the rating of the branch to `bus`
+    bus_name: str
+    is_violated: BoolArray  # as in `TreeCheck`
+
+    def format_value(self) -> str:
+        return f"{self.value:.1%}" if self.kind == "overload" else f"{self.value:.3f} pu"
+
+    def describe(self) -> str:
+        return f"{self.kind} of {self.format_value()} at {self.bus_name}"
 
 
 class UnsafeNetworkError(InputError):
     """Uncontrolled power within the planning bounds can break a limit by itself."""
 
-    def __init__(self, violations: list[Violation], grid: Grid) -> None:
+    def __init__(self, violations: Sequence[Violation]) -> None:
         self.violations = violations
-        descriptions = [
-            _describe_violation(violation, grid) for violation in violations[:_MAX_LISTED_COUNT]
-        ]
+        descriptions = [violation.describe() for violation in violations[:_MAX_LISTED_COUNT]]
         if len(violations) > _MAX_LISTED_COUNT:
             descriptions.append(f"and {len(violations) - _MAX_LISTED_COUNT:,} more")
         super().__init__(
@@ -45,46 +74,45 @@ class UnsafeNetworkError(InputError):
         )
 
 
-def _describe_violation(violation: Violation, grid: Grid) -> str:
-    level, tree, bus, kind, value = violation
-    name = (
-        f"cell {grid.first_cell + tree}" if level == "lv" else f"feeder {grid.first_feeder + tree}"
-    )
-    amount = f"{value:.1%} of the rating" if kind == "overload" else f"{value:.4f} pu"
-    return f"{kind} of {amount} at bus {bus} of {name}"
-
-
-def list_violations(
+def check_trees(
     feeder_arrays: FeederArrays, cell_arrays: CellArrays, feeders: Int32Array
-) -> list[Violation]:
-    """List what the defaults violate on `feeders` and in their cells."""
+) -> Iterator[TreeCheck]:
+    """Check `feeders` and their cells."""
     mv, lv = feeder_arrays.network, cell_arrays.network
-    violations: list[Violation] = []
     for feeder in feeders.tolist():
         source_pu = np.sqrt(abs(feeder_arrays.source_squares[:, feeder]))
         extremes = compute_extremes(mv, feeder, feeder_arrays.default_grants, source_pu)
-        violations += _find_worst_buses("mv", feeder, mv, extremes)
+        yield _check_tree("mv", feeder, mv, extremes)
         for cell in range(mv.connection_start[feeder], mv.connection_start[feeder + 1]):
             terminal_pu = abs(cell_arrays.narrowest_bands[:, cell]) * BAND_UNIT_PU
             no_load_pu = terminal_pu * np.sqrt(cell_arrays.squared_ratio[cell])
             extremes = compute_extremes(lv, cell, cell_arrays.default_limits_w, no_load_pu)
-            violations += _find_worst_buses("lv", cell, lv, extremes)
+            yield _check_tree("lv", cell, lv, extremes)
+
+
+def _check_tree(level: Level, tree: int, network: Network, extremes: Extremes) -> TreeCheck:
+    branches = get_branches(network, tree)
+    values = np.stack([extremes.voltage_pu, extremes.loading]).transpose(2, 0, 3, 1)
+    excess = values**2 - 1
+    excess[:, THERMAL][branches["is_rating_waived"] > 0] = -1
+    excess[:, VOLTAGE] = extremes.deviation.transpose(1, 2, 0) - extremes.headroom
+    excess[:, VOLTAGE] -= branches["allowance"]
+    return TreeCheck(level, tree, branches, values, excess)
+
+
+def list_violations(checks: Sequence[TreeCheck], grid: Grid) -> list[Violation]:
+    violations = []
+    for check, (kind, is_of_kind) in product(checks, _MASK_BY_KIND.items()):
+        level, tree, is_violated = check.level, check.tree, check.is_violated & is_of_kind
+        if is_violated.any():
+            worst = np.where(is_violated, check.excess, -np.inf).argmax()
+            bus, value = int(worst) // is_violated[0].size, float(check.values.flat[worst])
+            name = (
+                f"cell {grid.first_cell + tree}"
+                if level == "lv"
+                else f"feeder {grid.first_feeder + tree}"
+            )
+            violations.append(
+                Violation(level, tree, bus, kind, value, f"bus {bus} of {name}", is_violated)
+            )
     return violations
-
-
-def _find_worst_buses(
-    level: Level, tree: int, network: Network, extremes: Extremes
-) -> Iterator[Violation]:
-    highest_pu = extremes.voltage_pu[EXPORT].max(axis=1)
-    lowest_pu = extremes.voltage_pu[IMPORT].min(axis=1)
-    loading = extremes.loading.max(axis=(0, 2))
-    if highest_pu.max() ** 2 > network.max_squared_pu:
-        yield Violation(
-            level, tree, int(highest_pu.argmax()), "overvoltage", float(highest_pu.max())
-        )
-    if lowest_pu.min() ** 2 < network.min_squared_pu:
-        yield Violation(
-            level, tree, int(lowest_pu.argmin()), "undervoltage", float(lowest_pu.min())
-        )
-    if loading.max() > 1.0:
-        yield Violation(level, tree, int(loading.argmax()), "overload", float(loading.max()))

@@ -59,7 +59,7 @@ class GridSpec(
     battery_penetration: float | None = None
     ev_penetration: float | None = None
     skip_invalid_cells: bool = False
-    reduce_load_bound: bool = True  # if the network cannot carry the default bound
+    reduce_load_bound: bool = True  # and withhold capacity; false refuses the network instead
     reserve_large_loads: bool = True  # a load too large for a home may draw its power in the file
 
     def __post_init__(self) -> None:

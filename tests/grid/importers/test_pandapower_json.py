@@ -92,8 +92,13 @@ def test_large_load_is_flagged_and_reserved_on_request(net, tmp_path, reserve):
     assert reserved_w == pytest.approx([60_000 * reserve, 18_000 * reserve])
 
 
-def test_default_limits_are_safe_on_top_of_the_loads_in_the_file(net, tmp_path):
-    pp.create_loads(net, [END] * 7, 0.015)
+@pytest.mark.parametrize(
+    ("count", "load_mw", "load_mvar"), [(7, 0.015, 0), (1, 0.1, 0), (7, 0.006, 0.013)]
+)
+def test_default_limits_are_safe_on_top_of_the_loads_in_the_file(
+    net, tmp_path, count, load_mw, load_mvar
+):
+    pp.create_loads(net, [END] * count, load_mw, load_mvar)
 
     study = study_network(save(net, tmp_path), import_kw=30)
 
@@ -105,11 +110,14 @@ def test_default_limits_are_safe_on_top_of_the_loads_in_the_file(net, tmp_path):
     assert net.res_line.loading_percent.max() <= 100
 
 
-def test_loads_that_the_network_cannot_carry_are_a_warning_or_a_refusal(net, tmp_path):
+def test_loads_that_the_network_cannot_carry_withhold_import_or_are_refused(net, tmp_path):
     pp.create_loads(net, [END] * 20, 0.015)
     path = save(net, tmp_path)
 
-    assert "NOT safe at the loads in the file" in "".join(study_network(path).notes)
+    for envelope in study_network(path).envelopes:
+        assert (
+            envelope.import_limit_kw == envelope.default_import_kw == 0 < envelope.export_limit_kw
+        )
     with pytest.raises(InputError, match="or up to their load in the file"):
         study_network(path, reduce_load_bound=False)
 

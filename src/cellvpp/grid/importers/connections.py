@@ -1,5 +1,6 @@
 """Sorting a network's loads and devices into homes and uncontrolled power."""
 
+import math
 from collections import defaultdict
 from collections.abc import Callable, Collection
 from typing import Final
@@ -70,8 +71,7 @@ class Connections:
         feeders = {radial.buses[bus].source for bus in self.home_bus}
         for index, source in enumerate(network.sources):
             if index not in feeders:
-                self.warnings.add("supplies no home, so left out with its network", source.name)
-        self._flag_large_loads()
+                self.warnings.add("source supplies no home, so left out", source.name)
         self.homes = self._attach_devices(network.devices)
         self._add_shunts(network)
 
@@ -80,18 +80,27 @@ class Connections:
 
         The largest load comes first, so what is left keeps to the bound in any subset of a feeder.
         """
+        unit_va = compute_load_bound_va(1) / compute_load_bound_va(1).real
+
+        def compute_required_w(load: Load) -> float:
+            """Return the least load at the bound's power factor with as many watts and var."""
+            return max(load.power_va.real, load.power_va.imag / (unit_va.imag or math.inf), 0)
+
         covered: dict[int, tuple[int, float]] = {}  # by source: a home count and its load in W
-        for load in sorted(self.loads, key=lambda load: -load.power_va.real):
-            load_w = load.power_va.real
-            if load_w <= 0 or (self._options.reserve_large_loads and is_too_large(load)):
+        for load in sorted(self.loads, key=compute_required_w, reverse=True):
+            if not load.power_va or (self._options.reserve_large_loads and is_too_large(load)):
                 continue
+            # A negative load is the home's own generation, which its export limit governs.
+            load_w, load_var = max(load.power_va.real, 0), load.power_va.imag
+            required_w = compute_required_w(load)
             source = self._radial.buses[self._radial.get_bus(load.bus)].source
             home_count, total_w = covered.get(source, (0, 0.0))
-            covered_w = min(load_w, compute_load_bound_va(home_count + 1).real - total_w)
+            covered_w = min(required_w, compute_load_bound_va(home_count + 1).real - total_w)
             covered[source] = home_count + 1, total_w + covered_w
-            if covered_w < load_w:
+            excess_var = load_var - min(max(load_var, 0), covered_w * unit_va.imag)
+            excess_va = complex(max(load_w - covered_w, 0), excess_var)
+            if abs(excess_va) >= 1:
                 self.assumptions.add("its load in the file beyond the bound is reserved", load.name)
-                excess_va = load.power_va * (1 - covered_w / load_w)
                 self._add_fixed_load(load._replace(power_va=excess_va))
 
     def _add_fixed_load(self, load: Load) -> None:
@@ -122,11 +131,12 @@ class Connections:
         name = f"{bus.branch.name} ({len(loads)} connection points)"
         self.warnings.add("skipped cells get no envelopes and count as uncontrolled load", name)
 
-    def _flag_large_loads(self) -> None:
+    def reserve_large_loads(self, covers_file_loads: bool) -> None:
+        """Warn of each load too large for a home, and count it as fixed power on request."""
         consequence = (
             "its load in the file is reserved as uncontrolled load"
-            if self._options.reserve_large_loads
-            else "limits hold only while it keeps to the load bound (see --reserve-large-loads)"
+            if self._options.reserve_large_loads or covers_file_loads
+            else "the stated load bound applies to it too (see --reserve-large-loads)"
         )
         for load in filter(is_too_large, self.loads):
             name = f"{load.name} ({load.power_va.real / 1000:.0f} kW)"

@@ -88,7 +88,7 @@ class Defect(NamedTuple):
 
 class ImportOptions(NamedTuple):
     skip_invalid_cells: bool = False  # keep them as uncontrolled load instead of refusing
-    reduce_load_bound: bool = True  # if the network cannot carry the default bound
+    reduce_load_bound: bool = True  # and withhold capacity; false refuses the network instead
     # Count a load too large for a home, and a device beyond its control range, as fixed power.
     reserve_large_loads: bool = False
     replaced_kinds: tuple[int, ...] = ()  # the kinds of home device to leave out

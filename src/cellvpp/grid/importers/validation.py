@@ -42,16 +42,7 @@ def validate_network(
         raise InputError("\n".join(["invalid network:", *lines] + [SKIP_HINT] * is_skippable))
     for defect in defects:
         network.warnings.add(f"skipped, {defect.cause}", defect.element)
-    _report_unused_sources(network, radial)
     return radial, {root for root in cell_roots if root is not None}
-
-
-def _report_unused_sources(network: Network, radial: RadialNetwork) -> None:
-    load_buses = {radial.find_bus(load.bus) for load in network.loads}
-    used_sources = {radial.buses[bus].source for bus in load_buses if bus is not None}
-    for index, source in enumerate(network.sources):
-        if index not in used_sources:
-            network.warnings.add("source supplies no home, so left out", source.name)
 
 
 def _has_valid_values(branch: Branch) -> bool:

@@ -15,7 +15,7 @@ from cellvpp.control.node import PRODUCTION_ROLES
 from cellvpp.control.requests import ListReports
 from cellvpp.control.topology import choose_shard_count
 from cellvpp.control.views import Report, ReportPage
-from cellvpp.envelopes.preparation import prepare_grid
+from cellvpp.envelopes.preparation import check_preset_planning, prepare_grid
 from cellvpp.grid.source import open_grid
 from cellvpp.simulator.flaws import FLAWS
 from cellvpp.simulator.scenario import Scenario
@@ -94,6 +94,7 @@ def run_virtual(
 ) -> RunRecords:
     with tempfile.TemporaryDirectory() as directory:
         grid, planning = prepare_grid(scenario.grid, scenario.planning, Path(directory))
+        check_preset_planning(grid, planning)
         run = VirtualRun(_create_cluster(replace(scenario, grid=grid, planning=planning), flaw))
         run.desk.observers.append(on_dispatch)
         return run.play_to_end()

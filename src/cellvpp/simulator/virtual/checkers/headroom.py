@@ -61,7 +61,8 @@ class HeadroomChecker:
         grid, limits_w = self._grid, self._live.compute_limits_w()
         if (limits_w <= self._safe_limits_w).all():
             return
-        feeders, checker = range(grid.feeder_count), VoltageChecker(grid, self._limits)
+        feeders = range(grid.feeder_count)
+        checker = VoltageChecker(grid, self._limits, self._corners.compute_load_only_extremes_pu)
         for corner in self._corners.iterate_injections(limits_w):
             extremes_pu = PowerFlow(grid).solve_feeders(corner, feeders).extremes_pu
             count, detail = checker.check_feeders(extremes_pu, feeders, corner.source_pu)

@@ -1,0 +1,101 @@
+"""Zero limits for the homes that would worsen a violation that uncontrolled power can cause.
+
+No allocation can keep such a constraint, so the models relax it. In exchange, every home whose
+power moves it toward violation gets no capacity in that direction.
+"""
+
+from collections.abc import Sequence
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from cellvpp.arrays import IMPORT, BoolArray, Int32Array
+from cellvpp.envelopes.network import PHASE_SHARE, Network, get_branches
+from cellvpp.envelopes.paths import mark_ancestors, mark_descendants
+from cellvpp.envelopes.problem import THERMAL, VOLTAGE
+from cellvpp.envelopes.violations import TreeCheck, Violation
+
+_MIN_COUPLING: Final = 1e-5  # of a branch's largest impedance; less is float32 rounding
+_MIN_IMPEDANCE_PU: Final = 1e-15  # 1e-6 pu per GW; an ideal source has rounding errors below this
+# Squared voltage by which the loss margins of the remaining limits may move a relaxed bound. With
+# none, those margins alone block a whole feeder's export: see journal/imported-load-bound.md.
+_LOSS_ALLOWANCE: Final = 0.01
+
+
+class Withholding(NamedTuple):
+    violations: tuple[Violation, ...] = ()
+    # (2, homes) the index in `violations` for which a limit is zero, or -1; (2, 1) if none is
+    cause: Int32Array = np.full((2, 1), -1, np.int32)
+
+    @property
+    def is_allowed(self) -> BoolArray:
+        return self.cause < 0
+
+    def select_homes(self, homes: slice) -> "Withholding":
+        return self._replace(cause=self.cause[:, homes]) if self.violations else self
+
+
+NO_WITHHOLDING: Final = Withholding()
+
+
+def withhold_capacity(
+    previous: Withholding, violations: Sequence[Violation], mv: Network, lv: Network
+) -> Withholding:
+    """Add `violations` to `previous`. A home's cause is in its own cell if one there applies."""
+    cause = np.broadcast_to(previous.cause, (2, len(lv.connection_bus))).copy()
+    cell_cause = np.full((2, len(mv.connection_bus)), -1, np.int32)
+    for index, violation in enumerate(violations, start=len(previous.violations)):
+        tree, is_violated = violation.tree, violation.is_violated.copy()
+        # The current of an overloaded branch rises as its voltage falls.
+        is_violated[:, VOLTAGE, :, IMPORT] |= is_violated[:, THERMAL].any(axis=2)
+        if violation.level == "lv":
+            _assign_cause(cause, index, lv, tree, is_violated)
+            tree, is_violated = _refer_to_feeder(mv, tree, is_violated)
+        _assign_cause(cell_cause, index, mv, tree, is_violated)
+    inherited = cell_cause.repeat(np.diff(lv.connection_start), axis=1)
+    return Withholding((*previous.violations, *violations), np.where(cause < 0, inherited, cause))
+
+
+def relax_constraints(check: TreeCheck, withholding: Withholding, lv: Network) -> None:
+    """Move the limit of each constraint whose homes are withheld to beyond its present bound."""
+    is_relaxed = check.is_violated
+    if check.level == "lv" and is_relaxed.shape[2] == 1:  # only import lowers a balanced voltage
+        homes = slice(*lv.connection_start[check.tree : check.tree + 2])
+        is_relaxed[..., IMPORT] |= not withholding.is_allowed[IMPORT, homes].any()
+    shortfall = (check.excess[:, VOLTAGE] + _LOSS_ALLOWANCE).clip(0)
+    check.branches["allowance"] += shortfall * is_relaxed[:, VOLTAGE]
+    check.branches["is_rating_waived"] |= is_relaxed[:, THERMAL]
+
+
+def _refer_to_feeder(mv: Network, cell: int, is_violated: BoolArray) -> tuple[int, BoolArray]:
+    """Return the cell's feeder, and the cell's voltage violations as those of its MV bus."""
+    feeder = int(mv.connection_start.searchsorted(cell, side="right")) - 1
+    is_referred = np.zeros((len(get_branches(mv, feeder)), *is_violated.shape[1:]), np.bool_)
+    is_referred[mv.connection_bus[cell], VOLTAGE] = is_violated[:, VOLTAGE].any(axis=(0, 1))
+    return feeder, is_referred
+
+
+def _assign_cause(
+    cause: Int32Array, index: int, network: Network, tree: int, is_violated: BoolArray
+) -> None:
+    """Set `cause` to `index`, where it is unset, for the connections that worsen `is_violated`."""
+    branches = get_branches(network, tree)
+    parent, resistance_pu = branches["parent"].astype(np.int32), branches["resistance_pu"]
+    _, phase_count, set_count = resistance_pu.shape
+    impedance_pu = np.hypot(resistance_pu, branches["reactance_pu"]).max(axis=(1, 2), keepdims=True)
+    threshold_pu = _MIN_COUPLING * impedance_pu + _MIN_IMPEDANCE_PU
+    is_on_phase = PHASE_SHARE.T[:phase_count, :set_count] > 0
+    is_aligned = (resistance_pu > threshold_pu) | (is_on_phase & (impedance_pu > threshold_pu))
+    is_opposed = resistance_pu < -threshold_pu
+
+    is_on_path = is_violated[:, VOLTAGE, :, None].copy()  # (buses, P, 1, 2)
+    mark_ancestors(parent, is_on_path.reshape(len(parent), -1))
+    is_harmful = is_aligned[..., None] & is_on_path  # (buses, P, K, 2)
+    is_harmful |= is_opposed[..., None] & is_on_path[..., ::-1]
+    is_harmful |= is_on_phase[..., None] & is_violated[:, THERMAL, :, None]
+    is_withheld = np.ascontiguousarray(is_harmful.any(axis=1))
+    mark_descendants(parent, is_withheld.reshape(len(parent), -1))
+
+    connections = slice(*network.connection_start[tree : tree + 2])
+    is_cause = is_withheld[network.connection_bus[connections], network.connection_set[connections]]
+    cause[:, connections][is_cause.T & (cause[:, connections] < 0)] = index

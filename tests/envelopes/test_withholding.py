@@ -1,0 +1,63 @@
+import numpy as np
+import pytest
+
+from cellvpp.arrays import EXPORT, IMPORT
+from cellvpp.envelopes.models import allocate_hierarchy, build_models
+from cellvpp.envelopes.study import study_network
+from tests.envelopes.model_support import (
+    build_single_cell,
+    create_demand,
+    create_planning,
+    list_indices,
+)
+from tests.grid.support import copy_example
+
+
+@pytest.mark.parametrize(("load_kw", "rating_va"), [(15, 1e9), (2, [1e9, 1900])])
+def test_import_is_withheld_and_export_is_kept(load_kw, rating_va):
+    grid = build_single_cell([-1, 0], [1e-6, 4e-6], home_bus=[0, 1], rating_va=rating_va)
+    _, cell_model = models = build_models(grid, create_planning(load_kw=load_kw))
+
+    limits_w, grants = allocate_hierarchy(*models, create_demand(grid, 5000))
+
+    assert limits_w[EXPORT].min() > 1000
+    assert not limits_w[IMPORT].any()
+    assert not cell_model.default_limits_w[IMPORT].any()
+    assert cell_model.check_fit(limits_w, grants, list_indices(1)).all()
+    limits_w[IMPORT, 0] = 1
+    assert not cell_model.check_fit(limits_w, grants, list_indices(1)).any()
+
+
+@pytest.mark.parametrize(
+    ("neutral_pu", "expected"),
+    [(0, [[1, 1, 1, 1], [0, 1, 1, 0]]), (1e-6, [[1, 0, 0, 1], [0, 1, 1, 0]])],
+)
+def test_export_on_other_phases_is_withheld_only_with_neutral_impedance(neutral_pu, expected):
+    impedance_pu = [1e-6 * np.eye(3) + neutral_pu, np.diag([7e-5, 0, 0])]
+    grid = build_single_cell([-1, 0], impedance_pu, home_bus=[1, 0, 0, 0], phases=[1, 2, 4, 7])
+    models = build_models(grid, create_planning(load_kw=1))
+
+    limits_w, _ = allocate_hierarchy(*models, create_demand(grid, 1000))
+
+    assert (limits_w > 0).tolist() == expected
+
+
+def test_weak_cell_withholds_import_on_its_own_feeder_only(tmp_path):
+    network = copy_example(
+        tmp_path,
+        buses=["hut,0.415", "island,0.415,1.0"],
+        branches=["service,hill-4,hut,6,0,100"],
+        homes=["hermit,hut,ABC", "islander,island,A"],
+    )
+
+    study = study_network(network)
+
+    *feeder, islander = study.envelopes
+    assert (islander.import_limit_kw, islander.binding_constraint) == (10, "request")
+    for envelope in feeder:
+        assert envelope.import_limit_kw == envelope.default_import_kw == 0
+        assert "import: withheld" in envelope.binding_constraint
+        assert envelope.binding_constraint.endswith("pu at hut")
+    assert all(each.export_limit_kw > 0 for each in feeder if each.bus.startswith("mill"))
+    for expected in ("31 get no import", "undervoltage at bus: hut", "--load-kw"):
+        assert expected in study.notes[-1]
