@@ -64,6 +64,23 @@ def test_absolute_target_allows_for_homes_that_no_new_head_has_heard_from(event)
     assert measure_net_export_mw(cluster) == pytest.approx(1.0, abs=LOAD_NOISE_MW)
 
 
+def test_new_cell_head_continues_the_fallback_of_single_offline_homes():
+    cluster = start_cluster([FieldLink(at_s=0, offline=0.2)])
+    cluster.run_for(20)
+    before = cluster.post_target(-2.0)
+    restart_every_node(cluster)
+    assert before.fallback_mw < -0.3
+    assert cluster.post_target(-2.0).fallback_mw == pytest.approx(before.fallback_mw, rel=0.15)
+
+
+def test_new_feeder_head_estimates_cells_that_fell_silent_with_the_old_one():
+    cluster = start_cluster([CutCells(at_s=0, cells=2)])
+    baseline_mw = measure_net_export_mw(cluster)
+    restart_every_node(cluster)
+    cluster.run_for(15)
+    check_range(cluster.post_target(-2.0), measure_net_export_mw(cluster) - baseline_mw)
+
+
 def test_new_dispatcher_head_estimates_a_shard_that_fell_silent_with_the_old_one():
     cluster = start_cluster()
     before = cluster.post_target(0)

@@ -1,6 +1,6 @@
 """The log entries and snapshots of the three roles. These structs are stored formats."""
 
-from typing import Final
+from typing import Final, NamedTuple
 
 import msgspec
 
@@ -22,12 +22,20 @@ class LeaseRound(Entry, frozen=True, tag=1):
     change: bytes
 
 
+class SilenceDigest(NamedTuple):
+    """What a new head needs to estimate the homes of its shard that are already silent."""
+
+    forgotten_count: int  # homes whose baseline has become their default
+    mean_silent_for_s: float  # of the other silent homes
+
+
 class AcceptedShares(Entry, frozen=True, tag=2):
     """The cells' shares of one dispatch. They are accepted when this commits."""
 
     sequence: int
     addressed: BoolArray  # (cells,)
     share_w: Int32Array  # (cells,) zero where not addressed
+    silence: SilenceDigest | None = None
 
 
 class Derate(Entry, frozen=True, tag=3):

@@ -70,6 +70,7 @@ class DispatchLoop:
         self._monitor = monitor
         self._proposed_sequence = state.last_sequence
         self.active: ActiveDispatch | None = None
+        offering.silent_homes.inherit(state.shares.silence if state.shares else None)
 
     def handle_shares(self, message: Shares) -> None:
         deadlines = read_deadlines(self._context, message)
@@ -79,7 +80,8 @@ class DispatchLoop:
         if message.sequence > self._proposed_sequence:
             self._proposed_sequence = message.sequence
             share_w = (message.share_w * message.present).astype(np.int32)
-            entry = AcceptedShares(message.sequence, message.present, share_w)
+            digest = self._offering.silent_homes.digest
+            entry = AcceptedShares(message.sequence, message.present, share_w, digest)
             self._context.commit(entry, lambda: self._actuate_shares(entry, deadlines))
         elif self.active and self.active.shares.sequence == message.sequence:
             self._retry_dispatch(self.active, deadlines)
@@ -94,7 +96,7 @@ class DispatchLoop:
         if gateway.id not in active.awaited_gateways:
             return
         active.acknowledgements[gateway.id] = frame
-        self._offering.pending_answers[gateway.id] = frame.confirmed_w
+        self._offering.silent_homes.pending_answers[gateway.id] = frame.confirmed_w
         if frame.is_final:
             active.awaited_gateways.remove(gateway.id)
         tally_acknowledgement(
