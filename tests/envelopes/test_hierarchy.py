@@ -7,6 +7,8 @@ from cellvpp.arrays import EXPORT, IMPORT
 from cellvpp.envelopes.grants import BAND
 from cellvpp.envelopes.models import CURVE_SIZE, Demand, allocate_hierarchy, build_models
 from cellvpp.envelopes.planning import Planning
+from cellvpp.grid.source import open_grid
+from cellvpp.grid.spec import GridSpec
 from tests.envelopes.model_support import (
     build_preset,
     build_single_cell,
@@ -155,6 +157,18 @@ def test_small_change_of_demand_moves_the_allocation_little(grid, models):
     )
     assert abs(new_limits_w - limits_w).sum() < 0.02 * limits_w.sum()
     assert abs(new_grants - grants)[:2].sum() < 0.02 * grants[:BAND].sum()
+
+
+def test_repair_of_one_direction_leaves_little_of_the_other_unused():
+    grid = open_grid(GridSpec(preset="town", seed=41, size_skew=1.0)).build(range(9))
+    feeder_model, cell_model = build_models(grid, Planning())
+    noon, evening = (np.array(draw_demand(grid.homes, case, 1)) for case in ("noon", "evening"))
+    demand = Demand(*np.maximum(noon, evening))
+    limits_w, grants = allocate_hierarchy(feeder_model, cell_model, demand)
+    converged_w = limits_w.copy()
+    cell_model.method = cell_model.method._replace(tolerance=0.002)
+    cell_model.allocate(demand, grants, list_indices(grid.cell_count), converged_w)
+    assert min(limits_w.sum(axis=1) / converged_w.sum(axis=1)) > 0.993
 
 
 def test_result_of_a_cell_is_independent_of_other_calls(grid, models):

@@ -28,8 +28,8 @@ _CELL_METHODS: Final[dict[Policy, Method]] = {
     "max-total": Method(_TOTAL_PRIORITIES, 50, 0.005, 0.02, maximise=True),
 }
 _FEEDER_METHODS: Final[dict[Policy, Method]] = {
-    "proportional": Method(_FAIR_PRIORITIES, 12, 0.03),
-    "equal": Method(_FAIR_PRIORITIES, 12, 0.03),
+    "proportional": Method(_FAIR_PRIORITIES, 12, 0.01),
+    "equal": Method(_FAIR_PRIORITIES, 12, 0.01),
     "max-total": Method(_TOTAL_PRIORITIES, 100, 0.002, maximise=True),
 }
 

@@ -23,6 +23,7 @@ CLAIM: Final = np.dtype(
         ("weight", np.float64),  # it takes weight / price
         ("power_w", np.float64),
         ("previous_w", np.float64),
+        ("violating_w", np.float64),
         ("connection", np.uint32),
         ("bus", np.uint32),
         ("phase_set", np.uint8),

@@ -32,6 +32,7 @@ _MAX_REPAIR_FACTOR: Final = 1.5
 _PRICE_REPAIR_COUNT: Final = 3
 _MAX_REPAIR_COUNT: Final = 16  # by then, every claim has shrunk to zero
 _REWEIGHT_RATE: Final = 0.3
+_BOTH_DIRECTIONS: Final = 1 << EXPORT | 1 << IMPORT
 
 
 @inline_kernel
@@ -181,18 +182,28 @@ def repair_claims(problem: Problem, method: Method) -> None:
     Higher prices come first, because they leave claims that are far from a violation at their span.
     """
     for attempt in range(_MAX_REPAIR_COUNT):
-        if _check_claims(problem):
+        violated_mask = _find_violated_directions(problem)
+        if not violated_mask:
             if attempt:
                 _recover_overshoot(problem, method)
             return
-        for constraint in problem.constraints:
-            constraint.previous_usage = constraint.usage
-        for claim in problem.claims:
-            claim.previous_w = claim.power_w
+        _save_claims(problem, violated_mask if attempt else _BOTH_DIRECTIONS)
         if attempt < _PRICE_REPAIR_COUNT:
             _raise_prices(problem, method, 4.0 * 3.0**attempt)
         else:
-            _shrink_claims(problem, 0.005 * 2.0 ** (attempt - _PRICE_REPAIR_COUNT))
+            _shrink_claims(problem, violated_mask, 0.005 * 2.0 ** (attempt - _PRICE_REPAIR_COUNT))
+
+
+@inline_kernel
+def _save_claims(problem: Problem, direction_mask: int) -> None:
+    """Record the point that `_recover_overshoot` moves back toward, in the given directions."""
+    for constraint in problem.constraints:
+        if direction_mask >> constraint.direction & 1:
+            constraint.previous_usage = constraint.usage
+    for claim in problem.claims:
+        claim.previous_w = claim.power_w
+        is_saved = direction_mask >> claim.direction & 1
+        claim.violating_w = claim.power_w if is_saved else claim.violating_w
 
 
 @inline_kernel
@@ -209,11 +220,9 @@ def _raise_prices(problem: Problem, method: Method, gain: float) -> None:
 
 
 @inline_kernel
-def _shrink_claims(problem: Problem, fraction: float) -> None:
+def _shrink_claims(problem: Problem, violated_mask: int, fraction: float) -> None:
     """Shrink the violated directions, and both if that has failed: they can be coupled."""
-    direction_mask = 3 if fraction > 0.03 else 0
-    for constraint in problem.constraints:
-        direction_mask |= _is_violated(constraint) << constraint.direction
+    direction_mask = _BOTH_DIRECTIONS if fraction > 0.03 else violated_mask
     for claim in problem.claims:
         if direction_mask >> claim.direction & 1:
             claim.power_w *= get_larger(1.0 - fraction, 0.0)
@@ -225,37 +234,49 @@ def _is_violated(constraint: Record) -> bool:
 
 
 @inner_kernel
-def _check_claims(problem: Problem) -> bool:
-    """Round the claims down, evaluate them, and return whether they fit."""
+def _find_violated_directions(problem: Problem) -> int:
+    """Round the claims down, evaluate them, and return a bit mask of the violated directions."""
     for claim in problem.claims:
         claim.power_w = int(claim.power_w)
     evaluate_claims(problem.tree, problem.claims)
     measure_usage(problem)
-    fits = True
+    violated_mask = 0
     for constraint in problem.constraints:
-        fits &= not _is_violated(constraint)
-    return fits
+        violated_mask |= _is_violated(constraint) << constraint.direction
+    return violated_mask
 
 
 @inner_kernel
 def _recover_overshoot(problem: Problem, method: Method) -> None:
-    """Interpolate from claims that fit back toward the last that did not, as far as they fit."""
-    fraction = 1.0
-    for constraint in problem.constraints:
-        if constraint.previous_usage > get_larger(constraint.capacity, constraint.usage):
-            slack = get_larger(constraint.capacity - constraint.usage, 0.0)
-            fraction = get_smaller(fraction, slack / (constraint.previous_usage - constraint.usage))
+    """Move each direction back toward its last claims that did not fit, as far as they fit.
+
+    Coupled directions may not fit with separate fractions. Both then take the smaller, or else 0.
+    """
+    fractions = _compute_recovery_fractions(problem.constraints)
     gain_w = total_w = 0.0
     for claim in problem.claims:
-        gain_w += claim.previous_w - claim.power_w
+        claim.previous_w = claim.power_w
+        gain_w += fractions[claim.direction] * (claim.violating_w - claim.power_w)
         total_w += claim.power_w
-    if fraction * gain_w < 0.05 * method.tolerance * total_w:
+    if gain_w < 0.05 * method.tolerance * total_w:
         return
-    for claim in problem.claims:
-        fitting_w = claim.power_w
-        claim.power_w += 0.995 * fraction * (claim.previous_w - fitting_w)
-        claim.previous_w = fitting_w
-    if not _check_claims(problem):
+    for max_fraction in (1.0, get_smaller(fractions[EXPORT], fractions[IMPORT]), 0.0):
         for claim in problem.claims:
-            claim.power_w = claim.previous_w
-        _check_claims(problem)
+            fraction = 0.995 * get_smaller(fractions[claim.direction], max_fraction)
+            claim.power_w = claim.previous_w + fraction * (claim.violating_w - claim.previous_w)
+        if not _find_violated_directions(problem):
+            return
+
+
+@inline_kernel
+def _compute_recovery_fractions(constraints: RecordArray) -> tuple[float, float]:
+    export_fraction = import_fraction = 1.0
+    for constraint in constraints:
+        if constraint.previous_usage > get_larger(constraint.capacity, constraint.usage):
+            slack = get_larger(constraint.capacity - constraint.usage, 0.0)
+            fraction = slack / (constraint.previous_usage - constraint.usage)
+            if constraint.direction == EXPORT:
+                export_fraction = get_smaller(export_fraction, fraction)
+            else:
+                import_fraction = get_smaller(import_fraction, fraction)
+    return export_fraction, import_fraction
