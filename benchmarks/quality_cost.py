@@ -17,7 +17,7 @@ from cellvpp.control.cell.planner import EnvelopePlanner
 from cellvpp.control.context import HeadContext
 from cellvpp.control.entries import LeaseRound
 from cellvpp.envelopes.models import FeederModel
-from cellvpp.leases.ledger import Ledger
+from cellvpp.leases.ledger import Ledger, finish_round
 from cellvpp.simulator.virtual.disk import VirtualDisk
 
 WARM_UP_S = 40
@@ -41,13 +41,10 @@ def instrument_cluster(stack, totals):
 
     def issue_round_at_once(*arguments, original=Ledger.issue_round_in_steps):
         yield
-        start_s, steps = time.thread_time(), original(*arguments)
-        try:
-            while True:
-                next(steps)
-        except StopIteration as end:
-            totals.update({"ledger_s": time.thread_time() - start_s})
-            return end.value
+        start_s = time.thread_time()
+        lease_round = finish_round(original(*arguments))
+        totals.update({"ledger_s": time.thread_time() - start_s})
+        return lease_round
 
     def count_round(_, entry, *__):
         return {"round_bytes": len(entry.change)} if isinstance(entry, LeaseRound) else {}

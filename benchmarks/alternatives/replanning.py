@@ -44,6 +44,15 @@ def set_urgent_change(fraction):
     yield patch.object(cell_planner, "URGENT_BUDGET_CHANGE", fraction)
 
 
+def set_urgent_import(change_w):
+    yield patch.object(cell_planner, "URGENT_IMPORT_CHANGE_W", change_w)
+
+
+def grow_from_charges():
+    """Bisect all growth together, with no priority for the previous round's target."""
+    yield patch.object(Ledger, "_limit_growth", Ledger._scale_to_fit)
+
+
 def quantise_limits(step_w):
     """Change a limit only by multiples of `step_w`, rounding down."""
 
@@ -63,11 +72,7 @@ def adopt_both_directions():
 
 
 def adopt_import_every_round():
-    def optimise(original, planner, rating_factor):
-        planner._has_new_import[:] = False
-        return original(planner, rating_factor)
-
-    yield wrap_method(GrantPlanner, "optimise", optimise)
+    yield patch.object(feeder_planner, "MAX_DEFERRAL_PERIODS", 0)
 
 
 def grow_directions_separately():
@@ -92,6 +97,8 @@ VARIANTS = {
     **{f"grants-x{each}": (scale_grant_thresholds, each) for each in (0, 0.5, 2)},
     **{f"step-{each}": (quantise_limits, each) for each in (16, 64, 128)},
     **{f"urgent-{each}": (set_urgent_change, each) for each in (0, 0.01, np.inf)},
+    **{f"import-{each}": (set_urgent_import, each) for each in (15_000, np.inf)},
+    "from-charges": (grow_from_charges,),
     "both-directions": (adopt_both_directions,),
     "every-round": (adopt_import_every_round,),
     "separate-growth": (grow_directions_separately,),

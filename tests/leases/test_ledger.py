@@ -124,3 +124,16 @@ def test_blocked_parent_does_not_hold_back_another():
         desired = np.array([desired], np.int32)
         lease_round = ledger.issue_round(desired, np.ones(4, bool), check_fit, 0.0)
     assert get_limits(lease_round) == [10, 10, 10, 90]
+
+
+def test_new_request_does_not_block_growth_that_has_been_released_for():
+    ledger = create_ledger(defaults=[[10] * 4], holder_start=[0, 4])
+
+    def check_both_circuits(limits, parents):
+        return np.full(len(parents), limits.reshape(2, 2).sum(axis=1).max() <= 100)
+
+    for desired in [[90, 10, 90, 10], [10, 90, 90, 10], [10, 90, 10, 90]]:
+        desired = np.array([desired], np.int32)
+        lease_round = ledger.issue_round(desired, np.ones(4, bool), check_both_circuits, 0.0)
+        ledger.release(lease_round.lease_id, np.ones(4, bool))
+    assert get_limits(lease_round) == [10, 90, 10, 10]

@@ -38,6 +38,15 @@ class _LiveRound(NamedTuple):
     expiry_s: float
 
 
+def finish_round(steps: Generator[None, None, Round]) -> Round:
+    """Run the remaining `steps` of a round without yielding."""
+    try:
+        while True:
+            next(steps)
+    except StopIteration as end:
+        return cast(Round, end.value)
+
+
 class Ledger:
     """Every lease that a holder may still act on, for one head's epoch."""
 
@@ -56,6 +65,7 @@ class Ledger:
         self._margins = margins
         self._parents = np.arange(len(holder_start) - 1, dtype=np.int32)
         self._live_rounds: list[_LiveRound] = []
+        self._previous_target = defaults  # of the newest round, before rule 6 held back growth
         self.lease_id = LeaseId(epoch, 0)
         self.limits = defaults  # of the newest round
 
@@ -84,13 +94,7 @@ class Ledger:
     def issue_round(
         self, desired: Int32Array, is_requesting: BoolArray, check_fit: FitCheck, now_s: float
     ) -> Round:
-        """Run `issue_round_in_steps` to its end."""
-        steps = self.issue_round_in_steps(desired, is_requesting, check_fit, now_s)
-        try:
-            while True:
-                next(steps)
-        except StopIteration as end:
-            return cast(Round, end.value)
+        return finish_round(self.issue_round_in_steps(desired, is_requesting, check_fit, now_s))
 
     def issue_round_in_steps(
         self, desired: Int32Array, is_requesting: BoolArray, check_fit: FitCheck, now_s: float
@@ -101,7 +105,7 @@ class Ledger:
         steps, holders may release, but no other round may start.
         """
         charges = self.compute_charges(now_s)
-        limits = np.maximum(desired, self._defaults)
+        target = limits = np.maximum(desired, self._defaults)
         np.copyto(limits, self._defaults, where=~is_requesting)
         new_charges = np.maximum(charges, limits)
         yield
@@ -112,13 +116,13 @@ class Ledger:
             fits[blocked] = check_fit(charges, blocked)
             yield from self._scale_to_fit(self._defaults, limits, blocked, check_fit)
             ceiling = np.maximum(charges, limits)
-            yield from self._scale_to_fit(charges, ceiling, blocked[fits[blocked]], check_fit)
+            yield from self._limit_growth(charges, ceiling, blocked[fits[blocked]], check_fit)
             may_grow = fits.repeat(self._holder_counts)
             np.copyto(ceiling, self.limits, where=~may_grow)
-            np.minimum(limits, ceiling, out=limits)
+            limits = np.minimum(target, ceiling, out=ceiling)
             np.maximum(charges, limits, out=new_charges)
         self.lease_id = LeaseId(self.lease_id.epoch, self.lease_id.sequence + 1)
-        self.limits = limits
+        self.limits, self._previous_target = limits, target
         self._add_live_round(limits, now_s)
         return Round(self.lease_id, LedgerImage(limits, new_charges), fits)
 
@@ -131,6 +135,21 @@ class Ledger:
     def _add_live_round(self, limits: Int32Array, now_s: float) -> None:
         expiry_s = self._margins.compute_expiry_s(now_s, self._duration_s)
         self._live_rounds.append(_LiveRound(self.lease_id, limits.copy(), expiry_s))
+
+    def _limit_growth(
+        self, charges: Int32Array, ceiling: Int32Array, parents: Int32Array, check_fit: FitCheck
+    ) -> Iterator[None]:
+        """Reduce `ceiling` until it fits each of `parents`, whose `charges` fit.
+
+        Growth to the previous target is kept whole if it fits, because holders have had a round to
+        release for it. Otherwise each new request would block the earlier ones.
+        """
+        yield
+        floor = np.minimum(ceiling, np.maximum(charges, self._previous_target))
+        fits = np.zeros(len(self._parents), np.bool_)
+        fits[parents] = check_fit(floor, parents)
+        floor = np.where(fits.repeat(self._holder_counts), floor, charges)
+        yield from self._scale_to_fit(floor, ceiling, parents, check_fit)
 
     def _scale_to_fit(
         self, lower: Int32Array, upper: Int32Array, parents: Int32Array, check_fit: FitCheck

@@ -1,5 +1,7 @@
 import pytest
 
+from cellvpp.arrays import IMPORT
+from cellvpp.control.cell.planner import URGENT_IMPORT_CHANGE_W
 from tests.control.support import start_cluster
 
 
@@ -26,6 +28,15 @@ def test_only_a_large_change_of_grants_gets_an_extra_pass(planned_shard):
     planner, grants = planned_shard
     assert not planner.claim_extra_pass(scale_budgets(grants, 0.999))
     assert planner.claim_extra_pass(scale_budgets(grants, 0.99))
+
+
+def test_import_change_of_one_cell_gets_an_extra_pass_in_a_large_shard(planned_shard, monkeypatch):
+    monkeypatch.setattr("cellvpp.control.cell.planner.URGENT_BUDGET_CHANGE", 1.0)
+    planner, grants = planned_shard
+    grants[IMPORT, 0] += URGENT_IMPORT_CHANGE_W - 1
+    assert not planner.claim_extra_pass(grants)
+    grants[IMPORT, 0] += 1
+    assert planner.claim_extra_pass(grants)
 
 
 def test_extra_pass_is_never_followed_by_another(planned_shard):

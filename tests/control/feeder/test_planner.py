@@ -18,11 +18,11 @@ def plan_transfer(transfer, rating_factor=1.0, mix_fits=True):
         allocate=lambda _, __, ___, grants: np.copyto(grants, candidate),
         check_fit=lambda _, __, feeders: np.full(len(feeders), mix_fits),
     )
-    planner = GrantPlanner(model, np.int32([0, 2]), GRANTS)
+    planner = GrantPlanner(model, np.int32([0, 2]), GRANTS, renewal_s=4.0)
     for index, factor in enumerate([1.0, rating_factor]):
         candidate[:] = GRANTS + index * np.outer(transfer, [1, -1])
         planner.store_curves(np.full((2, CURVE_SIZE), index, np.float32), np.ones(2, bool))
-        list(planner.optimise(np.float32([factor])))
+        list(planner.optimise(np.float32([factor]), np.ones(2, bool), 4.0 * index))
     return (planner.desired - GRANTS)[:, 0].tolist()
 
 
@@ -47,14 +47,18 @@ def test_new_rating_is_adopted_without_a_gain():
     assert plan_transfer([1, 1, 1, 1], rating_factor=0.5) == [1, 1, 1, 1]
 
 
-def test_new_import_grants_are_kept_for_two_rounds():
+@pytest.mark.parametrize(
+    ("is_releasing", "expected_kw"),
+    [(True, [10, 20, 20, 20, 40, 40, 50]), (False, [10, 20, 20, 30, 40, 50, 50])],
+)
+def test_new_import_grants_are_kept_for_two_periods_unless_released(is_releasing, expected_kw):
     model = SimpleNamespace(
         allocate=lambda curves, _, __, grants: np.copyto(grants[1], curves[:, 0], "unsafe"),
         check_fit=lambda _, __, feeders: np.ones(len(feeders), bool),
     )
-    planner, budgets_kw = GrantPlanner(model, np.int32([0, 2]), GRANTS), []
-    for request_kw in (10, 20, 30, 40, 50, 50):
+    planner, budgets_kw = GrantPlanner(model, np.int32([0, 2]), GRANTS, renewal_s=4.0), []
+    for now_s, request_kw in [(0, 10), (4, 20), (4.1, 20), (8, 30), (12, 40), (16, 50), (20, 50)]:
         planner.store_curves(np.full((2, CURVE_SIZE), 1e3 * request_kw), np.ones(2, bool))
-        list(planner.optimise(np.float32([1])))
+        list(planner.optimise(np.float32([1]), np.array([False, is_releasing]), now_s))
         budgets_kw.append(planner.desired[1, 0] // 1000)
-    assert budgets_kw == [10, 20, 20, 40, 40, 50]
+    assert budgets_kw == expected_kw

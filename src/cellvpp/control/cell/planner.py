@@ -9,7 +9,7 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import Float32Array, Int32Array
+from cellvpp.arrays import IMPORT, Float32Array, Int32Array
 from cellvpp.control.cell.demand import add_demand, adopt_material_changes, create_demand
 from cellvpp.control.cell.field import Field
 from cellvpp.control.scheduler import Task
@@ -18,6 +18,8 @@ from cellvpp.envelopes.models import CURVE_SIZE, CellModel
 
 # Grants that move this fraction of a shard's budgets get a round at once, not in the next period.
 URGENT_BUDGET_CHANGE: Final = 0.003
+# So does this change of one cell's import budget, which a new EV causes in a shard of any size.
+URGENT_IMPORT_CHANGE_W: Final = 5000
 
 _HOMES_PER_SLICE: Final = 3200
 
@@ -49,8 +51,11 @@ class EnvelopePlanner:
         """
         if self._pass_count <= self._throttled_pass:
             return False
-        change_w = np.abs(grants[:BAND] - self._planned_grants[:BAND]).sum()
-        if change_w <= URGENT_BUDGET_CHANGE * grants[:BAND].sum():
+        change_w = np.abs(grants[:BAND] - self._planned_grants[:BAND])
+        if (
+            change_w.sum() <= URGENT_BUDGET_CHANGE * grants[:BAND].sum()
+            and change_w[IMPORT].max() < URGENT_IMPORT_CHANGE_W
+        ):
             return False
         self._throttled_pass = self._pass_count + 1
         return True

@@ -31,6 +31,7 @@ class GrantLoop:
         self._model = model
         self._cell_start = model.grid.mv.connection_start
         self._summary: Summary | None = None
+        self._is_releasing: BoolArray = np.zeros(len(model.shard.cells), np.bool_)
         self._rounds = Repeater(context, self._run_round)
         self.ledger = Ledger(
             model.feeders.default_grants,
@@ -40,10 +41,13 @@ class GrantLoop:
             context.epoch,
         )
         self.ledger.inherit(state.ledger, context.now_s)
-        self._planner = GrantPlanner(model.feeders, self._cell_start, self.ledger.limits)
+        self._planner = GrantPlanner(
+            model.feeders, self._cell_start, self.ledger.limits, timing.renewal_s
+        )
 
     def handle_request(self, summary: Summary, request: GrantRequest) -> None:
         self._summary = summary
+        self._is_releasing = summary.present & ~request.has_released
         self.ledger.release(request.held_id, request.has_released & summary.present)
         if request.curves is not None:
             self._planner.store_curves(request.curves, summary.present)
@@ -57,7 +61,9 @@ class GrantLoop:
         return self._model.feeders.check_fit(grants, self._state.rating_factor, feeders)
 
     def _run_round(self) -> Task:
-        yield from self._planner.optimise(self._state.rating_factor.copy())
+        yield from self._planner.optimise(
+            self._state.rating_factor.copy(), self._is_releasing, self._context.now_s
+        )
         if self._summary:
             self._commit_round(self._summary)
 

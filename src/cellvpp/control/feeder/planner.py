@@ -16,13 +16,18 @@ MATERIAL_EXPORT_GAIN: Final = 0.04  # of one cell's budget
 MATERIAL_IMPORT_GAIN_W: Final = 1000  # for one cell's budget
 MATERIAL_BAND_GAIN_UPU: Final = (1000, 250)  # for one cell's band, per direction
 
+# After new import grants, a feeder waits for its cells' releases for up to this many periods.
+MAX_DEFERRAL_PERIODS: Final = 1.5
+
 _FEEDERS_PER_SLICE: Final = 8
 
 
 class GrantPlanner:
     """Recomputes only the feeders whose rating, or one of whose curves, has changed."""
 
-    def __init__(self, model: FeederModel, cell_start: Int32Array, inherited: Int32Array) -> None:
+    def __init__(
+        self, model: FeederModel, cell_start: Int32Array, inherited: Int32Array, renewal_s: float
+    ) -> None:
         self._model = model
         self._cell_start = cell_start
         self._cell_counts = np.diff(cell_start)
@@ -31,15 +36,17 @@ class GrantPlanner:
             (cell_start[-1], CURVE_SIZE), np.nan, np.float32
         )
         self._planned_factor: Float32Array = np.full(len(cell_start) - 1, np.nan, np.float32)
-        self._has_new_import: BoolArray = np.zeros(len(cell_start) - 1, np.bool_)
-        self._is_deferred: BoolArray = self._has_new_import.copy()
+        self._max_deferral_s = MAX_DEFERRAL_PERIODS * renewal_s
+        self._import_adopted_s = np.full(len(cell_start) - 1, -np.inf)
+        self._is_deferred: BoolArray = np.zeros(len(cell_start) - 1, np.bool_)
         self.desired = inherited
 
     def store_curves(self, curves: Float32Array, present: BoolArray) -> None:
         """A cell that is not present asks only for its default grant."""
         self._curves = np.where(present[:, None], curves, np.float32(0))
 
-    def optimise(self, rating_factor: Float32Array) -> Task:
+    def optimise(self, rating_factor: Float32Array, is_releasing: BoolArray, now_s: float) -> Task:
+        """Update `desired`. `is_releasing` marks the cells that still hold an older grant."""
         curves, first_cells = self._curves, self._cell_start[:-1]
         if curves is None:
             return
@@ -47,8 +54,8 @@ class GrantPlanner:
         has_new_curve = (curves != self._planned_curves).any(axis=1)
         is_outdated = self._is_deferred | np.logical_or.reduceat(has_new_curve, first_cells)
         # A grant that shrank in every round would never let its cell raise a limit (rule 6).
-        self._is_deferred = is_outdated & self._has_new_import
-        self._has_new_import[:] = False
+        self._is_deferred = is_outdated & (now_s < self._import_adopted_s + self._max_deferral_s)
+        self._is_deferred &= np.logical_or.reduceat(is_releasing, first_cells)
         feeders = np.flatnonzero(is_rerated | (is_outdated & ~self._is_deferred)).astype(np.int32)
         if not len(feeders):
             return
@@ -57,12 +64,13 @@ class GrantPlanner:
             selected = feeders[start : start + _FEEDERS_PER_SLICE]
             self._model.allocate(curves, rating_factor, selected, candidate)
             yield
-        self._adopt_gains(candidate, rating_factor, is_rerated)
+        is_adopted = self._adopt_gains(candidate, rating_factor, is_rerated)
+        self._import_adopted_s[is_adopted[IMPORT] & ~is_rerated] = now_s
         self._planned_curves, self._planned_factor = curves, rating_factor
 
     def _adopt_gains(
         self, candidate: Int32Array, rating_factor: Float32Array, is_rerated: BoolArray
-    ) -> None:
+    ) -> BoolArray:
         """Adopt each direction that gains materially, and the other too if the mix does not fit."""
         is_adopted = is_rerated | self._check_material_gain(candidate)
         mixed = np.flatnonzero(is_adopted[EXPORT] != is_adopted[IMPORT]).astype(np.int32)
@@ -70,8 +78,8 @@ class GrantPlanner:
             self._merge_grants(candidate, is_adopted), rating_factor, mixed
         )
         is_adopted[:, mixed[~fits]] = True
-        self._has_new_import = is_adopted[IMPORT] & ~is_rerated
         self.desired = self._merge_grants(candidate, is_adopted)
+        return is_adopted
 
     def _merge_grants(self, candidate: Int32Array, is_adopted: BoolArray) -> Int32Array:
         is_new = np.concatenate((is_adopted, is_adopted)).repeat(self._cell_counts, axis=1)
