@@ -72,11 +72,13 @@ def test_summary_explains_lapsed_targets_and_excused_voltages(tmp_path, capsys):
     assert "promises held" not in printed
 
 
-def test_target_holds_through_a_long_interval(tmp_path):
+def test_target_holds_through_a_long_interval_and_a_later_event_is_not_listed(tmp_path):
     desk = {"interval_s": 15, "targets": [{"at_s": 0, "export_change_mw": -0.8}]}
-    path = write_scenario(tmp_path, duration_s=15, desk=desk)
+    kill = {"at_s": 20, "kind": "kill_node", "node": 0}
+    path = write_scenario(tmp_path, duration_s=15, desk=desk, events=[kill])
     assert run_cli("simulate", path, "--virtual-time", "--output", tmp_path / "output") == 0
-    assert json.loads((tmp_path / "output/summary.json").read_text())["on_target_count"] == 1
+    summary = json.loads((tmp_path / "output/summary.json").read_text())
+    assert (summary["on_target_count"], summary["events"]) == (1, [])
 
 
 def test_interrupt_leaves_no_process(tmp_path):

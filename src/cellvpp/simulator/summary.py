@@ -82,6 +82,7 @@ def summarise_run(
     scenario: Scenario, records: RunRecords, result: AuditResult, execution: Execution
 ) -> Summary:
     scores, shards, planning = result.scores, records.topology.shards, scenario.planning
+    end_s = records.dispatch_count * records.interval_s
     cells = list_cell_summaries(records)
     latencies_ms = [score.desk_latency_ms for score in scores if score.desk_latency_ms is not None]
     shortfall_mw = sum(score.true_shortfall_mw or 0.0 for score in scores)
@@ -125,7 +126,7 @@ def summarise_run(
         cpu_s={"control": execution.control_cpu_s, "fleet": execution.fleet_cpu_s},
         peak_rss_mb=execution.peak_rss_mb,
         startup_s=execution.startup_s,
-        events=[msgspec.to_builtins(event) for event in scenario.events],
+        events=[msgspec.to_builtins(event) for event in scenario.events if event.at_s < end_s],
         findings=_select_findings(result),
         failures=[*execution.failures, *result.missing_records],
     )
