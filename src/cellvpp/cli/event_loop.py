@@ -21,7 +21,10 @@ def run_until_signal(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
         task = asyncio.create_task(coroutine)
         for signal_number in (signal.SIGINT, signal.SIGTERM):
             asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
-        return await task
+        try:
+            return await task
+        except ExceptionGroup as group:  # of a task group, which its first error cancels
+            raise _get_first_error(group) from group
 
     try:
         return uvloop.run(run_cancellably())
@@ -30,3 +33,7 @@ def run_until_signal(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
     except (RunError, ApiError) as error:
         typer.echo(f"error: {error}", err=True)
         raise typer.Exit(1) from None
+
+
+def _get_first_error(error: Exception) -> Exception:
+    return _get_first_error(error.exceptions[0]) if isinstance(error, ExceptionGroup) else error
