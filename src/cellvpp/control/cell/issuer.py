@@ -6,6 +6,7 @@ import numpy as np
 
 from cellvpp.arrays import EXPORT, IMPORT, BoolArray, Float64Array, Int32Array
 from cellvpp.control.cell.field import Field, Gateway
+from cellvpp.control.cell.fit_cache import FitCache
 from cellvpp.control.cell.grants import HeldGrants
 from cellvpp.control.cell_state import CellState
 from cellvpp.control.context import HeadContext
@@ -27,7 +28,7 @@ class EnvelopeIssuer:
         timing = context.timing
         self._context = context
         self._state = state
-        self._model = model
+        self._fit_cache = FitCache(model, field.table.home_start)
         self._field = field
         self.grants = HeldGrants(model.default_grants, context.boot_id)
         self.ledger = Ledger(
@@ -61,7 +62,7 @@ class EnvelopeIssuer:
         lease_round = yield from self.ledger.issue_round_in_steps(
             desired_w,
             is_leased,
-            lambda limits_w, cells: self._model.check_fit(limits_w, grants, cells),
+            lambda limits_w, cells: self._fit_cache.check_fit(limits_w, grants, cells),
             context.now_s,
         )
         yield

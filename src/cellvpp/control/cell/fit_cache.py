@@ -1,0 +1,48 @@
+"""The safety check of a round, which repeats the voltage math only where limits have changed."""
+
+import numpy as np
+
+from cellvpp.arrays import BoolArray, Int32Array
+from cellvpp.compiler import kernel
+from cellvpp.envelopes.models import CellModel
+from cellvpp.vectorisation import get_span
+
+
+class FitCache:
+    """A cell's least grant depends only on its limits, so it is kept with a copy of them."""
+
+    def __init__(self, model: CellModel, home_start: Int32Array) -> None:
+        self._model = model
+        self._home_start = home_start
+        self._limits_w = np.zeros_like(model.default_limits_w)
+        self._least_grants = np.zeros(model.default_grants.shape, np.int64)
+        self._is_cached = np.zeros(len(home_start) - 1, np.bool_)
+
+    def check_fit(self, limits_w: Int32Array, grants: Int32Array, cells: Int32Array) -> BoolArray:
+        """Return the same as `CellModel.check_fit`."""
+        changed = _store_changed(self._home_start, limits_w, cells, self._limits_w, self._is_cached)
+        if len(changed):
+            self._least_grants[:, changed] = self._model.compute_least_grants(limits_w, changed)
+        return np.asarray((self._least_grants <= grants).all(axis=0)).take(cells)
+
+
+@kernel
+def _store_changed(
+    home_start: Int32Array,
+    limits_w: Int32Array,
+    cells: Int32Array,
+    cached_w: Int32Array,
+    is_cached: BoolArray,
+) -> Int32Array:
+    """Copy the limits of `cells` into `cached_w`, and return the cells that were not there."""
+    changed = np.empty_like(cells)
+    changed_count = 0
+    for cell in cells:
+        has_changed = not is_cached[cell]
+        for direction in range(2):
+            for home in get_span(home_start, cell):
+                has_changed |= cached_w[direction, home] != limits_w[direction, home]
+                cached_w[direction, home] = limits_w[direction, home]
+        is_cached[cell], changed[changed_count] = True, cell
+        changed_count += has_changed
+    return changed[:changed_count]
