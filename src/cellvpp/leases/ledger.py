@@ -16,6 +16,7 @@ from cellvpp.arrays import BoolArray, Float64Array, Int32Array
 from cellvpp.compiler import kernel
 from cellvpp.leases.image import LedgerImage
 from cellvpp.leases.terms import LeaseId, LeaseMargins
+from cellvpp.vectorisation import get_span
 
 # Says, for each of the given parents, whether the limits fit its newest grant. It must be monotone
 # in the limits, and true for the defaults.
@@ -198,6 +199,6 @@ def _interpolate(
     """result = lower + floor(fraction * (upper - lower)), for the holders of `parents`."""
     for index in range(len(parents)):
         for row in range(len(lower)):
-            for holder in range(holder_start[parents[index]], holder_start[parents[index] + 1]):
+            for holder in get_span(holder_start, parents[index]):
                 span = upper[row, holder] - lower[row, holder]
                 result[row, holder] = lower[row, holder] + int(fraction[index] * span)

@@ -7,6 +7,7 @@ import numpy as np
 from cellvpp.arrays import (
     EXPORT,
     IMPORT,
+    KIND_COUNT,
     MAX_HOME_POWER_W,
     BoolArray,
     Float32Array,
@@ -93,12 +94,17 @@ def compute_change_range(powers: HomePowers, state: ControllerState, range_w: In
 @kernel
 def confirm_setpoints(table: DeviceTable, change_w: Int16Array, range_w: Int16Array) -> Int16Array:
     """Return the change, of shape (homes,), that `change_w`, of shape (devices,), achieves."""
-    total_w = np.zeros(range_w.shape[1], np.int32)
-    for device in range(len(change_w)):
-        total_w[np.uint32(table.home[device])] += change_w[device]
-    confirmed_w = np.empty(len(total_w), np.int16)
-    for home in range(len(confirmed_w)):
-        confirmed_w[home] = min(max(total_w[home], range_w[_DOWN, home]), range_w[_UP, home])
+    confirmed_w = np.empty(range_w.shape[1], np.int16)
+    total_w = np.zeros((table.home_start[1:] - table.home_start[:-1]).max(), np.int32)
+    device_start = table.band_start[::KIND_COUNT].copy()
+    for cell in range(len(device_start) - 1):
+        first_home = table.home_start[cell]
+        for device in get_span(device_start, cell):
+            total_w[np.uint32(table.home[device] - first_home)] += change_w[device]
+        for home in get_span(table.home_start, cell):
+            index = home - np.uint64(first_home)
+            confirmed_w[home] = min(max(total_w[index], range_w[_DOWN, home]), range_w[_UP, home])
+            total_w[index] = 0
     return confirmed_w
 
 
