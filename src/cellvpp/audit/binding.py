@@ -6,7 +6,8 @@ from itertools import pairwise
 import numpy as np
 
 from cellvpp.arrays import Float32Array
-from cellvpp.audit.power_flow import MINIMUM, Flow, Solution
+from cellvpp.audit.power_flow import MINIMUM, Solution
+from cellvpp.audit.sweeps import Flow
 from cellvpp.audit.voltage import NetworkLimits
 from cellvpp.grid.model import Forest, Grid
 
