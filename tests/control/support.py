@@ -3,6 +3,7 @@
 from cellvpp.grid.spec import GridSpec
 from cellvpp.simulator.scenario import ClusterTable, Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
+from tests.simulator.virtual.clusters import hold_packets
 
 
 def start_cluster(events=(), **cluster_options):
@@ -20,7 +21,7 @@ def start_cluster(events=(), **cluster_options):
 
 
 def hold_messages(cluster, message_type):
-    return cluster.network.hold_packets(lambda packet: isinstance(packet.message, message_type))
+    return hold_packets(cluster, lambda packet: isinstance(packet.message, message_type))
 
 
 def release_packets(cluster, packets):

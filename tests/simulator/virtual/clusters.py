@@ -20,6 +20,19 @@ def start_cluster(*events):
     return cluster
 
 
+def hold_packets(cluster, matches):
+    """Add a drop rule that collects its packets, for a later `deliver_packet`."""
+    held = []
+
+    def hold_if_matching(packet):
+        if is_match := matches(packet):
+            held.append(packet)
+        return is_match
+
+    cluster.network.drop_rules.append(hold_if_matching)
+    return held
+
+
 def record_messages(cluster, message_type):
     messages = []
     cluster.network.add_observer(message_type, lambda packet: messages.append(packet.message))

@@ -18,6 +18,7 @@ from tests.simulator.virtual.clusters import (
     CELL_COUNT,
     CELL_GROUP,
     FEEDER_GROUP,
+    hold_packets,
     record_messages,
     start_cluster,
 )
@@ -33,8 +34,8 @@ parametrize_tiers = pytest.mark.parametrize(
 
 
 def hold_appends(cluster, group):
-    return cluster.network.hold_packets(
-        lambda packet: isinstance(packet.message, Append) and packet.message.group == group
+    return hold_packets(
+        cluster, lambda packet: isinstance(packet.message, Append) and packet.message.group == group
     )
 
 
@@ -114,7 +115,7 @@ def test_rule_9_new_head_keeps_charging_for_unreachable_homes(group):
 
 def test_rule_9_grant_of_the_previous_head_authorises_nothing():
     cluster = start_cluster()
-    grants = cluster.network.hold_packets(lambda packet: isinstance(packet.message, Grants))
+    grants = hold_packets(cluster, lambda packet: isinstance(packet.message, Grants))
     cluster.wait_until(lambda: grants)
     cluster.feeder_links.set_cuts([CUT_FEEDER_LINK])
     cluster.kill_node(cluster.find_head_node(CELL_GROUP))

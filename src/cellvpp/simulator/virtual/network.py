@@ -68,15 +68,3 @@ class Network:
             self._counters["message delayed"] += 1
             delay_s += max_delay_s * draw()
         self._call_later(delay_s, self.deliver_packet, packet)
-
-    def hold_packets(self, matches: Callable[[Packet], bool]) -> list[Packet]:
-        """Add a drop rule that collects its packets, for a later `deliver_packet`."""
-        held: list[Packet] = []
-
-        def hold_if_matching(packet: Packet) -> bool:
-            if is_match := matches(packet):
-                held.append(packet)
-            return is_match
-
-        self.drop_rules.append(hold_if_matching)
-        return held
