@@ -144,3 +144,21 @@ def test_capacity_of_offline_homes_is_shortfall_by_unreachable():
 def test_unknown_report_is_not_found():
     refusal = start_cluster().send_request(GetReport(7), Report)
     assert refusal == Refusal("not_found", "there is no report with sequence 7")
+
+
+def test_setpoints_follow_offers_that_change_while_the_shares_commit():
+    cluster = start_cluster()
+    for node in cluster.nodes:
+        node.fsync_s = 0.02
+
+    def withdraw_offers():
+        for shard in cluster.topology.shards:
+            [head] = cluster.list_heads(shard.cell_group)
+            offering, limits_w = head.envelopes.offering, head.envelopes.issuer.ledger.limits
+            offering.update(limits_w, ~offering.is_offering, head.context.now_s)
+
+    frames = record_messages(cluster, Setpoints)
+    cluster.loop.call_at(cluster.loop.now_s + 0.035, withdraw_offers)
+    assert cluster.post_target(-0.5).accepted_mw == -0.5
+    assert frames
+    assert not any(frame.change_w.any() for frame in frames if not frame.revision)

@@ -37,3 +37,16 @@ def test_cancelled_group_loses_only_its_own_timers_and_tasks():
     scheduler.fire_timers()
     assert fired == [2]
     assert not scheduler.has_ready_task
+
+
+def test_write_callbacks_run_once_after_a_write_starts_unless_cancelled():
+    scheduler, groups = Scheduler(0.0), []
+    scheduler.call_during_write(1, lambda: groups.append(1))
+    scheduler.call_during_write(2, lambda: groups.append(2))
+    scheduler.fire_timers()
+    assert groups == []
+    scheduler.cancel_group(2)
+    for _ in range(2):
+        scheduler.handle_write_start()
+        scheduler.fire_timers()
+    assert groups == [1]

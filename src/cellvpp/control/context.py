@@ -6,7 +6,7 @@ from cellvpp.codec import ENCODER
 from cellvpp.control.entries import Entry
 from cellvpp.control.outbox import Outbox
 from cellvpp.control.requests import Refusal
-from cellvpp.control.scheduler import Scheduler, Task
+from cellvpp.control.scheduler import Callback, Scheduler, Task
 from cellvpp.control.settings import NodeSettings
 from cellvpp.control.views import View
 from cellvpp.leases.terms import Token
@@ -61,6 +61,9 @@ class HeadContext:
 
     def call_later(self, delay_s: float, callback: Callable[[], None]) -> None:
         self._scheduler.call_at(self.now_s + delay_s, self.group, callback)
+
+    def call_during_write(self, callback: Callback) -> None:
+        self._scheduler.call_during_write(self.group, callback)
 
     def start_task(self, task: Task) -> None:
         self._scheduler.start_task(self.group, task)

@@ -186,6 +186,8 @@ class ControlNode:
         ready = self.replicas.advance(now_s)
         if ready.messages or ready.leader_changes or ready.removed_groups:
             self._handle_ready(ready)
+        if ready.write_batch:
+            scheduler.handle_write_start()
         self._has_deferred_local = bool(outbox.local_messages)
         output = Output(
             outbox.node_messages,

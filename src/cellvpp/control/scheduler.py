@@ -9,6 +9,7 @@ from typing import Final
 
 # A task does at most a few milliseconds of work between yields.
 Task = Iterator[None]
+Callback = Callable[[], object]
 
 # Background work waits for a fraction of the dispatch interval after a dispatch starts.
 _PAUSE_FRACTION: Final = 0.1
@@ -25,20 +26,30 @@ class Scheduler:
 
     def __init__(self, now_s: float) -> None:
         self.now_s = now_s
-        self._timers: list[tuple[float, int, int | None, Callable[[], None]]] = []
+        self._timers: list[tuple[float, int, int | None, Callback]] = []
+        self._write_callbacks: dict[int, Callback] = {}
         self._timer_ids = itertools.count()
         self._tasks: deque[tuple[int | None, Task]] = deque()
         self._paused_at_s = -math.inf
         self._pause_s = _MIN_PAUSE_S
         self._expected_dispatch_s = math.inf
 
-    def call_at(self, time_s: float, group: int | None, callback: Callable[[], None]) -> None:
+    def call_at(self, time_s: float, group: int | None, callback: Callback) -> None:
         heapq.heappush(self._timers, (time_s, next(self._timer_ids), group, callback))
+
+    def call_during_write(self, group: int, callback: Callback) -> None:
+        """Run the newest `callback` of `group` while the node waits for its next log write."""
+        self._write_callbacks[group] = callback
+
+    def handle_write_start(self) -> None:
+        while self._write_callbacks:
+            self.call_at(self.now_s, *self._write_callbacks.popitem())
 
     def start_task(self, group: int | None, task: Task) -> None:
         self._tasks.append((group, task))
 
     def cancel_group(self, group: int) -> None:
+        self._write_callbacks.pop(group, None)
         self._timers = sorted(timer for timer in self._timers if timer[2] != group)
         self._tasks = deque(task for task in self._tasks if task[0] != group)
 

@@ -83,6 +83,7 @@ class DispatchLoop:
             digest = self._offering.silent_homes.digest
             entry = AcceptedShares(message.sequence, message.present, share_w, digest)
             self._context.commit(entry, lambda: self._actuate_shares(entry, deadlines))
+            self._context.call_during_write(lambda: self._offering.prepare_setpoints(share_w))
         elif self.active and self.active.shares.sequence == message.sequence:
             self._retry_dispatch(self.active, deadlines)
         elif accepted and accepted.sequence == message.sequence:
@@ -149,7 +150,7 @@ class DispatchLoop:
             shares,
             LeaseId(self._context.epoch, shares.sequence),
             deadlines,
-            self._offering.replace_setpoints(share_w, has_expired),
+            self._offering.replace_setpoints(shares.share_w, has_expired),
             power_w,
             has_failed=np.ones_like(share_w),
             clipped_w=np.zeros_like(share_w),

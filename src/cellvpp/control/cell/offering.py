@@ -27,6 +27,7 @@ class CellOffering:
         self.silent_homes = SilentHomes(field, self.flexibility, timeline)
         self.offers = create_offers(len(field.home_counts))
         self.setpoints_w: Int16Array = np.zeros(len(field.table.home), np.int16)  # the newest
+        self._prepared: tuple[Int32Array, Int16Array, Int16Array] | None = None
 
     def update(self, limits_w: Int32Array, is_leased: BoolArray, now_s: float) -> None:
         """Recompute the offers from the newest telemetry and the envelopes that homes hold."""
@@ -39,7 +40,7 @@ class CellOffering:
             self.is_offering & ~is_offering, self.setpoints_w, self._updated_s
         )
         self.is_offering, self._updated_s = is_offering, now_s
-        self.offers = create_offers(len(field.home_counts))
+        self.offers, self._prepared = create_offers(len(field.home_counts)), None
         homes = HomeLimits(is_offering, field.load_w, limits_w, self._default_limits_w)
         compute_flexibility(field.table, field.powers, homes, self.flexibility, self.offers)
         totals = self.offers.totals
@@ -51,12 +52,18 @@ class CellOffering:
         if not is_offering.all():
             self._estimate_lost_offers()
 
-    def replace_setpoints(self, share_w: Int64Array, has_expired: bool) -> SentSetpoints:
+    def prepare_setpoints(self, share_w: Int32Array) -> tuple[Int16Array, Int16Array]:
+        """Return `divide_shares(share_w)`, which is cached until the offers change."""
+        if self._prepared is None or self._prepared[0] is not share_w:
+            self._prepared = share_w, *self.divide_shares(share_w.astype(np.int64))
+        return self._prepared[1:]
+
+    def replace_setpoints(self, share_w: Int32Array, has_expired: bool) -> SentSetpoints:
         """Set `setpoints_w` for a new dispatch. `has_expired` refers to the previous one."""
         self.silent_homes.apply_answers()
         if has_expired:
             self.silent_homes.range_w[:] = 0
-        self.setpoints_w, offered_w = self.divide_shares(share_w)
+        self.setpoints_w, offered_w = self.prepare_setpoints(share_w)
         return SentSetpoints(offered_w, self.is_offering, self.silent_homes.range_w)
 
     def divide_shares(self, share_w: Int64Array) -> tuple[Int16Array, Int16Array]:
