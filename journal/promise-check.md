@@ -89,8 +89,6 @@ Commit `7cac1c8`, Ruvela, seed 83, one run: all 24 checks pass.
 
 - The stall in finding 10 lasted about 5 s and was not injected. Its cause is unknown; the host's
   load average was about 20 on 32 cores.
-- `metered_net_export_mw` omits feeders that were unavailable before the dispatch, and the check does
-  not read it.
-- A cell head waits for a dead gateway until its telemetry expires, although the node knows of the
-  silence within 1.5 s. With two desks the queued reports took up to 5.3 s.
+- The check does not read `metered_net_export_mw`. Its omission of unavailable feeders, and the wait for
+  a dead gateway (up to 5.3 s with two desks), are fixed in [unreachable-homes.md](unreachable-homes.md).
 - The omissions of the silent range that `docs/guarantees.md` lists.

@@ -25,8 +25,8 @@ baseline. A report of -2.4 MW became -1.41 MW.
 | **divide each cell's confirmed power again after a round** | the derate stays on target; in an EV surge at -8 MW, off-target intervals fell from 7 of 50 to 1 |
 
 `Setpoints.revision` orders the frames. A revision changes no accepted share and no expiry, and leaves
-out silent homes. It cannot move power between cells, so a target beyond the fleet's capacity is still
-off target in 16 to 28% of intervals while that capacity moves.
+out silent homes. It cannot move power between cells, so a target beyond the fleet's capacity was still
+off target in 16 to 28% of intervals while that capacity moved: see [moving-capacity.md](moving-capacity.md).
 
 ## Slow links
 

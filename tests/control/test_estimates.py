@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from cellvpp.control.gateway_protocol import Envelopes
 from cellvpp.control.messages import Summary
 from cellvpp.control.requests import GetReport
 from cellvpp.control.topology import DISPATCHER_GROUP
@@ -106,16 +107,28 @@ def test_range_includes_the_previous_setpoints_of_single_homes_that_miss_a_dispa
         cluster.run_for(5)
 
 
-def test_range_includes_a_silent_shard_that_still_renews_its_leases():
+def test_compensation_stops_while_a_silent_shard_renews_its_leases():
     cluster = start_cluster()
     baseline_mw = measure_net_export_mw(cluster)
-    head = cluster.list_heads(cluster.topology.shards[0].feeder_group)[-1]
-    send = head.context.send_to_head
-    head.context.send_to_head = lambda message: message.group == DISPATCHER_GROUP or send(message)
-    cluster.run_for(30)
-    for target_mw in (-2.0, -0.1, 0, 0.3):
-        report = cluster.post_target(target_mw)
-        assert report.unavailable_cell_count > 0
+    shard = cluster.topology.shards[0]
+
+    def measure_dispatch_after(delay_s):
+        cluster.run_for(delay_s)
+        report = cluster.post_target(-2.0)
         true_mw = measure_net_export_mw(cluster) - baseline_mw
-        assert true_mw == pytest.approx(report.delivered_mw, abs=LOAD_NOISE_MW)
         check_range(report, true_mw)
+        return true_mw
+
+    cluster.network.drop_rules.append(
+        lambda packet: isinstance(packet.message, Summary) and packet.message.shard == shard.id
+    )
+    assert measure_dispatch_after(20) > -1.5
+    for delay_s in (6, *[0.9] * 9):
+        assert measure_dispatch_after(delay_s) == pytest.approx(-2.0, abs=LOAD_NOISE_MW)
+    cluster.network.drop_rules.append(
+        lambda packet: (
+            isinstance(packet.message, Envelopes) and packet.message.first_cell in shard.cells
+        )
+    )
+    true_mw = [measure_dispatch_after(2) for _ in range(8)]
+    assert true_mw[-1] == pytest.approx(-2.0, abs=LOAD_NOISE_MW)

@@ -3,7 +3,7 @@
 import pytest
 
 from cellvpp.control.dispatcher.sequencer import MAX_QUEUED_TARGETS
-from cellvpp.control.gateway_protocol import Acknowledgement, GatewayFrame, MeterReading, Setpoints
+from cellvpp.control.gateway_protocol import Acknowledgement, Envelopes, GatewayFrame, MeterReading, Setpoints
 from cellvpp.control.messages import Reply, Shares, Summary
 from cellvpp.control.requests import DerateFeeder, GetReport, ListReports, Refusal
 from cellvpp.control.topology import DISPATCHER_GROUP
@@ -89,6 +89,7 @@ def test_new_feeder_head_inherits_the_estimate_for_cut_cells():
 
 def test_new_dispatcher_head_inherits_the_estimate_for_a_silent_shard():
     cluster = start_cluster()
+    drop_frames_of_first_shard(cluster, Envelopes)
     cluster.network.drop_rules.append(
         lambda packet: isinstance(packet.message, Summary) and packet.message.shard == 0
     )

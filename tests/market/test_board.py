@@ -26,6 +26,17 @@ def test_offer_is_withdrawn_when_its_validity_ends():
     assert totals[0, columns].tolist() == [500, 900, 1]
 
 
+def test_fallback_from_before_the_silence_stays_in_the_range():
+    board, offers = create_board(), column.create_offers(1)
+    offers.totals[0, [column.FALLBACK_W, column.SILENT_LOW_W]] = -50
+    board.post(slice(None), offers, np.array([True]), 0.0)
+    board.withdraw(slice(None))
+    assert board.get_offers(1.0).totals[0, [column.FALLBACK_W, column.SILENT_LOW_W]].tolist() == [
+        -50,
+        -50,
+    ]
+
+
 def test_residual_ends_with_the_setpoints():
     board, has_failed = create_board(), np.array([True])
     assert [board.get_residual_w(has_failed, now_s)[0, 1] for now_s in (12, 17)] == [200, 0]

@@ -23,7 +23,7 @@ from cellvpp.control.dispatcher.head import DispatcherHead
 from cellvpp.control.dispatcher_state import DispatcherState
 from cellvpp.control.feeder.head import FeederHead
 from cellvpp.control.feeder_state import FeederState
-from cellvpp.control.gateway_protocol import FieldFrame, HeadFrame
+from cellvpp.control.gateway_protocol import FieldFrame, HeadFrame, Telemetry
 from cellvpp.control.messages import Beacon, Call, HeadMessage, NodeMessage, Reply, Shares
 from cellvpp.control.outbox import Outbox
 from cellvpp.control.read_queue import MAX_QUEUED_CALL_COUNT, ReadQueue
@@ -131,6 +131,10 @@ class ControlNode:
         head = self.get_head(shard.cell_group)
         if isinstance(head, CellHead):
             head.handle_frame(gateway_id, frame)
+        if isinstance(frame, Telemetry):
+            head = self.get_head(DISPATCHER_GROUP)
+            if isinstance(head, DispatcherHead):
+                head.lease_probe.handle_telemetry(shard, gateway_id, frame)
 
     def submit(self, request: Request, respond: Callable[[Response], None], now_s: float) -> None:
         self._scheduler.now_s = now_s

@@ -52,6 +52,11 @@ class OfferBoard:
         """Treat `children` as silent until they post again."""
         self._valid_until_s[children] = -np.inf
 
+    def postpone_lapse(self, children: slice, until_s: float) -> None:
+        """Note that the leases of the silent `children` cannot lapse in a plan before `until_s`."""
+        received_s = self._received_s[children]
+        np.maximum(received_s, until_s - self._timeline.earliest_lapse_s, out=received_s)
+
     def record_shares(self, share_w: Int64Array, is_addressed: BoolArray, now_s: float) -> None:
         """Note what children were asked for, in case they fall silent."""
         np.copyto(self._requested_w, share_w, where=is_addressed)
@@ -137,9 +142,10 @@ class OfferBoard:
         )
         estimate = np.zeros_like(totals)
         estimate[:, column.BASELINE_W] = totals[:, column.BASELINE_W] * ~change.is_forgotten
-        estimate[:, column.FALLBACK_W] = change.fallback_w
-        estimate[:, column.SILENT_LOW_W] = change.low_w
-        estimate[:, column.SILENT_HIGH_W] = change.high_w
+        earlier_w = totals[:, column.FALLBACK_W] * ~change.is_forgotten  # lapsed before the silence
+        estimate[:, column.FALLBACK_W] = np.where(change.fallback_w, change.fallback_w, earlier_w)
+        estimate[:, column.SILENT_LOW_W] = np.minimum(change.low_w, earlier_w)
+        estimate[:, column.SILENT_HIGH_W] = np.maximum(change.high_w, earlier_w)
         estimate[:, column.LOST_UP_W] = totals[:, column.LOST_UP_W] + lost_w[:, UP]
         estimate[:, column.LOST_DOWN_W] = totals[:, column.LOST_DOWN_W] + lost_w[:, DOWN]
         estimate[:, column.UNAVAILABLE_CELL_COUNT] = self._cell_counts[is_silent]

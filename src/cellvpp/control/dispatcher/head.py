@@ -6,6 +6,7 @@ from typing import Final
 import numpy as np
 
 from cellvpp.control.context import HeadContext, Respond
+from cellvpp.control.dispatcher.lease_probe import LeaseProbe
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.dispatcher.metering import find_excused_feeders, sum_readings
 from cellvpp.control.dispatcher.sequencer import Sequencer
@@ -37,6 +38,7 @@ class DispatcherHead:
         if plan := state.reported_plan:
             share_w = plan.share_w.astype(np.int64)
             self.market.board.record_delivery(share_w, share_w != 0, context.now_s)
+        self.lease_probe = LeaseProbe(context, self.market)
         self.sequencer = Sequencer(context, state, self.market)
         # Readings of earlier dispatches may have gone to the previous head, so sums would be wrong.
         self._first_metered_sequence = state.last_sequence + (0 if state.open_plan else 1)
