@@ -6,7 +6,6 @@ from msgspec.structs import replace
 from cellvpp.control.gateway_protocol import Envelopes
 from cellvpp.control.messages import Summary
 from cellvpp.control.requests import GetReport
-from cellvpp.control.topology import DISPATCHER_GROUP
 from cellvpp.control.views import Report
 from cellvpp.simulator.field_events import CutCells, FieldLink
 from tests.control.support import restart_every_node, start_cluster

@@ -3,7 +3,13 @@
 import pytest
 
 from cellvpp.control.dispatcher.sequencer import MAX_QUEUED_TARGETS
-from cellvpp.control.gateway_protocol import Acknowledgement, Envelopes, GatewayFrame, MeterReading, Setpoints
+from cellvpp.control.gateway_protocol import (
+    Acknowledgement,
+    Envelopes,
+    GatewayFrame,
+    MeterReading,
+    Setpoints,
+)
 from cellvpp.control.messages import Reply, Shares, Summary
 from cellvpp.control.requests import DerateFeeder, GetReport, ListReports, Refusal
 from cellvpp.control.topology import DISPATCHER_GROUP

@@ -76,9 +76,24 @@ def _find_causes(
     power_w = (sign * execution.power_w.sum(axis=0)).tolist()
     silent_w = sign * choose_silent_change_w(plan.target_w, plan.totals)
     uncleared_w = max(sign * (plan.target_w - int(execution.share_w.sum())) - silent_w, 0)
-    lost_w = offers.totals[:, column.LOST_UP_W if sign > 0 else column.LOST_DOWN_W]
-
     uncommitted_w = sign * int(execution.share_w[~execution.has_answered].sum())
+    missing_w = _sum_missing_offers(context, market, execution, offers, uncleared_w)
+    uncleared_parts_w = attribute_shortfall(uncleared_w, missing_w, "capacity")
+    limits_w = {
+        "unreachable": power_w[UNREACHABLE] + uncleared_parts_w["unreachable"],
+        "no_quorum": uncommitted_w + uncleared_parts_w["no_quorum"],
+        "capacity": uncleared_parts_w["capacity"],
+        "unconfirmed": power_w[UNCONFIRMED] + silent_range_w,
+    }
+    return attribute_shortfall(shortfall_w, limits_w, "stale")
+
+
+def _sum_missing_offers(
+    context: HeadContext, market: Market, execution: Execution, offers: Offers, uncleared_w: int
+) -> dict[str, int]:
+    """Return, by cause, the power that silent homes, cells and shards could have offered."""
+    sign = 1 if execution.plan.target_w > 0 else -1
+    lost_w = offers.totals[:, column.LOST_UP_W if sign > 0 else column.LOST_DOWN_W]
     missing_w = {
         "no_quorum": 0,
         "stale": 0,
@@ -94,11 +109,4 @@ def _find_causes(
                 missing_w[cause] += (
                     int(lost_w[feeders].sum()) - share_w if has_offered else uncleared_w
                 )
-    uncleared_parts_w = attribute_shortfall(uncleared_w, missing_w, "capacity")
-    limits_w = {
-        "unreachable": power_w[UNREACHABLE] + uncleared_parts_w["unreachable"],
-        "no_quorum": uncommitted_w + uncleared_parts_w["no_quorum"],
-        "capacity": uncleared_parts_w["capacity"],
-        "unconfirmed": power_w[UNCONFIRMED] + silent_range_w,
-    }
-    return attribute_shortfall(shortfall_w, limits_w, "stale")
+    return missing_w

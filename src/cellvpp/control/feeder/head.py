@@ -6,8 +6,8 @@ from cellvpp.control.context import HeadContext, Respond
 from cellvpp.control.entries import Derate, SilentCells
 from cellvpp.control.feeder.dispatch_loop import DispatchLoop
 from cellvpp.control.feeder.grant_loop import GrantLoop
+from cellvpp.control.feeder.inspector import FeederInspector
 from cellvpp.control.feeder_state import FeederState
-from cellvpp.control.formatting import convert_to_mega, describe_grant, round_voltage
 from cellvpp.control.messages import (
     Call,
     GridHealth,
@@ -21,7 +21,7 @@ from cellvpp.control.messages import (
 from cellvpp.control.requests import DerateFeeder, GetFeeder, Refusal
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.control.topology import DISPATCHER_GROUP
-from cellvpp.control.views import FeederCellView, FeederView
+from cellvpp.control.views import FeederView
 from cellvpp.market.offers import BASELINE_W, UNAVAILABLE_CELL_COUNT, Offers, sum_by_parent
 from cellvpp.market.silence import estimate_baselines_w
 
@@ -36,6 +36,7 @@ class FeederHead:
         self.grants = GrantLoop(context, state, model)
         self.dispatch = DispatchLoop(context, model)
         self.dispatch.board.inherit(state.baselines_w, state.silent_cells, context.now_s)
+        self._inspector = FeederInspector(context, state, model, self.grants, self.dispatch.board)
         self._cell_start = model.grid.mv.connection_start
         self._home_counts = np.diff(model.grid.lv.connection_start).astype(np.int64)
         self._cell_health = create_grid_health(len(model.shard.cells))
@@ -55,7 +56,9 @@ class FeederHead:
         first_feeder = self.model.shard.feeders.start
         match call.request:
             case GetFeeder(feeder_id):
-                respond(self._describe_feeder(feeder_id - first_feeder))
+                respond(
+                    self._inspector.describe_feeder(feeder_id - first_feeder, self._cell_health)
+                )
             case DerateFeeder(feeder_id, factor, rating_version):
                 entry = Derate(feeder_id - first_feeder, factor, rating_version)
                 self.context.commit(entry, lambda: respond(self._answer_derate(entry)))
@@ -126,49 +129,11 @@ class FeederHead:
 
     def _answer_derate(self, entry: Derate) -> FeederView | Refusal:
         """A repeated request succeeds as long as its factor is the one in force."""
-        view = self._describe_feeder(entry.feeder)
+        view = self._inspector.describe_feeder(entry.feeder, self._cell_health)
         if self.state.rating_factor[entry.feeder] == np.float32(entry.factor):
             return view
         return Refusal(
             "conflict",
             f"feeder {view.id} has rating_version {view.rating_version}, "
             f"not {entry.rating_version}, and keeps rating_factor {view.rating_factor}",
-        )
-
-    def _describe_feeder(self, feeder: int) -> FeederView:
-        context, grants = self.context, self.grants
-        charges = grants.ledger.compute_charges(context.now_s)
-        headroom_mw, pending_mw, default_mw = (
-            [convert_to_mega(total_w) for total_w in grants.sum_budgets(cell_grants)[feeder]]
-            for cell_grants in (
-                charges,
-                grants.ledger.reduce_to_fit(grants.ledger.limits, grants.check_fit),
-                self.model.feeders.default_grants,
-            )
-        )
-        is_pending = not grants.check_fit(charges, np.array([feeder], np.int32))[0]
-        is_reachable = self.dispatch.board.check_validity(context.now_s)
-        return FeederView(
-            id=self.model.shard.feeders[feeder],
-            head=context.settings.node_id,
-            epoch=context.epoch,
-            rating_factor=round(float(self.state.rating_factor[feeder]), 6),
-            rating_version=int(self.state.rating_version[feeder]),
-            export_headroom_mw=headroom_mw[0],
-            import_headroom_mw=headroom_mw[1],
-            pending_export_headroom_mw=pending_mw[0] if is_pending else None,
-            pending_import_headroom_mw=pending_mw[1] if is_pending else None,
-            default_export_mw=default_mw[0],
-            default_import_mw=default_mw[1],
-            cells=[
-                FeederCellView(
-                    id=self.model.shard.cells[cell],
-                    home_count=int(self._home_counts[cell]),
-                    is_reachable=bool(is_reachable[cell]),
-                    grant=describe_grant(grants.ledger.limits, cell),
-                    voltage_min_pu=round_voltage(self._cell_health.voltage_pu[cell, 0]),
-                    voltage_max_pu=round_voltage(self._cell_health.voltage_pu[cell, 1]),
-                )
-                for cell in range(*self._cell_start[feeder : feeder + 2])
-            ],
         )

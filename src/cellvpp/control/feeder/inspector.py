@@ -1,0 +1,69 @@
+"""Describes a feeder to users. Indices are local to the shard unless they are ids."""
+
+import numpy as np
+
+from cellvpp.control.context import HeadContext
+from cellvpp.control.feeder.grant_loop import GrantLoop
+from cellvpp.control.feeder_state import FeederState
+from cellvpp.control.formatting import convert_to_mega, describe_grant, round_voltage
+from cellvpp.control.messages import (
+    GridHealth,
+)
+from cellvpp.control.shard_model import ShardModel
+from cellvpp.control.views import FeederCellView, FeederView
+from cellvpp.market.board import OfferBoard
+
+
+class FeederInspector:
+    def __init__(
+        self,
+        context: HeadContext,
+        state: FeederState,
+        model: ShardModel,
+        grants: GrantLoop,
+        board: OfferBoard,
+    ) -> None:
+        self._context = context
+        self._state = state
+        self._model = model
+        self._grants = grants
+        self._board = board
+
+    def describe_feeder(self, feeder: int, health: GridHealth) -> FeederView:
+        context, state, model, grants = self._context, self._state, self._model, self._grants
+        charges = grants.ledger.compute_charges(context.now_s)
+        headroom_mw, pending_mw, default_mw = (
+            [convert_to_mega(total_w) for total_w in grants.sum_budgets(cell_grants)[feeder]]
+            for cell_grants in (
+                charges,
+                grants.ledger.reduce_to_fit(grants.ledger.limits, grants.check_fit),
+                model.feeders.default_grants,
+            )
+        )
+        is_pending = not grants.check_fit(charges, np.array([feeder], np.int32))[0]
+        is_reachable = self._board.check_validity(context.now_s)
+        home_counts = np.diff(model.grid.lv.connection_start)
+        return FeederView(
+            id=model.shard.feeders[feeder],
+            head=context.settings.node_id,
+            epoch=context.epoch,
+            rating_factor=round(float(state.rating_factor[feeder]), 6),
+            rating_version=int(state.rating_version[feeder]),
+            export_headroom_mw=headroom_mw[0],
+            import_headroom_mw=headroom_mw[1],
+            pending_export_headroom_mw=pending_mw[0] if is_pending else None,
+            pending_import_headroom_mw=pending_mw[1] if is_pending else None,
+            default_export_mw=default_mw[0],
+            default_import_mw=default_mw[1],
+            cells=[
+                FeederCellView(
+                    id=model.shard.cells[cell],
+                    home_count=int(home_counts[cell]),
+                    is_reachable=bool(is_reachable[cell]),
+                    grant=describe_grant(grants.ledger.limits, cell),
+                    voltage_min_pu=round_voltage(health.voltage_pu[cell, 0]),
+                    voltage_max_pu=round_voltage(health.voltage_pu[cell, 1]),
+                )
+                for cell in range(*model.grid.mv.connection_start[feeder : feeder + 2])
+            ],
+        )
