@@ -1,3 +1,5 @@
+import functools
+
 import pytest
 
 from cellvpp.consensus import checkpoints, snapshots
@@ -50,3 +52,17 @@ def test_idle_group_and_drain_flags_survive_segment_reuse(cluster):
         assert (stored.term, stored.log.last) == (replica.term, replica.log.last)
         assert stored.log.membership == replica.log.membership
         assert stored.snapshot_parts == [bytes(100_000)]
+
+
+def test_busy_follower_acknowledges_entries_but_applies_them_later():
+    cluster = start_cluster()
+    follower = cluster.placement[0][1]
+    host = cluster.get_host(follower)
+    host.advance = functools.partial(host.advance, is_busy=True)
+    cluster.kill_node(cluster.placement[0][2])
+    commit_commands(cluster, 3)
+    cluster.run_for(0.2)
+    assert cluster.get_machine(follower).commands == []
+    del host.advance
+    cluster.run_for(0.1)
+    assert len(cluster.get_machine(follower).commands) >= 2

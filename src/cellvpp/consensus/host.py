@@ -63,6 +63,7 @@ class ReplicaHost:
         self._write_ticks = 0
         self._has_storage_failed = False
         self._is_withdrawn = False
+        self._is_checkpointer_due = False
         self._outbox = outbox = Outbox(Member(node_id, incarnation))
         self._group_commit = GroupCommit()
         self._table = ReplicaTable(placement, recovered, create_machine, outbox)
@@ -108,12 +109,18 @@ class ReplicaHost:
         self._write_ticks, self._is_withdrawn = 0, self._has_storage_failed
         self._deliver_own_messages(now_s)
 
-    def advance(self, now_s: float) -> Ready:
-        """Fire the timers that are due, and collect the effects of all calls since the last."""
+    def advance(self, now_s: float, is_busy: bool = False) -> Ready:
+        """Fire the timers that are due, and collect the effects of all calls since the last.
+
+        While `is_busy`, followers apply no entries and no checkpoint is written.
+        """
         outbox = self._outbox
         if now_s >= self._next_tick_s:
             self._next_tick_s = now_s + self._timing.heartbeat_s
             self._handle_tick()
+        if self._is_checkpointer_due and not (is_busy or self._is_withdrawn):
+            self._is_checkpointer_due = False
+            self._checkpointer.handle_tick()
         while outbox.unsent_groups or self._node_id in outbox.messages:
             self._send_entries()
             self._deliver_own_messages(now_s)
@@ -193,8 +200,7 @@ class ReplicaHost:
         self._elections.handle_tick()
         self._handle_peer_changes()
         self._maintenance.handle_tick()
-        if not self._is_withdrawn:
-            self._checkpointer.handle_tick()
+        self._is_checkpointer_due = True
 
     def _handle_heartbeat(self, sender: int, heartbeat: Heartbeat) -> None:
         if announcement := self.peers.handle_heartbeat(sender, heartbeat):

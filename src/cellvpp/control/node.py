@@ -187,7 +187,7 @@ class ControlNode:
         # Other nodes get their messages first, so that they work in parallel with this one.
         while outbox.local_messages and (self._has_deferred_local or not outbox.node_messages):
             self.receive_from_node(self.settings.node_id, outbox.local_messages.popleft(), now_s)
-        ready = self.replicas.advance(now_s)
+        ready = self.replicas.advance(now_s, is_busy=scheduler.is_paused)
         if ready.messages or ready.leader_changes or ready.removed_groups:
             self._handle_ready(ready)
         if ready.write_batch:

@@ -79,8 +79,13 @@ class Scheduler:
             self._advance_task()
 
     @property
+    def is_paused(self) -> bool:
+        """Whether a dispatch is running or imminent."""
+        return self.now_s < self._resume_at_s
+
+    @property
     def has_ready_task(self) -> bool:
-        return bool(self._tasks) and self.now_s >= self._resume_at_s
+        return bool(self._tasks) and not self.is_paused
 
     @property
     def wake_at_s(self) -> float:
