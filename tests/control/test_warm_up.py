@@ -1,24 +1,66 @@
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
 SCRIPT = """
 import sys
-from cellvpp.control.cell.tally import narrow_ranges, tally_acknowledgement
+from cellvpp.control.cell.tally import tally_acknowledgement
 from cellvpp.control.warm_up import compile_kernels
 from cellvpp.envelopes.cell_kernels import allocate_limits, trace_curves
 from cellvpp.envelopes.feeder_kernels import allocate_grants
-from cellvpp.market.setpoints import compute_setpoints, spread_remainder
+from cellvpp.market.setpoints import compute_setpoints
 
 compile_kernels(int(sys.argv[1]))
 kernels = trace_curves, allocate_grants, allocate_limits, compute_setpoints, tally_acknowledgement
-kernels += narrow_ranges, spread_remainder
 print([len(kernel.signatures) for kernel in kernels])
 """
+
+LATE_KERNEL_SCRIPT = """
+from numba.core.dispatcher import Dispatcher
+from cellvpp.control import warm_up
+from cellvpp.control.requests import GetCell, GetFeeder, GetHome
+from cellvpp.simulator import field_events as events
+from cellvpp.simulator.fleet import warm_up as fleet_warm_up
+from tests.control.support import start_cluster
+
+warm_up.compile_kernels(1)
+fleet_warm_up.compile_kernels(1)
+compile_signature = Dispatcher.compile
+
+def print_and_compile(kernel, signature):
+    if not kernel.__module__.startswith("cellvpp.grid"):  # a process builds its grid at the start
+        print(kernel.__name__)
+    return compile_signature(kernel, signature)
+
+Dispatcher.compile = print_and_compile
+cluster = start_cluster([
+    events.CloudEdge(at_s=0, duration_s=8, solar_systems=1400, ramp_s=4),
+    events.EvSurge(at_s=4, ev_chargers=150, ramp_s=4),
+    events.FieldLink(at_s=8, loss=0.2, duplicate=0.1, delay_s=0.5),
+    events.CutCells(at_s=12, cells=2),
+    events.RebootDevices(at_s=16, devices=100),
+])
+for index, target_mw in enumerate([-0.5, -20, 20, 0] * 3):
+    cluster.post_target(target_mw)
+    for request in (GetCell(0), GetFeeder(0), GetHome(0)):
+        cluster.submit_request(0, request, lambda _: None)
+    cluster.run_for(4)
+    if index == 8:
+        cluster.kill_node(1)
+"""
+
+
+def run_script(script, *arguments):
+    command = [sys.executable, "-c", script, *arguments]
+    return subprocess.check_output(command, text=True, cwd=Path(__file__).parents[2])
 
 
 @pytest.mark.parametrize("phase_count", [1, 3])
 def test_warm_up_reaches_both_loops_in_a_new_process(phase_count):
-    output = subprocess.check_output([sys.executable, "-c", SCRIPT, str(phase_count)], text=True)
-    assert output == "[1, 1, 1, 1, 1, 1, 1]\n"
+    assert run_script(SCRIPT, str(phase_count)) == "[1, 1, 1, 1, 1]\n"
+
+
+def test_no_kernel_is_loaded_after_the_warm_up():
+    assert run_script(LATE_KERNEL_SCRIPT).split() == []

@@ -35,10 +35,12 @@ def compile_kernels(phase_count: int) -> None:
     """Lease, dispatch and describe one cell, and discard the output."""
     node, now_s = create_node(phase_count), 0.0
     (shard,) = node.settings.topology.shards
-    target = PostTarget(
-        "warm-up", datetime.fromtimestamp(0, UTC), export_change_mw=_INFEASIBLE_TARGET_MW
+    # One of the two is still open when new offers arrive, which needs another kernel.
+    first_target, second_target = (
+        PostTarget(name, datetime.fromtimestamp(0, UTC), export_change_mw=_INFEASIBLE_TARGET_MW)
+        for name in ("first", "second")
     )
-    for request in (GetFeeder(0), target, GetCell(0)):
+    for request in (GetFeeder(0), first_target, second_target, GetCell(0)):
         node.submit(request, lambda _: None, now_s)
         for _ in range(_STEPS_PER_REQUEST):
             now_s += _STEP_S
