@@ -27,6 +27,11 @@ def create_hosts(cluster, indices):
     return [cluster.create_host(f"host-{index}", site=f"site-{index % 3}") for index in indices]
 
 
+def require_success(cluster, *arguments):
+    if exit_code := cluster.run_command(*arguments, "--timeout-s", 120):
+        raise RuntimeError(f"cellvpp {arguments[0]} exited with status {exit_code}")
+
+
 def run_undisturbed(cluster):
     time.sleep(10)
 
@@ -47,7 +52,7 @@ def grow_to_twelve_nodes(cluster):
 
 
 def drain_one_node(cluster):
-    assert cluster.run_command("drain", 0, "--timeout-s", 120) == 0
+    require_success(cluster, "drain", 0)
     cluster.stop_host("host-0")
 
 
@@ -56,7 +61,7 @@ def replace_one_disk(cluster):
     time.sleep(1)
     shutil.rmtree(get_host_directory(cluster.operator, "host-1").get_node_directory(1))
     cluster.start_hosts("host-1")
-    assert cluster.run_command("wait", "--timeout-s", 120) == 0
+    require_success(cluster, "wait")
 
 
 def measure_operation(cluster, operation, target_mw):

@@ -1,5 +1,6 @@
 """P3: quorums, order, durability, idempotence and refusals."""
 
+import math
 from collections import defaultdict
 from itertools import pairwise
 
@@ -76,11 +77,8 @@ def check_durability(record: Record) -> Results:
     """P3: every report that a client saw, and every dispatch that homes saw, survives unchanged."""
     history = {report["sequence"]: report for report in record.history}
     for exchange in record.exchanges:
-        if (
-            exchange.status == 200
-            and "/v1/dispatches" in exchange.path
-            and "." not in exchange.path
-        ):
+        has_reports = "/v1/dispatches" in exchange.path and ".csv" not in exchange.path
+        if exchange.status == 200 and has_reports:
             for report in exchange.response.get("dispatches", [exchange.response]):
                 final = history.get(report["sequence"], {})
                 changed = [
@@ -102,9 +100,7 @@ def check_reads_follow_writes(record: Record) -> Results:
                 paths.append(f"{each.path}?request_id={each.response['request_id']}")
             for path in paths:
                 confirmed_s.setdefault(path, each.finished_s)
-        elif each.status in (200, 404) and each.started_s > confirmed_s.get(
-            each.path, float("inf")
-        ):
+        elif each.status in (200, 404) and each.started_s > confirmed_s.get(each.path, math.inf):
             yield (
                 any(map(each.response.get, ("sequence", "dispatches", "rating_version"))),
                 f"{each.path} at {each.started_s:.2f} s",

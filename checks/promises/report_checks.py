@@ -44,7 +44,7 @@ def check_delivered_power(record: Record) -> Results:
         lowest_w, highest_w = sum(map(min, shards_w)), sum(map(max, shards_w))
         yield (
             lowest_w <= round(delivered_w) <= highest_w,
-            (f"report {report['sequence']}: {delivered_w:.0f} W, not {lowest_w} to {highest_w}"),
+            f"report {report['sequence']}: {delivered_w:.0f} W, not {lowest_w} to {highest_w}",
         )
 
 
@@ -107,7 +107,7 @@ def check_target_expiry(record: Record) -> Results:
             lifetime_s = expiry_s - _get_issue_time_s(record, report)
             yield (
                 lifetime_s <= report["valid_for_s"],
-                (f"dispatch {sequence} lasts {lifetime_s:.3f} s in cell {cell}"),
+                f"dispatch {sequence} lasts {lifetime_s:.3f} s in cell {cell}",
             )
 
 

@@ -90,7 +90,7 @@ def check_responses(record: Record) -> Results:
             statuses = {each.expected_status} if each.expected_status else DOCUMENTED_STATUSES
             yield (
                 each.status in statuses and not missing,
-                (f"{each.path}: {each.status}, missing {missing}, {each.response!s:.200}"),
+                f"{each.path}: {each.status}, missing {missing}, {each.response!s:.200}",
             )
 
 
