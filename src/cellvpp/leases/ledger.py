@@ -149,7 +149,7 @@ class Ledger:
         floor = np.minimum(ceiling, np.maximum(charges, self._previous_target))
         fits = np.zeros(len(self._parents), np.bool_)
         fits[parents] = check_fit(floor, parents)
-        floor = np.where(fits.repeat(self._holder_counts), floor, charges)
+        np.copyto(floor, charges, where=(~fits).repeat(self._holder_counts))
         yield from self._scale_to_fit(floor, ceiling, parents, check_fit)
 
     def _scale_to_fit(
