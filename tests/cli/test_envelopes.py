@@ -31,8 +31,10 @@ def test_limits_lie_between_the_default_and_the_request(tmp_path, capsys, policy
         assert 0 < float(row["default_export_kw"]) <= float(row["export_limit_kw"]) <= 20
         assert 0 < float(row["default_import_kw"]) <= float(row["import_limit_kw"]) <= 2
     # Only max-total moves enough export toward the transformer to reach its rating.
-    expected = "rating of the branch to" if policy == "max-total" else "maximum voltage at"
-    assert any(f"{expected} hill-" in row["binding_constraint"] for row in rows)
+    expected = (
+        "rating of the branch to mill-" if policy == "max-total" else "maximum voltage at hill-"
+    )
+    assert any(expected in row["binding_constraint"] for row in rows)
     assert "Wrote out.csv\nNext: cellvpp" in capsys.readouterr().out
 
 

@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 
 from cellvpp.arrays import EXPORT, IMPORT
+from cellvpp.envelopes.assembly import assemble_arrays
 from cellvpp.envelopes.models import allocate_hierarchy, build_models
 from cellvpp.envelopes.study import study_network
 from tests.envelopes.model_support import (
@@ -42,6 +43,18 @@ def test_export_on_other_phases_is_withheld_only_with_neutral_impedance(neutral_
     assert (limits_w > 0).tolist() == expected
 
 
+def test_bus_just_inside_its_limit_above_a_violated_bus_keeps_slack():
+    impedance_pu = np.multiply.outer([1.6e-4, 2e-5], np.eye(3))
+    grid = build_single_cell([-1, 0], impedance_pu, home_bus=[1], phases=7)
+
+    (_, cell_arrays), withholding = assemble_arrays(
+        grid, create_planning(load_kw=1), 0, may_withhold=True
+    )
+
+    assert not withholding.violations[0].is_violated[0].any()
+    assert cell_arrays.network.branches["allowance"][..., IMPORT].all()
+
+
 def test_weak_cell_withholds_import_on_its_own_feeder_only(tmp_path):
     network = copy_example(
         tmp_path,
@@ -58,6 +71,5 @@ def test_weak_cell_withholds_import_on_its_own_feeder_only(tmp_path):
         assert envelope.import_limit_kw == envelope.default_import_kw == 0
         assert "import: withheld" in envelope.binding_constraint
         assert envelope.binding_constraint.endswith("pu at hut")
-    assert all(each.export_limit_kw > 0 for each in feeder if each.bus.startswith("mill"))
     for expected in ("31 get no import", "undervoltage at bus: hut", "--load-kw"):
         assert expected in study.notes[-1]

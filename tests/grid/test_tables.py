@@ -35,7 +35,11 @@ def test_spreadsheet_forms_give_the_same_rows(tmp_path, text, encoding):
 
 def test_line_numbers_and_unknown_columns_are_reported(tmp_path):
     table = read_text(tmp_path, "title\nname,power_kw,Owner\n\na,1.125,x\n")
-    assert table == tables.Table([Row("a", 1.125)], [4], ["owner"])
+    assert (table.rows, table.line_numbers, table.ignored_columns) == (
+        [Row("a", 1.125)],
+        [4],
+        ["owner"],
+    )
 
 
 @pytest.mark.parametrize(

@@ -123,9 +123,13 @@ def run_command(
         _write_table(sensitivities, header, _list_sensitivities(study))
     _write_table(output, Envelope._fields, study.envelopes)
     typer.echo(_summarise_study(study))
-    typer.echo(f"Wrote {' and '.join(map(str, outputs))}")
     flags = ["--skip-invalid-cells"] if skip_invalid_cells else []
-    print_next_command("up", "--network", network, *flags, "--data-dir", "runs/network")
+    arguments = ["--network", str(network), *flags, "--data-dir", "runs/network"]
+    if planning or any(value is not None for value in options.values()):
+        typer.echo("A cluster takes these options from the [planning] table of a scenario.")
+        arguments = ["--help"]
+    typer.echo(f"Wrote {' and '.join(map(str, outputs))}")
+    print_next_command("up", *arguments)
 
 
 def _resolve_planning(path: Path | None, options: dict[str, Any]) -> Planning:

@@ -13,6 +13,7 @@ from cellvpp.envelopes.extremes import compute_extremes
 from cellvpp.envelopes.feeder_kernels import FeederArrays
 from cellvpp.envelopes.grants import BAND
 from cellvpp.envelopes.hierarchy import CellModel, FeederModel
+from cellvpp.envelopes.imbalance import add_cell_imbalance
 from cellvpp.envelopes.network import PHASE_SHARE, Network, build_network, get_connection_buses
 from cellvpp.envelopes.paths import compute_sensitivity_row
 from cellvpp.envelopes.planning import Planning
@@ -95,7 +96,7 @@ def assemble_arrays(
         mv, lv = (each.network for each in arrays)
         withholding = withhold_capacity(withholding, violations, mv, lv)
         for check in checks:
-            relax_constraints(check, withholding, lv)
+            relax_constraints(check, withholding, mv, lv)
         arrays, checks = _build_arrays(grid, planning, climb_count, withholding, arrays)
     return arrays, withholding
 
@@ -173,4 +174,6 @@ def _build_mv_network(
     home_counts = np.diff(grid.lv.connection_start)
     forest = mv._replace(fixed_power=fixed_power)
     network = build_network(forest, home_counts, rating_voltage_pu, planning)
+    if phase_count > 1:
+        add_cell_imbalance(network.branches, grid, planning)
     return network._replace(cell_losses=cell_losses)

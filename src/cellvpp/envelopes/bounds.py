@@ -117,6 +117,10 @@ def _apply_linear_model(branch: Record, bus: Record, phase: int) -> tuple[float,
         drop += sensitivity * (set_import_w if sensitivity >= 0.0 else -set_export_w)
         export_w += PHASE_SHARE[phase_set, phase] * set_export_w
         import_w += PHASE_SHARE[phase_set, phase] * set_import_w
+        if len(bus.deviation) > 1:
+            aligned, opposed = branch.imbalance_pu[0], branch.imbalance_pu[1]
+            rise += aligned * set_export_w + opposed * set_import_w
+            drop += aligned * set_import_w + opposed * set_export_w
     bus.deviation[phase, EXPORT], bus.deviation[phase, IMPORT] = rise, drop
     return export_w, import_w
 

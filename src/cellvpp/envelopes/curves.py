@@ -16,7 +16,7 @@ from cellvpp.envelopes.problem import SPARE
 POINT_FRACTIONS: Final = np.array([0.15, 0.4, 0.7, 1.0])
 POINT_COUNT: Final = len(POINT_FRACTIONS)
 
-# Columns of one half. The first 2 * POINT_COUNT hold the watts of NEED, then of FLEXIBILITY.
+# Columns of one half. The first 2 * POINT_COUNT hold the watts of need, then of flexibility.
 SPARE_W: Final = 2 * POINT_COUNT
 EXTENT: Final = SPARE_W + 1  # squared terminal voltage from the default band to the last point
 HALF_SIZE: Final = EXTENT + 1

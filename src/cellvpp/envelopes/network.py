@@ -59,6 +59,8 @@ def _get_branch_dtype(phase_count: int) -> np.dtype[Any]:
             # The rise of a phase's voltage per watt and per var that a phase set injects.
             ("resistance_pu", np.float32, (phase_count, 2**phase_count - 1)),
             ("reactance_pu", np.float32, (phase_count, 2**phase_count - 1)),
+            # Other cells' rise per watt of a cell's export, and of its import; see `imbalance`.
+            ("imbalance_pu", np.float32, (2,)),
             # Bounds on the uncontrolled flow, and on the deviation that it causes on this branch.
             ("flow", np.float32, (phase_count, FIXED_ROW_COUNT)),
             ("deviation", np.float32, (phase_count, 2)),
@@ -168,7 +170,7 @@ def _count_homes(
     set_count = 2**phase_count - 1
     slots = get_connection_buses(forest) * set_count + connection_set
     counts = np.bincount(slots, home_counts, bus_count * set_count).astype(np.float32)
-    _sum_subtrees(forest.bus_start, forest.parent, counts.reshape(1, bus_count, set_count))
+    sum_subtrees(forest.bus_start, forest.parent, counts.reshape(1, bus_count, set_count))
     return counts.reshape(bus_count, set_count)
 
 
@@ -212,7 +214,7 @@ def _add_home_load(branches: RecordArray, counts: Float32Array, planning: Planni
 
 def _add_fixed_power(branches: RecordArray, forest: Forest) -> None:
     flow = forest.fixed_power.copy()
-    _sum_subtrees(forest.bus_start, forest.parent, flow)
+    sum_subtrees(forest.bus_start, forest.parent, flow)
     branches["flow"] += flow.transpose(1, 2, 0)
     load_w, load_var, generation_w, generation_var = flow[:, :, None]
     single_phases = 2 ** np.arange(flow.shape[2]) - 1
@@ -225,7 +227,7 @@ def _add_fixed_power(branches: RecordArray, forest: Forest) -> None:
 
 
 @kernel
-def _sum_subtrees(bus_start: Int32Array, parent: Int32Array, values: Float32Array) -> None:
+def sum_subtrees(bus_start: Int32Array, parent: Int32Array, values: Float32Array) -> None:
     """Add to each bus's `values`, of shape (rows, buses, K), those of the buses below it."""
     for row in range(len(values)):
         for tree in range(len(bus_start) - 1):

@@ -80,6 +80,10 @@ def _add_branch_price(branch: Record, bus: Record, parent: Record) -> None:
             drop_price = bus.deviation_price[phase, IMPORT]
             export_price += sensitivity * (rise_price if sensitivity >= 0.0 else -drop_price)
             import_price += sensitivity * (drop_price if sensitivity >= 0.0 else -rise_price)
+            if len(bus.flow_price) > 1:
+                aligned, opposed = branch.imbalance_pu[0], branch.imbalance_pu[1]
+                export_price += aligned * rise_price + opposed * drop_price
+                import_price += aligned * drop_price + opposed * rise_price
             export_price += PHASE_SHARE[phase_set, phase] * bus.export_slope[phase] * drop_price
             export_price += PHASE_SHARE[phase_set, phase] * bus.flow_price[phase, EXPORT]
             import_price += PHASE_SHARE[phase_set, phase] * bus.flow_price[phase, IMPORT]

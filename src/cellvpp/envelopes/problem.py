@@ -12,7 +12,6 @@ from cellvpp.envelopes.network import Network, Record, RecordArray
 # Tiers of demand: what homes need without a dispatch, the rest of their requests, and a reserve
 # for requests yet to come. At equal prices, claims get power in proportion to their priority.
 NEED: Final = 0
-FLEXIBILITY: Final = 1
 SPARE: Final = 2
 TIER_COUNT: Final = 3
 

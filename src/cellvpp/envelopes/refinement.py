@@ -45,7 +45,7 @@ def allocate_study(grid: Grid, planning: Planning, demand: Demand) -> StudyAlloc
     """Return the limits for `demand`.
 
     Balanced margins are small except for `max-total` without ratings, so only that is refined.
-    Three-phase cells that share a feeder keep their margins: their mutual imbalance is an estimate.
+    Three-phase cells that share a feeder keep their margins: `join_feeder` omits their coupling.
     """
     if grid.lv.resistance_pu.shape[1] == 1:
         is_refined = planning.policy == "max-total" and not planning.thermal_limits

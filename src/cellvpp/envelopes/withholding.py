@@ -56,14 +56,20 @@ def withhold_capacity(
     return Withholding((*previous.violations, *violations), np.where(cause < 0, inherited, cause))
 
 
-def relax_constraints(check: TreeCheck, withholding: Withholding, lv: Network) -> None:
+def relax_constraints(check: TreeCheck, withholding: Withholding, mv: Network, lv: Network) -> None:
     """Move the limit of each constraint whose homes are withheld to beyond its present bound."""
     is_relaxed = check.is_violated
-    if check.level == "lv" and is_relaxed.shape[2] == 1:  # only import lowers a balanced voltage
-        homes = slice(*lv.connection_start[check.tree : check.tree + 2])
+    if is_relaxed.shape[2] == 1:  # only import lowers a balanced voltage
+        home_start = lv.connection_start[mv.connection_start if check.level == "mv" else ...]
+        homes = slice(*home_start[check.tree : check.tree + 2])
         is_relaxed[..., IMPORT] |= not withholding.is_allowed[IMPORT, homes].any()
+    # Allocation constrains only the leaves, so no bus above one may have less slack.
+    is_on_path = is_relaxed[:, VOLTAGE].copy()
+    mark_ancestors(
+        check.branches["parent"].astype(np.int32), is_on_path.reshape(len(is_on_path), -1)
+    )
     shortfall = (check.excess[:, VOLTAGE] + _LOSS_ALLOWANCE).clip(0)
-    check.branches["allowance"] += shortfall * is_relaxed[:, VOLTAGE]
+    check.branches["allowance"] += shortfall * is_on_path
     check.branches["is_rating_waived"] |= is_relaxed[:, THERMAL]
 
 
@@ -92,6 +98,8 @@ def _assign_cause(
     mark_ancestors(parent, is_on_path.reshape(len(parent), -1))
     is_harmful = is_aligned[..., None] & is_on_path  # (buses, P, K, 2)
     is_harmful |= is_opposed[..., None] & is_on_path[..., ::-1]
+    is_coupled = branches["imbalance_pu"].any(axis=1) & is_on_path.any(axis=(1, 2, 3))
+    is_harmful[is_coupled] = True
     is_harmful |= is_on_phase[..., None] & is_violated[:, THERMAL, :, None]
     is_withheld = np.ascontiguousarray(is_harmful.any(axis=1))
     mark_descendants(parent, is_withheld.reshape(len(parent), -1))

@@ -37,6 +37,7 @@ Row = TypeVar("Row", bound=msgspec.Struct)
 class Table(Generic[Row]):
     rows: list[Row]
     line_numbers: list[int]  # of each row, for error messages
+    columns: list[str]  # those of the row type that the file has
     ignored_columns: list[str]
 
 
@@ -77,7 +78,7 @@ def read_table(path: Path, row_type: type[Row]) -> Table[Row]:
         }
         rows.append(row_type(**(row | parsed)))
     ignored = [name for name in header if name and name not in columns]
-    return Table(rows, [record.line_number for record in records], ignored)
+    return Table(rows, [record.line_number for record in records], list(columns), ignored)
 
 
 def _read_text(path: Path) -> str:

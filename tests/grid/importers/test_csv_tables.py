@@ -1,6 +1,7 @@
 import pytest
 
 from cellvpp.errors import InputError
+from cellvpp.grid.importers.formats import read_network
 from tests.grid.support import copy_example, import_file
 
 TABLES = {
@@ -10,7 +11,7 @@ TABLES = {
         switch,busbar,link,0,0
         thick,link,end,0.1,0.02,100
         thin,end,link,0.3,0.06,100""",
-    "homes": "name,bus,solar_kw,battery_kw,solar_kwp\nfirst,end,,4\nsecond,end,6.6",
+    "homes": "name,bus,solar_kw,battery_kw,address\nfirst,end,,4\nsecond,end,6.6",
 }
 
 
@@ -27,7 +28,24 @@ def test_balanced_tables_convert_to_per_unit(tmp_path):
     assert lv.rating_va * ratio == pytest.approx([250e3, 100e3 / 0.75])
     assert (homes.solar_w.tolist(), homes.battery_wh.tolist()) == ([0, 6600], [8000, 0])
     assert "assumed: no capacity, taken as 2 hours: battery_kw of first" in imported.notes
-    assert "warning: unknown columns of homes.csv are ignored: solar_kwp" in imported.notes
+    assert "warning: unknown columns of homes.csv are ignored: address" in imported.notes
+
+
+@pytest.mark.parametrize("column", ["ratng_kva", "rating", "max_i_ka"])
+def test_unknown_column_that_may_be_the_rating_is_refused(tmp_path, column):
+    for name, text in TABLES.items():
+        (tmp_path / f"{name}.csv").write_text(text.replace("rating_kva", column))
+
+    with pytest.raises(InputError, match=rf"{column} \(the table has no rating_kva\)"):
+        import_file(tmp_path, skip_invalid_cells=True)
+
+
+def test_line_without_zero_sequence_gets_a_neutral_equal_to_its_phases(tmp_path):
+    path = copy_example(tmp_path, buses=["hut,0.415"], branches=["service,hill-4,hut,0.1,0"])
+
+    service = read_network(path).branches[-1]
+
+    assert service.impedance_ohm[0] == pytest.approx([0.2, 0.1, 0.1])
 
 
 @pytest.mark.parametrize("row", ["Total,48.2,1.0,120,40", "Summe,48.2,1.0", "Minimum,0.4,1.0"])

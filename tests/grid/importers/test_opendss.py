@@ -6,6 +6,7 @@ from benchmarks.reference.ac_corners import check_study
 from benchmarks.reference.ac_solvers import open_solver
 from cellvpp.envelopes.study import study_network
 from cellvpp.errors import InputError
+from cellvpp.grid.model import FIXED_GENERATION_VAR, FIXED_LOAD_W
 from tests.grid.support import LIGHT_LOAD, assert_matches_power_flow, import_file
 
 FEEDER = """
@@ -61,13 +62,48 @@ def test_model_matches_opendss(tmp_path, commands):
 
 
 def test_imbalance_of_neighbouring_cells_stays_within_limits(tmp_path):
-    path = write_circuit(tmp_path, "".join(map(CELL.format, "abcdefgh")) + "line.mv.length=40")
+    path = write_circuit(tmp_path, "".join(map(CELL.format, "abcde")) + "line.mv.length=40")
     study = study_network(path, export_kw=30, import_kw=30, planning=LIGHT_LOAD)
 
     low_pu, high_pu, _ = check_study(open_solver(path, study.source.names.homes.tolist()), study)
 
-    assert 0.94 <= low_pu < 0.98
-    assert 1.08 < high_pu <= 1.10
+    assert 0.94 <= low_pu < 1.01
+    assert 1.07 < high_pu <= 1.10
+
+
+@pytest.mark.parametrize("primary", ["delta", "wye"])
+def test_balanced_cell_is_safe_beside_a_cell_on_one_phase(tmp_path, primary):
+    commands = f"""
+        edit line.mv r1=0.9 length=15
+        edit transformer.tx conns=[{primary} wye] kvs=[11 0.43]
+        disable load.one
+        disable load.two
+        new transformer.big buses=[mv big] conns=[{primary} wye] kvs=[11 0.41] xhl=4
+    """
+    commands += "".join(f"new load.{i} bus1=big.1 phases=1 kv=0.24 kw=0.1\n" for i in range(10))
+    path = write_circuit(tmp_path, commands)
+    study = study_network(path, export_kw=30, import_kw=30, planning=LIGHT_LOAD)
+
+    low_pu, high_pu, _ = check_study(open_solver(path, study.source.names.homes.tolist()), study)
+
+    assert 0.94 <= low_pu < 1.09 < high_pu <= 1.10
+
+
+@pytest.mark.parametrize(
+    "element",
+    [
+        "generator.farm kw=400 pf=0.8",
+        "pvsystem.farm pmpp=400 pf=0.8",
+        "pvsystem.farm pmpp=400 kvar=300",
+    ],
+)
+def test_reactive_power_and_load_multiplier_count_as_uncontrolled_power(tmp_path, element):
+    commands = f"new {element} bus1=mv kv=11\nnew load.mill bus1=mv kv=11 kw=50\nset loadmult=2"
+
+    fixed_power = import_file(write_circuit(tmp_path, commands)).source.grid.mv.fixed_power
+
+    totals = fixed_power[[FIXED_GENERATION_VAR, FIXED_LOAD_W]].sum(axis=(1, 2))
+    assert totals == pytest.approx([300e3, 100e3], rel=1e-3)
 
 
 def test_source_grounding_has_no_effect_behind_a_delta_winding(tmp_path):

@@ -6,6 +6,7 @@ from pandapower.control import DiscreteTapControl
 
 from cellvpp.envelopes.study import study_network
 from cellvpp.errors import InputError
+from cellvpp.grid.importers.pandapower_json import convert_net
 from cellvpp.grid.model import FIXED_GENERATION_W, FIXED_LOAD_W
 from tests.grid.support import assert_matches_power_flow, import_file
 
@@ -64,6 +65,16 @@ def test_unbalanced_model_matches_pandapower(net, tmp_path):
         si0_hv_partial=0.9,
     )
     assert_matches_power_flow(save(net, tmp_path))
+
+
+def test_unequal_phase_powers_and_switch_ratings_are_not_understated(net):
+    pp.create_asymmetric_load(net, END, p_a_mw=0.009, p_b_mw=0.001)
+    net.switch["in_ka"] = 0.1
+
+    network = convert_net(net)
+
+    assert max(load.power_va.real for load in network.loads) == pytest.approx(18_000)
+    assert min(branch.rating_a for branch in network.branches) == 100
 
 
 def test_medium_voltage_elements_become_fixed_power(net, tmp_path):

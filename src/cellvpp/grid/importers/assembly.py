@@ -5,22 +5,27 @@ absorbs the ratio and tap of every transformer upstream. In a cell, the base is 
 voltage.
 """
 
-from typing import Final, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from cellvpp.arrays import ComplexArray, Float64Array, Int32Array
 from cellvpp.grid.importers.connections import Connections
-from cellvpp.grid.importers.network import ALL_PHASES, SEQUENCE_PROJECTORS, Network
+from cellvpp.grid.importers.network import (
+    ALL_PHASES,
+    NEGATIVE_SEQUENCE,
+    POSITIVE_SEQUENCE,
+    SEQUENCE_PROJECTORS,
+    ZERO_SEQUENCE,
+    Network,
+    compute_sequence_impedances,
+)
 from cellvpp.grid.importers.radial import RadialNetwork
 from cellvpp.grid.model import UNRATED_VA, Forest, Grid, accumulate_starts
 from cellvpp.grid.stored import Names, StoredGrid
 
 IndexArray = NDArray[np.intp]
-
-_ZERO_SEQUENCE: Final = 0
-_POSITIVE_SEQUENCE: Final = 1
 
 
 class _BusTable(NamedTuple):
@@ -44,7 +49,8 @@ def assemble_grid(
     sources, cell_feeder = np.unique(table.source[cell_roots], return_inverse=True)
     _move_fixed_power_upstream(table, cell_roots)
     if network.phase_count == 3:
-        _add_upstream_imbalance(table, radial, connections.home_bus, cell_roots)
+        _add_upstream_imbalance(table, radial, cell_roots)
+        _fold_shared_zero_sequence(table, radial, connections)
         _replace_feeder_zero_sequence(table)
     _apply_line_charging(table, connections.charging_var)
 
@@ -128,7 +134,7 @@ def _sum_subtrees(table: _BusTable, values: NDArray[np.number]) -> Float64Array:
 def _apply_line_charging(table: _BusTable, charging_var: Float64Array) -> None:
     """Raise each cell's no-load voltage by the path sum of X * Q, and take Q out of the ratings."""
     flow_var = _sum_subtrees(table, charging_var)
-    reactance_pu = _compute_sequence_impedances(table.impedance_pu)[:, _POSITIVE_SEQUENCE].imag
+    reactance_pu = compute_sequence_impedances(table.impedance_pu)[:, POSITIVE_SEQUENCE].imag
     rise_pu = reactance_pu * flow_var
     for index in np.flatnonzero(table.parent >= 0):
         rise_pu[index] += rise_pu[table.parent[index]]
@@ -136,33 +142,49 @@ def _apply_line_charging(table: _BusTable, charging_var: Float64Array) -> None:
     table.rating_va[:] = np.sqrt(np.maximum(table.rating_va**2 - flow_var**2, 0))
 
 
-def _compute_sequence_impedances(impedance: ComplexArray) -> ComplexArray:
-    """Return the zero, positive and negative sequence of (buses, 3, 3), as (buses, 3)."""
-    return np.asarray(np.einsum("sij,bji->bs", SEQUENCE_PROJECTORS, impedance))
-
-
 def _add_upstream_imbalance(
-    table: _BusTable, radial: RadialNetwork, home_bus: Int32Array, cell_roots: Int32Array
+    table: _BusTable, radial: RadialNetwork, cell_roots: Int32Array
 ) -> None:
     """Add to each cell's first branch the upstream impedance that its imbalance flows through.
 
     A feeder sees only a cell's total power: the positive sequence. The negative sequence, and the
-    zero sequence up to the first delta winding, flow through the same branches. A branch that
-    supplies n homes adds its impedance times n / m to a cell of m homes, as if every neighbour
-    were as unbalanced as the cell itself, in the same direction.
+    zero sequence up to the first delta winding, flow through the same branches.
     """
-    home_counts = _sum_subtrees(table, np.bincount(home_bus))
-    path_pu = _compute_sequence_impedances(table.impedance_pu) * home_counts[:, None]
-    path_pu[:, _POSITIVE_SEQUENCE] = 0
+    path_pu = compute_sequence_impedances(table.impedance_pu)
+    path_pu[:, POSITIVE_SEQUENCE] = 0
     upstream_pu = np.zeros_like(path_pu)
     for index, bus in enumerate(radial.buses):
         if bus.parent >= 0 and bus.cell_root in (-1, index):
             upstream_pu[index] = path_pu[bus.parent]
-            upstream_pu[index, _ZERO_SEQUENCE] *= not bus.branch.blocks_zero_sequence
+            upstream_pu[index, ZERO_SEQUENCE] *= not bus.branch.blocks_zero_sequence
             path_pu[index] += upstream_pu[index]
-    scale = table.voltage_ratio[cell_roots] ** 2 / home_counts[cell_roots]
+    scale = table.voltage_ratio[cell_roots] ** 2
     table.impedance_pu[cell_roots] += np.einsum(
         "c,cs,sij->cij", scale, upstream_pu[cell_roots], SEQUENCE_PROJECTORS
+    )
+
+
+def _fold_shared_zero_sequence(
+    table: _BusTable, radial: RadialNetwork, connections: Connections
+) -> None:
+    """Add |Z0| to |Z2| of each feeder branch that carries one cell's zero sequence to another.
+
+    The envelope model bounds the imbalance between cells by the magnitude of Z2 alone.
+    """
+    is_unbalanced = np.ptp(table.fixed_power, axis=2).any(axis=0) & (table.cell_root >= 0)
+    is_unbalanced[
+        connections.home_bus[[each.phases != ALL_PHASES for each in connections.loads]]
+    ] = True
+    counts = np.zeros((len(table.parent), 2))  # of all cells, and of unbalanced ones
+    counts[table.cell_root[connections.home_bus], 0] = counts[table.cell_root[is_unbalanced], 1] = 1
+    for index, bus in reversed(list(enumerate(radial.buses))):
+        if bus.parent >= 0 and not bus.branch.blocks_zero_sequence:
+            counts[bus.parent] += counts[index]
+    is_shared = (counts >= (2, 1)).all(axis=1)
+    zero_pu, _, negative_pu = compute_sequence_impedances(table.impedance_pu[is_shared]).T
+    added_pu = abs(zero_pu) * np.exp(1j * np.angle(negative_pu))
+    table.impedance_pu[is_shared] += (
+        added_pu[:, None, None] * SEQUENCE_PROJECTORS[NEGATIVE_SEQUENCE]
     )
 
 
@@ -173,8 +195,8 @@ def _replace_feeder_zero_sequence(table: _BusTable) -> None:
     which would make a power flow with constant-power cells diverge.
     """
     is_mv = table.cell_root < 0
-    impedance_pu, projector = table.impedance_pu[is_mv], SEQUENCE_PROJECTORS[_ZERO_SEQUENCE]
-    positive_pu = _compute_sequence_impedances(impedance_pu)[:, _POSITIVE_SEQUENCE, None, None]
+    impedance_pu, projector = table.impedance_pu[is_mv], SEQUENCE_PROJECTORS[ZERO_SEQUENCE]
+    positive_pu = compute_sequence_impedances(impedance_pu)[:, POSITIVE_SEQUENCE, None, None]
     complement = np.eye(3) - projector
     table.impedance_pu[is_mv] = complement @ impedance_pu @ complement + positive_pu * projector
 
@@ -198,7 +220,7 @@ def _build_forest(table: _BusTable, selection: _Selection, phase_count: int) -> 
     fixed_power = table.fixed_power[:, buses]
     phases = np.array(selection.connection_phases, np.uint8)
     if phase_count == 1:
-        positive_pu = _compute_sequence_impedances(impedance_pu)[:, _POSITIVE_SEQUENCE]
+        positive_pu = compute_sequence_impedances(impedance_pu)[:, POSITIVE_SEQUENCE]
         impedance_pu, rating_va = positive_pu[:, None, None] / 3, 3 * rating_va
         fixed_power, phases = fixed_power.sum(axis=2, keepdims=True), np.ones_like(phases)
     forest = Forest(

@@ -161,6 +161,9 @@ class Connections:
             if not candidates:
                 self.assumptions.add(_UNCONTROLLED, device.name)
                 self._reserve_device(device, device.power_w)
+                self._add_fixed_load(
+                    Load(device.name, device.bus, -1j * device.reactive_var, device.phases)
+                )
                 continue
             if device.kind in self._options.replaced_kinds:
                 self.assumptions.add("replaced by the stated penetration", device.name)

@@ -3,6 +3,7 @@
 import math
 import re
 from collections.abc import Iterable
+from difflib import get_close_matches
 from pathlib import Path
 from typing import Final, TypeVar
 
@@ -24,6 +25,9 @@ from cellvpp.grid.importers.network import (
 from cellvpp.grid.tables import read_table
 
 _PHASE_BY_LABEL: Final = {"a": 0, "b": 1, "c": 2, "1": 0, "2": 1, "3": 2}
+# An unknown column is refused if it may hold the values of an optional column that is absent.
+_ELECTRICAL_UNITS: Final = ("_kw", "_kva", "_kvar", "_mw", "_mva", "_mvar", "_ohm", "_a", "_ka")
+_MISSPELLING_SIMILARITY: Final = 0.7
 
 
 class _NamedRow(msgspec.Struct):
@@ -103,6 +107,12 @@ def _read_rows(network: Network, path: Path, row_type: type[_Row]) -> list[_Row]
     table = read_table(path, row_type)
     if table.ignored_columns:
         network.warnings.add(f"unknown columns of {path.name} are ignored", *table.ignored_columns)
+    absent = [name for name in row_type.__struct_fields__ if name not in table.columns]
+    for column in table.ignored_columns:
+        cutoff = 0.0 if column.endswith(_ELECTRICAL_UNITS) else _MISSPELLING_SIMILARITY
+        for name in get_close_matches(column, absent, 1, cutoff):
+            cause = f"unknown column of {path.name}; rename it, or else delete it"
+            network.defects.append(Defect(cause, f"{column} (the table has no {name})", ()))
     names = set()
     for row, line_number in zip(table.rows, table.line_numbers, strict=True):
         if row.name in names:
@@ -154,16 +164,16 @@ def _add_branch(network: Network, row: _BranchRow, ends: list[_BusRow]) -> None:
     positive = complex(row.resistance_ohm, row.reactance_ohm)
     resistance_ohm = row.zero_sequence_resistance_ohm
     reactance_ohm = row.zero_sequence_reactance_ohm
+    is_transformer, zero = high.voltage_kv != low.voltage_kv, 0j
+    if None in (resistance_ohm, reactance_ohm):
+        zero = network.assume_zero_sequence(row.name, positive, is_transformer)
     zero = complex(
-        positive.real if resistance_ohm is None else resistance_ohm,
-        positive.imag if reactance_ohm is None else reactance_ohm,
+        zero.real if resistance_ohm is None else resistance_ohm,
+        zero.imag if reactance_ohm is None else reactance_ohm,
     )
-    if network.phase_count == 3 and None in (resistance_ohm, reactance_ohm):
-        network.assumptions.add("zero-sequence impedance = positive-sequence", row.name)
     if row.rating_kva is None:
         network.assumptions.add("no rating, so no thermal limit", row.name)
     rating_va = math.inf if row.rating_kva is None else 1000 * row.rating_kva
-    is_transformer = high.voltage_kv != low.voltage_kv
     network.branches.append(
         Branch(
             row.name,

@@ -11,7 +11,9 @@ from cellvpp.arrays import PHASORS, ComplexArray
 
 ALL_PHASES: Final = 0b111
 
-# Projectors onto the zero, positive and negative sequence.
+ZERO_SEQUENCE: Final = 0
+POSITIVE_SEQUENCE: Final = 1
+NEGATIVE_SEQUENCE: Final = 2
 SEQUENCE_PROJECTORS: Final = np.array(
     [np.outer(PHASORS**order, PHASORS**-order) / 3 for order in range(3)]
 )
@@ -20,6 +22,11 @@ SEQUENCE_PROJECTORS: Final = np.array(
 def build_phase_matrix(zero: complex, positive: complex, negative: complex) -> ComplexArray:
     """Return the 3 x 3 phase impedance that has these sequence impedances."""
     return np.asarray(np.dot([zero, positive, negative], SEQUENCE_PROJECTORS.swapaxes(0, 1)))
+
+
+def compute_sequence_impedances(impedance: ComplexArray) -> ComplexArray:
+    """Return the zero, positive and negative sequence of (buses, 3, 3), as (buses, 3)."""
+    return np.asarray(np.einsum("sij,bji->bs", SEQUENCE_PROJECTORS, impedance))
 
 
 def list_phases(mask: int) -> list[int]:
@@ -76,6 +83,7 @@ class Device(NamedTuple):
     energy_wh: float = 0.0
     phases: int = ALL_PHASES
     home: str | None = None  # the name of its connection point, if the file says
+    reactive_var: float = 0.0  # generated at full power, unless a home controls it
 
 
 class Defect(NamedTuple):
@@ -128,6 +136,13 @@ class Network:
     defects: list[Defect] = field(default_factory=list)
     assumptions: Findings = field(default_factory=Findings)  # values that the file leaves open
     warnings: Findings = field(default_factory=Findings)  # elements that get no envelope
+
+    def assume_zero_sequence(self, name: str, positive: complex, is_transformer: bool) -> complex:
+        """Return a missing zero-sequence impedance. A line's neutral is taken to equal a phase."""
+        factor = 1 if is_transformer or self.phase_count == 1 else 4
+        if self.phase_count == 3:
+            self.assumptions.add(f"zero-sequence impedance = {factor} x positive-sequence", name)
+        return factor * positive
 
     def add_unmodelled(self, description: str, element: str, *buses: str) -> None:
         self.defects.append(Defect(f"{description} is not modelled", element, buses))

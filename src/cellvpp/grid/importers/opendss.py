@@ -21,9 +21,9 @@ from cellvpp.grid.importers.network import (
     Load,
     Network,
     Shunt,
-    Source,
     build_phase_mask,
 )
+from cellvpp.grid.importers.opendss_source import SourcePart, add_source
 from cellvpp.grid.importers.opendss_transformer import GROUND, PHASE_NODES, add_transformer
 
 _DEFAULT_LINE_RATING_A: Final = 400
@@ -57,16 +57,6 @@ class _Element(NamedTuple):
         return [node - 1 for node in self.nodes[0] if node in PHASE_NODES]
 
 
-class _SourcePart(NamedTuple):
-    """One Vsource. Three single-phase ones on a bus make one source."""
-
-    name: str
-    phases: list[int]
-    base_voltage_v: float
-    phasors_pu: ComplexArray
-    impedance_ohm: ComplexArray  # (3, 3)
-
-
 def compile_circuit(path: Path) -> Any:
     """Return a new OpenDSS engine that has run the script. Its report files are discarded."""
     engine = opendssdirect.NewContext()
@@ -96,7 +86,7 @@ class _CircuitReader:
     def __init__(self, engine: Any) -> None:
         self._engine = engine
         self._network = Network(phase_count=3)
-        self._source_parts: dict[str, list[_SourcePart]] = defaultdict(list)
+        self._source_parts: dict[str, list[SourcePart]] = defaultdict(list)
         self._neutral_buses: set[str] = set()  # those with an explicit neutral conductor
         self._ground_paths: list[tuple[str, str]] = []  # element and bus
 
@@ -129,7 +119,7 @@ class _CircuitReader:
                 nodes = np.reshape(active.NodeOrder(), (len(buses), -1)).tolist()
                 readers[element_class](_Element(name, buses, nodes))
         for bus, parts in self._source_parts.items():
-            self._combine_source(bus, parts)
+            add_source(network, bus, parts)
         self._validate_grounding()
         return network
 
@@ -166,24 +156,8 @@ class _CircuitReader:
         admittance_s = self._get_admittance_s()[:count, :count]
         impedance_ohm[np.ix_(phases, phases)] = np.linalg.pinv(admittance_s)
         phasors_pu = first_phasor * PHASORS[:count]
-        part = _SourcePart(element.name, phases, base_voltage_v, phasors_pu, impedance_ohm)
+        part = SourcePart(element.name, phases, base_voltage_v, phasors_pu, impedance_ohm)
         self._source_parts[element.buses[0]].append(part)
-
-    def _combine_source(self, bus: str, parts: list[_SourcePart]) -> None:
-        name = " + ".join(part.name for part in parts)
-        base_voltage_v = parts[0].base_voltage_v
-        phasors_pu = np.zeros(3, np.complex128)
-        for part in parts:
-            phasors_pu[part.phases] += part.phasors_pu * part.base_voltage_v / base_voltage_v
-        aligned_pu = phasors_pu / PHASORS
-        voltage_pu, imbalance_pu = abs(aligned_pu.mean()), max(abs(aligned_pu - aligned_pu.mean()))
-        if imbalance_pu > 0.1:
-            self._network.add_unmodelled("a source other than three phases in order 1-2-3", name)
-            voltage_pu, imbalance_pu = 1.0, 0.0
-        impedance_ohm = np.sum([part.impedance_ohm for part in parts], axis=0)
-        self._network.sources.append(
-            Source(name, bus, base_voltage_v, voltage_pu, impedance_ohm, imbalance_pu)
-        )
 
     def _read_impedance(self, element: _Element) -> None:
         count = len(element.nodes[0])
@@ -261,11 +235,18 @@ class _CircuitReader:
 
     def _read_load(self, element: _Element) -> None:
         power_va = 1000 * complex(self._get_number("kW"), self._get_number("kvar"))
+        power_va *= max(self._engine.Solution.LoadMult(), 1.0)
         name, phases = element.name.partition(".")[2], self._read_connection(element)
         self._network.loads.append(Load(name, element.buses[0], power_va, phases))
 
     def _read_solar(self, element: _Element) -> None:
-        self._add_device(element, SOLAR, min(self._get_number("kVA"), self._get_number("Pmpp")))
+        power_kw, power_factor = (
+            min(self._get_number("kVA"), self._get_number("Pmpp")),
+            self._get_number("pf"),
+        )
+        # With a fixed power factor, `kvar` is zero until the circuit is solved.
+        reactive_kvar = self._get_number("kvar") or power_kw * math.tan(math.acos(power_factor))
+        self._add_device(element, SOLAR, complex(power_kw, reactive_kvar))
 
     def _read_generator(self, element: _Element) -> None:
         if self._get_number("model") == 3:
@@ -274,7 +255,7 @@ class _CircuitReader:
         self._network.assumptions.add(
             "generator, taken as solar at unity power factor", element.name
         )
-        self._add_device(element, SOLAR, self._get_number("kW"))
+        self._add_device(element, SOLAR, complex(self._get_number("kW"), self._get_number("kvar")))
 
     def _read_battery(self, element: _Element) -> None:
         self._add_device(
@@ -282,11 +263,12 @@ class _CircuitReader:
         )
 
     def _add_device(
-        self, element: _Element, kind: int, power_kw: float, energy_kwh: float = 0.0
+        self, element: _Element, kind: int, power_kva: complex, energy_kwh: float = 0.0
     ) -> None:
         phases = self._read_connection(element)
+        size = 1000 * power_kva.real, 1000 * energy_kwh
         self._network.devices.append(
-            Device(element.name, element.buses[0], kind, 1000 * power_kw, 1000 * energy_kwh, phases)
+            Device(element.name, element.buses[0], kind, *size, phases, None, 1000 * power_kva.imag)
         )
 
     def _validate_grounding(self) -> None:
