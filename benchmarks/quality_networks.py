@@ -20,7 +20,11 @@ from benchmarks.workloads.public_networks import SIMBENCH_CODE, export_network
 from benchmarks.workloads.quality_runs import create_scenario, require_no_violation, run_live
 from cellvpp.audit.power_flow import Injections, PowerFlow
 from cellvpp.audit.records import FeederSample, IntervalSample
+from cellvpp.envelopes.network import PHASE_SHARE
+from cellvpp.envelopes.network_import import import_network
 from cellvpp.envelopes.preparation import prepare_grid
+from cellvpp.grid.importers.formats import read_network
+from cellvpp.grid.importers.network import ImportOptions
 from cellvpp.grid.source import open_grid
 from cellvpp.simulator.scenario import DeskTable, Target
 
@@ -58,16 +62,30 @@ def list_net_exports(records):
         yield power_w - load_w, load_w
 
 
+def compute_reserved_load_va(path, lv, planning):
+    """Return the part of each home's load in the file that `lv` has as fixed power."""
+    no_load = replace(planning, load_kw=0.0, load_diversity_kw=0.0)
+    unreserved = import_network(read_network(path), no_load, ImportOptions(), 0).source.grid.lv
+    bus_va = np.zeros(lv.resistance_pu.shape[:2], complex)
+    for sign, power in ((1, lv.fixed_power), (-1, unreserved.fixed_power)):
+        if power.size:
+            bus_va += sign * np.tensordot([1, 1j, -1, -1j], power, 1)
+    share = PHASE_SHARE[lv.connection_phases - 1, : bus_va.shape[1]]
+    total_share = np.full(bus_va.shape, 1e-9)
+    np.add.at(total_share, lv.connection_bus, share)
+    return (share * (bus_va / total_share)[lv.connection_bus]).sum(axis=1)
+
+
 def replay_intervals(records, path, source, planning):
     """Return the voltage ranges, of shape (intervals, simulator or reference, low or high)."""
     feeders = range(len(source.layout.cell_start) - 1)
     grid, solver = source.build(feeders), open_solver(path, source.names.homes.tolist())
-    ranges_pu = []
+    reserved_va, ranges_pu = FIXED_SHARE * compute_reserved_load_va(path, grid.lv, planning), []
     for active_w, load_w in list_net_exports(records):
         reactive_var = -planning.reactive_ratio * load_w
         injections = Injections(active_w, reactive_var, grid.source_voltage_pu, (FIXED_SHARE,) * 2)
         simulated_pu = PowerFlow(grid).solve_feeders(injections, feeders).extremes_pu
-        solution = solver.solve(-(active_w + 1j * reactive_var).astype(complex), None, FIXED_SHARE)
+        solution = solver.solve(reserved_va - active_w - 1j * reactive_var, None, FIXED_SHARE)
         reference_pu = solution.voltage_v / planning.nominal_voltage_v
         ranges_pu.append([(np.nanmin(pu), np.nanmax(pu)) for pu in (simulated_pu, reference_pu)])
     return np.array(ranges_pu)

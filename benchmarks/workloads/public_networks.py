@@ -17,7 +17,7 @@ PANDAPOWER_FUNCTIONS = {
 }
 SIMBENCH_CODE = "1-MVLV-rural-all-0-sw"
 # At its own 1.05 pu this feeder is at 252.2 V with no load, and unbalanced load alone passes 253 V.
-SOURCE_VOLTAGES_PU = {"ieee-european-lv": (1.0, 1.0)}
+SOURCE_VOLTAGES_PU = {"ieee-european-lv": (1.01, 1.01)}
 DEFAULT_NAMES = [*OPENDSS_PATHS, *PANDAPOWER_FUNCTIONS, SIMBENCH_CODE]
 
 

@@ -220,7 +220,7 @@ def get_total_w(tree: Tree, direction: int) -> float:
 def compute_required_headroom(tree: Tree) -> tuple[float, float]:
     """Return how far the squared no-load voltage must be from the upper and the lower limit.
 
-    A rating limits current, so a branch that imports near its rating needs more than V_min. The
+    A rating limits current, so a branch near its rating needs more than V_min. The
     result is infinite in a direction in which a flow exceeds its rating at any voltage.
     """
     squared_rating_pu = tree.rating_voltage_pu * tree.rating_voltage_pu
@@ -230,25 +230,47 @@ def compute_required_headroom(tree: Tree) -> tuple[float, float]:
         bus, branch = tree.buses[index], tree.branches[index]
         squared_rating = (1.0 * branch.rating_va) ** 2
         for phase in range(len(bus.deviation)):
-            bus_drop = bus.deviation[phase, IMPORT] - branch.allowance[phase, IMPORT]
-            flow, is_waived = bus.squared_flow[phase, IMPORT], branch.is_rating_waived
-            if flow > squared_rating * squared_rating_pu and not is_waived[phase, IMPORT]:
-                bus_drop = math.inf
-            elif flow > squared_rating * tree.min_squared_pu and not is_waived[phase, IMPORT]:
-                bus_drop += flow / squared_rating - tree.min_squared_pu
-            flow = bus.squared_flow[phase, EXPORT]
-            if flow > squared_rating * squared_rating_pu and not is_waived[phase, EXPORT]:
-                rise = math.inf
             rise = get_larger(rise, bus.deviation[phase, EXPORT] - branch.allowance[phase, EXPORT])
-            drop = get_larger(drop, bus_drop)
+            drop = get_larger(drop, bus.deviation[phase, IMPORT] - branch.allowance[phase, IMPORT])
+            for direction in range(2):
+                flow = bus.squared_flow[phase, direction]
+                if (
+                    flow <= squared_rating * tree.min_squared_pu
+                    or branch.is_rating_waived[phase, direction]
+                ):
+                    continue
+                above_minimum = (
+                    get_smaller(flow / squared_rating, squared_rating_pu) - tree.min_squared_pu
+                )
+                drop = get_larger(
+                    drop, _get_loaded_drop(branch, bus, phase, direction) + above_minimum
+                )
+                if flow > squared_rating * squared_rating_pu:
+                    rise, drop = (math.inf, drop) if direction == EXPORT else (rise, math.inf)
     return rise, drop
 
 
 @inline_kernel
-def get_loading_va(tree: Tree, bus: Record, phase: int, direction: int, headroom: float) -> float:
-    """Return the rating that a branch needs, if the squared voltage may drop by `headroom`."""
-    squared_pu = tree.rating_voltage_pu * tree.rating_voltage_pu
-    if direction == IMPORT:
-        unused = get_larger(headroom - bus.deviation[phase, IMPORT], 0.0)
-        squared_pu = get_smaller(tree.min_squared_pu + unused, squared_pu)
+def _get_loaded_drop(branch: Record, bus: Record, phase: int, direction: int) -> float:
+    """Return the largest drop at `bus` while its branch carries its largest flow in `direction`."""
+    drop: float = bus.deviation[phase, IMPORT]
+    if direction == EXPORT:
+        swing_w = 1.0 * branch.flow[phase, FIXED_GENERATION_W] + branch.min_load_share_w[phase]
+        for phase_set in range(len(bus.power_w)):
+            width_w = bus.power_w[phase_set, EXPORT] + bus.power_w[phase_set, IMPORT]
+            swing_w += PHASE_SHARE[phase_set, phase] * width_w
+        drop -= 2.0 * branch.path_resistance_pu * swing_w
+    return drop
+
+
+@inline_kernel
+def get_loading_va(tree: Tree, index: int, phase: int, direction: int, headroom: float) -> float:
+    """Return the rating that branch `index` needs, if squared voltage may drop by `headroom`."""
+    bus = tree.buses[index]
+    unused = get_larger(
+        headroom - _get_loaded_drop(tree.branches[index], bus, phase, direction), 0.0
+    )
+    squared_pu = get_smaller(
+        tree.min_squared_pu + unused, tree.rating_voltage_pu * tree.rating_voltage_pu
+    )
     return math.sqrt(bus.squared_flow[phase, direction] / squared_pu)

@@ -41,5 +41,5 @@ def _evaluate_tree(
     tree = load_tree(network, index, limits_w)
     compute_bounds(tree)
     for direction, bus, phase in np.ndindex(loading_va.shape):
-        value_va = get_loading_va(tree, tree.buses[bus], phase, direction, headroom)
+        value_va = get_loading_va(tree, bus, phase, direction, headroom)
         loading_va[direction, bus, phase] = value_va

@@ -105,9 +105,7 @@ def check_grants(
         for direction in range(2):
             root, root_va = tree.buses[0], 0.0
             for phase in range(len(root.deviation)):
-                root_va = max(
-                    root_va, get_loading_va(tree, root, phase, direction, headroom[IMPORT])
-                )
+                root_va = max(root_va, get_loading_va(tree, 0, phase, direction, headroom[IMPORT]))
             loading.root_va[direction, feeder] = root_va
             fits &= root_va <= root_rating_va[direction]
             fits &= required[direction] <= headroom[direction]

@@ -59,6 +59,8 @@ def _get_branch_dtype(phase_count: int) -> np.dtype[Any]:
             # The rise of a phase's voltage per watt and per var that a phase set injects.
             ("resistance_pu", np.float32, (phase_count, 2**phase_count - 1)),
             ("reactance_pu", np.float32, (phase_count, 2**phase_count - 1)),
+            ("path_resistance_pu", np.float32),  # positive sequence, from the tree's source
+            ("min_load_share_w", np.float32, (phase_count,)),  # of any bound that has its homes
             # Other cells' rise per watt of a cell's export, and of its import; see `imbalance`.
             ("imbalance_pu", np.float32, (2,)),
             # Bounds on the uncontrolled flow, and on the deviation that it causes on this branch.
@@ -124,6 +126,9 @@ def build_network(
     branches["is_leaf"] = np.bincount(parents[forest.parent >= 0], minlength=bus_count) == 0
     branches["rating_va"] = forest.rating_va if planning.thermal_limits else UNLIMITED
     branches["resistance_pu"], branches["reactance_pu"] = _rotate_impedances(forest)
+    path_pu = branches["resistance_pu"][..., -1].sum(axis=1)
+    _sum_paths(forest.bus_start, forest.parent, path_pu)
+    branches["path_resistance_pu"] = path_pu
     _add_home_load(branches, _count_homes(forest, connection_set, home_counts), planning)
     if forest.fixed_power.size:
         _add_fixed_power(branches, forest)
@@ -205,6 +210,9 @@ def _add_home_load(branches: RecordArray, counts: Float32Array, planning: Planni
         return np.asarray((effect * load_w).sum(axis=2))
 
     load_w = bound(np.broadcast_to(PHASE_SHARE.T[:phase_count, :set_count], resistance_pu.shape))
+    branches["min_load_share_w"] = (
+        1000 * planning.load_kw * counts @ PHASE_SHARE[:set_count, :phase_count]
+    )
     branches["flow"][..., FIXED_LOAD_W] = load_w
     branches["flow"][..., FIXED_LOAD_VAR] = planning.reactive_ratio * load_w
     for direction, sign in ((EXPORT, -2), (IMPORT, 2)):
@@ -224,6 +232,15 @@ def _add_fixed_power(branches: RecordArray, forest: Forest) -> None:
         active = np.maximum(sign * resistance_pu * generation_w, -sign * resistance_pu * load_w)
         reactive = np.maximum(sign * reactance_pu * generation_var, -sign * reactance_pu * load_var)
         branches["deviation"][..., direction] += (active + reactive).sum(axis=2)
+
+
+@kernel
+def _sum_paths(bus_start: Int32Array, parent: Int32Array, values: Float32Array) -> None:
+    """Add to each bus's value those of the buses above it."""
+    for tree in range(len(bus_start) - 1):
+        root = bus_start[tree]
+        for bus in range(root + 1, bus_start[tree + 1]):
+            values[bus] += values[root + parent[bus]]
 
 
 @kernel

@@ -116,7 +116,9 @@ def measure_usage(problem: Problem) -> None:
         if constraint.kind == VOLTAGE:
             constraint.usage = bus.deviation[phase, direction]
         elif constraint.kind == THERMAL:
-            constraint.usage = get_loading_va(tree, bus, phase, direction, import_headroom)
+            constraint.usage = get_loading_va(
+                tree, constraint.bus, phase, direction, import_headroom
+            )
         else:
             constraint.usage = get_total_w(tree, direction)
 

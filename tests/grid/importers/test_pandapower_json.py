@@ -1,14 +1,16 @@
 import math
 
+import numpy as np
 import pandapower as pp
 import pytest
 from pandapower.control import DiscreteTapControl
 
+from benchmarks.reference.ac_corners import get_limits_w
 from cellvpp.envelopes.study import study_network
 from cellvpp.errors import InputError
 from cellvpp.grid.importers.pandapower_json import convert_net
 from cellvpp.grid.model import FIXED_GENERATION_W, FIXED_LOAD_W
-from tests.grid.support import assert_matches_power_flow, import_file
+from tests.grid.support import LIGHT_LOAD, assert_matches_power_flow, import_file
 
 SOURCE, MV, BUSBAR, PILLAR, END = range(5)
 CABLE = "NAYY 4x120 SE"
@@ -119,6 +121,23 @@ def test_default_limits_are_safe_on_top_of_the_loads_in_the_file(
     assert min(import_kw) > 0
     assert net.res_bus.vm_pu[END] * 400 / math.sqrt(3) / 230 >= 0.94
     assert net.res_line.loading_percent.max() <= 100
+
+
+def test_exporting_transformer_keeps_its_rated_current_while_another_cell_imports(tmp_path):
+    net = pp.create_empty_network()
+    pp.create_buses(net, 4, [20, 20, 0.4, 0.4])
+    pp.create_ext_grid(net, SOURCE)
+    pp.create_line_from_parameters(net, SOURCE, MV, 25, 1.2, 0.4, 0, 1)
+    for bus, rating_mva, home_count in ((2, 0.02, 4), (3, 2.0, 70)):
+        pp.create_transformer_from_parameters(net, MV, bus, rating_mva, 20, 0.4, 1, 4, 0, 0)
+        pp.create_loads(net, [bus] * home_count, 0.001)
+
+    study = study_network(save(net, tmp_path), planning=LIGHT_LOAD)
+
+    export_w, import_w = get_limits_w(study)
+    net.load["p_mw"] = np.where(net.load.bus == 2, -export_w, import_w + 1000) / 1e6
+    pp.runpp(net, numba=False)
+    assert 95 < net.res_trafo.loading_percent[0] <= 100
 
 
 def test_loads_that_the_network_cannot_carry_withhold_import_or_are_refused(net, tmp_path):
