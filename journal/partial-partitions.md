@@ -38,6 +38,25 @@ move heads, because nodes notice its loss and its return at different times.
 Detection and hand-off still add up to about 2.3 s, against a report cutoff of 2 s. A cut just before
 a dispatch can therefore cost that interval.
 
+## The 0.5 s delay was too short
+
+The live promise check passed `heads_are_stable` several times, and then failed it once on 2 cores: 1.5 s
+after a gateway was cut from every node, one cell head moved away and came back. Adding up the timers
+shows that nodes could notice the same silence 1.8 s apart. The directed test had staggered them by
+only 0.2 s, a figure that came from nowhere.
+
+| source of spread | before, s | after, s |
+| --- | --- | --- |
+| the gateway's last frame to each node (a keepalive was skipped after any traffic) | 1.0 | 0.5 |
+| the phase of the node's liveness check | 0.5 | 0.125 |
+| the poll of the transport | 0.1 | 0.1 |
+| the review of declined groups | 0.2 | 0.05 |
+| the delay before a hand-off | 0.5 | 0.9 |
+
+A delay of 1.8 s alone would have cost an interval in every real cut. With the finer timers, a real cut
+takes 1.9 to 2.2 s from the last frame to the hand-off, against 1.5 to 2.3 s. A gateway that sends
+keepalives only once a second can still move a head once.
+
 ## Stalls that look like a frozen node
 
 A node that is silent for 0.25 s loses its heads, so nothing may block its thread for that long.

@@ -76,13 +76,14 @@ def test_cell_head_moves_to_the_replica_that_reaches_the_most_cells(gateways_dow
     assert cluster.get_status().groups == groups
 
 
-def test_outage_of_the_gateway_itself_moves_no_head():
+@pytest.mark.parametrize("detection_spread_s", [0.2, 0.75])
+def test_outage_of_the_gateway_itself_moves_no_head(detection_spread_s):
     cluster = start_cluster()
     initial_groups = cluster.get_status().groups
     for is_connected in (False, True):
         for node_id in range(3):
             report_gateway_connection(cluster, node_id, is_connected)
-            cluster.run_for(0.1)
+            cluster.run_for(detection_spread_s / 2)
         cluster.run_for(3)
     assert cluster.get_status().groups == initial_groups
 

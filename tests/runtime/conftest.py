@@ -31,4 +31,4 @@ def create_tls(tmp_path):
 @pytest.fixture
 def short_timeouts(monkeypatch):
     """Run the liveness checks 25 times as often."""
-    monkeypatch.setattr(transport, "KEEPALIVE_INTERVAL_S", 0.02)
+    monkeypatch.setattr(transport, "LIVENESS_CHECK_INTERVAL_S", 0.005)

@@ -14,7 +14,8 @@ from cellvpp.consensus.timing import ConsensusTiming
 RESUMES_PER_PEER_PER_TICK: Final = 4
 ADD_NODE_INTERVAL_TICKS: Final = 10
 # Replicas learn of a common outage, and of its end, at different times. That must move no head.
-DECLINE_DELAY_TICKS: Final = 10
+# Nodes notice one silent gateway up to 0.78 s apart: its keepalive interval, and three polls.
+DECLINE_DELAY_TICKS: Final = 17
 
 
 class Maintenance:

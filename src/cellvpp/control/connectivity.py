@@ -9,7 +9,7 @@ from typing import Final
 from cellvpp.consensus.host import ReplicaHost
 from cellvpp.control.topology import DISPATCHER_GROUP, Topology, get_role
 
-REVIEW_INTERVAL_S: Final = 0.2
+REVIEW_INTERVAL_S: Final = 0.05
 
 
 class Connectivity:

@@ -11,6 +11,7 @@ from cellvpp.runtime.handshake import MAX_HELLO_BYTES
 from cellvpp.runtime.rate_limiter import RateLimiter
 
 MAX_QUEUE_BYTES: Final = 64 << 20
+LIVENESS_CHECK_INTERVAL_S: Final = 0.125
 KEEPALIVE_INTERVAL_S: Final = 0.5
 SILENCE_TIMEOUT_S: Final = 3.0
 THROTTLE_TIMEOUT_S: Final = 3.0
@@ -48,7 +49,8 @@ class Connection(asyncio.BufferedProtocol):
         self._reader = FrameReader(MAX_HELLO_BYTES)
         self._transport: asyncio.Transport | None = None
         self._rate_limiter: RateLimiter | None = None
-        self._has_sent = False
+        self._idle_s = 0.0  # since the last frame was sent
+        self._is_throttled = False
         self._was_throttled = False  # since the last `check_liveness`
         self._throttled_s = 0.0
         self.silence_s = 0.0
@@ -85,7 +87,7 @@ class Connection(asyncio.BufferedProtocol):
         frames = encode_frames(messages) or KEEPALIVE_FRAME
         transport.write(memoryview(frames))  # uvloop would copy the unsent part of a bytearray
         self._counters.sent_bytes += len(frames)
-        self._has_sent = True
+        self._idle_s = 0.0
         if self._rate_limiter:
             token_count = len(messages) + len(frames) / BYTES_PER_TOKEN
             self._rate_limiter.add_tokens(ANSWERS_PER_FRAME * token_count)
@@ -93,17 +95,18 @@ class Connection(asyncio.BufferedProtocol):
     def check_liveness(self) -> None:
         """Send a keepalive if idle, and close if silent or throttled for too long.
 
-        Call it every `KEEPALIVE_INTERVAL_S`. Time is counted in calls, so a stall of this process
-        does not count against the peer.
+        Call it every `LIVENESS_CHECK_INTERVAL_S`. Time is counted in calls, so a stall of this
+        process does not count against the peer.
         """
-        if not self._has_sent:
+        elapsed_s = LIVENESS_CHECK_INTERVAL_S
+        self._idle_s += elapsed_s
+        if self._idle_s >= KEEPALIVE_INTERVAL_S:
             self.send_messages(())
-        self._has_sent = False
-        self.silence_s += KEEPALIVE_INTERVAL_S
+        self.silence_s += elapsed_s
         if self.silence_s > SILENCE_TIMEOUT_S:
             self.abort(TimeoutError(f"nothing received for {SILENCE_TIMEOUT_S} s"))
-        self._throttled_s = self._throttled_s + KEEPALIVE_INTERVAL_S if self._was_throttled else 0.0
-        self._was_throttled = False
+        self._throttled_s = self._throttled_s + elapsed_s if self._was_throttled else 0.0
+        self._was_throttled = self._is_throttled
         if self._throttled_s > THROTTLE_TIMEOUT_S:
             self.abort(ProtocolError(f"above the frame rate limit for {THROTTLE_TIMEOUT_S} s"))
 
@@ -152,12 +155,13 @@ class Connection(asyncio.BufferedProtocol):
         limiter = self._rate_limiter
         delay_s = limiter.reserve_tokens(1 + payload_bytes / BYTES_PER_TOKEN) if limiter else 0.0
         if delay_s:
-            self._was_throttled = True
+            self._is_throttled = self._was_throttled = True
             self._counters.throttled_frames += 1
             transport.pause_reading()
             asyncio.get_running_loop().call_later(delay_s, self._resume_reading)
         return delay_s > 0
 
     def _resume_reading(self) -> None:
+        self._is_throttled = False
         if self._handle_frames() and self._transport:
             self._transport.resume_reading()

@@ -23,7 +23,7 @@ import msgspec
 from cellvpp.codec import create_decoder
 from cellvpp.control.gateway_protocol import ChangeNotice, Envelopes, GatewayFrame, Telemetry
 from cellvpp.errors import ProtocolError
-from cellvpp.runtime.connection import KEEPALIVE_INTERVAL_S, Connection, TrafficCounters
+from cellvpp.runtime.connection import LIVENESS_CHECK_INTERVAL_S, Connection, TrafficCounters
 from cellvpp.runtime.endpoint import Endpoint
 from cellvpp.runtime.framing import decode_payload
 from cellvpp.runtime.handshake import (
@@ -130,7 +130,7 @@ class Transport:
                 self.dial_node(node)
             try:
                 while True:
-                    await asyncio.sleep(KEEPALIVE_INTERVAL_S)
+                    await asyncio.sleep(LIVENESS_CHECK_INTERVAL_S)
                     for connection in self._list_connections():
                         connection.check_liveness()
             finally:
