@@ -306,6 +306,23 @@ def test_report_must_match_both_ends_of_an_interval_whose_capacity_moved(
 
 
 @pytest.mark.parametrize(
+    ("true_w", "delivered_mw", "latency_s"),
+    [((-800_000, -600_000), -0.8, 2.0), ((-500_000, -500_000), -0.7, 0.02)],
+    ids=["late-report", "homes-below-capacity"],
+)
+def test_moving_capacity_excuses_no_report_that_was_already_wrong(
+    run, true_w, delivered_mw, latency_s
+):
+    for power_w, minimum_w in zip(true_w, (-800_000, -600_000), strict=True):
+        ranges_w = {"reachable_minimum_w": minimum_w, "uncertain_minimum_w": -500_000}
+        change_first_tracking(run, true_w=power_w, reachable_w=power_w, **ranges_w)
+    report = replace(run.stored_reports[1], delivered_mw=delivered_mw, metered_mw=true_w[1] / 1e6)
+    run.stored_reports[1] = report
+    run.desk[1] = replace(run.desk[1], report=report, completed_s=4 + latency_s)
+    assert audit_run(run).scores[1].off_target_reasons == ["report_mismatch"]
+
+
+@pytest.mark.parametrize(
     ("reachable_w", "expected"), [(-700_000, {}), (-650_000, {0: ["tracking_error"]})]
 )
 def test_only_the_uncertain_range_of_cut_off_homes_is_allowed(run, reachable_w, expected):

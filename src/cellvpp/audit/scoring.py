@@ -10,10 +10,10 @@ import msgspec
 from cellvpp.audit.deadlines import find_missed_deadlines, has_timely_report
 from cellvpp.audit.records import DeviceTotals, IntervalSample, Lapses, Tracking
 from cellvpp.audit.run_records import DeskRecord, RunRecords
-from cellvpp.control.views import Report
 
 RELATIVE_TOLERANCE: Final = 0.02
 TOLERANCE_PER_HOME_W: Final = 2.0
+_MAX_PROMPT_LATENCY_S: Final = 1.0  # a later report may not describe the start of its interval
 
 SumsT = TypeVar("SumsT", Tracking, DeviceTotals)
 
@@ -132,10 +132,7 @@ def _add_true_values(
     tolerance_w = _compute_tolerance_w(feasible_w, home_count)
     if _compute_tracking_error_w(target_w, tracking) > tolerance_w:
         score.off_target_reasons.append("tracking_error")
-    if (
-        post.report
-        and _compute_report_error_w(post.report, metered_mw, start, tracking) > tolerance_w
-    ):
+    if _compute_report_error_w(post, metered_mw, start, tracking) > tolerance_w:
         score.off_target_reasons.append("report_mismatch")
     error_w = target_w - tracking.true_w
     score.requested_target_met = abs(error_w) <= _compute_tolerance_w(target_w, home_count)
@@ -156,18 +153,23 @@ def _compute_tracking_error_w(target_w: float, tracking: Tracking) -> float:
 
 
 def _compute_report_error_w(
-    report: Report, metered_mw: float | None, start: Tracking, end: Tracking
+    post: DeskRecord, metered_mw: float | None, start: Tracking, end: Tracking
 ) -> float:
-    """Return how far `report` is from the true change of the reachable homes.
+    """Return how far the report of `post` is from the true change of the reachable homes.
 
-    If their capacity moved the feasible target during the interval, no one value describes it.
-    `delivered_mw` may then differ from the end by that move, if `metered_mw` matches the end.
+    If their capacity moved the feasible target during the interval, no one value describes it. A
+    prompt `delivered_mw` may then match the start instead, if `metered_mw` matches the end.
     """
-    error_w = report.delivered_mw * 1e6 - end.cut_off_confirmed_w - end.reachable_w
-    if metered_mw is None or start.cut_off_home_count != end.cut_off_home_count:
+    if post.report is None:
+        return 0.0
+    reported_w = post.report.delivered_mw * 1e6 - end.cut_off_confirmed_w
+    error_w = reported_w - end.reachable_w
+    is_prompt = post.latency_s <= _MAX_PROMPT_LATENCY_S
+    if metered_mw is None or not is_prompt or start.cut_off_home_count != end.cut_off_home_count:
         return abs(error_w)
-    needed_w = report.target_mw * 1e6 - (end.true_w - end.reachable_w)
-    move_w = _clip_to_reachable(needed_w, end) - _clip_to_reachable(needed_w, start)
+    needed_w = post.target_mw * 1e6 - (end.true_w - end.reachable_w)
+    start_w, end_w = _clip_to_reachable(needed_w, start), _clip_to_reachable(needed_w, end)
+    start_error_w = max(abs(reported_w - start_w), abs(error_w + end_w - start_w))
     # Homes count as cut off for one lease after their link returns, but are metered at once.
     meter_error_w = min(abs(metered_mw * 1e6 - true_w) for true_w in (end.reachable_w, end.true_w))
-    return min(abs(error_w), max(abs(error_w + move_w), meter_error_w))
+    return min(abs(error_w), max(start_error_w, meter_error_w))
