@@ -10,6 +10,7 @@ from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
 from cellvpp.simulator.fleet.shard import derive_network_limits
 from tests.audit.three_phase import convert_to_three_phase
+from tests.envelopes.model_support import build_single_cell
 
 
 def test_mixed_corners_are_worse_than_all_export_and_bound_random_points():
@@ -56,7 +57,21 @@ def test_undervoltage_from_load_alone_is_excused_only_if_no_envelope_worsens_it(
 
     for limit_w in (0, 20):
         _, corner = corners.iterate_injections(np.full((2, 90), limit_w, np.int16))
-        extremes_pu = PowerFlow(grid, TOLERANCE_PU).solve_feeders(corner, range(1)).extremes_pu
-        counts.append(checker.check_feeders(extremes_pu, range(1), corner.source_pu)[0])
+        solution = PowerFlow(grid, TOLERANCE_PU).solve_feeders(corner, range(1))
+        counts.append(checker.check_feeders(solution, range(1), corner.source_pu)[0])
 
     assert (counts, checker.excused_count) == ([0, 1], 1)
+
+
+def test_undervoltage_from_load_alone_excuses_no_other_bus_of_its_cell():
+    grid = build_single_cell([-1, 0, 0], [0, 1.5e-5, 5e-6], home_bus=[1, 2])
+    limits = derive_network_limits(grid, Planning())
+    corners = Corners(grid, limits)
+    checker = VoltageChecker(grid, limits, corners.compute_load_only_extremes_pu)
+
+    _, corner = corners.iterate_injections(np.int16([[0, 0], [0, 12_000]]))
+    solution = PowerFlow(grid, TOLERANCE_PU).solve_feeders(corner, range(1))
+
+    _, weak_pu, importing_pu = np.abs(solution.lv.voltage_pu)
+    assert weak_pu < importing_pu < limits.voltage_min_pu
+    assert checker.check_feeders(solution, range(1), corner.source_pu)[0] == 1

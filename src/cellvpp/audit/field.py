@@ -75,7 +75,7 @@ class FieldAudit:
         self._record_violation("dispatch_order", count, detail)
 
     def check_voltages(self, solution: Solution, feeders: range, source_pu: Float32Array) -> None:
-        finding = self.voltages.check_feeders(solution.extremes_pu, feeders, source_pu)
+        finding = self.voltages.check_feeders(solution, feeders, source_pu)
         self._record_violation("voltage", *finding)
 
     def observe_held_envelopes(self) -> None:
@@ -178,9 +178,9 @@ class FieldAudit:
         for index, corner in enumerate(self._corners.iterate_injections(held_w)):
             power_flow = self._corner_flows[index]
             for feeders in self._slices:
-                extremes_pu = power_flow.solve_feeders(corner, feeders).extremes_pu
+                solution = power_flow.solve_feeders(corner, feeders)
                 count, detail = self._corner_voltages.check_feeders(
-                    extremes_pu, feeders, corner.source_pu
+                    solution, feeders, corner.source_pu
                 )
                 self._record_violation("voltage", count, f"worst case of held envelopes: {detail}")
                 yield

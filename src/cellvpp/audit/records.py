@@ -120,7 +120,7 @@ class CellSummary(ShardRecord, frozen=True):
     curtailment_histogram: Int64Array  # solar homes by curtailed share, in equal bins from 0 to 1
     worst_case_min_pu: float  # over every corner of the held envelopes that was checked
     worst_case_max_pu: float
-    excused_voltage_count: int  # cell-steps beyond a limit with the source outside its band
+    excused_voltage_count: int  # cell-steps beyond a limit through the source or load alone
 
 
 class FeederSample(ShardRecord, frozen=True):

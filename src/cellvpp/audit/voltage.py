@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from cellvpp.arrays import Float32Array, Float64Array
-from cellvpp.audit.power_flow import MAXIMUM, MINIMUM
+from cellvpp.audit.power_flow import MAXIMUM, MINIMUM, Solution
 from cellvpp.grid.model import Grid
 
 TOLERANCE_PU: Final = 1e-4
@@ -37,16 +37,16 @@ class VoltageChecker:
         self._recent_pu = self._reported_pu = (np.inf, -np.inf)
 
     def check_feeders(
-        self, extremes_pu: Float32Array, feeders: range, source_pu: Float32Array
+        self, solution: Solution, feeders: range, source_pu: Float32Array
     ) -> tuple[int, str]:
         """Return the number of cells of `feeders` that are beyond a limit, and the worst of them.
 
         A cell whose source is outside the planning band counts in `excused_count` instead. So
-        does one that is no further out than uncontrolled power within its bounds can take it.
+        does one where no bus and phase is further out than uncontrolled power alone can take it.
         """
         limits, cell_start = self._limits, self._grid.mv.connection_start
         cells = slice(cell_start[feeders.start], cell_start[feeders.stop])
-        minimum_pu, maximum_pu = extremes_pu[MINIMUM, cells], extremes_pu[MAXIMUM, cells]
+        minimum_pu, maximum_pu = solution.extremes_pu[:, cells]
         np.minimum(self.minimum_pu[cells], minimum_pu, out=self.minimum_pu[cells])
         np.maximum(self.maximum_pu[cells], maximum_pu, out=self.maximum_pu[cells])
         lowest_pu, highest_pu = float(minimum_pu.min()), float(maximum_pu.max())
@@ -60,12 +60,9 @@ class VoltageChecker:
         is_beyond = ~(excess_pu <= TOLERANCE_PU)  # true for NaN as well
         is_in_band = np.isclose(source_pu.clip(*limits.source_band_pu), source_pu)
         is_guaranteed = np.repeat(is_in_band, np.diff(cell_start))[cells]
-        if (is_beyond & is_guaranteed).any():
-            load_only_pu = self._compute_load_only_pu()[:, cells]
-            floor_pu = np.minimum(load_only_pu[MINIMUM], limits.voltage_min_pu)
-            ceiling_pu = np.maximum(load_only_pu[MAXIMUM], limits.voltage_max_pu)
-            worsening_pu = np.maximum(floor_pu - minimum_pu, maximum_pu - ceiling_pu)
-            is_guaranteed &= ~(worsening_pu <= TOLERANCE_PU)
+        for index in np.flatnonzero(is_beyond & is_guaranteed):
+            worsening_pu = self._measure_worsening_pu(solution, cells.start + index)
+            is_guaranteed[index] = not worsening_pu <= TOLERANCE_PU
         self.excused_count += int(np.count_nonzero(is_beyond & ~is_guaranteed))
         worst = int(np.where(is_guaranteed, excess_pu, -np.inf).argmax())
         return int(np.count_nonzero(is_beyond & is_guaranteed)), (
@@ -78,3 +75,13 @@ class VoltageChecker:
         if self._recent_pu[0] < np.inf:
             self._reported_pu, self._recent_pu = self._recent_pu, (np.inf, -np.inf)
         return self._reported_pu
+
+    def _measure_worsening_pu(self, solution: Solution, cell: int) -> float:
+        """Return how far a bus and phase of `cell` is beyond both its limit and load alone."""
+        lv, limits = self._grid.lv, self._limits
+        nodes = slice(*lv.bus_start[cell : cell + 2] * lv.resistance_pu.shape[1])
+        voltage_pu = np.abs(solution.lv.voltage_pu[nodes])
+        load_only_pu = self._compute_load_only_pu()[:, nodes]
+        floor_pu = np.minimum(load_only_pu[MINIMUM], limits.voltage_min_pu)
+        ceiling_pu = np.maximum(load_only_pu[MAXIMUM], limits.voltage_max_pu)
+        return float(np.maximum(floor_pu - voltage_pu, voltage_pu - ceiling_pu).max())

@@ -34,16 +34,14 @@ class Corners:
         self._load_only_pu: Float32Array | None = None
 
     def compute_load_only_extremes_pu(self) -> Float32Array:
-        """Return each cell's extremes over the corners of zero envelopes, of shape (2, cells)."""
+        """Return the LV extremes over the corners of zero envelopes, of shape (2, buses * P)."""
         if self._load_only_pu is None:
             grid, feeders = self._grid, range(self._grid.feeder_count)
-            extremes_pu = [
-                PowerFlow(grid, change_pu=TOLERANCE_PU).solve_feeders(corner, feeders).extremes_pu
+            voltage_pu = [
+                np.abs(PowerFlow(grid, TOLERANCE_PU).solve_feeders(corner, feeders).lv.voltage_pu)
                 for corner in self.iterate_injections(np.zeros((2, grid.home_count), np.int16))
             ]
-            self._load_only_pu = np.stack(
-                [np.min(extremes_pu, (0, 1)), np.max(extremes_pu, (0, 1))]
-            )
+            self._load_only_pu = np.stack([np.min(voltage_pu, 0), np.max(voltage_pu, 0)])
         return self._load_only_pu
 
     def iterate_injections(self, held_w: Int16Array) -> Iterator[Injections]:

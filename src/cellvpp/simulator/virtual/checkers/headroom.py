@@ -64,8 +64,8 @@ class HeadroomChecker:
         feeders = range(grid.feeder_count)
         checker = VoltageChecker(grid, self._limits, self._corners.compute_load_only_extremes_pu)
         for corner in self._corners.iterate_injections(limits_w):
-            extremes_pu = PowerFlow(grid).solve_feeders(corner, feeders).extremes_pu
-            count, detail = checker.check_feeders(extremes_pu, feeders, corner.source_pu)
+            solution = PowerFlow(grid).solve_feeders(corner, feeders)
+            count, detail = checker.check_feeders(solution, feeders, corner.source_pu)
             if count:
                 raise SafetyError(f"P2: in the worst case of the live envelopes, {detail}")
         self._safe_limits_w = limits_w
