@@ -1,9 +1,16 @@
-"""`format_1/` is one node's log in format version 1. Never regenerate it: add a migration."""
+"""Data stored in format version 1. Never regenerate it: add a migration.
+
+`format_1/` is one node's log. `format_1_optional_fields/` has the fields that this log lacks.
+"""
 
 from pathlib import Path
 
 import msgspec
+import numpy as np
+import pytest
 
+from cellvpp.codec import create_decoder
+from cellvpp.control import entries
 from cellvpp.control.requests import GetFeeder, ListReports
 from cellvpp.control.views import FeederView, Report, ReportPage
 from cellvpp.grid.spec import GridSpec
@@ -11,6 +18,7 @@ from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 
 FIXTURES = Path(__file__).parent / "format_1"
+BASELINES_W = [[900, -200, -30]]
 
 
 def test_cluster_resumes_from_checkpoints_and_entries_of_format_1():
@@ -31,3 +39,21 @@ def test_cluster_resumes_from_checkpoints_and_entries_of_format_1():
     assert cluster.post_target(-0.01) == expected.dispatches[0]  # it has the same request_id
     new_target = cluster.create_target(-0.01, client_id="other")
     assert cluster.send_request(new_target, Report).sequence == 5
+
+
+@pytest.mark.parametrize(
+    ("struct_type", "field", "expected"),
+    [
+        (entries.AcceptedShares, "silence", (3, 1.5)),
+        (entries.Plan, "allowance_w", -250),
+        (entries.Metered, "net_export_mw", np.nan),
+        (entries.Reported, "baselines_w", BASELINES_W),
+        (entries.SilentCells, "baselines_w", BASELINES_W),
+        (entries.FeederSnapshot, "baselines_w", BASELINES_W),
+        (entries.DispatcherSnapshot, "baselines_w", BASELINES_W),
+    ],
+)
+def test_stored_optional_field_keeps_its_value(struct_type, field, expected):
+    path = FIXTURES.with_name("format_1_optional_fields") / f"{struct_type.__name__}.msgpack"
+    stored = create_decoder(struct_type).decode(path.read_bytes())
+    np.testing.assert_array_equal(getattr(stored, field), expected)
