@@ -30,7 +30,9 @@ def sum_readings(
         return None
     change_w, net_export_w = power_w.tolist()
     unmetered_count = int(market.home_counts.sum()) - home_count
-    if unmetered_count > MAX_UNMETERED_FRACTION * (home_count + unmetered_count):
+    # During a rolling upgrade, heads of 0.1.0 send their homes' power without a count.
+    lacks_count = any(reading.power_w.shape[1] == 2 for reading in readings.values())
+    if lacks_count or unmetered_count > MAX_UNMETERED_FRACTION * (home_count + unmetered_count):
         return Metered(sequence, convert_to_mega(change_w), math.nan)
     home_w = (net_export_w - change_w) / home_count + market.compute_mean_lapse_change_w()
     net_export_w += round(unmetered_count * home_w)
