@@ -122,6 +122,12 @@ constraint, at its bound with no devices plus an allowance.
 At each, the worst AC corner of the weakest bus of all 90 cells was no further beyond its limit than
 with no devices.
 
+## The audit
+
+The audit first excused a cell whose extremes were within those of zero envelopes. One weak bus then hid
+any smaller violation on another bus or phase, so it now compares each bus and phase. CSIRO J, M, O and Q,
+Melbourne, CIGRE and SimBench pass that for 240 s at noon and at 19:00, with targets of -50 and 50 MW.
+
 ## Left open
 
 - The excess of the file's loads is added to a bound that may be spread differently, so some load

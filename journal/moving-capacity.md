@@ -49,6 +49,18 @@ change alone:
 
 The rows with the allowance also include [unreachable-homes.md](unreachable-homes.md).
 
+## Two gaps
+
+**The silent range omitted the allowance.** On 1,800 homes under a cloud, a target of -20 MW was followed
+by a cut of 4 of 9 cells, the cloud's end, and a target of -0.5 MW. The true change was -2.46 MW and the
+report allowed at most -1.70 MW, which had been exact before the allowance. Planning against the whole
+allowance would drive the other cells the opposite way for capacity that rarely appears, so only the
+report's range includes it. The overshoot itself is the allowance's cost, and lasts up to 12 s.
+
+**The audit excused too much.** A report at the 2 s cutoff could state a capacity that was long gone, and
+with cut-off homes a report could be wrong by a move that no home followed. Now the report must arrive
+within 1 s and match the start. The table above was measured before this.
+
 ## What remains
 
 - Near or within capacity there is little allowance, and power that one cell loses moves to another only

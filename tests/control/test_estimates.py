@@ -1,13 +1,16 @@
 """What reports say of the homes that a head cannot reach."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from cellvpp.control.dispatcher.metering import sum_readings
 from cellvpp.control.gateway_protocol import Envelopes
-from cellvpp.control.messages import Summary
+from cellvpp.control.messages import Metering, Summary
 from cellvpp.control.requests import GetReport
+from cellvpp.control.topology import DISPATCHER_GROUP
 from cellvpp.control.views import Report
-from cellvpp.simulator.field_events import CutCells, FieldLink
+from cellvpp.simulator.field_events import CloudEdge, CutCells, FieldLink
 from tests.control.support import restart_every_node, start_cluster
 
 LOAD_NOISE_MW = 0.06
@@ -131,3 +134,27 @@ def test_compensation_stops_while_a_silent_shard_renews_its_leases():
     )
     true_mw = [measure_dispatch_after(2) for _ in range(8)]
     assert true_mw[-1] == pytest.approx(-2.0, abs=LOAD_NOISE_MW)
+
+
+@pytest.mark.parametrize("event", [CutCells(at_s=8.3, cells=4), FieldLink(at_s=8.3, offline=0.5)])
+def test_range_covers_the_allowance_of_silent_homes_until_it_expires(event):
+    cluster = start_cluster([CloudEdge(at_s=0, duration_s=9, solar_systems=1400, ramp_s=0), event])
+    cluster.run_for(8)
+    cluster.post_target(-8)
+    for _ in range(3):
+        cluster.run_for(4)
+        report = cluster.post_target(-0.5)
+        true_w = 0
+        for shard in cluster.fleet.machine.simulations.values():
+            shard.homes.actuate_devices()
+            true_w += shard.homes.audit._tracking.measure_interval(0).true_w
+        check_range(report, true_w / 1e6)
+    assert report.overshoot_mw < 1
+
+
+def test_homes_of_a_reading_without_a_count_are_not_estimated_again():
+    market = start_cluster().list_heads(DISPATCHER_GROUP)[-1].market
+    readings = {}
+    for shard, power_w in enumerate([[0, 1000], [0, 1000, 890], [0, 1000, 890]]):
+        readings[shard] = Metering(0, shard, 1, np.ones(1, bool), np.array([power_w]))
+    assert np.isnan(sum_readings(market, 1, readings, []).net_export_mw)

@@ -45,6 +45,7 @@ class Execution:
         is_addressed = market.board.check_validity(context.now_s) | (self.share_w != 0)
         self._totals = market.board.get_offers(context.now_s).totals.copy()
         market.board.record_shares(self.share_w, is_addressed, context.now_s)
+        market.allowances.record_plan(plan)
         first_feeders = [feeders.start for feeders in market.feeders]
         self._unfinished_shards = set(
             np.flatnonzero(np.logical_or.reduceat(is_addressed, first_feeders)).tolist()

@@ -38,6 +38,7 @@ class DispatcherHead:
         if plan := state.reported_plan:
             share_w = plan.share_w.astype(np.int64)
             self.market.board.record_delivery(share_w, share_w != 0, context.now_s)
+            self.market.allowances.record_plan(plan)
         self.lease_probe = LeaseProbe(context, self.market)
         self.sequencer = Sequencer(context, state, self.market)
         # Readings of earlier dispatches may have gone to the previous head, so sums would be wrong.

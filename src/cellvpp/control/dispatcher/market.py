@@ -4,6 +4,7 @@ import numpy as np
 
 from cellvpp.arrays import EXPORT, IMPORT, Int64Array
 from cellvpp.control.context import HeadContext
+from cellvpp.control.dispatcher.allowances import LiveAllowances
 from cellvpp.control.entries import Plan
 from cellvpp.control.formatting import convert_to_mega
 from cellvpp.control.messages import Summary, create_grid_health
@@ -30,6 +31,7 @@ class Market:
             np.int64
         )
         self._device_count = int(topology.layout.device_counts.sum())
+        self.allowances = LiveAllowances(context, int(self.cell_counts.sum()), self._device_count)
         self._feeder_bounds = np.array([0, len(self.cell_counts)], np.int32)
         self._health = create_grid_health(len(self.cell_counts))
         self.board = OfferBoard(self.cell_counts, timing.offer_validity_s, timing.cell_silence)

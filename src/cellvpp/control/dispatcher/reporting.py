@@ -27,13 +27,15 @@ def build_report(
     power_w = execution.power_w.sum(axis=0).tolist()
     unanswered_w = int(execution.share_w[~execution.has_answered].sum())
     silent_w = choose_silent_change_w(plan.target_w, plan.totals)
-    totals = widen_silent_range(plan.totals, execution.power_w[:, RESIDUAL])
-    silent_range_w = int(totals[column.SILENT_HIGH_W] - totals[column.SILENT_LOW_W])
-    deviation = compute_deviation(plan.target_w, power_w[DELIVERED], totals)
     missing_count = offers.totals[:, column.UNAVAILABLE_CELL_COUNT] + execution.failed_cell_count
     unavailable_count = np.where(
         execution.has_answered, np.minimum(missing_count, market.cell_counts), market.cell_counts
     )
+    totals = widen_silent_range(plan.totals, execution.power_w[:, RESIDUAL])
+    allowance_w = market.allowances.estimate_silent_range_w(totals, int(unavailable_count.sum()))
+    totals = widen_silent_range(totals, allowance_w)
+    silent_range_w = int(totals[column.SILENT_HIGH_W] - totals[column.SILENT_LOW_W])
+    deviation = compute_deviation(plan.target_w, power_w[DELIVERED], totals)
     causes_w = _find_causes(
         context, market, execution, offers, deviation.shortfall_w, silent_range_w
     )
