@@ -20,7 +20,7 @@ from benchmarks.workloads.public_networks import SIMBENCH_CODE, export_network
 from benchmarks.workloads.quality_runs import create_scenario, require_no_violation, run_live
 from cellvpp.audit.power_flow import Injections, PowerFlow
 from cellvpp.audit.records import FeederSample, IntervalSample
-from cellvpp.envelopes.network import PHASE_SHARE
+from cellvpp.envelopes.network import PHASE_SHARE, get_connection_buses
 from cellvpp.envelopes.network_import import import_network
 from cellvpp.envelopes.preparation import prepare_grid
 from cellvpp.grid.importers.formats import read_network
@@ -72,8 +72,8 @@ def compute_reserved_load_va(path, lv, planning):
             bus_va += sign * np.tensordot([1, 1j, -1, -1j], power, 1)
     share = PHASE_SHARE[lv.connection_phases - 1, : bus_va.shape[1]]
     total_share = np.full(bus_va.shape, 1e-9)
-    np.add.at(total_share, lv.connection_bus, share)
-    return (share * (bus_va / total_share)[lv.connection_bus]).sum(axis=1)
+    np.add.at(total_share, get_connection_buses(lv), share)
+    return (share * (bus_va / total_share)[get_connection_buses(lv)]).sum(axis=1)
 
 
 def replay_intervals(records, path, source, planning):

@@ -39,4 +39,5 @@ reaches 97.7%.
 
 A first version left the homes' uncontrolled load out of that swing. With a stated load of 0.5 kW and
 thermal limits on, it cost `max-total` 1.4% on Melbourne and SimBench, and under 1% elsewhere. It also took
-one preset test to 96.9% of the central LP, so the swing now includes `load_kw` per home.
+one preset test to 96.9% of the central LP, so the swing now includes `load_kw` per home. That passes,
+and the cost is 1.2%. SimBench with no option exports 16,570 kW instead of 17,310.

@@ -123,9 +123,16 @@ def run_command(
         _write_table(sensitivities, header, _list_sensitivities(study))
     _write_table(output, Envelope._fields, study.envelopes)
     typer.echo(_summarise_study(study))
+    has_planning = planning is not None or any(value is not None for value in options.values())
+    _print_next_step(network, outputs, skip_invalid_cells, has_planning)
+
+
+def _print_next_step(
+    network: Path, outputs: list[Path], skip_invalid_cells: bool, has_planning: bool
+) -> None:
     flags = ["--skip-invalid-cells"] if skip_invalid_cells else []
     arguments = ["--network", str(network), *flags, "--data-dir", "runs/network"]
-    if planning or any(value is not None for value in options.values()):
+    if has_planning:
         typer.echo("A cluster takes these options from the [planning] table of a scenario.")
         arguments = ["--help"]
     typer.echo(f"Wrote {' and '.join(map(str, outputs))}")

@@ -76,5 +76,6 @@ def _check_resumable(
         if stored != requested:
             raise InputError(
                 f"data directory {directory.path} holds a cluster with another {setting} "
-                f"({stored}, not {requested}); repeat its options or choose a new directory"
+                f"({stored}, not {requested}); resume it with `cellvpp up --data-dir` alone, "
+                "or choose a new directory"
             )
