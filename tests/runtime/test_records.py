@@ -6,13 +6,8 @@ import time
 import pytest
 
 from cellvpp.errors import InputError
-from cellvpp.runtime.records import (
-    SYNC_INTERVAL_S,
-    AuditClock,
-    RecordReader,
-    RecordWriter,
-    list_record_names,
-)
+from cellvpp.runtime.audit_clock import AuditClock
+from cellvpp.runtime.records import SYNC_INTERVAL_S, RecordReader, RecordWriter, list_record_names
 from tests.support import TIMEOUT_S
 
 

@@ -10,20 +10,17 @@ a socket buffer. Messages are ordered within a lane, and dropped while the peer 
 
 import asyncio
 import logging
-import socket
-import ssl
 import time
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 from typing import Any, Final, Protocol, get_args
 
-import msgspec
-
 from cellvpp.codec import create_decoder
 from cellvpp.control.gateway_protocol import ChangeNotice, Envelopes, GatewayFrame, Telemetry
 from cellvpp.errors import ProtocolError
 from cellvpp.runtime.connection import LIVENESS_CHECK_INTERVAL_S, Connection, TrafficCounters
+from cellvpp.runtime.connector import Connector
 from cellvpp.runtime.endpoint import Endpoint
 from cellvpp.runtime.framing import decode_payload
 from cellvpp.runtime.handshake import (
@@ -32,19 +29,13 @@ from cellvpp.runtime.handshake import (
     NodeAddress,
     Peer,
     PeerKind,
-    Rejection,
-    decode_hello,
 )
 from cellvpp.runtime.rate_limiter import RateLimiter
-from cellvpp.runtime.sockets import LISTEN_BACKLOG, connect_socket, is_loopback
+from cellvpp.runtime.sockets import is_loopback
 
 GATEWAY_FRAMES_PER_S: Final = 500.0  # per lane, in addition to answers
 GATEWAY_BURST_S: Final = 2.0
-HANDSHAKE_TIMEOUT_S: Final = 3.0
 MAX_KEEPALIVE_GAP_S: Final = 1.0
-MAX_PENDING_HANDSHAKES: Final = 512
-REDIAL_DELAY_S: Final = 0.1
-REDIAL_DELAY_AFTER_REJECTION_S: Final = 2.0
 
 _logger = logging.getLogger(__name__)
 
@@ -64,7 +55,7 @@ class Receiver(Protocol):
 
 
 class Transport:
-    """Accepts, dials, authenticates and monitors connections while `run` is running."""
+    """Routes messages over established connections, and monitors them while `run` is running."""
 
     def __init__(
         self,
@@ -80,7 +71,9 @@ class Transport:
         self._is_bulk = is_bulk
         self._receiver = receiver
         self._connections: dict[Lane, dict[Peer, Connection]] = {"urgent": {}, "bulk": {}}
-        self._dial_addresses: dict[Peer, NodeAddress] = {}
+        self._connector = Connector(
+            endpoint, message_types, self.counters, self._register_connection
+        )
         self._node_addresses: dict[int, NodeAddress] = {}  # of every node that has connected
         # A limiter outlives its connection, so a gateway that reconnects gets no new burst.
         self._rate_limiters = defaultdict[tuple[Peer, Lane], RateLimiter](
@@ -117,15 +110,15 @@ class Transport:
         if not (self._endpoint.tls or is_loopback(node.address)):
             raise ProtocolError(f"node {node.id} is not on loopback, and this cluster has no TLS")
         peer = Peer("node", node.id)
-        if peer not in self._dial_addresses:
+        if peer not in self._connector.dial_addresses:
             for lane in get_args(Lane):
-                self._tasks.create_task(self._maintain_connection(peer, lane))
-        self._dial_addresses[peer] = node
+                self._tasks.create_task(self._connector.maintain_connection(peer, lane))
+        self._connector.dial_addresses[peer] = node
 
     async def run(self) -> None:
         async with self._tasks:
-            if self._endpoint.listener is not None:
-                self._tasks.create_task(self._accept_connections(self._endpoint.listener))
+            if listener := self._endpoint.listener:
+                self._tasks.create_task(self._connector.accept_connections(listener, self._tasks))
             for node in self._endpoint.dial_addresses:
                 self.dial_node(node)
             try:
@@ -139,107 +132,6 @@ class Transport:
 
     def _list_connections(self) -> list[Connection]:
         return [each for by_peer in self._connections.values() for each in by_peer.values()]
-
-    async def _accept_connections(self, listener: socket.socket) -> None:
-        loop = asyncio.get_running_loop()
-        listener.listen(LISTEN_BACKLOG)
-        pending: dict[asyncio.Task[None], None] = {}  # in order of arrival
-        while True:
-            try:
-                accepted, address = await loop.sock_accept(listener)
-            except OSError as error:
-                _logger.warning("accept failed", extra={"reason": repr(error)})
-                await asyncio.sleep(REDIAL_DELAY_S)
-                continue
-            if len(pending) >= MAX_PENDING_HANDSHAKES:
-                # Evicting the oldest keeps idle connections from locking out real peers.
-                oldest = next(iter(pending))
-                del pending[oldest]
-                oldest.cancel()
-            task = self._tasks.create_task(self._accept_connection(accepted, address[0]))
-            pending[task] = None
-            task.add_done_callback(lambda done: pending.pop(done, None))
-
-    async def _accept_connection(self, accepted: socket.socket, address: str) -> None:
-        tls = self._endpoint.tls
-        connection = Connection(self._answer_hello, self.counters)
-        try:
-            async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
-                await asyncio.get_running_loop().connect_accepted_socket(
-                    lambda: connection, accepted, ssl=tls.server if tls else None
-                )
-                await connection.handshake_ended.wait()
-        except OSError as error:
-            connection.abort(error)
-        finally:
-            self._end_handshake(connection, address)
-
-    async def _maintain_connection(self, peer: Peer, lane: Lane) -> None:
-        while True:
-            delay_s, node = REDIAL_DELAY_S, self._dial_addresses[peer]
-            if connected := await connect_socket(node.address, node.port):
-                connection = await self._start_handshake(connected, peer, lane)
-                if connection.is_established:
-                    await connection.closed.wait()
-                elif isinstance(connection.error, ProtocolError | ssl.SSLError):
-                    delay_s = REDIAL_DELAY_AFTER_REJECTION_S
-            await asyncio.sleep(delay_s)
-
-    async def _start_handshake(
-        self, connected: socket.socket, peer: Peer, lane: Lane
-    ) -> Connection:
-        tls = self._endpoint.tls
-        connection = Connection(partial(self._check_answer, peer, lane), self.counters)
-        try:
-            async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
-                await asyncio.get_running_loop().create_connection(
-                    lambda: connection,
-                    sock=connected,
-                    ssl=tls.client if tls else None,
-                    server_hostname=peer.name if tls else None,
-                )
-                self._send_hello(connection, lane)
-                await connection.handshake_ended.wait()
-        except OSError as error:
-            connection.abort(error)
-        finally:
-            self._end_handshake(connection, peer.name)
-        return connection
-
-    def _end_handshake(self, connection: Connection, peer_name: str) -> None:
-        if not connection.is_established:
-            connection.abort()
-            self.counters.failed_handshakes += 1
-            reason = repr(connection.error) if connection.error else "closed"
-            _logger.warning("handshake failed", extra={"peer": peer_name, "reason": reason})
-
-    def _send_hello(self, connection: Connection, lane: Lane) -> None:
-        connection.send_messages([msgspec.structs.replace(self._endpoint.hello, lane=lane)])
-
-    def _answer_hello(self, connection: Connection, payload: memoryview) -> None:
-        try:
-            hello = self._authenticate_peer(connection, payload)
-        except ProtocolError as error:
-            connection.send_messages([Rejection(f"{error!s:.500}")])
-            raise
-        self._send_hello(connection, hello.lane)
-        self._register_connection(connection, hello)
-
-    def _check_answer(
-        self, peer: Peer, lane: Lane, connection: Connection, payload: memoryview
-    ) -> None:
-        hello = self._authenticate_peer(connection, payload)
-        if (hello.peer, hello.lane) != (peer, lane):
-            raise ProtocolError(f"dialled {peer.name}, but {hello.peer.name} answered")
-        self._register_connection(connection, hello)
-
-    def _authenticate_peer(self, connection: Connection, payload: memoryview) -> Hello:
-        local = self._endpoint.hello
-        hello = decode_hello(payload, local)
-        if hello.kind not in self._decoders or hello.peer == local.peer:
-            raise ProtocolError(f"{hello.peer.name} cannot connect to {local.peer.name}")
-        self._endpoint.check_identity(hello.peer, connection.get_certificate_subject())
-        return hello
 
     def _register_connection(self, connection: Connection, hello: Hello) -> None:
         peer, by_peer = hello.peer, self._connections[hello.lane]

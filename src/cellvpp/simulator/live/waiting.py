@@ -6,7 +6,7 @@ from typing import Final, TypeVar
 
 from cellvpp.api.client import Client
 from cellvpp.api.errors import ApiError
-from cellvpp.runtime.records import AuditClock
+from cellvpp.runtime.audit_clock import AuditClock
 
 POLL_INTERVAL_S: Final = 0.1
 TIMER_RESOLUTION_S: Final = 0.002
