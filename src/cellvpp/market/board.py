@@ -43,8 +43,9 @@ class OfferBoard:
 
     def post(self, children: slice, offers: Offers, is_offering: BoolArray, now_s: float) -> None:
         """Replace the offers of the marked children, and treat the others in range as silent."""
-        self._offers.available_w[children][is_offering] = offers.available_w[is_offering]
-        self._offers.totals[children][is_offering] = offers.totals[is_offering]
+        rows = slice(None) if is_offering.all() else is_offering  # a slice copies much faster
+        self._offers.available_w[children][rows] = offers.available_w[rows]
+        self._offers.totals[children][rows] = offers.totals[rows]
         self._received_s[children][is_offering] = now_s
         self._valid_until_s[children] = np.where(is_offering, now_s + self._validity_s, -np.inf)
 

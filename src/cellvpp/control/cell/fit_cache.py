@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Int32Array
+from cellvpp.arrays import BoolArray, Int32Array, Int64Array
 from cellvpp.compiler import kernel
 from cellvpp.envelopes.models import CellModel
 from cellvpp.vectorisation import get_span
@@ -23,7 +23,16 @@ class FitCache:
         changed = _store_changed(self._home_start, limits_w, cells, self._limits_w, self._is_cached)
         if len(changed):
             self._least_grants[:, changed] = self._model.compute_least_grants(limits_w, changed)
-        return np.asarray((self._least_grants <= grants).all(axis=0)).take(cells)
+        return _compare_grants(self._least_grants, grants, cells)
+
+
+@kernel
+def _compare_grants(least_grants: Int64Array, grants: Int32Array, cells: Int32Array) -> BoolArray:
+    fits = np.ones(len(cells), np.bool_)
+    for row in range(len(grants)):
+        for index, cell in enumerate(cells):
+            fits[index] &= least_grants[row, cell] <= grants[row, cell]
+    return fits
 
 
 @kernel
