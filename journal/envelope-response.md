@@ -84,6 +84,9 @@ and 6.3 to 9.3 against 5.0 to 7.2 at 19:00, on a busy machine.
 
 On the unseen seeds 921 to 926, waits over 20 s fell from 55 to 4. The worst stayed at 55 s, the end of
 its trace: that home settles at 89% of its reference after 8 s, and the threshold is 90%.
+A later change to the export ratings took that seed to 34.5 s, and left one home of seed 902 at 89.6% for
+53.5 s. Its cell uses 241 of 255 kW. A cell tolerance of 0.08 cuts the 145 cells above to 20, but tighter
+tolerances [cost the refresh its budget](envelope-solver.md), so it stays at 0.15.
 
 ## What remains
 
