@@ -96,3 +96,13 @@ async def test_large_reads_queue_up_to_a_limit_and_small_ones_pass_them(monkeypa
         responses = await asyncio.gather(*map(throttle.submit, reads))
     assert responses[3].reason == "overloaded"
     assert cluster.nodes[0].requests == [GetCapacity(), GetHome(0), GetHome(1), GetHome(2)]
+
+
+@run_async
+async def test_overview_does_not_queue_behind_large_reads(monkeypatch):
+    monkeypatch.setattr("cellvpp.api.read_throttle.MAX_QUEUED_READ_COUNT", 0)
+    async with start_fake_cluster() as cluster:
+        status, _ = await cluster.send_request("GET", "/v1/cells/0")
+        _, overview = await cluster.send_request("GET", "/v1/overview")
+    assert status == 429
+    assert None not in overview.values()

@@ -27,6 +27,7 @@ class Services:
 
     backend: NodeBackend
     reads: Backend
+    overview_cache: Backend  # not throttled: it holds three requests, each sent once a second
     console_cache: Backend
     stream_cache: Backend
     metrics: ApiMetrics

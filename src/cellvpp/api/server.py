@@ -55,6 +55,7 @@ async def serve_api(
     services = Services(
         backend=backend,
         reads=ReadThrottle(backend),
+        overview_cache=ReadCache(backend, CONSOLE_CACHE_AGE_S),
         console_cache=ReadCache(ReadThrottle(backend), CONSOLE_CACHE_AGE_S),
         stream_cache=ReadCache(ReadThrottle(backend), POLL_INTERVAL_S / 2),
         metrics=ApiMetrics(backend.registry),

@@ -47,7 +47,7 @@ async def _fetch_views_or_null(backend: Backend, *requests: Request) -> list[Any
 
 async def get_overview(call: Call[Input, None]) -> Response:
     """Return status, capacity, feeders and the newest reports, each at most a second old."""
-    cache = call.services.console_cache
+    cache = call.services.overview_cache
     capacity, reports, feeders = await _fetch_views_or_null(
         cache, GetCapacity(), _NEWEST_REPORTS, ListFeeders()
     )
@@ -82,7 +82,7 @@ async def check_readiness(call: Call[Input, None]) -> Response:
 
 async def get_metrics(call: Call[Input, None]) -> Response:
     """Return metrics in the Prometheus text format."""
-    cache = call.services.console_cache
+    cache = call.services.overview_cache
     capacity_json, page_json = await _fetch_views_or_null(cache, GetCapacity(), _NEWEST_REPORTS)
     page = msgspec.json.decode(page_json, type=ReportPage | None)
     views = ViewCollector(
