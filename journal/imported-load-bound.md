@@ -106,7 +106,8 @@ whole bound. Sums of export + import limits in kW, with no option:
 
 J and Q get nothing even with a bound of zero and only their own loads: the model then reaches
 1.103 pu and 106% on J, and a collapse on Q. The IEEE European feeder at 1.05 pu gets nothing
-either (1.123 pu). It is no longer refused, and the output suggests a source voltage.
+either (1.123 pu). A study no longer refuses it, and suggests a source voltage. A cluster still does:
+its source tolerance of 0.005 pu passes the limit with no load at all.
 
 ## Loss margins blocked the export
 
@@ -133,5 +134,7 @@ Melbourne, CIGRE and SimBench pass that for 240 s at noon and at 19:00, with tar
 - The excess of the file's loads is added to a bound that may be spread differently, so some load
   counts twice. In AC, O reaches 97% and M 0.966 pu at the worse of the two, yet both lose their import.
   The larger of the two per branch needs each home's load in the stored grid.
-- The allowance is compared with the worst case. At a lighter load that leaves a bus exactly on its
-  limit, export's reactive loss elsewhere could still move it by a second-order amount.
+- The allowance is compared with each bus's worst case. Against the same load with no devices, export's
+  reactive loss lowers a SimBench bus that is under its limit by up to 0.0009 pu in pandapower, or 0.0019 pu
+  with thermal limits off. M, O, CIGRE and three single-cell networks show none. An allowance near zero
+  would cost 94% of the export.

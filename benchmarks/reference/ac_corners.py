@@ -5,7 +5,6 @@ from typing import NamedTuple
 import numpy as np
 
 PERTURBATION_W = 200.0
-SEVERITY_SIGNS = np.array([-1, 1, 1])  # of the fields of `Extremes`
 SOLVER_TOLERANCE = 1e-6
 
 # The points at which sensitivities are measured.
@@ -18,6 +17,14 @@ class Extremes(NamedTuple):
     max_loading: float
 
 
+class SolvedCorner(NamedTuple):
+    voltage_v: np.ndarray
+    max_loading: float
+    load_va: np.ndarray  # (homes,) of load and devices together
+    source_pu: float | None
+    is_high: bool
+
+
 class Harm(NamedTuple):
     """A linear model of each node's severity."""
 
@@ -27,7 +34,12 @@ class Harm(NamedTuple):
 
 
 def find_extremes(solver, export_w, import_w, planning, max_corner_count=None, harm_cache=None):
-    """Return the extremes over the worst corner of every low-voltage bus and phase.
+    corners = solve_corners(solver, export_w, import_w, planning, max_corner_count, harm_cache)
+    return summarise_solutions(corners, planning)
+
+
+def solve_corners(solver, export_w, import_w, planning, max_corner_count=None, harm_cache=None):
+    """Solve the worst corner of every low-voltage bus and phase.
 
     At a corner, each home is at one of its limits, and the uncontrolled load is spread as badly
     as its bound allows. `max_corner_count` keeps only the corners predicted to be worst.
@@ -41,7 +53,7 @@ def find_extremes(solver, export_w, import_w, planning, max_corner_count=None, h
             solutions += search.solve_partial_export(max_corner_count)
         else:
             solutions += search.solve_unbalanced(max_corner_count, harm_cache)
-    return summarise_solutions(solutions, planning)
+    return solutions
 
 
 def summarise_solutions(solutions, planning):
@@ -59,8 +71,8 @@ def check_study(solver, study, max_corner_count=None):
     return find_extremes(solver, *get_limits_w(study), study.planning, max_corner_count)
 
 
-def find_file_load_extremes(solver, export_w, import_w, planning, max_corner_count=None):
-    """Return the extremes with each home at its load in the file, or at its export limit."""
+def solve_file_load_corners(solver, export_w, import_w, planning, max_corner_count=None):
+    """Solve the worst corners with each home at its load in the file, or at its export limit."""
     load_va = solver.file_load_va - solver.file_load_va.real.clip(max=0)
     low_va = np.where(export_w > 0, 1j * load_va.imag - export_w, load_va)
     high_va, solutions = load_va + import_w, []
@@ -75,30 +87,58 @@ def find_file_load_extremes(solver, export_w, import_w, planning, max_corner_cou
             severity += (harm * (by_node_va - load_va).real).sum(axis=1)
             corners_va += list(by_node_va[np.argsort(-severity)[:max_corner_count]])
         solutions += map(search.solve, corners_va)
-    return summarise_solutions(solutions, planning)
+    return solutions
 
 
 def measure_excess(solver, study, max_corner_count=None):
     """Return the extremes, and how far devices take a voltage or a loading beyond its limit.
 
-    Where the study withholds capacity, a limit that load alone violates moves to that value.
+    Where the study withholds capacity, each bus and phase may be as far beyond its limit as it is
+    in its own worst corner with no device power. So may the highest loading.
     """
-    planning, limits_w = study.planning, get_limits_w(study)
-    searches = [find_extremes]
+    planning, (export_w, import_w) = study.planning, get_limits_w(study)
+    corners = solve_corners(solver, export_w, import_w, planning, max_corner_count)
     if any("or up to their load in the file" in note for note in study.notes):
-        searches.append(find_file_load_extremes)
-    max_loading = 1 if planning.thermal_limits else np.inf
-    allowed = SEVERITY_SIGNS * (planning.voltage_min_pu, planning.voltage_max_pu, max_loading)
-
-    def measure_severity(box_w):
-        return SEVERITY_SIGNS * [
-            search(solver, *box_w, planning, max_corner_count) for search in searches
-        ]
-
-    severity = measure_severity(limits_w)
+        corners += solve_file_load_corners(solver, export_w, import_w, planning, max_corner_count)
+    excess = np.max([compute_excess(corner, planning) for corner in corners], axis=0)
     if any(note.startswith("withheld") for note in study.notes):
-        allowed = np.maximum(allowed, measure_severity(0 * limits_w) + SOLVER_TOLERANCE)
-    return Extremes(*SEVERITY_SIGNS * severity.max(axis=0)), (severity - allowed).max()
+        load_only = [
+            compute_excess(remove_device_power(solver, each, import_w), planning)
+            for each in corners
+        ]
+        excess = subtract_load_only_excess(solver, planning, excess, np.max(load_only, axis=0))
+    return summarise_solutions(corners, planning), np.nanmax(excess)
+
+
+def subtract_load_only_excess(solver, planning, excess, load_only):
+    """Subtract `load_only`, raised by the worst spread of load for each home still beyond it."""
+    zero_w = np.zeros(len(solver.file_load_va))
+    search, searched_homes = CornerSearch(solver, zero_w, zero_w, planning, is_high=False), set()
+    while True:
+        remaining = excess - (load_only + SOLVER_TOLERANCE).clip(0)
+        if not solver.is_balanced or np.nanmax(remaining) <= 0:
+            return remaining
+        if (home := remaining[solver.home_nodes].argmax()) in searched_homes:
+            return remaining
+        searched_homes.add(home)
+        corner = search.solve_worst_spread(home, search.solve(zero_w + 0j))
+        load_only = np.maximum(load_only, compute_excess(corner, planning))
+
+
+def remove_device_power(solver, corner, import_w):
+    load_va = (corner.load_va.real - import_w).clip(0) + 1j * corner.load_va.imag
+    if (load_va == corner.load_va).all():
+        return corner
+    return solver.solve(load_va, corner.source_pu, corner.is_high)
+
+
+def compute_excess(solution, planning):
+    """Return how far each node's voltage, and then the highest loading, is beyond its limit."""
+    voltage_pu = solution.voltage_v / planning.nominal_voltage_v
+    excess_pu = np.maximum(
+        planning.voltage_min_pu - voltage_pu, voltage_pu - planning.voltage_max_pu
+    )
+    return np.append(excess_pu, solution.max_loading * planning.thermal_limits - 1)
 
 
 class CornerSearch:
@@ -114,7 +154,8 @@ class CornerSearch:
         self._load_steps_w = np.diff(planning.compute_load_bound_w(np.arange(len(export_w) + 1)))
 
     def solve(self, load_va):
-        return self._solver.solve(load_va, self._source_pu, self._is_high)
+        state = load_va, self._source_pu, self._is_high
+        return SolvedCorner(*self._solver.solve(*state), *state)
 
     def solve_balanced(self, max_corner_count):
         """All sensitivities have one sign, so corners differ only in the spread of the load."""
@@ -124,14 +165,14 @@ class CornerSearch:
         solutions = [self.solve(even_va)]
         if np.ptp(self._load_steps_w) < 1:
             return solutions
-        nodes = self._solver.home_nodes
-        even_v = solutions[0].voltage_v[nodes]
-        for home in np.argsort(even_v)[:max_corner_count]:
-            # By reciprocity, the homes that this home affects most also affect it most.
-            perturbed_va = even_va + PERTURBATION_W * (np.arange(len(nodes)) == home)
-            harm = even_v - self.solve(perturbed_va).voltage_v[nodes]
-            solutions.append(self.solve(self._import_w + self._spread_load_va(harm)))
-        return solutions
+        homes = np.argsort(solutions[0].voltage_v[self._solver.home_nodes])[:max_corner_count]
+        return solutions + [self.solve_worst_spread(home, solutions[0]) for home in homes]
+
+    def solve_worst_spread(self, home, point):
+        """By reciprocity, the homes that `home` affects most at `point` also affect it most."""
+        perturbed_va = point.load_va + PERTURBATION_W * (np.arange(len(point.load_va)) == home)
+        harm = (point.voltage_v - self.solve(perturbed_va).voltage_v)[self._solver.home_nodes]
+        return self.solve(self._import_w + self._spread_load_va(harm))
 
     def solve_partial_export(self, max_corner_count):
         """Under heavy export, distant homes lower a voltage through their reactive losses."""
