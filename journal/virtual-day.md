@@ -90,7 +90,7 @@ float32 sums have a new order. The day's printed summary was the same after that
 | `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` | 3 to 4%, but it must be set before the process starts |
 
 These runs use a CPython built without profile-guided optimisation. Debian's build played a day in 316 s
-at about the time of the 385 s run.
+at about the time of the 385 s run, and another in 300 s.
 
 Not tried: the fleet in a second process. It is a quarter of the time, and the nodes wait for it at five
 points of each interval, so the estimate is 10 to 15% for a second core. A single replica, a stub in place of
