@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 from collections.abc import AsyncIterator, Callable, Coroutine
 from contextlib import asynccontextmanager
 from typing import Final
@@ -18,6 +19,7 @@ from cellvpp.simulator.node_events import KillNode
 
 PLAN_DELAY_S: Final = 0.5  # for the fleet processes to read a new field plan
 MONITOR_INTERVAL_S: Final = 0.5
+POST_CLEARANCE_S: Final = 0.04
 
 
 class Playback:
@@ -73,8 +75,11 @@ class Playback:
 
     async def _monitor_cluster(self) -> None:
         cluster = self._cluster
-        # The half-interval offset keeps this work away from the desk's posts.
-        for at_s in itertools.count(-MONITOR_INTERVAL_S / 2, MONITOR_INTERVAL_S):
+        interval_s = cluster.scenario.desk.interval_s
+        for due_s in itertools.count(-MONITOR_INTERVAL_S / 2, MONITOR_INTERVAL_S):
+            # The desk shares this event loop, so this work would add to its measured latency.
+            is_near_post = abs(math.remainder(due_s, interval_s)) < POST_CLEARANCE_S
+            at_s = due_s + 2 * POST_CLEARANCE_S * is_near_post
             await sleep_until(cluster.clock, self.origin_s + at_s)
             self._check_processes()
             cluster.processes.rotate_logs()
