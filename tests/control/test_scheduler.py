@@ -50,3 +50,12 @@ def test_write_callbacks_run_once_after_a_write_starts_unless_cancelled():
         scheduler.handle_write_start()
         scheduler.fire_timers()
     assert groups == [1]
+
+
+@pytest.mark.parametrize(("now_s", "expected_s"), [(4.1, 4.15), (5.0, 5.0), (7.99, 8.03)])
+def test_callback_waits_only_for_the_present_pause(now_s, expected_s):
+    scheduler = create_scheduler()
+    scheduler.finish_tasks()
+    scheduler.now_s = now_s
+    scheduler.call_after_pause(1, lambda: None)
+    assert scheduler.wake_at_s == pytest.approx(expected_s)

@@ -62,6 +62,9 @@ class HeadContext:
     def call_later(self, delay_s: float, callback: Callable[[], None]) -> None:
         self._scheduler.call_at(self.now_s + delay_s, self.group, callback)
 
+    def call_after_pause(self, callback: Callback) -> None:
+        self._scheduler.call_after_pause(self.group, callback)
+
     def call_during_write(self, callback: Callback) -> None:
         self._scheduler.call_during_write(self.group, callback)
 

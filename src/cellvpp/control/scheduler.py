@@ -37,6 +37,10 @@ class Scheduler:
     def call_at(self, time_s: float, group: int | None, callback: Callback) -> None:
         heapq.heappush(self._timers, (time_s, next(self._timer_ids), group, callback))
 
+    def call_after_pause(self, group: int, callback: Callback) -> None:
+        """Run `callback` now, or when the present pause for a dispatch is due to end."""
+        self.call_at(max(self.now_s, self._resume_at_s), group, callback)
+
     def call_during_write(self, group: int, callback: Callback) -> None:
         """Run the newest `callback` of `group` while the node waits for its next log write."""
         self._write_callbacks[group] = callback

@@ -40,13 +40,13 @@ class Poller:
         self._changed_home_count += home_count
 
     def _start_period(self) -> None:
-        self.start_poll()
+        self._context.call_after_pause(self.start_poll)
         self._context.call_later(self._context.timing.renewal_s / 2, self._poll_if_changed)
         self._context.call_later(self._context.timing.renewal_s, self._start_period)
 
     def _poll_if_changed(self) -> None:
         if self._changed_home_count > _EARLY_POLL_FRACTION * len(self._field.status):
-            self.start_poll()
+            self._context.call_after_pause(self.start_poll)
 
     def start_poll(self) -> None:
         self._poll_count += 1
