@@ -15,7 +15,7 @@ from cellvpp.envelopes.binding import describe_binding_constraints
 from cellvpp.envelopes.cell_kernels import CellArrays
 from cellvpp.envelopes.curves import CURVE_SIZE
 from cellvpp.envelopes.feeder_kernels import FeederArrays, FeederLoading
-from cellvpp.envelopes.grants import Demand
+from cellvpp.envelopes.grants import BAND, Demand
 from cellvpp.envelopes.planning import Planning, Policy
 from cellvpp.envelopes.problem import Method
 from cellvpp.envelopes.withholding import NO_WITHHOLDING, Withholding
@@ -59,19 +59,22 @@ class CellModel:
         cell_kernels.allocate_limits(self.arrays, self.method, demand, grants, cells, limits_w)
 
     def compute_least_grants(self, limits_w: Int32Array, cells: Int32Array) -> Int64Array:
-        """Return the least grants under which `limits_w` are safe, of shape (4, len(cells))."""
+        """Return the least grants under which `limits_w` are safe, of shape (4, len(cells)).
+
+        A cell with a nonzero limit in a withheld direction needs a band that no feeder grants.
+        """
         grants = np.empty((GRANT_ROW_COUNT, len(cells)), np.int64)
         network, squared_ratio = self.arrays.network, self.arrays.squared_ratio
         cell_kernels.compute_least_grants(network, squared_ratio, limits_w, cells, grants)
+        if self.withholding.violations:
+            is_forbidden = (~self.withholding.is_allowed & (limits_w != 0)).any(axis=0)
+            is_unsafe = np.logical_or.reduceat(is_forbidden, network.connection_start[:-1])
+            grants[BAND:, is_unsafe[cells]] = np.iinfo(np.int32).max
         return grants
 
     def check_fit(self, limits_w: Int32Array, grants: Int32Array, cells: Int32Array) -> BoolArray:
         """Return whether every combination of powers within `limits_w` is safe under `grants`."""
         rows_fit = self.compute_least_grants(limits_w, cells) <= grants.take(cells, axis=1)
-        if self.withholding.violations:
-            is_permitted = (self.withholding.is_allowed | (limits_w == 0)).all(axis=0)
-            first_homes = self.arrays.network.connection_start[:-1]
-            rows_fit &= np.logical_and.reduceat(is_permitted, first_homes)[cells]
         return np.asarray(rows_fit.all(axis=0))
 
     def find_binding_constraints(

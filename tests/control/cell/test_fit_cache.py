@@ -1,10 +1,18 @@
 import numpy as np
 
+from cellvpp.arrays import IMPORT
 from cellvpp.control.cell.fit_cache import FitCache
-from cellvpp.envelopes.models import build_models
+from cellvpp.envelopes.grants import BAND, BAND_UNIT_PU
+from cellvpp.envelopes.models import allocate_hierarchy, build_models
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
+from tests.envelopes.model_support import (
+    build_single_cell,
+    create_demand,
+    create_planning,
+    list_indices,
+)
 
 
 def test_cache_agrees_with_the_model_as_single_limits_and_grants_change():
@@ -24,3 +32,17 @@ def test_cache_agrees_with_the_model_as_single_limits_and_grants_change():
         results += fits
         limits_w[rng.integers(2), rng.integers(24)] = rng.integers(1000)
     assert 0.5 < np.mean(results) < 0.9
+
+
+def test_cache_refuses_a_limit_in_a_withheld_direction():
+    grid = build_single_cell([-1, 0], [1e-6, 4e-6], home_bus=[0, 1], rating_va=[1e9, 1900])
+    models = build_models(grid, create_planning(load_kw=2))
+    cache = FitCache(models[1], grid.lv.connection_start)
+    limits_w, grants = allocate_hierarchy(*models, create_demand(grid, 5000))
+    grants[IMPORT] += 1000
+    grants[BAND + IMPORT] = round(1 / BAND_UNIT_PU)
+    assert cache.check_fit(limits_w, grants, list_indices(1)).all()
+
+    limits_w[IMPORT, 1] = 100
+
+    assert not cache.check_fit(limits_w, grants, list_indices(1)).any()
