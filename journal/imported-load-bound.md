@@ -114,9 +114,9 @@ its source tolerance of 0.005 pu passes the limit with no load at all.
 The first version simply dropped the violated constraints. SimBench then released 50 kW of export:
 some other bus is always just inside its limit, and the margin for export's reactive loss used its
 last slack. It also left the dropped buses unguarded. Now every bus whose import is withheld keeps a
-constraint, at its bound with no devices plus an allowance.
+constraint, at its bound with no devices plus a relaxation.
 
-| allowance, squared voltage | 0.0001 | 0.002 | 0.005 | 0.01 (chosen) | 0.04 |
+| relaxation, squared voltage | 0.0001 | 0.002 | 0.005 | 0.01 (chosen) | 0.04 |
 | --- | --- | --- | --- | --- | --- |
 | SimBench export, kW | 1,050 | 9,309 | 15,044 | 17,309 | 17,258 |
 
@@ -134,7 +134,7 @@ Melbourne, CIGRE and SimBench pass that for 240 s at noon and at 19:00, with tar
 - The excess of the file's loads is added to a bound that may be spread differently, so some load
   counts twice. In AC, O reaches 97% and M 0.966 pu at the worse of the two, yet both lose their import.
   The larger of the two per branch needs each home's load in the stored grid.
-- The allowance is compared with each bus's worst case. Against the same load with no devices, export's
+- The relaxation is compared with each bus's worst case. Against the same load with no devices, export's
   reactive loss lowers a SimBench bus that is under its limit by up to 0.0009 pu in pandapower, or 0.0019 pu
-  with thermal limits off. M, O, CIGRE and three single-cell networks show none. An allowance near zero
+  with thermal limits off. M, O, CIGRE and three single-cell networks show none. A relaxation near zero
   would cost 94% of the export.

@@ -52,7 +52,7 @@ def test_bus_just_inside_its_limit_above_a_violated_bus_keeps_slack():
     )
 
     assert not withholding.violations[0].is_violated[0].any()
-    assert cell_arrays.network.branches["allowance"][..., IMPORT].all()
+    assert cell_arrays.network.branches["relaxation"][..., IMPORT].all()
 
 
 def test_weak_cell_withholds_import_on_its_own_feeder_only(tmp_path):

@@ -29,8 +29,8 @@ from cellvpp.grid.model import FIXED_LOAD_VAR, FIXED_LOAD_W, FIXED_ROW_COUNT, Gr
 
 ModelArrays = tuple[FeederArrays, CellArrays]
 
-_RELAXED_FIELDS: Final = ["is_rating_waived", "allowance"]
-_MAX_EXCESS: Final = 1e4  # of squared voltage; a larger allowance is too coarse in float32
+_RELAXED_FIELDS: Final = ["is_rating_waived", "relaxation"]
+_MAX_EXCESS: Final = 1e4  # of squared voltage; a larger relaxation is too coarse in float32
 
 
 def build_models(
@@ -108,7 +108,7 @@ def _build_arrays(
     withholding: Withholding,
     relaxed: ModelArrays | None,
 ) -> tuple[ModelArrays, list[TreeCheck]]:
-    """Build and check arrays that have the allowances and waivers of `relaxed`."""
+    """Build and check arrays that have the relaxations and waivers of `relaxed`."""
     source_pu = _get_source_band_pu(grid, planning) * grid.mv.voltage_ratio
     terminal_pu = np.repeat(source_pu, np.diff(grid.mv.connection_start), axis=1)
     ratio = grid.lv.voltage_ratio.astype(np.float64)

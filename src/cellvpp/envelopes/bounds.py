@@ -224,14 +224,14 @@ def compute_required_headroom(tree: Tree) -> tuple[float, float]:
     result is infinite in a direction in which a flow exceeds its rating at any voltage.
     """
     squared_rating_pu = tree.rating_voltage_pu * tree.rating_voltage_pu
-    rise = 0.0 - tree.branches[0].allowance[0, EXPORT]
-    drop = 0.0 - tree.branches[0].allowance[0, IMPORT]
+    rise = 0.0 - tree.branches[0].relaxation[0, EXPORT]
+    drop = 0.0 - tree.branches[0].relaxation[0, IMPORT]
     for index in range(len(tree.branches)):
         bus, branch = tree.buses[index], tree.branches[index]
         squared_rating = (1.0 * branch.rating_va) ** 2
         for phase in range(len(bus.deviation)):
-            rise = get_larger(rise, bus.deviation[phase, EXPORT] - branch.allowance[phase, EXPORT])
-            drop = get_larger(drop, bus.deviation[phase, IMPORT] - branch.allowance[phase, IMPORT])
+            rise = get_larger(rise, bus.deviation[phase, EXPORT] - branch.relaxation[phase, EXPORT])
+            drop = get_larger(drop, bus.deviation[phase, IMPORT] - branch.relaxation[phase, IMPORT])
             for direction in range(2):
                 flow = bus.squared_flow[phase, direction]
                 if (

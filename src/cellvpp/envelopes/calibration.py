@@ -102,7 +102,7 @@ class Calibration:
         deviation = compute_extremes(
             self._linear_network, self._cell, self._limits_w, self._no_load_pu
         ).deviation
-        usage = deviation[direction] - self._branches["allowance"][..., direction]
+        usage = deviation[direction] - self._branches["relaxation"][..., direction]
         target = Target(direction, *divmod(int(usage.argmax()), 3))
         error = self._find_corner(no_load_pu, target).deviation - deviation[target]
         return float(error), float(deviation[:, target.bus].max())

@@ -54,7 +54,7 @@ def _get_branch_dtype(phase_count: int) -> np.dtype[Any]:
             ("is_leaf", np.uint16),
             # By phase and direction, where uncontrolled power alone can violate a constraint:
             ("is_rating_waived", np.uint8, (phase_count, 2)),
-            ("allowance", np.float32, (phase_count, 2)),  # squared voltage beyond the limit
+            ("relaxation", np.float32, (phase_count, 2)),  # squared voltage beyond the limit
             ("rating_va", np.float32),
             # The rise of a phase's voltage per watt and per var that a phase set injects.
             ("resistance_pu", np.float32, (phase_count, 2**phase_count - 1)),

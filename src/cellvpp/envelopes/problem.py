@@ -137,7 +137,7 @@ def list_constraints(tree: Tree, limits: Limits, constraints: RecordArray) -> in
             branch, bus = tree.branches[index], tree.buses[index]
             rating_va = 1.0 * branch.rating_va if index else limits.root_rating_va[direction]
             for phase in range(len(bus.deviation)):
-                headroom = limits.headroom[direction] + branch.allowance[phase, direction]
+                headroom = limits.headroom[direction] + branch.relaxation[phase, direction]
                 # Deviations grow along every path, so the leaves imply the other buses.
                 if branch.is_leaf and bus.deviation[phase, direction] > headroom:
                     define_constraint(

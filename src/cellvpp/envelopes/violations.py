@@ -35,7 +35,7 @@ class TreeCheck(NamedTuple):
     tree: int  # the local index of the feeder or cell
     branches: RecordArray
     values: Float64Array  # per-unit voltages, and fractions of ratings
-    excess: Float64Array  # of the squared value over its limit and allowance
+    excess: Float64Array  # of the squared value over its limit and relaxation
 
     @property
     def is_violated(self) -> BoolArray:
@@ -96,7 +96,7 @@ def _check_tree(level: Level, tree: int, network: Network, extremes: Extremes) -
     excess = values**2 - 1
     excess[:, THERMAL][branches["is_rating_waived"] > 0] = -1
     excess[:, VOLTAGE] = extremes.deviation.transpose(1, 2, 0) - extremes.headroom
-    excess[:, VOLTAGE] -= branches["allowance"]
+    excess[:, VOLTAGE] -= branches["relaxation"]
     return TreeCheck(level, tree, branches, values, excess)
 
 

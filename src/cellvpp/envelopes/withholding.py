@@ -19,7 +19,7 @@ _MIN_COUPLING: Final = 1e-5  # of a branch's largest impedance; less is float32 
 _MIN_IMPEDANCE_PU: Final = 1e-15  # 1e-6 pu per GW; an ideal source has rounding errors below this
 # Squared voltage by which the loss margins of the remaining limits may move a relaxed bound. With
 # none, those margins alone block a whole feeder's export: see journal/imported-load-bound.md.
-_LOSS_ALLOWANCE: Final = 0.01
+_LOSS_RELAXATION: Final = 0.01
 
 
 class Withholding(NamedTuple):
@@ -68,8 +68,8 @@ def relax_constraints(check: TreeCheck, withholding: Withholding, mv: Network, l
     mark_ancestors(
         check.branches["parent"].astype(np.int32), is_on_path.reshape(len(is_on_path), -1)
     )
-    shortfall = (check.excess[:, VOLTAGE] + _LOSS_ALLOWANCE).clip(0)
-    check.branches["allowance"] += shortfall * is_on_path
+    shortfall = (check.excess[:, VOLTAGE] + _LOSS_RELAXATION).clip(0)
+    check.branches["relaxation"] += shortfall * is_on_path
     check.branches["is_rating_waived"] |= is_relaxed[:, THERMAL]
 
 
