@@ -161,6 +161,17 @@ def test_uncertain_range_covers_cut_off_homes_until_their_baseline_is_the_defaul
     assert forgotten.true_w == forgotten.uncertain_minimum_w == forgotten.uncertain_maximum_w == 0
 
 
+@pytest.mark.parametrize(("change_w", "bound"), [(-10_000, "minimum"), (10_000, "maximum")])
+def test_uncertain_range_omits_setpoints_that_cut_off_homes_cannot_follow(change_w, bound):
+    head = ScriptedHead(CutCells(at_s=1, cells=6))
+    head.renew_leases(extra_w=200)
+    head.send_setpoints(head.create_setpoints((change_w,) * 3))
+    head.run_for(4)
+
+    tracking = head.list_records(IntervalSample)[0].tracking
+    assert getattr(tracking, f"uncertain_{bound}_w") == pytest.approx(tracking.true_w, rel=0.03)
+
+
 def test_summary_and_feeder_sample_agree_with_the_interval_samples():
     head = ScriptedHead(duration_s=40, sampled_feeders=[0, 1], feeder_sample_stride=10)
     head.run_for(50)

@@ -40,20 +40,23 @@ class TrackingMeter:
         self._is_cut_off = np.zeros_like(state.is_leased)
         self._cut_off_homes = np.zeros(0, np.int64)
         self._known_w = np.zeros((3, 0), np.int32)  # one column per cut-off home
+        self._range_at_cut_w = np.zeros((2, 0), np.int32)  # the lowest and the highest change
         self._cut_at_s = np.zeros(0)
 
     def set_cut_off_homes(self, is_cut_off: BoolArray, time_s: float) -> None:
         homes = np.flatnonzero(is_cut_off)
-        fallback_w = _measure_homes(self._powers, self._state, homes)[_FALLBACK]
+        changes_w = _measure_homes(self._powers, self._state, homes)
         confirmed_w = self._dispatches.confirmed_w[homes]
         confirmed_w[confirmed_w == NO_ANSWER] = 0
-        known_w = np.stack((fallback_w, confirmed_w, confirmed_w))
+        known_w = np.stack((changes_w[_FALLBACK], confirmed_w, confirmed_w))
+        range_w = changes_w[[_MINIMUM, _MAXIMUM]]
         cut_at_s = np.full(len(homes), time_s)
         was_cut_off, remains_cut_off = self._is_cut_off[homes], is_cut_off[self._cut_off_homes]
         known_w[:, was_cut_off] = self._known_w[:, remains_cut_off]
+        range_w[:, was_cut_off] = self._range_at_cut_w[:, remains_cut_off]
         cut_at_s[was_cut_off] = self._cut_at_s[remains_cut_off]
         self._is_cut_off, self._cut_off_homes = is_cut_off, homes
-        self._known_w, self._cut_at_s = known_w, cut_at_s
+        self._known_w, self._range_at_cut_w, self._cut_at_s = known_w, range_w, cut_at_s
 
     def measure_interval(self, time_s: float) -> Tracking:
         powers, state, homes = self._powers, self._state, self._cut_off_homes
@@ -66,7 +69,8 @@ class TrackingMeter:
         is_known = time_s - self._cut_at_s < self._known_for_s
         if is_known[-1].any():
             sent_w = self._dispatches.sum_requested_by_home()[homes]
-            np.copyto(self._known_w[-1], sent_w, where=sent_w != 0)
+            # With an allowance, setpoints exceed what a home can do, and no head plans for that.
+            np.copyto(self._known_w[-1], sent_w.clip(*self._range_at_cut_w), where=sent_w != 0)
         candidates_w = np.vstack((changes_w[[_TRUE, _FALLBACK]], self._known_w * is_known))
         return Tracking(
             true_w=totals_w[_TRUE],
