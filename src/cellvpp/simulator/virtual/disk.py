@@ -57,11 +57,11 @@ class VirtualDisk:
         return disk
 
     def lose_power(self, rng: random.Random) -> int:
-        """Keep a random slice of each unsynced write, and return how many there were."""
+        """Keep none, a slice or all of each unsynced write, and return how many there were."""
         write_count = sum(map(len, self._unsynced_writes.values()))
         for path, writes in self._unsynced_writes.items():
             for offset, data in writes:
-                stop = rng.randint(0, len(data))
+                stop = rng.choice((0, rng.randint(0, len(data)), len(data)))
                 start = rng.choice((0, rng.randint(0, stop)))
                 _overwrite_bytes(self.durable_files[path], offset + start, data[start:stop])
         self._unsynced_writes.clear()
