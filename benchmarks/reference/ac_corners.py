@@ -19,7 +19,7 @@ class Extremes(NamedTuple):
 
 class SolvedCorner(NamedTuple):
     voltage_v: np.ndarray
-    max_loading: float
+    loading: np.ndarray
     load_va: np.ndarray  # (homes,) of load and devices together
     source_pu: float | None
     is_high: bool
@@ -58,7 +58,7 @@ def solve_corners(solver, export_w, import_w, planning, max_corner_count=None, h
 
 def summarise_solutions(solutions, planning):
     voltage_pu = np.array([each.voltage_v for each in solutions]) / planning.nominal_voltage_v
-    max_loading = max(each.max_loading for each in solutions)
+    max_loading = float(np.nanmax([each.loading for each in solutions]))
     return Extremes(float(np.nanmin(voltage_pu)), float(np.nanmax(voltage_pu)), max_loading)
 
 
@@ -93,8 +93,8 @@ def solve_file_load_corners(solver, export_w, import_w, planning, max_corner_cou
 def measure_excess(solver, study, max_corner_count=None):
     """Return the extremes, and how far devices take a voltage or a loading beyond its limit.
 
-    Where the study withholds capacity, each bus and phase may be as far beyond its limit as it is
-    in its own worst corner with no device power. So may the highest loading.
+    Where the study withholds capacity, each bus and phase may be as far beyond each limit as it is
+    in its own worst corner with no device power. So may each branch.
     """
     planning, (export_w, import_w) = study.planning, get_limits_w(study)
     corners = solve_corners(solver, export_w, import_w, planning, max_corner_count)
@@ -133,12 +133,10 @@ def remove_device_power(solver, corner, import_w):
 
 
 def compute_excess(solution, planning):
-    """Return how far each node's voltage, and then the highest loading, is beyond its limit."""
+    """Return each node's undervoltage, each node's overvoltage, and each branch's overload."""
     voltage_pu = solution.voltage_v / planning.nominal_voltage_v
-    excess_pu = np.maximum(
-        planning.voltage_min_pu - voltage_pu, voltage_pu - planning.voltage_max_pu
-    )
-    return np.append(excess_pu, solution.max_loading * planning.thermal_limits - 1)
+    excess_pu = planning.voltage_min_pu - voltage_pu, voltage_pu - planning.voltage_max_pu
+    return np.append(excess_pu, solution.loading * planning.thermal_limits - 1)
 
 
 class CornerSearch:

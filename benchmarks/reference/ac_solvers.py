@@ -18,7 +18,7 @@ class DivergenceError(RuntimeError):
 
 class Solution(NamedTuple):
     voltage_v: np.ndarray  # of every supplied low-voltage node, to neutral
-    max_loading: float  # the highest current over its rating
+    loading: np.ndarray  # of every branch: its highest current over its rating
 
 
 def open_solver(path, connection_points):
@@ -55,7 +55,7 @@ class OpenDssSolver:
 
     def solve(self, load_va, source_pu, generation_share):
         self._run_power_flow(load_va, source_pu)
-        loading = max(self._engine.PDElements.AllPctNorm(False)) / 100
+        loading = np.array(self._engine.PDElements.AllPctNorm(False)) / 100
         return Solution(self._get_voltages_v()[self._is_low_voltage], loading)
 
     def _run_power_flow(self, load_va, source_pu):
@@ -126,8 +126,8 @@ class PandapowerSolver:
         suffix = "" if self.is_balanced else "_3ph"
         voltage_pu = net[f"res_bus{suffix}"].filter(like="vm_").loc[self._buses]
         voltage_v = voltage_pu.mul(net.bus.vn_kv[self._buses] * 1000 / math.sqrt(3), axis=0)
-        loading = max(
-            net[f"res_{table}{suffix}"].loading_percent.max() for table in ("line", "trafo")
+        loading = np.concatenate(
+            [net[f"res_{table}{suffix}"].loading_percent for table in ("line", "trafo")]
         )
         return Solution(voltage_v.to_numpy().ravel(), loading / 100)
 
