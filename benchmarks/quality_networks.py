@@ -26,6 +26,7 @@ from cellvpp.envelopes.preparation import prepare_grid
 from cellvpp.grid.importers.formats import read_network
 from cellvpp.grid.importers.network import ImportOptions
 from cellvpp.grid.source import open_grid
+from cellvpp.simulator.fleet.shard import derive_network_limits, derive_source_setpoint_pu
 from cellvpp.simulator.scenario import DeskTable, Target
 
 # The simulated fleet runs fixed loads and generators at this share of their size.
@@ -81,11 +82,16 @@ def replay_intervals(records, path, source, planning):
     feeders = range(len(source.layout.cell_start) - 1)
     grid, solver = source.build(feeders), open_solver(path, source.names.homes.tolist())
     reserved_va, ranges_pu = FIXED_SHARE * compute_reserved_load_va(path, grid.lv, planning), []
+    source_pu = derive_source_setpoint_pu(grid, derive_network_limits(grid, planning))
+    reference_source_pu = None  # the file's
+    if (source_pu != grid.source_voltage_pu).any():
+        (reference_source_pu,) = set(source_pu.tolist())  # a solver takes one value for all sources
     for active_w, load_w in list_net_exports(records):
         reactive_var = -planning.reactive_ratio * load_w
-        injections = Injections(active_w, reactive_var, grid.source_voltage_pu, (FIXED_SHARE,) * 2)
+        injections = Injections(active_w, reactive_var, source_pu, (FIXED_SHARE,) * 2)
         simulated_pu = PowerFlow(grid).solve_feeders(injections, feeders).extremes_pu
-        solution = solver.solve(reserved_va - active_w - 1j * reactive_var, None, FIXED_SHARE)
+        load_va = reserved_va - active_w - 1j * reactive_var
+        solution = solver.solve(load_va, reference_source_pu, FIXED_SHARE)
         reference_pu = solution.voltage_v / planning.nominal_voltage_v
         ranges_pu.append([(np.nanmin(pu), np.nanmax(pu)) for pu in (simulated_pu, reference_pu)])
     return np.array(ranges_pu)
