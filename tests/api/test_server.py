@@ -66,6 +66,7 @@ async def test_routes_forward_their_parameters():
         ("/v1/homes/1?id=2", None, "more than once"),
         ("/v1/dispatches?limit=1001", None, "limit"),
         ("/v1/dispatches?since=2030-01-01T00:00:00", None, "timezone"),
+        ("/v1/dispatches?until=2030-01-01", None, "such as 2030-01-31T00:00:00Z"),
         ("/v1/dispatches?after=1", None, "after"),
     ],
 )

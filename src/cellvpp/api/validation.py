@@ -23,7 +23,9 @@ def convert_parameters(values: dict[str, str], parameters_type: type[ParametersT
     try:
         parameters = msgspec.convert(values, parameters_type, strict=False)
     except msgspec.ValidationError as error:
-        raise ApiError("invalid_request", f"invalid parameter: {error}") from error
+        is_timestamp = str(error).endswith(("`$.since`", "`$.until`"))
+        hint = "; expected a timestamp such as 2030-01-31T00:00:00Z" if is_timestamp else ""
+        raise ApiError("invalid_request", f"invalid parameter: {error}{hint}") from error
     return msgspec.structs.replace(parameters, request_id=request_id) if request_id else parameters
 
 
