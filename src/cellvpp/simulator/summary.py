@@ -70,8 +70,8 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     def list_warnings(self) -> list[str]:
         """Return what went wrong without breaking a promise."""
         counts = {
-            "Cell-steps beyond a voltage limit while the source was outside its planning band, "
-            "where P1 guarantees nothing": self.excused_voltage_count,
+            "Cell-steps beyond a voltage limit through load alone or a source outside its planning "
+            "band, where P1 guarantees nothing": self.excused_voltage_count,
             "Missed deadlines": self.missed_deadline_count,
             "Intervals off target": self.dispatch_count - self.on_target_count,
         }

@@ -62,7 +62,7 @@ def judge_promise(summary: Summary, promise: Promise) -> Verdict:
     if summary.failures:
         return Verdict("not verified: the run failed", "warning")
     if summary.excused_voltage_count and "voltage" in promise.counters:
-        return Verdict("not guaranteed: a source left its planning band", "warning")
+        return Verdict("not guaranteed: the source or load alone violated a limit", "warning")
     return Verdict("held", "good")
 
 
