@@ -26,11 +26,15 @@ function createSeries({ label, color, style = "line" }, unit) {
   return { label, stroke, value, points: { show: false }, ...optionsByStyle[style] };
 }
 
-function createAxis(unit, size) {
+function createAxis(formatTick, size) {
   const line = { stroke: getColor("border"), width: 1 };
   const axis = { stroke: getColor("muted"), font: AXIS_FONT, grid: line, ticks: line, size };
-  const values = (_, ticks) => ticks.map((tick) => `${formatNumber(tick)} ${unit}`);
-  return unit === undefined ? { ...axis, values: "{HH}:{mm}:{ss}" } : { ...axis, values };
+  return { ...axis, values: (_, ticks) => ticks.map(formatTick) };
+}
+
+function createFormatter(unit) {
+  if (unit === undefined) return (timeS) => new Date(1000 * timeS).toLocaleTimeString("en-GB");
+  return (value) => `${formatNumber(value)} ${unit}`;
 }
 
 function drawMarkers(plot, markers) {
@@ -52,15 +56,21 @@ function drawMarkers(plot, markers) {
 /**
  * Return `{element, setData}` for a chart that follows the width of its element.
  * Without `xUnit`, x values are Unix times in seconds; with an empty one, they are ids.
- * `markers` are labelled vertical lines.
+ * `formatX` returns the label of an x value. `markers` are labelled vertical lines.
  */
-export function createChart({ series, unit, xLabel = "Time", xUnit, height = 220, markers = [] }) {
+export function createChart({
+  series,
+  unit,
+  xLabel = "Time",
+  xUnit,
+  formatX = createFormatter(xUnit),
+  height = 220,
+  markers = [],
+}) {
   const element = document.createElement("div");
   element.className = "chart";
   const isTimeAxis = xUnit === undefined;
   const isIdAxis = xUnit === "";
-  const formatX = (x) =>
-    isTimeAxis ? new Date(1000 * x).toLocaleTimeString("en-GB") : `${formatNumber(x)} ${xUnit}`;
   let smallestMaximum = 0;
   const getRangeWithZero = (_, minimum, maximum) =>
     uPlot.rangeNum(Math.min(minimum, 0), Math.max(maximum, smallestMaximum), 0.1, true);
@@ -72,8 +82,8 @@ export function createChart({ series, unit, xLabel = "Time", xUnit, height = 220
       y: unit === "pu" ? {} : { range: getRangeWithZero },
     },
     axes: [
-      { ...createAxis(xUnit, 30), space: 80, ...(isIdAxis && INTEGER_TICKS) },
-      createAxis(unit, 78),
+      { ...createAxis(formatX, 30), space: 80, ...(isIdAxis && INTEGER_TICKS) },
+      createAxis(createFormatter(unit), 78),
     ],
     series: [
       { label: xLabel, value: (_, x) => (x == null ? "" : formatX(x)) },

@@ -51,6 +51,7 @@ def _create_context(run: Run) -> dict[str, Any]:
         "cells": heapq.nlargest(LISTED_CELL_COUNT, curtailed_cells, lambda row: row.curtailed_kwh),
         "events": events,
         "plot": {
+            "start_time": run.summary.start_time,
             "times_s": [interval.at_s for interval in run.intervals],
             "markers": [
                 {"x": at_s, "label": ", ".join(numbers)}
