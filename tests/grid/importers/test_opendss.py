@@ -2,7 +2,7 @@ from pathlib import Path
 
 import pytest
 
-from benchmarks.reference.ac_corners import check_study
+from benchmarks.reference.ac_corners import check_study, get_limits_w
 from benchmarks.reference.ac_solvers import open_solver
 from cellvpp.envelopes.study import study_network
 from cellvpp.errors import InputError
@@ -62,13 +62,14 @@ def test_model_matches_opendss(tmp_path, commands):
 
 
 def test_imbalance_of_neighbouring_cells_stays_within_limits(tmp_path):
-    path = write_circuit(tmp_path, "".join(map(CELL.format, "abcde")) + "line.mv.length=40")
+    path = write_circuit(tmp_path, "".join(map(CELL.format, "abcdefgh")) + "line.mv.length=40")
     study = study_network(path, export_kw=30, import_kw=30, planning=LIGHT_LOAD)
 
     low_pu, high_pu, _ = check_study(open_solver(path, study.source.names.homes.tolist()), study)
 
     assert 0.94 <= low_pu < 1.01
     assert 1.07 < high_pu <= 1.10
+    assert (get_limits_w(study).sum(axis=1) > [54_000, 100_000]).all()
 
 
 @pytest.mark.parametrize("primary", ["delta", "wye"])
