@@ -46,10 +46,11 @@ change alone:
 | the allowance | 126 | 116 | 54 | 296 | 73 |
 | the audit's change | 107 | 97 | 43 | 247 | 232 |
 | both | 18 | 44 | 37 | 99 | 73 |
+| both, with the gaps below closed and the later envelope changes | 16 | 48 | 36 | 100 | 74 |
 
 The rows with the allowance also include [unreachable-homes.md](unreachable-homes.md).
 
-## Two gaps
+## Three gaps
 
 **The silent range omitted the allowance.** On 1,800 homes under a cloud, a target of -20 MW was followed
 by a cut of 4 of 9 cells, the cloud's end, and a target of -0.5 MW. The true change was -2.46 MW and the
@@ -59,11 +60,17 @@ report's range includes it. The overshoot itself is the allowance's cost, and la
 
 **The audit excused too much.** A report at the 2 s cutoff could state a capacity that was long gone, and
 with cut-off homes a report could be wrong by a move that no home followed. Now the report must arrive
-within 1 s and match the start. The table above was measured before this.
+within 1 s and match the start.
+
+**The audit's uncertain range included the allowance.** It took each cut-off home's last setpoints as sent:
+-12.8 MW for 1,200 homes that could do -2.05 MW, which excused almost any tracking error. They are now
+clipped to what each home could do when it was cut off.
 
 ## What remains
 
 - Near or within capacity there is little allowance, and power that one cell loses moves to another only
   with the next target.
+- The reported range has no such bound: it reaches -12.2 MW in the example above. The dispatcher knows only
+  device counts. Ratings would need a new column in offers and logged plans, which 0.1.0 nodes cannot sum.
 - Meters are read at 3.6 s and the audit samples at about 3.9 s. A round of envelopes or a steep ramp
   between them is still a mismatch. Reading later would put the meters' commit in the next dispatch's way.
