@@ -83,9 +83,46 @@ acknowledgements and then timestamped their record. Once it was descheduled in b
 was stamped 12 ms after the desk had the report. The time is now read before the frames leave. The check
 itself is unchanged.
 
-## What is left
+## What was left at 14 ms
 
 There are three commits where the floor has two, because a report must survive a failover. The second
 costs two fsyncs, because a node has usually started its own write when its peers' entries arrive.
 Nothing on this path has run for hundreds of milliseconds, so it meets cold caches: a log write that
 takes 0.25 ms in a loop takes 0.7 ms here.
+
+## A second attempt: the tail moved, the median hardly
+
+The ratio stood at 3.4. The first four rows are medians of 63 dispatches in three alternated runs, with
+switches in one build. The last rows come from traces of every handler in every process.
+
+| change | measured | kept |
+| --- | --- | --- |
+| delay a node's write until all its cell groups have an entry, 2 ms at most | the share commit 4.27, 4.23, 4.12 to 2.49, 2.86, 2.71 ms; in all 14.3, 14.3, 14.2 to 13.2, 13.0, 13.5 | yes |
+| also start that delay on a peer's entry | 12.4, 13.0, 13.3 | no: within noise |
+| also send messages before waking the log thread; then `RWF_DSYNC` instead of two calls | 13.0, 12.5, 13.8; then 13.1, 13.4, 13.4 | no |
+| all of those with 4 or 12 nodes instead of 6 | 13.7, 13.7, 14.4, or 17.7, 17.3, 17.3 | no |
+| vectorise the pass that hands out leftover watts | one shard with a cold cache: 0.64, 0.65, 0.61 to 0.39, 0.42, 0.49 ms | yes |
+| compute the setpoints during the fsync | that commit and the next stage: 5.41, 4.99, 6.07, 4.82, 5.15, 5.22 to 5.01, 5.36, 4.83, 4.71, 4.86, and 12.9 on a starved host | yes |
+| transparent huge pages for `malloc` | 13.7, 14.0, 14.0 to 14.0, 13.4, 14.0, and 70 MB more | no |
+| followers apply no entries during a dispatch | a trace had shown 37 ms in one step for 8 lease rounds; not timed alone | yes |
+| periodic polls wait for the dispatch | a gateway spent 5.3 ms on a poll between a setpoint and its acknowledgement; not timed alone | yes |
+
+I expected 0.8 ms from computing setpoints early, and got 0.3. The next stage shortened by only half of the
+kernel's time; most of what remains in it is sending 1 MB per node.
+
+The followers' case was the surprise. They apply entries on a 50 ms tick, "off the critical path". But a
+follower learns that a lease round has committed from the *next* entry, which is the dispatch's. So the
+work was released by the dispatch itself, and each node's tick had a fair chance of falling inside it.
+
+One part of the old p99 was the benchmark's own. The launcher samples its processes every 0.5 s on the
+desk's event loop, offset to miss posts at 4 s. At the benchmark's 0.35 s it fell on every tenth post. With
+that fixed, the desk's stage has a p99 of 2.6 to 3.0 ms instead of 7.0 to 7.7. The `baseline` commit still has
+this defect, so its p99 at that interval is up to 4 ms too high.
+
+The trace also found a kernel that the warm-up did not load: 7 ms from the cache, or seconds without it.
+`tests/control/test_warm_up.py` now fails if any kernel loads after the warm-up.
+
+Meanwhile the estimates for unreachable homes added bookkeeping to the same path, so the median ended
+near where it began. No handler on the path now takes more than about 1 ms. What remains above the floor
+is HTTP (2 ms), the report's commit (1.5 ms), six fsyncs at once on one virtual disk, and about thirty
+Python handlers that each run with cold caches. Dropping the report's commit would save 1.5 ms and break a promise.
