@@ -24,7 +24,8 @@ def list_targets(path):
     "name", list_bundled_names() + FAULT_SCENARIOS, ids=lambda name: Path(name).stem
 )
 def test_shipped_scenario_fits_its_grid(name):
-    if "regulation" in name and not (REPOSITORY.parent / "shared/data").exists():
+    reads_public_data = name in FAULT_SCENARIOS and "shared/data" in Path(name).read_text()
+    if reads_public_data and not (REPOSITORY.parent / "shared/data").exists():
         pytest.skip("the public regulation signal is absent")
     scenario = load_scenario(name)
     scenario.check_events(open_grid(scenario.grid).layout, scenario.cluster.nodes or 3)
