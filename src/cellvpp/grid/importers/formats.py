@@ -1,5 +1,7 @@
 """The choice of reader for a network file."""
 
+import shlex
+import sys
 from importlib import import_module
 from pathlib import Path
 from typing import Final
@@ -39,9 +41,9 @@ def read_network(path: Path) -> Network:
     try:
         reader = import_module(f"{__package__}.{reader_name}")
     except ModuleNotFoundError as error:
+        command = [sys.executable, "-m", "pip", "install", "cellvpp[opendss,pandapower]"]
         raise InputError(
-            f"reading {path} needs the package {error.name}; "
-            "in the project's directory, run: pip install '.[opendss,pandapower]'"
+            f"reading {path} needs the package {error.name}; run: {shlex.join(command)}"
         ) from error
     network: Network = reader.read_network(path)
     return network
