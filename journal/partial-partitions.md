@@ -33,7 +33,7 @@ move heads, because nodes notice its loss and its return at different times.
 | --- | --- | --- |
 | before | 5 intervals per cut | 6 intervals per cut |
 | hand-off; a gateway is lost when its connection times out after 3 s | 0 | 1 interval in 3 of 7 cuts |
-| a gateway is lost when its keepalive is overdue, after 1 to 1.5 s | 0 | none lost in the run of `docs/scale.md` |
+| a gateway is lost when its keepalive is overdue, after 1 to 1.5 s | 0 | none lost in 4 cuts of the first 15-minute run |
 
 Detection and hand-off still add up to about 2.3 s, against a report cutoff of 2 s. A cut just before
 a dispatch can therefore cost that interval.
@@ -70,7 +70,7 @@ A node that is silent for 0.25 s loses its heads, so nothing may block its threa
 - Peers that share no group send a heartbeat every 0.5 s, and five could be missed, so status was
   2.5 s late. The timeout is now two periods plus the usual slack, 1.15 s, at no cost in traffic.
 
-## The one interval that the 15-minute run lost
+## The one interval that the first 15-minute run lost
 
 A node was paused 0.3 s before a dispatch. The report came after 0.63 s and left out one shard. The likely
 cause is that the shard's new head needed over 0.5 s for its first telemetry across sites.
@@ -79,4 +79,59 @@ cause is that the shard's new head needed over 0.5 s for its first telemetry acr
 The first guess was the new dispatcher's 0.5 s wait for offers, but doubling it alone did not pass that test.
 The new cell head's own poll also timed out after 0.5 s, and it then declared its cells unavailable. Both
 waits are now 1 s, and still end as soon as everything has answered. They cost another 0.5 s only when a
-gateway or a shard is really gone. The 15-minute run was not repeated.
+gateway or a shard is really gone.
+
+## The second 15-minute run
+
+The first run was of an old commit, so it was repeated once, with newly drawn faults. The machines and
+the schedule differ, so the columns do not isolate the effect of the code.
+
+| | `1e4ecfd` | `15fff5c` |
+| --- | --- | --- |
+| on target, of 225 | 224 | 224 |
+| missed deadlines | 1 | 0 |
+| violations, unforced lapses | 0, 0 | 0, 0 |
+| latency: p50, p99, maximum (ms) | 241, 1,164, 1,440 | 190, 1,761, 2,071 |
+
+No pause cost an interval. All four reports that took over 1 s met a partial partition:
+
+| dispatch, s | cut | cut at, s | last confirmation, s after the post | report, ms |
+| --- | --- | --- | --- | --- |
+| 44 | north from west | 44.1 | 0.11, and again under a new head at 1.87 | 2,071, off target |
+| 204 | north from west | 202.6 | 1.27 | 1,411 |
+| 236 | the node with the slow disk from the gateways | 235.7 | 1.94 | 2,014 |
+| 472 | a node from the gateways | 471.5 | 1.59 | 1,761 |
+
+At 44 s the homes delivered the whole target, but one shard's head was cut from the dispatcher before
+its outcome arrived. At the cutoff the report gave `no_quorum`, so one of the shard's groups was again
+without a head. The dispatch at 236 s met the cutoff by about 60 ms.
+
+The replacement machine had a source tree that differed from `15fff5c` in one error message of the
+network importers. The clocks were set before the start, and were up to 25 ms apart after the run. The
+audit kept its default of 20 ms. The destroyed machine's audit records were copied first; its log was not.
+
+## A slow disk turns the hand-off into a livelock
+
+That shard's feeder group went from epoch 3 to 8 in about 3 s, where two hand-offs explain only 5. Its
+placement was nodes 2 (north), 6 (west), 4 (south, slow disk), 1 (north) and 3 (south), and the
+dispatcher's head was in the west. A replay in virtual time, with that placement and a round trip of
+22 ms, shows this cycle:
+
+1. Node 2 cannot reach the dispatcher, and hands off to node 4.
+2. Node 4 hands off to node 6, which the placement prefers. Node 6 needs node 4's vote, and so its fsync.
+3. Node 2 cannot hear node 6 campaign, and starts its own. Node 3 grants the pre-vote, because a voter
+   protects only a leader, not a candidate that it has voted for. Node 2 wins.
+
+Each row is 10 seeds of a 32 s cut, with the 7 dispatches of each that were posted during it:
+
+| fsync of node 4 | pre-vote rule | dispatches with unavailable cells, of 70 | epochs per cut |
+| --- | --- | --- | --- |
+| 2 ms | as in `15fff5c` | 0 | 2 |
+| 250 ms | as in `15fff5c` | 70 | 73 to 75 |
+| 250 ms | refused while the voter's own choice is reachable and has time left | 0 | 2 |
+
+On the real machines the elections settled before the next dispatch. The stricter rule would probably
+not have saved the lost interval: with it, the second hand-off still leaves the group without a head
+from 1.7 to 2.7 s after the post.
+
+The stricter rule is a prototype, and is not in the product.
