@@ -42,6 +42,26 @@ def test_heads_leave_a_node_that_has_a_quorum_but_cannot_reach_the_dispatcher():
     assert list_heads(cluster) == initial_heads
 
 
+def test_head_is_stable_when_its_quorum_across_a_partial_partition_needs_a_slow_disk():
+    cluster = start_cluster(nodes=5, replicas=5)
+    dispatcher_node = cluster.find_head_node(DISPATCHER_GROUP)
+    group, nodes = next(
+        (group, nodes)
+        for group, nodes in cluster.settings.placement.items()
+        if dispatcher_node not in nodes[:2]
+    )
+    head_node, preferred_node = nodes[:2]
+    slow_node, _ = (node for node in nodes[2:] if node != dispatcher_node)
+    cluster.nodes[slow_node].fsync_s = cluster.nodes[dispatcher_node].fsync_s = 0.25
+    cut_link(cluster, head_node, dispatcher_node)
+    cut_link(cluster, head_node, preferred_node)
+    cluster.run_for(5)
+    epoch = cluster.get_status().groups[group].epoch
+    cluster.run_for(5)
+    assert cluster.get_status().groups[group].epoch == epoch
+    assert cluster.find_head_node(group) == preferred_node
+
+
 def test_cell_head_leaves_a_node_that_cannot_reach_its_gateway():
     cluster = start_cluster()
     initial_heads = list_heads(cluster)

@@ -95,8 +95,15 @@ class Elections:
             timer.deadline_tick = self._peers.tick_count + timeout_ticks + jitter_ticks
             timer.backoff_factor = min(2 * timer.backoff_factor, MAX_BACKOFF_FACTOR)
 
-    def admit_pre_vote(self, request: VoteRequest) -> bool:
-        """Return False while the group has a working leader, so that no peer can depose it."""
+    def admit_pre_vote(self, sender: int, request: VoteRequest) -> bool:
+        """Return False if `sender` would depose a working leader, or a supported candidate."""
+        timer = self._timers.get(request.group)
+        if (
+            timer
+            and timer.candidate not in (sender, self._peers.identity.node)
+            and self._is_candidate_pending(timer)
+        ):
+            return False
         leader = self._directory.find_leader(request.group, request.term)
         return leader is None or self._peers.is_overdue(leader)
 
@@ -115,13 +122,16 @@ class Elections:
         validity_ticks = self._timing.count_ticks(RECOVERY_VALIDITY_S)
         self._recovery_deadline_tick = self._peers.tick_count + validity_ticks
 
+    def _is_candidate_pending(self, timer: _Timer) -> bool:
+        return (
+            timer.candidate is not None
+            and self._peers.is_reachable(timer.candidate)
+            and self._peers.tick_count < timer.deadline_tick
+        )
+
     def _run_timer(self, replica: Replica, timer: _Timer) -> None:
         peers = self._peers
-        if (
-            timer.candidate is not None
-            and peers.is_reachable(timer.candidate)
-            and peers.tick_count < timer.deadline_tick
-        ):
+        if self._is_candidate_pending(timer):
             replica.request_votes()
             return
         membership = replica.log.membership

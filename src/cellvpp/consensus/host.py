@@ -215,7 +215,7 @@ class ReplicaHost:
         self._handle_peer_changes()
 
     def _handle_pre_vote(self, sender: int, request: VoteRequest) -> None:
-        if self._elections.admit_pre_vote(request) and (
+        if self._elections.admit_pre_vote(sender, request) and (
             replica := self._table.find_receiver(request)
         ):
             replica.handle_message(sender, request)
