@@ -111,6 +111,22 @@ def test_retries_reach_every_online_home_and_acknowledgements_accumulate():
     assert [item.is_final for item in acknowledgements] == [False, False, True]
 
 
+def test_late_gateway_merges_the_overdue_ticks_of_an_exchange():
+    punctual, late = (ScriptedHead(FieldLink(at_s=1, loss=0.1, delay_s=0.05)) for _ in range(2))
+    for head, stall_s in ((punctual, 0), (late, 0.2)):
+        head.renew_leases()
+        head.run_for(1)
+        head.fleet.receive(0, head.create_setpoints(CURTAILMENT_W), head.now_s)
+        head.now_s += stall_s
+        head.run_for(0.2)
+
+    expected = punctual.list_frames(Acknowledgement)
+    assert len(expected) > 5
+    (merged,) = late.list_frames(Acknowledgement)
+    assert merged.is_final
+    assert np.array_equal(merged.confirmed_w, expected[-1].confirmed_w)
+
+
 def test_homes_delay_a_frame_only_until_they_are_known_to_be_offline():
     head = ScriptedHead(CutCells(at_s=1, cells=2))
     head.renew_leases()

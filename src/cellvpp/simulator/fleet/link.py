@@ -48,21 +48,32 @@ class Exchange(NamedTuple):
 def start_exchange(
     exchange: Exchange, impairments: Impairments, scheduler: ScenarioScheduler, seed: int
 ) -> None:
-    """Call `exchange.collect` at each tick, with a true flag at exactly one of them."""
+    """Call `exchange.collect` at each tick, with a true flag at exactly one of them.
+
+    Overdue ticks are merged. Each costs a pass over the shard, so a late process that ran them
+    one by one would accumulate an unbounded backlog.
+    """
     ticks_s = _list_ticks_s(float(impairments.max_delay_s.max()))
     ticks, has_event = _draw_ticks(impairments, ticks_s, np.uint64(seed))
     timeout_tick = int(np.searchsorted(ticks_s, exchange.timeout_s, side="right")) - 1
     final_tick = min(int((ticks[_ANSWER] * exchange.is_awaited).max()), timeout_tick)
     has_event[final_tick] = True
+    due_s = scheduler.now_s + ticks_s
+    next_tick = 0
 
-    def run_tick(tick: int) -> None:
-        is_delivered = (ticks[_DELIVERY] == tick) | (ticks[_DUPLICATE] == tick)
+    def run_due_ticks() -> None:
+        nonlocal next_tick
+        first_tick, next_tick = next_tick, int(due_s.searchsorted(scheduler.now_s, side="right"))
+        if first_tick == next_tick:
+            return
+        is_due = (first_tick <= ticks[:_ANSWER]) & (ticks[:_ANSWER] < next_tick)
+        is_delivered = is_due[_DELIVERY] | is_due[_DUPLICATE]
         if is_delivered.any():
             exchange.deliver(is_delivered)
-        exchange.collect(ticks[_ANSWER] <= tick, tick == final_tick)
+        exchange.collect(ticks[_ANSWER] < next_tick, first_tick <= final_tick < next_tick)
 
-    for tick in np.flatnonzero(has_event).tolist():
-        scheduler.call_at(scheduler.now_s + float(ticks_s[tick]), None, partial(run_tick, tick))
+    for time_s in due_s[has_event].tolist():
+        scheduler.call_at(time_s, None, run_due_ticks)
 
 
 @lru_cache
