@@ -5,7 +5,13 @@ from collections.abc import Callable
 import numpy as np
 from msgspec.structs import replace
 
-from checks.promises import envelope_checks, log_checks, report_checks, service_checks
+from checks.promises import (
+    envelope_checks,
+    estimate_checks,
+    log_checks,
+    report_checks,
+    service_checks,
+)
 from checks.promises.promise import Check
 from checks.promises.record import Exchange, Record
 
@@ -87,6 +93,30 @@ def misstate_metered_power(record: Record) -> None:
     next(report for report in record.history if report["metered_mw"])["metered_mw"] += 0.001
 
 
+def exceed_infeasible_targets(record: Record) -> None:
+    targets_mw = {report["sequence"]: report["target_mw"] for report in record.history}
+    infeasible_mw = max(targets_mw.values()) / 2
+    for frame in record.list_frames("Setpoints"):
+        if targets_mw[frame["lease_id"][1]] > infeasible_mw:
+            frame.fields["total_w"] *= 1.01
+
+
+def omit_net_export_estimate(record: Record) -> None:
+    for frame in record.list_frames("MeterReading"):
+        frame["home_count"][0] -= 1
+
+
+def halve_baselines(record: Record) -> None:
+    for report in record.history:
+        report["baseline_mw"] /= 2
+
+
+def delay_partial_reports(record: Record) -> None:
+    for report in record.history:
+        if report["unavailable_cell_count"]:
+            report["latency_ms"] = 2001
+
+
 def extend_setpoints(record: Record) -> None:
     record.list_frames("Setpoints")[-1].fields["duration_s"] += 2
 
@@ -128,11 +158,16 @@ MUTATIONS: dict[Check, Callable[[Record], None]] = {
     report_checks.check_delivered_power: overstate_delivery,
     report_checks.check_shortfall_is_explicit: halve_shortfalls,
     report_checks.check_metered_power: misstate_metered_power,
+    report_checks.check_setpoints_fit_target: exceed_infeasible_targets,
     report_checks.check_target_expiry: extend_setpoints,
+    estimate_checks.check_net_export_estimate: omit_net_export_estimate,
+    estimate_checks.check_baseline_estimate: halve_baselines,
     service_checks.check_reports_continue: drop_responses,
     service_checks.check_leases_continue: shorten_leases,
     service_checks.check_heads_are_stable: move_heads,
+    service_checks.check_dead_gateway_delay: delay_partial_reports,
     service_checks.check_processes_survive: crash_node,
     service_checks.check_responses: remove_field,
     service_checks.check_time_filter: lose_report,
+    service_checks.check_csv_export: lose_report,
 }

@@ -9,6 +9,7 @@ GRANT_LEASE_S = 20.0
 SETTLE_S = 1.0
 CLOCK_DRIFT = 0.01
 INTERVAL_S = 4.0
+ROUNDING_MW = 1e-5
 LEASED, SETTLED = 2, 3  # values of `Telemetry.status`
 
 # A check yields one result per case: whether the promise held, and a description of the case.

@@ -1,5 +1,6 @@
 """What a run records. Times are seconds on the recorder's monotonic clock."""
 
+from datetime import datetime
 from typing import Any
 
 import msgspec
@@ -75,6 +76,13 @@ class Record(msgspec.Struct):
             for exchange in self.exchanges
             if (exchange.method, exchange.path) == ("POST", "/v1/dispatches")
         ]
+
+    def get_gateway_outage(self) -> Phase:
+        """Return the phase in which one gateway is cut from every node."""
+        return next(phase for phase in self.phases if phase.has_stable_heads)
+
+    def get_issue_time_s(self, report: dict[str, Any]) -> float:
+        return datetime.fromisoformat(report["issued_at"]).timestamp() - self.wall_clock_offset_s
 
     def get_token_times(self) -> dict[tuple, float]:
         """Return when each (first cell, boot id, token time) left its gateway."""

@@ -1,12 +1,10 @@
 """P4: reports agree with themselves and with what homes confirmed, and targets expire."""
 
 from collections import defaultdict
-from datetime import datetime
 
-from checks.promises.promise import CLOCK_DRIFT, Results
+from checks.promises.promise import CLOCK_DRIFT, ROUNDING_MW, Results
 from checks.promises.record import Frame, Record, get_token_key
 
-ROUNDING_MW = 1e-5
 TRACKING_FRACTION = 0.02
 TRACKING_MW_PER_HOME = 2e-6
 
@@ -59,7 +57,7 @@ def check_shortfall_is_explicit(record: Record) -> Results:
     }
     for report in record.history:
         sequence = report["sequence"]
-        issued_s = _get_issue_time_s(record, report)
+        issued_s = record.get_issue_time_s(report)
         if answered_s.get(sequence, float("inf")) > issued_s + 4:
             continue  # no desk received it within its interval
         in_force_mw = 1e-6 * sum(
@@ -99,12 +97,28 @@ def check_metered_power(record: Record) -> Results:
             )
 
 
+def check_setpoints_fit_target(record: Record) -> Results:
+    """P4: the setpoints of a dispatch, with allowances and revisions, never exceed its target."""
+    totals_w = defaultdict(lambda: defaultdict(list))
+    for frame in record.list_frames("Setpoints"):
+        totals_w[frame["lease_id"][1]][frame["first_cell"]].append(frame["total_w"])
+    for report in record.history:
+        shards_w, target_mw = totals_w[report["sequence"]].values(), report["target_mw"]
+        up_mw, down_mw = sum(map(max, shards_w)) / 1e6, -sum(map(min, shards_w)) / 1e6
+        total_mw = max(up_mw * (target_mw >= 0), down_mw * (target_mw <= 0))
+        limit_mw = abs(target_mw or report["unconfirmed_mw"])  # a zero target offsets silent power
+        yield (
+            total_mw <= limit_mw + ROUNDING_MW,
+            f"dispatch {report['sequence']}: {total_mw} MW of setpoints, limit {limit_mw} MW",
+        )
+
+
 def check_target_expiry(record: Record) -> Results:
     """No setpoint lasts beyond `valid_for_s` from its target's `issued_at`."""
     reports = {report["sequence"]: report for report in record.history}
     for (cell, _, sequence), expiry_s in _get_expiries_s(record).items():
         if report := reports.get(sequence):
-            lifetime_s = expiry_s - _get_issue_time_s(record, report)
+            lifetime_s = expiry_s - record.get_issue_time_s(report)
             yield (
                 lifetime_s <= report["valid_for_s"],
                 f"dispatch {sequence} lasts {lifetime_s:.3f} s in cell {cell}",
@@ -118,10 +132,6 @@ def _get_reported_range_mw(report: dict) -> tuple[float, float]:
         target_mw - (report["shortfall_mw"] if target_mw > 0 else overshoot_mw),
         target_mw + (report["shortfall_mw"] if target_mw < 0 else overshoot_mw),
     )
-
-
-def _get_issue_time_s(record: Record, report: dict) -> float:
-    return datetime.fromisoformat(report["issued_at"]).timestamp() - record.wall_clock_offset_s
 
 
 def _get_expiries_s(record: Record) -> dict[tuple[int, int, int], float]:

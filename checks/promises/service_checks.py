@@ -1,5 +1,6 @@
 """Availability under faults, and the documented routes, fields and status codes."""
 
+import csv
 from datetime import datetime
 from itertools import pairwise
 from urllib.parse import parse_qsl, urlsplit
@@ -10,6 +11,7 @@ from checks.promises.live_envelopes import iterate_shards
 from checks.promises.promise import ENVELOPE_LEASE_S, INTERVAL_S, Results
 from checks.promises.record import Record
 
+SLOW_DISPATCH_S = 1.0  # half of the report cutoff
 DOCUMENTED_STATUSES = {200, 401, 403, 404, 409, 413, 422, 429, 503}
 ERROR_FIELDS = "error message outcome_unknown"
 REPORT_FIELDS = """sequence request_id target_mw accepted_mw delivered_mw unconfirmed_mw metered_mw
@@ -75,6 +77,18 @@ def check_heads_are_stable(record: Record) -> Results:
             yield len(epochs) == 1, f"{len(epochs)} sets of epochs in {phase.name!r}"
 
 
+def check_dead_gateway_delay(record: Record) -> Results:
+    """At most one dispatch waits for a dead gateway. Time in the dispatcher's queue is excluded."""
+    outage, previous_end_s, slow_sequences = record.get_gateway_outage(), 0.0, []
+    for report in record.history:
+        issued_s = record.get_issue_time_s(report)
+        end_s = issued_s + report["latency_ms"] / 1e3
+        start_s, previous_end_s = max(issued_s, previous_end_s, outage.started_s), end_s
+        if min(end_s, outage.ended_s) - start_s > SLOW_DISPATCH_S:
+            slow_sequences.append(report["sequence"])
+    yield len(slow_sequences) <= 1, f"dispatches {slow_sequences} took over {SLOW_DISPATCH_S} s"
+
+
 def check_processes_survive(record: Record) -> Results:
     """No process exits by itself."""
     yield not record.crashed_processes, f"{record.crashed_processes} exited"
@@ -105,6 +119,16 @@ def check_time_filter(record: Record) -> Results:
                 if since <= datetime.fromisoformat(report["issued_at"]) < until
             ]
             yield each.response["dispatches"] == expected, each.path
+
+
+def check_csv_export(record: Record) -> Results:
+    """The CSV export has one row for each report, in order, with the same delivered power."""
+    expected = [(report["sequence"], report["delivered_mw"]) for report in record.history]
+    for each in record.exchanges:
+        if each.path == "/v1/dispatches.csv":
+            rows = csv.DictReader(each.response.splitlines())
+            actual = [(int(row["sequence"]), float(row["delivered_mw"])) for row in rows]
+            yield actual == expected, f"{len(actual)} rows differ from {len(expected)} reports"
 
 
 def _collect_keys(value: object) -> set[str]:
