@@ -101,6 +101,12 @@ def exceed_infeasible_targets(record: Record) -> None:
             frame.fields["total_w"] *= 1.01
 
 
+def deliver_for_zero_target(record: Record) -> None:
+    for report in record.history:
+        if report["target_mw"] == 0:
+            report["delivered_mw"] += 0.001
+
+
 def omit_net_export_estimate(record: Record) -> None:
     for frame in record.list_frames("MeterReading"):
         frame["home_count"][0] -= 1
@@ -159,6 +165,7 @@ MUTATIONS: dict[Check, Callable[[Record], None]] = {
     report_checks.check_shortfall_is_explicit: halve_shortfalls,
     report_checks.check_metered_power: misstate_metered_power,
     report_checks.check_setpoints_fit_target: exceed_infeasible_targets,
+    report_checks.check_zero_targets: deliver_for_zero_target,
     report_checks.check_target_expiry: extend_setpoints,
     estimate_checks.check_net_export_estimate: omit_net_export_estimate,
     estimate_checks.check_baseline_estimate: halve_baselines,

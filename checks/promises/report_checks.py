@@ -98,19 +98,29 @@ def check_metered_power(record: Record) -> Results:
 
 
 def check_setpoints_fit_target(record: Record) -> Results:
-    """P4: the setpoints of a dispatch, with allowances and revisions, never exceed its target."""
+    """P4: the setpoints, with allowances and revisions, never sum to more than a nonzero target."""
     totals_w = defaultdict(lambda: defaultdict(list))
     for frame in record.list_frames("Setpoints"):
         totals_w[frame["lease_id"][1]][frame["first_cell"]].append(frame["total_w"])
     for report in record.history:
-        shards_w, target_mw = totals_w[report["sequence"]].values(), report["target_mw"]
-        up_mw, down_mw = sum(map(max, shards_w)) / 1e6, -sum(map(min, shards_w)) / 1e6
-        total_mw = max(up_mw * (target_mw >= 0), down_mw * (target_mw <= 0))
-        limit_mw = abs(target_mw or report["unconfirmed_mw"])  # a zero target offsets silent power
-        yield (
-            total_mw <= limit_mw + ROUNDING_MW,
-            f"dispatch {report['sequence']}: {total_mw} MW of setpoints, limit {limit_mw} MW",
-        )
+        if target_mw := report["target_mw"]:
+            shards_w = totals_w[report["sequence"]].values()
+            total_w = sum(map(max, shards_w)) if target_mw > 0 else -sum(map(min, shards_w))
+            yield (
+                total_w / 1e6 <= abs(target_mw) + ROUNDING_MW,
+                f"dispatch {report['sequence']}: {total_w} W of setpoints for {target_mw} MW",
+            )
+
+
+def check_zero_targets(record: Record) -> Results:
+    """P4: a zero target delivers no more than offsets `unconfirmed_mw`."""
+    for report in record.history:
+        if report["target_mw"] == 0:
+            delivered_mw, offset_mw = report["delivered_mw"], -report["unconfirmed_mw"]
+            yield (
+                min(offset_mw, 0) - ROUNDING_MW <= delivered_mw <= max(offset_mw, 0) + ROUNDING_MW,
+                f"report {report['sequence']}: {delivered_mw} MW, not 0 to {offset_mw} MW",
+            )
 
 
 def check_target_expiry(record: Record) -> Results:
