@@ -85,10 +85,52 @@ These were reviewed apart from their authors. None was found unsafe, but three l
 
 Commit `7cac1c8`, Ruvela, seed 83, one run: all 24 checks pass.
 
+## The check of 0.2.0
+
+| grid | cores | seed | code | result |
+| --- | --- | --- | --- | --- |
+| Ruvela | 12 | 4127 | 15fff5c | 22 of 24: `reports_continue` (a gap of 8.2 s) and `heads_are_stable` |
+| city | 2 | 4128 | 15fff5c | 24 of 24. The first version of `baseline_estimate` failed on its record |
+| Ruvela | 12 | 4127 | with merged ticks | 28 of 29: the first check of zero targets. 30 of 30 on the same record once that was corrected |
+| Ruvela | 12 | 9203 | with merged ticks | 29 of 29, and 30 of 30 on the same record |
+| Ruvela | 10 | 5519 | with merged ticks | 30 of 30 |
+| city | 2 | 6601 | with merged ticks | 30 of 30 |
+
+### A simulated gateway that fell behind
+
+The first suspect was the [hand-off delay](partial-partitions.md). But the head that moved belonged to the
+gateway that was *not* cut. Nodes timed that gateway out twice, and one acknowledgement took 6.4 s. Its slow
+acknowledgements all lay in the 40 s of the scenario's lossy links.
+
+A link with delay has 18 ticks per exchange, and each costs a pass over the shard. For 250,000 homes that took
+envelopes from 5 to about 30 ms, and setpoints from 4 to 19 ms. A late fleet ran every overdue tick, while
+the heads' retries added exchanges. Now `simulator/fleet/link.py` merges an exchange's overdue ticks.
+
+Lossy links alone did not reproduce it: the fleet used half of a core. Both fleets on one core did, in 35 s
+without a node fault:
+
+| | slowest report, ms | most unavailable cells | connection timeouts |
+| --- | --- | --- | --- |
+| before | 3,432 | 15,000 | 35 |
+| merged ticks | 667 | 104 | 0 |
+
+The longer hand-off delay holds: its test fails with the old delay, and no head moved on 2 cores.
+
+### Six more checks
+
+`setpoints_fit_target`, `zero_targets`, `net_export_estimate`, `baseline_estimate`, `dead_gateway_delay` and
+`csv_export` found no fault in the system. Two were wrong at first:
+
+| first version | failure | why the check was wrong | now |
+| --- | --- | --- | --- |
+| a zero target's setpoints fit `unconfirmed_mw` | 3.909 MW against 3.890 | that field nets the silent estimate against unacknowledged setpoints | its delivered power must offset that field |
+| a dead gateway's homes count as 0.5 to 2 average homes | no case on the city, whose gateway has a third of the homes; then 16 of 16 failed | silent cells keep their own baseline for 5 minutes, and a cloud took the others' mean to zero | the reference is that gateway's last reading |
+
 ## Left open
 
-- The stall in finding 10 lasted about 5 s and was not injected. Its cause is unknown; the host's
-  load average was about 20 on 32 cores.
-- The check does not read `metered_net_export_mw`. Its omission of unavailable feeders, and the wait for
-  a dead gateway (up to 5.3 s with two desks), are fixed in [unreachable-homes.md](unreachable-homes.md).
+- The stall in finding 10 lasted about 5 s and was not injected. It resembles the backlog of ticks, but
+  its record was not examined again.
+- `Driver._run_step` polls again, without a limit, whenever 50 ms have passed since its last call. By reading,
+  a process whose every poll takes that long flushes no output. No run isolated this.
+- The two estimate checks use ratios, so a baseline near zero can fail them wrongly.
 - The omissions of the silent range that `docs/guarantees.md` lists.
