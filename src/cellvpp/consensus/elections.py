@@ -32,6 +32,7 @@ class _Timer:
     waited_ticks: int = 0
     candidate: int | None = None
     deadline_tick: int = 0
+    voted_tick: int = 0
     backoff_factor: int = 1
     has_stepped_term: bool = False
 
@@ -91,7 +92,7 @@ class Elections:
         if timer := self.watch_group(group):
             timeout_ticks = self._timeout_ticks * timer.backoff_factor
             jitter_ticks = self._random.randint(0, timeout_ticks // 2)
-            timer.candidate = candidate
+            timer.candidate, timer.voted_tick = candidate, self._peers.tick_count
             timer.deadline_tick = self._peers.tick_count + timeout_ticks + jitter_ticks
             timer.backoff_factor = min(2 * timer.backoff_factor, MAX_BACKOFF_FACTOR)
 
@@ -102,6 +103,8 @@ class Elections:
             timer
             and timer.candidate not in (sender, self._peers.identity.node)
             and self._is_candidate_pending(timer)
+            # Without backoff, or a candidate that has lost would block the others for long.
+            and self._peers.tick_count < timer.voted_tick + self._timeout_ticks
         ):
             return False
         leader = self._directory.find_leader(request.group, request.term)
