@@ -95,6 +95,9 @@ Commit `7cac1c8`, Ruvela, seed 83, one run: all 24 checks pass.
 | Ruvela | 12 | 9203 | with merged ticks | 29 of 29, and 30 of 30 on the same record |
 | Ruvela | 10 | 5519 | with merged ticks | 30 of 30 |
 | city | 2 | 6601 | with merged ticks | 30 of 30 |
+| Ruvela | 12 | 4127 | cedb622 | 30 of 30 |
+| Ruvela | 12 | 7741 | cedb622 | 28 of 30: `shortfall_is_explicit` failed and `target_expiry` was vacuous, because the wall clock stepped |
+| Ruvela | 12 | 7741 | cda5331 | 30 of 30 |
 
 ### A simulated gateway that fell behind
 
@@ -126,8 +129,17 @@ The longer hand-off delay holds: its test fails with the old delay, and no head 
 | a zero target's setpoints fit `unconfirmed_mw` | 3.909 MW against 3.890 | that field nets the silent estimate against unacknowledged setpoints | its delivered power must offset that field |
 | a dead gateway's homes count as 0.5 to 2 average homes | no case on the city, whose gateway has a third of the homes; then 16 of 16 failed | silent cells keep their own baseline for 5 minutes, and a cloud took the others' mean to zero | the reference is that gateway's last reading |
 
+### A wall clock that stepped
+
+The record converts `issued_at` to monotonic time with one offset. In the first run of seed 7741, the wall
+clock stepped ahead by about 12, 6 and 62 s, so setpoints seemed to precede their targets. A report that had
+waited 15 s for paused nodes then counted as timely, although its setpoints had expired. With offsets derived
+from the posts' start times, the four checks that convert `issued_at` pass on that record and catch their
+mutations. The other two runs of those commits had no step.
+
 ## Left open
 
+- The check assumes that the wall clock does not step. Why it stepped is unknown.
 - The stall in finding 10 lasted about 5 s and was not injected. It resembles the backlog of ticks, but
   its record was not examined again.
 - `Driver._run_step` polls again, without a limit, whenever 50 ms have passed since its last call. By reading,
