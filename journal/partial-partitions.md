@@ -134,4 +134,8 @@ On the real machines the elections settled before the next dispatch. The stricte
 not have saved the lost interval: with it, the second hand-off still leaves the group without a head
 from 1.7 to 2.7 s after the post.
 
-The stricter rule is a prototype, and is not in the product.
+The stricter rule passed its test and 400 seeds, and went into the product. The full run then failed 2 of
+10,000 seeds (2983 and 4206), which had passed before it: a group was still electing long after every fault
+was repaired. "Has time left" included the election's backoff of up to 16 times, so voters could protect a
+candidate that had already lost for up to 18 s. The protection now lasts one election timeout, without
+backoff. Both seeds pass, and the replay above still has no dispatch with unavailable cells.

@@ -53,3 +53,5 @@ A later run of the 10,000 seeds failed once. In seed 4865 a round of grants was 
 derate, while an old grant was still live, and faults delayed its commit by 5.5 s. The head then published
 the headroom that it had computed before the commit, although the grant had expired meanwhile and the
 derate's pending time was over. No home held too much. The head now reads its charges when it publishes.
+
+Seed 4206 caught a pre-vote rule that delayed elections; see [partial-partitions.md](partial-partitions.md).

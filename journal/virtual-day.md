@@ -95,3 +95,9 @@ at about the time of the 385 s run, and another in 300 s.
 Not tried: the fleet in a second process. It is a quarter of the time, and the nodes wait for it at five
 points of each interval, so the estimate is 10 to 15% for a second core. A single replica, a stub in place of
 consensus or slower beacons would be faster, but a study would no longer run what the cluster runs.
+
+## On an idle machine
+
+Every figure above is from a machine that other work shared. On an idle one, three simultaneous days of
+15fff5c took 263, 265 and 267 s, so the aim is met there. On the shared machine, with little else running, a
+slightly earlier commit took 302 s. Version 0.1.0 was not timed on the idle machine.

@@ -9,7 +9,7 @@ from tests.simulator.virtual.clusters import CELL_GROUP, start_cluster
 from tests.support import run_cli
 
 # These once failed; see `journal/simulation-testing.md`.
-REGRESSION_SEEDS = (14, 25, 551, 560, 2364, 4865)
+REGRESSION_SEEDS = (14, 25, 551, 560, 2364, 4206, 4865)
 REPLICA_MOVE_SEEDS = (26, 42)
 # At most 2% of seeds reach these, and which ones changes with the code. A script reaches them all.
 RAREST_STATES = {
