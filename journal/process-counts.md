@@ -25,3 +25,15 @@ cores are a first choice; no other ratio was measured.
 
 The node count was later halved, to one per 500,000 homes and per 4 cores; `dispatch-latency.md` has the
 measurements.
+
+## An hour on 2 cores, with a suspension
+
+Version 0.1.0 had 900 of 900 intervals on target in 2,876 MB. The same case on 859fb1f had 895, a lapse of
+every lease, and 900 MB more in its nodes, which grew only in the last quarter. The benchmark deletes its
+records, so the moment is unknown. The kernel's log has a suspension of the virtual machine in that quarter,
+and another cluster on other cores stalled for 10 s in the same second.
+
+I suspected that a short stall now tipped 2 cores into overload, because a silent gateway costs 35 to 70 ms per
+shard in `CellOffering.update`. It does not. Stopping the fleet for 3 s cost one report, and stopping every
+process for 9 s cost three; the next took under 50 ms. Memory rose by 200 MB and stayed there, so that
+experiment explains only a part of the 900 MB. The hour was not repeated.

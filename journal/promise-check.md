@@ -139,7 +139,8 @@ mutations. The other two runs of those commits had no step.
 
 ## Left open
 
-- The check assumes that the wall clock does not step. Why it stepped is unknown.
+- The check assumes that the wall clock does not step. The kernel's log shows that the virtual machine was
+  suspended and resumed during that run.
 - The stall in finding 10 lasted about 5 s and was not injected. It resembles the backlog of ticks, but
   its record was not examined again.
 - `Driver._run_step` polls again, without a limit, whenever 50 ms have passed since its last call. By reading,
