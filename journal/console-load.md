@@ -96,3 +96,7 @@ The largest cell, 4,907 homes, took 2.0 s to show and then froze the page for up
 Tables now lay out 250 rows and add more on scroll: 0.2 s. Renewal of a target ran on the page's timer,
 which browsers slow to once a minute in a hidden tab, and the manual only warned of it. It now runs on a
 worker's timer. The test disables the page's timers; it does not hide a real tab.
+
+**Again on cedb622,** after the dispatch tail had shortened: six seeds of 200 dispatches a side gave -3.8%,
++4.1%, +2.6%, -10.5%, -22.8% and +1.8%, or 17.95 against 17.31 ms pooled. The maximum is still higher with
+consoles, 58 against 24 ms, and I did not trace that dispatch.
