@@ -37,3 +37,7 @@ I suspected that a short stall now tipped 2 cores into overload, because a silen
 shard in `CellOffering.update`. It does not. Stopping the fleet for 3 s cost one report, and stopping every
 process for 9 s cost three; the next took under 50 ms. Memory rose by 200 MB and stayed there, so that
 experiment explains only a part of the 900 MB. The hour was not repeated.
+
+Six minutes of the same case had 90 of 90 on target, but 4 feeder head changes. Four simultaneous runs of two
+minutes timed them: nodes stalled for up to 2.4 s before the first dispatch, and 4 to 8 heads returned 2.3 to
+4.1 s after it. No head changed later, and no interval was lost. The stalls were not traced.
