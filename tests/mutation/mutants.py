@@ -54,7 +54,7 @@ MUTANTS = {
     "rule-3-cell-chooses-token-after-planning": Mutant(
         "control.cell.issuer",
         "for gateway, request in requests",
-        "for gateway, request in field.list_requests()",
+        "for gateway, request in telemetry.list_requests()",
         ISSUER_TESTS + "test_round_ignores_a_token_and_a_grant_that_arrive_between_its_steps",
     ),
     "rule-3-feeder-chooses-token-after-commit": Mutant(

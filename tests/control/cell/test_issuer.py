@@ -10,7 +10,7 @@ def test_round_ignores_a_token_and_a_grant_that_arrive_between_its_steps():
     held, frames = hold_messages(cluster, Grants), record_messages(cluster, Envelopes)
     cluster.run_for(12)
     head = cluster.list_heads(CELL_GROUP)[-1]
-    issuer, [(gateway, request)] = head.envelopes.issuer, head.field.list_requests()
+    issuer, [(gateway, request)] = head.envelopes.issuer, head.telemetry.list_requests()
     grant_id, grant_expiry_s = issuer.grants.newest_id, issuer.grants.holders.expiry_s.max()
     frames.clear()
 

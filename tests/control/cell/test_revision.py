@@ -34,7 +34,7 @@ def test_revision_leaves_out_the_power_of_silent_homes():
     cluster = start_cluster()
     cluster.post_target(-0.5)
     head = cluster.list_heads(cluster.topology.shards[0].cell_group)[-1]
-    offering, table = head.envelopes.offering, head.field.table
+    offering, table = head.envelopes.offering, head.telemetry.table
     confirmed_w = head.dispatch.active.acknowledgements[0].confirmed_w
     is_offering = np.arange(len(confirmed_w)) % 2 == 0
     offering.update(head.envelopes.issuer.ledger.limits, is_offering, head.context.now_s)

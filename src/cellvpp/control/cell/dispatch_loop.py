@@ -10,11 +10,11 @@ from typing import Final
 import numpy as np
 
 from cellvpp.arrays import BoolArray, Int16Array, Int64Array
-from cellvpp.control.cell.field import Field, Gateway, check_lengths
 from cellvpp.control.cell.gateway_monitor import GatewayMonitor
 from cellvpp.control.cell.offering import CellOffering
 from cellvpp.control.cell.revision import compute_clipped_w, plan_revision
 from cellvpp.control.cell.tally import SentSetpoints, tally_acknowledgement
+from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore, check_lengths
 from cellvpp.control.cell_state import CellState
 from cellvpp.control.context import HeadContext
 from cellvpp.control.entries import AcceptedShares
@@ -58,14 +58,14 @@ class DispatchLoop:
         context: HeadContext,
         state: CellState,
         shard: Shard,
-        field: Field,
+        telemetry: TelemetryStore,
         offering: CellOffering,
         monitor: GatewayMonitor,
     ) -> None:
         self._context = context
         self._state = state
         self._shard = shard
-        self._field = field
+        self._telemetry = telemetry
         self._offering = offering
         self._monitor = monitor
         self._proposed_sequence = state.last_sequence
@@ -101,7 +101,7 @@ class DispatchLoop:
         if frame.is_final:
             active.awaited_gateways.remove(gateway.id)
         tally_acknowledgement(
-            self._field.table,
+            self._telemetry.table,
             gateway.cells.start,
             active.sent,
             frame.confirmed_w,
@@ -117,24 +117,24 @@ class DispatchLoop:
 
     def revise_setpoints(self) -> None:
         """Move the power that new envelopes have clipped to other devices of the same cell."""
-        active, field = self.active, self._field
+        active, telemetry = self.active, self._telemetry
         if not active or self._context.now_s >= active.deadlines.expiry_s:
             return
-        confirmed_w = np.full(len(field.status), NO_ANSWER, np.int16)
+        confirmed_w = np.full(len(telemetry.status), NO_ANSWER, np.int16)
         for gateway_id, frame in active.acknowledgements.items():
-            confirmed_w[field.gateways[gateway_id].homes] = frame.confirmed_w
+            confirmed_w[telemetry.gateways[gateway_id].homes] = frame.confirmed_w
         if self._context.now_s < active.deadlines.start_s:
             self._report_clipped_power(active, confirmed_w)
         if active.awaited_gateways or active.revision + 1 == REVISION_COUNT:
             return
-        if revision := plan_revision(field.table, self._offering, confirmed_w):
+        if revision := plan_revision(telemetry.table, self._offering, confirmed_w):
             active.revision += 1
             self._offering.setpoints_w = revision.setpoints_w
             self._send_frames(active, revision.addressed, active.acknowledgements)
 
     def _report_clipped_power(self, active: ActiveDispatch, confirmed_w: Int16Array) -> None:
         """Update the outcome, because the report may still be waiting for another shard."""
-        clipped_w = compute_clipped_w(self._field.table, self._offering, confirmed_w)
+        clipped_w = compute_clipped_w(self._telemetry.table, self._offering, confirmed_w)
         if (clipped_w != active.clipped_w).any():
             active.clipped_w = clipped_w
             self._send_outcome(active)
@@ -155,7 +155,9 @@ class DispatchLoop:
             has_failed=np.ones_like(share_w),
             clipped_w=np.zeros_like(share_w),
             awaited_gateways={
-                gateway.id for gateway, _ in self._field.list_requests() if gateway.is_responsive
+                gateway.id
+                for gateway, _ in self._telemetry.list_requests()
+                if gateway.is_responsive
             },
             acknowledgements={},
         )
@@ -166,7 +168,7 @@ class DispatchLoop:
     def _retry_dispatch(self, active: ActiveDispatch, deadlines: Deadlines) -> None:
         active.deadlines = deadlines
         for gateway_id in active.awaited_gateways - active.acknowledgements.keys():
-            self._monitor.expect_frame(self._field.gateways[gateway_id], deadlines.start_s)
+            self._monitor.expect_frame(self._telemetry.gateways[gateway_id], deadlines.start_s)
         self._send_setpoints(active)
         self._send_outcome(active)
 
@@ -177,7 +179,7 @@ class DispatchLoop:
         self, active: ActiveDispatch, addressed: BoolArray, gateway_ids: Container[int]
     ) -> None:
         timing = self._context.timing
-        for gateway, request in self._field.list_requests():
+        for gateway, request in self._telemetry.list_requests():
             if gateway.id in gateway_ids:
                 frame = Setpoints(
                     gateway.first_cell,

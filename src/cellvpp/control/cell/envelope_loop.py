@@ -11,11 +11,11 @@ from collections.abc import Callable
 
 import numpy as np
 
-from cellvpp.control.cell.field import Field
 from cellvpp.control.cell.health import CellHealth, assess_cells
 from cellvpp.control.cell.issuer import EnvelopeIssuer
 from cellvpp.control.cell.offering import CellOffering
 from cellvpp.control.cell.planner import EnvelopePlanner
+from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.cell_state import CellState
 from cellvpp.control.context import HeadContext
 from cellvpp.control.gateway_protocol import LEASED
@@ -34,20 +34,20 @@ class EnvelopeLoop:
         context: HeadContext,
         state: CellState,
         model: ShardModel,
-        field: Field,
+        telemetry: TelemetryStore,
         on_offers: Callable[[], None],
     ) -> None:
         self._context = context
         self._model = model
-        self._field = field
+        self._telemetry = telemetry
         self._on_offers = on_offers
         self._has_inherited = not is_empty(state.ledger)
         self._summary_sent_s = -math.inf
         self._granted_token_s = -math.inf
-        self.issuer = EnvelopeIssuer(context, state, model.cells, field)
-        self.planner = EnvelopePlanner(model.cells, field, self.issuer.ledger.limits)
+        self.issuer = EnvelopeIssuer(context, state, model.cells, telemetry)
+        self.planner = EnvelopePlanner(model.cells, telemetry, self.issuer.ledger.limits)
         self.offering = CellOffering(
-            field, model.cells.default_limits_w, context.timing.home_silence
+            telemetry, model.cells.default_limits_w, context.timing.home_silence
         )
         self.refresh = Repeater(context, self._run_refresh)
 
@@ -70,14 +70,14 @@ class EnvelopeLoop:
     def assess_cells(self) -> CellHealth:
         limits_w = self.issuer.ledger.limits
         return assess_cells(
-            self._field, limits_w, self._model.cells, self._context.settings.planning
+            self._telemetry, limits_w, self._model.cells, self._context.settings.planning
         )
 
     def _run_refresh(self) -> Task:
         context, grants = self._context, self.issuer.grants
-        self._field.discard_older(context.now_s - context.timing.offer_validity_s)
+        self._telemetry.discard_older(context.now_s - context.timing.offer_validity_s)
         has_grant = grants.check_validity(context.now_s).any()
-        if not (has_grant or self._has_inherited or self._field.status.any()):
+        if not (has_grant or self._has_inherited or self._telemetry.status.any()):
             # A first grant requested without telemetry would hold the homes back for two rounds.
             self.refresh.finish()
             return
@@ -99,9 +99,11 @@ class EnvelopeLoop:
     def _publish_offers(self) -> Task:
         issuer, now_s = self.issuer, self._context.now_s
         if issuer.is_leased is None:
-            is_offering = self._field.status >= LEASED
+            is_offering = self._telemetry.status >= LEASED
         else:
-            is_offering = issuer.is_leased & self._field.expand_to_homes(issuer.expiry_s > now_s)
+            is_offering = issuer.is_leased & self._telemetry.expand_to_homes(
+                issuer.expiry_s > now_s
+            )
         self.offering.update(issuer.ledger.limits, is_offering, now_s)
         self._send_summary()
         self.refresh.finish()

@@ -5,10 +5,10 @@ from msgspec.structs import replace
 
 from cellvpp.control.cell.dispatch_loop import DispatchLoop
 from cellvpp.control.cell.envelope_loop import EnvelopeLoop
-from cellvpp.control.cell.field import Field, Gateway, check_lengths
 from cellvpp.control.cell.gateway_monitor import GatewayMonitor
 from cellvpp.control.cell.inspector import CellInspector
 from cellvpp.control.cell.polling import Poller
+from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore, check_lengths
 from cellvpp.control.cell_state import CellState
 from cellvpp.control.context import HeadContext, Respond
 from cellvpp.control.gateway_protocol import (
@@ -33,19 +33,23 @@ class CellHead:
         self.context = context
         self.state = state
         self.model = model
-        self.field = Field(model.devices, shard.cells.start, context.topology.list_gateways(shard))
+        self.telemetry = TelemetryStore(
+            model.devices, shard.cells.start, context.topology.list_gateways(shard)
+        )
         self.envelopes = EnvelopeLoop(
-            context, state, model, self.field, lambda: self.dispatch.revise_setpoints()
+            context, state, model, self.telemetry, lambda: self.dispatch.revise_setpoints()
         )
         self._monitor = GatewayMonitor(context, self._handle_responsiveness)
         self.dispatch: DispatchLoop = DispatchLoop(
-            context, state, shard, self.field, self.envelopes.offering, self._monitor
+            context, state, shard, self.telemetry, self.envelopes.offering, self._monitor
         )
-        self._inspector = CellInspector(context, model, self.field, self.envelopes, self.dispatch)
+        self._inspector = CellInspector(
+            context, model, self.telemetry, self.envelopes, self.dispatch
+        )
         self._meters = MeterCollector(
-            context, len(self.field.gateways), context.timing.retry_s, self._send_metering
+            context, len(self.telemetry.gateways), context.timing.retry_s, self._send_metering
         )
-        self._poller = Poller(context, self.field, self.envelopes.refresh.request)
+        self._poller = Poller(context, self.telemetry, self.envelopes.refresh.request)
         self._poller.start(shard.stagger)
 
     def handle_message(self, message: RoleMessage) -> None:
@@ -56,20 +60,20 @@ class CellHead:
                 self.envelopes.handle_grants(message)
 
     def handle_frame(self, gateway_id: int, frame: FieldFrame) -> None:
-        gateway = self.field.find_gateway(gateway_id, frame)
+        gateway = self.telemetry.find_gateway(gateway_id, frame)
         self._monitor.record_frame(gateway)
         match frame:
             case Acknowledgement():
                 self.dispatch.handle_acknowledgement(gateway, frame)
             case Telemetry():
-                self.field.store(gateway, frame, self.context.now_s)
+                self.telemetry.store(gateway, frame, self.context.now_s)
                 ledger = self.envelopes.issuer.ledger
                 ledger.release(frame.lease_id, frame.status == SETTLED, gateway.homes.start)
                 self._poller.record_answer(gateway)
             case MeterReading():
                 if frame.home_count is None:
                     frame = replace(
-                        frame, home_count=self.field.count_online_homes()[gateway.cells]
+                        frame, home_count=self.telemetry.count_online_homes()[gateway.cells]
                     )
                 check_lengths(frame, gateway.cells, "change_w", "net_export_w", "home_count")
                 if frame.sequence <= self.state.last_sequence:
@@ -79,7 +83,7 @@ class CellHead:
                 self._poller.record_changes(int(frame.changed_home_count.sum()))
 
     def handle_connection(self, gateway_id: int, is_connected: bool) -> None:
-        context, gateway = self.context, self.field.gateways.get(gateway_id)
+        context, gateway = self.context, self.telemetry.gateways.get(gateway_id)
         if gateway and is_connected:
             self._poller.start_poll()  # a restarted gateway refuses its old token
         elif gateway:
@@ -106,7 +110,7 @@ class CellHead:
         present = np.zeros(len(shard.cells), np.bool_)
         power_w = np.zeros((len(shard.cells), 3), np.int64)
         for gateway_id, reading in readings.items():
-            cells = self.field.gateways[gateway_id].cells
+            cells = self.telemetry.gateways[gateway_id].cells
             present[cells] = True
             power_w[cells] = np.column_stack(
                 [reading.change_w, reading.net_export_w, np.asarray(reading.home_count)]

@@ -6,7 +6,7 @@ import numpy as np
 
 from cellvpp.arrays import BoolArray, Float32Array, Int16Array, Int32Array, Int64Array, UInt8Array
 from cellvpp.compiler import kernel
-from cellvpp.control.cell.field import Field
+from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.gateway_protocol import OFFLINE
 from cellvpp.envelopes.models import CellModel
 from cellvpp.envelopes.planning import Planning
@@ -23,7 +23,7 @@ class CellHealth(NamedTuple):
 
 
 def assess_cells(
-    field: Field,
+    telemetry: TelemetryStore,
     limits_w: Int32Array,
     model: CellModel,
     planning: Planning,
@@ -31,8 +31,13 @@ def assess_cells(
 ) -> CellHealth:
     """Assess every cell of the shard, or only `cell`."""
     start, stop = (0, len(model.load_bound_w)) if cell is None else (cell, cell + 1)
-    home_start, bound_w = field.table.home_start[start : stop + 1], model.load_bound_w[start:stop]
-    voltage_pu, load_w = _summarise_cells(home_start, field.status, field.voltage_mpu, field.load_w)
+    home_start, bound_w = (
+        telemetry.table.home_start[start : stop + 1],
+        model.load_bound_w[start:stop],
+    )
+    voltage_pu, load_w = _summarise_cells(
+        home_start, telemetry.status, telemetry.voltage_mpu, telemetry.load_w
+    )
     tolerance_pu = _VOLTAGE_RESOLUTION_PU / 2
     alarms = {
         "voltage is below the limit": voltage_pu[:, 0] < planning.voltage_min_pu - tolerance_pu,

@@ -7,8 +7,8 @@ import numpy as np
 from cellvpp.arrays import EXPORT, IMPORT, KIND_COUNT, Float64Array, Int32Array
 from cellvpp.control.cell.dispatch_loop import ActiveDispatch, DispatchLoop
 from cellvpp.control.cell.envelope_loop import EnvelopeLoop
-from cellvpp.control.cell.field import Field
 from cellvpp.control.cell.health import assess_cells
+from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.context import HeadContext
 from cellvpp.control.formatting import describe_grant
 from cellvpp.control.gateway_protocol import NO_ANSWER, OFFLINE
@@ -26,24 +26,24 @@ class CellInspector:
         self,
         context: HeadContext,
         model: ShardModel,
-        field: Field,
+        telemetry: TelemetryStore,
         envelopes: EnvelopeLoop,
         dispatch: DispatchLoop,
     ) -> None:
         self._context = context
         self._model = model
-        self._field = field
+        self._telemetry = telemetry
         self._envelopes = envelopes
         self._issuer = envelopes.issuer
         self._dispatch = dispatch
 
     def describe_cell(self, cell: int) -> CellView:
         context, grants, ledger = self._context, self._issuer.grants, self._issuer.ledger
-        homes = slice(*self._field.table.home_start[cell : cell + 2].tolist())
+        homes = slice(*self._telemetry.table.home_start[cell : cell + 2].tolist())
         charged_w = ledger.compute_charges(context.now_s, homes).sum(axis=1)
         active = self._get_active_dispatch()
         alarms = assess_cells(
-            self._field, ledger.limits, self._model.cells, context.settings.planning, cell
+            self._telemetry, ledger.limits, self._model.cells, context.settings.planning, cell
         ).alarms
         grant_id = LeaseId.unpack(int(grants.holders.lease_id[cell]))
         return CellView(
@@ -62,12 +62,12 @@ class CellInspector:
         )
 
     def describe_home(self, home: int) -> HomeView:
-        cell = int(np.searchsorted(self._field.table.home_start, home, side="right")) - 1
+        cell = int(np.searchsorted(self._telemetry.table.home_start, home, side="right")) - 1
         return self._describe_homes(cell, slice(home, home + 1))[0]
 
     def _describe_homes(self, cell: int, homes: slice) -> list[HomeView]:
         """Convert whole columns first, because indexing an array for each home is much slower."""
-        model, field, issuer = self._model, self._field, self._issuer
+        model, telemetry, issuer = self._model, self._telemetry, self._issuer
         settings = self._context.settings
         ids = model.shard.homes[homes]
         cell_id, feeder_id = model.shard.cells[cell], self._find_feeder_id(cell)
@@ -75,9 +75,9 @@ class CellInspector:
         is_leased = [False] * len(ids)
         if lease and issuer.is_leased is not None:
             is_leased = issuer.is_leased[homes].tolist()
-        is_online = (field.status[homes] != OFFLINE).tolist()
-        voltage_pu = (field.voltage_mpu[homes] / 1000).tolist()
-        load_w = field.load_w[homes].tolist()
+        is_online = (telemetry.status[homes] != OFFLINE).tolist()
+        voltage_pu = (telemetry.voltage_mpu[homes] / 1000).tolist()
+        load_w = telemetry.load_w[homes].tolist()
         path_ohm = _sum_path_resistance(model.grid.lv, cell, settings.planning.nominal_voltage_v)
         resistance_ohm = path_ohm[model.grid.lv.connection_bus[homes]].round(5).tolist()
         defaults = _describe_envelopes(model.cells.default_limits_w[:, homes])
@@ -112,7 +112,7 @@ class CellInspector:
             cell,
             partial(self._context.settings.grid_source.get_bus_name, self._model.shard.cells[cell]),
         )
-        first_home = int(self._field.table.home_start[cell])
+        first_home = int(self._telemetry.table.home_start[cell])
         return constraints[homes.start - first_home : homes.stop - first_home]
 
     def _get_active_dispatch(self) -> ActiveDispatch | None:
@@ -120,7 +120,7 @@ class CellInspector:
         return active if active and active.deadlines.expiry_s > self._context.now_s else None
 
     def _list_setpoints(self, cell: int, homes: slice) -> list[dict[str, int]]:
-        table = self._field.table
+        table = self._telemetry.table
         is_in_force = self._get_active_dispatch() is not None
         setpoints_w: list[dict[str, int]] = [{} for _ in range(homes.start, homes.stop)]
         for band, name in enumerate(BAND_NAMES, start=cell * KIND_COUNT):
@@ -137,7 +137,7 @@ class CellInspector:
         confirmed_w = [NO_ANSWER] * (homes.stop - homes.start)
         active = self._get_active_dispatch()
         for gateway_id, frame in active.acknowledgements.items() if active else ():
-            served = self._field.gateways[gateway_id].homes  # always whole cells
+            served = self._telemetry.gateways[gateway_id].homes  # always whole cells
             if served.start <= homes.start < served.stop:
                 in_frame = slice(homes.start - served.start, homes.stop - served.start)
                 confirmed_w = frame.confirmed_w[in_frame].tolist()

@@ -5,9 +5,9 @@ from collections.abc import Callable
 import numpy as np
 
 from cellvpp.arrays import EXPORT, IMPORT, BoolArray, Float64Array, Int32Array
-from cellvpp.control.cell.field import Field, Gateway
 from cellvpp.control.cell.fit_cache import FitCache
 from cellvpp.control.cell.grants import HeldGrants
+from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.control.cell_state import CellState
 from cellvpp.control.context import HeadContext
 from cellvpp.control.entries import LeaseRound
@@ -23,17 +23,17 @@ class EnvelopeIssuer:
     """Runs one round at a time, because each is logged as a change from the one before."""
 
     def __init__(
-        self, context: HeadContext, state: CellState, model: CellModel, field: Field
+        self, context: HeadContext, state: CellState, model: CellModel, telemetry: TelemetryStore
     ) -> None:
         timing = context.timing
         self._context = context
         self._state = state
-        self._fit_cache = FitCache(model, field.table.home_start)
-        self._field = field
+        self._fit_cache = FitCache(model, telemetry.table.home_start)
+        self._telemetry = telemetry
         self.grants = HeldGrants(model.default_grants, context.boot_id)
         self.ledger = Ledger(
             model.default_limits_w,
-            field.table.home_start,
+            telemetry.table.home_start,
             timing.envelope_lease_s,
             timing.margins,
             context.epoch,
@@ -41,9 +41,9 @@ class EnvelopeIssuer:
         self.ledger.inherit(state.ledger, context.now_s)
         # As of the newest committed round:
         self.released_id = LeaseId(0, 0)
-        self.has_released: BoolArray = np.zeros(len(field.home_counts), np.bool_)
+        self.has_released: BoolArray = np.zeros(len(telemetry.home_counts), np.bool_)
         self.is_leased: BoolArray | None = None  # (homes,)
-        self.expiry_s = np.full(len(field.home_counts), -np.inf)
+        self.expiry_s = np.full(len(telemetry.home_counts), -np.inf)
 
     def start_round(self, desired_w: Int32Array, on_sent: Callable[[], None]) -> Task:
         """Commit a round for the homes that have asked, send it, and then call `on_sent`.
@@ -51,14 +51,14 @@ class EnvelopeIssuer:
         The grants and the tokens are all read before the first yield. Any that arrive later wait
         for the next round, as if the network had delayed them.
         """
-        context, field = self._context, self._field
+        context, telemetry = self._context, self._telemetry
         grants = self.grants.get_grants(context.now_s)
         grant_expiry_s = self.grants.holders.expiry_s.copy()
-        requests = field.list_requests()
+        requests = telemetry.list_requests()
         grant_id = self.grants.newest_id
         holds_newest = self.grants.holders.lease_id == grant_id.pack()
         has_grant = self.grants.check_validity(context.now_s + context.timing.margins.settle_s)
-        is_leased = (field.status != OFFLINE) & field.expand_to_homes(has_grant)
+        is_leased = (telemetry.status != OFFLINE) & telemetry.expand_to_homes(has_grant)
         lease_round = yield from self.ledger.issue_round_in_steps(
             desired_w,
             is_leased,

@@ -3,9 +3,9 @@
 import numpy as np
 
 from cellvpp.arrays import BoolArray, Int16Array, Int32Array, Int64Array
-from cellvpp.control.cell.field import Field
 from cellvpp.control.cell.silent_homes import SilentHomes
 from cellvpp.control.cell.tally import SentSetpoints
+from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.market import offers as column
 from cellvpp.market.flexibility import HomeLimits, compute_flexibility, create_flexibility
 from cellvpp.market.offers import create_offers
@@ -17,22 +17,22 @@ class CellOffering:
     """`offers` always holds the sums of `flexibility`, and is replaced rather than changed."""
 
     def __init__(
-        self, field: Field, default_limits_w: Int32Array, timeline: SilenceTimeline
+        self, telemetry: TelemetryStore, default_limits_w: Int32Array, timeline: SilenceTimeline
     ) -> None:
-        self._field = field
+        self._telemetry = telemetry
         self._default_limits_w = default_limits_w
         self._updated_s = 0.0
-        self.is_offering: BoolArray = np.zeros(len(field.status), np.bool_)
-        self.flexibility = create_flexibility(field.table)
-        self.silent_homes = SilentHomes(field, self.flexibility, timeline)
-        self.offers = create_offers(len(field.home_counts))
-        self.setpoints_w: Int16Array = np.zeros(len(field.table.home), np.int16)  # the newest
+        self.is_offering: BoolArray = np.zeros(len(telemetry.status), np.bool_)
+        self.flexibility = create_flexibility(telemetry.table)
+        self.silent_homes = SilentHomes(telemetry, self.flexibility, timeline)
+        self.offers = create_offers(len(telemetry.home_counts))
+        self.setpoints_w: Int16Array = np.zeros(len(telemetry.table.home), np.int16)  # the newest
         self._prepared: tuple[Int32Array, Int16Array, Int16Array] | None = None
 
     def update(self, limits_w: Int32Array, is_leased: BoolArray, now_s: float) -> None:
         """Recompute the offers from the newest telemetry and the envelopes that homes hold."""
-        field, is_offering = self._field, is_leased.copy()
-        for gateway in field.gateways.values():
+        telemetry, is_offering = self._telemetry, is_leased.copy()
+        for gateway in telemetry.gateways.values():
             if not gateway.is_responsive:
                 is_offering[gateway.homes] = False
         self.silent_homes.apply_answers()
@@ -40,14 +40,14 @@ class CellOffering:
             self.is_offering & ~is_offering, self.setpoints_w, self._updated_s
         )
         self.is_offering, self._updated_s = is_offering, now_s
-        self.offers, self._prepared = create_offers(len(field.home_counts)), None
-        homes = HomeLimits(is_offering, field.load_w, limits_w, self._default_limits_w)
-        compute_flexibility(field.table, field.powers, homes, self.flexibility, self.offers)
+        self.offers, self._prepared = create_offers(len(telemetry.home_counts)), None
+        homes = HomeLimits(is_offering, telemetry.load_w, limits_w, self._default_limits_w)
+        compute_flexibility(telemetry.table, telemetry.powers, homes, self.flexibility, self.offers)
         totals = self.offers.totals
-        totals[:, column.STORED_WH] = field.stored_wh
-        totals[:, column.STORABLE_WH] = field.storable_wh
+        totals[:, column.STORED_WH] = telemetry.stored_wh
+        totals[:, column.STORABLE_WH] = telemetry.storable_wh
         has_no_lease = totals[:, column.LEASED_HOME_COUNT] == 0
-        totals[:, column.UNAVAILABLE_CELL_COUNT] = has_no_lease & (field.home_counts > 0)
+        totals[:, column.UNAVAILABLE_CELL_COUNT] = has_no_lease & (telemetry.home_counts > 0)
         self.silent_homes.add_estimates(totals, is_offering, now_s)
         if not is_offering.all():
             self._estimate_lost_offers()
@@ -68,7 +68,7 @@ class CellOffering:
 
     def divide_shares(self, share_w: Int64Array) -> tuple[Int16Array, Int16Array]:
         """Return the devices' setpoints for `share_w`, and the part of them that is on offer."""
-        table, available_w = self._field.table, self.offers.available_w
+        table, available_w = self._telemetry.table, self.offers.available_w
         offered_w = compute_setpoints(
             share_w, available_w, table.band_start, self.flexibility.device_w
         )
@@ -81,5 +81,5 @@ class CellOffering:
         """Silent homes would offer about as much as their neighbours do."""
         available_w, totals = self.offers
         leased_count = np.maximum(totals[:, column.LEASED_HOME_COUNT], 1)
-        lost_w = available_w.sum(axis=2).T * (self._field.home_counts / leased_count - 1)
+        lost_w = available_w.sum(axis=2).T * (self._telemetry.home_counts / leased_count - 1)
         totals[:, column.LOST_UP_W], totals[:, column.LOST_DOWN_W] = lost_w

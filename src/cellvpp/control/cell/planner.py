@@ -11,7 +11,7 @@ import numpy as np
 
 from cellvpp.arrays import IMPORT, Float32Array, Int32Array
 from cellvpp.control.cell.demand import add_demand, adopt_material_changes, create_demand
-from cellvpp.control.cell.field import Field
+from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.scheduler import Task
 from cellvpp.envelopes.grants import BAND
 from cellvpp.envelopes.models import CURVE_SIZE, CellModel
@@ -27,17 +27,19 @@ _HOMES_PER_SLICE: Final = 3200
 class EnvelopePlanner:
     """Recomputes only the cells whose demand or grant has changed."""
 
-    def __init__(self, model: CellModel, field: Field, inherited_w: Int32Array) -> None:
-        cell_count = len(field.home_counts)
+    def __init__(
+        self, model: CellModel, telemetry: TelemetryStore, inherited_w: Int32Array
+    ) -> None:
+        cell_count = len(telemetry.home_counts)
         self._model = model
-        self._field = field
+        self._telemetry = telemetry
         self._curves = np.zeros((cell_count, CURVE_SIZE), np.float32)
         self._has_new_demand = np.ones(cell_count, np.bool_)
         self._planned_grants = np.zeros_like(model.default_grants)
         self._planned_in_pass = np.zeros(cell_count, np.int64)
         self._pass_count = 0
         self._throttled_pass = 0  # no extra pass follows this one or an earlier one
-        self.demand = create_demand(len(field.status))
+        self.demand = create_demand(len(telemetry.status))
         self.desired_w = inherited_w.copy()
 
     def get_curves(self) -> Float32Array | None:
@@ -61,10 +63,12 @@ class EnvelopePlanner:
         return True
 
     def update_demand(self) -> None:
-        field = self._field
-        demand = create_demand(len(field.status))
-        add_demand(field.table, field.powers, field.status, demand)
-        adopt_material_changes(field.table.home_start, demand, self.demand, self._has_new_demand)
+        telemetry = self._telemetry
+        demand = create_demand(len(telemetry.status))
+        add_demand(telemetry.table, telemetry.powers, telemetry.status, demand)
+        adopt_material_changes(
+            telemetry.table.home_start, demand, self.demand, self._has_new_demand
+        )
 
     def optimise(self, grants: Int32Array, is_overdue: Callable[[], bool]) -> Task:
         """Plan the cells that need it, longest waiting first, until `is_overdue`."""
@@ -72,7 +76,7 @@ class EnvelopePlanner:
         is_outdated = self._has_new_demand | (grants != self._planned_grants).any(axis=0)
         (outdated,) = is_outdated.nonzero()
         outdated = outdated[self._planned_in_pass[outdated].argsort(kind="stable")].astype(np.int32)
-        slice_index = self._field.home_counts[outdated].cumsum() // _HOMES_PER_SLICE
+        slice_index = self._telemetry.home_counts[outdated].cumsum() // _HOMES_PER_SLICE
         (last_cells,) = (slice_index[1:] != slice_index[:-1]).nonzero()
         for start, stop in pairwise([0, *(last_cells + 1).tolist(), len(outdated)]):
             if is_overdue():

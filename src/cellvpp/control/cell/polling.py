@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import Final
 
-from cellvpp.control.cell.field import Field, Gateway
+from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.control.context import HeadContext
 from cellvpp.control.gateway_protocol import Poll
 
@@ -17,10 +17,10 @@ class Poller:
     """Calls `on_telemetry` when a poll is answered or has timed out, and for each late answer."""
 
     def __init__(
-        self, context: HeadContext, field: Field, on_telemetry: Callable[[], None]
+        self, context: HeadContext, telemetry: TelemetryStore, on_telemetry: Callable[[], None]
     ) -> None:
         self._context = context
-        self._field = field
+        self._telemetry = telemetry
         self._on_telemetry = on_telemetry
         self._unanswered: dict[int, Gateway] = {}
         self._is_overdue = False
@@ -45,14 +45,14 @@ class Poller:
         self._context.call_later(self._context.timing.renewal_s, self._start_period)
 
     def _poll_if_changed(self) -> None:
-        if self._changed_home_count > _EARLY_POLL_FRACTION * len(self._field.status):
+        if self._changed_home_count > _EARLY_POLL_FRACTION * len(self._telemetry.status):
             self._context.call_after_pause(self.start_poll)
 
     def start_poll(self) -> None:
         self._poll_count += 1
         self._changed_home_count = 0
         self._is_overdue = False
-        self._unanswered = dict(self._field.gateways)
+        self._unanswered = dict(self._telemetry.gateways)
         self._send_polls(self._poll_count, attempt_number=1)
 
     def _send_polls(self, poll_number: int, attempt_number: int) -> None:

@@ -3,8 +3,8 @@
 import numpy as np
 
 from cellvpp.arrays import BoolArray, Int16Array, Int64Array
-from cellvpp.control.cell.field import Field
 from cellvpp.control.cell.tally import narrow_ranges
+from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.entries import SilenceDigest
 from cellvpp.market import offers as column
 from cellvpp.market.flexibility import Flexibility
@@ -14,9 +14,11 @@ from cellvpp.market.silence import SilenceTimeline, estimate_silent_change
 class SilentHomes:
     """A silent home's values in `flexibility` are its last, or an estimate if it has none."""
 
-    def __init__(self, field: Field, flexibility: Flexibility, timeline: SilenceTimeline) -> None:
-        home_count = len(field.status)
-        self._field = field
+    def __init__(
+        self, telemetry: TelemetryStore, flexibility: Flexibility, timeline: SilenceTimeline
+    ) -> None:
+        home_count = len(telemetry.status)
+        self._telemetry = telemetry
         self._flexibility = flexibility
         self._timeline = timeline
         self._silent_since_s = np.full(home_count, -np.inf)
@@ -34,14 +36,14 @@ class SilentHomes:
     def apply_answers(self) -> None:
         while self.pending_answers:
             gateway_id, confirmed_w = self.pending_answers.popitem()
-            narrow_ranges(confirmed_w, *self.range_w[:, self._field.gateways[gateway_id].homes])
+            narrow_ranges(confirmed_w, *self.range_w[:, self._telemetry.gateways[gateway_id].homes])
 
     def record_silence(self, is_new: BoolArray, setpoints_w: Int16Array, since_s: float) -> None:
         """Allow for the newest setpoints in the marked homes, before their offers are withdrawn."""
         if is_new.any():
             up_w, down_w = self._flexibility.device_w
             home_w = np.bincount(
-                self._field.table.home, setpoints_w.clip(-down_w, up_w), len(is_new)
+                self._telemetry.table.home, setpoints_w.clip(-down_w, up_w), len(is_new)
             )
             newest_w = (home_w * is_new).astype(np.int16)
             low_w, high_w = self.range_w
@@ -71,7 +73,7 @@ class SilentHomes:
             self._timeline,
         )
         baseline_w = np.where(change.is_forgotten, mean_lapsed_w, flexibility.baseline_w[homes])
-        cells = np.searchsorted(self._field.table.home_start, homes, side="right") - 1
+        cells = np.searchsorted(self._telemetry.table.home_start, homes, side="right") - 1
         np.add.at(totals[:, column.BASELINE_W], cells, baseline_w - counted_w)
         np.add.at(totals[:, column.FALLBACK_W], cells, change.fallback_w)
         np.add.at(totals[:, column.SILENT_LOW_W], cells, change.low_w)

@@ -35,7 +35,7 @@ def check_lengths(frame: GatewayFrame, indices: slice, *field_names: str) -> Non
             raise ProtocolError(f"{type(frame).__name__}.{name} has shape {shape}, not {expected}")
 
 
-class Field:
+class TelemetryStore:
     """One slot per home and device: newer telemetry overwrites older."""
 
     def __init__(self, table: DeviceTable, first_cell: int, ranges: list[GatewayRange]) -> None:
