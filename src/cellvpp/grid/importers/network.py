@@ -1,13 +1,13 @@
 """A network as named elements in SI units: what every file reader produces."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import PHASORS, ComplexArray
+from cellvpp.arrays import PHASORS, ComplexArray, Float64Array
 
 ALL_PHASES: Final = 0b111
 
@@ -57,6 +57,7 @@ class Branch(NamedTuple):
     phases: int = ALL_PHASES
     turns_ratio: float | None = None  # of a transformer: `to_bus` over `from_bus` voltage
     blocks_zero_sequence: bool = False
+    phase_shift_deg: float = 0.0  # by which the positive sequence at `to_bus` lags `from_bus`
 
 
 class Load(NamedTuple):
@@ -92,6 +93,17 @@ class Defect(NamedTuple):
     cause: str
     element: str
     buses: tuple[str, ...]
+
+
+class DivergenceError(Exception):
+    """A power flow has no solution. The message names the solver."""
+
+
+# The power flow of a file's own engine. It takes injection points, and the constant power that each
+# consumes in each case, of shape (cases, points) in VA, divided equally among the point's phases.
+# The file's loads and devices are off, and every shunt of the `Network` is connected. It returns
+# phase-to-neutral volts of shape (cases, points, 3), or raises `DivergenceError`.
+PowerFlowEngine = Callable[[Sequence[Load], ComplexArray], Float64Array]
 
 
 class ImportOptions(NamedTuple):
@@ -136,6 +148,7 @@ class Network:
     defects: list[Defect] = field(default_factory=list)
     assumptions: Findings = field(default_factory=Findings)  # values that the file leaves open
     warnings: Findings = field(default_factory=Findings)  # elements that get no envelope
+    engine: PowerFlowEngine | None = None  # None for a format that has no engine
 
     def assume_zero_sequence(self, name: str, positive: complex, is_transformer: bool) -> complex:
         """Return a missing zero-sequence impedance. A line's neutral is taken to equal a phase."""

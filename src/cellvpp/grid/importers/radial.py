@@ -151,6 +151,7 @@ def _reverse_branch(branch: Branch) -> Branch:
         impedance_ohm=branch.impedance_ohm / ratio**2,
         rating_a=branch.rating_a * ratio,
         turns_ratio=1 / ratio,
+        phase_shift_deg=-branch.phase_shift_deg,
     )
 
 
