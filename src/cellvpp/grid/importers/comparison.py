@@ -1,7 +1,7 @@
 """Comparison of a traced network with the power flow engine that its file was written for.
 
-Both solve the network with no load, and then with seeded unbalanced injections at every
-low-voltage load and device. A difference means that the reader missed or misread something.
+Both solve the network with no load, and then with seeded unbalanced injections at the loads and
+devices. A difference means that the reader missed or misread something.
 """
 
 from collections.abc import Collection
@@ -11,6 +11,7 @@ import numpy as np
 
 from cellvpp.arrays import PHASORS, ComplexArray, Float64Array
 from cellvpp.grid.importers.network import (
+    ALL_PHASES,
     POSITIVE_SEQUENCE,
     SEQUENCE_PROJECTORS,
     Defect,
@@ -36,12 +37,13 @@ def find_disagreements(
 
     `network` must have no other defect outside the cells of `skipped_roots`.
     """
-    excluded_roots = {None, -1, *skipped_roots}
+    excluded_roots = {None, *skipped_roots}
     points = [
         Load(element.name, element.bus, 0j, element.phases)
         for elements in (network.loads, network.fixed_loads, network.devices)
         for element in elements
-        if radial.find_cell_root(element.bus) not in excluded_roots
+        if (root := radial.find_cell_root(element.bus)) not in excluded_roots
+        and (root != -1 or element.phases != ALL_PHASES)
     ]
     if network.engine is None or not points:
         return []
@@ -62,10 +64,12 @@ def find_disagreements(
         if point_severity[index] > 1
     }
     defects = []
-    for index in worst_by_cell.values():
+    for root, index in worst_by_cell.items():
         bus, difference_pu = points[index].bus, error_pu[:, index].flat[severity[:, index].argmax()]
         cause = "the imported model and the file's own engine give different voltages"
-        defects.append(Defect(cause, f"bus {bus} (by {abs(difference_pu):.4f} pu)", (bus,)))
+        supply = f" below {radial.buses[root].branch.name}" if root >= 0 else ""
+        name = f"bus {bus}{supply} (by {abs(difference_pu):.4f} pu)"
+        defects.append(Defect(cause, name, (bus,)))
     return defects
 
 
@@ -79,6 +83,8 @@ class _PowerFlow:
         self._point_phases = np.array([point.phases for point in points])
         self._point_source = np.array([bus.source for bus in buses])[self._point_bus]
         self.cell_root = np.array([bus.cell_root for bus in buses])[self._point_bus]
+        imbalance_pu = np.array([source.imbalance_pu for source in network.sources])
+        self.source_imbalance_pu = imbalance_pu[self._point_source]
         self.base_voltage_v = voltage_v[self._point_bus]
         self.is_connected = self._point_phases[:, None] >> np.arange(3) & 1
 
@@ -130,7 +136,7 @@ class _PowerFlow:
             current_va = np.conj(load_va / voltage_pu) + self._admittance_pu * balanced_pu
             previous_pu, voltage_pu = voltage_pu, self._sweep_tree(current_va)
             if abs(voltage_pu - previous_pu).max() < tolerance_pu:
-                return np.moveaxis(voltage_pu[self._point_bus], 2, 0)
+                return np.asarray(voltage_pu[self._point_bus].transpose(2, 0, 1))
         raise DivergenceError("the imported model")
 
     def _sweep_tree(self, current_va: ComplexArray) -> ComplexArray:
@@ -149,8 +155,9 @@ class _PowerFlow:
 def _compute_tolerance_pu(model: _PowerFlow, model_pu: ComplexArray) -> Float64Array:
     """Return the permitted error of the no-load voltage, then of each case's change from it."""
     change_pu = (abs(model_pu - model_pu[0]) * model.is_connected).max(axis=(0, 2))
-    peak_pu = np.zeros(model.cell_root.max() + 1)
+    peak_pu = np.zeros(model.cell_root.max() + 2)  # the last entry is for medium voltage
     np.maximum.at(peak_pu, model.cell_root, change_pu)
     tolerance_pu = np.full(model_pu.shape, _NO_LOAD_TOLERANCE_PU)
     tolerance_pu[1:] = _SOLVER_TOLERANCE_PU + _RELATIVE_TOLERANCE * peak_pu[model.cell_root, None]
+    tolerance_pu[0] += model.source_imbalance_pu[:, None]
     return tolerance_pu
