@@ -15,10 +15,10 @@ or delivered to a node that no longer heads `group`.
 from typing import Final, NamedTuple
 
 import msgspec
-import numpy as np
 
 from cellvpp.arrays import BoolArray, Float32Array, Int32Array, Int64Array
 from cellvpp.consensus import messages as consensus
+from cellvpp.control.grid_health import GridHealth
 from cellvpp.control.records import HeadroomRecord
 from cellvpp.control.requests import Refusal, Request
 from cellvpp.leases.terms import LeaseId, Token
@@ -33,25 +33,6 @@ RESIDUAL_LOW: Final = 4  # the range of the setpoints that homes without an answ
 RESIDUAL_HIGH: Final = 5
 RESIDUAL: Final = slice(RESIDUAL_LOW, RESIDUAL_HIGH + 1)
 OUTCOME_COLUMN_COUNT: Final = 6
-
-
-class GridHealth(NamedTuple):
-    """Figures for display, with a row per cell or feeder. No decision depends on them."""
-
-    voltage_pu: Float32Array  # (rows, 2) lowest and highest; NaN without telemetry
-    headroom_w: Int64Array  # (rows, 2) export and import; for a cell, its grant
-    leased_w: Int64Array  # (rows, 2)
-    alarm_cell_count: Int64Array  # (rows,)
-
-
-def create_grid_health(row_count: int) -> GridHealth:
-    """Return the figures of cells or feeders that have not reported yet."""
-    return GridHealth(
-        np.full((row_count, 2), np.nan, np.float32),
-        np.zeros((row_count, 2), np.int64),
-        np.zeros((row_count, 2), np.int64),
-        np.zeros(row_count, np.int64),
-    )
 
 
 class GrantRequest(NamedTuple):

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Set
 from typing import NamedTuple
 
+from cellvpp.control.register import Register, build_register
 from cellvpp.control.settings import NodeSettings
 from cellvpp.control.topology import DISPATCHER_GROUP, Shard
 from cellvpp.envelopes.models import CellModel, FeederModel, build_models
@@ -20,6 +21,7 @@ class ShardModel(NamedTuple):
     feeders: FeederModel
     cells: CellModel
     devices: DeviceTable
+    register: Register
 
 
 # Starts to build a shard's model without blocking, and returns None until it is complete.
@@ -32,7 +34,9 @@ def build_shard_model(shard: Shard, source: GridSource, planning: Planning) -> S
     devices = build_device_table(
         grid.lv.connection_start, homes.battery_w, homes.ev_charger_w, homes.solar_w
     )
-    return ShardModel(shard, grid, *build_models(grid, planning), devices)
+    return ShardModel(
+        shard, grid, *build_models(grid, planning), devices, build_register(homes, devices)
+    )
 
 
 class ShardModels:

@@ -68,15 +68,18 @@ class Capacity(View, frozen=True):
     stored_mwh: float
     storable_mwh: float
     home_count: int
-    leased_home_count: int
+    leased_home_count: int  # by their own telemetry
+    lapsed_home_count: int  # online, and on their default limits
     unavailable_cell_count: int
+    alarm_cell_count: int
 
 
 class FeederTable(View, frozen=True):
     """Every feeder's newest figures, as columns indexed by feeder."""
 
     is_fresh: list[bool]
-    net_export_mw: list[float]  # at the baseline
+    baseline_mw: list[float]
+    net_export_mw: list[float]  # with the dispatch in force
     export_headroom_mw: list[float]
     import_headroom_mw: list[float]
     export_leased_mw: list[float]
@@ -84,8 +87,10 @@ class FeederTable(View, frozen=True):
     voltage_min_pu: list[float | None]
     voltage_max_pu: list[float | None]
     unavailable_cell_count: list[int]
-    alarm_cell_count: list[int]  # cells whose telemetry is outside the planning bounds
+    lapsed_home_count: list[int]
+    alarm_cell_count: list[int]  # cells whose telemetry is invalid or outside the planning bounds
     voltage_limits_pu: tuple[float, float]
+    alarms: list[str]  # the first few of the whole grid; a cell's view has all of its own
 
 
 class GrantView(View, frozen=True):
@@ -110,7 +115,9 @@ class FeederCellView(View, frozen=True):
 
     id: int
     home_count: int
+    lapsed_home_count: int
     is_reachable: bool
+    has_alarm: bool
     grant: GrantView
     voltage_min_pu: float | None
     voltage_max_pu: float | None

@@ -4,6 +4,8 @@ Demand depends neither on the dispatch nor on uncontrolled load, which may switc
 
     export need    = available solar - battery charge rate     import need    = EV charging power
     export request = available solar + battery discharge rate  import request = all charge rates
+
+A request is at most `MAX_HOME_POWER_W`, the largest limit that an envelope can carry.
 """
 
 from typing import Final
@@ -16,6 +18,7 @@ from cellvpp.arrays import (
     EXPORT,
     IMPORT,
     KIND_COUNT,
+    MAX_HOME_POWER_W,
     SOLAR,
     BoolArray,
     Int32Array,
@@ -61,6 +64,8 @@ def add_demand(
                 import_need_w[home] = min(max(-powers.preferred_w[device], 0), import_w)
     for index in range(len(export_need_w)):
         export_need_w[index] = max(export_need_w[index], 0)
+        export_request_w[index] = min(export_request_w[index], MAX_HOME_POWER_W)
+        import_request_w[index] = min(import_request_w[index], MAX_HOME_POWER_W)
 
 
 @kernel

@@ -14,7 +14,7 @@ from cellvpp.control.cell.gateway_monitor import GatewayMonitor
 from cellvpp.control.cell.offering import CellOffering
 from cellvpp.control.cell.revision import compute_clipped_w, plan_revision
 from cellvpp.control.cell.tally import SentSetpoints, tally_acknowledgement
-from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore, check_lengths
+from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.control.cell_state import CellState
 from cellvpp.control.context import HeadContext
 from cellvpp.control.entries import AcceptedShares
@@ -90,7 +90,6 @@ class DispatchLoop:
             self._actuate_shares(accepted, deadlines)
 
     def handle_acknowledgement(self, gateway: Gateway, frame: Acknowledgement) -> None:
-        check_lengths(frame, gateway.homes, "confirmed_w")
         active = self.active
         if not active or frame.lease_id != active.lease_id:
             return

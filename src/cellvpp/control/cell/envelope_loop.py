@@ -11,7 +11,8 @@ from collections.abc import Callable
 
 import numpy as np
 
-from cellvpp.control.cell.health import CellHealth, assess_cells
+from cellvpp.control.cell.alarms import AlarmTable
+from cellvpp.control.cell.health import assess_cells, summarise_health
 from cellvpp.control.cell.issuer import EnvelopeIssuer
 from cellvpp.control.cell.offering import CellOffering
 from cellvpp.control.cell.planner import EnvelopePlanner
@@ -19,7 +20,8 @@ from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.cell_state import CellState
 from cellvpp.control.context import HeadContext
 from cellvpp.control.gateway_protocol import LEASED
-from cellvpp.control.messages import GrantRequest, Grants, GridHealth, Summary
+from cellvpp.control.grid_health import GridHealth
+from cellvpp.control.messages import GrantRequest, Grants, Summary
 from cellvpp.control.repeater import Repeater
 from cellvpp.control.scheduler import Task
 from cellvpp.control.shard_model import ShardModel
@@ -44,6 +46,7 @@ class EnvelopeLoop:
         self._has_inherited = not is_empty(state.ledger)
         self._summary_sent_s = -math.inf
         self._granted_token_s = -math.inf
+        self.alarms = AlarmTable(context, model)
         self.issuer = EnvelopeIssuer(context, state, model.cells, telemetry)
         self.planner = EnvelopePlanner(model.cells, telemetry, self.issuer.ledger.limits)
         self.offering = CellOffering(
@@ -67,11 +70,13 @@ class EnvelopeLoop:
         if self._summary_sent_s > -math.inf:
             self._send_summary()
 
-    def assess_cells(self) -> CellHealth:
-        limits_w = self.issuer.ledger.limits
-        return assess_cells(
-            self._telemetry, limits_w, self._model.cells, self._context.settings.planning
+    def _summarise_health(self) -> GridHealth:
+        context, issuer, telemetry = self._context, self.issuer, self._telemetry
+        health = assess_cells(
+            telemetry, issuer.ledger.limits, self._model.cells, context.settings.planning
         )
+        budget_w = issuer.grants.get_grants(context.now_s)[:2].T.astype(np.int64, order="C")
+        return summarise_health(health, telemetry, self.alarms, budget_w)
 
     def _run_refresh(self) -> Task:
         context, grants = self._context, self.issuer.grants
@@ -101,9 +106,8 @@ class EnvelopeLoop:
         if issuer.is_leased is None:
             is_offering = self._telemetry.status >= LEASED
         else:
-            is_offering = issuer.is_leased & self._telemetry.expand_to_homes(
-                issuer.expiry_s > now_s
-            )
+            is_unexpired = self._telemetry.expand_to_homes(issuer.expiry_s > now_s)
+            is_offering = issuer.is_leased & is_unexpired & ~issuer.is_refusing
         self.offering.update(issuer.ledger.limits, is_offering, now_s)
         self._send_summary()
         self.refresh.finish()
@@ -112,20 +116,15 @@ class EnvelopeLoop:
 
     def _send_summary(self) -> None:
         context, issuer = self._context, self.issuer
-        health = self.assess_cells()
-        budget_w = issuer.grants.get_grants(context.now_s)[:2].T.astype(np.int64, order="C")
-        has_alarm = np.any(list(health.alarms.values()), axis=0)
         context.send_to_head(
             Summary(
                 self._model.shard.feeder_group,
                 self._model.shard.id,
                 context.epoch,
                 context.create_token(),
-                np.ones(len(budget_w), np.bool_),
+                np.ones(len(self._model.shard.cells), np.bool_),
                 self.offering.offers,
-                GridHealth(
-                    health.voltage_pu, budget_w, health.leased_w, has_alarm.astype(np.int64)
-                ),
+                self._summarise_health(),
                 GrantRequest(self.planner.get_curves(), issuer.released_id, issuer.has_released),
             )
         )

@@ -1,18 +1,18 @@
 """The head of a shard's cells: routes each message to the envelope loop or the dispatch loop."""
 
 import numpy as np
-from msgspec.structs import replace
 
 from cellvpp.control.cell.dispatch_loop import DispatchLoop
 from cellvpp.control.cell.envelope_loop import EnvelopeLoop
 from cellvpp.control.cell.gateway_monitor import GatewayMonitor
 from cellvpp.control.cell.inspector import CellInspector
 from cellvpp.control.cell.polling import Poller
-from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore, check_lengths
+from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
+from cellvpp.control.cell.validation import FrameValidator
 from cellvpp.control.cell_state import CellState
 from cellvpp.control.context import HeadContext, Respond
 from cellvpp.control.gateway_protocol import (
-    SETTLED,
+    LAPSED,
     Acknowledgement,
     ChangeNotice,
     FieldFrame,
@@ -49,7 +49,11 @@ class CellHead:
         self._meters = MeterCollector(
             context, len(self.telemetry.gateways), context.timing.retry_s, self._send_metering
         )
-        self._poller = Poller(context, self.telemetry, self.envelopes.refresh.request)
+        alarms, ledger = self.envelopes.alarms, self.envelopes.issuer.ledger
+        self._validator = FrameValidator(
+            model.register, self.telemetry, alarms, lambda: ledger.lease_id
+        )
+        self._poller = Poller(context, self.telemetry, alarms, self.envelopes.refresh.request)
         self._poller.start(shard.stagger)
 
     def handle_message(self, message: RoleMessage) -> None:
@@ -61,31 +65,13 @@ class CellHead:
 
     def handle_frame(self, gateway_id: int, frame: FieldFrame) -> None:
         gateway = self.telemetry.find_gateway(gateway_id, frame)
-        self._monitor.record_frame(gateway)
-        match frame:
-            case Acknowledgement():
-                self.dispatch.handle_acknowledgement(gateway, frame)
-            case Telemetry():
-                self.telemetry.store(gateway, frame, self.context.now_s)
-                ledger = self.envelopes.issuer.ledger
-                ledger.release(frame.lease_id, frame.status == SETTLED, gateway.homes.start)
-                self._poller.record_answer(gateway)
-            case MeterReading():
-                if frame.home_count is None:
-                    frame = replace(
-                        frame, home_count=self.telemetry.count_online_homes()[gateway.cells]
-                    )
-                check_lengths(frame, gateway.cells, "change_w", "net_export_w", "home_count")
-                if frame.sequence <= self.state.last_sequence:
-                    self._meters.add(frame.sequence, gateway.id, frame)
-            case ChangeNotice():
-                check_lengths(frame, gateway.cells, "changed_home_count")
-                self._poller.record_changes(int(frame.changed_home_count.sum()))
+        if valid_frame := self._validator.validate_frame(gateway, frame):
+            self._handle_valid_frame(gateway, valid_frame)
 
     def handle_connection(self, gateway_id: int, is_connected: bool) -> None:
         context, gateway = self.context, self.telemetry.gateways.get(gateway_id)
         if gateway and is_connected:
-            self._poller.start_poll()  # a restarted gateway refuses its old token
+            self._poller.poll_gateway(gateway)  # a restarted gateway refuses its old token
         elif gateway:
             # If only this node has lost the gateway, the head moves within that time.
             self._monitor.expect_frame(gateway, context.now_s + context.timing.report_cutoff_s / 2)
@@ -99,6 +85,30 @@ class CellHead:
 
     def handle_new_parent(self) -> None:
         self.envelopes.resend_summary()
+
+    def _handle_valid_frame(self, gateway: Gateway, frame: FieldFrame) -> None:
+        self._monitor.record_frame(gateway)
+        match frame:
+            case Acknowledgement():
+                self.dispatch.handle_acknowledgement(gateway, frame)
+            case Telemetry():
+                self._handle_telemetry(gateway, frame)
+            case MeterReading() if frame.sequence <= self.state.last_sequence:
+                self._meters.add(frame.sequence, gateway.id, frame)
+            case ChangeNotice():
+                self._poller.record_changes(gateway, int(frame.changed_home_count.sum()))
+
+    def _handle_telemetry(self, gateway: Gateway, frame: Telemetry) -> None:
+        issuer = self.envelopes.issuer
+        self.telemetry.store(gateway, frame, self.context.now_s)
+        issuer.record_telemetry(gateway, frame)
+        refusing_homes = gateway.homes.start + np.flatnonzero(issuer.is_refusing[gateway.homes])
+        self.envelopes.alarms.set_alarm(
+            gateway, "home", refusing_homes, "holds no lease, although it was sent one"
+        )
+        self._poller.record_answer(gateway)
+        if LAPSED in frame.status:
+            self._poller.schedule_confirmation(gateway, issuer.compute_unconfirmed_fraction)
 
     def _handle_responsiveness(self, gateway: Gateway) -> None:
         self.envelopes.refresh.request()

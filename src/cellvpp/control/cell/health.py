@@ -1,13 +1,17 @@
-"""Voltage extremes, and alarms for telemetry that is outside the planning bounds."""
+"""The health of a shard's cells: voltage extremes, lease counts and alarms."""
 
+from collections.abc import Iterator
+from itertools import chain, islice
 from typing import Final, NamedTuple
 
 import numpy as np
 
 from cellvpp.arrays import BoolArray, Float32Array, Int16Array, Int32Array, Int64Array, UInt8Array
 from cellvpp.compiler import kernel
+from cellvpp.control.cell.alarms import AlarmTable
 from cellvpp.control.cell.telemetry_store import TelemetryStore
-from cellvpp.control.gateway_protocol import OFFLINE
+from cellvpp.control.gateway_protocol import LAPSED, OFFLINE
+from cellvpp.control.grid_health import MAX_LISTED_ALARM_COUNT, GridHealth
 from cellvpp.envelopes.models import CellModel
 from cellvpp.envelopes.planning import Planning
 
@@ -45,6 +49,34 @@ def assess_cells(
         "uncontrolled load is above the planning bound": load_w > bound_w,
     }
     return CellHealth(voltage_pu, _sum_limits(home_start, limits_w), alarms)
+
+
+def summarise_health(
+    health: CellHealth, telemetry: TelemetryStore, alarms: AlarmTable, budget_w: Int64Array
+) -> GridHealth:
+    """Return the figures that a cell head sends to its feeders."""
+    has_alarm = np.any([*health.alarms.values(), alarms.find_affected_cells()], axis=0)
+
+    def describe_alarms() -> Iterator[str]:
+        yield from alarms.describe_gateway_alarms()
+        for cell in np.flatnonzero(has_alarm).tolist():
+            texts = (text for text, is_raised in health.alarms.items() if is_raised[cell])
+            for text in chain(texts, alarms.describe_cell_alarms(cell)):
+                yield f"cell {alarms.shard.cells[cell]}: {text}"
+
+    offline_count, lapsed_count = (
+        telemetry.count_homes(telemetry.status == status).astype(np.int64)
+        for status in (OFFLINE, LAPSED)
+    )
+    return GridHealth(
+        health.voltage_pu,
+        budget_w,
+        health.leased_w,
+        leased_home_count=telemetry.home_counts - offline_count - lapsed_count,
+        lapsed_home_count=lapsed_count,
+        alarm_cell_count=has_alarm.astype(np.int64),
+        alarms=list(islice(describe_alarms(), MAX_LISTED_ALARM_COUNT)),
+    )
 
 
 @kernel

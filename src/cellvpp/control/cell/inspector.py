@@ -11,7 +11,7 @@ from cellvpp.control.cell.health import assess_cells
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.context import HeadContext
 from cellvpp.control.formatting import describe_grant
-from cellvpp.control.gateway_protocol import NO_ANSWER, OFFLINE
+from cellvpp.control.gateway_protocol import LEASED, NO_ANSWER, OFFLINE
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.control.views import CellView, EnvelopeView, HomeView, LeaseView
 from cellvpp.grid.model import Forest
@@ -57,7 +57,11 @@ class CellInspector:
             import_charged_w=int(charged_w[IMPORT]),
             dispatch_sequence=active.shares.sequence if active else 0,
             share_w=int(active.shares.share_w[cell]) if active else 0,
-            alarms=[text for text, is_raised in alarms.items() if is_raised.item()],
+            alarms=[
+                *(text for text, is_raised in alarms.items() if is_raised.item()),
+                *self._envelopes.alarms.describe_gateway_alarms(cell),
+                *self._envelopes.alarms.describe_cell_alarms(cell),
+            ],
             homes=self._describe_homes(cell, homes),
         )
 
@@ -74,7 +78,7 @@ class CellInspector:
         lease = self._describe_lease(issuer.ledger.lease_id, issuer.expiry_s[cell])
         is_leased = [False] * len(ids)
         if lease and issuer.is_leased is not None:
-            is_leased = issuer.is_leased[homes].tolist()
+            is_leased = (issuer.is_leased[homes] & (telemetry.status[homes] >= LEASED)).tolist()
         is_online = (telemetry.status[homes] != OFFLINE).tolist()
         voltage_pu = (telemetry.voltage_mpu[homes] / 1000).tolist()
         load_w = telemetry.load_w[homes].tolist()

@@ -4,14 +4,21 @@ from collections.abc import Callable
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, BoolArray, Float64Array, Int32Array
+from cellvpp.arrays import EXPORT, IMPORT, MAX_HOME_POWER_W, BoolArray, Float64Array, Int32Array
 from cellvpp.control.cell.fit_cache import FitCache
 from cellvpp.control.cell.grants import HeldGrants
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.control.cell_state import CellState
 from cellvpp.control.context import HeadContext
 from cellvpp.control.entries import LeaseRound
-from cellvpp.control.gateway_protocol import NO_LEASE, OFFLINE, Envelopes
+from cellvpp.control.gateway_protocol import (
+    LAPSED,
+    NO_LEASE,
+    OFFLINE,
+    SETTLED,
+    Envelopes,
+    Telemetry,
+)
 from cellvpp.control.scheduler import Task
 from cellvpp.envelopes.models import CellModel
 from cellvpp.leases.image import encode_change
@@ -44,6 +51,22 @@ class EnvelopeIssuer:
         self.has_released: BoolArray = np.zeros(len(telemetry.home_counts), np.bool_)
         self.is_leased: BoolArray | None = None  # (homes,)
         self.expiry_s = np.full(len(telemetry.home_counts), -np.inf)
+        # Homes that still report no lease, half a renewal period after they were sent one.
+        self.is_refusing: BoolArray = np.zeros(len(telemetry.status), np.bool_)
+        self._unconfirmed_since_s = np.full(len(telemetry.status), np.inf)
+
+    def record_telemetry(self, gateway: Gateway, frame: Telemetry) -> None:
+        """Apply the releases in `frame`, which has been stored, and update `is_refusing`."""
+        context, homes = self._context, gateway.homes
+        self.ledger.release(frame.lease_id, frame.status == SETTLED, homes.start)
+        since_s = self._unconfirmed_since_s[homes]
+        since_s[self._telemetry.status[homes] != LAPSED] = np.inf
+        self.is_refusing[homes] = since_s < context.now_s - context.timing.renewal_s / 2
+
+    def compute_unconfirmed_fraction(self, gateway: Gateway) -> float:
+        """Return the fraction of homes that were lapsed, and have only just been sent a lease."""
+        is_unconfirmed = self._unconfirmed_since_s[gateway.homes] < np.inf
+        return float((is_unconfirmed & ~self.is_refusing[gateway.homes]).mean())
 
     def start_round(self, desired_w: Int32Array, on_sent: Callable[[], None]) -> Task:
         """Commit a round for the homes that have asked, send it, and then call `on_sent`.
@@ -59,6 +82,7 @@ class EnvelopeIssuer:
         holds_newest = self.grants.holders.lease_id == grant_id.pack()
         has_grant = self.grants.check_validity(context.now_s + context.timing.margins.settle_s)
         is_leased = (telemetry.status != OFFLINE) & telemetry.expand_to_homes(has_grant)
+        lapsed_homes = np.flatnonzero(is_leased & (telemetry.status == LAPSED))
         lease_round = yield from self.ledger.issue_round_in_steps(
             desired_w,
             is_leased,
@@ -83,6 +107,8 @@ class EnvelopeIssuer:
                 )
             self.released_id, self.has_released = grant_id, lease_round.fits & holds_newest
             self.is_leased = is_leased
+            since_s = self._unconfirmed_since_s
+            since_s[lapsed_homes] = np.minimum(since_s[lapsed_homes], context.now_s)
             on_sent()
 
         context.commit(LeaseRound(encode_change(self._state.ledger, lease_round.image)), send_round)
@@ -99,7 +125,10 @@ class EnvelopeIssuer:
         longest_s = timing.margins.compute_settled_duration_s(
             request, grant_expiry_s[gateway.cells]
         )
-        limits_w = lease_round.image.limits[:, gateway.homes].astype(np.int16)
+        # An inherited limit or a default may exceed what the frame can carry.
+        limits_w = (
+            lease_round.image.limits[:, gateway.homes].clip(max=MAX_HOME_POWER_W).astype(np.int16)
+        )
         limits_w[EXPORT, ~is_leased[gateway.homes]] = NO_LEASE
         return Envelopes(
             gateway.first_cell,

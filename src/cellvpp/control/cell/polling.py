@@ -3,12 +3,15 @@
 from collections.abc import Callable
 from typing import Final
 
+from cellvpp.control.cell.alarms import AlarmTable
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.control.context import HeadContext
 from cellvpp.control.gateway_protocol import Poll
 
 # A shard is also polled in mid-period once this fraction of its homes has changed.
 _EARLY_POLL_FRACTION: Final = 0.25
+# A gateway is polled again once this fraction of its homes has yet to confirm a new lease.
+_CONFIRMATION_POLL_FRACTION: Final = 0.01
 # A new head has no older telemetry, so a timeout of its first poll withdraws the gateway's offers.
 _FIRST_POLL_ATTEMPT_COUNT: Final = 2
 
@@ -17,55 +20,94 @@ class Poller:
     """Calls `on_telemetry` when a poll is answered or has timed out, and for each late answer."""
 
     def __init__(
-        self, context: HeadContext, telemetry: TelemetryStore, on_telemetry: Callable[[], None]
+        self,
+        context: HeadContext,
+        telemetry: TelemetryStore,
+        alarms: AlarmTable,
+        on_telemetry: Callable[[], None],
     ) -> None:
         self._context = context
         self._telemetry = telemetry
+        self._alarms = alarms
         self._on_telemetry = on_telemetry
         self._unanswered: dict[int, Gateway] = {}
         self._is_overdue = False
         self._poll_count = 0
-        self._changed_home_count = 0
+        # By gateway id, since the newest poll of all gateways:
+        self._changed_home_counts: dict[int, int] = {}
+        self._repolled_ids: set[int] = set()
 
     def start(self, stagger: float) -> None:
-        self.start_poll()
+        self._start_poll()
         phase = 0.25 + stagger
         self._context.call_later(phase * self._context.timing.renewal_s, self._start_period)
 
+    def poll_gateway(self, gateway: Gateway) -> None:
+        """Poll one gateway now. That delays no other, and adds at most one refresh per poll."""
+        if gateway.id not in self._repolled_ids | self._unanswered.keys():
+            self._repolled_ids.add(gateway.id)
+            self._is_overdue |= not self._unanswered
+            self._unanswered[gateway.id] = gateway
+        self._send_poll(gateway)
+
+    def schedule_confirmation(
+        self, gateway: Gateway, compute_unconfirmed_fraction: Callable[[Gateway], float]
+    ) -> None:
+        """Ask soon whether lapsed homes hold the leases that they are about to be sent."""
+
+        def poll_if_unconfirmed() -> None:
+            if compute_unconfirmed_fraction(gateway) > _CONFIRMATION_POLL_FRACTION:
+                self._context.call_after_pause(lambda: self.poll_gateway(gateway))
+
+        self._context.call_later(self._context.timing.retry_s, poll_if_unconfirmed)
+
     def record_answer(self, gateway: Gateway) -> None:
+        self._alarms.clear_gateway_alarm(gateway, "Poll")
         if self._unanswered.pop(gateway.id, None) and (self._is_overdue or not self._unanswered):
             self._on_telemetry()
 
-    def record_changes(self, home_count: int) -> None:
-        self._changed_home_count += home_count
+    def record_changes(self, gateway: Gateway, home_count: int) -> None:
+        home_count += self._changed_home_counts.get(gateway.id, 0)
+        self._changed_home_counts[gateway.id] = min(
+            home_count, gateway.homes.stop - gateway.homes.start
+        )
 
     def _start_period(self) -> None:
-        self._context.call_after_pause(self.start_poll)
+        self._context.call_after_pause(self._start_poll)
         self._context.call_later(self._context.timing.renewal_s / 2, self._poll_if_changed)
         self._context.call_later(self._context.timing.renewal_s, self._start_period)
 
     def _poll_if_changed(self) -> None:
-        if self._changed_home_count > _EARLY_POLL_FRACTION * len(self._telemetry.status):
-            self._context.call_after_pause(self.start_poll)
+        changed_home_count = sum(self._changed_home_counts.values())
+        if changed_home_count > _EARLY_POLL_FRACTION * len(self._telemetry.status):
+            self._context.call_after_pause(self._start_poll)
 
-    def start_poll(self) -> None:
+    def _start_poll(self) -> None:
         self._poll_count += 1
-        self._changed_home_count = 0
+        self._changed_home_counts.clear()
+        self._repolled_ids.clear()
         self._is_overdue = False
         self._unanswered = dict(self._telemetry.gateways)
         self._send_polls(self._poll_count, attempt_number=1)
 
     def _send_polls(self, poll_number: int, attempt_number: int) -> None:
         for gateway in self._unanswered.values():
-            self._context.send_to_gateway(gateway.id, Poll(gateway.first_cell, gateway.cell_count))
+            self._send_poll(gateway)
         self._context.call_later(
             self._context.timing.retry_s, lambda: self._retry_poll(poll_number, attempt_number)
         )
 
+    def _send_poll(self, gateway: Gateway) -> None:
+        self._context.send_to_gateway(gateway.id, Poll(gateway.first_cell, gateway.cell_count))
+
     def _retry_poll(self, poll_number: int, attempt_number: int) -> None:
-        if poll_number != self._poll_count or not self._unanswered:
+        if poll_number != self._poll_count:
             return
         self._send_polls(poll_number, attempt_number + 1)
-        if attempt_number == (_FIRST_POLL_ATTEMPT_COUNT if poll_number == 1 else 1):
+        last_attempt_number = _FIRST_POLL_ATTEMPT_COUNT if poll_number == 1 else 1
+        for gateway in self._unanswered.values():
+            if attempt_number >= last_attempt_number and not gateway.request:
+                self._alarms.set_gateway_alarm(gateway, "Poll", "sends no valid telemetry")
+        if self._unanswered and not self._is_overdue and attempt_number == last_attempt_number:
             self._is_overdue = True
             self._on_telemetry()

@@ -26,17 +26,8 @@ class Gateway:
     is_responsive: bool = True  # see `GatewayMonitor`
 
 
-def check_lengths(frame: GatewayFrame, indices: slice, *field_names: str) -> None:
-    """Raise `ProtocolError` unless each named array of `frame` has one value per index."""
-    expected = (indices.stop - indices.start,)
-    for name in field_names:
-        shape = getattr(frame, name).shape
-        if shape != expected:
-            raise ProtocolError(f"{type(frame).__name__}.{name} has shape {shape}, not {expected}")
-
-
 class TelemetryStore:
-    """One slot per home and device: newer telemetry overwrites older."""
+    """One slot per home and device: newer telemetry overwrites older. Frames must be validated."""
 
     def __init__(self, table: DeviceTable, first_cell: int, ranges: list[GatewayRange]) -> None:
         self.table = table
@@ -62,15 +53,12 @@ class TelemetryStore:
         return gateway
 
     def store(self, gateway: Gateway, frame: Telemetry, now_s: float) -> None:
-        check_lengths(frame, gateway.homes, "status", "load_w", "voltage_mpu")
-        check_lengths(frame, gateway.devices, *DeviceRanges._fields)
-        check_lengths(frame, gateway.cells, "stored_wh", "storable_wh")
         previous = gateway.request.token if gateway.request else None
         if previous and previous.boot_id == frame.token.boot_id and previous > frame.token:
             return
         gateway.request = LeaseRequest(frame.token, now_s)
         self.status[gateway.homes] = frame.status
-        np.maximum(frame.load_w, 0, out=self.load_w[gateway.homes])
+        self.load_w[gateway.homes] = frame.load_w
         self.voltage_mpu[gateway.homes] = frame.voltage_mpu
         self.powers.preferred_w[gateway.devices] = frame.preferred_w
         self.powers.minimum_w[gateway.devices] = frame.minimum_w
@@ -90,8 +78,12 @@ class TelemetryStore:
         return [(gateway, gateway.request) for gateway in self.gateways.values() if gateway.request]
 
     def count_online_homes(self) -> Int32Array:
-        online_homes = np.flatnonzero(self.status != OFFLINE)
-        return np.diff(np.searchsorted(online_homes, self.table.home_start)).astype(np.int32)
+        return self.count_homes(self.status != OFFLINE)
+
+    def count_homes(self, is_counted: BoolArray) -> Int32Array:
+        """Return each cell's number of marked homes."""
+        homes = np.flatnonzero(is_counted)
+        return np.diff(np.searchsorted(homes, self.table.home_start)).astype(np.int32)
 
     def expand_to_homes(self, cell_flags: BoolArray) -> BoolArray:
         return np.repeat(cell_flags, self.home_counts)

@@ -7,7 +7,8 @@ from cellvpp.control.context import HeadContext
 from cellvpp.control.dispatcher.allowances import LiveAllowances
 from cellvpp.control.entries import Plan
 from cellvpp.control.formatting import convert_to_mega
-from cellvpp.control.messages import Summary, create_grid_health
+from cellvpp.control.grid_health import HealthTable
+from cellvpp.control.messages import Summary
 from cellvpp.control.requests import PostTarget
 from cellvpp.control.share_link import ShareLink
 from cellvpp.control.topology import Shard
@@ -33,7 +34,7 @@ class Market:
         self._device_count = int(topology.layout.device_counts.sum())
         self.allowances = LiveAllowances(context, int(self.cell_counts.sum()), self._device_count)
         self._feeder_bounds = np.array([0, len(self.cell_counts)], np.int32)
-        self._health = create_grid_health(len(self.cell_counts))
+        self._health = HealthTable(len(self.cell_counts), timing)
         self.board = OfferBoard(self.cell_counts, timing.offer_validity_s, timing.cell_silence)
         self.links = [ShareLink(context, shard.feeder_group) for shard in topology.shards]
         self.feeders = [slice(shard.feeders.start, shard.feeders.stop) for shard in topology.shards]
@@ -42,8 +43,9 @@ class Market:
         if self.links[summary.shard].accept_summary(summary):
             feeders = self.feeders[summary.shard]
             self.board.post(feeders, summary.offers, summary.present, self._context.now_s)
-            for name, figures in self._health._asdict().items():
-                figures[feeders] = getattr(summary.health, name)
+            self._health.update_rows(
+                feeders.start, summary.health, summary.present, self._context.now_s
+            )
 
     def has_heard_from_all(self) -> bool:
         return all(link.request for link in self.links)
@@ -76,6 +78,7 @@ class Market:
             offers.available_w.sum(axis=0),
             self._sum_totals(offers.totals).tolist(),
         )
+        health = self._health.get_health(self._context.now_s)
         return Capacity(
             baseline_mw=convert_to_mega(totals[column.BASELINE_W]),
             up_mw=convert_to_mega(available_w[UP].sum()),
@@ -91,12 +94,15 @@ class Market:
             stored_mwh=convert_to_mega(totals[column.STORED_WH]),
             storable_mwh=convert_to_mega(totals[column.STORABLE_WH]),
             home_count=self._context.topology.shards[-1].homes.stop,
-            leased_home_count=totals[column.LEASED_HOME_COUNT],
+            leased_home_count=int(health.leased_home_count.sum()),
+            lapsed_home_count=int(health.lapsed_home_count.sum()),
+            alarm_cell_count=int(health.alarm_cell_count.sum()),
             unavailable_cell_count=totals[column.UNAVAILABLE_CELL_COUNT],
         )
 
     def describe_feeders(self) -> FeederTable:
-        now_s, health, planning = self._context.now_s, self._health, self._context.settings.planning
+        now_s, planning = self._context.now_s, self._context.settings.planning
+        health = self._health.get_health(now_s)
         totals = self.board.get_offers(now_s).totals
         headroom_mw, leased_mw = (
             (health.headroom_w / 1e6).round(3),
@@ -105,6 +111,7 @@ class Market:
         voltage_pu = health.voltage_pu.astype(np.float64).round(3)  # JSON encodes NaN as null
         return FeederTable(
             is_fresh=self.board.check_validity(now_s).tolist(),
+            baseline_mw=(estimate_baselines_w(totals, self.home_counts) / 1e6).round(3).tolist(),
             net_export_mw=(estimate_baselines_w(totals, self.home_counts) / 1e6).round(3).tolist(),
             export_headroom_mw=headroom_mw[:, EXPORT].tolist(),
             import_headroom_mw=headroom_mw[:, IMPORT].tolist(),
@@ -113,7 +120,9 @@ class Market:
             voltage_min_pu=voltage_pu[:, 0].tolist(),
             voltage_max_pu=voltage_pu[:, 1].tolist(),
             unavailable_cell_count=totals[:, column.UNAVAILABLE_CELL_COUNT].tolist(),
+            lapsed_home_count=health.lapsed_home_count.tolist(),
             alarm_cell_count=health.alarm_cell_count.tolist(),
+            alarms=health.alarms,
             voltage_limits_pu=(planning.voltage_min_pu, planning.voltage_max_pu),
         )
 

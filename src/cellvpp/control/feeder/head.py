@@ -8,15 +8,14 @@ from cellvpp.control.feeder.dispatch_loop import DispatchLoop
 from cellvpp.control.feeder.grant_loop import GrantLoop
 from cellvpp.control.feeder.inspector import FeederInspector
 from cellvpp.control.feeder_state import FeederState
+from cellvpp.control.grid_health import HealthTable, summarise_feeders
 from cellvpp.control.messages import (
     Call,
-    GridHealth,
     Metering,
     Outcome,
     RoleMessage,
     Shares,
     Summary,
-    create_grid_health,
 )
 from cellvpp.control.requests import DerateFeeder, GetFeeder, Refusal
 from cellvpp.control.shard_model import ShardModel
@@ -39,7 +38,7 @@ class FeederHead:
         self._inspector = FeederInspector(context, state, model, self.grants, self.dispatch.board)
         self._cell_start = model.grid.mv.connection_start
         self._home_counts = np.diff(model.grid.lv.connection_start).astype(np.int64)
-        self._cell_health = create_grid_health(len(model.shard.cells))
+        self._cell_health = HealthTable(len(model.shard.cells), context.timing)
 
     def handle_message(self, message: RoleMessage) -> None:
         match message:
@@ -56,9 +55,7 @@ class FeederHead:
         first_feeder = self.model.shard.feeders.start
         match call.request:
             case GetFeeder(feeder_id):
-                respond(
-                    self._inspector.describe_feeder(feeder_id - first_feeder, self._cell_health)
-                )
+                respond(self._describe_feeder(feeder_id - first_feeder))
             case DerateFeeder(feeder_id, factor, rating_version):
                 entry = Derate(feeder_id - first_feeder, factor, rating_version)
                 self.context.commit(entry, lambda: respond(self._answer_derate(entry)))
@@ -78,7 +75,7 @@ class FeederHead:
             return
         is_offering = summary.present & (summary.offers.totals[:, UNAVAILABLE_CELL_COUNT] == 0)
         self.dispatch.board.post(slice(None), summary.offers, is_offering, self.context.now_s)
-        self._cell_health = summary.health
+        self._cell_health.update_rows(0, summary.health, summary.present, self.context.now_s)
         self.grants.handle_request(summary, summary.grant_request)
         self._send_summary()
         if is_new_head:
@@ -102,17 +99,14 @@ class FeederHead:
         )
 
     def _send_summary(self) -> None:
-        context, cell_start, cells = self.context, self._cell_start, self._cell_health
+        context, cell_start = self.context, self._cell_start
         available_w, totals = self.dispatch.board.get_offers(context.now_s)
         totals = totals.copy()
         totals[:, BASELINE_W] = estimate_baselines_w(totals, self._home_counts)
-        lowest_pu = np.fmin.reduceat(cells.voltage_pu[:, 0], cell_start[:-1])
-        highest_pu = np.fmax.reduceat(cells.voltage_pu[:, 1], cell_start[:-1])
-        health = GridHealth(
-            np.column_stack([lowest_pu, highest_pu]),
+        health = summarise_feeders(
+            self._cell_health.get_health(context.now_s),
+            cell_start,
             self.grants.sum_budgets(self.grants.ledger.compute_charges(context.now_s)),
-            sum_by_parent(cells.leased_w, cell_start),
-            sum_by_parent(cells.alarm_cell_count, cell_start),
         )
         context.send_to_head(
             Summary(
@@ -127,9 +121,13 @@ class FeederHead:
             )
         )
 
+    def _describe_feeder(self, feeder: int) -> FeederView:
+        health = self._cell_health.get_health(self.context.now_s)
+        return self._inspector.describe_feeder(feeder, health)
+
     def _answer_derate(self, entry: Derate) -> FeederView | Refusal:
         """A repeated request succeeds as long as its factor is the one in force."""
-        view = self._inspector.describe_feeder(entry.feeder, self._cell_health)
+        view = self._describe_feeder(entry.feeder)
         if self.state.rating_factor[entry.feeder] == np.float32(entry.factor):
             return view
         return Refusal(

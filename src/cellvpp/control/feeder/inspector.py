@@ -6,9 +6,7 @@ from cellvpp.control.context import HeadContext
 from cellvpp.control.feeder.grant_loop import GrantLoop
 from cellvpp.control.feeder_state import FeederState
 from cellvpp.control.formatting import convert_to_mega, describe_grant, round_voltage
-from cellvpp.control.messages import (
-    GridHealth,
-)
+from cellvpp.control.grid_health import GridHealth
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.control.views import FeederCellView, FeederView
 from cellvpp.market.board import OfferBoard
@@ -59,6 +57,8 @@ class FeederInspector:
                 FeederCellView(
                     id=model.shard.cells[cell],
                     home_count=int(home_counts[cell]),
+                    lapsed_home_count=int(health.lapsed_home_count[cell]),
+                    has_alarm=bool(health.alarm_cell_count[cell]),
                     is_reachable=bool(is_reachable[cell]),
                     grant=describe_grant(grants.ledger.limits, cell),
                     voltage_min_pu=round_voltage(health.voltage_pu[cell, 0]),
