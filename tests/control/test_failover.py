@@ -5,6 +5,9 @@ from cellvpp.control.gateway_protocol import Acknowledgement, Telemetry
 from cellvpp.control.requests import GetReport
 from cellvpp.control.topology import DISPATCHER_GROUP
 from cellvpp.control.views import Report
+from cellvpp.grid.spec import GridSpec
+from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.virtual.cluster import VirtualCluster
 from tests.control.support import hold_messages, release_packets, start_cluster
 
 
@@ -75,3 +78,14 @@ def test_new_dispatcher_waits_for_a_shard_whose_new_head_gets_telemetry_late():
     report = msgspec.json.decode(responses[0], type=Report)
     assert report.unavailable_cell_count == 0
     assert report.delivered_mw == pytest.approx(-0.5, rel=0.01)
+
+
+def test_late_retry_is_refused_after_many_other_clients_and_a_failover():
+    cluster = VirtualCluster(Scenario(grid=GridSpec(homes=10, cells=1, feeders=1)))
+    cluster.wait_until_ready()
+    older = cluster.create_target(-0.001)
+    cluster.post_target(-0.002)
+    for index in range(1025):
+        cluster.send_request(cluster.create_target(0, client_id=f"other-{index}"), Report)
+    cluster.kill_node(cluster.find_head_node(DISPATCHER_GROUP))
+    assert cluster.send_request(older, Report).reason == "conflict"

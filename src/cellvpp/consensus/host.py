@@ -15,6 +15,7 @@ from cellvpp.consensus.directory import Directory
 from cellvpp.consensus.elections import Elections
 from cellvpp.consensus.group_commit import GroupCommit
 from cellvpp.consensus.health import ClusterHealth, describe_cluster
+from cellvpp.consensus.leader import Leader
 from cellvpp.consensus.machine import StateMachine
 from cellvpp.consensus.maintenance import Maintenance
 from cellvpp.consensus.membership import Member
@@ -94,10 +95,11 @@ class ReplicaHost:
 
     def propose(self, group: int, data: bytes) -> int:
         """Append a command to a group that this node leads, and return its log index."""
-        leader = self.replicas[group].leader
-        if leader is None or not leader.is_serving:
-            raise SafetyError(f"node {self._node_id} does not lead group {group}")
-        return leader.append_entry(data)
+        return self._get_serving_leader(group).append_entry(data)
+
+    def confirm_leadership(self, group: int, on_confirmed: Callable[[], None]) -> None:
+        """Call `on_confirmed` if a quorum confirms that this node still leads `group`."""
+        self._get_serving_leader(group).read_barrier.confirm_leadership(on_confirmed)
 
     def expect_entries(self, groups: Iterable[int], now_s: float) -> None:
         """Let the entries that the leaders of `groups` are about to append share one fsync."""
@@ -188,6 +190,12 @@ class ReplicaHost:
         lost = frozenset(lost_nodes)
         for member in self.peers.list_reachable_members([self._node_id, *self.peers.by_node]):
             self._outbox.send_message(member.node, ForceRecovery(member.incarnation, lost))
+
+    def _get_serving_leader(self, group: int) -> Leader:
+        leader = self.replicas[group].leader
+        if leader is None or not leader.is_serving:
+            raise SafetyError(f"node {self._node_id} does not lead group {group}")
+        return leader
 
     def _handle_tick(self) -> None:
         self._write_ticks += self._outbox.is_writing

@@ -7,6 +7,7 @@ from cellvpp.consensus.membership import Member, Membership
 from cellvpp.consensus.messages import AppendAccepted, Claim
 from cellvpp.consensus.outbox import Outbox
 from cellvpp.consensus.progress import Progress
+from cellvpp.consensus.read_barrier import ReadBarrier
 from cellvpp.consensus.snapshots import Snapshot
 from cellvpp.consensus.storage import EntriesRecord
 from cellvpp.errors import SafetyError
@@ -26,6 +27,7 @@ class Leader:
     ) -> None:
         self.followers: dict[int, Progress] = {}
         self.is_serving = False
+        self.read_barrier = ReadBarrier(group, term, log, outbox)
         self._group = group
         self._term = term
         self._log = log

@@ -77,6 +77,19 @@ class StaleTerm(GroupMessage, frozen=True):
     """The receiver has acted in a term below `term`."""
 
 
+class TermQuery(GroupMessage, frozen=True):
+    """The leader asks whether `term` is still the receiver's."""
+
+    query_id: int
+
+
+class TermConfirmed(GroupMessage, frozen=True):
+    """The process with `incarnation` had no higher term when it received `query_id`."""
+
+    incarnation: int
+    query_id: int
+
+
 class Claim(msgspec.Struct, frozen=True, array_like=True):
     """A node leads `group`. `membership_index` is None until `membership` is committed."""
 
@@ -128,6 +141,8 @@ ReplicaMessage = (
     | VoteGranted
     | TimeoutNow
     | StaleTerm
+    | TermQuery
+    | TermConfirmed
 )
 CreatingMessage = Append | InstallChunk | VoteRequest  # creates a missing replica on its receiver
 ConsensusMessage = ReplicaMessage | Heartbeat | ForceRecovery

@@ -21,6 +21,8 @@ from cellvpp.consensus.messages import (
     InstallChunk,
     ReplicaMessage,
     StaleTerm,
+    TermConfirmed,
+    TermQuery,
     TimeoutNow,
     VoteGranted,
     VoteRequest,
@@ -63,10 +65,13 @@ class Replica:
 
     def handle_message(self, sender: int, message: ReplicaMessage) -> None:
         if message.term < self.term:
-            if isinstance(message, Append | InstallChunk | VoteRequest):
+            if isinstance(message, Append | InstallChunk | VoteRequest | TermQuery):
                 self._outbox.send_message(sender, StaleTerm(self.group, self.term))
             return
         self.observe_term(message.term)
+        if isinstance(message, TermQuery):
+            self._confirm_term(sender, message)
+            return
         if self.leader:
             self._handle_as_leader(self.leader, sender, message)
             return
@@ -155,6 +160,8 @@ class Replica:
                 self.apply_entries()
                 if not leader.is_serving:
                     self._start_serving(leader)
+        elif isinstance(message, TermConfirmed):
+            leader.read_barrier.handle_confirmation(sender, message)
         elif progress := leader.followers.get(sender):
             if isinstance(message, AppendRejected):
                 progress.handle_rejection(message)
@@ -169,6 +176,10 @@ class Replica:
         else:
             leader.is_serving = True
             self.machine.start_leading(self.term)
+
+    def _confirm_term(self, leader: int, query: TermQuery) -> None:
+        message = TermConfirmed(self.group, self.term, self._identity.incarnation, query.query_id)
+        self._outbox.send_message(leader, message)
 
     def _handle_append(self, sender: int, message: Append) -> None:
         self.campaign = None

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from cellvpp.codec import ENCODER
+from cellvpp.consensus.host import ReplicaHost
 from cellvpp.control.entries import Entry
 from cellvpp.control.outbox import Outbox
 from cellvpp.control.requests import Refusal
@@ -22,7 +23,7 @@ class HeadContext:
         settings: NodeSettings,
         scheduler: Scheduler,
         outbox: Outbox,
-        propose: Callable[[int, bytes], int],
+        replicas: ReplicaHost,
         group: int,
         epoch: int,
     ) -> None:
@@ -38,7 +39,7 @@ class HeadContext:
         self.broadcast = outbox.broadcast
         self.publish = outbox.publish
         self._scheduler = scheduler
-        self._propose = propose
+        self._replicas = replicas
         self._commit_callbacks: dict[int, Callable[[], None]] = {}
 
     @property
@@ -53,7 +54,12 @@ class HeadContext:
 
     def commit(self, entry: Entry, on_commit: Callable[[], None]) -> None:
         """Log `entry`, and call `on_commit` once a majority has it and it has been applied."""
-        self._commit_callbacks[self._propose(self.group, ENCODER.encode(entry))] = on_commit
+        index = self._replicas.propose(self.group, ENCODER.encode(entry))
+        self._commit_callbacks[index] = on_commit
+
+    def confirm_leadership(self, on_confirmed: Callable[[], None]) -> None:
+        """Call `on_confirmed` once a majority has confirmed that no newer head exists."""
+        self._replicas.confirm_leadership(self.group, on_confirmed)
 
     def confirm_commit(self, index: int) -> None:
         if on_commit := self._commit_callbacks.pop(index, None):

@@ -5,11 +5,17 @@ from typing import Final
 
 from cellvpp.arrays import Int64Array
 from cellvpp.codec import ENCODER, create_decoder
-from cellvpp.control.entries import DispatcherEntry, DispatcherSnapshot, Metered, Plan, Reported
+from cellvpp.control.client_sequences import ClientSequences
+from cellvpp.control.entries import (
+    DispatcherEntry,
+    DispatcherSnapshot,
+    EpochStart,
+    Metered,
+    Plan,
+    Reported,
+)
 from cellvpp.control.report_archive import ReportArchive
 from cellvpp.market.board import SilentChildren
-
-MAX_CLIENT_COUNT: Final = 1024  # beyond it, the client that posted longest ago is forgotten
 
 _ENTRY_DECODER: Final = create_decoder(DispatcherEntry)
 _SNAPSHOT_DECODER: Final = create_decoder(DispatcherSnapshot)
@@ -20,15 +26,18 @@ class DispatcherState:
 
     def __init__(self) -> None:
         self.last_sequence = 0
+        self.last_epoch = 0
         self.open_plan: Plan | None = None
         self.reported_plan: Plan | None = None  # the newest
-        self.client_sequences: dict[str, int] = {}
+        self.client_sequences = ClientSequences({}, [])
         self.silent_feeders: SilentChildren | None = None  # as of the newest report
         self.baselines_w: Int64Array | None = None
         self.archive = ReportArchive()
 
     def apply(self, data: bytes) -> None:
         match _ENTRY_DECODER.decode(data):
+            case EpochStart(epoch, last_sequence):
+                self.last_epoch, self.last_sequence = epoch, last_sequence
             case Plan() as plan:
                 self._open_dispatch(plan)
             case Reported(report, silent_feeders, baselines_w):
@@ -42,30 +51,31 @@ class DispatcherState:
                 self.archive.set_metered(sequence, change_mw, known_mw)
 
     def create_snapshot(self) -> list[bytes]:
+        client_segments = self.client_sequences.segments
         header = DispatcherSnapshot(
             self.last_sequence,
             self.open_plan,
-            self.client_sequences,
+            self.client_sequences.unsealed,
+            len(client_segments),
+            self.last_epoch,
             self.reported_plan,
             self.silent_feeders,
             self.baselines_w,
         )
-        return [ENCODER.encode(header), *self.archive.create_snapshot()]
+        return [ENCODER.encode(header), *client_segments, *self.archive.create_snapshot()]
 
     def restore_snapshot(self, parts: list[bytes]) -> None:
         header: DispatcherSnapshot = _SNAPSHOT_DECODER.decode(parts[0])
-        self.last_sequence = header.last_sequence
+        self.last_sequence, self.last_epoch = header.last_sequence, header.last_epoch
         self.open_plan = header.open_plan
         self.reported_plan = header.reported_plan
-        self.client_sequences = header.client_sequences
+        archive_start = 1 + header.client_segment_count
+        self.client_sequences = ClientSequences(header.client_sequences, parts[1:archive_start])
         self.silent_feeders, self.baselines_w = header.silent_feeders, header.baselines_w
-        self.archive.restore_snapshot(parts[1:])
+        self.archive.restore_snapshot(parts[archive_start:])
 
     def _open_dispatch(self, plan: Plan) -> None:
         self.last_sequence = plan.sequence
         self.open_plan = plan
         if plan.request.client_sequence is not None:
-            self.client_sequences.pop(plan.request.client_id, None)
-            self.client_sequences[plan.request.client_id] = plan.request.client_sequence
-            if len(self.client_sequences) > MAX_CLIENT_COUNT:
-                del self.client_sequences[next(iter(self.client_sequences))]
+            self.client_sequences.set_sequence(plan.request.client_id, plan.request.client_sequence)

@@ -74,7 +74,7 @@ class Metered(Entry, frozen=True, tag=6):
 
 
 class Barrier(Entry, frozen=True, tag=7):
-    """Changes nothing. Its commit proves that the head still knew every committed entry."""
+    """Changes nothing. Only the logs of versions 0.1.0 and 0.2.0 contain it."""
 
 
 class SilentCells(Entry, frozen=True, tag=8):
@@ -84,9 +84,16 @@ class SilentCells(Entry, frozen=True, tag=8):
     baselines_w: Int64Array | None = None  # (cells, 3) if they have moved
 
 
+class EpochStart(Entry, frozen=True, tag=9):
+    """A dispatcher head's first entry. After a loss of entries it skips sequence numbers."""
+
+    epoch: int
+    last_sequence: int
+
+
 CellEntry = LeaseRound | AcceptedShares
 FeederEntry = LeaseRound | Derate | SilentCells
-DispatcherEntry = Plan | Reported | Metered | Barrier
+DispatcherEntry = Plan | Reported | Metered | Barrier | EpochStart
 
 
 class CellSnapshot(msgspec.Struct, frozen=True):
@@ -108,11 +115,13 @@ class FeederSnapshot(msgspec.Struct, frozen=True):
 
 
 class DispatcherSnapshot(msgspec.Struct, frozen=True):
-    """The first part of the dispatcher's snapshot. The report archive's parts follow."""
+    """The first part of the dispatcher's snapshot. Client segments follow, then the archive."""
 
     last_sequence: int
     open_plan: Plan | None
     client_sequences: dict[str, int]
+    client_segment_count: int = 0
+    last_epoch: int = 0
     reported_plan: Plan | None = None
     silent_feeders: SilentChildren | None = None
     baselines_w: Int64Array | None = None

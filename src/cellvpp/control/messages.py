@@ -124,6 +124,7 @@ class Beacon(msgspec.Struct, frozen=True, tag=True, array_like=True):
 
     epoch: int
     token: Token
+    last_sequence: int  # of the newest dispatch
 
 
 RoleMessage = Summary | Grants | Shares | Outcome | Metering

@@ -261,8 +261,9 @@ class ControlNode:
 
         def create_context(epoch: int) -> HeadContext:
             self._scheduler.resume_tasks()  # a dispatch may be waiting for the new head's offers
-            propose = self.replicas.propose
-            return HeadContext(self.settings, self._scheduler, self._outbox, propose, group, epoch)
+            return HeadContext(
+                self.settings, self._scheduler, self._outbox, self.replicas, group, epoch
+            )
 
         if group == DISPATCHER_GROUP:
             state = DispatcherState()

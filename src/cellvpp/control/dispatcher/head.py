@@ -11,7 +11,6 @@ from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.dispatcher.metering import find_excused_feeders, sum_readings
 from cellvpp.control.dispatcher.sequencer import Sequencer
 from cellvpp.control.dispatcher_state import DispatcherState
-from cellvpp.control.entries import Barrier
 from cellvpp.control.messages import Beacon, Call, Metering, Outcome, RoleMessage, Summary
 from cellvpp.control.metering import MeterCollector
 from cellvpp.control.requests import (
@@ -46,6 +45,8 @@ class DispatcherHead:
         self._meters = MeterCollector(
             context, len(context.topology.shards), context.timing.report_cutoff_s, self._log_metered
         )
+        self._deferred_reads: list[Callable[[], None]] | None = []  # None once offers are complete
+        context.call_later(context.timing.report_cutoff_s, self._resume_reads)
         self._send_beacons()
 
     def handle_message(self, message: RoleMessage) -> None:
@@ -60,6 +61,8 @@ class DispatcherHead:
                     execution.send_shares(message.shard)
                 elif is_new_head:
                     self.sequencer.start_next()
+                if is_new_head and self.market.has_heard_from_all():
+                    self._resume_reads()
             case Metering() if message.sequence >= self._first_metered_sequence:
                 self._meters.add(message.sequence, message.shard, message)
 
@@ -69,9 +72,9 @@ class DispatcherHead:
             case PostTarget() as request:
                 self.sequencer.submit(call, request, respond)
             case GetCapacity():
-                respond(self.market.describe_capacity())
+                self._read_offers(lambda: respond(self.market.describe_capacity()))
             case ListFeeders():
-                respond(self.market.describe_feeders())
+                self._read_offers(lambda: respond(self.market.describe_feeders()))
             case GetReport(sequence):
                 is_found = archive.get(sequence) is not None
                 self._confirm_unless(is_found, lambda: respond(self._get_report(sequence)))
@@ -82,12 +85,25 @@ class DispatcherHead:
     def handle_new_parent(self) -> None:
         """The dispatcher has no parent."""
 
-    def _confirm_unless(self, is_found: bool, answer: Callable[[], None]) -> None:
-        """Before denying that a report exists, prove that no newer head has written it."""
-        if is_found:
+    def _read_offers(self, answer: Callable[[], None]) -> None:
+        """A new head answers once every shard has sent its offers, or has had the time to."""
+        if self._deferred_reads is not None:
+            self._deferred_reads.append(answer)
+        else:
+            is_complete = self.market.board.check_validity(self.context.now_s).all()
+            self._confirm_unless(bool(is_complete), answer)
+
+    def _resume_reads(self) -> None:
+        answers, self._deferred_reads = self._deferred_reads or [], None
+        for answer in answers:
+            self._read_offers(answer)
+
+    def _confirm_unless(self, is_complete: bool, answer: Callable[[], None]) -> None:
+        """Before answering that a report or an offer is missing, rule out a newer head."""
+        if is_complete:
             answer()
         else:
-            self.context.commit(Barrier(), answer)
+            self.context.confirm_leadership(answer)
 
     def _get_report(self, sequence: int) -> Report | Refusal:
         report = self.state.archive.get(sequence)
@@ -100,5 +116,6 @@ class DispatcherHead:
             self.context.commit(entry, lambda: None)
 
     def _send_beacons(self) -> None:
-        self.context.broadcast(Beacon(self.context.epoch, self.context.create_token()))
-        self.context.call_later(_BEACON_PERIOD_S, self._send_beacons)
+        context = self.context
+        context.broadcast(Beacon(context.epoch, context.create_token(), self.state.last_sequence))
+        context.call_later(_BEACON_PERIOD_S, self._send_beacons)

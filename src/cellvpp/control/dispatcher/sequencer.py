@@ -97,17 +97,24 @@ class Sequencer:
 
     def _start_dispatch(self, target: _Target) -> None:
         request = target.request
-        last_sequence = self._state.client_sequences.get(request.client_id, -1)
         if self._is_expired(target):
             # Its callers have timed out or will resend it, so a refusal could be false.
             del self._targets[request.request_id]
-        elif request.client_sequence is not None and request.client_sequence <= last_sequence:
-            message = f"client_sequence {request.client_sequence} is not above {last_sequence}"
-            self._targets.pop(request.request_id).respond(Refusal("conflict", message))
+        elif refusal := self._find_order_conflict(request):
+            self._targets.pop(request.request_id).respond(refusal)
         else:
             self._is_busy = True
             plan = self._market.create_plan(self._state.last_sequence + 1, request)
             self._context.commit(plan, lambda: self._execute_plan(plan, target))
+
+    def _find_order_conflict(self, request: PostTarget) -> Refusal | None:
+        if request.client_sequence is None:
+            return None
+        last_sequence = self._state.client_sequences.get_sequence(request.client_id)
+        if last_sequence is None or request.client_sequence > last_sequence:
+            return None
+        message = f"client_sequence {request.client_sequence} is not above {last_sequence}"
+        return Refusal("conflict", message)
 
     def _finish_inherited(self, plan: Plan) -> None:
         self._is_busy = True

@@ -1,0 +1,59 @@
+import msgspec
+import pytest
+
+from cellvpp.control.messages import Summary
+from cellvpp.control.requests import GetCapacity, GetReport, ListFeeders, ListReports, Refusal
+from cellvpp.control.topology import DISPATCHER_GROUP
+from cellvpp.control.views import Capacity, FeederTable, Report, ReportPage
+from tests.control.support import hold_messages, start_cluster
+from tests.simulator.virtual.clusters import hold_packets
+
+
+@pytest.mark.parametrize("is_power_loss", [False, True])
+def test_offers_are_complete_throughout_a_failover(is_power_loss):
+    cluster = start_cluster()
+    expected = cluster.send_request(GetCapacity(), Capacity)
+    killed_node = cluster.find_head_node(DISPATCHER_GROUP)
+    cluster.kill_node(killed_node, is_power_loss)
+    capacity_bodies, table_bodies = [], []
+    for step_s in [0.002] * 10 + [0.05] * 30:
+        cluster.submit_request((killed_node + 1) % 3, GetCapacity(), capacity_bodies.append)
+        cluster.submit_request((killed_node + 1) % 3, ListFeeders(), table_bodies.append)
+        cluster.run_for(step_s)
+    cluster.wait_until(lambda: len(capacity_bodies) == len(table_bodies) == 40, timeout_s=1)
+    for body in capacity_bodies:
+        capacity = msgspec.json.decode(body, type=Capacity)
+        assert capacity.down_mw == pytest.approx(expected.down_mw, rel=0.05)
+    assert all(all(msgspec.json.decode(body, type=FeederTable).is_fresh) for body in table_bodies)
+
+
+def test_capacity_counts_shards_that_stay_unreachable_after_a_failover():
+    cluster = start_cluster()
+    hold_messages(cluster, Summary)
+    cluster.kill_node(cluster.find_head_node(DISPATCHER_GROUP))
+    assert cluster.send_request(GetCapacity(), Capacity).unavailable_cell_count > 0
+
+
+@pytest.mark.parametrize("read", [GetCapacity(), GetReport(1), ListReports(request_id="desk-1")])
+def test_deposed_head_does_not_deny_what_its_successor_has(read):
+    cluster = start_cluster()
+    deposed_node = cluster.find_head_node(DISPATCHER_GROUP)
+    hold_packets(cluster, lambda packet: packet.destination == deposed_node)
+    cluster.nodes[deposed_node].process.pause()
+    cluster.run_for(10)
+    assert cluster.post_target(-0.1, (deposed_node + 1) % 3).sequence == 1
+    cluster.nodes[deposed_node].process.resume()
+    assert len(cluster.list_heads(DISPATCHER_GROUP)) == 2
+    response = cluster.send_request(read, dict, deposed_node)
+    assert isinstance(response, Refusal)
+    assert response.reason == "unavailable"
+
+
+def test_read_of_a_missing_report_logs_nothing():
+    cluster = start_cluster()
+    node = cluster.nodes[cluster.find_head_node(DISPATCHER_GROUP)]
+    log = node.process.machine.replicas.replicas[DISPATCHER_GROUP].log
+    last_index = log.last_index
+    assert cluster.send_request(GetReport(7), Report).reason == "not_found"
+    assert cluster.send_request(ListReports(request_id="a"), ReportPage).dispatches == []
+    assert log.last_index == last_index
