@@ -1,8 +1,10 @@
 import csv
 import json
+import math
 import shutil
 import signal
 import subprocess
+from collections import Counter
 
 import psutil
 import pytest
@@ -27,7 +29,7 @@ def completed_run(tmp_path_factory):
         {"at_s": 4.003, "duration_s": 1, "discard_unsynced": True, **kill},
     ]
     path = write_scenario(directory, duration_s=16, desk={"targets": targets}, events=events)
-    result = run_command("simulate", path, "--output", directory / "output")
+    result = run_command("simulate", path, "--trace", "--output", directory / "output")
     assert result.returncode == 0, result.stdout + result.stderr
     return path, directory / "output", result.stdout
 
@@ -57,6 +59,13 @@ def test_run_tracks_targets_through_a_failover_and_can_be_audited_again(complete
             output, tmp_path / f"copy-{index}", ignore=shutil.ignore_patterns(pattern)
         )
         assert run_cli("audit", scenario, copy, "--output", tmp_path / f"audit-{index}") == 1
+
+
+def test_live_trace_has_every_home_at_each_step(completed_run):
+    rows = csv.DictReader((completed_run[1] / "trace.csv").read_text().splitlines())
+    row_counts = Counter(float(row["time_s"]) for row in rows)
+    assert set(row_counts.values()) == {SMALL_GRID["homes"]}
+    assert {math.ceil(time_s / 4) for time_s in row_counts} == {1, 2, 3, 4}
 
 
 def test_summary_explains_lapsed_targets_and_excused_voltages(tmp_path, capsys):

@@ -90,9 +90,12 @@ class PowerFlow:
         )
         return solution
 
+    def measure_home_voltages_pu(self) -> Float32Array:
+        """Return each home's voltage: the mean over its phases."""
+        return _measure_voltages_pu(self._grid.lv, self._phasors, self._lv_voltage_pu)
+
     def measure_home_voltages_mpu(self) -> Int16Array:
-        """Return each home's voltage in 0.001 pu: the mean over its phases."""
-        return _measure_voltages_mpu(self._grid.lv, self._phasors, self._lv_voltage_pu)
+        return _convert_to_mpu(self.measure_home_voltages_pu())
 
 
 def split_into_slices(grid: Grid) -> list[range]:
@@ -154,7 +157,7 @@ def _solve_feeders(
 
 
 @kernel
-def _measure_voltages_mpu(lv: Forest, phasors: Phasors, voltage_pu: ComplexArray) -> Int16Array:
+def _measure_voltages_pu(lv: Forest, phasors: Phasors, voltage_pu: ComplexArray) -> Float32Array:
     phase_count = len(phasors)
     magnitude_pu = np.empty(len(voltage_pu), np.float32)
     for index in range(len(voltage_pu)):
@@ -167,7 +170,12 @@ def _measure_voltages_mpu(lv: Forest, phasors: Phasors, voltage_pu: ComplexArray
                 node = np.uint32((first_bus + lv.connection_bus[home]) * phase_count + phase)
                 share = get_phase_share(lv.connection_phases[home], phase, phase_count)
                 mean_pu[home] += share * magnitude_pu[node]
-    voltages_mpu = np.empty(len(mean_pu), np.int16)
-    for index in range(len(mean_pu)):
-        voltages_mpu[index] = min(1000 * mean_pu[index] + 0.5, 32_000)
+    return mean_pu
+
+
+@kernel
+def _convert_to_mpu(voltages_pu: Float32Array) -> Int16Array:
+    voltages_mpu = np.empty(len(voltages_pu), np.int16)
+    for index in range(len(voltages_pu)):
+        voltages_mpu[index] = min(1000 * voltages_pu[index] + 0.5, 32_000)
     return voltages_mpu

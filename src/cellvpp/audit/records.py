@@ -137,6 +137,24 @@ class FeederSample(ShardRecord, frozen=True):
     source_voltage_pu: float
 
 
+class HomeNames(ShardRecord, frozen=True):
+    """Recorded at the start of a traced run."""
+
+    names: list[str]
+
+
+class TraceStep(ShardRecord, frozen=True):
+    """One physics step of a traced run. Arrays have shape (homes,)."""
+
+    row_time_s: float  # the step's time, rounded up to a multiple of the physics step
+    load_w: Int16Array
+    solar_available_w: Int16Array
+    net_export_w: Float32Array
+    net_export_var: Float32Array
+    export_limit_w: Int16Array
+    voltage_pu: Float32Array
+
+
 FieldRecord = (
     Violation
     | Lapses
@@ -146,4 +164,6 @@ FieldRecord = (
     | IntervalSample
     | CellSummary
     | FeederSample
+    | HomeNames
+    | TraceStep
 )

@@ -1,11 +1,13 @@
 """`cellvpp simulate`."""
 
+from contextlib import AbstractContextManager
 from enum import StrEnum
 from functools import partial
 from pathlib import Path
 from typing import Annotated, Final
 
 import typer
+from msgspec.structs import replace
 from rich.progress import Progress
 
 from cellvpp.audit.run_records import DeskRecord
@@ -21,8 +23,9 @@ from cellvpp.cli.run_printing import print_dispatch, print_summary
 from cellvpp.simulator.live.plan import LaunchPlan, plan_launch
 from cellvpp.simulator.live.run import CompletedRun, run_live
 from cellvpp.simulator.run_output import write_run_output
-from cellvpp.simulator.scenario import load_scenario
+from cellvpp.simulator.scenario import Scenario, load_scenario
 from cellvpp.simulator.summary import Execution
+from cellvpp.simulator.trace import MAX_ROW_COUNT
 
 MAX_PRINTED_DISPATCH_COUNT: Final = 100  # in virtual time
 
@@ -42,13 +45,22 @@ def run_command(
     virtual_time: Annotated[
         bool, typer.Option("--virtual-time", help="Run in one process, without waiting.")
     ] = False,
+    trace: Annotated[
+        bool,
+        typer.Option(
+            "--trace",
+            help=f"Also write trace.csv: a row per home and physics step, up to {MAX_ROW_COUNT:,}.",
+        ),
+    ] = False,
 ) -> None:
     """Play a scenario on a cluster and a simulated fleet, and audit it.
 
     The exit code is 0 if every promise held, 1 if one broke or the run failed, and 2 for bad input.
     """
     check_output_directory(output)
-    with plan_launch(load_scenario(scenario_name), typer.echo) as plan:
+    scenario = load_scenario(scenario_name)
+    scenario = replace(scenario, trace=trace or scenario.trace)
+    with _plan_virtual(scenario) if virtual_time else plan_launch(scenario, typer.echo) as plan:
         output_directory = create_output_directory(output, plan.scenario.name)
         plan = plan._replace(flaw=flaw.value if flaw else None)
         try:
@@ -66,6 +78,12 @@ def run_command(
 def _run_live(plan: LaunchPlan, output_directory: Path) -> CompletedRun:
     on_dispatch = partial(print_dispatch, interval_s=plan.scenario.desk.interval_s)
     return run_until_signal(run_live(plan, output_directory / "cluster", typer.echo, on_dispatch))
+
+
+def _plan_virtual(scenario: Scenario) -> AbstractContextManager[LaunchPlan]:
+    from cellvpp.simulator.virtual.run import choose_physics_step_s  # see `_run_virtual`
+
+    return plan_launch(scenario, typer.echo, choose_physics_step_s(scenario))
 
 
 def _run_virtual(plan: LaunchPlan) -> CompletedRun:

@@ -22,6 +22,7 @@ class FieldPlan(msgspec.Struct, frozen=True, kw_only=True):
     duration_s: float | None = None
     sampled_feeders: list[int] = msgspec.field(default_factory=list)
     feeder_sample_stride: int = 1
+    trace: bool = False
 
     def get_fleet_settings(self) -> dict[str, Any]:
         fields = msgspec.structs.asdict(self)
@@ -39,6 +40,7 @@ def create_field_plan(scenario: Scenario, origin_s: float | None = None) -> Fiel
         duration_s=scenario.duration_s,
         sampled_feeders=list(scenario.sampled_feeders),
         feeder_sample_stride=scenario.feeder_sample_stride,
+        trace=scenario.trace,
     )
 
 

@@ -13,6 +13,7 @@ from cellvpp.audit.run_records import RunRecords
 from cellvpp.simulator.report.page import write_run_report
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.summary import Execution, Summary, list_cell_summaries, summarise_run
+from cellvpp.simulator.trace import write_trace
 
 CELL_COLUMNS: Final = (
     "cell",
@@ -36,6 +37,8 @@ def write_run_output(
     summary = summarise_run(scenario, records, result, execution)
     _write_dispatches(output_directory / "dispatches.jsonl", records, result)
     _write_cells(output_directory / "cells.csv", records)
+    if scenario.trace:
+        write_trace(output_directory / "trace.csv", records)
     content = msgspec.json.format(msgspec.json.encode(summary))
     (output_directory / "summary.json").write_bytes(content + b"\n")
     write_run_report(output_directory)

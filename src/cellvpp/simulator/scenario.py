@@ -95,6 +95,7 @@ class Scenario(Table, frozen=True):
     events: tuple[ScenarioEvent, ...] = ()
     sampled_feeders: tuple[int, ...] = ()  # whose homes the fleet records in full
     feeder_sample_stride: Annotated[int, msgspec.Meta(ge=1)] = 1  # in intervals
+    trace: bool = False  # record every home at every physics step
 
     @property
     def start_time_s(self) -> float:

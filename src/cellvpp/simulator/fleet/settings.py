@@ -25,3 +25,4 @@ class FleetSettings:
     physics_step_s: float = 0.5
     sampled_feeders: Sequence[int] = ()  # global indices of the feeders to record in full
     feeder_sample_stride: int = 1  # in intervals
+    trace: bool = False  # record every home at every physics step

@@ -8,10 +8,11 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import Float32Array
+from cellvpp.arrays import EXPORT, SOLAR, Float32Array, Int16Array
 from cellvpp.audit.field import FieldAudit
 from cellvpp.audit.power_flow import Injections, split_into_slices
 from cellvpp.audit.recorder import Recorder
+from cellvpp.audit.records import HomeNames, TraceStep
 from cellvpp.audit.voltage import NetworkLimits
 from cellvpp.control.gateway_protocol import FieldFrame
 from cellvpp.control.topology import Shard
@@ -42,6 +43,7 @@ class ShardSimulation:
         send: Callable[[int, FieldFrame], None],
     ) -> None:
         self._settings, self.shard, self._scheduler = settings, shard, scheduler
+        self._recorder = recorder
         self._grid = settings.grid_source.build(shard.feeders)
         limits = derive_network_limits(self._grid, settings.planning)
         self.homes = _create_homes(settings, self._grid, limits, scheduler, recorder)
@@ -55,6 +57,9 @@ class ShardSimulation:
 
     def start_sampling(self) -> None:
         self._schedule_sample(0)
+        if self._settings.trace:
+            names = [self._settings.grid_source.get_home_name(home) for home in self.shard.homes]
+            self._recorder.append(HomeNames(*self._recorder.create_header(), names))
 
     def add_event(self, event: FieldEvent, indices: NDArray[np.integer]) -> None:
         scheduler = self._scheduler
@@ -94,14 +99,43 @@ class ShardSimulation:
         reactive_ratio = np.float32(self._settings.planning.reactive_ratio)
         active_w, reactive_var = compute_injections(homes.equipment.powers, reactive_ratio)
         injections = Injections(active_w, reactive_var, self._source_pu, fixed_shares=(0.5, 0.5))
+        row_time_s = self._get_trace_time_s()
+        export_limit_w = homes.leases.state.held_w[EXPORT].copy()  # can change between slices
         for feeders in self._slices:
             yield
             solution = homes.equipment.network.solve_feeders(injections, feeders)
             homes.audit.check_voltages(solution, feeders, injections.source_pu)
+        if row_time_s is not None:
+            self._record_trace(row_time_s, injections, export_limit_w)
         # An overloaded process skips steps instead of queueing them.
         missed_count = math.floor((self._scheduler.now_s - self._step_due_s) / step_s)
         self._step_due_s += (missed_count + 1) * step_s
         self._scheduler.call_at(self._step_due_s, None, self._start_step)
+
+    def _get_trace_time_s(self) -> float | None:
+        """Return the step's time in the trace, which staggered shards share; None if untraced."""
+        settings, step_s = self._settings, self._settings.physics_step_s
+        due_s = round(self._step_due_s - self._scheduler.origin_s, 6)
+        if settings.trace and 0 < due_s <= (settings.duration_s or 0):
+            return round(math.ceil(round(due_s / step_s, 6)) * step_s, 6)
+        return None
+
+    def _record_trace(
+        self, row_time_s: float, injections: Injections, export_limit_w: Int16Array
+    ) -> None:
+        equipment = self.homes.equipment
+        self._recorder.append(
+            TraceStep(
+                *self._recorder.create_header(),
+                row_time_s=row_time_s,
+                load_w=equipment.powers.load_w.copy(),
+                solar_available_w=equipment.powers.maximum_w[SOLAR].copy(),
+                net_export_w=injections.active_w,
+                net_export_var=injections.reactive_var,
+                export_limit_w=export_limit_w,
+                voltage_pu=equipment.network.measure_home_voltages_pu(),
+            )
+        )
 
     def _step_homes(self) -> None:
         homes, scheduler, equipment = self.homes, self._scheduler, self.homes.equipment

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from cellvpp.envelopes.preparation import check_preset_planning, prepare_grid
 from cellvpp.grid.model import Layout
 from cellvpp.grid.source import open_grid
+from cellvpp.simulator.fleet.settings import FleetSettings
 from cellvpp.simulator.live.sizing import (
     ProcessCounts,
     check_memory,
@@ -18,6 +19,7 @@ from cellvpp.simulator.live.sizing import (
     measure_machine,
 )
 from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.trace import check_trace_size
 
 
 class LaunchPlan(NamedTuple):
@@ -30,7 +32,11 @@ class LaunchPlan(NamedTuple):
 
 
 @contextmanager
-def plan_launch(scenario: Scenario, report_progress: Callable[[str], None]) -> Iterator[LaunchPlan]:
+def plan_launch(
+    scenario: Scenario,
+    report_progress: Callable[[str], None],
+    physics_step_s: float = FleetSettings.physics_step_s,
+) -> Iterator[LaunchPlan]:
     """Raise `InputError` if `scenario` cannot run here. The plan is valid inside the context."""
     machine = measure_machine()
     if scenario.grid.network is None:
@@ -42,6 +48,8 @@ def plan_launch(scenario: Scenario, report_progress: Callable[[str], None]) -> I
         source = open_grid(grid)
         layout = source.layout
         home_count = int(layout.home_start[-1])
+        if scenario.trace:
+            check_trace_size(home_count, scenario.duration_s, physics_step_s)
         counts = choose_process_counts(scenario.cluster, home_count, machine)
         scenario.check_events(layout, counts.nodes)
         check_preset_planning(grid, planning)

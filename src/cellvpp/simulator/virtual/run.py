@@ -18,6 +18,7 @@ from cellvpp.control.views import Report, ReportPage
 from cellvpp.envelopes.preparation import check_preset_planning, prepare_grid
 from cellvpp.grid.source import open_grid
 from cellvpp.simulator.flaws import FLAWS
+from cellvpp.simulator.fleet.settings import FleetSettings
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.desk import VirtualDesk
@@ -100,15 +101,19 @@ def run_virtual(
         return run.play_to_end()
 
 
-def _create_cluster(scenario: Scenario, flaw: str | None) -> VirtualCluster:
-    """A study steps the physics once per interval.
+def choose_physics_step_s(scenario: Scenario) -> float:
+    """A study steps the physics once per interval."""
+    if scenario.duration_s <= MAX_DETAILED_DURATION_S:
+        return FleetSettings.physics_step_s
+    return min(scenario.desk.interval_s, _MAX_STUDY_STEP_S)
 
-    If no node fails in it, it also has slow heartbeats, and no extra shards to balance the nodes.
-    """
+
+def _create_cluster(scenario: Scenario, flaw: str | None) -> VirtualCluster:
+    """A study without node faults has slow heartbeats, and no extra shards to balance the nodes."""
     roles = FLAWS[flaw] if flaw else PRODUCTION_ROLES
     if scenario.duration_s <= MAX_DETAILED_DURATION_S:
         return VirtualCluster(scenario, roles)
-    step_s = min(scenario.desk.interval_s, _MAX_STUDY_STEP_S)
+    step_s = choose_physics_step_s(scenario)
     if scenario.node_events:
         return VirtualCluster(scenario, roles, physics_step_s=step_s)
     layout = open_grid(scenario.grid).layout

@@ -1,0 +1,66 @@
+"""`trace.csv`: the true state of every home at every physics step."""
+
+import csv
+from itertools import repeat
+from pathlib import Path
+from typing import Final
+
+import numpy as np
+
+from cellvpp.api.report_csv import escape_formula
+from cellvpp.audit.records import HomeNames, TraceStep
+from cellvpp.audit.run_records import RunRecords
+from cellvpp.errors import InputError
+
+MAX_ROW_COUNT: Final = 20_000_000
+COLUMNS: Final = (
+    "time_s",
+    "connection_point",
+    "load_kw",
+    "solar_available_kw",
+    "net_export_kw",
+    "net_export_kvar",
+    "export_limit_kw",
+    "voltage_pu",
+)
+
+
+def check_trace_size(home_count: int, duration_s: float, physics_step_s: float) -> None:
+    row_count = home_count * duration_s / physics_step_s
+    if row_count > MAX_ROW_COUNT:
+        raise InputError(
+            f"the trace would have {row_count:,.0f} rows ({home_count:,} homes, every "
+            f"{physics_step_s:g} s for {duration_s:g} s), but the limit is {MAX_ROW_COUNT:,}; "
+            "reduce duration_s or the number of homes"
+        )
+
+
+def write_trace(path: Path, records: RunRecords) -> None:
+    """Write the rows in order of time, and then of home."""
+    names_by_shard = {
+        record.shard: [escape_formula(name) for name in record.names]
+        for record in records.list_field_records(HomeNames)
+    }
+    with path.open("w", newline="", encoding="utf-8") as file:
+        writer = csv.writer(file)
+        writer.writerow(COLUMNS)
+        for step in sorted(records.list_field_records(TraceStep), key=lambda step: step.row_time_s):
+            powers = np.array(
+                [
+                    step.load_w,
+                    step.solar_available_w,
+                    step.net_export_w,
+                    step.net_export_var.round(),
+                    step.export_limit_w,
+                ],
+                np.int32,
+            )
+            writer.writerows(
+                zip(
+                    repeat(str(step.row_time_s)),
+                    names_by_shard[step.shard],
+                    *(powers / 1000).tolist(),
+                    step.voltage_pu.astype(np.float64).round(5).tolist(),
+                    strict=False,
+                )
+            )

@@ -1,0 +1,39 @@
+import json
+
+import numpy as np
+import pytest
+
+from tests.live_cluster import SMALL_GRID, write_scenario
+from tests.support import run_cli
+
+
+def test_trace_has_the_true_state_of_every_home_and_step_and_changes_no_result(tmp_path):
+    desk = {"targets": [{"at_s": 4, "export_change_mw": -3}]}
+    scenario = write_scenario(tmp_path, duration_s=8, desk=desk)
+    for name, options in {"traced": ["--trace"], "plain": []}.items():
+        arguments = ("--virtual-time", "--output", tmp_path / name, *options)
+        assert run_cli("simulate", scenario, *arguments) == 0
+
+    rows = np.genfromtxt(tmp_path / "traced/trace.csv", None, delimiter=",", names=True)
+    steps = rows.reshape(16, SMALL_GRID["homes"])
+    assert (np.arange(1, 17) / 2 == steps["time_s"].T).all()
+    assert (steps["connection_point"] == [f"home-{home}" for home in range(3000)]).all()
+    assert (rows["net_export_kw"] - rows["export_limit_kw"]).max() == 0
+    assert np.allclose(rows["net_export_kvar"], -0.3287 * rows["load_kw"], atol=1e-3)
+    dispatches = (tmp_path / "traced/dispatches.jsonl").read_text()
+    last, step = json.loads(dispatches.splitlines()[-1]), steps[-1]
+    change_kw = step["net_export_kw"].sum() - steps[7]["net_export_kw"].sum()
+    assert change_kw / 1000 == pytest.approx(last["true_mw"], rel=0.05)
+    summary = json.loads((tmp_path / "traced/summary.json").read_text())
+    assert rows["voltage_pu"].max() == pytest.approx(summary["voltage_pu"]["max"], abs=1e-4)
+    assert dispatches == (tmp_path / "plain/dispatches.jsonl").read_text()
+    assert not (tmp_path / "plain/trace.csv").exists()
+
+
+@pytest.mark.parametrize("options", [[], ["--virtual-time"]])
+def test_trace_beyond_the_row_limit_is_refused_before_the_run(tmp_path, capsys, options):
+    scenario = write_scenario(tmp_path, duration_s=3600)
+
+    assert run_cli("simulate", scenario, "--trace", "--output", tmp_path / "output", *options) == 2
+    assert "21,600,000 rows" in capsys.readouterr().err
+    assert not (tmp_path / "output").exists()
