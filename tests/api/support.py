@@ -12,8 +12,8 @@ from prometheus_client import CollectorRegistry
 from cellvpp.api.server import serve_api
 from cellvpp.control import requests, views
 from cellvpp.control.report_archive import ReportArchive
-from cellvpp.runtime.cluster_directory import Tokens
 from cellvpp.runtime.credentials import ClientConfig
+from cellvpp.runtime.tokens import Tokens
 
 TOKENS = Tokens("read-token", "dispatch-token", "operate-token")
 START_TIME = datetime(2030, 1, 1, tzinfo=UTC)
@@ -46,12 +46,15 @@ class FakeNode:
         self.requests = []
         self.refusal = None
         self.is_frozen = False
+        self.delay_s = 0.0
         self.server_task = None
 
     async def submit(self, request):
         self.requests.append(request)
         if self.is_frozen:
             await asyncio.Event().wait()
+        if self.delay_s:
+            await asyncio.sleep(self.delay_s)
         return self.refusal or msgspec.json.encode(self._create_view(request))
 
     def _create_view(self, request):
@@ -119,11 +122,12 @@ class FakeCluster:
 
 
 @contextlib.asynccontextmanager
-async def start_fake_cluster(node_count=1, **server_options):
+async def start_fake_cluster(node_count=1, tokens_by_node=None, **server_options):
     async with aiohttp.ClientSession() as http:
         cluster = FakeCluster(node_count, http)
         for node in cluster.nodes:
-            server = serve_api(node, node.socket, TOKENS, **server_options)
+            tokens = (tokens_by_node or {}).get(node.id, TOKENS)
+            server = serve_api(node, node.socket, tokens, **server_options)
             node.server_task = asyncio.create_task(server)
         try:
             yield cluster

@@ -1,6 +1,11 @@
+from datetime import UTC, datetime
+from itertools import pairwise
+
 import msgspec
 import pytest
+from cryptography import x509
 
+from cellvpp.grid.stored import StoredGrid
 from cellvpp.runtime.cluster_directory import ClusterDirectory
 from cellvpp.runtime.endpoint import load_endpoint
 from cellvpp.runtime.handshake import NodeAddress, Peer
@@ -47,7 +52,29 @@ def test_each_host_gets_only_its_own_secrets(operator):
     for path, content in read_tree(operator.path).items():
         is_secret = b"PRIVATE KEY" in content or token in content
         assert is_secret == (path.parent.name == "secrets" or path == operator.client_file)
-        assert is_secret == (path.stat().st_mode & 0o777 == 0o600)
+        is_public = path.name in ("ca.pem", "cluster.toml")
+        assert path.stat().st_mode & 0o777 == (0o644 if is_public else 0o600)
+
+
+def test_imported_network_is_private_on_every_host(tmp_path):
+    scenario = write_scenario(tmp_path, grid={"network": str(copy_example(tmp_path))})
+    assert run_init(tmp_path, HOSTS, scenario) == 0
+    paths = list(tmp_path.rglob("network-*.npz"))
+    assert [path.stat().st_mode & 0o777 for path in paths] == [0o600] * 5
+    assert StoredGrid.load(paths[0]).save(tmp_path / "copy").stat().st_mode & 0o777 == 0o600
+    paths[0].chmod(0o644)  # as 0.2.0 wrote it
+    ClusterDirectory(paths[0].parent).restrict_network_files()
+    assert paths[0].stat().st_mode & 0o777 == 0o600
+
+
+def test_certificates_last_two_years_and_expire_days_apart(operator):
+    expiries = sorted(
+        x509.load_pem_x509_certificate(path.read_bytes()).not_valid_after_utc
+        for path in operator.path.glob("hosts/*/secrets/*.pem")
+    )
+    assert len(expiries) > 6
+    assert (expiries[0] - datetime.now(UTC)).days >= 729
+    assert min(later - earlier for earlier, later in pairwise(expiries)).days >= 2
 
 
 def test_every_group_spans_all_sites(operator):
@@ -98,6 +125,7 @@ def test_refused_commands_leave_a_cluster_unchanged(operator, tmp_path):
     assert run_cli("rekey", "--revoke-node", 6, "--data-dir", operator.path) == 2
     assert run_cli("rekey", "--revoke-gateway", -1, "--data-dir", operator.path) == 2
     assert run_cli("rekey", "--revoke-gateway", 2, "--data-dir", operator.path) == 2
+    assert run_cli("rekey", "--overlap-s", 60, "--data-dir", operator.path) == 2
     assert run_cli("host", "--data-dir", operator.path) == 2
     assert run_cli("host", "--data-dir", north, "--scenario", "town", "--start-at", "12:00") == 2
     assert run_cli("node", "--data-dir", north) == 2

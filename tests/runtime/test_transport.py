@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from cellvpp.errors import ProtocolError
-from cellvpp.runtime import connection, connector
+from cellvpp.runtime import acceptor, connection, connector
 from cellvpp.runtime.certificates import create_authority
 from cellvpp.runtime.endpoint import Endpoint
 from cellvpp.runtime.framing import HEADER, MAX_FRAME_BYTES, encode_frames
@@ -171,7 +171,7 @@ async def test_bad_frame_closes_only_its_connection(port, data):
 
 @run_async
 async def test_idle_connections_do_not_lock_out_a_peer(port, monkeypatch):
-    monkeypatch.setattr(connector, "MAX_PENDING_HANDSHAKES", 4)
+    monkeypatch.setattr(acceptor, "MAX_PENDING_HANDSHAKES", 4)
     monkeypatch.setattr(connector, "HANDSHAKE_TIMEOUT_S", 2 * TIMEOUT_S)
     async with create_server(port):
         streams = [await asyncio.open_connection(LOOPBACK_ADDRESS, port) for _ in range(10)]

@@ -13,8 +13,8 @@ from typing import Final, Literal
 import msgspec
 
 from cellvpp.api.errors import ApiError
-from cellvpp.runtime.cluster_directory import Tokens
 from cellvpp.runtime.rate_limiter import RateLimiter
+from cellvpp.runtime.tokens import Tokens
 
 Permission = Literal["read", "dispatch", "operate"]
 _PERMISSIONS: Final[list[Permission]] = ["read", "dispatch", "operate"]
@@ -78,9 +78,11 @@ class AdmissionControl:
 def _get_permissions(tokens: Tokens, token: str) -> list[Permission]:
     """Return the permission of `token` and all lower ones, or none if it is unknown."""
     granted_count = 0
-    for count, permission in enumerate(_PERMISSIONS, start=1):
-        if token and hmac.compare_digest(token.encode(), getattr(tokens, permission).encode()):
-            granted_count = count
+    for token_set in (tokens, *tokens.list_unexpired()):
+        for count, permission in enumerate(_PERMISSIONS, start=1):
+            expected = getattr(token_set, permission)
+            if token and hmac.compare_digest(token.encode(), expected.encode()):
+                granted_count = count
     return _PERMISSIONS[:granted_count]
 
 

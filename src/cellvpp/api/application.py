@@ -59,7 +59,7 @@ class RequestPipeline:
         authorization = request.headers.get("authorization", "")
         permissions = await self.admission.admit_request(authorization, endpoint.permission)
         if endpoint.permission in ("dispatch", "operate"):
-            self.connections.mark_as_writer(request.scope["client"])
+            self.connections.mark_as_writer((request.scope["client"], request.scope["server"]))
         parameters_type, body_type = endpoint.get_input_types()
         parameters = parse_parameters(request, parameters_type)
         body = await parse_body(request, body_type, self.max_body_bytes) if body_type else None

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import secrets
-from collections.abc import AsyncGenerator, AsyncIterator
+from collections.abc import AsyncGenerator, AsyncIterator, Collection
 from datetime import datetime
 from typing import Any, Final, Self, TypeVar
 from urllib.parse import urlencode
@@ -12,7 +12,7 @@ from urllib.parse import urlencode
 import msgspec
 
 from cellvpp.api import schemas
-from cellvpp.api.errors import ApiError
+from cellvpp.api.errors import ApiError, NodeConnectionError
 from cellvpp.api.failover import HEDGE_DELAY_S, RETRY_DELAY_S, TIMEOUT_S
 from cellvpp.api.session import ClusterSession
 from cellvpp.control import views
@@ -33,6 +33,17 @@ def _validate_input(input_type: type[StructT], **fields: Any) -> StructT:
             f"{name}={value!r}" for name, value in fields.items() if name in str(error)
         )
         raise InputError(f"invalid {values}: {error}") from error
+
+
+def _check_stream_errors(errors: Collection[ApiError], node_count: int) -> None:
+    """Raise the error that ends a stream. A 401 does so once every reachable node has sent one."""
+    answers = [error for error in errors if not isinstance(error, NodeConnectionError)]
+    other_answers = [error for error in answers if error.reason != "unauthorized"]
+    for error in other_answers:
+        if not error.is_retryable:
+            raise error
+    if answers and not other_answers and len(errors) == node_count:
+        raise answers[0]
 
 
 class Client:
@@ -99,6 +110,7 @@ class Client:
     async def connect_to_head(self) -> None:
         """Prefer the dispatcher's head, which saves a hop. This also runs after dispatches."""
         status = await self.get_status()
+        self._session.update_discovered_urls(node.url for node in status.nodes)
         for node in status.nodes:
             if node.id == status.dispatcher_head != status.node and node.url in self._session.urls:
                 self._session.preferred_url = node.url
@@ -129,11 +141,14 @@ class Client:
 
         The stream resumes at another node after a failure, and waits through an outage.
         """
-        for url in itertools.cycle(self._session.order_urls()):
+        urls = self._session.order_urls()
+        errors_by_url: dict[str, ApiError] = {}  # since the last line was received
+        for url in itertools.cycle(urls):
             path = "/v1/dispatches/stream" + ("" if cursor is None else f"?cursor={cursor}")
             try:
                 async with contextlib.aclosing(self._session.stream_lines(url, path)) as lines:
                     async for line in lines:
+                        errors_by_url.clear()
                         field, _, value = line.partition(b": ")
                         if field == b"id":
                             cursor = int(value)
@@ -142,8 +157,8 @@ class Client:
                             cursor = report.sequence
                             yield report
             except ApiError as error:
-                if not error.is_retryable:
-                    raise
+                errors_by_url[url] = error
+                _check_stream_errors(errors_by_url.values(), len(set(urls)))
             await asyncio.sleep(RETRY_DELAY_S)
 
     async def get_capacity(self) -> views.Capacity:

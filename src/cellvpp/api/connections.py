@@ -12,31 +12,32 @@ from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol
 MAX_PIPELINED_REQUEST_COUNT: Final = 16
 _PARSE_BLOCK_BYTES: Final = 4096
 
-Address = tuple[str, int] | None
+Address = tuple[str, int | None] | None
+AddressPair = tuple[Address, Address]  # client and server: a node may listen on several addresses
 
 
 class ConnectionTable:
-    """The open connections by client address, oldest first."""
+    """The open connections by their addresses, oldest first."""
 
     def __init__(self, max_count: int) -> None:
         self._max_count = max_count
-        self._readers: dict[Address, asyncio.Transport] = {}
-        self._writers: dict[Address, asyncio.Transport] = {}
+        self._readers: dict[AddressPair, asyncio.Transport] = {}
+        self._writers: dict[AddressPair, asyncio.Transport] = {}
 
-    def add(self, address: Address, transport: asyncio.Transport) -> None:
+    def add(self, addresses: AddressPair, transport: asyncio.Transport) -> None:
         if len(self._readers) + len(self._writers) >= self._max_count:
             candidates = self._readers or self._writers
             candidates.pop(next(iter(candidates))).abort()
-        self._readers[address] = transport
+        self._readers[addresses] = transport
 
-    def mark_as_writer(self, address: Address) -> None:
+    def mark_as_writer(self, addresses: AddressPair) -> None:
         """Record that the connection carried an authorised dispatch or operator request."""
-        if transport := self._readers.pop(address, None):
-            self._writers[address] = transport
+        if transport := self._readers.pop(addresses, None):
+            self._writers[addresses] = transport
 
-    def remove(self, address: Address) -> None:
-        self._readers.pop(address, None)
-        self._writers.pop(address, None)
+    def remove(self, addresses: AddressPair) -> None:
+        self._readers.pop(addresses, None)
+        self._writers.pop(addresses, None)
 
 
 def create_protocol_class(table: ConnectionTable, max_header_bytes: int) -> type[asyncio.Protocol]:
@@ -48,10 +49,10 @@ def create_protocol_class(table: ConnectionTable, max_header_bytes: int) -> type
 
         def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
             super().connection_made(transport)
-            table.add(self.client, transport)
+            table.add((self.client, self.server), transport)
 
         def connection_lost(self, exc: Exception | None) -> None:
-            table.remove(self.client)
+            table.remove((self.client, self.server))
             super().connection_lost(exc)
 
         def data_received(self, data: bytes | memoryview) -> None:

@@ -3,6 +3,9 @@
 A frozen node neither answers nor closes its connections, and a timeout long enough for a slow
 dispatch would cost the whole interval. So after `hedge_delay_s` without an answer the request
 also goes to the next node, while the first attempt stays open. The first answer wins.
+
+A node's rejection says nothing about the attempts at other nodes, which may hold other tokens. So
+the caller gets a rejection only if no attempt can have taken effect.
 """
 
 import asyncio
@@ -25,27 +28,26 @@ class HedgedRequest:
         self._loop = asyncio.get_running_loop()
         self._result: asyncio.Future[tuple[str, bytes]] = self._loop.create_future()
         self._unused_urls: list[str] = []
-        self._tasks: list[asyncio.Task[tuple[str, bytes]]] = []
+        self._undecided_urls: set[str] = set()  # whose first attempt has not ended
+        self._tasks: list[asyncio.Task[tuple[str, bytes] | None]] = []
         self._open_attempt_count = 0
         self._is_outcome_unknown = False
         self._last_failure = "no node answered"
         self._last_refusal = ""  # a live node's answer explains more than a dead node's silence
+        self._rejection: ApiError | None = None  # an error that a retry at its node would repeat
 
     async def run(
         self, urls: Sequence[str], hedge_delay_s: float, timeout_s: float
     ) -> tuple[str, bytes]:
         """Return the URL of the node that answered first, and its response body."""
         self._unused_urls = list(urls)
+        self._undecided_urls = set(urls)
         self._hedge_periodically(hedge_delay_s)
         try:
             async with asyncio.timeout(timeout_s):
                 return await self._result
         except TimeoutError:
-            may_apply = self._is_outcome_unknown or self._open_attempt_count > 0
-            raise ApiError(
-                "outcome_unknown" if self._is_write and may_apply else "unavailable",
-                f"no result within {timeout_s:g} s: {self._last_refusal or self._last_failure}",
-            ) from None
+            raise self._create_timeout_error(timeout_s) from None
         finally:
             self._hedge_timer.cancel()
             for task in self._tasks:
@@ -61,24 +63,60 @@ class HedgedRequest:
             task.add_done_callback(self._set_result)
             self._tasks.append(task)
 
-    async def _retry_at_node(self, url: str) -> tuple[str, bytes]:
+    async def _retry_at_node(self, url: str) -> tuple[str, bytes] | None:
+        """Return the answer, raise the request's final error, or return None to leave this node."""
         while True:
-            self._open_attempt_count += 1
             try:
-                return url, await self._send(url)
+                return url, await self._send_attempt(url)
             except ApiError as error:
-                if not error.is_retryable:
+                if self._is_final(error):
                     raise
-                self._is_outcome_unknown |= error.is_outcome_unknown
-                self._last_failure = str(error)
-                if not isinstance(error, NodeConnectionError):
-                    self._last_refusal = str(error)
-            finally:
-                self._open_attempt_count -= 1
-            self._start_next_node()
+                self._record_failure(error)
+                if self._rejection and self._is_rejected_everywhere():
+                    raise self._rejection from None
+                self._start_next_node()
+                if not error.is_retryable:
+                    return None
             await asyncio.sleep(RETRY_DELAY_S)
 
-    def _set_result(self, task: asyncio.Task[tuple[str, bytes]]) -> None:
+    async def _send_attempt(self, url: str) -> bytes:
+        self._open_attempt_count += 1
+        try:
+            return await self._send(url)
+        finally:
+            self._open_attempt_count -= 1
+            self._undecided_urls.discard(url)
+
+    def _is_final(self, error: ApiError) -> bool:
+        if error.is_retryable or error.reason == "unauthorized":
+            return False
+        # Only the head reports a conflict, and it would report it to every attempt.
+        return error.reason == "conflict" or not self._may_have_applied()
+
+    def _may_have_applied(self) -> bool:
+        return self._is_write and (self._is_outcome_unknown or self._open_attempt_count > 0)
+
+    def _is_rejected_everywhere(self) -> bool:
+        """Return whether each node has rejected the request or was unreachable."""
+        return not (self._undecided_urls or self._last_refusal or self._may_have_applied())
+
+    def _record_failure(self, error: ApiError) -> None:
+        self._is_outcome_unknown |= error.is_outcome_unknown
+        self._last_failure = str(error)
+        if not error.is_retryable:
+            self._rejection = error
+        elif not isinstance(error, NodeConnectionError):
+            self._last_refusal = str(error)
+
+    def _create_timeout_error(self, timeout_s: float) -> ApiError:
+        message = f"no result within {timeout_s:g} s: {self._last_refusal or self._last_failure}"
+        if self._may_have_applied():
+            return ApiError("outcome_unknown", message)
+        if self._rejection and not self._last_refusal:
+            return self._rejection
+        return ApiError("unavailable", message)
+
+    def _set_result(self, task: asyncio.Task[tuple[str, bytes] | None]) -> None:
         if task.cancelled():
             return
         error = task.exception()
@@ -86,5 +124,5 @@ class HedgedRequest:
             return
         if error:
             self._result.set_exception(error)
-        else:
-            self._result.set_result(task.result())
+        elif answer := task.result():
+            self._result.set_result(answer)

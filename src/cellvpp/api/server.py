@@ -4,7 +4,8 @@ import asyncio
 import contextlib
 import socket
 import ssl
-from collections.abc import Generator
+from collections.abc import Callable, Generator
+from functools import partial
 from typing import Final
 
 import uvicorn
@@ -18,7 +19,8 @@ from cellvpp.api.metrics import ApiMetrics
 from cellvpp.api.read_cache import ReadCache
 from cellvpp.api.read_throttle import ReadThrottle
 from cellvpp.api.report_stream import POLL_INTERVAL_S
-from cellvpp.runtime.cluster_directory import Tokens
+from cellvpp.runtime.acceptor import HANDSHAKE_TIMEOUT_S, accept_connections, limit_pool_size
+from cellvpp.runtime.tokens import Tokens
 
 KEEP_ALIVE_TIMEOUT_S: Final = 75
 SHUTDOWN_TIMEOUT_S: Final = 0.5
@@ -27,15 +29,25 @@ DEFAULT_LIMITS: Final = ApiLimits()
 
 
 class _EmbeddedServer(uvicorn.Server):
+    """A server with no listener: uvicorn's own would accept any number of TLS handshakes."""
+
     @contextlib.contextmanager
     def capture_signals(self) -> Generator[None, None, None]:
         """Leave the signal handlers to the node process."""
         yield
 
-    async def close_sockets(self) -> None:
-        """Stop listening, give open requests `SHUTDOWN_TIMEOUT_S`, and close the connections."""
-        for listener in self.servers if self.started else ():
-            listener.close()
+    async def accept_connection(
+        self, tls: ssl.SSLContext | None, accepted: socket.socket, _address: str
+    ) -> None:
+        protocol_class: Callable[..., asyncio.Protocol] = self.config.http_protocol_class
+        create_protocol = partial(protocol_class, self.config, self.server_state, app_state={})
+        with contextlib.suppress(OSError):
+            async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
+                loop = asyncio.get_running_loop()
+                await loop.connect_accepted_socket(create_protocol, accepted, ssl=tls)
+
+    async def close_connections(self) -> None:
+        """Give open requests `SHUTDOWN_TIMEOUT_S`, and close the connections."""
         if self.server_state.tasks:
             await asyncio.wait(self.server_state.tasks, timeout=SHUTDOWN_TIMEOUT_S)
         for connection in list(self.server_state.connections):
@@ -61,7 +73,7 @@ async def serve_api(
         metrics=ApiMetrics(backend.registry),
         inject_event=inject_event,
     )
-    connections = ConnectionTable(limits.max_connection_count)
+    connections = ConnectionTable(limit_pool_size(limits.max_connection_count))
     admission = AdmissionControl(tokens, limits)
     pipeline = RequestPipeline(services, admission, connections, limits.max_body_bytes)
     config = uvicorn.Config(
@@ -75,10 +87,13 @@ async def serve_api(
         proxy_headers=False,
         server_header=False,
         timeout_keep_alive=KEEP_ALIVE_TIMEOUT_S,
-        ssl_context_factory=(lambda *_: tls) if tls else None,
     )
+    config.load()
     server = _EmbeddedServer(config)
     try:
-        await server.serve([listening_socket])
+        with listening_socket:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(server.serve(sockets=[]))
+                await accept_connections(listening_socket, partial(server.accept_connection, tls))
     finally:
-        await server.close_sockets()
+        await server.close_connections()

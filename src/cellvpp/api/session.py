@@ -2,9 +2,9 @@
 
 import random
 import ssl
-from collections.abc import AsyncGenerator, AsyncIterator
+from collections.abc import AsyncGenerator, AsyncIterator, Iterable
 from contextlib import asynccontextmanager
-from typing import Final
+from typing import Any, Final
 
 import aiohttp
 import msgspec
@@ -14,16 +14,33 @@ from cellvpp.api.failover import HedgedRequest
 from cellvpp.api.schemas import ErrorBody
 from cellvpp.errors import InputError
 from cellvpp.runtime.credentials import ClientConfig
+from cellvpp.runtime.tokens import parse_revoked_node_ids
 
 KEEP_ALIVE_TIMEOUT_S: Final = 60.0  # below the server's, so that the client closes first
 STREAM_IDLE_TIMEOUT_S: Final = 2.0  # a live node writes to a stream several times a second
 
 
-def _create_tls_context(ca_file: str) -> ssl.SSLContext:
+def _create_tls_context(config: ClientConfig) -> ssl.SSLContext | bool:
+    """Return aiohttp's `ssl` argument. It refuses the revoked nodes that `config.token` lists."""
+    revoked_names = {f"node-{node_id}" for node_id in parse_revoked_node_ids(config.token)}
+    if not (config.ca_file or revoked_names):
+        return True
+
+    class RevocationCheckingConnection(ssl.SSLObject):
+        def do_handshake(self) -> None:
+            super().do_handshake()
+            certificate: Any = self.getpeercert()
+            name = dict(attributes[0] for attributes in certificate["subject"]).get("commonName")
+            if name in revoked_names:
+                message = f"the certificate of {name} is revoked"
+                raise ssl.SSLCertVerificationError(ssl.SSL_ERROR_SSL, message)
+
     try:
-        return ssl.create_default_context(cafile=ca_file)
+        context = ssl.create_default_context(cafile=config.ca_file)
     except OSError as error:
-        raise InputError(f"cannot load ca_file {ca_file}: {error}") from error
+        raise InputError(f"cannot load ca_file {config.ca_file}: {error}") from error
+    context.sslobject_class = RevocationCheckingConnection
+    return context
 
 
 def _decode_error(url: str, status_code: int, content: bytes) -> ApiError:
@@ -40,11 +57,12 @@ class ClusterSession:
     def __init__(self, config: ClientConfig, timeout_s: float, hedge_delay_s: float) -> None:
         self.urls = [url.rstrip("/") for url in config.urls]
         self.preferred_url = self.urls[0]
+        self._discovered_urls: list[str] = []
         self._timeout_s = timeout_s
         self._hedge_delay_s = hedge_delay_s
         self._http = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(
-                ssl=_create_tls_context(config.ca_file) if config.ca_file else True,
+                ssl=_create_tls_context(config),
                 keepalive_timeout=KEEP_ALIVE_TIMEOUT_S,
                 limit=0,
             ),
@@ -55,11 +73,18 @@ class ClusterSession:
     async def close(self) -> None:
         await self._http.close()
 
+    def update_discovered_urls(self, node_urls: Iterable[str]) -> None:
+        """Keep added nodes as a fallback. A session with one configured URL uses only that."""
+        if len(self.urls) > 1:
+            scheme = self.urls[0].partition("//")[0]
+            self._discovered_urls = [
+                url for url in node_urls if url.startswith(scheme) and url not in self.urls
+            ]
+
     def order_urls(self) -> list[str]:
         """Return the preferred URL, then the others shuffled, as neighbours often share a site."""
-        others = [url for url in self.urls if url != self.preferred_url]
-        random.shuffle(others)
-        return [self.preferred_url, *others]
+        others = [*random.sample(self.urls, len(self.urls)), *self._discovered_urls]
+        return [self.preferred_url, *(url for url in others if url != self.preferred_url)]
 
     async def send_request(self, path: str, body: bytes | None = None) -> bytes:
         """GET `path`, or POST `body` to it, with hedging and retries. It must be idempotent."""
@@ -77,7 +102,7 @@ class ClusterSession:
 
     async def post_once(self, path: str, body: bytes) -> bytes:
         """POST to one live node, with no retry: a late duplicate could undo a newer command."""
-        await self.send_request("/healthz")
+        await self.send_request("/v1/status")  # selects a node that accepts the token
         url = self.preferred_url
         async with self._open_response(url, path, body, self._timeout_s) as response:
             return await response.read()

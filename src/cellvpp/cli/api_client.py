@@ -6,9 +6,11 @@ from pathlib import Path
 from typing import Annotated, TypeVar
 
 import typer
+from msgspec.structs import replace
 
 from cellvpp.api.client import Client
-from cellvpp.runtime.credentials import read_client_config
+from cellvpp.api.errors import ApiError
+from cellvpp.runtime.credentials import read_client_config, read_previous_tokens
 
 ResultT = TypeVar("ResultT")
 DataDirectory = Annotated[
@@ -20,8 +22,18 @@ DataDirectory = Annotated[
 def run_with_client(
     data_directory: Path, operation: Callable[[Client], Awaitable[ResultT]]
 ) -> ResultT:
-    async def run_operation() -> ResultT:
-        async with Client(read_client_config(data_directory)) as client:
+    """Run `operation`. Until a node restarts after `rekey`, only a previous token is accepted."""
+    config = read_client_config(data_directory)
+    tokens = [config.token, *read_previous_tokens(data_directory, config.token)]
+
+    async def run_operation(token: str) -> ResultT:
+        async with Client(replace(config, token=token)) as client:
             return await operation(client)
 
-    return asyncio.run(run_operation())
+    for token in tokens[:-1]:
+        try:
+            return asyncio.run(run_operation(token))
+        except ApiError as error:
+            if error.reason != "unauthorized":
+                raise
+    return asyncio.run(run_operation(tokens[-1]))

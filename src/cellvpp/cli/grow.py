@@ -15,4 +15,5 @@ def run_command(hosts_path: HostsPath, operator_path: OperatorPath) -> None:
     config = add_hosts(ClusterDirectory(operator_path), hosts)
     typer.echo("Copy each of these directories to its host:")
     print_hosts(config, [host.name for host in hosts], operator_path)
+    typer.echo(f"Give each desk the new `urls` of {operator_path / 'client.json'}.")
     typer.echo("Next, on each new host: cellvpp host --data-dir DIRECTORY")

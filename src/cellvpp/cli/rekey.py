@@ -1,12 +1,17 @@
 """`cellvpp rekey`: new certificates, and optionally new tokens."""
 
-from typing import Annotated
+from datetime import timedelta
+from typing import Annotated, Final
 
 import typer
 
 from cellvpp.cli.host_options import OperatorPath, print_hosts
+from cellvpp.errors import InputError
 from cellvpp.runtime.cluster_directory import ClusterDirectory
 from cellvpp.runtime.provisioning import list_host_names, renew_secrets
+
+DEFAULT_OVERLAP_S: Final = 86_400
+MAX_OVERLAP_S: Final = 90 * 86_400
 
 
 def run_command(
@@ -22,11 +27,38 @@ def run_command(
         list[int] | None,
         typer.Option("--revoke-gateway", help="Refuse every earlier certificate of this gateway."),
     ] = None,
+    overlap_s: Annotated[
+        int | None,
+        typer.Option(
+            min=0,
+            max=MAX_OVERLAP_S,
+            help="How long the old tokens stay valid. Default: a day, or 0 with --revoke-node.",
+        ),
+    ] = None,
 ) -> None:
     """Renew every certificate, replace the tokens, or revoke a node or a gateway's key."""
+    if revoked_node_ids:  # a revoked node knows the old tokens
+        overlap = timedelta(seconds=overlap_s or 0)
+    elif replace_tokens:
+        overlap = timedelta(seconds=DEFAULT_OVERLAP_S if overlap_s is None else overlap_s)
+    elif overlap_s is None:
+        overlap = None
+    else:
+        raise InputError("--overlap-s requires --tokens or --revoke-node")
     operator = ClusterDirectory(operator_path)
-    renew_secrets(operator, replace_tokens, revoked_node_ids or (), revoked_gateway_ids or ())
+    renew_secrets(operator, overlap, revoked_node_ids or (), revoked_gateway_ids or ())
     config = operator.load_config()
     typer.echo("Copy each of these directories over its host's:")
     print_hosts(config, list_host_names(config), operator_path)
+    if overlap:
+        expires_at = operator.load_tokens().previous[0].expires_at
+        typer.echo(
+            "After the restarts, give each desk its new token. "
+            f"The old tokens expire at {expires_at:%Y-%m-%dT%H:%M:%SZ}."
+        )
+    elif overlap is not None:
+        typer.echo(
+            "A restarted node refuses the old tokens. Give each desk its new token and URLs "
+            "after the first node's restart, and before the last."
+        )
     typer.echo("Next, on one host at a time, gateways first: systemctl restart cellvpp")

@@ -1,5 +1,6 @@
 """An imported grid as a NumPy archive, so that nodes need neither the file nor its library."""
 
+import tempfile
 import zlib
 from pathlib import Path
 from typing import Any, Final, NamedTuple
@@ -57,10 +58,10 @@ class StoredGrid:
         """Write the archive atomically. Its name has the fingerprint, so no other is replaced."""
         directory.mkdir(parents=True, exist_ok=True)
         path = directory / f"network-{self.fingerprint}{ARCHIVE_SUFFIX}"
-        temporary_path = path.with_suffix(".partial")
-        with temporary_path.open("wb") as file:
+        # The temporary file has mode 0600, which the archive needs because it names the homes.
+        with tempfile.NamedTemporaryFile(dir=directory, suffix=".partial", delete=False) as file:
             np.savez_compressed(file, allow_pickle=False, **self._collect_arrays())
-        return temporary_path.replace(path)
+        return Path(file.name).replace(path)
 
     def build(self, feeders: range) -> Grid:
         grid = self.grid

@@ -6,15 +6,16 @@ client.json             URLs and a token for API clients
 ca.pem                  the certificate authority's certificate
 secrets/                tokens.toml, and NAME.pem with the key and certificate of a process
 node-ID/                a node's log, and identity.toml that says whose it is
+gateway-ID.nodes.toml   the nodes that a simulated gateway knows only from announcements
+network-*.npz           an imported grid, with the homes' names
 records/, logs/, locks/
 """
 
 import fcntl
 import os
-import secrets
 import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -25,14 +26,7 @@ from cellvpp.runtime.cluster_file import ClusterConfig, Table, encode_toml, read
 from cellvpp.runtime.credentials import ClientConfig
 from cellvpp.runtime.file_system import LocalFileSystem
 from cellvpp.runtime.handshake import Peer
-
-
-class Tokens(Table, frozen=True):
-    """The API's bearer tokens."""
-
-    read: str
-    dispatch: str
-    operate: str
+from cellvpp.runtime.tokens import TOKENS_FILE, Tokens
 
 
 class HostIdentity(Table, frozen=True):
@@ -49,11 +43,7 @@ class NodeIdentity(Table, frozen=True):
     node_id: int
 
 
-def generate_tokens() -> Tokens:
-    return Tokens(*(secrets.token_hex(24) for _ in Tokens.__struct_fields__))
-
-
-def write_file_atomically(path: Path, content: bytes, mode: int = 0o644) -> None:
+def write_file_atomically(path: Path, content: bytes, mode: int = 0o600) -> None:
     """Replace `path` durably, so that a reader or a crash sees the old content or the new."""
     path.parent.mkdir(parents=True, exist_ok=True)
     with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as draft:
@@ -73,7 +63,7 @@ class ClusterDirectory:
         self.host_file = path / "host.toml"
         self.client_file = path / "client.json"
         self.ca_file = path / "ca.pem"
-        self.tokens_file = path / "secrets" / "tokens.toml"
+        self.tokens_file = path / TOKENS_FILE
         self.records = path / "records"
         self.logs = path / "logs"
 
@@ -100,18 +90,24 @@ class ClusterDirectory:
             self.cluster_file, encode_toml(config), 0o644 if config.tls else 0o600
         )
 
+    def restrict_network_files(self) -> None:
+        """Make imported grids private. Releases up to 0.2.0 wrote them with mode 0644."""
+        for path in self.path.glob("network-*.npz"):
+            with suppress(OSError):  # another user may own the file
+                path.chmod(0o600)
+
     def load_tokens(self) -> Tokens:
         return read_toml_file(self.tokens_file, Tokens)
 
     def save_tokens(self, tokens: Tokens) -> None:
-        write_file_atomically(self.tokens_file, encode_toml(tokens), 0o600)
+        write_file_atomically(self.tokens_file, encode_toml(tokens))
 
     def write_client_file(self) -> None:
         config = self.load_config()
         ca_file = self.ca_file.name if config.tls else None
         client = ClientConfig(config.urls, self.load_tokens().operate, ca_file)
         content = msgspec.json.format(msgspec.json.encode(client)) + b"\n"
-        write_file_atomically(self.client_file, content, 0o600)
+        write_file_atomically(self.client_file, content)
 
     def list_local_peers(self) -> list[Peer]:
         """Return the nodes and simulated gateways that run from this directory."""

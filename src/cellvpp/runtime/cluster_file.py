@@ -1,6 +1,7 @@
 """The cluster file, `cluster.toml`: what every process of a cluster must agree on."""
 
 import os
+from datetime import datetime
 from pathlib import Path
 from typing import Any, Final, Literal, TypeVar
 
@@ -168,7 +169,7 @@ def read_toml_file(path: Path, table_type: type[_Table]) -> _Table:
 
 
 def encode_toml(table: msgspec.Struct) -> bytes:
-    return msgspec.toml.encode(_omit_nulls(msgspec.to_builtins(table)))
+    return msgspec.toml.encode(_omit_nulls(msgspec.to_builtins(table, builtin_types=[datetime])))
 
 
 def _omit_nulls(value: Any) -> Any:

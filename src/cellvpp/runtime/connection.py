@@ -1,9 +1,10 @@
 """One framed TCP connection with a bounded send queue, a keepalive and a receive rate limit."""
 
 import asyncio
+import ssl
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from typing import Final, cast
+from typing import Any, Final, cast
 
 from cellvpp.errors import ProtocolError
 from cellvpp.runtime.framing import KEEPALIVE_FRAME, MAX_FRAME_BYTES, FrameReader, encode_frames
@@ -70,9 +71,13 @@ class Connection(asyncio.BufferedProtocol):
 
     def get_certificate_subject(self) -> dict[str, str]:
         """Return the subject attributes of the peer's verified certificate, if there is one."""
-        certificate = self._transport.get_extra_info("peercert") if self._transport else None
-        subject = certificate["subject"] if certificate else ()
+        subject = self._get_certificate().get("subject", ())
         return dict[str, str](attributes[0] for attributes in subject)
+
+    def get_certificate_expiry_s(self) -> float | None:
+        """Return the Unix time at which the peer's certificate expires, if there is one."""
+        not_after = self._get_certificate().get("notAfter")
+        return ssl.cert_time_to_seconds(not_after) if not_after else None
 
     def send_messages(self, messages: Sequence[object]) -> None:
         """Write `messages` with one system call, or drop them all if the send queue is full."""
@@ -133,6 +138,9 @@ class Connection(asyncio.BufferedProtocol):
         self._counters.received_bytes += nbytes
         self._reader.commit_bytes(nbytes)
         self._handle_frames()
+
+    def _get_certificate(self) -> dict[str, Any]:
+        return (self._transport.get_extra_info("peercert") if self._transport else None) or {}
 
     def _handle_frames(self) -> bool:
         """Handle the buffered frames. Return False if the rate limit has paused reading."""

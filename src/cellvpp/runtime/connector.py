@@ -1,16 +1,17 @@
-"""Accepts and dials connections, and takes them through TLS and the handshake."""
+"""Dials peers, and takes dialled and accepted connections through TLS and the handshake."""
 
 import asyncio
 import logging
 import socket
 import ssl
 from collections.abc import Callable, Container
-from functools import partial
+from functools import cache, partial
 from typing import Final
 
 import msgspec
 
 from cellvpp.errors import ProtocolError
+from cellvpp.runtime.acceptor import HANDSHAKE_TIMEOUT_S
 from cellvpp.runtime.connection import Connection, TrafficCounters
 from cellvpp.runtime.endpoint import Endpoint
 from cellvpp.runtime.handshake import (
@@ -22,10 +23,9 @@ from cellvpp.runtime.handshake import (
     Rejection,
     decode_hello,
 )
-from cellvpp.runtime.sockets import LISTEN_BACKLOG, connect_socket
+from cellvpp.runtime.resolver import HostResolver
+from cellvpp.runtime.sockets import connect_socket
 
-HANDSHAKE_TIMEOUT_S: Final = 3.0
-MAX_PENDING_HANDSHAKES: Final = 512
 REDIAL_DELAY_S: Final = 0.1
 REDIAL_DELAY_AFTER_REJECTION_S: Final = 2.0
 
@@ -47,28 +47,9 @@ class Connector:
         self._peer_kinds = peer_kinds
         self._counters = counters
         self._register_connection = register_connection
+        self._get_resolver = cache(HostResolver)
 
-    async def accept_connections(self, listener: socket.socket, tasks: asyncio.TaskGroup) -> None:
-        loop = asyncio.get_running_loop()
-        listener.listen(LISTEN_BACKLOG)
-        pending: dict[asyncio.Task[None], None] = {}  # in order of arrival
-        while True:
-            try:
-                accepted, address = await loop.sock_accept(listener)
-            except OSError as error:
-                _logger.warning("accept failed", extra={"reason": repr(error)})
-                await asyncio.sleep(REDIAL_DELAY_S)
-                continue
-            if len(pending) >= MAX_PENDING_HANDSHAKES:
-                # Evicting the oldest keeps idle connections from locking out real peers.
-                oldest = next(iter(pending))
-                del pending[oldest]
-                oldest.cancel()
-            task = tasks.create_task(self._accept_connection(accepted, address[0]))
-            pending[task] = None
-            task.add_done_callback(lambda done: pending.pop(done, None))
-
-    async def _accept_connection(self, accepted: socket.socket, address: str) -> None:
+    async def accept_connection(self, accepted: socket.socket, address: str) -> None:
         tls = self._endpoint.tls
         connection = Connection(self._answer_hello, self._counters)
         try:
@@ -83,9 +64,19 @@ class Connector:
             self._end_handshake(connection, address)
 
     async def maintain_connection(self, peer: Peer, lane: Lane) -> None:
+        logged_reason = None  # a peer that stays unreachable for one reason is logged once
         while True:
             delay_s, node = REDIAL_DELAY_S, self.dial_addresses[peer]
-            if connected := await connect_socket(node.address, node.port):
+            try:
+                ip_addresses = await self._get_resolver(node.address).resolve_addresses()
+                connected = await connect_socket(ip_addresses, node.port)
+            except OSError as error:
+                if lane == "urgent" and repr(error) != logged_reason:
+                    logged_reason = repr(error)
+                    fields = {"peer": peer.name, "address": node.address, "port": node.port}
+                    _logger.warning("cannot connect", extra=fields | {"reason": logged_reason})
+            else:
+                logged_reason = None
                 connection = await self._start_handshake(connected, peer, lane)
                 if connection.is_established:
                     await connection.closed.wait()

@@ -1,5 +1,6 @@
-"""Reads `client.json`. It imports no other runtime module, so clients do not load NumPy."""
+"""Reads `client.json`. Clients import it, so it does not load NumPy."""
 
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
 from urllib.parse import quote
@@ -8,6 +9,7 @@ import msgspec
 from msgspec import Meta
 
 from cellvpp.errors import InputError
+from cellvpp.runtime.tokens import TOKENS_FILE, Tokens
 
 
 class ClientConfig(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -34,3 +36,12 @@ def read_client_config(data_directory: Path) -> ClientConfig:
         raise InputError(f"{path} is invalid: {error}") from error
     ca_file = config.ca_file and str(data_directory / config.ca_file)
     return msgspec.structs.replace(config, ca_file=ca_file)
+
+
+def read_previous_tokens(data_directory: Path, token: str) -> list[str]:
+    """Return the `operate` tokens that `token` replaced. Only an operator's directory has them."""
+    with suppress(OSError, msgspec.DecodeError):
+        tokens = msgspec.toml.decode((data_directory / TOKENS_FILE).read_bytes(), type=Tokens)
+        if token == tokens.operate:
+            return [previous.operate for previous in tokens.previous]
+    return []

@@ -6,6 +6,7 @@ from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
 from cellvpp.errors import InputError, ProtocolError
+from cellvpp.runtime.certificates import AUTHORITY_NAME, read_expiry_s
 from cellvpp.runtime.cluster_directory import ClusterDirectory
 from cellvpp.runtime.cluster_file import ClusterConfig
 from cellvpp.runtime.handshake import Hello, NodeAddress, Peer
@@ -28,6 +29,7 @@ class Endpoint(NamedTuple):
     tls: TlsContexts | None = None
     revoked_peers: Collection[Peer] = ()
     certificate_generations: Mapping[Peer, int] = {}
+    certificate_expiries_s: Mapping[str, float] = {}  # Unix times, by the certificate's name
 
     def check_identity(self, peer: Peer, subject: Mapping[str, str]) -> None:
         """Raise `ProtocolError` unless a certificate with `subject` may connect as `peer`."""
@@ -51,7 +53,9 @@ def load_endpoint(directory: ClusterDirectory, config: ClusterConfig, local: Pee
     generations = {
         Peer("gateway", each.id): each.certificate_generation for each in config.gateways
     }
-    return Endpoint(hello, addresses, None, tls, revoked_peers, generations)
+    paths = {local.name: directory.get_key_file(local.name), AUTHORITY_NAME: directory.ca_file}
+    expiries_s = {name: read_expiry_s(path) for name, path in paths.items()} if tls else {}
+    return Endpoint(hello, addresses, None, tls, revoked_peers, generations, expiries_s)
 
 
 def load_tls_contexts(directory: ClusterDirectory, name: str) -> TlsContexts:

@@ -5,10 +5,11 @@ from contextlib import ExitStack, contextmanager
 
 from cellvpp.errors import InputError
 from cellvpp.grid.source import open_grid
-from cellvpp.runtime.cluster_directory import ClusterDirectory, generate_tokens
+from cellvpp.runtime.cluster_directory import ClusterDirectory
 from cellvpp.runtime.cluster_file import ClusterConfig, ClusterSpec
 from cellvpp.runtime.hosts import Host, create_cluster_config, import_network
 from cellvpp.runtime.sockets import LOOPBACK_ADDRESS, reserve_port
+from cellvpp.runtime.tokens import generate_tokens
 
 
 @contextmanager

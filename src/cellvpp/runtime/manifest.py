@@ -23,6 +23,7 @@ def encode_manifest(config: ClusterConfig, gateway: GatewayConfig) -> bytes:
             {"id": node.id, "address": node.address, "port": node.port}
             for node in config.active_nodes
         ],
+        "revoked_nodes": config.revoked_nodes,
         "homes": list(_describe_homes(config, cells)),
     }
     return msgspec.json.encode(manifest)

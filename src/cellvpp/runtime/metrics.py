@@ -60,6 +60,12 @@ class NodeMetrics(Collector):
         yield create_gauge("connected_peers", "Connected processes", "kind", peers)
         heads = Counter(group.role for group in status.groups if group.head == status.node)
         yield create_gauge("local_heads", "Groups that this node heads", "role", heads)
+        yield create_gauge(
+            "certificate_expiry_timestamp_seconds",
+            "Expiry of the certificates of this node, its authority and its connected gateways",
+            "name",
+            self._transport.get_certificate_expiries_s(),
+        )
 
     def _create_histogram(self, name: str, description: str) -> Histogram:
         name = f"cellvpp_{name}_seconds"

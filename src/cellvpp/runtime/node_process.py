@@ -15,17 +15,19 @@ from cellvpp.control.node import PRODUCTION_ROLES, ControlNode, Roles
 from cellvpp.control.settings import NodeInfo, NodeSettings
 from cellvpp.control.warm_up import compile_kernels
 from cellvpp.runtime.clock import Clock, read_monotonic_s
-from cellvpp.runtime.cluster_directory import ClusterDirectory, Tokens
+from cellvpp.runtime.cluster_directory import ClusterDirectory
 from cellvpp.runtime.cluster_file import ClusterConfig
 from cellvpp.runtime.endpoint import load_endpoint
 from cellvpp.runtime.file_system import FileSystem, LocalFileSystem
 from cellvpp.runtime.handshake import Peer
+from cellvpp.runtime.listen_address import find_listen_address
 from cellvpp.runtime.log_store import LogStore
 from cellvpp.runtime.logs import configure_logging
 from cellvpp.runtime.model_builder import ModelBuilder
 from cellvpp.runtime.node_runtime import NodeRuntime
 from cellvpp.runtime.records import RecordWriter
 from cellvpp.runtime.sockets import bind_socket
+from cellvpp.runtime.tokens import Tokens
 from cellvpp.runtime.tuning import tune_interpreter
 
 Service = Coroutine[Any, Any, None]
@@ -63,14 +65,15 @@ async def _serve_node(
     tokens = directory.load_tokens()
     settings = _create_settings(config, node_id)
     node_config = config.nodes[node_id]
-    address = node_config.bind_address or node_config.address
+    configure_logging(local.name)
+    address = await find_listen_address(node_config.bind_address or node_config.address)
     with (
         directory.lock(local.name),
         bind_socket(address, node_config.port) as peer_socket,
         bind_socket(address, node_config.api_port) as api_socket,
     ):
         store = LogStore(directory.claim_node_directory(config, node_id), environment.file_system)
-        configure_logging(local.name)
+        directory.restrict_network_files()
         compile_kernels(settings.grid_source.phase_count)
         recovered = store.recover()
         store.preallocate_segments()

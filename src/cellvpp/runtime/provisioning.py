@@ -5,22 +5,26 @@ directory to copy to each host, with only the secrets of that host's processes.
 """
 
 from collections.abc import Iterable, Sequence
-from typing import Final
+from datetime import timedelta
 
 from msgspec.structs import replace
 
 from cellvpp.errors import InputError
-from cellvpp.runtime.certificates import create_authority, extract_certificate, issue_certificate
+from cellvpp.runtime.certificates import (
+    AUTHORITY_NAME,
+    choose_validity,
+    create_authority,
+    extract_certificate,
+    issue_certificate,
+)
 from cellvpp.runtime.cluster_directory import (
     ClusterDirectory,
     HostIdentity,
-    generate_tokens,
     write_file_atomically,
 )
 from cellvpp.runtime.cluster_file import ClusterConfig, ClusterSpec, encode_toml
 from cellvpp.runtime.hosts import Host, create_cluster_config, import_network, list_nodes
-
-_AUTHORITY_NAME: Final = "authority"
+from cellvpp.runtime.tokens import generate_tokens, rotate_tokens
 
 
 def get_host_directory(operator: ClusterDirectory, host_name: str) -> ClusterDirectory:
@@ -48,8 +52,8 @@ def initialise_cluster(
             operator.save_config(config)
             operator.save_tokens(generate_tokens())
             authority = create_authority(config.cluster_id)
-            write_file_atomically(operator.get_key_file(_AUTHORITY_NAME), authority, 0o600)
-            write_file_atomically(operator.ca_file, extract_certificate(authority))
+            write_file_atomically(operator.get_key_file(AUTHORITY_NAME), authority)
+            write_file_atomically(operator.ca_file, extract_certificate(authority), 0o644)
             _write_host_directories(operator, authority, list_host_names(config))
     return operator.load_config()
 
@@ -74,21 +78,23 @@ def add_hosts(operator: ClusterDirectory, hosts: Sequence[Host]) -> ClusterConfi
 
 def renew_secrets(
     operator: ClusterDirectory,
-    replace_tokens: bool,
+    token_overlap: timedelta | None,
     revoked_node_ids: Sequence[int],
     revoked_gateway_ids: Sequence[int],
 ) -> None:
     """Give every process a new key and certificate, except the revoked nodes.
 
-    A gateway keeps its id and its cells, so only its earlier certificates are revoked.
+    A gateway keeps its id and its cells, so only its earlier certificates are revoked. Unless
+    `token_overlap` is None the tokens are replaced, and the old ones stay valid for that long.
     """
     authority = _read_authority(operator)
     with operator.lock():
         config = _advance_generations(operator.load_config(), revoked_gateway_ids)
         revoked_nodes = tuple(sorted({*config.revoked_nodes, *revoked_node_ids}))
         operator.save_config(replace(config, revoked_nodes=revoked_nodes))
-        if replace_tokens or revoked_node_ids:  # a revoked node knows the old tokens
-            operator.save_tokens(generate_tokens())
+        if token_overlap is not None:
+            tokens = rotate_tokens(operator.load_tokens(), token_overlap, revoked_nodes)
+            operator.save_tokens(tokens)
         _write_host_directories(operator, authority, list_host_names(config))
 
 
@@ -103,7 +109,7 @@ def _advance_generations(config: ClusterConfig, gateway_ids: Sequence[int]) -> C
 
 
 def _read_authority(operator: ClusterDirectory) -> bytes:
-    path = operator.get_key_file(_AUTHORITY_NAME)
+    path = operator.get_key_file(AUTHORITY_NAME)
     try:
         return path.read_bytes()
     except OSError as error:
@@ -117,17 +123,21 @@ def _write_host_directories(
 ) -> None:
     """Update the cluster file of every host, and the secrets of `rekeyed_host_names`."""
     config = operator.load_config()
+    tokens = operator.load_tokens()
+    # Expired tokens are withheld, so that a host with a slow wall clock cannot accept them.
+    tokens = replace(tokens, previous=tokens.list_unexpired())
     for host_name in rekeyed_host_names:
         directory = get_host_directory(operator, host_name)
         write_file_atomically(directory.host_file, encode_toml(HostIdentity(host_name)))
-        write_file_atomically(directory.ca_file, extract_certificate(authority))
+        write_file_atomically(directory.ca_file, extract_certificate(authority), 0o644)
         for peer in config.list_peers(host_name):
             address = config.nodes[peer.id].address if peer.kind == "node" else None
             generation = config.get_certificate_generation(peer)
-            certificate = issue_certificate(authority, peer.name, address, generation)
-            write_file_atomically(directory.get_key_file(peer.name), certificate, 0o600)
+            validity = choose_validity(peer)
+            certificate = issue_certificate(authority, peer.name, address, generation, validity)
+            write_file_atomically(directory.get_key_file(peer.name), certificate)
             if peer.kind == "node":
-                directory.save_tokens(operator.load_tokens())
+                directory.save_tokens(tokens)
     for host_name in list_host_names(config):
         get_host_directory(operator, host_name).save_config(config)
     for gateway in config.gateways:
@@ -136,5 +146,5 @@ def _write_host_directories(
             from cellvpp.runtime.manifest import encode_manifest
 
             path = get_host_directory(operator, gateway.host).path / f"gateway-{gateway.id}.json"
-            write_file_atomically(path, encode_manifest(config, gateway), 0o600)
+            write_file_atomically(path, encode_manifest(config, gateway))
     operator.write_client_file()

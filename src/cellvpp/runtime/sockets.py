@@ -3,7 +3,8 @@
 import asyncio
 import ipaddress
 import socket
-from contextlib import ExitStack
+from collections.abc import Sequence
+from contextlib import ExitStack, suppress
 from typing import Annotated, Final
 
 import msgspec
@@ -12,9 +13,16 @@ from cellvpp.errors import InputError
 
 LOOPBACK_ADDRESS: Final = "127.0.0.1"
 CONNECT_TIMEOUT_S: Final = 0.5  # shorter than the kernel's first SYN retransmission
-LISTEN_BACKLOG: Final = 1024
 
 Port = Annotated[int, msgspec.Meta(ge=1, le=65_535)]
+
+
+def is_ip_address(address: str) -> bool:
+    try:
+        ipaddress.ip_address(address)
+    except ValueError:
+        return False
+    return True
 
 
 def is_loopback(address: str) -> bool:
@@ -28,10 +36,21 @@ def _get_family(address: str) -> socket.AddressFamily:
     return socket.AF_INET6 if ":" in address else socket.AF_INET
 
 
+def is_local_address(ip_address: str) -> bool:
+    try:
+        with socket.socket(_get_family(ip_address)) as probe:
+            probe.bind((ip_address, 0))
+    except OSError:
+        return False
+    return True
+
+
 def bind_socket(address: str, port: int) -> socket.socket:
     """Return a bound, non-blocking socket. It refuses connections until `listen` is called."""
     bound = socket.socket(_get_family(address))
     bound.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    if address == "::":  # IPv4 too, whatever the system's default is
+        bound.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 0)
     bound.setblocking(False)
     try:
         bound.bind((address, port))
@@ -52,15 +71,19 @@ def reserve_port(port: int = 0) -> socket.socket:
     return bind_socket("0.0.0.0", port)
 
 
-async def connect_socket(address: str, port: int) -> socket.socket | None:
-    """Return a connected socket, or None if the peer refuses or does not answer in time."""
+async def connect_socket(ip_addresses: Sequence[str], port: int) -> socket.socket:
+    """Connect to the first of `ip_addresses` that accepts, or raise the last one's `OSError`."""
+    for ip_address in ip_addresses[:-1]:
+        with suppress(OSError):
+            return await _connect_address(ip_address, port)
+    return await _connect_address(ip_addresses[-1], port)
+
+
+async def _connect_address(ip_address: str, port: int) -> socket.socket:
     with ExitStack() as cleanup:
-        client = cleanup.enter_context(socket.socket(_get_family(address)))
+        client = cleanup.enter_context(socket.socket(_get_family(ip_address)))
         client.setblocking(False)
-        try:
-            async with asyncio.timeout(CONNECT_TIMEOUT_S):
-                await asyncio.get_running_loop().sock_connect(client, (address, port))
-        except OSError:
-            return None
+        async with asyncio.timeout(CONNECT_TIMEOUT_S):
+            await asyncio.get_running_loop().sock_connect(client, (ip_address, port))
         cleanup.pop_all()
         return client

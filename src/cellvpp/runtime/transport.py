@@ -19,6 +19,7 @@ from typing import Any, Final, Protocol, get_args
 from cellvpp.codec import create_decoder
 from cellvpp.control.gateway_protocol import ChangeNotice, Envelopes, GatewayFrame, Telemetry
 from cellvpp.errors import ProtocolError
+from cellvpp.runtime.acceptor import accept_connections
 from cellvpp.runtime.connection import LIVENESS_CHECK_INTERVAL_S, Connection, TrafficCounters
 from cellvpp.runtime.connector import Connector
 from cellvpp.runtime.endpoint import Endpoint
@@ -84,6 +85,14 @@ class Transport:
     def list_peers(self) -> list[Peer]:
         return list(self._connections["urgent"])
 
+    def get_certificate_expiries_s(self) -> dict[str, float]:
+        """Return the Unix expiry times of this process, its authority and its gateways, by name."""
+        expiries_s = dict(self._endpoint.certificate_expiries_s)
+        for peer, connection in self._connections["urgent"].items():
+            if peer.kind == "gateway" and (expiry_s := connection.get_certificate_expiry_s()):
+                expiries_s[peer.name] = expiry_s
+        return expiries_s
+
     def is_responsive(self, peer: Peer) -> bool:
         """Return whether `peer` is connected and its keepalive is not overdue."""
         connection = self._connections["urgent"].get(peer)
@@ -118,7 +127,9 @@ class Transport:
     async def run(self) -> None:
         async with self._tasks:
             if listener := self._endpoint.listener:
-                self._tasks.create_task(self._connector.accept_connections(listener, self._tasks))
+                self._tasks.create_task(
+                    accept_connections(listener, self._connector.accept_connection)
+                )
             for node in self._endpoint.dial_addresses:
                 self.dial_node(node)
             try:

@@ -28,5 +28,5 @@ def tune_interpreter() -> None:
     gc.freeze()  # a full collection would otherwise traverse every object of Numba
     sys.setswitchinterval(_SWITCH_INTERVAL_S)  # bounds the log writer's wait for the GIL
     soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    if soft_limit < _DESCRIPTOR_LIMIT <= hard_limit:
-        resource.setrlimit(resource.RLIMIT_NOFILE, (_DESCRIPTOR_LIMIT, hard_limit))
+    if soft_limit < _DESCRIPTOR_LIMIT:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (min(_DESCRIPTOR_LIMIT, hard_limit), hard_limit))

@@ -12,6 +12,7 @@ import uvloop
 
 from cellvpp.control.gateway_protocol import FieldFrame, HeadFrame
 from cellvpp.errors import InputError
+from cellvpp.runtime.announced_nodes import AnnouncedNodes
 from cellvpp.runtime.clock import read_monotonic_s
 from cellvpp.runtime.cluster_directory import ClusterDirectory
 from cellvpp.runtime.cluster_file import ClusterConfig
@@ -35,13 +36,22 @@ _logger = logging.getLogger("cellvpp.fleet")
 class FleetRuntime(Driver):
     """Connects a `Fleet` to the nodes and to its record file."""
 
-    def __init__(self, fleet: Fleet, endpoint: Endpoint, records: RecordWriter) -> None:
+    def __init__(
+        self,
+        fleet: Fleet,
+        endpoint: Endpoint,
+        records: RecordWriter,
+        announced_nodes: AnnouncedNodes,
+    ) -> None:
         super().__init__(read_monotonic_s)
+        addresses = [*endpoint.dial_addresses, *announced_nodes.addresses.values()]
+        endpoint = endpoint._replace(dial_addresses=addresses)
         self.transport = Transport(
             endpoint, self, {"node": HeadFrame | NodeAddress}, {"node": is_bulk_frame}
         )
         self._fleet = fleet
         self._records = records
+        self._announced_nodes = announced_nodes
 
     async def follow_plan(self, directory: ClusterDirectory, event_count: int) -> None:
         """Start the scenario once the plan has an origin. Play the events after `event_count`."""
@@ -58,6 +68,7 @@ class FleetRuntime(Driver):
     def handle_message(self, peer: Peer, message: Any) -> None:
         if isinstance(message, NodeAddress):
             self.transport.dial_node(message)
+            self._announced_nodes.add_node(message)
         else:
             self.deliver_input(self._fleet.receive, peer.id, message)
 
@@ -114,12 +125,16 @@ def run_fleet(directory: ClusterDirectory, gateway_id: int, plan: FieldPlan | No
     settings = _create_settings(config, gateway_id, plan or read_field_plan(directory))
 
     async def serve_fleet(fleet: Fleet) -> None:
-        runtime = FleetRuntime(fleet, endpoint, RecordWriter(directory.records, local.name))
+        announced_nodes = AnnouncedNodes(directory, config, local)
+        records = RecordWriter(directory.records, local.name)
+        runtime = FleetRuntime(fleet, endpoint, records, announced_nodes)
         runtime.handle_stop_signals()
         tune_interpreter()
         _logger.info("started", extra={"shard_count": len(settings.shards)})
         plan_follower = runtime.follow_plan(directory, len(settings.events))
-        await runtime.run_until_stopped([runtime.transport.run(), plan_follower])
+        await runtime.run_until_stopped(
+            [runtime.transport.run(), announced_nodes.store_changes(), plan_follower]
+        )
 
     with directory.lock(local.name):
         if plan is not None:

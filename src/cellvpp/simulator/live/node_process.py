@@ -16,10 +16,11 @@ from cellvpp.api.server import serve_api
 from cellvpp.control.node import PRODUCTION_ROLES
 from cellvpp.control.requests import PostTarget, Request, Response
 from cellvpp.runtime.clock import read_monotonic_s
-from cellvpp.runtime.cluster_directory import ClusterDirectory, Tokens
+from cellvpp.runtime.cluster_directory import ClusterDirectory
 from cellvpp.runtime.handshake import Peer
 from cellvpp.runtime.node_process import NodeEnvironment, run_node
 from cellvpp.runtime.node_runtime import NodeRuntime
+from cellvpp.runtime.tokens import Tokens
 from cellvpp.simulator.clock import DriftingClock
 from cellvpp.simulator.fault_state import FaultState, NodeOptions
 from cellvpp.simulator.feeder_links import FeederLinkFilter

@@ -1,0 +1,149 @@
+"""Clients and commands while the nodes of a cluster hold different tokens."""
+
+import asyncio
+import contextlib
+from datetime import UTC, datetime, timedelta
+from unittest.mock import Mock
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from cellvpp.api.admission import AdmissionControl, ApiLimits
+from cellvpp.api.client import Client
+from cellvpp.api.errors import ApiError
+from cellvpp.control.requests import Refusal
+from cellvpp.runtime.cluster_directory import ClusterDirectory
+from cellvpp.runtime.credentials import ClientConfig
+from cellvpp.runtime.endpoint import load_tls_contexts
+from cellvpp.runtime.provisioning import get_host_directory
+from tests.api.support import TOKENS, start_fake_cluster
+from tests.runtime.test_provisioning import run_init
+from tests.support import run_async, run_cli
+
+OTHER_TOKENS = replace(TOKENS, operate="other-token")
+
+
+@pytest.fixture
+def operator(tmp_path):
+    assert run_init(tmp_path, [{"name": "a", "address": "127.0.0.1", "nodes": 4, "fleets": 1}]) == 0
+    return ClusterDirectory(tmp_path / "operator")
+
+
+def run_rekey(operator, *options):
+    """Return the tokens that a node loads at its next start."""
+    assert run_cli("rekey", *options, "--data-dir", operator.path) == 0
+    return get_host_directory(operator, "a").load_tokens()
+
+
+async def list_permissions(node_tokens, token):
+    return await AdmissionControl(node_tokens, ApiLimits()).admit_request(f"Bearer {token}", None)
+
+
+@run_async
+async def test_slow_dispatch_returns_its_report_although_a_hedge_is_unauthorized():
+    async with (
+        start_fake_cluster(2, {1: OTHER_TOKENS}) as cluster,
+        Client(cluster.config) as client,
+    ):
+        cluster.nodes[0].delay_s = 0.5
+        assert (await client.post_target(-8)).target_mw == -8
+
+
+@pytest.mark.parametrize("is_frozen", [False, True])
+@pytest.mark.parametrize("second_tokens", [OTHER_TOKENS, TOKENS], ids=["401", "404"])
+@run_async
+async def test_rejection_does_not_hide_an_unknown_outcome_at_another_node(is_frozen, second_tokens):
+    async with (
+        start_fake_cluster(2, {1: second_tokens}) as cluster,
+        Client(cluster.config, timeout_s=0.6) as client,
+    ):
+        cluster.nodes[0].is_frozen = is_frozen
+        cluster.nodes[0].refusal = Refusal("outcome_unknown", "the head changed")
+        cluster.nodes[1].refusal = Refusal("not_found", "no such route")
+        with pytest.raises(ApiError) as raised:
+            await client.post_target(-8)
+    assert raised.value.is_outcome_unknown
+
+
+@run_async
+async def test_every_kind_of_call_finds_the_one_node_that_accepts_the_token():
+    async with start_fake_cluster(3, {0: OTHER_TOKENS, 1: OTHER_TOKENS}) as cluster:
+        async with Client(cluster.config) as client:
+            report = await client.post_target(1)
+        async with Client(cluster.config) as client:
+            assert (await client.drain_node(0)).node == 2
+        async with (
+            Client(cluster.config) as client,
+            contextlib.aclosing(client.stream_reports(cursor=0)) as stream,
+        ):
+            assert await anext(stream) == report
+
+
+@run_async
+async def test_wrong_token_is_reported_at_once_although_a_node_is_down():
+    async with start_fake_cluster(3) as cluster:
+        await cluster.send_request("GET", "/healthz")
+        await cluster.nodes[1].stop_server()
+        async with Client(replace(cluster.config, token="wrong"), timeout_s=600) as client:
+            for call in (
+                client.post_target(1),
+                client.get_status(),
+                anext(client.stream_reports()),
+            ):
+                with pytest.raises(ApiError, match="missing or invalid") as raised:
+                    await call
+                assert raised.value.status_code == 401
+
+
+@run_async
+async def test_replaced_tokens_keep_their_permissions_for_a_day(operator, monkeypatch):
+    first, second = operator.load_tokens(), run_rekey(operator, "--tokens")
+    third = run_rekey(operator, "--tokens")
+    for tokens in (first, second, third):
+        assert await list_permissions(third, tokens.dispatch) == ["read", "dispatch"]
+    tomorrow = datetime.now(UTC) + timedelta(days=1)
+    monkeypatch.setattr("cellvpp.runtime.tokens.datetime", Mock(now=lambda _: tomorrow))
+    results = [await list_permissions(third, tokens.read) for tokens in (first, second, third)]
+    assert results == [[], [], ["read"]]
+
+
+@pytest.mark.parametrize("options", [["--revoke-node", 3], ["--tokens", "--overlap-s", 0]])
+@run_async
+async def test_rotation_without_overlap_ends_every_earlier_token(operator, options):
+    earlier = [operator.load_tokens(), run_rekey(operator, "--tokens")]
+    current = run_rekey(operator, *options)
+    assert [await list_permissions(current, tokens.operate) for tokens in earlier] == [[], []]
+
+
+@pytest.mark.parametrize("restarted_count", [0, 1])
+@run_async
+async def test_wait_succeeds_during_the_restarts_after_a_revocation(operator, restarted_count):
+    old, new = operator.load_tokens(), run_rekey(operator, "--revoke-node", 3)
+    async with start_fake_cluster(2, {0: old, 1: new if restarted_count else old}) as cluster:
+        config = ClientConfig(cluster.config.urls, new.operate)
+        operator.client_file.write_bytes(msgspec.json.encode(config))
+        assert await asyncio.to_thread(run_cli, "wait", "--data-dir", operator.path) == 0
+
+
+@pytest.mark.parametrize("node_id", [2, 3])
+@run_async
+async def test_new_token_is_never_sent_to_a_revoked_certificate(operator, node_id):
+    old_tls = load_tls_contexts(get_host_directory(operator, "a"), f"node-{node_id}").api
+    tokens = run_rekey(operator, "--revoke-node", 3)
+    requests = []
+
+    async def record_request(reader, writer):
+        with contextlib.closing(writer), contextlib.suppress(OSError):
+            requests.append(await reader.read(4096))
+
+    async with await asyncio.start_server(record_request, "127.0.0.1", 0, ssl=old_tls) as server:
+        url = f"https://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        config = ClientConfig([url], tokens.dispatch, str(operator.ca_file))
+        async with Client(config, timeout_s=1) as client:
+            with pytest.raises(ApiError) as raised:
+                await client.post_target(1)
+    is_revoked = node_id == 3
+    assert (tokens.dispatch.encode() in b"".join(requests)) != is_revoked
+    assert ("certificate of node-3 is revoked" in str(raised.value)) == is_revoked
+    assert raised.value.is_outcome_unknown != is_revoked
