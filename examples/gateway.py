@@ -10,6 +10,7 @@ import asyncio
 import contextlib
 import json
 import logging
+import os
 import secrets
 import ssl
 import struct
@@ -23,8 +24,10 @@ import msgspec
 KINDS = ("battery", "ev_charger", "solar")  # in merit order
 UINT8, INT16, INT32, FLOAT32 = 2, 3, 4, 6
 FORMATS = {UINT8: "B", INT16: "h", INT32: "i", FLOAT32: "f"}
-LAPSED, LEASED, SETTLED = 1, 2, 3
+OFFLINE, LAPSED, LEASED, SETTLED = 0, 1, 2, 3
 NO_LEASE = -1
+NO_ANSWER = -32_768
+MAX_INT16 = 32_767
 BASELINE_MEMORY_S = 300.0
 MAX_FRAME_BYTES = 16 << 20
 SILENCE_TIMEOUT_S = 3.0
@@ -44,6 +47,17 @@ def clamp_value(value, minimum, maximum):
 
 def encode_array(code, values):
     return msgspec.msgpack.Ext(code, struct.pack(f"<{len(values)}{FORMATS[code]}", *values))
+
+
+def encode_readings(values):
+    """Saturate, so that one home's reading cannot prevent the frame. None means no answer."""
+    return encode_array(
+        INT16,
+        [
+            NO_ANSWER if value is None else round(clamp_value(value, -MAX_INT16, MAX_INT16))
+            for value in values
+        ],
+    )
 
 
 def decode_array(code, payload):
@@ -75,6 +89,10 @@ class Home:
         self.ratings_w = {kind: entry[f"{kind}_w"] for kind in KINDS}
         self.default_limits_w = entry["default_export_limit_w"], entry["default_import_limit_w"]
         self.envelope, self.setpoints = Lease(), Lease()
+        self.load_w = self.voltage_mpu = self.stored_wh = self.storable_wh = 0
+        self.preferred_w, self.minimum_w, self.maximum_w = (
+            dict.fromkeys(KINDS, 0) for _ in range(3)
+        )
         self.control_devices()
 
     def read_devices(self):
@@ -93,27 +111,26 @@ class Home:
         self.maximum_w = {"battery": battery_w, "ev_charger": 0, "solar": available_w}
 
     def write_devices(self, powers_w):
-        """Model devices that follow at once. With real ones, `total_w` must be measured."""
+        """Model devices that follow at once. With real ones, `total_w` must be measured.
+
+        Return the power that each device has accepted, or None if the devices do not say.
+        """
         self.total_w = sum(powers_w.values())
+        return powers_w
 
     def control_devices(self):
-        """Set the devices from the live envelope and setpoints, or else from the default."""
-        limits_w = self.envelope.get_live_value()
-        if limits_w is None:
-            self.setpoints.value = None
-        export_limit_w, import_limit_w = limits_w or self.default_limits_w
-        self.read_devices()
-        self.bounds_w = -import_limit_w, export_limit_w + self.load_w
-        powers_w = dict(self.preferred_w)
-        baseline_w = self._shift_total(powers_w, sum(powers_w.values()))
-        changes_w = self.setpoints.get_live_value() or {}
-        for kind, change_w in changes_w.items():
-            self._move_device(powers_w, kind, change_w)
-        total_w = self._shift_total(powers_w, baseline_w + sum(changes_w.values()))
-        self.change_w = total_w - baseline_w
-        self.write_devices(powers_w)
+        """An `OSError` from the devices takes only this home offline."""
+        try:
+            self.change_w, self.is_online = self._apply_leases(), True
+        except OSError:
+            self.change_w, self.is_online = None, False
+
+    def get_confirmed_w(self, lease_id):
+        return self.change_w if self.setpoints.id == lease_id or not self.is_online else 0
 
     def get_status(self, newest_lease_id):
+        if not self.is_online:
+            return OFFLINE
         if self.envelope.get_live_value() is None:
             return LAPSED
         is_inside = self.bounds_w[0] <= self.total_w <= self.bounds_w[1]
@@ -129,6 +146,23 @@ class Home:
         return self.total_w - clamp_value(
             preferred_w, -import_limit_w, export_limit_w + self.load_w
         )
+
+    def _apply_leases(self):
+        """Set the devices from the live leases or the default, and return the accepted change."""
+        limits_w = self.envelope.get_live_value()
+        if limits_w is None:
+            self.setpoints.value = None
+        export_limit_w, import_limit_w = limits_w or self.default_limits_w
+        self.read_devices()
+        self.bounds_w = -import_limit_w, export_limit_w + self.load_w
+        powers_w = dict(self.preferred_w)
+        baseline_w = self._shift_total(powers_w, sum(powers_w.values()))
+        changes_w = self.setpoints.get_live_value() or {}
+        for kind, change_w in changes_w.items():
+            self._move_device(powers_w, kind, change_w)
+        self._shift_total(powers_w, baseline_w + sum(changes_w.values()))
+        accepted_w = self.write_devices(powers_w)
+        return (self.total_w if accepted_w is None else sum(accepted_w.values())) - baseline_w
 
     def _shift_total(self, powers_w, target_w):
         target_w = clamp_value(target_w, *self.bounds_w)
@@ -176,11 +210,11 @@ class Cell:
             token=[self._boot_id, read_clock_s()],
             lease_id=self._newest_lease_id,
             status=encode_array(UINT8, [home.get_status(self._newest_lease_id) for home in homes]),
-            load_w=encode_array(INT16, [home.load_w for home in homes]),
-            voltage_mpu=encode_array(INT16, [home.voltage_mpu for home in homes]),
-            preferred_w=encode_array(INT16, [home.preferred_w[kind] for home, kind in devices]),
-            minimum_w=encode_array(INT16, [home.minimum_w[kind] for home, kind in devices]),
-            maximum_w=encode_array(INT16, [home.maximum_w[kind] for home, kind in devices]),
+            load_w=encode_readings([home.load_w for home in homes]),
+            voltage_mpu=encode_readings([home.voltage_mpu for home in homes]),
+            preferred_w=encode_readings([home.preferred_w[kind] for home, kind in devices]),
+            minimum_w=encode_readings([home.minimum_w[kind] for home, kind in devices]),
+            maximum_w=encode_readings([home.maximum_w[kind] for home, kind in devices]),
             stored_wh=encode_array(INT32, [sum(home.stored_wh for home in homes)]),
             storable_wh=encode_array(INT32, [sum(home.storable_wh for home in homes)]),
         )
@@ -208,18 +242,20 @@ class Cell:
             if home.envelope.get_live_value():
                 home.setpoints.accept_newer(frame, frame["duration_s"], changes_w[home])
             home.control_devices()
-            confirmed_w.append(home.change_w if home.setpoints.id == lease_id else 0)
-        confirmed = encode_array(INT16, confirmed_w)
+            confirmed_w.append(home.get_confirmed_w(lease_id))
+        confirmed = encode_readings(confirmed_w)
         reply("Acknowledgement", lease_id=lease_id, is_final=True, confirmed_w=confirmed)
 
     def _send_meter_reading(self):
         (_, reply), self._pending_reading = self._pending_reading, None
-        net_export_w = sum(home.total_w - home.load_w for home in self.homes)
+        homes = [home for home in self.homes if home.is_online]
+        net_export_w = sum(home.total_w - home.load_w for home in homes)
         reply(
             "MeterReading",
             sequence=self._newest_sequence,
-            change_w=encode_array(INT32, [sum(home.measure_change_w() for home in self.homes)]),
+            change_w=encode_array(INT32, [sum(home.measure_change_w() for home in homes)]),
             net_export_w=encode_array(INT32, [net_export_w]),
+            home_count=encode_array(INT32, [len(homes)]),
         )
 
 
@@ -231,7 +267,8 @@ class Gateway:
         if manifest["cell_count"] != 1:
             sys.exit(f"{manifest_path} has cell_count = {manifest['cell_count']}, expected 1")
         self._cell = Cell(manifest["homes"])
-        self._addresses = {}
+        self._nodes = {}  # by id
+        self._nodes_path = manifest_path.with_suffix(".nodes")
         self._tasks = asyncio.TaskGroup()
         directory = manifest_path.parent
         self._tls = ssl.create_default_context(cafile=directory / "ca.pem")
@@ -239,24 +276,40 @@ class Gateway:
 
     async def run(self):
         async with self._tasks:
-            for node in self._manifest["nodes"]:
+            for node in self._list_initial_nodes():
                 self._add_node(node)
             while True:
                 await asyncio.sleep(CONTROL_INTERVAL_S)
                 self._cell.control_homes()
 
-    def _add_node(self, node):
-        name = f"node-{node['id']}"
-        if name not in self._addresses:
-            self._tasks.create_task(self._maintain_connection(name))
-        self._addresses[name] = node["address"], node["port"]
+    def _list_initial_nodes(self):
+        """Include the nodes announced before a restart: those of the manifest may be retired."""
+        path = self._nodes_path
+        nodes = [*(json.loads(path.read_text()) if path.exists() else ()), *self._manifest["nodes"]]
+        return list({node["id"]: node for node in nodes if not self._is_revoked(node)}.values())
 
-    async def _maintain_connection(self, name):
+    def handle_announcement(self, frame):
+        node = {key: frame[key] for key in ("id", "address", "port")}
+        if node != self._nodes.get(node["id"]) and not self._is_revoked(node):
+            self._add_node(node)
+            write_atomically(self._nodes_path, json.dumps(list(self._nodes.values())))
+
+    def _is_revoked(self, node):
+        return node["id"] in self._manifest.get("revoked_nodes", ())
+
+    def _add_node(self, node):
+        if node["id"] not in self._nodes:
+            self._tasks.create_task(self._maintain_connection(node["id"]))
+        self._nodes[node["id"]] = node
+
+    async def _maintain_connection(self, node_id):
+        name = f"node-{node_id}"
         while True:
+            node = self._nodes[node_id]
             try:
                 async with asyncio.timeout(SILENCE_TIMEOUT_S):
                     reader, writer = await asyncio.open_connection(
-                        *self._addresses[name], ssl=self._tls, server_hostname=name
+                        node["address"], node["port"], ssl=self._tls, server_hostname=name
                     )
                 with contextlib.ExitStack() as cleanup:
                     cleanup.callback(writer.transport.abort)
@@ -282,9 +335,18 @@ class Gateway:
                 case {"type": "Rejection", "reason": reason}:
                     raise ConnectionError(reason)
                 case {"type": "NodeAddress"}:
-                    self._add_node(frame)
+                    self.handle_announcement(frame)
                 case _:
                     self._cell.handle_frame(frame, reply)
+
+
+def write_atomically(path, text):
+    temporary_path = path.with_suffix(".tmp")
+    with temporary_path.open("w") as file:
+        file.write(text)
+        file.flush()
+        os.fsync(file.fileno())
+    temporary_path.replace(path)
 
 
 async def read_frame(reader):
