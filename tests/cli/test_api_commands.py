@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
@@ -23,13 +24,17 @@ async def run_command(data_directory, *arguments):
 
 
 @run_async
-async def test_dispatch_and_status_print_their_views(tmp_path, capsys):
+async def test_dispatch_and_status_print_their_views(tmp_path, capsys, monkeypatch):
+    feeders = Mock(alarm_cell_count=[2, 1], alarms=["gateway 4 sends no valid telemetry"])
+    monkeypatch.setattr("cellvpp.api.client.Client.list_feeders", AsyncMock(return_value=feeders))
     async with start_cluster_in(tmp_path):
         assert await run_command(tmp_path, "dispatch", "--export-change-mw", -800) == 0
         assert await run_command(tmp_path, "status") == 0
     output = capsys.readouterr().out
     for expected in ("Dispatch 1: target -800.000 MW", "[a]", "7 of 7 hold a lease", "Next: "):
         assert expected in output
+    assert "7 lapsed" in output
+    assert "Cells with alarms: 3.\n  gateway 4 sends no valid telemetry" in output
 
 
 @run_async

@@ -37,6 +37,12 @@ class ViewCollector(Collector):
             yield create_gauge("capacity_mw", "Power on offer.", "direction", offers_mw)
             yield create_gauge("homes", "Homes by lease state.", "lease", home_counts)
             yield GaugeMetricFamily(
+                "cellvpp_lapsed_homes", "Online homes without a lease.", capacity.lapsed_home_count
+            )
+            yield GaugeMetricFamily(
+                "cellvpp_alarm_cells", "Cells with an alarm.", capacity.alarm_cell_count
+            )
+            yield GaugeMetricFamily(
                 "cellvpp_unavailable_cells", "Cells out of reach.", capacity.unavailable_cell_count
             )
         if report := self.report:

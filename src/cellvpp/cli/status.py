@@ -11,7 +11,8 @@ from rich.table import Table
 from cellvpp.api.client import Client
 from cellvpp.cli.api_client import DataDirectory, run_with_client
 from cellvpp.cli.output import print_next_command
-from cellvpp.control.views import Capacity, Status
+from cellvpp.control.grid_health import MAX_LISTED_ALARM_COUNT
+from cellvpp.control.views import Capacity, FeederTable, Status
 
 
 def run_command(
@@ -28,7 +29,10 @@ def run_command(
         Console(markup=False, emoji=False).print(create_node_table(status))
         typer.echo(format_groups(status))
         if status.dispatcher_head is not None:
-            typer.echo(format_capacity(await client.get_capacity()))
+            capacity = await client.get_capacity()
+            typer.echo(format_capacity(capacity))
+            if capacity.alarm_cell_count:
+                typer.echo(format_alarms(await client.list_feeders()))
         print_next_command("export", "--data-dir", data_directory, "--output", "dispatches.csv")
 
     run_with_client(data_directory, print_status)
@@ -59,7 +63,15 @@ def format_groups(status: Status) -> str:
 def format_capacity(capacity: Capacity) -> str:
     return (
         f"Homes: {capacity.leased_home_count:,} of {capacity.home_count:,} hold a lease, "
+        f"{capacity.lapsed_home_count:,} lapsed, "
         f"{capacity.unavailable_cell_count:,} cells unavailable.\n"
         f"Capacity: baseline {capacity.baseline_mw:+,.3f} MW, up {capacity.up_mw:,.3f} MW, "
         f"down {capacity.down_mw:,.3f} MW, {capacity.stored_mwh:,.3f} MWh stored."
     )
+
+
+def format_alarms(feeders: FeederTable) -> str:
+    heading = f"Cells with alarms: {sum(feeders.alarm_cell_count):,}."
+    if len(feeders.alarms) == MAX_LISTED_ALARM_COUNT:
+        heading += f" The first {MAX_LISTED_ALARM_COUNT} alarms; /v1/cells/ID has all of a cell's:"
+    return "\n  ".join([heading, *feeders.alarms])
