@@ -63,7 +63,7 @@ def climb_admitted_boxes(grid, planning, models, climb_count, step_count):
 
 def check_admitted_boxes(path, planning, random_count, climb_count, step_count):
     """Return the AC extremes of each box, of shape (boxes, 3), with the source at its limits."""
-    spec = GridSpec(network=str(path), skip_invalid_cells=True, reserve_large_loads=False)
+    spec = GridSpec(network=str(path), skip_invalid_cells=True)
     source, planning, *_ = import_cluster_grid(path, spec, planning)
     grid, rng = source.grid, np.random.default_rng(1)
     models = build_models(grid, planning)

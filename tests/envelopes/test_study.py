@@ -100,13 +100,13 @@ def test_corner_search_finds_a_violation_that_uniform_corners_miss(tmp_path):
     assert solver.solve(-limits_w + 0j, None, True).voltage_v.max() / 230 < 1.10 < high_pu
 
 
-def test_only_the_default_load_bound_is_reduced(tmp_path):
+def test_only_the_default_load_bound_withholds_capacity(tmp_path):
     network = add_weak_service(tmp_path, 0.6)
 
     study = study_network(network)
 
-    assert (study.planning.load_kw, study.planning.load_diversity_kw) == (0.85, 3.6)
-    assert "assumed: half of the default load bound" in "".join(study.notes)
+    assert study.planning == DEFAULT_PLANNING
+    assert max(envelope.import_limit_kw for envelope in study.envelopes) == 0
     for options in (
         {"reduce_load_bound": False},
         {"planning": replace(DEFAULT_PLANNING, load_kw=1.6)},
@@ -115,14 +115,7 @@ def test_only_the_default_load_bound_is_reduced(tmp_path):
             study_network(network, **options)
 
 
-def test_load_bound_is_never_reduced_below_half(tmp_path):
-    study = study_network(add_weak_service(tmp_path, 1.5))
-
-    assert study.planning.load_kw >= 0.85
-    assert max(envelope.import_limit_kw for envelope in study.envelopes) == 0
-
-
-def test_unsafe_cell_is_skipped_without_reducing_the_load_bound_of_the_rest(tmp_path):
+def test_unsafe_cell_is_skipped_without_withholding_from_the_rest(tmp_path):
     network = add_weak_service(tmp_path, 15)
     with pytest.raises(InputError, match=r"(?s)unsafe before any dispatch.*hut.*--skip-invalid"):
         study_network(network)
@@ -130,7 +123,7 @@ def test_unsafe_cell_is_skipped_without_reducing_the_load_bound_of_the_rest(tmp_
     study = study_network(network, skip_invalid_cells=True)
 
     assert {envelope.bus.partition("-")[0] for envelope in study.envelopes} == {"mill"}
-    assert study.planning == DEFAULT_PLANNING
+    assert get_limits_w(study).all()
     assert any(
         note.startswith("warning: skipped, undervoltage at bus: hut") for note in study.notes
     )

@@ -77,16 +77,7 @@ def run_command(
     ] = False,
     keep_load_bound: Annotated[
         bool,
-        typer.Option(
-            "--keep-load-bound", help="Refuse a network that cannot carry the default load bound."
-        ),
-    ] = False,
-    reserve_large_loads: Annotated[
-        bool,
-        typer.Option(
-            "--reserve-large-loads",
-            help="Reserve loads and devices too large for a home on top of a stated load bound.",
-        ),
+        typer.Option("--keep-load-bound", help="Refuse a network instead of withholding capacity."),
     ] = False,
     sensitivities: Annotated[
         Path | None, typer.Option(help="Also write voltage sensitivities to this CSV file.")
@@ -114,7 +105,6 @@ def run_command(
             planning=_resolve_planning(planning, options),
             skip_invalid_cells=skip_invalid_cells,
             reduce_load_bound=not keep_load_bound,
-            reserve_large_loads=reserve_large_loads,
         )
     typer.echo("\n".join(study.notes))
     if sensitivities:

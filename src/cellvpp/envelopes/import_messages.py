@@ -61,7 +61,6 @@ def list_refusal_lines(
     violations: Sequence[Violation],
     source: StoredGrid,
     load: LoadAssumption,
-    reserved_loads: Sequence[str],
 ) -> list[str]:
     lines = [
         "the network is unsafe before any dispatch:",
@@ -69,12 +68,6 @@ def list_refusal_lines(
         f"This assumes that {load.describe_bound()}. Check --load-kw, "
         "--source-voltage-pu and --no-thermal-limits (the [planning] table in a scenario).",
     ]
-    if reserved_loads:
-        lines.append(
-            f"It also reserves the file's power of {len(reserved_loads)} large loads, such as "
-            f"{reserved_loads[0]}. To hold them to the same bound, set grid.reserve_large_loads = "
-            "false in a scenario, or omit --reserve-large-loads."
-        )
     return lines + _suggest_source_voltage(violations, source, load.planning)
 
 

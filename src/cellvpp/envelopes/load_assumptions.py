@@ -6,20 +6,14 @@ from msgspec.structs import replace
 
 from cellvpp.envelopes.planning import Planning
 
-DEFAULT_BOUND_KW: Final = (Planning().load_kw, Planning().load_diversity_kw)
-
+_DEFAULT_BOUND_KW: Final = (Planning().load_kw, Planning().load_diversity_kw)
 _MEAN_LOAD_KW: Final = 0.5
 
 
 class LoadAssumption(NamedTuple):
     planning: Planning  # with the load bound
     covers_file_loads: bool  # their excess over the bound is reserved
-
-    def halve_bound(self) -> "LoadAssumption":
-        """Half the default covers ordinary days. Less does not: journal/imported-load-bound.md."""
-        load_kw, diversity_kw = self.planning.load_kw / 2, self.planning.load_diversity_kw / 2
-        planning = replace(self.planning, load_kw=load_kw, load_diversity_kw=diversity_kw)
-        return self._replace(planning=planning)
+    covers_large_loads: bool = True  # and device power beyond a home's control range
 
     def compute_bound_va(self, home_count: int) -> complex:
         bound_w = float(self.planning.compute_load_bound_w(home_count))
@@ -35,11 +29,20 @@ class LoadAssumption(NamedTuple):
         )
 
 
-def list_plausibility_checks(planning: Planning) -> list[LoadAssumption]:
-    """Return what any network in service is safe under: no load, and the mean load.
+def assume_load(planning: Planning) -> LoadAssumption:
+    """A bound other than the default is the user's statement, which replaces the file's loads."""
+    is_default = (planning.load_kw, planning.load_diversity_kw) == _DEFAULT_BOUND_KW
+    return LoadAssumption(planning, covers_file_loads=is_default)
+
+
+def list_plausibility_checks(load: LoadAssumption) -> list[LoadAssumption]:
+    """Return what a network in service is safe under: a stated bound, or no load and mean load.
 
     The mean load may cause an overvoltage, because its worst case has whole phases at zero.
     """
-    no_load = replace(planning, load_kw=0.0, load_diversity_kw=0.0)
+    no_load = replace(load.planning, load_kw=0.0, load_diversity_kw=0.0)
     mean_load = replace(no_load, load_kw=_MEAN_LOAD_KW, voltage_max_pu=1.2)
-    return [LoadAssumption(each, covers_file_loads=False) for each in (no_load, mean_load)]
+    return [
+        LoadAssumption(planning, covers_file_loads=False, covers_large_loads=False)
+        for planning in ([no_load, mean_load] if load.covers_file_loads else [load.planning])
+    ]

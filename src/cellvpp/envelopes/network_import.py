@@ -7,15 +7,14 @@ from typing import NamedTuple
 from cellvpp.envelopes.assembly import assemble_arrays
 from cellvpp.envelopes.calibration import CLIMB_COUNT
 from cellvpp.envelopes.import_messages import (
-    BOUND_HINT,
     group_violations,
     list_notes,
     list_refusal_lines,
     list_withholding_notes,
 )
 from cellvpp.envelopes.load_assumptions import (
-    DEFAULT_BOUND_KW,
     LoadAssumption,
+    assume_load,
     list_plausibility_checks,
 )
 from cellvpp.envelopes.planning import Planning
@@ -34,7 +33,7 @@ from cellvpp.grid.stored import StoredGrid
 
 class ImportedGrid(NamedTuple):
     source: StoredGrid
-    planning: Planning  # with the load bound that applies
+    planning: Planning
     is_too_large: list[bool]  # for a home, by connection point
     notes: list[str]  # assumptions, then warnings
     withholding: Withholding
@@ -43,17 +42,18 @@ class ImportedGrid(NamedTuple):
 class _Candidate(NamedTuple):
     """The grid under one assumption about load."""
 
-    load: LoadAssumption
     connections: Connections
     source: StoredGrid
     withholding: Withholding
 
-    def count_withheld_limits(self) -> int:
-        return int((~self.withholding.is_allowed).sum())
-
 
 def import_cluster_grid(path: Path, spec: GridSpec, planning: Planning) -> ImportedGrid:
     """Import a network with the devices that the cluster will control."""
+    if not spec.reserve_large_loads:
+        raise InputError(
+            "grid.reserve_large_loads = false gave unsafe limits; remove it, "
+            f"and correct in {path} any load or device whose size is wrong"
+        )
     network = read_network(path)
     for source in network.sources:
         if (
@@ -67,8 +67,7 @@ def import_cluster_grid(path: Path, spec: GridSpec, planning: Planning) -> Impor
     penetrations = resolve_penetrations(spec, network)
     options = ImportOptions(
         skip_invalid_cells=spec.skip_invalid_cells,
-        reduce_load_bound=spec.reduce_load_bound,
-        reserve_large_loads=spec.reserve_large_loads,
+        may_withhold=spec.reduce_load_bound,
         replaced_kinds=tuple(penetrations),
     )
     imported = import_network(network, planning, options)
@@ -80,21 +79,10 @@ def import_cluster_grid(path: Path, spec: GridSpec, planning: Planning) -> Impor
 def import_network(
     network: Network, planning: Planning, options: ImportOptions, climb_count: int = CLIMB_COUNT
 ) -> ImportedGrid:
-    """Return the grid and the load bound that applies, or raise `InputError`.
-
-    A bound other than the default is the user's statement, and the network must be safe under it.
-    """
+    """Return the grid with its notes, or raise `InputError`."""
     importer = _Importer(network, planning.nominal_voltage_v, options, climb_count)
-    is_default = (planning.load_kw, planning.load_diversity_kw) == DEFAULT_BOUND_KW
-    requested = LoadAssumption(planning, covers_file_loads=is_default)
-    if is_default and options.reduce_load_bound:
-        load, connections, source, withholding = importer.choose_candidate(requested)
-    else:
-        load, connections, source, withholding = importer.build_candidate(requested, options)
-    if load != requested:
-        network.assumptions.add(
-            f"half of the default load bound, because the network cannot carry it all. {BOUND_HINT}"
-        )
+    load = assume_load(planning)
+    connections, source, withholding = importer.build_grid(load)
     notes = list_notes(network, connections, load, source)
     too_large = list(map(is_too_large, connections.loads))
     return ImportedGrid(source, load.planning, too_large, notes, withholding)
@@ -112,47 +100,46 @@ class _Importer:
             network, nominal_v, options.skip_invalid_cells
         )
 
-    def choose_candidate(self, default: LoadAssumption) -> _Candidate:
-        """Use the reduced bound only if it withholds fewer limits than the default bound."""
-        candidates, skipped_count = [], len(self._skipped_roots)
-        with suppress(InputError):  # the default bound can be too large to bound the losses
-            options = self._options._replace(skip_invalid_cells=False)
-            candidates.append(self.build_candidate(default, options, may_withhold=True))
-        if candidates and not candidates[0].withholding.violations:
-            return candidates[0]
-        for load in list_plausibility_checks(default.planning):
-            self.build_candidate(load, self._options._replace(reserve_large_loads=False))
-        reduced = default.halve_bound()
-        candidates.append(self.build_candidate(reduced, self._options, may_withhold=True))
-        if len(self._skipped_roots) > skipped_count:
-            return self.choose_candidate(default)
-        if not candidates[-1].withholding.is_allowed.any():
-            return candidates[-1]  # its violations are the ones to remove first
-        return min(candidates, key=_Candidate.count_withheld_limits)
+    def build_grid(self, load: LoadAssumption) -> _Candidate:
+        """Withhold capacity only from a network that passes the plausibility checks."""
+        may_skip = self._options.skip_invalid_cells
+        if not self._options.may_withhold:
+            return self._build_candidate(load, may_skip=may_skip, may_withhold=False)
+        candidate, skipped_count = None, len(self._skipped_roots)
+        with suppress(InputError):  # a plausibility check names the cause more precisely
+            candidate = self._build_candidate(load, may_skip=False, may_withhold=True)
+        if candidate and not candidate.withholding.violations:
+            return candidate
+        for plausible_load in list_plausibility_checks(load):
+            self._build_candidate(plausible_load, may_skip=may_skip, may_withhold=False)
+        if candidate and len(self._skipped_roots) == skipped_count:
+            return candidate
+        return self._build_candidate(load, may_skip=may_skip, may_withhold=True)
 
-    def build_candidate(
-        self, load: LoadAssumption, options: ImportOptions, may_withhold: bool = False
+    def _build_candidate(
+        self, load: LoadAssumption, *, may_skip: bool, may_withhold: bool
     ) -> _Candidate:
-        """Skip unsafe cells if `options` permit it, or raise an error that has the user's names."""
+        """Skip unsafe cells if `may_skip`, or raise an error that has the user's names."""
         while True:
-            connections = self._sort_connections(load, options)
+            connections = self._sort_connections(load)
             source = assemble_grid(self._network, self._radial, connections, self._nominal_v)
             try:
                 _, withholding = assemble_arrays(
                     source.grid, load.planning, self._climb_count, may_withhold=may_withhold
                 )
-                return _Candidate(load, connections, source, withholding)
+                return _Candidate(connections, source, withholding)
             except UnsafeNetworkError as error:
-                self._skip_unsafe_cells(error, source, load, options)
+                self._skip_unsafe_cells(error, source, load, may_skip)
 
-    def _sort_connections(self, load: LoadAssumption, options: ImportOptions) -> Connections:
+    def _sort_connections(self, load: LoadAssumption) -> Connections:
         connections = Connections(
-            self._network, self._radial, self._skipped_roots, load.compute_bound_va, options
+            self._network, self._radial, self._skipped_roots, load.compute_bound_va, self._options
         )
         if not connections.loads:
             lines = [f"- {line}" for line in self._network.warnings.format_lines()]
             raise InputError("\n".join(["no valid cell has a low-voltage load", *lines]))
-        connections.reserve_large_loads(load.covers_file_loads)
+        if load.covers_large_loads:
+            connections.reserve_large_loads()
         if load.covers_file_loads:
             connections.reserve_excess_loads(load.compute_bound_va)
         return connections
@@ -162,14 +149,12 @@ class _Importer:
         error: UnsafeNetworkError,
         source: StoredGrid,
         load: LoadAssumption,
-        options: ImportOptions,
+        may_skip: bool,
     ) -> None:
         cells = {violation.tree for violation in error.violations if violation.level == "lv"}
         is_skippable = 0 < len(cells) < source.grid.cell_count
-        if not (is_skippable and options.skip_invalid_cells):
-            large_loads = [each.name for each in self._network.loads if is_too_large(each)]
-            reserved_loads = large_loads if options.reserve_large_loads else []
-            lines = list_refusal_lines(error.violations, source, load, reserved_loads)
+        if not (is_skippable and may_skip):
+            lines = list_refusal_lines(error.violations, source, load)
             raise InputError("\n".join(lines + [SKIP_HINT] * is_skippable)) from error
         findings = group_violations(error.violations, source)
         for statement, names in findings.names_by_statement.items():

@@ -65,7 +65,6 @@ def study_network(
     planning: Planning = DEFAULT_PLANNING,
     skip_invalid_cells: bool = False,
     reduce_load_bound: bool = True,
-    reserve_large_loads: bool = False,
 ) -> Study:
     """Compute limits when every connection point requests `export_kw` and `import_kw`.
 
@@ -78,7 +77,7 @@ def study_network(
     imbalance_pu = max((source.imbalance_pu for source in network.sources), default=0.0)
     tolerance_pu = max(planning.source_tolerance_pu, float(imbalance_pu))
     planning = msgspec.structs.replace(planning, source_tolerance_pu=tolerance_pu)
-    options = ImportOptions(skip_invalid_cells, reduce_load_bound, reserve_large_loads)
+    options = ImportOptions(skip_invalid_cells, may_withhold=reduce_load_bound)
     source, planning, is_too_large, notes, _ = import_network(
         network, planning, options, climb_count=0
     )

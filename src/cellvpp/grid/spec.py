@@ -59,8 +59,8 @@ class GridSpec(
     battery_penetration: float | None = None
     ev_penetration: float | None = None
     skip_invalid_cells: bool = False
-    reduce_load_bound: bool = True  # and withhold capacity; false refuses the network instead
-    reserve_large_loads: bool = True  # a load too large for a home may draw its power in the file
+    reduce_load_bound: bool = True  # false refuses a network instead of withholding capacity
+    reserve_large_loads: bool = True  # stored files may have either value; an import refuses false
 
     def __post_init__(self) -> None:
         if not 0 <= self.seed < 2**63:

@@ -53,6 +53,7 @@ class Connections:
         self.fixed_power = np.zeros((FIXED_ROW_COUNT, len(radial.buses), 3))
         self.charging_var = np.zeros(len(radial.buses))
         self.loads: list[Load] = []
+        self._excess_devices: list[tuple[Device, int]] = []  # with the watts beyond control
         loads_by_root = defaultdict(list)
         for load in network.loads:
             loads_by_root[radial.find_cell_root(load.bus)].append(load)
@@ -88,7 +89,7 @@ class Connections:
 
         covered: dict[int, tuple[int, float]] = {}  # by source: a home count and its load in W
         for load in sorted(self.loads, key=compute_required_w, reverse=True):
-            if not load.power_va or (self._options.reserve_large_loads and is_too_large(load)):
+            if not load.power_va or is_too_large(load):
                 continue
             # A negative load is the home's own generation, which its export limit governs.
             load_w, load_var = max(load.power_va.real, 0), load.power_va.imag
@@ -131,18 +132,20 @@ class Connections:
         name = f"{bus.branch.name} ({len(loads)} connection points)"
         self.warnings.add("skipped cells get no envelopes and count as uncontrolled load", name)
 
-    def reserve_large_loads(self, covers_file_loads: bool) -> None:
-        """Warn of each load too large for a home, and count it as fixed power on request."""
-        consequence = (
-            "its load in the file is reserved as uncontrolled load"
-            if self._options.reserve_large_loads or covers_file_loads
-            else "the stated load bound applies to it too (see --reserve-large-loads)"
-        )
+    def reserve_large_loads(self) -> None:
+        """Count as fixed power each load too large for a home, and device power out of range."""
         for load in filter(is_too_large, self.loads):
-            name = f"{load.name} ({load.power_va.real / 1000:.0f} kW)"
-            self.warnings.add(f"too large for a home; {consequence}", name)
-            if self._options.reserve_large_loads:
-                self._add_fixed_load(load)
+            self.warnings.add(
+                "too large for a home; its load in the file is reserved as uncontrolled load",
+                f"{load.name} ({load.power_va.real / 1000:.0f} kW)",
+            )
+            self._add_fixed_load(load)
+        for device, excess_w in self._excess_devices:
+            self.warnings.add(
+                f"power beyond a home's control range of {MAX_HOME_POWER_W:,} W is uncontrolled",
+                f"{device.name} ({excess_w / 1000:g} kW)",
+            )
+            self._reserve_device(device, excess_w)
 
     def _attach_devices(self, devices: list[Device]) -> Homes:
         homes_by_bus: dict[int | None, list[int]] = defaultdict(list)
@@ -176,12 +179,8 @@ class Connections:
             rating_w[device.kind, home] += power_w
             if device.kind == BATTERY and power_w:
                 battery_wh[home] += round(power_w * self._compute_battery_hours(device))
-            if self._options.reserve_large_loads and (excess_w := round(device.power_w) - power_w):
-                statement = (
-                    f"power beyond a home's control range of {MAX_HOME_POWER_W:,} W is uncontrolled"
-                )
-                self.warnings.add(statement, device.name)
-                self._reserve_device(device, excess_w)
+            if excess_w := round(device.power_w) - power_w:
+                self._excess_devices.append((device, excess_w))
         return Homes(rating_w[SOLAR], rating_w[BATTERY], battery_wh, rating_w[EV_CHARGER])
 
     def _compute_battery_hours(self, device: Device) -> float:

@@ -108,9 +108,7 @@ PowerFlowEngine = Callable[[Sequence[Load], ComplexArray], Float64Array]
 
 class ImportOptions(NamedTuple):
     skip_invalid_cells: bool = False  # keep them as uncontrolled load instead of refusing
-    reduce_load_bound: bool = True  # and withhold capacity; false refuses the network instead
-    # Count a load too large for a home, and a device beyond its control range, as fixed power.
-    reserve_large_loads: bool = False
+    may_withhold: bool = True  # false refuses a network that uncontrolled power can violate
     replaced_kinds: tuple[int, ...] = ()  # the kinds of home device to leave out
 
 
