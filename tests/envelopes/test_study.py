@@ -10,13 +10,13 @@ from cellvpp.envelopes.study import DEFAULT_PLANNING, study_network
 from cellvpp.errors import InputError
 from tests.grid.support import LIGHT_LOAD, copy_example
 
-# The loads in these files can violate a limit by themselves, so the defaults withhold capacity.
-FULLY_WITHHELD = ("csiro-J", "csiro-Q")
+# The default load can violate a limit by itself on every phase, so all capacity is withheld.
+FULLY_WITHHELD = ("csiro-J", "csiro-M", "csiro-Q", "melbourne")
 STATED_BOUNDS = {
     **{name: {"load_kw": 0.5, "load_diversity_kw": 0.0} for name in FULLY_WITHHELD},
     **{
         name: {"load_kw": 0.85, "load_diversity_kw": 3.6}
-        for name in ("csiro-M", "cigre-lv", SIMBENCH_CODE)
+        for name in ("csiro-M", "melbourne", "cigre-lv", SIMBENCH_CODE)
     },
 }
 
@@ -61,7 +61,7 @@ def test_worst_corners_of_public_networks_are_safe_in_ac(name, tmp_path):
 
 
 @pytest.mark.parametrize("name", FULLY_WITHHELD)
-def test_network_that_its_own_loads_violate_on_every_phase_gets_no_capacity(name, tmp_path):
+def test_network_that_the_default_load_violates_on_every_phase_gets_no_capacity(name, tmp_path):
     study = study_network(get_network_path(name, tmp_path))
 
     assert not get_limits_w(study).any()

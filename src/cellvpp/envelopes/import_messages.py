@@ -11,6 +11,7 @@ from cellvpp.envelopes.violations import Violation
 from cellvpp.envelopes.withholding import Withholding
 from cellvpp.grid.importers.connections import Connections
 from cellvpp.grid.importers.network import Findings, Network
+from cellvpp.grid.importers.refusal import MAX_NAME_COUNT
 from cellvpp.grid.stored import StoredGrid
 
 BOUND_HINT: Final = (
@@ -18,7 +19,6 @@ BOUND_HINT: Final = (
     "(planning.load_kw and planning.load_diversity_kw in a scenario)"
 )
 
-_MAX_NOTE_NAME_COUNT: Final = 3
 _SUGGESTED_HEADROOM_PU: Final = 0.01  # what a suggested source voltage leaves for export
 
 
@@ -48,7 +48,7 @@ def list_withholding_notes(
     if not withholding.violations:
         return []
     export_count, import_count = (~withholding.is_allowed).sum(axis=1)
-    causes = group_violations(withholding.violations, source).format_lines(_MAX_NOTE_NAME_COUNT)
+    causes = group_violations(withholding.violations, source).format_lines(MAX_NAME_COUNT)
     return [
         f"withheld: {export_count:,} of {source.grid.home_count:,} homes get no export and "
         f"{import_count:,} get no import, because the assumed load alone can cause "
@@ -57,18 +57,14 @@ def list_withholding_notes(
     ]
 
 
-def list_refusal_lines(
-    violations: Sequence[Violation],
-    source: StoredGrid,
-    load: LoadAssumption,
+def list_refusal_hints(
+    violations: Sequence[Violation], source: StoredGrid, load: LoadAssumption
 ) -> list[str]:
-    lines = [
-        "the network is unsafe before any dispatch:",
-        *(f"- {line}" for line in group_violations(violations, source).format_lines()),
+    return [
         f"This assumes that {load.describe_bound()}. Check --load-kw, "
         "--source-voltage-pu and --no-thermal-limits (the [planning] table in a scenario).",
+        *_suggest_source_voltage(violations, source, load.planning),
     ]
-    return lines + _suggest_source_voltage(violations, source, load.planning)
 
 
 def _suggest_source_voltage(
@@ -111,8 +107,8 @@ def list_notes(
         load.describe_bound(),
         f"{planning.policy} policy; devices at unity power factor; defaults of up to "
         f"{planning.default_export_kw:g} kW export and {planning.default_import_kw:g} kW import",
-        *network.assumptions.format_lines(_MAX_NOTE_NAME_COUNT),
-        *connections.assumptions.format_lines(_MAX_NOTE_NAME_COUNT),
+        *network.assumptions.format_lines(MAX_NAME_COUNT),
+        *connections.assumptions.format_lines(MAX_NAME_COUNT),
     ]
     warnings = network.warnings.format_lines() + connections.warnings.format_lines()
     return [f"assumed: {line}" for line in assumptions] + [f"warning: {line}" for line in warnings]

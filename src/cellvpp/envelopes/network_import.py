@@ -9,7 +9,7 @@ from cellvpp.envelopes.calibration import CLIMB_COUNT
 from cellvpp.envelopes.import_messages import (
     group_violations,
     list_notes,
-    list_refusal_lines,
+    list_refusal_hints,
     list_withholding_notes,
 )
 from cellvpp.envelopes.load_assumptions import (
@@ -26,6 +26,7 @@ from cellvpp.grid.importers.connections import Connections, is_too_large
 from cellvpp.grid.importers.formats import read_network
 from cellvpp.grid.importers.network import ImportOptions, Network
 from cellvpp.grid.importers.penetration import add_drawn_devices, resolve_penetrations
+from cellvpp.grid.importers.refusal import build_refusal
 from cellvpp.grid.importers.validation import SKIP_HINT, validate_network
 from cellvpp.grid.spec import GridSpec
 from cellvpp.grid.stored import StoredGrid
@@ -136,8 +137,7 @@ class _Importer:
             self._network, self._radial, self._skipped_roots, load.compute_bound_va, self._options
         )
         if not connections.loads:
-            lines = [f"- {line}" for line in self._network.warnings.format_lines()]
-            raise InputError("\n".join(["no valid cell has a low-voltage load", *lines]))
+            raise build_refusal("no valid cell has a low-voltage load", self._network.warnings)
         if load.covers_large_loads:
             connections.reserve_large_loads()
         if load.covers_file_loads:
@@ -153,10 +153,11 @@ class _Importer:
     ) -> None:
         cells = {violation.tree for violation in error.violations if violation.level == "lv"}
         is_skippable = 0 < len(cells) < source.grid.cell_count
-        if not (is_skippable and may_skip):
-            lines = list_refusal_lines(error.violations, source, load)
-            raise InputError("\n".join(lines + [SKIP_HINT] * is_skippable)) from error
         findings = group_violations(error.violations, source)
+        if not (is_skippable and may_skip):
+            hints = list_refusal_hints(error.violations, source, load) + [SKIP_HINT] * is_skippable
+            heading = "the network is unsafe before any dispatch:"
+            raise build_refusal(heading, findings, *hints) from error
         for statement, names in findings.names_by_statement.items():
             self._network.warnings.add(f"skipped, {statement}", *names)
         self._skipped_roots |= {

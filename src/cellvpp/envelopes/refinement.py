@@ -54,7 +54,12 @@ def allocate_study(grid: Grid, planning: Planning, demand: Demand) -> StudyAlloc
     if is_refined:
         models = build_models(grid, planning, climb_count=0)
         if not models[1].withholding.violations:
-            return _refine_allocation(grid, planning, models, demand)
+            allocation = _refine_allocation(grid, planning, models, demand)
+            first_homes = grid.lv.connection_start[grid.mv.connection_start[:-1]]
+            # A feeder's box shrinks to zero if load alone breaks a limit in AC. The fitted margins
+            # below expose that violation, and withhold only the limits that worsen it.
+            if np.maximum.reduceat(allocation.limits_w.max(axis=0), first_homes).all():
+                return allocation
     models = build_models(grid, planning)
     return StudyAllocation(models[1], *allocate_hierarchy(*models, demand))
 

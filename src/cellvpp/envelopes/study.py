@@ -1,7 +1,9 @@
 """Envelopes for one network file, with no cluster: `cellvpp envelopes` as a function."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import partial
+from itertools import compress
 from pathlib import Path
 from typing import Final, NamedTuple
 
@@ -17,7 +19,8 @@ from cellvpp.envelopes.refinement import StudyAllocation, allocate_study
 from cellvpp.envelopes.sensitivities import Sensitivities, compute_sensitivities, find_feeder
 from cellvpp.errors import InputError
 from cellvpp.grid.importers.formats import read_network
-from cellvpp.grid.importers.network import ALL_PHASES, ImportOptions, list_phases
+from cellvpp.grid.importers.network import ALL_PHASES, Findings, ImportOptions, list_phases
+from cellvpp.grid.importers.refusal import MAX_NAME_COUNT
 from cellvpp.grid.model import Grid, Homes
 from cellvpp.grid.stored import StoredGrid
 
@@ -87,7 +90,18 @@ def study_network(
     violations = name_violations(withholding.violations, source)
     allocation.cell_model.withholding = withholding._replace(violations=violations)
     notes = [request, *notes, *list_withholding_notes(withholding, source, planning)]
-    return Study(_list_envelopes(source, is_too_large, demand, allocation), notes, source, planning)
+    envelopes = _list_envelopes(source, is_too_large, demand, allocation)
+    is_zero = (allocation.limits_w == 0) & (demand.request_w > 0) & withholding.is_allowed
+    notes += _list_zero_limit_notes(compress(envelopes, is_zero.any(axis=0)))
+    return Study(envelopes, notes, source, planning)
+
+
+def _list_zero_limit_notes(envelopes: Iterable[Envelope]) -> list[str]:
+    findings = Findings()
+    for envelope in envelopes:
+        name = f"{envelope.connection_point} ({envelope.binding_constraint})"
+        findings.add("warning: a limit is zero, because a constraint has no capacity left", name)
+    return findings.format_lines(MAX_NAME_COUNT)
 
 
 def _allocate_requests(

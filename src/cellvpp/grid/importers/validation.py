@@ -7,9 +7,10 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.errors import InputError
+from cellvpp.grid.importers.comparison import find_disagreements
 from cellvpp.grid.importers.network import Branch, Defect, Device, Findings, Load, Network
 from cellvpp.grid.importers.radial import RadialNetwork
+from cellvpp.grid.importers.refusal import build_refusal
 
 # A cell whose no-load voltage is further than this from nominal has another nominal voltage.
 _MAX_NOMINAL_DEVIATION_PU: Final = 0.15
@@ -32,17 +33,25 @@ def validate_network(
         *_find_unsupplied_elements(network, radial),
         *_find_voltage_level_defects(radial, nominal_voltage_v),
     ]
+    skipped_roots = _skip_cells(network, radial, defects, skip_invalid_cells)
+    disagreements = find_disagreements(network, radial, skipped_roots)
+    return radial, skipped_roots | _skip_cells(network, radial, disagreements, skip_invalid_cells)
+
+
+def _skip_cells(
+    network: Network, radial: RadialNetwork, defects: list[Defect], skip_invalid_cells: bool
+) -> set[int]:
+    """Return the root buses of the cells with `defects`, or raise if they cannot be skipped."""
     cell_roots = {radial.find_cell_root(bus) for defect in defects for bus in defect.buses}
     is_skippable = -1 not in cell_roots and all(defect.buses for defect in defects)
     if defects and not (is_skippable and skip_invalid_cells):
         findings = Findings()
         for cause, element in dict.fromkeys(defect[:2] for defect in defects):
             findings.add(cause, element)
-        lines = [f"- {line}" for line in findings.format_lines()]
-        raise InputError("\n".join(["invalid network:", *lines] + [SKIP_HINT] * is_skippable))
+        raise build_refusal("invalid network:", findings, *[SKIP_HINT] * is_skippable)
     for defect in defects:
         network.warnings.add(f"skipped, {defect.cause}", defect.element)
-    return radial, {root for root in cell_roots if root is not None}
+    return {root for root in cell_roots if root is not None}
 
 
 def _has_valid_values(branch: Branch) -> bool:
