@@ -41,3 +41,20 @@ def export_network(name, directory):
         path.parent.mkdir(parents=True, exist_ok=True)
         pandapower.to_json(net, str(path))
     return path
+
+
+def export_without_large_loads(name, directory):
+    """As `export_network`, but with loads above 20 kW at 1 kW, so a stated bound is all load."""
+    path = export_network(name, directory)
+    copy_path = Path(directory) / f"{name}-without-large-loads{path.suffix}"
+    if name == "csiro-Q" and path.exists():
+        copy_path.write_text(f'redirect "{path}"\nedit load.9 kw=1\nedit load.44 kw=1\n')
+    elif name == "cigre-lv":
+        import pandapower
+
+        net = pandapower.from_json(str(path))
+        net.load.loc[net.load.p_mw > 0.02, ["p_mw", "q_mvar"]] = 0.001, 0.0
+        pandapower.to_json(net, str(copy_path))
+    else:
+        return path
+    return copy_path

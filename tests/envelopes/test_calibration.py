@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from benchmarks.ac_admitted import check_admitted_boxes, draw_admitted_box
-from benchmarks.workloads.public_networks import OPENDSS_PATHS
+from benchmarks.workloads.public_networks import OPENDSS_PATHS, export_without_large_loads
 from cellvpp.arrays import EXPORT
 from cellvpp.envelopes import calibration
 from cellvpp.envelopes.extremes import compute_extremes
@@ -98,12 +98,13 @@ def test_every_vertex_of_a_refined_study_is_safe_and_one_is_near_a_limit(seed):
     ("name", "load_kw", "diversity_kw"),
     [("csiro-J", 0.5, 0), ("csiro-M", 0.85, 3.6), ("csiro-Q", 0.5, 0)],
 )
-def test_boxes_that_a_cluster_admits_are_safe_in_opendss(name, load_kw, diversity_kw):
+def test_boxes_that_a_cluster_admits_are_safe_in_opendss(name, load_kw, diversity_kw, tmp_path):
     if not OPENDSS_PATHS[name].exists():
         pytest.skip(f"public data is absent: {OPENDSS_PATHS[name]}")
     planning = Planning(load_kw=load_kw, load_diversity_kw=diversity_kw)
+    path = export_without_large_loads(name, tmp_path)
     low_pu, high_pu, _ = check_admitted_boxes(
-        OPENDSS_PATHS[name], planning, random_count=3, climb_count=1, step_count=150
+        path, planning, random_count=3, climb_count=1, step_count=150
     ).T
     assert 0 <= min(low_pu.min() - 0.94, 1.10 - high_pu.max()) < 0.01
 

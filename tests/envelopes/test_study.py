@@ -5,7 +5,12 @@ from msgspec.structs import replace
 from benchmarks.reference.ac_corners import find_extremes, get_limits_w, measure_excess
 from benchmarks.reference.ac_optimum import find_widest_box_w
 from benchmarks.reference.ac_solvers import open_solver
-from benchmarks.workloads.public_networks import OPENDSS_PATHS, SIMBENCH_CODE, export_network
+from benchmarks.workloads.public_networks import (
+    OPENDSS_PATHS,
+    SIMBENCH_CODE,
+    export_network,
+    export_without_large_loads,
+)
 from cellvpp.envelopes.study import DEFAULT_PLANNING, study_network
 from cellvpp.errors import InputError
 from tests.grid.support import LIGHT_LOAD, copy_example
@@ -21,8 +26,8 @@ STATED_BOUNDS = {
 }
 
 
-def get_network_path(name, directory):
-    path = export_network(name, directory)
+def get_network_path(name, directory, has_large_loads=True):
+    path = (export_network if has_large_loads else export_without_large_loads)(name, directory)
     if not path.exists():
         pytest.skip(f"public data is absent: {path}")
     return path
@@ -39,7 +44,7 @@ def add_weak_service(directory, resistance_ohm):
 
 @pytest.mark.parametrize("name", [*OPENDSS_PATHS, "cigre-lv", SIMBENCH_CODE])
 def test_worst_corners_of_public_networks_are_safe_in_ac(name, tmp_path):
-    path, solver = get_network_path(name, tmp_path), None
+    path, solver = get_network_path(name, tmp_path, has_large_loads=name != "csiro-Q"), None
     unrated = replace(DEFAULT_PLANNING, **STATED_BOUNDS.get(name, {}))
     rated = unrated if name in FULLY_WITHHELD else DEFAULT_PLANNING
     for planning in (rated, replace(unrated, policy="max-total", thermal_limits=False)):
@@ -70,7 +75,7 @@ def test_network_that_the_default_load_violates_on_every_phase_gets_no_capacity(
 
 @pytest.mark.parametrize("name", ["csiro-F", "csiro-V", "cigre-lv", "csiro-M", "melbourne"])
 def test_max_total_reaches_90_percent_of_the_tuned_linear_program(name, tmp_path):
-    path = get_network_path(name, tmp_path)
+    path = get_network_path(name, tmp_path, has_large_loads=False)
     planning = replace(LIGHT_LOAD, policy="max-total", thermal_limits=False)
     study = study_network(path, export_kw=30, import_kw=30, planning=planning)
     solver = open_solver(path, study.source.names.homes.tolist())
@@ -81,11 +86,13 @@ def test_max_total_reaches_90_percent_of_the_tuned_linear_program(name, tmp_path
     assert 1000 * width_kw >= 0.9 * widest_w
 
 
-def test_withholding_for_a_high_source_suggests_a_voltage_that_releases_capacity(tmp_path):
+def test_refusal_for_a_high_source_suggests_a_voltage_that_releases_capacity(tmp_path):
     path = get_network_path("ieee-european-lv", tmp_path)
-    assert study_network(path).notes[-1].endswith("set --source-voltage-pu 1.01 1.01")
+    planning = replace(DEFAULT_PLANNING, load_kw=0.85, load_diversity_kw=3.6)
+    with pytest.raises(InputError, match=r"set --source-voltage-pu 1\.01 1\.01$"):
+        study_network(path, planning=planning)
 
-    study = study_network(path, planning=replace(DEFAULT_PLANNING, source_voltage_pu=(1.01, 1.01)))
+    study = study_network(path, planning=replace(planning, source_voltage_pu=(1.01, 1.01)))
 
     assert min(envelope.export_limit_kw for envelope in study.envelopes) > 0
 

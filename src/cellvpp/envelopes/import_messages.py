@@ -5,7 +5,7 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.envelopes.load_assumptions import LoadAssumption
+from cellvpp.envelopes.load_assumptions import LoadAssumption, assume_load
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.violations import Violation
 from cellvpp.envelopes.withholding import Withholding
@@ -14,10 +14,11 @@ from cellvpp.grid.importers.network import Findings, Network
 from cellvpp.grid.importers.refusal import MAX_NAME_COUNT
 from cellvpp.grid.stored import StoredGrid
 
-BOUND_HINT: Final = (
+_BOUND_HINT: Final = (
     "State a measured bound with --load-kw "
     "(planning.load_kw and planning.load_diversity_kw in a scenario)"
 )
+_LARGE_LOAD_HINT: Final = "Check the sizes of the loads and devices that are too large for a home"
 
 _SUGGESTED_HEADROOM_PU: Final = 0.01  # what a suggested source voltage leaves for export
 
@@ -49,10 +50,11 @@ def list_withholding_notes(
         return []
     export_count, import_count = (~withholding.is_allowed).sum(axis=1)
     causes = group_violations(withholding.violations, source).format_lines(MAX_NAME_COUNT)
+    hint = _BOUND_HINT if assume_load(planning).covers_file_loads else _LARGE_LOAD_HINT
     return [
         f"withheld: {export_count:,} of {source.grid.home_count:,} homes get no export and "
         f"{import_count:,} get no import, because the assumed load alone can cause "
-        f"{'; '.join(causes)}. {BOUND_HINT}",
+        f"{'; '.join(causes)}. {hint}",
         *_suggest_source_voltage(withholding.violations, source, planning),
     ]
 
