@@ -89,10 +89,10 @@ def test_max_total_reaches_90_percent_of_the_tuned_linear_program(name, tmp_path
 def test_refusal_for_a_high_source_suggests_a_voltage_that_releases_capacity(tmp_path):
     path = get_network_path("ieee-european-lv", tmp_path)
     planning = replace(DEFAULT_PLANNING, load_kw=0.85, load_diversity_kw=3.6)
-    with pytest.raises(InputError, match=r"set --source-voltage-pu 1\.01 1\.01$"):
+    with pytest.raises(InputError, match=r"set --source-voltage-pu 1\.02 1\.02$"):
         study_network(path, planning=planning)
 
-    study = study_network(path, planning=replace(planning, source_voltage_pu=(1.01, 1.01)))
+    study = study_network(path, planning=replace(planning, source_voltage_pu=(1.02, 1.02)))
 
     assert min(envelope.export_limit_kw for envelope in study.envelopes) > 0
 
