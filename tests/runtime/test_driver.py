@@ -110,6 +110,21 @@ async def test_input_that_arrived_during_a_stall_precedes_the_timer():
 
 
 @run_async
+async def test_machine_advances_when_every_loop_iteration_stalls():
+    offsets_s = []
+    driver = TracingDriver(clock=lambda: sum(offsets_s))
+
+    async def stall_every_iteration():
+        for _ in range(20):
+            offsets_s.append(1.2 * STALL_THRESHOLD_S)
+            driver.deliver_input(lambda now_s: None)
+            await asyncio.sleep(0)
+        assert driver.trace.count("advance") >= 9
+
+    await driver.run_with(stall_every_iteration)
+
+
+@run_async
 async def test_timer_follows_a_clock_that_jumps_during_suspend():
     offsets_s = []
     driver = TracingDriver(clock=lambda: read_monotonic_s() + sum(offsets_s))

@@ -45,6 +45,7 @@ class Driver(ABC):
         self._has_input = False
         self._has_background_work = False
         self._is_step_scheduled = False
+        self._is_step_deferred = False
         self._last_step_s = self._last_slice_s = clock()
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at_s = math.inf
@@ -116,8 +117,11 @@ class Driver(ABC):
         if self._outcome.done():
             return
         previous_step_s, self._last_step_s = self._last_step_s, self.clock()
-        if self._last_step_s - previous_step_s > STALL_THRESHOLD_S:
+        has_stalled = self._last_step_s - previous_step_s > STALL_THRESHOLD_S
+        self._is_step_deferred = has_stalled and not self._is_step_deferred
+        if self._is_step_deferred:
             # Poll once more, so that unread heartbeats arrive before an election timer fires.
+            # Only once, because every iteration of an overloaded loop is a stall.
             self._schedule_step()
             return
         try:
