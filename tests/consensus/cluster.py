@@ -176,9 +176,10 @@ class Cluster:
             process.operations.register_node(self.infos[-1])
         self.start_node(self.infos[-1].id)
 
-    def kill_node(self, node, closes_connections=False):
-        del self.processes[node]
-        self.disks[node].lose_power(self.random)
+    def kill_node(self, node, closes_connections=False, loses_power=True):
+        self.processes.pop(node, None)  # it may have exited after a disk error
+        if loses_power:
+            self.disks[node].lose_power(self.random)
         for other in self.processes if closes_connections else ():
             delay_s = self.delay_s * self.random.uniform(1, 2)
             self.call_host(other, lambda host: host.report_disconnect(node), delay_s)
@@ -271,7 +272,7 @@ class Cluster:
         try:
             process.store.write(batch)
         except OSError:
-            self._step_process(process, ReplicaHost.report_storage_failure)
+            self.kill_node(process.node, closes_connections=True, loses_power=False)
         else:
             self._step_process(process, lambda host: host.confirm_durable(batch.id, self.now_s))
 

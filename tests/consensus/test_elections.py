@@ -77,7 +77,7 @@ def test_distant_lossy_links_cause_no_election():
     assert cluster.count_elections() == len(cluster.placement)
 
 
-def test_leader_with_a_full_disk_hands_off_and_acknowledges_nothing_more():
+def test_leader_with_a_full_disk_is_replaced_and_acknowledges_nothing_more():
     cluster = start_cluster()
     leader, successor, third = cluster.placement[0]
     cluster.disks[leader].failures = ["full"]

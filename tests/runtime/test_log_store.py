@@ -1,3 +1,4 @@
+import os
 from pathlib import Path
 from random import Random
 
@@ -117,6 +118,29 @@ def test_write_error_is_permanent():
         with pytest.raises(OSError, match="No space"):
             store.write(WriteBatch(0, [create_entry_record(1)]))
     assert disk.written_bytes == 0
+
+
+def test_state_recovered_after_a_failed_fsync_survives_a_power_loss():
+    disk = VirtualDisk()
+    store = LogStore(Path("log"), disk)
+    store.write(WriteBatch(0, [create_entry_record(1)]))
+    disk.failures = ["fsync"]
+    with pytest.raises(OSError, match="Input/output"):
+        store.write(WriteBatch(0, [create_entry_record(2)]))
+    disk.failures = []
+    assert LogStore(Path("log"), disk).recover().groups[0].log.last_index == 2
+    disk.lose_power(Random(0))
+    assert LogStore(Path("log"), disk).read_state().groups[0].log.last_index == 2
+
+
+def test_recovery_syncs_the_parent_of_the_log_directory(tmp_path, monkeypatch):
+    synced_inodes = []
+    monkeypatch.setattr(
+        os, "fsync", lambda descriptor: synced_inodes.append(os.fstat(descriptor).st_ino)
+    )
+    (tmp_path / "node-0").mkdir()
+    LogStore(tmp_path / "node-0").recover()
+    assert tmp_path.stat().st_ino in synced_inodes
 
 
 def test_other_format_version_is_refused(tmp_path, monkeypatch):

@@ -62,7 +62,6 @@ class ReplicaHost:
         self._timing = timing
         self._next_tick_s = now_s
         self._write_ticks = 0
-        self._has_storage_failed = False
         self._is_withdrawn = False
         self._is_checkpointer_due = False
         self._outbox = outbox = Outbox(Member(node_id, incarnation))
@@ -108,7 +107,7 @@ class ReplicaHost:
 
     def confirm_durable(self, batch_id: int, now_s: float) -> None:
         self._outbox.confirm_batch(batch_id)
-        self._write_ticks, self._is_withdrawn = 0, self._has_storage_failed
+        self._write_ticks, self._is_withdrawn = 0, False
         self._deliver_own_messages(now_s)
 
     def advance(self, now_s: float, is_busy: bool = False) -> Ready:
@@ -158,11 +157,6 @@ class ReplicaHost:
         """Suspect `node` at once, because its connection has closed."""
         self.peers.suspect_node(node)
         self._handle_peer_changes()
-
-    def report_storage_failure(self) -> None:
-        """Leave every group until the process restarts, because a write or an fsync has failed."""
-        self._has_storage_failed = True
-        self._withdraw_node()
 
     def begin_shutdown(self) -> None:
         """Hand off every head, and accept one only if no other node can lead."""

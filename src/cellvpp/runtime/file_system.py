@@ -19,6 +19,8 @@ class FileSystem(Protocol):
 
     def sync_file(self, path: Path) -> None: ...
 
+    def sync_directory(self, directory: Path) -> None: ...
+
     def create_file(self, path: Path) -> None:
         """Create an empty file, durably."""
 
@@ -51,14 +53,21 @@ class LocalFileSystem:
 
     def create_file(self, path: Path) -> None:
         path.touch(mode=0o600, exist_ok=False)
-        self._sync_directory(path.parent)
+        self.sync_directory(path.parent)
 
     def rename_file(self, path: Path, new_path: Path) -> None:
         path.rename(new_path)
-        self._sync_directory(path.parent)
+        self.sync_directory(path.parent)
 
     def delete_file(self, path: Path) -> None:
         path.unlink()
+
+    def sync_directory(self, directory: Path) -> None:
+        descriptor = os.open(directory, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
 
     def _open_file(self, path: Path) -> int:
         if path not in self._descriptors:
@@ -66,13 +75,6 @@ class LocalFileSystem:
                 os.close(self._descriptors.popitem()[1])
             self._descriptors[path] = os.open(path, os.O_WRONLY)
         return self._descriptors[path]
-
-    def _sync_directory(self, directory: Path) -> None:
-        descriptor = os.open(directory, os.O_RDONLY)
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)
 
 
 def _sync_descriptor(descriptor: int) -> None:

@@ -1,12 +1,13 @@
 """A node's write-ahead log: numbered segment files that all its groups share.
 
-A process never appends to a segment that an earlier one wrote, so recovery changes no file. A
+A process never appends to a segment that an earlier one wrote, so recovery changes no byte. A
 segment is obsolete once every group has a later checkpoint. Its file is then reused, because an
 fsync that allocates no block takes half as long.
 """
 
 import math
 import re
+from collections import deque
 from pathlib import Path
 from typing import Final
 
@@ -57,10 +58,11 @@ class LogStore:
         return state
 
     def recover(self) -> RecoveredState:
-        """Return the stored state, once durable: a killed process may not have synced its tail."""
+        """Return the stored state, once it and the log's directory are durable."""
         state = self.read_state()
         if self._segments:
-            self._file_system.sync_file(self._get_path(self._segments[-1]))
+            self._sync_last_frame(self._segments[-1])
+        self._file_system.sync_directory(self._directory.parent)
         return state
 
     def preallocate_segments(self) -> None:
@@ -104,6 +106,17 @@ class LogStore:
             for record in frame.records:
                 state.replay_record(record)
         return offset
+
+    def _sync_last_frame(self, segment: int) -> None:
+        """Sync the only frame that the previous process may have left in the page cache alone.
+
+        It is written again, because Linux marks a page as clean when its fsync has failed.
+        """
+        path = self._get_path(segment)
+        data = self._file_system.read_file(path)
+        for frame in deque(decode_frames(data, segment), maxlen=1):
+            self._file_system.write_file(path, frame.start, data[frame.start : frame.stop])
+        self._file_system.sync_file(path)
 
     def _track_records(self, records: list[Record], segment: int) -> None:
         first_segments = self._first_segments

@@ -62,7 +62,12 @@ class VirtualCluster:
         self.feeder_links = FeederLinkFilter(scenario.seed)
         roles = self.feeder_links.wrap_roles(roles)
         self.nodes = [
-            VirtualNode(environment, dataclasses.replace(self.settings, node_id=node.id), roles)
+            VirtualNode(
+                environment,
+                dataclasses.replace(self.settings, node_id=node.id),
+                roles,
+                self._close_connections,
+            )
             for node in self.settings.nodes
         ]
         fleet_settings = FleetSettings(
@@ -150,10 +155,8 @@ class VirtualCluster:
     def kill_node(self, node_id: int, discard_unsynced: bool = True) -> None:
         """Cut a node's power, or else only kill its process, which closes its connections."""
         self.nodes[node_id].kill(discard_unsynced)
-        for peer in () if discard_unsynced else self.list_running_processes():
-            self.loop.call_later(
-                2 * LATENCY_S, peer.run_step, peer.machine.report_disconnect, node_id
-            )
+        if not discard_unsynced:
+            self._close_connections(node_id)
 
     def list_running_processes(self) -> list[NodeProcess]:
         return [node.process for node in self.nodes if node.process and node.process.is_running]
@@ -177,6 +180,12 @@ class VirtualCluster:
         for process in self.list_running_processes():
             return process.machine.get_status()
         return Status(node=0, dispatcher_head=None, nodes=[], groups=[])
+
+    def _close_connections(self, node_id: int) -> None:
+        for peer in self.list_running_processes():
+            self.loop.call_later(
+                2 * LATENCY_S, peer.run_step, peer.machine.report_disconnect, node_id
+            )
 
     def _deliver_packet(self, packet: Packet) -> None:
         if packet.destination == GATEWAY:

@@ -8,19 +8,25 @@ from pathlib import Path
 
 
 class VirtualDisk:
-    """Implements `FileSystem`. Only `sync_file` moves written data into `durable_files`."""
+    """Implements `FileSystem`. Only `sync_file` moves written data into `durable_files`.
+
+    As on Linux, the data of a failed fsync stays readable until a power loss, and no later fsync
+    stores it.
+    """
 
     def __init__(self) -> None:
         self.durable_files: dict[Path, bytearray] = {}
         self.failures: Collection[str] = ()  # as in `FailDisk.failure`
+        self.is_sync_interrupted = False  # by the end of the process, before it stores anything
         self.written_bytes = self.sync_count = 0  # of the calls that succeeded
         self._unsynced_writes: dict[Path, list[tuple[int, bytes]]] = {}
+        self._cached_files: dict[Path, bytearray] = {}  # of the files whose fsync has failed
 
     def list_files(self, directory: Path) -> list[Path]:
         return list(self.durable_files)
 
     def read_file(self, path: Path) -> bytes:
-        content = self.durable_files[path].copy()
+        content = self._cached_files.get(path, self.durable_files[path]).copy()
         for offset, data in self._unsynced_writes.get(path, ()):
             _overwrite_bytes(content, offset, data)
         return bytes(content)
@@ -34,11 +40,19 @@ class VirtualDisk:
         self.written_bytes += len(data)
 
     def sync_file(self, path: Path) -> None:
+        if self.is_sync_interrupted:
+            raise InterruptedError
+        if "fsync" in self.failures or path in self._cached_files:
+            self._cached_files[path] = bytearray(self.read_file(path))
         if "fsync" in self.failures:
+            self._unsynced_writes.pop(path, None)
             raise OSError(errno.EIO, os.strerror(errno.EIO))
         self.sync_count += 1
         for offset, data in self._unsynced_writes.pop(path, ()):
             _overwrite_bytes(self.durable_files[path], offset, data)
+
+    def sync_directory(self, directory: Path) -> None:
+        """Directory entries are durable at once."""
 
     def create_file(self, path: Path) -> None:
         self.durable_files[path] = bytearray()
@@ -46,9 +60,11 @@ class VirtualDisk:
     def rename_file(self, path: Path, new_path: Path) -> None:
         self.durable_files[new_path] = self.durable_files.pop(path)
         self._unsynced_writes[new_path] = self._unsynced_writes.pop(path, [])
+        self._cached_files.pop(path, None)
 
     def delete_file(self, path: Path) -> None:
         del self.durable_files[path]
+        self._cached_files.pop(path, None)
         self._unsynced_writes.pop(path, None)
 
     def copy_durable_files(self) -> "VirtualDisk":
@@ -65,6 +81,7 @@ class VirtualDisk:
                 start = rng.choice((0, rng.randint(0, stop)))
                 _overwrite_bytes(self.durable_files[path], offset + start, data[start:stop])
         self._unsynced_writes.clear()
+        self._cached_files.clear()
         return write_count
 
     def flip_bits(self, rng: random.Random, bit_count: int) -> None:

@@ -95,8 +95,6 @@ class FaultPlayer:
             node.fsync_s = max(state.fsync_s, FSYNC_S)
             node.disk.failures = state.disk_failures
             node.set_clock_rate(state.clock_rate)
-            if node.process and node.process.has_storage_failed and not state.disk_failures:
-                node.kill()
             if KillNode not in kinds:
                 node.start()
             if node.process and PauseNode in kinds:

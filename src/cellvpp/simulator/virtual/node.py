@@ -1,6 +1,6 @@
 """One machine of a virtual cluster: its disk, and the node process while that runs."""
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
@@ -19,7 +19,7 @@ from cellvpp.simulator.virtual.network import GATEWAY, Packet
 from cellvpp.simulator.virtual.process import Process
 
 FSYNC_S: Final = 0.0004
-
+RESTART_DELAY_S: Final = 1.0  # as in `cellvpp host`
 
 _LOG_DIRECTORY: Final = Path("log")
 _MAX_CLOCK_ORIGIN_S: Final = 100_000
@@ -28,7 +28,13 @@ _MAX_CLOCK_ORIGIN_S: Final = 100_000
 class VirtualNode:
     """`process` is None while the node is down. Each boot has a clock with a new origin."""
 
-    def __init__(self, environment: Environment, settings: NodeSettings, roles: Roles) -> None:
+    def __init__(
+        self,
+        environment: Environment,
+        settings: NodeSettings,
+        roles: Roles,
+        on_exit: Callable[[int], None],
+    ) -> None:
         self.environment = environment
         self.settings = settings
         self.roles = roles
@@ -38,16 +44,27 @@ class VirtualNode:
         self.fsync_s = FSYNC_S
         self.process: NodeProcess | None = None
         self._clock_rate = 1.0
+        self._on_exit = on_exit
+        self._is_restart_pending = False
 
     def start(self) -> None:
-        """Boot from the disk. The node stays down if recovery fails, as a real one exits."""
+        """Boot from the disk, unless the process runs."""
         environment = self.environment
         origin_s = environment.rng.uniform(0, _MAX_CLOCK_ORIGIN_S)
         clock = DriftingClock(environment.loop.get_time_s, origin_s, self._clock_rate)
-        with suppress(OSError):
+        try:
             self.process = self.process or NodeProcess(self, clock)
+        except OSError:
+            self._schedule_restart()
+
+    def handle_disk_error(self) -> None:
+        """End the process, as a real one exits, and restart it as its supervisor does."""
+        self.kill(discard_unsynced=False)
+        self._on_exit(self.settings.node_id)
+        self._schedule_restart()
 
     def kill(self, discard_unsynced: bool = True) -> None:
+        self._is_restart_pending = False
         if self.process:
             self.process.kill()
             self.process = None
@@ -78,6 +95,15 @@ class VirtualNode:
         """Return what the node would recover after a power loss now."""
         return LogStore(_LOG_DIRECTORY, self.disk.copy_durable_files()).read_state()
 
+    def _schedule_restart(self) -> None:
+        self._is_restart_pending = True
+        self.environment.loop.call_later(RESTART_DELAY_S, self._restart_process)
+
+    def _restart_process(self) -> None:
+        if self._is_restart_pending:
+            self._is_restart_pending = False
+            self.start()
+
 
 class NodeProcess(Process[ControlNode]):
     """A batch reaches the log store when its fsync would return, or in part when it is killed."""
@@ -88,7 +114,6 @@ class NodeProcess(Process[ControlNode]):
         self._store = LogStore(_LOG_DIRECTORY, node.disk)
         self._pending_batch: WriteBatch | None = None
         self._open_requests: list[Callable[[Response], None]] = []
-        self.has_storage_failed = False
         recovered = self._store.recover()
         environment.counters["corrupt frame skipped"] += recovered.damaged_bytes > 0
         settings = replace(node.settings, boot_id=environment.rng.getrandbits(63))
@@ -120,11 +145,10 @@ class NodeProcess(Process[ControlNode]):
             respond(Refusal("outcome_unknown", "the connection was reset"))
         if self._pending_batch:
             disk = self._node.disk
-            failures: Collection[str] = disk.failures
-            disk.failures = (*failures, "fsync")
+            disk.is_sync_interrupted = True
             with suppress(OSError):
                 self._store.write(self._pending_batch)
-            disk.failures = failures
+            disk.is_sync_interrupted = False
 
     def _emit_output(self, output: Output) -> None:
         send_packet = self._environment.network.send_packet
@@ -146,8 +170,7 @@ class NodeProcess(Process[ControlNode]):
         try:
             self._store.write(batch)
         except OSError:
-            self.has_storage_failed = True
             self._environment.counters["write failed"] += 1
-            self.run_step(lambda _: self.machine.replicas.report_storage_failure())
+            self.call_when_running(self._node.handle_disk_error)
         else:
             self.run_step(self.machine.confirm_durable, batch.id)

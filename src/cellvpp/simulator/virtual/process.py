@@ -66,6 +66,12 @@ class Process(ABC, Generic[_Machine]):
         elif self.is_alive:
             self._emit_output(output)
 
+    def call_when_running(self, callback: Callable[[], None]) -> None:
+        if self._is_paused:
+            self._backlog.append(callback)
+        else:
+            callback()
+
     def pause(self) -> None:
         self._is_paused = True
 
