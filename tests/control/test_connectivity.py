@@ -1,6 +1,8 @@
 import pytest
 
 from cellvpp.control.connectivity import Connectivity
+from cellvpp.control.overload import OverloadMonitor
+from cellvpp.control.scheduler import Scheduler
 from cellvpp.control.topology import DISPATCHER_GROUP, GatewayRange, Topology
 from cellvpp.simulator.virtual.network import GATEWAY
 from tests.control.support import start_cluster
@@ -84,7 +86,8 @@ def test_cell_head_moves_to_the_replica_that_reaches_the_most_cells(gateways_dow
     group = topology.shards[0].cell_group
     isolated_node = cluster.find_head_node(group)
     for node_id, node in enumerate(cluster.nodes):
-        connectivity = Connectivity(topology, node.process.machine.replicas)
+        overload = OverloadMonitor(Scheduler(0.0), cluster.settings.timing)
+        connectivity = Connectivity(topology, node.process.machine.replicas, overload)
         connectivity.disconnected_gateways |= gateways_down_for_all
         if node_id == isolated_node:
             connectivity.disconnected_gateways.add(0)

@@ -10,7 +10,7 @@ from cellvpp.control.requests import Refusal
 from cellvpp.control.scheduler import Callback, Scheduler, Task
 from cellvpp.control.settings import NodeSettings
 from cellvpp.control.views import View
-from cellvpp.leases.terms import Token
+from cellvpp.leases.terms import LeaseRequest, Token
 
 Respond = Callable[[View | Refusal], None]
 
@@ -38,6 +38,7 @@ class HeadContext:
         self.send_to_gateway = outbox.send_to_gateway
         self.broadcast = outbox.broadcast
         self.publish = outbox.publish
+        self.child_tokens: dict[int, LeaseRequest] = {}  # by group, from its last `HeadToken`
         self._scheduler = scheduler
         self._replicas = replicas
         self._commit_callbacks: dict[int, Callable[[], None]] = {}

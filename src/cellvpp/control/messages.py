@@ -103,6 +103,13 @@ class Metering(HeadMessage, frozen=True):
     power_w: Int64Array  # (rows, 3) change from the baseline, net export, and homes metered
 
 
+class HeadToken(HeadMessage, frozen=True):
+    """A token of the head of `child_group` that is newer than that of its last summary."""
+
+    child_group: int
+    token: Token
+
+
 class Call(HeadMessage, frozen=True):
     """A user's request, forwarded by the node that took it."""
 
@@ -128,7 +135,9 @@ class Beacon(msgspec.Struct, frozen=True, tag=True, array_like=True):
 
 
 RoleMessage = Summary | Grants | Shares | Outcome | Metering
-NodeMessage = RoleMessage | Call | Reply | Beacon | HeadroomRecord | consensus.ConsensusMessage
+NodeMessage = (
+    RoleMessage | HeadToken | Call | Reply | Beacon | HeadroomRecord | consensus.ConsensusMessage
+)
 
 
 def is_bulk(message: NodeMessage) -> bool:

@@ -24,8 +24,17 @@ from cellvpp.control.dispatcher_state import DispatcherState
 from cellvpp.control.feeder.head import FeederHead
 from cellvpp.control.feeder_state import FeederState
 from cellvpp.control.gateway_protocol import FieldFrame, HeadFrame, Telemetry
-from cellvpp.control.messages import Beacon, Call, HeadMessage, NodeMessage, Reply, Shares
+from cellvpp.control.messages import (
+    Beacon,
+    Call,
+    HeadMessage,
+    HeadToken,
+    NodeMessage,
+    Reply,
+    Shares,
+)
 from cellvpp.control.outbox import Outbox
+from cellvpp.control.overload import OverloadMonitor
 from cellvpp.control.read_queue import MAX_QUEUED_CALL_COUNT, ReadQueue
 from cellvpp.control.records import HeadroomRecord
 from cellvpp.control.replica import Head, RoleReplica
@@ -41,9 +50,11 @@ from cellvpp.control.router import Router
 from cellvpp.control.scheduler import Scheduler
 from cellvpp.control.settings import NodeInfo, NodeSettings
 from cellvpp.control.shard_model import ModelPoller, ShardModel, ShardModels
+from cellvpp.control.token_refresh import schedule_token_refresh
 from cellvpp.control.topology import DISPATCHER_GROUP, get_role
 from cellvpp.control.views import Status, View
 from cellvpp.errors import ProtocolError
+from cellvpp.leases.terms import LeaseRequest
 
 
 class Roles(NamedTuple):
@@ -96,7 +107,8 @@ class ControlNode:
             now_s,
         )
         self.cluster = Cluster(settings, self.replicas)
-        self._connectivity = Connectivity(settings.topology, self.replicas)
+        overload = OverloadMonitor(self._scheduler, settings.timing)
+        self._connectivity = Connectivity(settings.topology, self.replicas, overload)
         self._outbox = Outbox(
             settings.node_id, self.cluster.nodes, self.replicas.get_leader, self.replicas.list_nodes
         )
@@ -108,6 +120,9 @@ class ControlNode:
         match message:
             case Call():
                 self._handle_call(message)
+            case HeadToken(group, child_group, token):
+                if head := self.get_head(group):
+                    head.context.child_tokens[child_group] = LeaseRequest(token, now_s)
             case HeadMessage():
                 if isinstance(message, Shares):
                     self._prepare_for_dispatch(now_s)
@@ -181,6 +196,7 @@ class ControlNode:
         """Fire the timers that are due, deliver this node's messages to itself, and collect."""
         scheduler, outbox = self._scheduler, self._outbox
         scheduler.now_s = now_s
+        scheduler.prevent_starvation()
         scheduler.fire_timers()
         self.cluster.operations.review_placement(now_s)
         self._connectivity.review_groups(now_s)
@@ -261,9 +277,11 @@ class ControlNode:
 
         def create_context(epoch: int) -> HeadContext:
             self._scheduler.resume_tasks()  # a dispatch may be waiting for the new head's offers
-            return HeadContext(
+            context = HeadContext(
                 self.settings, self._scheduler, self._outbox, self.replicas, group, epoch
             )
+            schedule_token_refresh(context)
+            return context
 
         if group == DISPATCHER_GROUP:
             state = DispatcherState()

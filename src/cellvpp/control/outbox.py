@@ -4,7 +4,7 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Collection
 
 from cellvpp.control.gateway_protocol import HeadFrame
-from cellvpp.control.messages import Call, NodeMessage, RoleMessage
+from cellvpp.control.messages import Call, HeadToken, NodeMessage, RoleMessage
 from cellvpp.control.records import HeadroomRecord
 
 
@@ -33,7 +33,7 @@ class Outbox:
         else:
             self.node_messages[node_id].append(message)
 
-    def send_to_head(self, message: RoleMessage | Call) -> None:
+    def send_to_head(self, message: RoleMessage | HeadToken | Call) -> None:
         """Send `message` to the head of its group, or drop it while there is none."""
         head = self.get_head(message.group)
         if head is not None:

@@ -5,7 +5,7 @@ import itertools
 import math
 from collections import deque
 from collections.abc import Callable, Iterator
-from typing import Final
+from typing import Final, NamedTuple
 
 # A task does at most a few milliseconds of work between yields.
 Task = Iterator[None]
@@ -19,6 +19,15 @@ _MIN_DISPATCH_INTERVAL_S: Final = 0.2  # messages that are closer count as one d
 # A desk posts at a fixed interval. No slice starts from this long before its next dispatch is due,
 # so that neither a slice nor the messages that it causes are in the way.
 _PAUSE_LEAD_S: Final = 0.03
+# A process that runs only in short bursts can find a dispatch in each. It then stops pausing.
+_STARVATION_TIMEOUT_S: Final = 0.5
+_PAUSE_SUSPENSION_S: Final = 10.0
+
+
+class _QueuedTask(NamedTuple):
+    group: int | None
+    task: Task
+    started_s: float
 
 
 class Scheduler:
@@ -29,10 +38,12 @@ class Scheduler:
         self._timers: list[tuple[float, int, int | None, Callback]] = []
         self._write_callbacks: dict[int, Callback] = {}
         self._timer_ids = itertools.count()
-        self._tasks: deque[tuple[int | None, Task]] = deque()
+        self._tasks: deque[_QueuedTask] = deque()
         self._paused_at_s = -math.inf
         self._pause_s = _MIN_PAUSE_S
         self._expected_dispatch_s = math.inf
+        self._last_unpaused_s = now_s
+        self._pauses_suspended_until_s = -math.inf
 
     def call_at(self, time_s: float, group: int | None, callback: Callback) -> None:
         heapq.heappush(self._timers, (time_s, next(self._timer_ids), group, callback))
@@ -50,12 +61,20 @@ class Scheduler:
             self.call_at(self.now_s, *self._write_callbacks.popitem())
 
     def start_task(self, group: int | None, task: Task) -> None:
-        self._tasks.append((group, task))
+        self._tasks.append(_QueuedTask(group, task, self.now_s))
+
+    def find_overdue_groups(self, timeout_s: float) -> set[int]:
+        """Return the groups that have a task that started more than `timeout_s` ago."""
+        return {
+            group
+            for group, _, started_s in self._tasks
+            if group is not None and self.now_s > started_s + timeout_s
+        }
 
     def cancel_group(self, group: int) -> None:
         self._write_callbacks.pop(group, None)
         self._timers = sorted(timer for timer in self._timers if timer[2] != group)
-        self._tasks = deque(task for task in self._tasks if task[0] != group)
+        self._tasks = deque(task for task in self._tasks if task.group != group)
 
     def pause_tasks(self) -> None:
         """Keep the thread free for a dispatch that is passing through this node."""
@@ -68,6 +87,13 @@ class Scheduler:
     def resume_tasks(self) -> None:
         """End the present pause, because the dispatch now depends on a task."""
         self._pause_s = 0.0
+
+    def prevent_starvation(self) -> None:
+        """Suspend the pauses if every recent call came during one. Call this at each step."""
+        if not self.is_paused:
+            self._last_unpaused_s = self.now_s
+        elif self.now_s > self._last_unpaused_s + _STARVATION_TIMEOUT_S:
+            self._pauses_suspended_until_s = self.now_s + _PAUSE_SUSPENSION_S
 
     def fire_timers(self) -> None:
         while self._timers and self._timers[0][0] <= self.now_s:
@@ -101,11 +127,13 @@ class Scheduler:
 
     @property
     def _resume_at_s(self) -> float:
+        if self.now_s < self._pauses_suspended_until_s:
+            return -math.inf
         if self.now_s > self._expected_dispatch_s - _PAUSE_LEAD_S:
             return self._expected_dispatch_s + _MIN_PAUSE_S
         return self._paused_at_s + self._pause_s
 
     def _advance_task(self) -> None:
-        group, task = self._tasks.popleft()
-        if next(task, StopIteration) is None:
-            self._tasks.append((group, task))
+        queued = self._tasks.popleft()
+        if next(queued.task, StopIteration) is None:
+            self._tasks.append(queued)

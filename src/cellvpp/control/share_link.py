@@ -48,17 +48,23 @@ class ShareLink:
         share_w: Int64Array,
         allowance_w: int = 0,
     ) -> None:
-        if self.request:
+        if request := self._get_newest_request():
             margins = self._context.timing.margins
             self._context.send_to_head(
                 Shares(
                     self._group,
                     sequence,
-                    self.request.token,
-                    margins.compute_duration_s(self.request, deadlines.start_s),
-                    margins.compute_duration_s(self.request, deadlines.expiry_s),
+                    request.token,
+                    margins.compute_duration_s(request, deadlines.start_s),
+                    margins.compute_duration_s(request, deadlines.expiry_s),
                     present,
                     share_w,
                     allowance_w,
                 )
             )
+
+    def _get_newest_request(self) -> LeaseRequest | None:
+        refreshed = self._context.child_tokens.get(self._group)
+        if self.request and refreshed and refreshed.token.boot_id == self.request.token.boot_id:
+            return max(self.request, refreshed)
+        return self.request

@@ -1,10 +1,24 @@
 """The periods and timeouts of the control loops."""
 
+import math
+from typing import Final
+
 import msgspec
 
 from cellvpp.errors import InputError
 from cellvpp.leases.terms import LeaseMargins
 from cellvpp.market.silence import SilenceTimeline
+
+# In each pair, the first duration must be shorter than the second.
+_ORDERED_DURATIONS: Final = (
+    ("retry_s", "renewal_s"),
+    ("retry_s", "report_cutoff_s"),
+    ("report_grace_s", "report_cutoff_s"),
+    ("report_cutoff_s", "request_timeout_s"),
+    ("request_timeout_s", "target_validity_s"),
+    ("dispatch_interval_s", "target_validity_s"),
+)
+_MAX_CUTOFF_LOSS_FRACTION: Final = 1 / 16  # of `report_cutoff_s`, to the drift margin of one hop
 
 
 class Timing(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -36,6 +50,32 @@ class Timing(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
                 f"grant_lease_s must be at least {minimum_s:.1f}, to cover renewal_s, "
                 f"envelope_lease_s and the margins, not {self.grant_lease_s}"
             )
+        self._check_dispatch_timing()
+
+    def _check_dispatch_timing(self) -> None:
+        for shorter, longer in _ORDERED_DURATIONS:
+            shorter_s, longer_s = getattr(self, shorter), getattr(self, longer)
+            if shorter_s >= longer_s:
+                raise InputError(f"{shorter} = {shorter_s:g} must be below {longer} = {longer_s:g}")
+        # Setpoints echo the token of the newest telemetry, which can be this old.
+        drift_margin_s = self._drift_fraction * self.offer_validity_s
+        if self.target_validity_s < (minimum_s := self.dispatch_interval_s + drift_margin_s):
+            raise InputError(
+                f"target_validity_s must be at least {minimum_s:.1f}, to cover "
+                f"dispatch_interval_s and the clock drift over renewal_s = {self.renewal_s:g}, "
+                f"not {self.target_validity_s:g}"
+            )
+
+    @property
+    def _drift_fraction(self) -> float:
+        """The part of a token's age that is deducted from a duration that counts from it."""
+        return 1 - 1 / self.margins.rate_ratio
+
+    @property
+    def max_token_age_s(self) -> float:
+        """The age of a head's token up to which its shares keep most of `report_cutoff_s`."""
+        loss_s = _MAX_CUTOFF_LOSS_FRACTION * self.report_cutoff_s
+        return loss_s / self._drift_fraction if self._drift_fraction else math.inf
 
     @property
     def offer_validity_s(self) -> float:
