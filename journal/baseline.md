@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `c6302e9`, tagged `baseline`, is the first commit on which the bundled `ruvela` scenario was
+Commit `c6302e9`, the baseline, is the first commit on which the bundled `ruvela` scenario was
 seen to pass from a clean clone. (An earlier working tree passed too, but it had uncommitted files, and
 the commit just before, `ff745fb`, failed at start-up on a view with a missing field.)
 

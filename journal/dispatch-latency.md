@@ -116,7 +116,7 @@ work was released by the dispatch itself, and each node's tick had a fair chance
 
 One part of the old p99 was the benchmark's own. The launcher samples its processes every 0.5 s on the
 desk's event loop, offset to miss posts at 4 s. At the benchmark's 0.35 s it fell on every tenth post. With
-that fixed, the desk's stage has a p99 of 2.6 to 3.0 ms instead of 7.0 to 7.7. The `baseline` commit still has
+that fixed, the desk's stage has a p99 of 2.6 to 3.0 ms instead of 7.0 to 7.7. Commit `c6302e9` still has
 this defect, so its p99 at that interval is up to 4 ms too high.
 
 The trace also found a kernel that the warm-up did not load: 7 ms from the cache, or seconds without it.

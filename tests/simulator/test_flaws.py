@@ -14,6 +14,7 @@ from cellvpp.simulator.scenario import ClusterTable, DeskTable, Scenario, Target
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import run_virtual
 from tests.simulator.virtual.clusters import record_messages
+from tests.support import run_cli
 
 FAILOVER = (FieldLink(at_s=9, offline=0.5), KillNode(at_s=9, node="cell_head"))
 
@@ -54,3 +55,10 @@ def count_summaries_under_a_cloud(roles):
 def test_only_unbounded_fan_in_sends_a_summary_for_each_change():
     assert count_summaries_under_a_cloud(FLAWS["unbounded-fan-in"]) > 160
     assert count_summaries_under_a_cloud(PRODUCTION_ROLES) < 16
+
+
+def test_unbounded_fan_in_is_refused_in_virtual_time(tmp_path, capsys):
+    options = ["--flaw", "unbounded-fan-in", "--virtual-time", "--output", tmp_path / "output"]
+    assert run_cli("simulate", "cloud-edge", *options) == 2
+    assert "cannot be combined with --virtual-time" in capsys.readouterr().err
+    assert not any(tmp_path.iterdir())

@@ -55,6 +55,13 @@ def test_invalid_targets_file_is_refused(tmp_path, rows, message):
         load_scenario(write_scenario(tmp_path, desk={"targets_file": "signal.csv"}))
 
 
+@pytest.mark.parametrize("content", ["", "\ufeff\r\n", "# duration_s = 8\n"])
+def test_empty_scenario_file_is_refused(tmp_path, content):
+    (tmp_path / "empty.toml").write_text(content)
+    with pytest.raises(InputError, match=r"empty\.toml is empty"):
+        load_scenario(tmp_path / "empty.toml")
+
+
 def test_start_time_is_converted_to_seconds(tmp_path):
     assert load_scenario(write_scenario(tmp_path, start_time="6:30:15")).start_time_s == 23_415
 

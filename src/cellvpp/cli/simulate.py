@@ -20,6 +20,7 @@ from cellvpp.cli.run_options import (
     create_output_directory,
 )
 from cellvpp.cli.run_printing import print_dispatch, print_summary
+from cellvpp.errors import InputError
 from cellvpp.simulator.live.plan import LaunchPlan, plan_launch
 from cellvpp.simulator.live.run import CompletedRun, run_live
 from cellvpp.simulator.run_output import write_run_output
@@ -57,6 +58,10 @@ def run_command(
 
     The exit code is 0 if every promise held, 1 if one broke or the run failed, and 2 for bad input.
     """
+    if virtual_time and flaw is Flaw.UNBOUNDED_FAN_IN:
+        raise InputError(
+            f"--flaw {flaw} cannot be combined with --virtual-time, in which work takes no time"
+        )
     check_output_directory(output)
     scenario = load_scenario(scenario_name)
     scenario = replace(scenario, trace=trace or scenario.trace)

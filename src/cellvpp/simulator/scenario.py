@@ -159,6 +159,8 @@ def load_scenario(name_or_path: str | Path) -> Scenario:
         raise InputError(f"cannot read {path}: {error.strerror}") from error
     except (ValueError, msgspec.ValidationError) as error:
         raise InputError(f"{path}: {error}") from error
+    if not table:
+        raise InputError(f"{path} is empty: a scenario needs at least one key")
 
     grid, desk, timing = scenario.grid, scenario.desk, scenario.timing
     if "seed" not in table.get("grid", {}):
