@@ -10,7 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from cellvpp.control.context import HeadContext
-from cellvpp.control.messages import Call, RoleMessage
+from cellvpp.control.messages import Call, HeadToken, RoleMessage
 from cellvpp.control.node import Roles
 from cellvpp.control.topology import DISPATCHER_GROUP, Topology
 from cellvpp.simulator.field_events import CutCells, select_cells
@@ -42,8 +42,8 @@ class FeederLinkFilter:
         return context
 
     def _filter_message(
-        self, message: RoleMessage | Call, topology: Topology
-    ) -> RoleMessage | Call:
+        self, message: RoleMessage | HeadToken | Call, topology: Topology
+    ) -> RoleMessage | HeadToken | Call:
         if not self._cuts or isinstance(message, Call) or message.group == DISPATCHER_GROUP:
             return message
         cut_cells = [select_cells(cut, topology.layout, self._seed) for cut in self._cuts]
