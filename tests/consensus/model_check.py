@@ -74,6 +74,7 @@ class Process:
     def __init__(self, identity, disk):
         self.identity = identity
         self.disk = disk
+        disk.high_water_marks = None  # which only the host reads
         self.outbox = Outbox(identity)
         stored = clone_value(disk.groups.get(0, StoredGroup()), {})
         self.replica = Replica(0, stored, NullMachine(), self.outbox)

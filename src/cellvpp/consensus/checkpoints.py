@@ -69,7 +69,11 @@ class Checkpointer:
     def _write_checkpoints(self) -> Iterator[int]:
         """Rewrite all durable state. Yield the group after each chunk."""
         self._log_bytes = self._checkpoint_bytes = 0
-        self._outbox.records += [DrainRecord(self._peers.drain_counts), *self._tombstones.values()]
+        self._outbox.records += [
+            DrainRecord(self._peers.drain_counts),
+            self._peers.high_water.marks,
+            *self._tombstones.values(),
+        ]
         for group in list(self._replicas):
             if replica := self._replicas.get(group):
                 log, reader = replica.log, ChunkReader(replica.create_snapshot())

@@ -21,8 +21,6 @@ FIRST_ELECTION_TICKS_PER_RANK: Final = 20
 MAX_BACKOFF_FACTOR: Final = 16
 LEARNER_TIMEOUT_FACTOR: Final = 3
 RECOVERY_VALIDITY_S: Final = 10.0
-# The lost nodes may have used terms that no survivor has seen.
-RECOVERY_TERM_STEP: Final = 1000
 
 
 @dataclass(slots=True)
@@ -34,7 +32,6 @@ class _Timer:
     deadline_tick: int = 0
     voted_tick: int = 0
     backoff_factor: int = 1
-    has_stepped_term: bool = False
 
 
 class Elections:
@@ -47,12 +44,14 @@ class Elections:
         directory: Directory,
         random: Random,
         timing: ConsensusTiming,
+        lease_expiry_s: float,
     ) -> None:
         self._replicas = replicas
         self._peers = peers
         self._directory = directory
         self._random = random
         self._timing = timing
+        self._lease_expiry_s = lease_expiry_s
         self._timeout_ticks = max(timing.count_ticks(timing.election_timeout_s), 2)
         self._timers = {group: _Timer() for group in replicas}
         self._initial_placement = directory.targets
@@ -150,15 +149,21 @@ class Elections:
         if electorate is None:
             timer.waited_ticks = 0
         elif timer.waited_ticks >= ticks_per_rank * self._get_rank(replica.group, electorate):
-            is_forced = len(electorate.nodes) < len(self._list_nodes(replica))
-            if is_forced and not timer.has_stepped_term:
-                timer.has_stepped_term = True
-                replica.observe_term(replica.term + RECOVERY_TERM_STEP)
-            campaign = replica.campaign
-            if campaign and campaign.is_pre_vote and campaign.membership == electorate:
-                replica.request_votes()
-            else:
-                replica.start_campaign(electorate)
+            self._run_campaign(replica, electorate)
+
+    def _run_campaign(self, replica: Replica, electorate: Membership) -> None:
+        campaign = replica.campaign
+        served_term = self._peers.high_water.marks.terms.get(replica.group, 0)
+        is_forced = len(electorate.nodes) < len(self._list_nodes(replica))
+        lacks_entries = electorate.is_unanimous and replica.log.last.term < served_term
+        if campaign and campaign.is_pre_vote and campaign.membership == electorate:
+            replica.request_votes()
+        elif is_forced or not lacks_entries or self._have_old_leases_expired(electorate):
+            replica.start_campaign(electorate, served_term=served_term, is_forced=is_forced)
+
+    def _have_old_leases_expired(self, electorate: Membership) -> bool:
+        """Return whether no lease of the earlier incarnations of these nodes can be live."""
+        return min(map(self._peers.get_state_age_s, electorate.nodes)) >= self._lease_expiry_s
 
     def _plan_reformation(self, replica: Replica) -> Membership | None:
         """Return the present incarnations of all the group's nodes, if all are reachable."""

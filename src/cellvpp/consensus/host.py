@@ -29,7 +29,7 @@ from cellvpp.consensus.messages import (
 from cellvpp.consensus.outbox import Outbox
 from cellvpp.consensus.peers import DISTANT_PERIOD_TICKS, Peers
 from cellvpp.consensus.replica_table import ReplicaTable
-from cellvpp.consensus.storage import RecoveredState, WriteBatch
+from cellvpp.consensus.storage import HighWaterMarks, RecoveredState, WriteBatch
 from cellvpp.consensus.timing import ConsensusTiming
 from cellvpp.errors import SafetyError
 
@@ -45,7 +45,10 @@ class Ready(msgspec.Struct, frozen=True, gc=False):
 
 
 class ReplicaHost:
-    """`placement` is the same on every node and at every start. `incarnation` never repeats."""
+    """`placement` is the same on every node and at every start. `incarnation` never repeats.
+
+    `lease_expiry_s` is how long the effects of an entry can last if the entry is lost.
+    """
 
     def __init__(
         self,
@@ -57,6 +60,7 @@ class ReplicaHost:
         random: Random,
         timing: ConsensusTiming,
         now_s: float,
+        lease_expiry_s: float = 0.0,
     ) -> None:
         self._node_id = node_id
         self._timing = timing
@@ -68,11 +72,15 @@ class ReplicaHost:
         self._group_commit = GroupCommit()
         self._table = ReplicaTable(placement, recovered, create_machine, outbox)
         self.replicas = replicas = self._table.replicas
-        self.peers = peers = Peers(outbox, timing, recovered.drain_counts)
+        self.peers = peers = Peers(outbox, timing, recovered)
+        self.high_water = peers.high_water
+        self._batch_drain_counts = peers.drain_counts  # as of the newest write batch
         for node in sorted({node for nodes in placement.values() for node in nodes}):
             peers.add_node(node)
         self._directory = Directory(placement, peers)
-        self._elections = Elections(replicas, peers, self._directory, random, timing)
+        self._elections = Elections(
+            replicas, peers, self._directory, random, timing, lease_expiry_s
+        )
         self._maintenance = Maintenance(replicas, peers, self._directory, timing)
         self._checkpointer = Checkpointer(
             replicas, self._table.tombstones, peers, outbox, recovered.log_bytes
@@ -100,6 +108,11 @@ class ReplicaHost:
         """Call `on_confirmed` if a quorum confirms that this node still leads `group`."""
         self._get_serving_leader(group).read_barrier.confirm_leadership(on_confirmed)
 
+    def step_down(self, group: int, used_term: int) -> None:
+        """Stop leading `group`. Its next leader has a term above `used_term`."""
+        self.replicas[group].step_down()
+        self.replicas[group].observe_term(used_term)
+
     def expect_entries(self, groups: Iterable[int], now_s: float) -> None:
         """Let the entries that the leaders of `groups` are about to append share one fsync."""
         if not self._outbox.is_writing:
@@ -107,6 +120,7 @@ class ReplicaHost:
 
     def confirm_durable(self, batch_id: int, now_s: float) -> None:
         self._outbox.confirm_batch(batch_id)
+        self.peers.confirm_drain_counts(self._batch_drain_counts)
         self._write_ticks, self._is_withdrawn = 0, False
         self._deliver_own_messages(now_s)
 
@@ -122,6 +136,7 @@ class ReplicaHost:
         if self._is_checkpointer_due and not (is_busy or self._is_withdrawn):
             self._is_checkpointer_due = False
             self._checkpointer.handle_tick()
+            self.high_water.write_changes()
         while outbox.unsent_groups or self._node_id in outbox.messages:
             self._send_entries()
             self._deliver_own_messages(now_s)
@@ -130,6 +145,7 @@ class ReplicaHost:
         may_write = self._group_commit.admit_write(outbox.records, now_s)
         if batch := outbox.take_batch() if may_write else None:
             self._checkpointer.written_batches.append(batch)
+            self._batch_drain_counts = self.peers.drain_counts
         return Ready(
             outbox.take_messages(),
             batch,
@@ -214,7 +230,15 @@ class ReplicaHost:
             claimant = Member(sender, heartbeat.incarnation)
             for group in self._directory.replace_claims(claimant, announcement.claims):
                 self._elections.watch_group(group)
+        if marks := heartbeat.high_water_marks:
+            self._merge_marks(marks)
         self._handle_peer_changes()
+
+    def _merge_marks(self, marks: HighWaterMarks) -> None:
+        self.high_water.merge_sequence(marks.sequence)
+        for group, term in self.high_water.merge_terms(marks.terms).items():
+            if replica := self.replicas.get(group):
+                replica.observe_term(term)
 
     def _handle_pre_vote(self, sender: int, request: VoteRequest) -> None:
         if self._elections.admit_pre_vote(sender, request) and (
@@ -257,6 +281,9 @@ class ReplicaHost:
         if self._table.update_claims(outbox.changed_groups) or self.peers.is_announcement_stale:
             claims = list(self._table.claims.values())
             self._directory.replace_claims(outbox.identity, claims)
+            self.high_water.merge_terms(
+                {claim.group: claim.term for claim in claims if claim.is_serving}
+            )
             self.peers.announce_claims(claims)
         for group in outbox.changed_groups:
             self._elections.watch_group(group)

@@ -5,6 +5,7 @@ import msgspec
 from cellvpp.consensus.log import Entry, Position
 from cellvpp.consensus.membership import Membership
 from cellvpp.consensus.snapshots import Chunk
+from cellvpp.consensus.storage import HighWaterMarks
 
 
 class GroupMessage(msgspec.Struct, frozen=True, tag=True, array_like=True, gc=False):
@@ -67,6 +68,7 @@ class VoteGranted(GroupMessage, frozen=True):
 
     candidate_incarnation: int
     is_pre_vote: bool
+    has_empty_log: bool
 
 
 class TimeoutNow(GroupMessage, frozen=True):
@@ -103,7 +105,8 @@ class Claim(msgspec.Struct, frozen=True, array_like=True):
 class Announcement(msgspec.Struct, frozen=True, array_like=True):
     """All that a node tells the cluster. It replaces the node's lower versions.
 
-    `drain_counts` is how often each node's drain flag has been toggled: odd means drained.
+    `drain_counts` is how often each node's drain flag has been toggled: odd means drained. The
+    sender has stored these counts.
     """
 
     version: int
@@ -122,6 +125,7 @@ class Heartbeat(msgspec.Struct, frozen=True, tag=True, array_like=True):
     heard_incarnation: int | None  # the receiver's, if the sender hears it
     heard_version: int  # of the receiver's announcement
     announcement: Announcement | None  # repeated until the receiver confirms its version
+    high_water_marks: HighWaterMarks | None = None  # with each announcement
 
 
 class ForceRecovery(msgspec.Struct, frozen=True, tag=True, array_like=True):

@@ -4,10 +4,11 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Final
 
+from cellvpp.consensus.high_water import HighWaterTracker
 from cellvpp.consensus.membership import Member, Membership
 from cellvpp.consensus.messages import Announcement, Claim, Heartbeat
 from cellvpp.consensus.outbox import Outbox
-from cellvpp.consensus.storage import DrainRecord
+from cellvpp.consensus.storage import DrainRecord, RecoveredState
 from cellvpp.consensus.timing import ConsensusTiming
 
 # No election depends on a peer that shares no group, so it gets fewer heartbeats.
@@ -24,6 +25,7 @@ class Peer:
     is_reachable: bool = False
     is_stopping: bool = False
     declined_groups: dict[int, int] = field(default_factory=dict)
+    stored_drain_counts: dict[int, int] | None = None
     silent_ticks: int = 0
     period_ticks: int = 1  # of its heartbeats
     promised_period_ticks: int = 1  # in this node's last heartbeat
@@ -35,21 +37,20 @@ class Peer:
 class Peers:
     """The other nodes as this one sees them. Queries about this node itself are valid too."""
 
-    def __init__(
-        self, outbox: Outbox, timing: ConsensusTiming, drain_counts: dict[int, int]
-    ) -> None:
+    def __init__(self, outbox: Outbox, timing: ConsensusTiming, recovered: RecoveredState) -> None:
         self.identity = outbox.identity
         self.by_node: dict[int, Peer] = {}
         self.neighbours: set[int] = set()  # the nodes that share a group with this one
         self.changed_nodes: set[int] = set()  # whose reachability or incarnation has changed
         self.tick_count = 0
-        self.drain_counts = drain_counts
+        self.drain_counts = self._stored_drain_counts = recovered.drain_counts
+        self.high_water = HighWaterTracker(outbox, recovered.high_water_marks)
         self.is_stopping = False
         self.declined_groups: dict[int, int] = {}
         self.is_announcement_stale = False
         self._outbox = outbox
         self._timing = timing
-        self._announcement = Announcement(1, [], False, drain_counts)
+        self._announcement = Announcement(1, [], False, self.drain_counts)
         self._sequence = 0
 
     def add_node(self, node: int) -> None:
@@ -106,12 +107,24 @@ class Peers:
         if newer := {node: count for node, count in counts.items() if count > known.get(node, 0)}:
             self.drain_counts = known | newer
             self._outbox.records.append(DrainRecord(self.drain_counts))
-            self.is_announcement_stale = True
+
+    def confirm_drain_counts(self, stored_counts: dict[int, int]) -> None:
+        """Announce `stored_counts`, which are now durable, if they are new."""
+        if stored_counts is not self._stored_drain_counts:
+            self._stored_drain_counts, self.is_announcement_stale = stored_counts, True
+
+    def count_drain_copies(self, node: int) -> int:
+        """Return how many reachable nodes have stored this node's drain flag for `node`."""
+        copies = [peer.stored_drain_counts for peer in self.by_node.values() if peer.is_reachable]
+        return sum(
+            counts is not None and counts.get(node) == self.drain_counts.get(node)
+            for counts in (self._stored_drain_counts, *copies)
+        )
 
     def announce_claims(self, claims: list[Claim]) -> None:
         version = self._announcement.version + 1
         self._announcement = Announcement(
-            version, claims, self.is_stopping, self.drain_counts, self.declined_groups
+            version, claims, self.is_stopping, self._stored_drain_counts, self.declined_groups
         )
         self.is_announcement_stale = False
         for node, peer in self.by_node.items():
@@ -154,6 +167,7 @@ class Peers:
             return None
         peer.received_version, peer.is_stopping = announcement.version, announcement.is_stopping
         peer.declined_groups = announcement.declined_groups
+        peer.stored_drain_counts = announcement.drain_counts
         self.merge_drain_counts(announcement.drain_counts)
         return announcement
 
@@ -179,5 +193,6 @@ class Peers:
             peer.incarnation if peer.is_heard else None,
             peer.received_version,
             self._announcement if needs_announcement else None,
+            self.high_water.marks if needs_announcement else None,
         )
         self._outbox.send_message(node, heartbeat)

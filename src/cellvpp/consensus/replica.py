@@ -8,6 +8,7 @@ re-form a group whose majority has restarted, the present incarnations of all it
 """
 
 from dataclasses import dataclass, field
+from typing import Final
 
 from cellvpp.consensus.leader import Leader
 from cellvpp.consensus.log import Log
@@ -31,6 +32,9 @@ from cellvpp.consensus.outbox import Outbox
 from cellvpp.consensus.snapshots import ChunkAssembler, ChunkReader, Snapshot
 from cellvpp.consensus.storage import ChunkRecord, EntriesRecord, StoredGroup, TermRecord
 
+# Lost replicas may have used terms that no survivor has seen.
+RECOVERY_TERM_STEP: Final = 1000
+
 
 @dataclass
 class Campaign:
@@ -38,7 +42,19 @@ class Campaign:
 
     membership: Membership
     is_pre_vote: bool
+    served_term: int  # the highest in which the group is known to have served
+    is_forced: bool  # an operator has declared some of the group's nodes lost
     votes: set[int] = field(default_factory=set)
+    empty_voters: set[int] = field(default_factory=set)  # of a pre-vote, those with an empty log
+
+    def may_lose_entries(self, last_term: int) -> bool:
+        """Return whether a winner whose log ends in `last_term` may lack committed entries."""
+        is_majority_empty = 2 * len(self.empty_voters) > len(self.membership.nodes)
+        return self.is_forced or (
+            self.membership.is_unanimous
+            and self.served_term > 0
+            and (last_term < self.served_term or is_majority_empty)
+        )
 
 
 class Replica:
@@ -109,12 +125,18 @@ class Replica:
             self._outbox.send_message(node, TimeoutNow(self.group, self.term))
             self._outbox.supported_candidates[self.group] = node
 
-    def start_campaign(self, membership: Membership, is_pre_vote: bool = True) -> None:
+    def start_campaign(
+        self,
+        membership: Membership,
+        is_pre_vote: bool = True,
+        served_term: int = 0,
+        is_forced: bool = False,
+    ) -> None:
         if self._identity not in membership.voters or self.log.last < self.vote_floor:
             return
         if not is_pre_vote:
             self.observe_term(self.term + 1)
-        self.campaign = Campaign(membership, is_pre_vote)
+        self.campaign = Campaign(membership, is_pre_vote, served_term, is_forced)
         self._grant_vote(self._identity, is_pre_vote)
         self.request_votes()
 
@@ -231,7 +253,8 @@ class Replica:
             self._grant_vote(candidate, request.is_pre_vote)
 
     def _grant_vote(self, candidate: Member, is_pre_vote: bool) -> None:
-        vote = VoteGranted(self.group, self.term, candidate.incarnation, is_pre_vote)
+        has_empty_log = self.log.last_index == 0
+        vote = VoteGranted(self.group, self.term, candidate.incarnation, is_pre_vote, has_empty_log)
         if is_pre_vote:
             self._outbox.send_message(candidate.node, vote)
             return
@@ -250,10 +273,14 @@ class Replica:
         ):
             return
         campaign.votes.add(sender)
+        if vote.is_pre_vote and vote.has_empty_log:
+            campaign.empty_voters.add(sender)
         membership = campaign.membership
         if len(campaign.votes) < membership.quorum_size:
             return
         if campaign.is_pre_vote:
+            if campaign.may_lose_entries(self.log.last.term):
+                self.observe_term(max(self.term, campaign.served_term) + RECOVERY_TERM_STEP)
             self.start_campaign(membership, is_pre_vote=False)
         else:
             self.campaign = None

@@ -54,7 +54,14 @@ class DrainRecord(msgspec.Struct, frozen=True, array_like=True, tag=5):
     drain_counts: dict[int, int]
 
 
-Record = TermRecord | EntriesRecord | ChunkRecord | TombstoneRecord | DrainRecord
+class HighWaterMarks(msgspec.Struct, frozen=True, array_like=True, tag=6):
+    """The highest term in which each group has served, and the highest dispatch sequence."""
+
+    terms: dict[int, int]
+    sequence: int
+
+
+Record = TermRecord | EntriesRecord | ChunkRecord | TombstoneRecord | DrainRecord | HighWaterMarks
 
 
 class WriteBatch(msgspec.Struct, frozen=True, gc=False):
@@ -96,6 +103,7 @@ class RecoveredState:
     def __init__(self) -> None:
         self.groups: dict[int, StoredGroup] = {}
         self.drain_counts: dict[int, int] = {}
+        self.high_water_marks = HighWaterMarks({}, 0)
         self.log_bytes = 0
         self.damaged_bytes = 0  # skipped between valid frames; a torn tail does not count
         self._assemblers: defaultdict[int, ChunkAssembler] = defaultdict(ChunkAssembler)
@@ -103,6 +111,9 @@ class RecoveredState:
     def replay_record(self, record: Record) -> None:
         if isinstance(record, DrainRecord):
             self.drain_counts = record.drain_counts
+            return
+        if isinstance(record, HighWaterMarks):
+            self.high_water_marks = record
             return
         if record.group not in self.groups:
             self.groups[record.group] = StoredGroup()

@@ -1,36 +1,46 @@
 """One node's view of the cluster's nodes, and the operator requests that it answers by itself."""
 
+from functools import partial
+from typing import Final
+
 from cellvpp.consensus.host import ReplicaHost
+from cellvpp.control.context import Respond
 from cellvpp.control.operations import ClusterOperations, UnknownNodeError
 from cellvpp.control.requests import DrainNode, OperatorRequest, RecoverGroups, Refusal
+from cellvpp.control.scheduler import Scheduler
 from cellvpp.control.settings import NodeSettings
 from cellvpp.control.topology import DISPATCHER_GROUP, get_role
 from cellvpp.control.views import GroupStatus, NodeStatus, Status
 from cellvpp.errors import InputError
 
+_DRAIN_POLL_INTERVAL_S: Final = 0.01
+
 
 class Cluster:
-    """Nothing here needs a quorum."""
+    """Answers status and operator requests, which need no group to have a head."""
 
-    def __init__(self, settings: NodeSettings, replicas: ReplicaHost) -> None:
+    def __init__(self, settings: NodeSettings, replicas: ReplicaHost, scheduler: Scheduler) -> None:
         self._settings = settings
         self._replicas = replicas
+        self._scheduler = scheduler
         self.operations = ClusterOperations(settings, replicas)
         self.nodes = self.operations.nodes
         self.nodes[settings.node_id] = self.nodes[settings.node_id]._replace(pid=settings.pid)
 
-    def handle_request(self, request: OperatorRequest) -> Status | Refusal:
+    def handle_request(self, request: OperatorRequest, respond: Respond) -> None:
         try:
             match request:
                 case DrainNode(node_id, is_drained):
                     self.operations.set_drained(node_id, is_drained)
+                    deadline_s = self._scheduler.now_s + self._settings.timing.request_timeout_s
+                    self._answer_drain(request, respond, deadline_s)
                 case RecoverGroups(lost_nodes):
                     self.operations.force_recovery(list(lost_nodes))
+                    respond(self.get_status())
         except UnknownNodeError as error:
-            return Refusal("not_found", str(error))
+            respond(Refusal("not_found", str(error)))
         except InputError as error:
-            return Refusal("conflict", str(error))
-        return self.get_status()
+            respond(Refusal("conflict", str(error)))
 
     def get_status(self) -> Status:
         settings, health = self._settings, self._replicas.describe_cluster()
@@ -53,3 +63,17 @@ class Cluster:
                 for group_id, group in health.groups.items()
             ],
         )
+
+    def _answer_drain(self, request: DrainNode, respond: Respond, deadline_s: float) -> None:
+        """Respond once the flag survives the loss of this node, or at `deadline_s`."""
+        now_s, flag = self._scheduler.now_s, f"the drain flag of node {request.id}"
+        if self._replicas.peers.is_drained(request.id) != request.is_drained:
+            respond(Refusal("conflict", f"another request has changed {flag}"))
+        elif self.operations.is_drain_flag_durable(request.id):
+            respond(self.get_status())
+        elif now_s >= deadline_s:
+            message = f"too few nodes have stored {flag}; send the same request again"
+            respond(Refusal("outcome_unknown", message))
+        else:
+            retry = partial(self._answer_drain, request, respond, deadline_s)
+            self._scheduler.call_at(now_s + _DRAIN_POLL_INTERVAL_S, None, retry)

@@ -37,6 +37,7 @@ from cellvpp.control.outbox import Outbox
 from cellvpp.control.overload import OverloadMonitor
 from cellvpp.control.read_queue import MAX_QUEUED_CALL_COUNT, ReadQueue
 from cellvpp.control.records import HeadroomRecord
+from cellvpp.control.recovery import RecoveryGuard
 from cellvpp.control.replica import Head, RoleReplica
 from cellvpp.control.requests import (
     BackgroundRead,
@@ -105,8 +106,10 @@ class ControlNode:
             random.Random(settings.boot_id),
             settings.consensus_timing,
             now_s,
+            settings.timing.lease_expiry_s,
         )
-        self.cluster = Cluster(settings, self.replicas)
+        self.cluster = Cluster(settings, self.replicas, self._scheduler)
+        self._recovery = RecoveryGuard(self.replicas, self.role_replicas.values())
         overload = OverloadMonitor(self._scheduler, settings.timing)
         self._connectivity = Connectivity(settings.topology, self.replicas, overload)
         self._outbox = Outbox(
@@ -132,6 +135,7 @@ class ControlNode:
                 self._router.handle_reply(message)
             case Beacon():
                 self._router.handle_beacon(message)
+                self.replicas.high_water.merge_sequence(message.last_sequence)
             case HeadroomRecord():
                 self._outbox.records.append(message)
             case _ if not self._is_awaiting_model(message):
@@ -143,6 +147,8 @@ class ControlNode:
         shard = self.settings.topology.find_shard("cells", frame.first_cell)
         if shard is None:
             raise ProtocolError(f"there is no cell {frame.first_cell}")
+        if isinstance(frame, Telemetry) and (head := self.get_head(shard.cell_group)):
+            self._recovery.verify_cell_epoch(head.context, gateway_id, frame)
         head = self.get_head(shard.cell_group)
         if isinstance(head, CellHead):
             head.handle_frame(gateway_id, frame)
@@ -154,7 +160,7 @@ class ControlNode:
     def submit(self, request: Request, respond: Callable[[Response], None], now_s: float) -> None:
         self._scheduler.now_s = now_s
         if isinstance(request, OperatorRequest):
-            respond(_encode_response(self.cluster.handle_request(request)))
+            self.cluster.handle_request(request, lambda result: respond(_encode_response(result)))
         else:
             self._router.submit(request, respond)
 
@@ -252,6 +258,8 @@ class ControlNode:
 
     def _handle_call(self, call: Call) -> None:
         if isinstance(call.request, PostTarget):
+            if self._recovery.is_skip_pending:
+                return  # the caller's router sends it again
             self._scheduler.pause_tasks()
         if not isinstance(call.request, BackgroundRead):
             self._answer_call(call)
@@ -286,7 +294,7 @@ class ControlNode:
         if group == DISPATCHER_GROUP:
             state = DispatcherState()
             replica = RoleReplica(
-                state, lambda epoch: roles.dispatcher(create_context(epoch), state)
+                state, lambda epoch: self._start_dispatcher(create_context(epoch), state)
             )
         elif get_role(group) == "feeder":
             model = self._models.get_model(group)
@@ -302,6 +310,10 @@ class ControlNode:
             )
         self.role_replicas[group] = replica
         return replica
+
+    def _start_dispatcher(self, context: HeadContext, state: DispatcherState) -> DispatcherHead:
+        self._recovery.start_dispatcher_epoch(context, state)
+        return self._roles.dispatcher(context, state)
 
     def _remove_replica(self, group: int) -> None:
         if group not in self.replicas.replicas:

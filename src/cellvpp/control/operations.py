@@ -27,6 +27,7 @@ class ClusterOperations:
         self._replicas = replicas
         self._peers = replicas.peers
         self._initial_nodes = {node for nodes in settings.placement.values() for node in nodes}
+        self._replica_count = max(map(len, settings.placement.values()))
         self._eligible_nodes = sorted(self._initial_nodes)
         self._next_review_s = float("-inf")
         for node in settings.nodes:
@@ -52,17 +53,20 @@ class ClusterOperations:
     def set_drained(self, node: int, is_drained: bool) -> None:
         """Move every replica off `node`, or let it hold replicas again."""
         self._check_node(node)
-        replica_count = max(map(len, self._settings.placement.values()))
         remaining_count = sum(
             other != node and self._peers.is_reachable(other)
             for other in self._list_eligible_nodes()
         )
-        if is_drained and remaining_count < replica_count:
+        if is_drained and remaining_count < self._replica_count:
             raise InputError(
                 f"draining node {node} would leave {remaining_count} reachable nodes for "
-                f"{replica_count} replicas; add a node first"
+                f"{self._replica_count} replicas; add a node first"
             )
         self._replicas.set_drained(node, is_drained)
+
+    def is_drain_flag_durable(self, node: int) -> bool:
+        """Return whether the drain flag of `node` is on as many disks as a committed entry."""
+        return 2 * self._peers.count_drain_copies(node) > self._replica_count
 
     def force_recovery(self, lost_nodes: list[int]) -> list[int]:
         """Re-form the groups that wait only for `lost_nodes`, and return them.
@@ -70,8 +74,7 @@ class ClusterOperations:
         Entries that only the lost nodes held are gone. Those can include lease rounds, so the
         command is refused until every lease that a lost node issued has expired.
         """
-        timing = self._settings.timing
-        required_s = timing.margins.compute_expiry_s(0.0, timing.grant_lease_s)
+        required_s = self._settings.timing.lease_expiry_s
         for node in lost_nodes:
             self._check_node(node)
             if self._peers.is_reachable(node):

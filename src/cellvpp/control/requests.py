@@ -88,7 +88,7 @@ class RecoverGroups(BaseRequest, frozen=True):
     lost_nodes: list[int]
 
 
-WriteRequest = PostTarget | DerateFeeder  # may take effect although it is never answered
+WriteRequest = PostTarget | DerateFeeder | DrainNode  # may take effect without an answer
 # A derate starts with `GetFeeder`, which therefore does not queue behind these.
 BackgroundRead = ListFeeders | GetCell | GetHome
 OperatorRequest = DrainNode | RecoverGroups

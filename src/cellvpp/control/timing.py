@@ -72,6 +72,11 @@ class Timing(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return 1 - 1 / self.margins.rate_ratio
 
     @property
+    def lease_expiry_s(self) -> float:
+        """The time after a head's end by which no home acts on any lease that came from it."""
+        return self.margins.compute_expiry_s(0.0, self.grant_lease_s)
+
+    @property
     def max_token_age_s(self) -> float:
         """The age of a head's token up to which its shares keep most of `report_cutoff_s`."""
         loss_s = _MAX_CUTOFF_LOSS_FRACTION * self.report_cutoff_s

@@ -13,7 +13,7 @@ from typing import Final
 
 from cellvpp.consensus.storage import (
     ChunkRecord,
-    DrainRecord,
+    GroupRecord,
     Record,
     RecoveredState,
     TombstoneRecord,
@@ -41,8 +41,8 @@ class LogStore:
         self._path: Path | None = None
         self._offset = 0
         self._failure: OSError | None = None
-        # By group, the first segment that its state needs. The drain flags are under None.
-        self._first_segments: dict[int | None, int] = {}
+        # By group, the first segment that its state needs. Other records are under their type.
+        self._first_segments: dict[int | type, int] = {}
         self._checkpoint_segments: dict[int, int] = {}  # where its newest checkpoint started
 
     def read_state(self) -> RecoveredState:
@@ -121,8 +121,8 @@ class LogStore:
     def _track_records(self, records: list[Record], segment: int) -> None:
         first_segments = self._first_segments
         for record in records:
-            if isinstance(record, DrainRecord):
-                first_segments[None] = segment
+            if not isinstance(record, GroupRecord):
+                first_segments[type(record)] = segment
             elif record.group not in first_segments or isinstance(record, TombstoneRecord):
                 first_segments[record.group] = segment
             if isinstance(record, ChunkRecord):

@@ -44,7 +44,11 @@ class FeederLinkFilter:
     def _filter_message(
         self, message: RoleMessage | HeadToken | Call, topology: Topology
     ) -> RoleMessage | HeadToken | Call:
-        if not self._cuts or isinstance(message, Call) or message.group == DISPATCHER_GROUP:
+        if (
+            not self._cuts
+            or isinstance(message, HeadToken | Call)
+            or message.group == DISPATCHER_GROUP
+        ):
             return message
         cut_cells = [select_cells(cut, topology.layout, self._seed) for cut in self._cuts]
         is_cut = np.isin(topology.get_shard(message.group).cells, np.concatenate(cut_cells))

@@ -1,0 +1,44 @@
+"""What every node stores about every group, so that a group that loses entries reuses no number.
+
+Homes refuse an epoch below the one that they hold, and cells and clients ignore a sequence that
+they have seen. The marks travel with each announcement, so a node with an empty disk learns them
+before it campaigns.
+"""
+
+from collections.abc import Mapping
+from typing import Final
+
+from msgspec.structs import replace
+
+from cellvpp.consensus.outbox import Outbox
+from cellvpp.consensus.storage import HighWaterMarks
+
+_SEQUENCES_PER_WRITE: Final = 1000
+
+
+class HighWaterTracker:
+    """`marks` only rises. The stored sequence trails it by less than `_SEQUENCES_PER_WRITE`."""
+
+    def __init__(self, outbox: Outbox, marks: HighWaterMarks) -> None:
+        self.marks = self._written = marks
+        self._outbox = outbox
+
+    def merge_terms(self, terms: Mapping[int, int]) -> dict[int, int]:
+        """Return the items of `terms` that were above the marks."""
+        known = self.marks.terms
+        newer = {group: term for group, term in terms.items() if term > known.get(group, 0)}
+        if newer:
+            self.marks = replace(self.marks, terms=known | newer)
+        return newer
+
+    def merge_sequence(self, sequence: int) -> None:
+        if sequence > self.marks.sequence:
+            self.marks = replace(self.marks, sequence=sequence)
+
+    def write_changes(self) -> None:
+        marks, written = self.marks, self._written
+        # The first sequence is written at once: it tells an empty dispatcher that it is not new.
+        next_sequence = written.sequence + _SEQUENCES_PER_WRITE if written.sequence else 1
+        if marks.terms is not written.terms or marks.sequence >= next_sequence:
+            self._written = marks
+            self._outbox.records.append(marks)
