@@ -66,6 +66,32 @@ def check_long_table_grows_on_scroll(page):
     expect(rows.last).to_have_text("299")
 
 
+def check_unauthorized_hedge_does_not_hide_a_report(page):
+    results = page.evaluate("""async () => {
+        const { ClusterApi, sleep } = await import("/console/api.js");
+        const realFetch = window.fetch;
+        const api = new ClusterApi("token");
+        api.addNodes([{ url: `${location.origin}/rekeyed` }]);
+        const postTarget = (answerFirstAttempt) => {
+            window.fetch = async (url, options) => {
+                if (!url.endsWith("/mock")) return realFetch(url, options);
+                return url.includes("rekeyed") ? rejectToken() : answerFirstAttempt();
+            };
+            const response = api.post("/mock", {}, { isIdempotent: true });
+            return response.catch((error) => [error.status, error.isOutcomeUnknown]);
+        };
+        const rejectToken = () => Response.json({ outcome_unknown: false }, { status: 401 });
+        const results = [
+            await postTarget(() => sleep(1200).then(() => Response.json("report"))),
+            await postTarget(() => Promise.reject(new TypeError("connection reset"))),
+            await postTarget(rejectToken),
+        ];
+        window.fetch = realFetch;
+        return results;
+    }""")
+    assert results == ["report", [503, True], [401, False]]
+
+
 def check_renewal_without_page_timers(page):
     """A browser runs the timers of a hidden tab once a minute, and a target lapses after 12 s."""
     request_ids = set()
@@ -104,6 +130,7 @@ def test_user_dispatches_drills_down_and_starts_an_event(data_directory):
             page.get_by_role("button", name="CSV").click()
         assert MARKUP in download.value.path().read_text()
         check_long_table_grows_on_scroll(page)
+        check_unauthorized_hedge_does_not_hide_a_report(page)
 
         page.get_by_role("link", name="Overview").click()
         page.get_by_role("button", name="Cut cells").click()

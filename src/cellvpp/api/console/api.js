@@ -58,7 +58,9 @@ export class ClusterApi {
         const response = await this.#send(url + path, { ...options, signal: controller.signal });
         return { url, content: await response.json() };
       } catch (error) {
-        if (error.status < 500) return { url, refusal: error };
+        // Another node may accept the token, or may already have taken a posted target.
+        const isFinal = options.body ? error.status === 409 : error.status !== 401;
+        if (error.status < 500 && isFinal) return { url, refusal: error };
         throw error;
       }
     };
@@ -77,7 +79,7 @@ export class ClusterApi {
     });
     const { url, content, refusal } = await Promise.any(attempts).catch(({ errors }) => ({
       url: urls[0],
-      refusal: combineFailures(errors),
+      refusal: combineFailures(errors, Boolean(options.body)),
     }));
     clearTimeout(timer);
     controller.abort();
@@ -87,10 +89,14 @@ export class ClusterApi {
   }
 }
 
-function combineFailures(errors) {
+function combineFailures(errors, isWrite) {
+  const mayHaveApplied = isWrite && errors.some((error) => error.isOutcomeUnknown ?? true);
+  const answers = errors.filter((error) => error instanceof ApiError);
+  const answer = answers.find((error) => error.status !== 401) ?? answers[0];
+  if (answer && !mayHaveApplied) return answer;
   return new ApiError(503, {
-    message: errors.find((error) => error instanceof ApiError)?.message ?? "no node answers",
-    outcome_unknown: errors.some((error) => error.isOutcomeUnknown ?? true),
+    message: answer?.message ?? "no node answers",
+    outcome_unknown: mayHaveApplied,
   });
 }
 
