@@ -24,3 +24,11 @@ only add duplicates.
 commutative: a copy that waits in a frozen node can restore a rating that an operator has since
 reduced. Operator commands now go to one node, once. Seeded simulation then found the same race in
 the nodes' own retries, so a derate also carries the `rating_version` that it replaces.
+
+**A second mistake.** Any 4xx ended the whole request. With new tokens on one node and a dispatch of
+0.5 s, the hedge's 401 arrived first, and the desk was told that a delivered target had been refused.
+A rejection describes one attempt, not the request. Now a 401 moves on to the next node, and no
+rejection of a write is raised while another attempt is open or has an unknown outcome. A 409 is the
+exception, because it comes from the head. Sending every 4xx on to all nodes would be simpler, but one
+invalid target would then cost a request per node, and 4 s if any node is frozen. The report stream, the
+choice of node for operator commands and the console's client had the same fault.

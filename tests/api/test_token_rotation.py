@@ -18,7 +18,7 @@ from cellvpp.runtime.credentials import ClientConfig
 from cellvpp.runtime.endpoint import load_tls_contexts
 from cellvpp.runtime.provisioning import get_host_directory
 from tests.api.support import TOKENS, start_fake_cluster
-from tests.runtime.test_provisioning import run_init
+from tests.runtime.support import run_init
 from tests.support import run_async, run_cli
 
 OTHER_TOKENS = replace(TOKENS, operate="other-token")

@@ -11,7 +11,7 @@ from cellvpp.runtime import transport
 from cellvpp.runtime.endpoint import Endpoint
 from cellvpp.runtime.handshake import Hello, NodeAddress, Peer
 from cellvpp.runtime.sockets import LOOPBACK_ADDRESS, bind_socket
-from tests.support import TIMEOUT_S
+from tests.support import TIMEOUT_S, run_cli
 
 SERVER, NODE, GATEWAY = Peer("node", 0), Peer("node", 1), Peer("gateway", 0)
 
@@ -85,3 +85,14 @@ async def exchange_bytes(port, data, **options):
                 while chunk := await reader.read(4096):
                     received += chunk
     return received
+
+
+def write_hosts(tmp_path, hosts):
+    path = tmp_path / "hosts.toml"
+    path.write_bytes(msgspec.toml.encode({"hosts": hosts}))
+    return path
+
+
+def run_init(tmp_path, hosts, scenario="town"):
+    output = tmp_path / "operator"
+    return run_cli("init", write_hosts(tmp_path, hosts), "--scenario", scenario, "--output", output)

@@ -10,8 +10,7 @@ from cellvpp.runtime.endpoint import Endpoint
 from cellvpp.runtime.handshake import NodeAddress
 from cellvpp.runtime.listen_address import find_listen_address
 from cellvpp.runtime.sockets import bind_socket, is_local_address
-from tests.runtime.support import NODE, SERVER, Process, create_hello
-from tests.runtime.test_provisioning import run_init
+from tests.runtime.support import NODE, SERVER, Process, create_hello, run_init
 from tests.support import run_async, run_cli, wait_until
 
 HOST = "north.invalid"

@@ -1,7 +1,6 @@
 from datetime import UTC, datetime
 from itertools import pairwise
 
-import msgspec
 import pytest
 from cryptography import x509
 
@@ -13,22 +12,11 @@ from cellvpp.runtime.provisioning import get_host_directory
 from cellvpp.runtime.sockets import LOOPBACK_ADDRESS, bind_socket
 from tests.grid.support import copy_example
 from tests.live_cluster import write_scenario
-from tests.runtime.support import Process
+from tests.runtime.support import Process, run_init, write_hosts
 from tests.support import read_tree, run_async, run_cli, wait_until
 
 NODE_HOSTS = [{"name": site, "site": site, "nodes": 2} for site in ("north", "south", "west")]
 HOSTS = [*NODE_HOSTS, {"name": "field", "nodes": 0, "fleets": 2}]
-
-
-def write_hosts(tmp_path, hosts):
-    path = tmp_path / "hosts.toml"
-    path.write_bytes(msgspec.toml.encode({"hosts": hosts}))
-    return path
-
-
-def run_init(tmp_path, hosts, scenario="town"):
-    output = tmp_path / "operator"
-    return run_cli("init", write_hosts(tmp_path, hosts), "--scenario", scenario, "--output", output)
 
 
 def create_gateway_host(*ranges):

@@ -139,6 +139,7 @@ def run_fleet(directory: ClusterDirectory, gateway_id: int, plan: FieldPlan | No
     with directory.lock(local.name):
         if plan is not None:
             write_field_plan(directory, plan)
+        directory.restrict_network_files()
         configure_logging(local.name)
         uvloop.run(serve_fleet(Fleet(settings, read_monotonic_s())))
 
