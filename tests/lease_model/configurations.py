@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+from cellvpp.leases.image import NO_CEILING
 from tests.lease_model.tier import Configuration
 
 
@@ -45,10 +46,18 @@ FEEDER = Configuration(
 
 NARROW_DEFAULTS = replace(FEEDER, defaults=((1, -2), (1, -2)))
 
+# Home 0 may be capped below its default, and released again. Home 1 could use that default.
+CEILINGS = replace(
+    CELL,
+    demands=(((2,), (0,)), ((2,), (3,))),
+    ceilings=(((0,), (NO_CEILING,)), ((NO_CEILING,), (NO_CEILING,))),
+)
+
 CONFIGURATIONS = {
     "cell": CELL,
     "feeder": FEEDER,
     "feeder-narrow-defaults": NARROW_DEFAULTS,
     "cell-bands": replace(CELL, grants=((3, 6), (4, 4), (4, 6))),
+    "cell-ceilings": CEILINGS,
     "cell-long-leases": replace(CELL, lease_ticks=2, grant_ticks=(2, 3)),
 }

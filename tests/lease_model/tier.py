@@ -22,7 +22,7 @@ from typing import NamedTuple
 import numpy as np
 
 from cellvpp.leases.holder import accept_lease, create_holders
-from cellvpp.leases.image import LedgerImage
+from cellvpp.leases.image import NO_CEILING, LedgerImage
 from cellvpp.leases.ledger import Ledger, _LiveRound
 from cellvpp.leases.terms import LeaseId, LeaseMargins, LeaseRequest, Token
 
@@ -55,6 +55,7 @@ class Configuration:
     lease_ticks: int = 1
     grant_ticks: tuple = (2,)  # the possible remaining times of a grant when it arrives
     max_round_count: int = 3  # in the network at once
+    ceilings: tuple = ()  # that any round may adopt; otherwise it keeps the ledger's
 
 
 class Charge(NamedTuple):
@@ -71,6 +72,7 @@ class LedgerState(NamedTuple):
     limits: tuple
     inherited: Charge | None
     charges: tuple  # a Charge or None for each round of the current epoch
+    ceilings: tuple
 
 
 class Message(NamedTuple):
@@ -86,11 +88,12 @@ class HolderState(NamedTuple):
 
 class State(NamedTuple):
     ledger: LedgerState
-    image: tuple  # the committed limits and charges
+    image: tuple  # the committed limits, charges and ceilings
     messages: tuple
     holders: tuple
     grant: Grant  # the newest, as the head knows it
     honoured: tuple  # the grants that the parent still charges
+    adopted_ceilings: tuple  # by the newest round that changed them
 
 
 @cache
@@ -117,6 +120,7 @@ class Tier:
         self.ledger_defaults = configuration.defaults
         self.lease_s = configuration.lease_ticks * HOLDER_RATE
         self.horizon_ticks = configuration.lease_ticks + SETTLE_TICKS
+        self.no_ceilings = to_tuple(np.full_like(to_array(configuration.defaults), NO_CEILING))
         self.default_grant = Grant(configuration.default_grant, PERMANENT)
         for name in (
             *("run_round", "run_release", "run_takeover", "age_ledger"),
@@ -127,11 +131,18 @@ class Tier:
     def create_initial_state(self):
         defaults = self.ledger_defaults
         holders = (HolderState(0, 0),) * len(defaults)
-        ledger = LedgerState(defaults, None, ())
-        return State(ledger, (defaults, defaults), (), holders, self.default_grant, ())
+        ledger = LedgerState(defaults, None, (), self.no_ceilings)
+        image = (defaults, defaults, self.no_ceilings)
+        return State(ledger, image, (), holders, self.default_grant, (), self.no_ceilings)
 
     def is_safe(self, state):
-        """Return whether all that the holders could act on fits what the parent honours."""
+        """Return whether all that the holders could act on fits what the parent honours.
+
+        The newest limits, issued or inherited, must also be within the adopted ceilings.
+        """
+        for limits, ceilings in zip(state.ledger.limits, state.adopted_ceilings, strict=True):
+            if compute_maximum((limits, ceilings)) != ceilings:
+                return False
         acting = tuple(
             self.compute_acting_limits(state.messages, index, holder)
             for index, holder in enumerate(state.holders)
@@ -151,6 +162,13 @@ class Tier:
             for granted in (state, *self.list_new_grants(state)):
                 for demand in self.configuration.demands:
                     yield ("round", granted.grant, demand), self.issue_round(granted, demand)
+                    for ceilings in self.configuration.ceilings:
+                        capped = self.issue_round(self.adopt_ceilings(granted, ceilings), demand)
+                        yield ("round", granted.grant, demand, ceilings), capped
+
+    def adopt_ceilings(self, state, ceilings):
+        ledger = state.ledger._replace(ceilings=ceilings)
+        return state._replace(ledger=ledger, adopted_ceilings=ceilings)
 
     def list_new_grants(self, state):
         for value in self.configuration.grants:
@@ -177,7 +195,7 @@ class Tier:
         releases_parent = fits and state.grant != self.default_grant
         honoured = (state.grant,) if releases_parent else state.honoured
         messages = (*state.messages, message)
-        return State(ledger, image, messages, state.holders, state.grant, honoured)
+        return state._replace(ledger=ledger, image=image, messages=messages, honoured=honoured)
 
     def release(self, state, index, position):
         """Holder `index` accepts the message at `position`, settles and releases older ones."""
@@ -216,7 +234,9 @@ class Tier:
         honoured = tuple(Grant(value, ticks - 1) for value, ticks in state.honoured if ticks > 1)
         value, ticks = state.grant
         grant = Grant(value, ticks - 1) if ticks > 1 else self.default_grant
-        return State(ledger, state.image, messages, holders, grant, honoured)
+        return State(
+            ledger, state.image, messages, holders, grant, honoured, state.adopted_ceilings
+        )
 
     def is_expired(self, message):
         is_old = message.age_ticks == self.horizon_ticks
@@ -270,7 +290,7 @@ class Tier:
         return self.dump_ledger(ledger)
 
     def run_takeover(self, image):
-        ledger = self.load_ledger(LedgerState(self.ledger_defaults, None, ()))
+        ledger = self.load_ledger(self.create_initial_state().ledger)
         ledger.inherit(LedgerImage(*map(to_array, image)), 0.0)
         return self.dump_ledger(ledger)
 
@@ -286,7 +306,7 @@ class Tier:
             defaults, holder_start, self.lease_s, self.margins, CURRENT_EPOCH
         )
         ledger.lease_id = LeaseId(CURRENT_EPOCH, len(state.charges))
-        ledger.limits = to_array(state.limits)
+        ledger.limits, ledger.ceilings = to_array(state.limits), to_array(state.ceilings)
         ledger._live_rounds = [
             _LiveRound(
                 LeaseId(CURRENT_EPOCH, sequence), to_array(charge.limits), charge.remaining_s
@@ -300,4 +320,6 @@ class Tier:
         charges = [None] * (ledger.lease_id.sequence + 1)
         for lease_id, limits, expiry_s in ledger._live_rounds:
             charges[lease_id.sequence] = Charge(to_tuple(limits), expiry_s - now_s)
-        return LedgerState(to_tuple(ledger.limits), charges[0], tuple(charges[1:]))
+        return LedgerState(
+            to_tuple(ledger.limits), charges[0], tuple(charges[1:]), to_tuple(ledger.ceilings)
+        )

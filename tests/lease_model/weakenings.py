@@ -1,7 +1,9 @@
 """Tiers that each lack one part of one lease rule."""
 
+import numpy as np
+
 from cellvpp.leases.ledger import Ledger
-from tests.lease_model.configurations import CELL, FEEDER, NARROW_DEFAULTS
+from tests.lease_model.configurations import CEILINGS, CELL, FEEDER, NARROW_DEFAULTS
 from tests.lease_model.tier import CLOCK_DRIFT, SETTLE_TICKS, CoarseMargins, HolderState, Tier
 
 
@@ -130,6 +132,26 @@ class UsesInheritedGrant(Tier):
         return super().fail_over(state)._replace(grant=grant)
 
 
+class CeilingChargingLedger(Ledger):
+    """Charges a holder that has no lease above its default at most its ceiling."""
+
+    def issue_round(self, desired, is_requesting, check_fit, now_s):
+        def check_capped_fit(limits, parents):
+            capped = np.where(limits > self._defaults, limits, np.minimum(limits, self.ceilings))
+            return check_fit(capped, parents)
+
+        return super().issue_round(desired, is_requesting, check_capped_fit, now_s)
+
+
+class ChargesCeilingBelowDefault(Tier):
+    ledger_class = CeilingChargingLedger
+
+
+class InheritsNoCeilings(Tier):
+    def run_takeover(self, image):
+        return super().run_takeover((*image[:2], self.no_ceilings))
+
+
 WEAKENINGS = {
     "rule-1-times-from-arrival": (TimesLeaseFromArrival, CELL),
     "rule-2-sends-before-commit": (SendsBeforeCommit, CELL),
@@ -150,4 +172,6 @@ WEAKENINGS = {
     "rule-8-ignores-settle-time": (IgnoresSettleTime, CELL),
     "rule-9-inherits-no-ledger": (InheritsNoLedger, CELL),
     "rule-9-uses-inherited-grant": (UsesInheritedGrant, CELL),
+    "ceiling-is-charged-below-default": (ChargesCeilingBelowDefault, CEILINGS),
+    "ceiling-is-not-inherited": (InheritsNoCeilings, CEILINGS),
 }

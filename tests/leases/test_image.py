@@ -2,6 +2,7 @@ import numpy as np
 from numpy.testing import assert_array_equal
 
 from cellvpp.leases.image import (
+    NO_CEILING,
     LedgerImage,
     apply_change,
     create_empty_image,
@@ -22,7 +23,9 @@ def test_replica_follows_a_series_of_changes():
     for changed_fraction in [1.0, 0.1, 0.0, 0.0, 0.5]:
         new_limits = rng.integers(-1_100_000, 1_100_000, SHAPE, np.int32)
         limits = np.where(rng.random(SHAPE) < changed_fraction, new_limits, limits)
-        expected = LedgerImage(limits, limits + (rng.random(SHAPE) < 0.01) * np.int32(700))
+        charges = limits + (rng.random(SHAPE) < 0.01) * np.int32(700)
+        ceilings = np.where(rng.random(SHAPE) < changed_fraction, new_limits // 50, NO_CEILING)
+        expected = LedgerImage(limits, charges, ceilings)
         apply_change(replica, encode_change(replica, expected))
         assert_array_equal(replica, expected)
         assert_array_equal(decode_image(encode_image(replica), SHAPE), expected)
@@ -31,5 +34,5 @@ def test_replica_follows_a_series_of_changes():
 
 def test_unchanged_renewal_takes_a_few_bytes():
     limits = np.random.default_rng(2).integers(1500, 10_000, SHAPE, np.int32)
-    image = LedgerImage(limits, limits)
+    image = LedgerImage(limits, limits, limits)
     assert len(encode_change(image, image)) < 16

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from cellvpp.leases.image import NO_CEILING
 from cellvpp.leases.ledger import Ledger
 from cellvpp.leases.terms import LeaseMargins
 
@@ -137,3 +138,21 @@ def test_new_request_does_not_block_growth_that_has_been_released_for():
         lease_round = ledger.issue_round(desired, np.ones(4, bool), check_both_circuits, 0.0)
         ledger.release(lease_round.lease_id, np.ones(4, bool))
     assert get_limits(lease_round) == [10, 90, 10, 10]
+
+
+def test_lease_below_the_default_is_charged_as_the_default():
+    ledger = create_ledger()
+    ledger.ceilings = np.array([[-5, NO_CEILING]], np.int32)
+    lease_round = issue_round(ledger, [50, 100], 0.0)
+    assert get_limits(lease_round) == [0, 90]
+    assert lease_round.image.charges.tolist() == [[10, 90]]
+
+
+def test_ceilings_survive_a_failover_until_they_are_replaced():
+    old_ledger, ledger = create_ledger(), create_ledger(epoch=2)
+    old_ledger.ceilings = np.array([[4, 30]], np.int32)
+    ledger.inherit(issue_round(old_ledger, [50, 50], 0.0).image, 0.0)
+    assert ledger.limits.tolist() == [[4, 30]]
+    assert get_limits(issue_round(ledger, [50, 50], 1.0)) == [4, 30]
+    ledger.ceilings = np.full((1, 2), NO_CEILING, np.int32)
+    assert get_limits(issue_round(ledger, [50, 50], 2.0)) == [50, 50]

@@ -98,8 +98,8 @@ MUTANTS = {
     ),
     "rule-6-round-exceeds-the-round-before": Mutant(
         "leases.ledger",
-        "ceiling, self.limits, ",
-        "ceiling, charges, ",
+        "upper, np.maximum(self.limits, self._defaults), ",
+        "upper, charges, ",
         LEDGER_TESTS + "test_rule_6_no_holder_grows_while_charges_exceed_the_grant",
     ),
     "rule-7-home-releases-before-settling": Mutant(
@@ -168,6 +168,18 @@ MUTANTS = {
         " & (message.token.boot_id == self._boot_id)",
         "",
         CLUSTER_TESTS + "test_rule_9_grant_of_the_previous_head_authorises_nothing",
+    ),
+    "ceiling-lowers-the-charge-below-the-default": Mutant(
+        "leases.ledger",
+        "new_charges = np.maximum(charges, limits)",
+        "new_charges = apply_ceilings(np.maximum(charges, limits), ceilings)",
+        LEDGER_TESTS + "test_lease_below_the_default_is_charged_as_the_default",
+    ),
+    "ceiling-is-lost-in-a-failover": Mutant(
+        "leases.ledger",
+        "self.ceilings = image.ceilings.copy()",
+        "pass",
+        LEDGER_TESTS + "test_ceilings_survive_a_failover_until_they_are_replaced",
     ),
     "late-share-is-actuated": Mutant(
         "control.share_link",

@@ -3,7 +3,8 @@
 A change holds two residuals: the new limits minus the old ones, and the new charges minus the
 maximum of the two limits. Both are zero for a holder that was renewed unchanged and that releases
 promptly, so only the non-zero residuals are stored: their index gaps and values as little-endian
-int32, split into byte planes and compressed with Zstandard.
+int32, split into byte planes and compressed with Zstandard. The differences of the ceilings
+follow in the same list, at indices that continue after the last limit.
 """
 
 from typing import Final, NamedTuple
@@ -11,11 +12,12 @@ from typing import Final, NamedTuple
 import numpy as np
 import zstandard
 
-from cellvpp.arrays import Int32Array, UInt8Array
+from cellvpp.arrays import Int32Array, Int64Array, UInt8Array
 from cellvpp.compiler import inline_kernel, kernel
 
 # Below every default, including a grant's negated voltage in 1e-6 pu.
 _NO_LIMIT: Final = -(2**24)
+NO_CEILING: Final = 2**30  # above every limit, and int32 still holds its difference from any other
 _PLANE_COUNT: Final = 12  # three int32 values
 _BLOCK_LENGTH: Final = 128  # residuals that one vectorised test can skip
 # Creating a context takes longer than a small change. Only the control thread uses these.
@@ -24,15 +26,17 @@ _DECOMPRESSOR: Final = zstandard.ZstdDecompressor()
 
 
 class LedgerImage(NamedTuple):
-    """What a new head inherits. Both arrays have shape (rows, holders)."""
+    """What a new head inherits. All arrays have shape (rows, holders)."""
 
     limits: Int32Array  # of the newest round
     charges: Int32Array  # including the newest round
+    ceilings: Int32Array  # that the newest round observed
 
 
 def create_empty_image(shape: tuple[int, ...]) -> LedgerImage:
     """Return the image of a ledger that has issued nothing."""
-    return LedgerImage(np.full(shape, _NO_LIMIT, np.int32), np.full(shape, _NO_LIMIT, np.int32))
+    values = (_NO_LIMIT, _NO_LIMIT, NO_CEILING)
+    return LedgerImage(*(np.full(shape, value, np.int32) for value in values))
 
 
 def is_empty(image: LedgerImage) -> bool:
@@ -41,14 +45,18 @@ def is_empty(image: LedgerImage) -> bool:
 
 def encode_change(old: LedgerImage, new: LedgerImage) -> bytes:
     """Return the bytes with which `apply_change` turns `old` into `new`."""
-    planes = _list_residuals(old.limits.ravel(), new.limits.ravel(), new.charges.ravel())
+    changed = np.flatnonzero(old.ceilings != new.ceilings)
+    differences = new.ceilings.take(changed) - old.ceilings.take(changed)
+    planes = _list_residuals(
+        old.limits.ravel(), new.limits.ravel(), new.charges.ravel(), changed, differences
+    )
     return _COMPRESSOR.compress(planes.tobytes())
 
 
 def apply_change(image: LedgerImage, change: bytes) -> None:
     """Update `image` in place."""
     planes = np.frombuffer(_DECOMPRESSOR.decompress(change), np.uint8).reshape(_PLANE_COUNT, -1)
-    _add_residuals(image.limits.ravel(), image.charges.ravel(), planes)
+    _add_residuals(image.limits.ravel(), image.charges.ravel(), image.ceilings.ravel(), planes)
 
 
 def encode_image(image: LedgerImage) -> bytes:
@@ -69,9 +77,15 @@ def _compute_residuals(
 
 
 @kernel
-def _list_residuals(old_limits: Int32Array, limits: Int32Array, charges: Int32Array) -> UInt8Array:
+def _list_residuals(
+    old_limits: Int32Array,
+    limits: Int32Array,
+    charges: Int32Array,
+    ceiling_indices: Int64Array,
+    ceiling_differences: Int32Array,
+) -> UInt8Array:
     """Return the planes of (index gap, limit residual, charge residual) where either is not 0."""
-    values = np.empty((3, len(limits)), np.int32)
+    values = np.empty((3, len(limits) + len(ceiling_indices)), np.int32)
     count = previous_index = 0
     for start in range(0, len(limits), _BLOCK_LENGTH):
         block = range(np.uint64(start), np.uint64(min(start + _BLOCK_LENGTH, len(limits))))
@@ -87,6 +101,11 @@ def _list_residuals(old_limits: Int32Array, limits: Int32Array, charges: Int32Ar
                 values[0, count] = np.int64(index) - previous_index
                 values[1, count], values[2, count] = limit_residual, charge_residual
                 count, previous_index = count + 1, int(np.int64(index))
+    for position in range(len(ceiling_indices)):
+        ceiling_index = len(limits) + ceiling_indices[position]
+        values[0, count] = ceiling_index - previous_index
+        values[1, count], values[2, count] = ceiling_differences[position], 0
+        count, previous_index = count + 1, ceiling_index
     planes = np.empty((_PLANE_COUNT, count), np.uint8)
     for plane in range(_PLANE_COUNT):
         for column in range(count):
@@ -103,11 +122,16 @@ def _read_value(planes: UInt8Array, row: int, column: int) -> np.int32:
 
 
 @kernel
-def _add_residuals(limits: Int32Array, charges: Int32Array, planes: UInt8Array) -> None:
+def _add_residuals(
+    limits: Int32Array, charges: Int32Array, ceilings: Int32Array, planes: UInt8Array
+) -> None:
     for index in range(len(limits)):
         charges[index] = limits[index]
     index = 0
     for column in range(planes.shape[1]):
         index += int(_read_value(planes, 0, column))
+        if index >= len(limits):
+            ceilings[index - len(limits)] += _read_value(planes, 1, column)
+            continue
         limits[index] += _read_value(planes, 1, column)
         charges[index] = max(charges[index], limits[index]) + _read_value(planes, 2, column)

@@ -5,6 +5,9 @@ or homes). Limits are int32 arrays of shape (rows, holders) in which a larger va
 for the holder, so the narrowest voltage band is an elementwise maximum like any other charge.
 
     issue_round -> live -> released by its holder, or expired -> forgotten
+
+A holder's ceiling caps its leases, even below its default. It never lowers the charge below the
+default, to which the holder returns when its lease lapses.
 """
 
 from collections.abc import Callable, Generator, Iterator
@@ -14,7 +17,7 @@ import numpy as np
 
 from cellvpp.arrays import BoolArray, Float64Array, Int32Array
 from cellvpp.compiler import kernel
-from cellvpp.leases.image import LedgerImage
+from cellvpp.leases.image import NO_CEILING, LedgerImage
 from cellvpp.leases.terms import LeaseId, LeaseMargins
 from cellvpp.vectorisation import get_span
 
@@ -69,10 +72,13 @@ class Ledger:
         self._previous_target = defaults  # of the newest round, before rule 6 held back growth
         self.lease_id = LeaseId(epoch, 0)
         self.limits = defaults  # of the newest round
+        # For the following rounds; replace the array to change it. A negative ceiling leases zero.
+        self.ceilings: Int32Array = np.full_like(defaults, NO_CEILING)
 
     def inherit(self, image: LedgerImage, now_s: float) -> None:
         """Count the previous heads' charges as live for a full lease from `now_s` (rule 9)."""
-        self.limits = np.maximum(image.limits, self._defaults)
+        self.ceilings = image.ceilings.copy()
+        self.limits = apply_ceilings(np.maximum(image.limits, self._defaults), self.ceilings)
         self._add_live_round(image.charges, now_s)
 
     def release(self, held_id: LeaseId, has_released: BoolArray, first_holder: int = 0) -> None:
@@ -105,8 +111,8 @@ class Ledger:
         The round may only be sent with tokens that were received by `now_s` (rule 3). Between
         steps, holders may release, but no other round may start.
         """
-        charges = self.compute_charges(now_s)
-        target = limits = np.maximum(desired, self._defaults)
+        charges, ceilings = self.compute_charges(now_s), self.ceilings
+        target = limits = np.maximum(np.minimum(desired, ceilings), self._defaults)
         np.copyto(limits, self._defaults, where=~is_requesting)
         new_charges = np.maximum(charges, limits)
         yield
@@ -116,16 +122,17 @@ class Ledger:
             blocked = self._parents[~fits]
             fits[blocked] = check_fit(charges, blocked)
             yield from self._scale_to_fit(self._defaults, limits, blocked, check_fit)
-            ceiling = np.maximum(charges, limits)
-            yield from self._limit_growth(charges, ceiling, blocked[fits[blocked]], check_fit)
+            upper = np.maximum(charges, limits)
+            yield from self._limit_growth(charges, upper, blocked[fits[blocked]], check_fit)
             may_grow = fits.repeat(self._holder_counts)
-            np.copyto(ceiling, self.limits, where=~may_grow)
-            limits = np.minimum(target, ceiling, out=ceiling)
+            np.copyto(upper, np.maximum(self.limits, self._defaults), where=~may_grow)
+            limits = np.minimum(target, upper, out=upper)
             np.maximum(charges, limits, out=new_charges)
+        limits = apply_ceilings(limits, ceilings)
         self.lease_id = LeaseId(self.lease_id.epoch, self.lease_id.sequence + 1)
         self.limits, self._previous_target = limits, target
         self._add_live_round(limits, now_s)
-        return Round(self.lease_id, LedgerImage(limits, new_charges), fits)
+        return Round(self.lease_id, LedgerImage(limits, new_charges, ceilings), fits)
 
     def reduce_to_fit(self, limits: Int32Array, check_fit: FitCheck) -> Int32Array:
         """Return `limits`, moved toward the defaults for each parent that they do not fit."""
@@ -138,19 +145,19 @@ class Ledger:
         self._live_rounds.append(_LiveRound(self.lease_id, limits.copy(), expiry_s))
 
     def _limit_growth(
-        self, charges: Int32Array, ceiling: Int32Array, parents: Int32Array, check_fit: FitCheck
+        self, charges: Int32Array, upper: Int32Array, parents: Int32Array, check_fit: FitCheck
     ) -> Iterator[None]:
-        """Reduce `ceiling` until it fits each of `parents`, whose `charges` fit.
+        """Reduce `upper` until it fits each of `parents`, whose `charges` fit.
 
         Growth to the previous target is kept whole if it fits, because holders have had a round to
         release for it. Otherwise each new request would block the earlier ones.
         """
         yield
-        floor = np.minimum(ceiling, np.maximum(charges, self._previous_target))
+        floor = np.minimum(upper, np.maximum(charges, self._previous_target))
         fits = np.zeros(len(self._parents), np.bool_)
         fits[parents] = check_fit(floor, parents)
         np.copyto(floor, charges, where=(~fits).repeat(self._holder_counts))
-        yield from self._scale_to_fit(floor, ceiling, parents, check_fit)
+        yield from self._scale_to_fit(floor, upper, parents, check_fit)
 
     def _scale_to_fit(
         self, lower: Int32Array, upper: Int32Array, parents: Int32Array, check_fit: FitCheck
@@ -168,6 +175,10 @@ class Ledger:
             _interpolate(lower, upper, self._holder_start, parents, fraction, trial)
             fitting_fraction = np.where(check_fit(trial, parents), fraction, fitting_fraction)
         _interpolate(lower, upper, self._holder_start, parents, fitting_fraction, upper)
+
+
+def apply_ceilings(limits: Int32Array, ceilings: Int32Array) -> Int32Array:
+    return np.minimum(limits, np.maximum(ceilings, 0))
 
 
 @kernel
