@@ -44,7 +44,6 @@ class CellModel:
         self.method = _CELL_METHODS[planning.policy]
         self.default_limits_w = arrays.default_limits_w
         self.default_grants = arrays.default_grants
-        self.load_bound_w = planning.compute_load_bound_w(np.diff(arrays.network.connection_start))
 
     def compute_curves(self, demand: Demand, cells: Int32Array, curves: Float32Array) -> None:
         """Write each cell's row of `curves`, of shape (cells, CURVE_SIZE)."""

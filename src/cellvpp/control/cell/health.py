@@ -9,6 +9,7 @@ import numpy as np
 from cellvpp.arrays import BoolArray, Float32Array, Int16Array, Int32Array, Int64Array, UInt8Array
 from cellvpp.compiler import kernel
 from cellvpp.control.cell.alarms import AlarmTable
+from cellvpp.control.cell.load_bound import find_excess_load
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.gateway_protocol import LAPSED, OFFLINE
 from cellvpp.control.grid_health import MAX_LISTED_ALARM_COUNT, GridHealth
@@ -34,19 +35,18 @@ def assess_cells(
     cell: int | None = None,
 ) -> CellHealth:
     """Assess every cell of the shard, or only `cell`."""
-    start, stop = (0, len(model.load_bound_w)) if cell is None else (cell, cell + 1)
-    home_start, bound_w = (
-        telemetry.table.home_start[start : stop + 1],
-        model.load_bound_w[start:stop],
-    )
-    voltage_pu, load_w = _summarise_cells(
-        home_start, telemetry.status, telemetry.voltage_mpu, telemetry.load_w
+    start, stop = (0, len(telemetry.home_counts)) if cell is None else (cell, cell + 1)
+    home_start = telemetry.table.home_start[start : stop + 1]
+    voltage_pu = compute_voltage_extremes_pu(home_start, telemetry.status, telemetry.voltage_mpu)
+    bound_kw = float(planning.load_kw), float(planning.load_diversity_kw)
+    has_excess_load = find_excess_load(
+        model.arrays.network, (start, stop), telemetry.status, telemetry.load_w, bound_kw
     )
     tolerance_pu = _VOLTAGE_RESOLUTION_PU / 2
     alarms = {
         "voltage is below the limit": voltage_pu[:, 0] < planning.voltage_min_pu - tolerance_pu,
         "voltage is above the limit": voltage_pu[:, 1] > planning.voltage_max_pu + tolerance_pu,
-        "uncontrolled load is above the planning bound": load_w > bound_w,
+        "uncontrolled load is above the planning bound": has_excess_load,
     }
     return CellHealth(voltage_pu, _sum_limits(home_start, limits_w), alarms)
 
@@ -80,24 +80,21 @@ def summarise_health(
 
 
 @kernel
-def _summarise_cells(
-    home_start: Int32Array, status: UInt8Array, voltage_mpu: Int16Array, load_w: Int16Array
-) -> tuple[Float32Array, Int64Array]:
-    """Return each cell's voltage extremes and total load, over the homes that are online."""
+def compute_voltage_extremes_pu(
+    home_start: Int32Array, status: UInt8Array, voltage_mpu: Int16Array
+) -> Float32Array:
+    """Return each cell's lowest and highest voltage, over the homes that are online."""
     cell_count = len(home_start) - 1
     extremes_pu = np.empty((cell_count, 2), np.float32)
-    cell_load_w = np.empty(cell_count, np.int64)
     for cell in range(cell_count):
-        lowest, highest, total_w = 32_767, 0, 0
+        lowest, highest = 32_767, 0
         for home in range(np.uint32(home_start[cell]), np.uint32(home_start[cell + 1])):
             is_online, voltage = status[home] != OFFLINE, voltage_mpu[home]
             lowest = min(lowest, voltage if is_online else 32_767)
             highest = max(highest, voltage * is_online)
-            total_w += load_w[home] * is_online
         scale = _VOLTAGE_RESOLUTION_PU if highest else np.nan
         extremes_pu[cell, 0], extremes_pu[cell, 1] = lowest * scale, highest * scale
-        cell_load_w[cell] = total_w
-    return extremes_pu, cell_load_w
+    return extremes_pu
 
 
 @kernel
