@@ -18,6 +18,7 @@ from cellvpp.leases.terms import LeaseId, Token
 
 _STEP_S: Final = 0.02
 _STEPS_PER_REQUEST: Final = 100
+_OVERVOLTAGE_FROM_S: Final = 4.5  # after both targets; the backstop has its own kernels
 _INFEASIBLE_TARGET_MW: Final = -1.0  # it needs one more kernel than a feasible target
 
 
@@ -73,7 +74,7 @@ def _answer_frame(
         lease_id=LeaseId(0, 0),
         status=np.full(home_count, protocol.LEASED, np.uint8),
         load_w=np.zeros(home_count, np.int16),
-        voltage_mpu=np.full(home_count, 1000, np.int16),
+        voltage_mpu=np.full(home_count, 1000 if now_s < _OVERVOLTAGE_FROM_S else 1100, np.int16),
         preferred_w=np.full(shard.device_count, 5000, np.int16),
         minimum_w=np.zeros(shard.device_count, np.int16),
         maximum_w=np.full(shard.device_count, 5000, np.int16),

@@ -1,6 +1,6 @@
 """The envelope loop of a shard's cells. One refresh runs at a time:
 
-    telemetry -> demand -> optimise -> commit a round -> envelopes to homes -> summary to feeders
+    telemetry -> demand -> optimise -> backstop -> commit a round -> envelopes -> summary
 
 A new head first sends a summary of the envelopes that it inherited. That restores dispatch at
 once, and fetches the fresh grant that it needs before it can renew them.
@@ -12,6 +12,7 @@ from collections.abc import Callable
 import numpy as np
 
 from cellvpp.control.cell.alarms import AlarmTable
+from cellvpp.control.cell.backstop.regulator import VoltageBackstop
 from cellvpp.control.cell.health import assess_cells, summarise_health
 from cellvpp.control.cell.issuer import EnvelopeIssuer
 from cellvpp.control.cell.offering import CellOffering
@@ -49,6 +50,9 @@ class EnvelopeLoop:
         self.alarms = AlarmTable(context, model)
         self.issuer = EnvelopeIssuer(context, state, model.cells, telemetry)
         self.planner = EnvelopePlanner(model.cells, telemetry, self.issuer.ledger.limits)
+        self.backstop = VoltageBackstop(
+            model, telemetry, context.settings.planning, context.timing, self.issuer.ledger.ceilings
+        )
         self.offering = CellOffering(
             telemetry, model.cells.default_limits_w, context.timing.home_silence
         )
@@ -95,6 +99,11 @@ class EnvelopeLoop:
             )
             yield
         if has_grant:
+            ledger = self.issuer.ledger
+            yield from self.backstop.update_ceilings(
+                self.planner.desired_w, ledger.limits, self.offering.setpoints_w
+            )
+            ledger.ceilings = self.backstop.ceilings_w
             yield from self.issuer.start_round(
                 self.planner.desired_w, lambda: context.start_task(self._publish_offers())
             )

@@ -1,0 +1,1 @@
+"""Feedback from measured voltage to the homes' ceilings."""
