@@ -88,9 +88,8 @@ def test_cell_head_moves_to_the_replica_that_reaches_the_most_cells(gateways_dow
     for node_id, node in enumerate(cluster.nodes):
         overload = OverloadMonitor(Scheduler(0.0), cluster.settings.timing)
         connectivity = Connectivity(topology, node.process.machine.replicas, overload)
-        connectivity.disconnected_gateways |= gateways_down_for_all
-        if node_id == isolated_node:
-            connectivity.disconnected_gateways.add(0)
+        for gateway_id in gateways_down_for_all | ({0} if node_id == isolated_node else set()):
+            connectivity.record_connection(gateway_id, False, node.process.clock.read_s())
         node.process.machine._connectivity = connectivity
     cluster.run_for(2)
     groups = cluster.get_status().groups
@@ -109,6 +108,24 @@ def test_outage_of_the_gateway_itself_moves_no_head(detection_spread_s):
             cluster.run_for(detection_spread_s / 2)
         cluster.run_for(3)
     assert cluster.get_status().groups == initial_groups
+
+
+def test_gateway_that_disconnects_from_every_head_soon_stops_moving_it():
+    cluster = start_cluster()
+    group = cluster.topology.shards[0].cell_group
+    epochs = []
+    for _ in range(24):
+        node_id = cluster.find_head_node(group)
+        for is_connected, duration_s in ((False, 1.0), (True, 0.2)):
+            report_gateway_connection(cluster, node_id, is_connected)
+            cluster.run_for(duration_s)
+        epochs.append(cluster.get_status().groups[group].epoch)
+    assert epochs[-1] == epochs[10]
+
+    cut_link(cluster, node_id, GATEWAY)
+    report_gateway_connection(cluster, node_id, False)
+    cluster.run_for(4)
+    assert cluster.find_head_node(group) != node_id
 
 
 def test_dispatch_waits_for_the_head_to_leave_a_node_that_lost_its_gateway():

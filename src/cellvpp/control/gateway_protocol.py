@@ -15,9 +15,11 @@ are in home order, and per-device arrays in the order of `cellvpp.market.devices
 watts and export is positive.
 """
 
-from typing import Final
+from collections.abc import Iterator
+from typing import Any, Final, Literal
 
 import msgspec
+from numpy.typing import NDArray
 
 from cellvpp.arrays import Float32Array, Int16Array, Int32Array, UInt8Array
 from cellvpp.leases.terms import LeaseId, Token
@@ -114,3 +116,26 @@ class ChangeNotice(GatewayFrame, frozen=True):
 
 HeadFrame = Poll | Envelopes | Setpoints
 FieldFrame = Telemetry | Acknowledgement | MeterReading | ChangeNotice
+
+Axis = Literal["cells", "homes", "devices"]
+
+ARRAY_AXES: Final[dict[type[GatewayFrame], dict[str, Axis]]] = {
+    Poll: {},
+    Telemetry: {
+        **dict.fromkeys(("status", "load_w", "voltage_mpu"), "homes"),
+        **dict.fromkeys(("preferred_w", "minimum_w", "maximum_w"), "devices"),
+        **dict.fromkeys(("stored_wh", "storable_wh"), "cells"),
+    },
+    Envelopes: {"duration_s": "cells", "export_limit_w": "homes", "import_limit_w": "homes"},
+    Setpoints: {"addressed": "cells", "change_w": "devices"},
+    Acknowledgement: {"confirmed_w": "homes"},
+    MeterReading: dict.fromkeys(("change_w", "net_export_w", "home_count"), "cells"),
+    ChangeNotice: {"changed_home_count": "cells"},
+}
+
+
+def iterate_arrays(frame: GatewayFrame) -> Iterator[tuple[str, Axis, NDArray[Any]]]:
+    """Yield the field name, the axis and the values of each array that `frame` has."""
+    for name, axis in ARRAY_AXES[type(frame)].items():
+        if (values := getattr(frame, name)) is not None:
+            yield name, axis, values

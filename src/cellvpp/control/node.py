@@ -176,10 +176,7 @@ class ControlNode:
     def report_gateway_connection(self, gateway_id: int, is_connected: bool, now_s: float) -> None:
         """A gateway counts as connected until this reports otherwise."""
         self._scheduler.now_s = now_s
-        if is_connected:
-            self._connectivity.disconnected_gateways.discard(gateway_id)
-        else:
-            self._connectivity.disconnected_gateways.add(gateway_id)
+        self._connectivity.record_connection(gateway_id, is_connected, now_s)
         for replica in self.role_replicas.values():
             if isinstance(replica.head, CellHead):
                 replica.head.handle_connection(gateway_id, is_connected)

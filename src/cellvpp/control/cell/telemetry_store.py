@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from cellvpp.arrays import KIND_COUNT, BoolArray, Int32Array
-from cellvpp.control.gateway_protocol import OFFLINE, GatewayFrame, Telemetry
+from cellvpp.control.gateway_protocol import OFFLINE, GatewayFrame, Telemetry, iterate_arrays
 from cellvpp.control.topology import GatewayRange
 from cellvpp.errors import ProtocolError
 from cellvpp.leases.terms import LeaseRequest
@@ -26,12 +26,23 @@ class Gateway:
     is_responsive: bool = True  # see `GatewayMonitor`
 
 
+def check_lengths(frame: GatewayFrame, gateway: Gateway) -> None:
+    """Raise `ProtocolError` unless each array has one value per cell, home or device."""
+    for name, axis, values in iterate_arrays(frame):
+        rows = getattr(gateway, axis)
+        if values.shape != (rows.stop - rows.start,):
+            raise ProtocolError(
+                f"{name} has shape {values.shape}, "
+                f"but {rows.stop - rows.start} {axis} are registered"
+            )
+
+
 class TelemetryStore:
     """One slot per home and device: newer telemetry overwrites older. Frames must be validated."""
 
     def __init__(self, table: DeviceTable, first_cell: int, ranges: list[GatewayRange]) -> None:
         self.table = table
-        self.gateways = {part.id: _locate_gateway(part, table, first_cell) for part in ranges}
+        self.gateways = {part.id: locate_gateway(part, table, first_cell) for part in ranges}
         self.home_counts = np.diff(table.home_start)
         home_count = table.home_start[-1]
         self.status = np.full(home_count, OFFLINE, np.uint8)
@@ -89,7 +100,7 @@ class TelemetryStore:
         return np.repeat(cell_flags, self.home_counts)
 
 
-def _locate_gateway(part: GatewayRange, table: DeviceTable, shard_first_cell: int) -> Gateway:
+def locate_gateway(part: GatewayRange, table: DeviceTable, shard_first_cell: int) -> Gateway:
     start = part.first_cell - shard_first_cell
     stop = start + part.cell_count
     return Gateway(

@@ -12,7 +12,7 @@ A fault raises an alarm, and affects only the gateway, cell or home that it belo
 
 import math
 from collections.abc import Callable
-from typing import Any, Final, Literal
+from typing import Any, Final
 
 import numpy as np
 from msgspec.structs import replace
@@ -20,8 +20,9 @@ from numpy.typing import NDArray
 
 from cellvpp.arrays import BoolArray
 from cellvpp.control.cell.alarms import AlarmTable
-from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
+from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore, check_lengths
 from cellvpp.control.gateway_protocol import (
+    ARRAY_AXES,
     LEASED,
     NO_ANSWER,
     OFFLINE,
@@ -43,13 +44,6 @@ _LOAD_W: Final = ValidRange(
     *np.array([[0], [MAX_LOAD_W], [-ABSOLUTE_TOLERANCE], [MAX_LOAD_W]], np.int16)
 )
 _MAX_LEASE_ID: Final = LeaseId.unpack(np.iinfo(np.int64).max)
-
-_AXIS_BY_FIELD: Final[dict[str, Literal["cells", "homes", "devices"]]] = {
-    **dict.fromkeys(("status", "load_w", "voltage_mpu", "confirmed_w"), "homes"),
-    **dict.fromkeys(DeviceRanges._fields, "devices"),
-    **dict.fromkeys(("stored_wh", "storable_wh", "changed_home_count"), "cells"),
-    **dict.fromkeys(("change_w", "net_export_w", "home_count"), "cells"),
-}
 
 
 class FrameValidator:
@@ -172,7 +166,7 @@ class FrameValidator:
 
         `is_reporting` marks those of the gateway's homes whose values count.
         """
-        values, axis = getattr(frame, name), _AXIS_BY_FIELD[name]
+        values, axis = getattr(frame, name), ARRAY_AXES[type(frame)][name]
         faults = np.flatnonzero((values < valid.low_threshold) | (values > valid.high_threshold))
         owners = faults + getattr(gateway, axis).start
         if axis == "devices":
@@ -198,15 +192,7 @@ def _clip_to_range(values: NDArray[Any], valid: ValidRange) -> NDArray[Any]:
 
 
 def _check_structure(gateway: Gateway, frame: FieldFrame) -> None:
-    for name in frame.__struct_fields__:
-        value = getattr(frame, name)
-        if isinstance(value, np.ndarray):
-            rows = getattr(gateway, _AXIS_BY_FIELD[name])
-            if value.shape != (rows.stop - rows.start,):
-                raise ProtocolError(
-                    f"{name} has shape {value.shape}, "
-                    f"but {rows.stop - rows.start} {_AXIS_BY_FIELD[name]} are registered"
-                )
+    check_lengths(frame, gateway)
     if isinstance(frame, Telemetry | Acknowledgement):
         epoch, sequence = frame.lease_id
         if not (0 <= epoch <= _MAX_LEASE_ID.epoch and 0 <= sequence <= _MAX_LEASE_ID.sequence):
