@@ -62,7 +62,7 @@ def assert_parts_equal_whole(source, ranges):
             arrays = [getattr(getattr(part, level), field) for part in parts]
             if field.endswith("_start"):
                 expected, arrays = np.diff(expected), [np.diff(array) for array in arrays]
-            joined = np.concatenate(arrays, axis=int(field == "fixed_power"))
+            joined = np.concatenate(arrays, axis=int(field.endswith("_power")))
             np.testing.assert_array_equal(joined, expected, strict=True)
     assert parts[-1].first_cell == whole.cell_count - parts[-1].cell_count
     assert parts[-1].first_home == whole.home_count - parts[-1].home_count

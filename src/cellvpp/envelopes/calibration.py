@@ -50,7 +50,7 @@ class Calibration:
         self._linear_network = network._replace(unbalance_margin=0 * network.unbalance_margin)
         self._margin = network.unbalance_margin[cell]
         self._branches = get_branches(network, cell)
-        self._rating_va = forest.rating_va[slice(*forest.bus_start[cell : cell + 2])]
+        self._rating_va = self._branches["rating_va"].copy()
         self._homes = slice(*forest.connection_start[cell : cell + 2])
         self._search = CornerSearch(forest, cell, planning)
         self._narrowest_band = terminal_pu * [-1, 1] / BAND_UNIT_PU

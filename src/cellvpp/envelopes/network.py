@@ -21,7 +21,13 @@ from cellvpp.arrays import (
 )
 from cellvpp.compiler import kernel
 from cellvpp.envelopes.planning import Planning
-from cellvpp.grid.model import FIXED_LOAD_VAR, FIXED_LOAD_W, FIXED_ROW_COUNT, Forest
+from cellvpp.grid.model import (
+    FIXED_GENERATION_VAR,
+    FIXED_LOAD_VAR,
+    FIXED_LOAD_W,
+    FIXED_ROW_COUNT,
+    Forest,
+)
 
 Record = Any  # one element of a structured array
 RecordArray = NDArray[Any]
@@ -32,6 +38,9 @@ PHASE_SHARE: Final = np.array(
     [[(mask >> phase & 1) / mask.bit_count() for phase in range(3)] for mask in range(1, 8)]
 )
 UNLIMITED: Final = 1e12  # a rating or a budget that never binds
+# The most neutral current per phase current, by the number of phases with unbalanced power. Each
+# current is anywhere in the lagging half of its own phase's disc.
+_NEUTRAL_CURRENT_RATIO: Final = np.array([1, 1, 2, 2.5], np.float32)
 
 # Bounds on the LV losses that the budgets of the cells at an MV bus can cause.
 CELL_LOSSES: Final = np.dtype(
@@ -124,7 +133,9 @@ def build_network(
     branches["parent"][forest.bus_start[:-1]] = bus_counts
     parents = np.repeat(forest.bus_start[:-1], bus_counts) + forest.parent
     branches["is_leaf"] = np.bincount(parents[forest.parent >= 0], minlength=bus_count) == 0
-    branches["rating_va"] = forest.rating_va if planning.thermal_limits else UNLIMITED
+    branches["rating_va"] = (
+        compute_phase_rating_va(forest) if planning.thermal_limits else UNLIMITED
+    )
     branches["resistance_pu"], branches["reactance_pu"] = _rotate_impedances(forest)
     path_pu = branches["resistance_pu"][..., -1].sum(axis=1)
     _sum_paths(forest.bus_start, forest.parent, path_pu)
@@ -146,6 +157,26 @@ def build_network(
         min_squared_pu=planning.voltage_min_pu**2,
         max_squared_pu=planning.voltage_max_pu**2,
     )
+
+
+def compute_phase_rating_va(forest: Forest) -> Float32Array:
+    """Return the rating of each branch's phases that also keeps its neutral within its rating."""
+    if not forest.neutral_rating_va.size:
+        return forest.rating_va
+    home_counts = _count_homes(forest, forest.connection_phases - 1, None)
+    is_unbalanced = home_counts[:, :-1] @ PHASE_SHARE[:-1] > 0
+    neutral_va = forest.neutral_rating_va
+    if forest.unbalanced_power.size:
+        flow = forest.unbalanced_power.copy()
+        sum_subtrees(forest.bus_start, forest.parent, flow)
+        is_unbalanced |= flow.any(axis=0)
+        # Leading current is outside the half disc. A third of the rating is safe at any angle.
+        neutral_va = np.maximum(
+            neutral_va - flow[FIXED_GENERATION_VAR].sum(axis=1),
+            neutral_va * _NEUTRAL_CURRENT_RATIO[3] / 3,
+        )
+    ratio = _NEUTRAL_CURRENT_RATIO[is_unbalanced.sum(axis=1)]
+    return np.asarray(np.minimum(forest.rating_va, neutral_va / ratio))
 
 
 def get_branches(network: Network, tree: int) -> RecordArray:

@@ -54,6 +54,10 @@ class Forest(NamedTuple):
     connection_phases: UInt8Array  # (connections,) bit mask; power divides equally among them
     # (FIXED_ROW_COUNT, buses, P), or empty if there is none
     fixed_power: Float32Array = np.zeros((FIXED_ROW_COUNT, 0, 1), np.float32)
+    # The part of `fixed_power` from elements on one or two phases, or empty if it is not known
+    unbalanced_power: Float32Array = np.zeros((FIXED_ROW_COUNT, 0, 1), np.float32)
+    # (buses,) the rating for the sum of the phase currents, or empty if no neutral is rated
+    neutral_rating_va: Float32Array = np.zeros(0, np.float32)
 
 
 class Homes(NamedTuple):

@@ -43,11 +43,17 @@ class StoredGrid:
         def read_fields(prefix: str, fields: tuple[str, ...]) -> list[Any]:
             return [archive[f"{prefix}.{field}"] for field in fields]
 
+        def read_forest(level: str) -> Forest:
+            """An archive of an earlier release lacks some of the optional fields."""
+            arrays = {f"{level}.{key}": value for key, value in Forest._field_defaults.items()}
+            arrays |= {key: archive[key] for key in archive if key.startswith(f"{level}.")}
+            return Forest(*(arrays[f"{level}.{field}"] for field in Forest._fields))
+
         try:
             with path.open("rb") as file, np.lib.npyio.NpzFile(file) as archive:
                 if (version := archive["format_version"]) != FORMAT_VERSION:
                     raise ValueError(f"its format version is {version}, not {FORMAT_VERSION}")
-                mv, lv = (Forest(*read_fields(level, Forest._fields)) for level in ("mv", "lv"))
+                mv, lv = read_forest("mv"), read_forest("lv")
                 homes = Homes(*read_fields("homes", Homes._fields))
                 grid = Grid(0, 0, 0, mv, lv, homes, archive["source_voltage_pu"])
                 return cls(grid, Names(*read_fields("names", Names._fields)))
@@ -127,4 +133,6 @@ def _slice_forest(forest: Forest, trees: range) -> Forest:
         connection_bus=forest.connection_bus[connections],
         connection_phases=forest.connection_phases[connections],
         fixed_power=np.ascontiguousarray(forest.fixed_power[:, buses]),
+        unbalanced_power=np.ascontiguousarray(forest.unbalanced_power[:, buses]),
+        neutral_rating_va=forest.neutral_rating_va[buses],
     )

@@ -37,14 +37,16 @@ class _BusTable(NamedTuple):
     voltage_ratio: Float64Array  # no-load voltage over base voltage
     impedance_pu: ComplexArray  # (buses, 3, 3)
     rating_va: Float64Array  # per phase
+    neutral_rating_va: Float64Array
     fixed_power: Float64Array  # (rows, buses, 3)
+    unbalanced_power: Float64Array  # (rows, buses, 3)
 
 
 def assemble_grid(
     network: Network, radial: RadialNetwork, connections: Connections, nominal_voltage_v: float
 ) -> StoredGrid:
     """Return the feeders and cells that have homes."""
-    table = _tabulate_buses(radial, connections.fixed_power, nominal_voltage_v)
+    table = _tabulate_buses(radial, connections, nominal_voltage_v)
     cell_roots, home_cell = np.unique(table.cell_root[connections.home_bus], return_inverse=True)
     sources, cell_feeder = np.unique(table.source[cell_roots], return_inverse=True)
     _move_fixed_power_upstream(table, cell_roots)
@@ -89,7 +91,7 @@ def assemble_grid(
 
 
 def _tabulate_buses(
-    radial: RadialNetwork, fixed_power: Float64Array, nominal_voltage_v: float
+    radial: RadialNetwork, connections: Connections, nominal_voltage_v: float
 ) -> _BusTable:
     """A source at low voltage is its cell's first branch, so its feeder is one ideal bus."""
     buses = list(radial.buses)
@@ -103,6 +105,7 @@ def _tabulate_buses(
     voltage_v = np.array([bus.voltage_v for bus in buses])
     base_v = np.where(cell_root < 0, voltage_v, nominal_voltage_v)
     impedance_ohm = np.array([bus.branch.impedance_ohm for bus in buses])
+    padding = (0, 0), (0, len(buses) - len(radial.buses)), (0, 0)
     return _BusTable(
         parent=np.array([bus.parent for bus in buses], np.int32),
         source=np.array([bus.source for bus in buses], np.int32),
@@ -110,14 +113,16 @@ def _tabulate_buses(
         voltage_ratio=voltage_v / base_v,
         impedance_pu=impedance_ohm / base_v[:, None, None] ** 2,
         rating_va=np.array([bus.branch.rating_a for bus in buses]) * base_v,
-        fixed_power=np.pad(fixed_power, ((0, 0), (0, len(buses) - len(radial.buses)), (0, 0))),
+        neutral_rating_va=np.array([bus.branch.neutral_rating_a for bus in buses]) * base_v,
+        fixed_power=np.pad(connections.fixed_power, padding),
+        unbalanced_power=np.pad(connections.unbalanced_power, padding),
     )
 
 
 def _move_fixed_power_upstream(table: _BusTable, cell_roots: Int32Array) -> None:
     """Add the fixed power of each cell that is not in `cell_roots` to the bus that supplies it."""
     buses = np.flatnonzero((table.cell_root >= 0) & ~np.isin(table.cell_root, cell_roots))
-    for power in table.fixed_power:
+    for power in (*table.fixed_power, *table.unbalanced_power):
         np.add.at(power, table.parent[table.cell_root[buses]], power[buses])
 
 
@@ -167,20 +172,22 @@ def _add_upstream_imbalance(
 def _fold_shared_zero_sequence(
     table: _BusTable, radial: RadialNetwork, connections: Connections
 ) -> None:
-    """Add |Z0| to |Z2| of each feeder branch that carries one cell's zero sequence to another.
+    """Add |Z0| to |Z2| of each feeder branch that carries zero sequence from elsewhere to a cell.
 
     The envelope model bounds the imbalance between cells by the magnitude of Z2 alone.
     """
-    is_unbalanced = np.ptp(table.fixed_power, axis=2).any(axis=0) & (table.cell_root >= 0)
+    is_unbalanced = np.asarray(table.unbalanced_power.max(axis=(0, 2)) >= 1)
     is_unbalanced[
         connections.home_bus[[each.phases != ALL_PHASES for each in connections.loads]]
     ] = True
-    counts = np.zeros((len(table.parent), 2))  # of all cells, and of unbalanced ones
-    counts[table.cell_root[connections.home_bus], 0] = counts[table.cell_root[is_unbalanced], 1] = 1
+    counts = np.zeros((len(table.parent), 3))  # of cells, unbalanced cells and unbalanced MV buses
+    counts[table.cell_root[connections.home_bus], 0] = 1
+    counts[table.cell_root[is_unbalanced & (table.cell_root >= 0)], 1] = 1
+    counts[is_unbalanced & (table.cell_root < 0), 2] = 1
     for index, bus in reversed(list(enumerate(radial.buses))):
         if bus.parent >= 0 and not bus.branch.blocks_zero_sequence:
             counts[bus.parent] += counts[index]
-    is_shared = (counts >= (2, 1)).all(axis=1)
+    is_shared = (counts >= (2, 1, 0)).all(axis=1) | (counts >= (1, 0, 1)).all(axis=1)
     zero_pu, _, negative_pu = compute_sequence_impedances(table.impedance_pu[is_shared]).T
     added_pu = abs(zero_pu) * np.exp(1j * np.angle(negative_pu))
     table.impedance_pu[is_shared] += (
@@ -234,6 +241,14 @@ def _build_forest(table: _BusTable, selection: _Selection, phase_count: int) -> 
         connection_bus=local_index[selection.connection_bus],
         connection_phases=phases,
     )
-    if not fixed_power.any():
-        return forest
-    return forest._replace(fixed_power=np.ascontiguousarray(fixed_power, np.float32))
+    if fixed_power.any():
+        forest = forest._replace(fixed_power=np.ascontiguousarray(fixed_power, np.float32))
+    if (unbalanced_power := table.unbalanced_power[:, buses]).any():
+        forest = forest._replace(
+            unbalanced_power=np.ascontiguousarray(unbalanced_power, np.float32)
+        )
+    if np.isfinite(neutral_va := table.neutral_rating_va[buses]).any():
+        forest = forest._replace(
+            neutral_rating_va=np.minimum(neutral_va, UNRATED_VA).astype(np.float32)
+        )
+    return forest

@@ -51,6 +51,7 @@ class Connections:
         self._options = options
         self.assumptions, self.warnings = Findings(), Findings()
         self.fixed_power = np.zeros((FIXED_ROW_COUNT, len(radial.buses), 3))
+        self.unbalanced_power = np.zeros_like(self.fixed_power)  # its part on one or two phases
         self.charging_var = np.zeros(len(radial.buses))
         self.loads: list[Load] = []
         self._excess_devices: list[tuple[Device, int]] = []  # with the watts beyond control
@@ -110,9 +111,10 @@ class Connections:
         phases, power_va = list_phases(load.phases), load.power_va
         active_row = FIXED_LOAD_W if power_va.real > 0 else FIXED_GENERATION_W
         reactive_row = FIXED_LOAD_VAR if power_va.imag > 0 else FIXED_GENERATION_VAR
-        for phase in phases:
-            self.fixed_power[active_row, bus, phase] += abs(power_va.real) / len(phases)
-            self.fixed_power[reactive_row, bus, phase] += abs(power_va.imag) / len(phases)
+        for totals in [self.fixed_power] + [self.unbalanced_power] * (len(phases) < 3):
+            for phase in phases:
+                totals[active_row, bus, phase] += abs(power_va.real) / len(phases)
+                totals[reactive_row, bus, phase] += abs(power_va.imag) / len(phases)
 
     def _add_shunts(self, network: Network) -> None:
         for shunt in network.shunts:

@@ -58,6 +58,7 @@ class Branch(NamedTuple):
     turns_ratio: float | None = None  # of a transformer: `to_bus` over `from_bus` voltage
     blocks_zero_sequence: bool = False
     phase_shift_deg: float = 0.0  # by which the positive sequence at `to_bus` lags `from_bus`
+    neutral_rating_a: float = np.inf
 
 
 class Load(NamedTuple):

@@ -136,10 +136,16 @@ class RadialNetwork:
         phases = build_phase_mask(p for branch in branches for p in list_phases(branch.phases))
         admittances = [_invert_phases(branch.impedance_ohm, branch.phases) for branch in branches]
         impedance_ohm = _invert_phases(np.sum(admittances, axis=0), phases)
-        shares = [np.abs(np.diag(admittance @ impedance_ohm)).max() for admittance in admittances]
-        rating_a = min(part.rating_a / share for part, share in zip(branches, shares, strict=True))
+        # Mutual impedance makes a part's current on one phase depend on every phase's total.
+        shares = abs(np.array(admittances) @ impedance_ohm).sum(axis=2).max(axis=1)
+        ratings_a = np.array([(part.rating_a, part.neutral_rating_a) for part in branches])
+        rating_a, neutral_rating_a = (ratings_a / shares[:, None]).min(axis=0)
         return first._replace(
-            name=name, impedance_ohm=impedance_ohm, rating_a=rating_a, phases=phases
+            name=name,
+            impedance_ohm=impedance_ohm,
+            rating_a=rating_a,
+            phases=phases,
+            neutral_rating_a=neutral_rating_a,
         )
 
 
