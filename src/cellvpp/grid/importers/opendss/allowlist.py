@@ -1,0 +1,150 @@
+"""The OpenDSS commands, options, classes and properties that the reader understands.
+
+An accepted name is passed to the engine. An ignored name has no effect on the imported network, and
+is not passed on: that includes all that only write files. Any other name is refused.
+"""
+
+from typing import Final
+
+
+def _split_names(*groups: str) -> frozenset[str]:
+    return frozenset(" ".join(groups).split())
+
+
+# Besides those that `ScriptRunner` interprets itself.
+ACCEPTED_COMMANDS: Final = _split_names(
+    "calcvoltagebases makebuslist reprocessbuses setkvbase setloadandgenkv var"
+)
+IGNORED_COMMANDS: Final = _split_names(
+    "? about addbusmarker alignfile allpceatbus allpdeatbus buildy buscoords cktlosses classes",
+    "clearbusmarkers closedi comparecases currents cvrtloadshapes di_plot dump export",
+    "exportoverloads exportvviolations fileedit formedit get giscoords help init interpolate",
+    "latlongcoords losses nodediff nodelist panel phaselosses plot powers puvoltages quit relcalc",
+    "reset rotate sample save seqcurrents seqpowers seqvoltages setbusxy show summary top",
+    "totalpowers totals userclasses uuids varnames varvalues vdiff visualize voltages yearlycurves",
+    "ysc zsc zsc012 zsc10 zscrefresh",
+)
+
+ACCEPTED_OPTIONS: Final = _split_names(
+    "allocationfactors basefrequency cfactors controlmode defaultbasefrequency earthmodel genmult",
+    "loadmult maxcontroliter maxiterations voltagebases",
+)
+IGNORED_OPTIONS: Final = _split_names(
+    # Limits cover every time step, whichever the script selects.
+    "h hour loadshapeclass mode number sec stepsize time",
+    "algorithm harmonics miniterations neglectloady tolerance trapezoidal",
+    "casename concatenatereports demandinterval diverbose dssvisualizationtool editor emergvmaxpu",
+    "emergvminpu eventlogdefault log lossregs lossweight normvmaxpu normvminpu overloadreport",
+    "querylog recorder registryupdate sampleenergymeters showexport showreports tracecontrol",
+    "ueregs ueweight voltexceptionreport zonelock",
+    "capmarkercode capmarkersize daisysize fusemarkercode fusemarkersize markcapacitors markercode",
+    "markfuses markpvsystems markreclosers markregulators markrelays markstorage markswitches",
+    "marktransformers nodewidth pvmarkercode pvmarkersize reclosermarkercode reclosermarkersize",
+    "regmarkercode regmarkersize relaymarkercode relaymarkersize storemarkercode storemarkersize",
+    "switchmarkercode transmarkercode transmarkersize",
+)
+
+DEVICE_CONTROL_CLASSES: Final = _split_names("expcontrol invcontrol storagecontroller")
+# With the assumption to report, if any.
+IGNORED_CLASSES: Final = {
+    **dict.fromkeys(("growthshape", "priceshape", "spectrum", "tcc_curve", "tshape", "xycurve"), ""),
+    **dict.fromkeys(("energymeter", "monitor", "sensor"), "meters are ignored"),
+    **dict.fromkeys(
+        DEVICE_CONTROL_CLASSES,
+        "device controls are ignored; devices follow their envelopes at unity power factor",
+    ),
+    "capcontrol": "capacitor controls are ignored; each capacitor may be on or off",
+}
+
+_ELEMENT: Final = "basefreq enabled like phases"
+_IMPEDANCE: Final = "b0 b1 c0 c1 cmatrix normamps r0 r1 rg rho rmatrix units x0 x1 xg xmatrix"
+_CONDUCTOR: Final = "capradius diam gmrac gmrunits like normamps rac radius radunits rdc runits"
+_CABLE: Final = f"{_CONDUCTOR} diacable diains epsr inslayer"
+_WINDINGS: Final = (
+    "%imag %loadloss %noloadloss %r %rs conn conns kv kva kvas kvs maxtap mintap normhkva numtaps "
+    "ppm_antifloat rneut tap taps wdg windings x12 x13 x23 xhl xht xlt xneut xscarray"
+)
+_INJECTION: Final = f"{_ELEMENT} bus1 conn daily duty kv kva kvar model pf vmaxpu vminpu yearly"
+_PROTECTION: Final = "action enabled monitoredobj monitoredterm normal state switchedobj switchedterm"
+
+ACCEPTED_PROPERTIES: Final = {
+    "vsource": _split_names(
+        _ELEMENT,
+        "angle basekv basemva bus1 frequency isc1 isc3 model mvasc1 mvasc3 pu puz0 puz1 puz2 r0 r1",
+        "sequence x0 x0r0 x1 x1r1 z0 z1 z2",
+    ),
+    "line": _split_names(
+        _ELEMENT,
+        _IMPEDANCE,
+        "bus1 bus2 cncables earthmodel geometry length linecode spacing switch tscables wires",
+    ),
+    "linecode": _split_names(_IMPEDANCE, "basefreq kron like neutral nphases"),
+    "linegeometry": _split_names(
+        "cncable cncables cond h like nconds normamps nphases reduce spacing tscable tscables",
+        "units wire wires x",
+    ),
+    "linespacing": _split_names("h like nconds nphases units x"),
+    "wiredata": _split_names(_CONDUCTOR),
+    "cndata": _split_names(_CABLE, "diastrand gmrstrand k rstrand"),
+    "tsdata": _split_names(_CABLE, "diashield tapelap tapelayer"),
+    "reactor": _split_names(
+        _ELEMENT,
+        "bus1 bus2 conn kv kvar lmh normamps parallel r rmatrix rp x xmatrix z z0 z1 z2",
+    ),
+    "capacitor": _split_names(_ELEMENT, "bus1 bus2 conn cuf kv kvar normamps numsteps states"),
+    "transformer": _split_names(_ELEMENT, _WINDINGS, "bus buses leadlag normamps xfmrcode"),
+    "xfmrcode": _split_names(_WINDINGS, "like phases"),
+    "regcontrol": _split_names(
+        "band bus ctprim delay enabled maxtapchange ptphase ptratio r tapdelay tapnum tapwinding",
+        "transformer vreg winding x",
+    ),
+    "load": _split_names(_INJECTION, "allocationfactor cfactor kw kwh kwhdays status xfkva"),
+    "generator": _split_names(_INJECTION, "kw mva"),
+    "pvsystem": _split_names(_INJECTION, "%pmpp pmpp"),
+    "storage": _split_names(_INJECTION, "%idlingkw %kwrated kwhrated kwrated"),
+    "loadshape": _split_names(
+        "action csvfile dblfile hour interval like minterval mult npts pbase pmax pmult pqcsvfile",
+        "qbase qmax qmult sinterval sngfile useactual",
+    ),
+    "swtcontrol": _split_names("action enabled lock normal state switchedobj switchedterm"),
+    **dict.fromkeys(("fuse", "recloser", "relay"), _split_names(_PROTECTION)),
+}
+# An element of any other class gets only these, so that a refusal can locate it.
+LOCATION_PROPERTIES: Final = _split_names("bus bus1 bus2 buses enabled phases wdg windings")
+
+IGNORED_PROPERTIES: Final = _split_names(
+    "class debugtrace emergamps emerghkva eventlog faultrate linetype pctperm ratings repair",
+    "seasons spectrum",
+)
+_THERMAL_MODEL: Final = "flrise hsrise m n rdcohms thermal"
+# These only select an operating point within the ratings, or apply to dynamics and harmonics.
+_INVERTER_OPERATION: Final = (
+    "%cutin %cutout %pminkvarmax %pminnovars %r %x balanced dutystart effcurve kp kvarmax "
+    "kvarmaxabs kvdc limitcurrent pfpriority pitol safevoltage varfollowinverter wattpriority"
+)
+_TRIP_SETTINGS: Final = (
+    "delay fusecurve groundcurve grounddelayed groundfast groundinst groundtrip numfast phasecurve "
+    "phasedelayed phasefast phaseinst phasetrip ratedcurrent recloseintervals reset shots "
+    "tdgrdelayed tdgrfast tdground tdphase tdphdelayed tdphfast type"
+)
+IGNORED_PROPERTIES_BY_CLASS: Final = {
+    "vsource": _split_names("scantype"),
+    "transformer": _split_names(_THERMAL_MODEL, "bank core sub subname xrconst"),
+    "xfmrcode": _split_names(_THERMAL_MODEL),
+    "load": _split_names("%seriesrl numcust puxharm relweight vlowpu vminemerg vminnorm xrharm"),
+    "generator": _split_names(
+        "%fuel %reserve balanced d dispmode dispvalue dutystart forceon fuelkwh h maxkvar minkvar",
+        "pvfactor status usefuel vpu xd xdp xdpp xrdp",
+    ),
+    "pvsystem": _split_names(
+        _INVERTER_OPERATION, "irradiance p-tcurve tdaily tduty temperature tyearly"
+    ),
+    "storage": _split_names(
+        _INVERTER_OPERATION,
+        "%charge %discharge %effcharge %effdischarge %reserve %stored chargetrigger",
+        "dischargetrigger dispmode kw kwhstored state timechargetrig",
+    ),
+    "loadshape": _split_names("mean memorymapping stddev"),
+    "swtcontrol": _split_names("delay"),
+    **dict.fromkeys(("fuse", "recloser", "relay"), _split_names(_TRIP_SETTINGS)),
+}

@@ -1,0 +1,125 @@
+"""Conversion of the engine's circuit into a `Network`, element by element."""
+
+from collections.abc import Callable
+from functools import partial
+from typing import Any, Final
+
+import numpy as np
+import opendssdirect
+
+from cellvpp.grid.importers.network import Network
+from cellvpp.grid.importers.opendss.allowlist import DEVICE_CONTROL_CLASSES, IGNORED_CLASSES
+from cellvpp.grid.importers.opendss.controls import read_regulator, read_switch_control
+from cellvpp.grid.importers.opendss.elements import GROUND, Element, ReturnPaths
+from cellvpp.grid.importers.opendss.impedances import connect_capacitors, read_impedance
+from cellvpp.grid.importers.opendss.injections import InjectionReader
+from cellvpp.grid.importers.opendss.power_flow import solve_power_flows
+from cellvpp.grid.importers.opendss.script import ScriptRunner, list_engine_names
+from cellvpp.grid.importers.opendss.sources import SourceReader
+from cellvpp.grid.importers.opendss.transformers import read_transformer
+
+_DEFAULT_PROPERTIES: Final[dict[str, dict[str, float]]] = {
+    "transformer": {"XHL": 7, "%loadloss": 0.4, "kVA": 1000},
+    "vsource": {"MVAsc3": 2000},
+    "storage": {"kWRated": 25, "kWhRated": 50},
+}
+
+
+def read_circuit(script: ScriptRunner) -> Network:
+    engine, network, paths = script.engine, Network(phase_count=3), ReturnPaths()
+    engine.Text.Command("makebuslist")
+    connect_capacitors(engine)
+    engine.Solution.BuildYMatrix(opendssdirect.enums.YMatrixModes.WholeMatrix, True)
+    has_controls = not DEVICE_CONTROL_CLASSES.isdisjoint(map(_get_class, script.withheld_objects))
+    sources, injections = SourceReader(network), InjectionReader(engine, network, paths, has_controls)
+    readers: dict[str, Callable[[Element], None]] = {
+        "vsource": sources.read_part,
+        **dict.fromkeys(("line", "reactor", "capacitor"), partial(read_impedance, network, paths)),
+        "transformer": partial(read_transformer, network, paths),
+        "load": injections.read_load,
+        "pvsystem": injections.read_solar,
+        "generator": injections.read_generator,
+        "storage": injections.read_battery,
+    }
+    control_readers: dict[str, Callable[[Element], None]] = {
+        "regcontrol": partial(read_regulator, network),
+        **dict.fromkeys(
+            ("swtcontrol", "fuse", "recloser", "relay"),
+            partial(read_switch_control, network, script.switch_requests),
+        ),
+    }
+    for name in engine.Circuit.AllElementNames():
+        engine.Circuit.SetActiveElement(name)
+        element_class = _get_class(name)
+        buses = [bus.partition(".")[0].lower() for bus in engine.CktElement.BusNames()]
+        refused_properties = script.refused_properties.pop(name.lower(), set())
+        if not engine.CktElement.Enabled():
+            network.assumptions.add("disabled, so left out", name)
+            continue
+        _refuse_properties(network, name, refused_properties, *buses)
+        if element_class in control_readers:
+            control_readers[element_class](Element(engine, name, buses, []))
+        elif element_class not in readers:
+            network.add_unmodelled("this element", name, *buses)
+        elif not _report_open_terminals(network, engine, name, buses):
+            nodes = np.reshape(engine.CktElement.NodeOrder(), (len(buses), -1)).tolist()
+            element = Element(engine, name, buses, nodes)
+            _report_defaults(network, element)
+            readers[element_class](element)
+    sources.add_sources()
+    _report_withheld(network, script)
+    _refuse_return_paths(network, paths)
+    network.engine = partial(solve_power_flows, engine, paths)
+    return network
+
+
+def _get_class(name: str) -> str:
+    return name.partition(".")[0].lower()
+
+
+def _refuse_properties(network: Network, name: str, properties: set[str], *buses: str) -> None:
+    for property_name in sorted(properties):
+        network.add_unmodelled(f"the property {property_name!r}", name, *buses)
+
+
+def _report_withheld(network: Network, script: ScriptRunner) -> None:
+    """Report what the script withheld from the engine, apart from elements' own properties."""
+    for key in script.withheld_objects | script.refused_properties:
+        element_class, _, object_name = key.partition(".")
+        name = f"{list_engine_names().classes[element_class]}.{object_name}"
+        if key in script.refused_properties:
+            _refuse_properties(network, name, script.refused_properties[key])
+        elif element_class not in IGNORED_CLASSES:
+            network.add_unmodelled("this element", name)
+        elif assumption := IGNORED_CLASSES[element_class]:
+            network.assumptions.add(assumption, name)
+
+
+def _report_open_terminals(network: Network, engine: Any, name: str, buses: list[str]) -> bool:
+    """Return whether a terminal of the active element is open on every conductor."""
+    active = engine.CktElement
+    for terminal in range(1, len(buses) + 1):
+        if not active.IsOpen(terminal, 0):  # conductor 0 stands for any
+            continue
+        if all(active.IsOpen(terminal, phase + 1) for phase in range(active.NumPhases())):
+            network.assumptions.add("open, so left out", name)
+            return True
+        network.add_unmodelled("a terminal with some phases open", name, *buses)
+    return False
+
+
+def _report_defaults(network: Network, element: Element) -> None:
+    for key, default in _DEFAULT_PROPERTIES.get(_get_class(element.name), {}).items():
+        if element.get_number(key) == default:
+            network.assumptions.add(f"{key} = {default}, the OpenDSS default", element.name)
+
+
+def _refuse_return_paths(network: Network, paths: ReturnPaths) -> None:
+    """Refuse a second return path beside an explicit neutral, and a return with no conductor."""
+    star_points = {branch.to_bus for branch in network.branches if branch.turns_ratio}
+    star_points.update(source.bus for source in network.sources)
+    for name, bus, node in paths.returns:
+        if node not in (GROUND, paths.neutral_by_bus.get(bus)):
+            network.add_unmodelled("a return node that is not a line's neutral", name, bus)
+        elif node == GROUND and bus in paths.neutral_by_bus and bus not in star_points:
+            network.add_unmodelled("a ground return beside an explicit neutral", name, bus)

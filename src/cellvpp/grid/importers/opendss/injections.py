@@ -1,0 +1,126 @@
+"""OpenDSS loads and devices, each with the whole range of power that the file gives it."""
+
+import math
+from typing import Any, Final
+
+import numpy as np
+
+from cellvpp.arrays import BATTERY, SOLAR, ComplexArray
+from cellvpp.grid.importers.network import Device, Load, Network, build_phase_mask
+from cellvpp.grid.importers.opendss.elements import GROUND, PHASE_NODES, Element, ReturnPaths
+from cellvpp.grid.importers.opendss.shapes import ShapeTable
+
+_CONSTANT_POWER_MODEL: Final = 1
+_VOLTAGE_REGULATING_MODEL: Final = 3  # of a generator
+_POLYNOMIAL_MODEL: Final = 8  # of a load; the power of each other model grows as V^2 at most
+
+
+class InjectionReader:
+    def __init__(
+        self, engine: Any, network: Network, paths: ReturnPaths, has_device_controls: bool
+    ) -> None:
+        self._network, self._paths = network, paths
+        self._has_device_controls = has_device_controls
+        self._shapes = ShapeTable(engine)
+
+    def read_load(self, element: Element) -> None:
+        name, model = element.name.partition(".")[2], element.get_number("model")
+        phases = self._read_connection(element, name)
+        multiplier = element.engine.Solution.LoadMult()
+        range_va = 1000 * self._shapes.compute_range_kva(element, multiplier)
+        power_va, opposite_va = _split_extremes(range_va)
+        load = Load(name, element.buses[0], power_va, phases, opposite_va)
+        if range_va.shape[1] > 1:
+            load = load._replace(profile_va=range_va[1].astype(np.complex64))
+        if model == _POLYNOMIAL_MODEL:
+            self._network.add_unmodelled("a ZIPV load", element.name, load.bus)
+        elif model != _CONSTANT_POWER_MODEL:
+            voltage_v = 1000 * element.get_number("kV") / math.sqrt(3) ** (phases.bit_count() > 1)
+            load = load._replace(rated_voltage_v=voltage_v)
+            if not voltage_v > 0:
+                self._network.add_unmodelled("a load whose kV is not positive", element.name)
+        self._network.loads.append(load)
+
+    def read_generator(self, element: Element) -> None:
+        self._network.assumptions.add(
+            "generator, taken as solar at unity power factor", element.name
+        )
+        range_kva = self._shapes.compute_range_kva(element, element.engine.Solution.GenMult())
+        if range_kva.real.min() < 0:
+            description = "a generator that consumes power"
+            self._network.add_unmodelled(description, element.name, *element.buses)
+        reactive_kvar = range_kva.imag.min(), range_kva.imag.max()
+        self._add_device(element, SOLAR, max(range_kva.real.max(), 0), reactive_kvar)
+
+    def read_solar(self, element: Element) -> None:
+        panel_kw = element.get_number("Pmpp") * max(element.get_number("%Pmpp") / 100, 1)
+        power_kw = min(element.get_number("kVA"), panel_kw)
+        self._add_device(element, SOLAR, power_kw, self._list_inverter_kvar(element, power_kw))
+
+    def read_battery(self, element: Element) -> None:
+        percent = max(element.get_number("%kWRated"), element.get_number("%IdlingkW"), 100)
+        power_kw = element.get_number("kWRated") * percent / 100
+        peak_kvar = np.abs(self._list_inverter_kvar(element, power_kw)).max()
+        energy_kwh = element.get_number("kWhRated")
+        self._add_device(element, BATTERY, power_kw, (-peak_kvar, peak_kvar), energy_kwh)
+
+    def _list_inverter_kvar(self, element: Element, power_kw: float) -> tuple[float, float]:
+        """Return two values that, with zero, span the reactive power that an inverter generates."""
+        rating_kva = element.get_number("kVA")
+        if self._has_device_controls:
+            return -rating_kva, rating_kva
+        # `kvar` is the present output, which depends on the state for a fixed power factor.
+        at_full_power_kvar = np.clip(power_kw * element.get_reactive_ratio(), -rating_kva, rating_kva)
+        return element.get_number("kvar"), at_full_power_kvar
+
+    def _add_device(
+        self,
+        element: Element,
+        kind: int,
+        power_kw: float,
+        reactive_kvar: tuple[float, float],
+        energy_kwh: float = 0.0,
+    ) -> None:
+        name, bus, model = element.name, element.buses[0], element.get_number("model")
+        if model == _VOLTAGE_REGULATING_MODEL and name.startswith("Generator."):
+            self._network.add_unmodelled("a generator that regulates voltage", name, bus)
+        elif model != _CONSTANT_POWER_MODEL:
+            self._network.add_unmodelled("a device model other than constant power", name, bus)
+        if not np.isfinite(reactive_kvar).all():
+            self._network.add_unmodelled("a power factor of 0 or above 1", name)
+        self._network.devices.append(
+            Device(
+                name,
+                bus,
+                kind,
+                power_w=1000 * power_kw,
+                energy_wh=1000 * energy_kwh,
+                phases=self._read_connection(element, name),
+                reactive_var=1000 * max(*reactive_kvar, 0),
+                opposite_var=1000 * min(*reactive_kvar, 0),
+            )
+        )
+
+    def _read_connection(self, element: Element, point_name: str) -> int:
+        """Return the phase mask of a load or device."""
+        bus, phases = element.buses[0], set(element.list_phases())
+        phase_count, return_node = element.engine.CktElement.NumPhases(), element.nodes[0][-1]
+        is_delta = phase_count > 1 and element.get_text("conn") == "delta"
+        if is_delta and phase_count == len(phases) == 3:
+            self._network.assumptions.add("delta connection, taken as balanced wye", element.name)
+        elif is_delta or return_node in PHASE_NODES or len(phases) != phase_count:
+            description = "a connection that is not phase to neutral"
+            self._network.add_unmodelled(description, element.name, bus)
+        else:
+            self._paths.node_by_point[point_name] = return_node
+            self._paths.returns.append((element.name, bus, return_node))
+        return build_phase_mask(phases)
+
+
+def _split_extremes(range_va: ComplexArray) -> tuple[complex, complex]:
+    """Return `power_va` and `opposite_va` of a `Load` that takes the values in `range_va`."""
+    (power_w, opposite_w), (power_var, opposite_var) = (
+        (values.max(), min(values.min(), 0)) if values.max() > 0 else (values.min(), 0)
+        for values in (range_va.real, range_va.imag)
+    )
+    return complex(power_w, power_var), complex(opposite_w, opposite_var)

@@ -1,0 +1,222 @@
+"""Execution of an OpenDSS script, one allowlisted statement at a time.
+
+The engine never opens a script. It gets statements rebuilt from their parsed parameters, with full
+names, so no abbreviation or positional value can make it write a file or load a library.
+"""
+
+import re
+from collections import defaultdict
+from contextlib import suppress
+from functools import cache
+from pathlib import Path
+from typing import Any, Final, NamedTuple
+
+import opendssdirect
+
+from cellvpp.errors import InputError
+from cellvpp.grid.importers.formats import MAX_FILE_BYTES
+from cellvpp.grid.importers.opendss import allowlist
+from cellvpp.grid.importers.opendss.syntax import (
+    Parameter,
+    expand_name,
+    name_parameters,
+    parse_statements,
+    strip_quotes,
+)
+
+MAX_INCLUDE_DEPTH: Final = 20
+MAX_INCLUDE_COUNT: Final = 10_000
+_NAME: Final = re.compile(r"[\w%@-]*")
+
+
+class EngineNames(NamedTuple):
+    """All that the engine defines, in lower case and in its own order."""
+
+    commands: tuple[str, ...]
+    options: tuple[str, ...]
+    classes: dict[str, str]  # with the engine's spelling
+
+
+class _StatementError(Exception):
+    """A statement that cannot be run. `run_file` adds its location."""
+
+
+def create_engine() -> Any:
+    engine = opendssdirect.NewContext()
+    engine.Basic.AllowChangeDir(False)
+    engine.Basic.AllowEditor(False)
+    engine.Basic.AllowDOScmd(False)
+    return engine
+
+
+@cache
+def list_engine_names() -> EngineNames:
+    engine = create_engine()
+    executive = engine.Executive
+    return EngineNames(
+        tuple(executive.Command(index + 1).lower() for index in range(executive.NumCommands())),
+        tuple(executive.Option(index + 1).lower() for index in range(executive.NumOptions())),
+        {name.lower(): name for name in engine.Basic.Classes()},
+    )
+
+
+@cache
+def list_properties(element_class: str) -> tuple[str, ...]:
+    engine = create_engine()
+    engine.Text.Command("new circuit.example")
+    with suppress(opendssdirect.DSSException):  # a control reports that it has no target
+        engine.Text.Command(f"new {element_class}.example")
+    return tuple(name.lower() for name in engine.Element.AllPropertyNames())
+
+
+class ScriptRunner:
+    """Builds a circuit in `engine`, and records by lower-case object name what it withheld."""
+
+    def __init__(self) -> None:
+        self.engine = create_engine()
+        self.withheld_objects: dict[str, None] = {}  # an ordered set
+        self.refused_properties: dict[str, set[str]] = defaultdict(set)
+        self.switch_requests: dict[str, dict[str, str]] = defaultdict(dict)  # by property
+        self._active_object = ""
+        self._directory = Path()
+        self._byte_count = self._file_count = self._depth = 0
+
+    def run_file(self, path: Path) -> None:
+        self._byte_count += path.stat().st_size
+        self._file_count += 1
+        self._depth += 1
+        for value, limit, unit in (
+            (self._byte_count, MAX_FILE_BYTES, "bytes"),
+            (self._file_count, MAX_INCLUDE_COUNT, "files"),
+            (self._depth, MAX_INCLUDE_DEPTH, "levels of redirect"),
+        ):
+            if value > limit:
+                raise InputError(f"{path} takes the script past the limit of {limit:,} {unit}")
+        self._change_directory(path.absolute().parent)
+        # Only comments may hold bytes that are not UTF-8: a statement with one fails to encode.
+        with path.open(encoding="utf-8-sig", errors="surrogateescape") as file:
+            for line_number, parameters in parse_statements(file):
+                try:
+                    self._run_statement(parameters)
+                except (_StatementError, opendssdirect.DSSException, UnicodeError) as error:
+                    location = f"{path}, line {line_number}"
+                    raise InputError(f"OpenDSS cannot read {location}: {error!s:.500}") from error
+        self._depth -= 1
+
+    def _run_statement(self, parameters: list[Parameter]) -> None:
+        first, *arguments = parameters
+        if first.name:  # [class.name.]property=value
+            target, _, name = first.name.rpartition(".")
+            self._edit_object("edit", target, [Parameter(name, first.token), *arguments])
+            return
+        command = expand_name(strip_quotes(first.token), list_engine_names().commands)
+        target = strip_quotes(arguments[0].token) if arguments else ""
+        if command in ("new", "edit", "batchedit"):
+            self._edit_object(command, target, arguments[1:])
+        elif command in ("more", "m", "~"):
+            self._edit_object("edit", "", arguments)
+        elif command in ("select", "enable", "disable", "open", "close"):
+            self._switch_object(command, target, arguments[1:])
+        elif command in ("set", "solve"):
+            self._set_options(arguments, is_solve=command == "solve")
+        elif command in ("redirect", "compile"):
+            self._include_file(target, restores_directory=command == "redirect")
+        elif command == "cd":
+            self._change_directory(self._resolve_path(target))
+        elif command in ("clear", "clearall"):
+            self._clear_circuit()
+        elif command in allowlist.ACCEPTED_COMMANDS:
+            self._send_statement(command, arguments)
+        elif command not in allowlist.IGNORED_COMMANDS:
+            raise _StatementError(f"the command {command!r} is not supported")
+
+    def _send_statement(self, prefix: str, parameters: list[Parameter]) -> None:
+        if name := next((name for name, _ in parameters if not _NAME.fullmatch(name)), None):
+            raise _StatementError(f"{name!r} is not a valid parameter name")
+        words = (f"{name}={token}" if name else token for name, token in parameters)
+        self.engine.Text.Command(" ".join([prefix, *words]))
+
+    def _clear_circuit(self) -> None:
+        self.engine.Text.Command("clear")
+        for records in (self.withheld_objects, self.refused_properties, self.switch_requests):
+            records.clear()
+
+    def _resolve_path(self, name: str) -> Path:
+        return self._directory / name.replace("\\", "/")
+
+    def _change_directory(self, directory: Path) -> None:
+        """Set where scripts and load shapes are read. The engine would create a missing path."""
+        if directory.is_dir():
+            self._directory = directory
+            self.engine.Basic.DataPath(str(directory))
+
+    def _include_file(self, name: str, restores_directory: bool) -> None:
+        directory = self._directory
+        path = next(filter(Path.is_file, map(self._resolve_path, (name, f"{name}.dss"))), None)
+        if path is None:
+            raise _StatementError(f"the file {name!r} does not exist in {directory}")
+        self.run_file(path)
+        if restores_directory:
+            self._change_directory(directory)
+
+    def _set_options(self, parameters: list[Parameter], is_solve: bool) -> None:
+        for option in name_parameters(parameters, list_engine_names().options):
+            if option.name == "datapath":
+                self._change_directory(self._resolve_path(strip_quotes(option.token)))
+            elif option.name in allowlist.ACCEPTED_OPTIONS:
+                self._send_statement("set", [option])
+            elif option.name not in allowlist.IGNORED_OPTIONS:
+                raise _StatementError(f"the option {option.name!r} is not supported")
+        # A solution changes the circuit only by moving taps and switches.
+        if is_solve and (self.engine.RegControls.Count() or self.engine.SwtControls.Count()):
+            self.engine.Text.Command("solve")
+
+    def _select_object(self, target: str) -> str:
+        """Make `target` the active object, unless it is empty, and return the object's class."""
+        name = target.lower() or self._active_object
+        self._active_object = "vsource.source" if name.startswith("circuit.") else name
+        element_class, separator, _ = self._active_object.partition(".")
+        if not separator or element_class not in list_engine_names().classes or '"' in name:
+            raise _StatementError(f"{name!r} is not the class and name of an OpenDSS object")
+        return element_class
+
+    def _switch_object(self, command: str, target: str, parameters: list[Parameter]) -> None:
+        if _is_passed_to_engine(self._select_object(target)):
+            self._send_statement(f'{command} "{self._active_object}"', parameters)
+
+    def _edit_object(self, command: str, target: str, parameters: list[Parameter]) -> None:
+        element_class = self._select_object(target)
+        if not _is_passed_to_engine(element_class):
+            if command == "new":
+                self.withheld_objects[self._active_object] = None
+            return
+        properties = name_parameters(parameters, list_properties(element_class))
+        accepted = [each for each in properties if self._screen_property(element_class, each)]
+        name = target if command == "new" else self._active_object
+        self._send_statement(f'{command} "{name}"', accepted)
+
+    def _screen_property(self, element_class: str, parameter: Parameter) -> bool:
+        """Return whether to pass on a property of the active object, and record a refusal."""
+        name = parameter.name
+        if element_class not in allowlist.ACCEPTED_PROPERTIES:
+            return name in allowlist.LOCATION_PROPERTIES
+        if name not in allowlist.ACCEPTED_PROPERTIES[element_class]:
+            ignored = allowlist.IGNORED_PROPERTIES_BY_CLASS.get(element_class, ())
+            if name not in ignored and name not in allowlist.IGNORED_PROPERTIES:
+                self.refused_properties[self._active_object].add(name)
+            return False
+        value = strip_quotes(parameter.token).lower()
+        if name == "like" and (copied := self.refused_properties.get(f"{element_class}.{value}")):
+            self.refused_properties[self._active_object] |= copied
+        elif name in ("action", "normal", "state"):
+            if element_class == "loadshape":
+                return value.startswith("n")  # `normalize`; the other actions write files
+            self.switch_requests[self._active_object][name] = value
+        return True
+
+
+def _is_passed_to_engine(element_class: str) -> bool:
+    return element_class in allowlist.ACCEPTED_PROPERTIES or (
+        element_class not in allowlist.IGNORED_CLASSES
+        and not {"bus1", "buses"}.isdisjoint(list_properties(element_class))
+    )
