@@ -1,0 +1,1 @@
+"""Random network files, each either refused or safe in its own engine."""
