@@ -1,14 +1,16 @@
 """Sorting a network's loads and devices into homes and uncontrolled power."""
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection
+from itertools import product
 from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import BATTERY, EV_CHARGER, KIND_COUNT, MAX_HOME_POWER_W, SOLAR
+from cellvpp.arrays import BATTERY, EV_CHARGER, KIND_COUNT, MAX_HOME_POWER_W, SOLAR, ComplexArray
 from cellvpp.grid.importers.network import (
+    ALL_PHASES,
     Device,
     Findings,
     ImportOptions,
@@ -27,6 +29,9 @@ from cellvpp.grid.model import (
 )
 
 MAX_HOME_LOAD_W: Final = 20_000
+_MAX_VOLTAGE_PU: Final = (
+    1.2  # at which voltage-dependent power is reserved: the highest valid limit
+)
 _DEFAULT_BATTERY_HOURS: Final = 2
 _RANGE_PER_RATING: Final = {BATTERY: 2, EV_CHARGER: 1, SOLAR: 1}
 _UNCONTROLLED: Final = "not a home, so uncontrolled, anywhere from 0 to its size in the file"
@@ -56,7 +61,7 @@ class Connections:
         self.loads: list[Load] = []
         self._excess_devices: list[tuple[Device, int]] = []  # with the watts beyond control
         loads_by_root = defaultdict(list)
-        for load in network.loads:
+        for load in map(self._scale_to_max_voltage, network.loads):
             loads_by_root[radial.find_cell_root(load.bus)].append(load)
         for load in (*loads_by_root.pop(-1, ()), *network.fixed_loads):
             self.assumptions.add(_UNCONTROLLED, load.name)
@@ -78,43 +83,46 @@ class Connections:
         self._add_shunts(network)
 
     def reserve_excess_loads(self, compute_load_bound_va: Callable[[int], complex]) -> None:
-        """Count as fixed power the part of the homes' loads in the file that exceeds the bound.
+        """Count as fixed power the part of the homes' loads in the file that exceeds the bound."""
+        loads_by_source = defaultdict(list)
+        for load in self.loads:
+            if load.power_va and not is_too_large(load):
+                loads_by_source[self._radial.buses[self._radial.get_bus(load.bus)].source].append(
+                    load
+                )
+        for loads in loads_by_source.values():
+            bounds_va = np.array([compute_load_bound_va(i + 1) for i in range(len(loads))])
+            for load, excess_va in zip(loads, _compute_excess_va(loads, bounds_va), strict=True):
+                # Negative watts are the home's own generation, which its export limit governs.
+                leading_va = 1j * min(load.power_va.imag, load.opposite_va.imag, 0)
+                if abs(excess_va - leading_va) >= 1:
+                    self.assumptions.add(
+                        "its load in the file beyond the bound is reserved", load.name
+                    )
+                    self._add_fixed_load(load._replace(power_va=excess_va, opposite_va=leading_va))
 
-        The largest load comes first, so what is left keeps to the bound in any subset of a feeder.
-        """
-        unit_va = compute_load_bound_va(1) / compute_load_bound_va(1).real
-
-        def compute_required_w(load: Load) -> float:
-            """Return the least load at the bound's power factor with as many watts and var."""
-            return max(load.power_va.real, load.power_va.imag / (unit_va.imag or math.inf), 0)
-
-        covered: dict[int, tuple[int, float]] = {}  # by source: a home count and its load in W
-        for load in sorted(self.loads, key=compute_required_w, reverse=True):
-            if not load.power_va or is_too_large(load):
-                continue
-            # A negative load is the home's own generation, which its export limit governs.
-            load_w, load_var = max(load.power_va.real, 0), load.power_va.imag
-            required_w = compute_required_w(load)
-            source = self._radial.buses[self._radial.get_bus(load.bus)].source
-            home_count, total_w = covered.get(source, (0, 0.0))
-            covered_w = min(required_w, compute_load_bound_va(home_count + 1).real - total_w)
-            covered[source] = home_count + 1, total_w + covered_w
-            excess_var = load_var - min(max(load_var, 0), covered_w * unit_va.imag)
-            excess_va = complex(max(load_w - covered_w, 0), excess_var)
-            if abs(excess_va) >= 1:
-                self.assumptions.add("its load in the file beyond the bound is reserved", load.name)
-                self._add_fixed_load(load._replace(power_va=excess_va))
+    def _scale_to_max_voltage(self, load: Load) -> Load:
+        if load.rated_voltage_v == math.inf or (bus := self._radial.find_bus(load.bus)) is None:
+            return load
+        voltage_v = _MAX_VOLTAGE_PU * self._radial.buses[bus].voltage_v
+        factor = max(voltage_v / load.rated_voltage_v, 1) ** 2
+        return load._replace(
+            power_va=factor * load.power_va,
+            opposite_va=factor * load.opposite_va,
+            profile_va=None if load.profile_va is None else factor * load.profile_va,
+        )
 
     def _add_fixed_load(self, load: Load) -> None:
         if (bus := self._radial.find_bus(load.bus)) is None:
             return
-        phases, power_va = list_phases(load.phases), load.power_va
-        active_row = FIXED_LOAD_W if power_va.real > 0 else FIXED_GENERATION_W
-        reactive_row = FIXED_LOAD_VAR if power_va.imag > 0 else FIXED_GENERATION_VAR
-        for totals in [self.fixed_power] + [self.unbalanced_power] * (len(phases) < 3):
-            for phase in phases:
-                totals[active_row, bus, phase] += abs(power_va.real) / len(phases)
-                totals[reactive_row, bus, phase] += abs(power_va.imag) / len(phases)
+        phases = list_phases(load.phases)
+        tables = [self.fixed_power] + [self.unbalanced_power] * (len(phases) < 3)
+        for power_va in filter(None, (load.power_va, load.opposite_va)):
+            active_row = FIXED_LOAD_W if power_va.real > 0 else FIXED_GENERATION_W
+            reactive_row = FIXED_LOAD_VAR if power_va.imag > 0 else FIXED_GENERATION_VAR
+            for table, phase in product(tables, phases):
+                table[active_row, bus, phase] += abs(power_va.real) / len(phases)
+                table[reactive_row, bus, phase] += abs(power_va.imag) / len(phases)
 
     def _add_shunts(self, network: Network) -> None:
         for shunt in network.shunts:
@@ -125,12 +133,14 @@ class Connections:
             if shunt.is_line_charging and bus.cell_root < 0:
                 self.charging_var[index] -= power_va.imag / 3
                 power_va = power_va.real
-            self._add_fixed_load(Load("", shunt.bus, power_va, shunt.phases))
+            self._add_fixed_load(Load("", shunt.bus, _MAX_VOLTAGE_PU**2 * power_va, shunt.phases))
 
     def _reserve_skipped_cell(self, root: int, loads: list[Load], load_bound_va: complex) -> None:
         bus = self._radial.buses[root]
         file_load_va = sum(load.power_va for load in loads if load.power_va.real > 0)
-        self._add_fixed_load(Load("", bus.name, max(load_bound_va, file_load_va, key=abs)))
+        mean_va = max(load_bound_va, file_load_va, key=abs) / len(loads)
+        for phases, count in Counter(load.phases or ALL_PHASES for load in loads).items():
+            self._add_fixed_load(Load("", bus.name, count * mean_va, phases))
         name = f"{bus.branch.name} ({len(loads)} connection points)"
         self.warnings.add("skipped cells get no envelopes and count as uncontrolled load", name)
 
@@ -166,9 +176,6 @@ class Connections:
             if not candidates:
                 self.assumptions.add(_UNCONTROLLED, device.name)
                 self._reserve_device(device, device.power_w)
-                self._add_fixed_load(
-                    Load(device.name, device.bus, -1j * device.reactive_var, device.phases)
-                )
                 continue
             if device.kind in self._options.replaced_kinds:
                 self.assumptions.add("replaced by the stated penetration", device.name)
@@ -192,10 +199,32 @@ class Connections:
         return _DEFAULT_BATTERY_HOURS
 
     def _reserve_device(self, device: Device, power_w: float) -> None:
+        """Reserve `power_w` of the device's power, and the same share of its reactive power."""
+        share = power_w / device.power_w if device.power_w else 1
+        power_va, opposite_va = -1j * share * device.reactive_var, -1j * share * device.opposite_var
+        self._add_fixed_load(Load(device.name, device.bus, power_va, device.phases, opposite_va))
         if device.kind != SOLAR:
             self._add_fixed_load(Load(device.name, device.bus, power_w, device.phases))
         if device.kind != EV_CHARGER:
             self._add_fixed_load(Load(device.name, device.bus, -power_w, device.phases))
+
+
+def _compute_excess_va(loads: list[Load], bounds_va: ComplexArray) -> ComplexArray:
+    """Return each load's largest excess in any period. `bounds_va[k]` is for k + 1 homes.
+
+    The largest load of a period comes first, so what is left keeps to the bound in any subset.
+    """
+    profiles = ([load.power_va] if load.profile_va is None else load.profile_va for load in loads)
+    load_va = np.stack(np.broadcast_arrays(*profiles), axis=1)  # (periods, loads)
+    reactive_ratio = bounds_va[0].imag / bounds_va[0].real
+    # The least load at the bound's power factor that has as many watts and var.
+    required_w = np.maximum(load_va.real, load_va.imag / (reactive_ratio or math.inf)).clip(0)
+    order = np.argsort(-required_w, kind="stable")
+    total_w = np.take_along_axis(required_w, order, 1).cumsum(axis=1)
+    total_w += np.minimum.accumulate(bounds_va.real - total_w, axis=1).clip(max=0)
+    covered_w = np.take_along_axis(np.diff(total_w, prepend=0), np.argsort(order), 1)
+    excess_va = load_va - covered_w * complex(1, reactive_ratio)
+    return np.asarray(excess_va.real.max(0, initial=0) + 1j * excess_va.imag.max(0, initial=0))
 
 
 def is_too_large(load: Load) -> bool:

@@ -68,6 +68,10 @@ class Load(NamedTuple):
     bus: str
     power_va: complex
     phases: int = ALL_PHASES
+    opposite_va: complex = 0j  # the extreme watts and var of the other sign, if they change sign
+    # The highest watts and var in each period. All loads of a network have the same periods.
+    profile_va: ComplexArray | None = None
+    rated_voltage_v: float = np.inf  # line to neutral; above it, power may grow as V^2
 
 
 class Shunt(NamedTuple):
@@ -86,6 +90,7 @@ class Device(NamedTuple):
     phases: int = ALL_PHASES
     home: str | None = None  # the name of its connection point, if the file says
     reactive_var: float = 0.0  # generated at full power, unless a home controls it
+    opposite_var: float = 0.0  # the extreme of the other sign, if it both generates and absorbs
 
 
 class Defect(NamedTuple):

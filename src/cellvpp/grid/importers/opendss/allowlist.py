@@ -47,7 +47,9 @@ IGNORED_OPTIONS: Final = _split_names(
 DEVICE_CONTROL_CLASSES: Final = _split_names("expcontrol invcontrol storagecontroller")
 # With the assumption to report, if any.
 IGNORED_CLASSES: Final = {
-    **dict.fromkeys(("growthshape", "priceshape", "spectrum", "tcc_curve", "tshape", "xycurve"), ""),
+    **dict.fromkeys(
+        ("growthshape", "priceshape", "spectrum", "tcc_curve", "tshape", "xycurve"), ""
+    ),
     **dict.fromkeys(("energymeter", "monitor", "sensor"), "meters are ignored"),
     **dict.fromkeys(
         DEVICE_CONTROL_CLASSES,
@@ -65,7 +67,9 @@ _WINDINGS: Final = (
     "ppm_antifloat rneut tap taps wdg windings x12 x13 x23 xhl xht xlt xneut xscarray"
 )
 _INJECTION: Final = f"{_ELEMENT} bus1 conn daily duty kv kva kvar model pf vmaxpu vminpu yearly"
-_PROTECTION: Final = "action enabled monitoredobj monitoredterm normal state switchedobj switchedterm"
+_PROTECTION: Final = (
+    "action enabled monitoredobj monitoredterm normal state switchedobj switchedterm"
+)
 
 ACCEPTED_PROPERTIES: Final = {
     "vsource": _split_names(

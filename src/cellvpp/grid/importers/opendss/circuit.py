@@ -31,7 +31,10 @@ def read_circuit(script: ScriptRunner) -> Network:
     connect_capacitors(engine)
     engine.Solution.BuildYMatrix(opendssdirect.enums.YMatrixModes.WholeMatrix, True)
     has_controls = not DEVICE_CONTROL_CLASSES.isdisjoint(map(_get_class, script.withheld_objects))
-    sources, injections = SourceReader(network), InjectionReader(engine, network, paths, has_controls)
+    sources, injections = (
+        SourceReader(network),
+        InjectionReader(engine, network, paths, has_controls),
+    )
     readers: dict[str, Callable[[Element], None]] = {
         "vsource": sources.read_part,
         **dict.fromkeys(("line", "reactor", "capacitor"), partial(read_impedance, network, paths)),

@@ -7,7 +7,7 @@ import numpy as np
 
 from cellvpp.arrays import BATTERY, SOLAR, ComplexArray
 from cellvpp.grid.importers.network import Device, Load, Network, build_phase_mask
-from cellvpp.grid.importers.opendss.elements import GROUND, PHASE_NODES, Element, ReturnPaths
+from cellvpp.grid.importers.opendss.elements import PHASE_NODES, Element, ReturnPaths
 from cellvpp.grid.importers.opendss.shapes import ShapeTable
 
 _CONSTANT_POWER_MODEL: Final = 1
@@ -31,7 +31,7 @@ class InjectionReader:
         power_va, opposite_va = _split_extremes(range_va)
         load = Load(name, element.buses[0], power_va, phases, opposite_va)
         if range_va.shape[1] > 1:
-            load = load._replace(profile_va=range_va[1].astype(np.complex64))
+            load = load._replace(profile_va=range_va[1].copy())
         if model == _POLYNOMIAL_MODEL:
             self._network.add_unmodelled("a ZIPV load", element.name, load.bus)
         elif model != _CONSTANT_POWER_MODEL:
@@ -70,7 +70,9 @@ class InjectionReader:
         if self._has_device_controls:
             return -rating_kva, rating_kva
         # `kvar` is the present output, which depends on the state for a fixed power factor.
-        at_full_power_kvar = np.clip(power_kw * element.get_reactive_ratio(), -rating_kva, rating_kva)
+        at_full_power_kvar = np.clip(
+            power_kw * element.get_reactive_ratio(), -rating_kva, rating_kva
+        )
         return element.get_number("kvar"), at_full_power_kvar
 
     def _add_device(

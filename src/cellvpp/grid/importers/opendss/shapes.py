@@ -42,7 +42,9 @@ class ShapeTable:
                 continue
             values = _apply_shape(shape, nominal, element.get_reactive_ratio())
             if self._time_axis_by_mode.setdefault(mode, shape.time_axis) != shape.time_axis:
-                values[:] = np.stack([values.min(axis=(1, 2)), values.max(axis=(1, 2))]).T[..., None]
+                values[:] = np.stack([values.min(axis=(1, 2)), values.max(axis=(1, 2))]).T[
+                    ..., None
+                ]
             parts.append(values)
         values = np.concatenate(parts, axis=2)
         values = np.concatenate([values, multiplier * values], axis=1)
@@ -55,7 +57,7 @@ def _apply_shape(shape: _Shape, nominal: Float64Array, reactive_ratio: float) ->
     reactive = shape.reactive
     if reactive is None:
         reactive = shape.active * (reactive_ratio if shape.is_actual else 1)
-    return np.stack([shape.active, reactive]) * (1 if shape.is_actual else nominal)
+    return np.asarray([shape.active, reactive]) * (1.0 if shape.is_actual else nominal)
 
 
 def _read_shape(shape: Any) -> _Shape | None:
