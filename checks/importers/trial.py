@@ -22,7 +22,8 @@ STATE_COUNT = 4
 REQUEST_KW = 30  # enough for a constraint to bind
 MAX_EXCESS = 5e-4  # in pu of voltage, or as a fraction of a rating
 # No source tolerance, which would hide a modelling error of the same size.
-PLANNING = Planning(source_tolerance_pu=0.0)
+DEFAULT_BOUND = Planning(source_tolerance_pu=0.0)
+STATED_BOUND = Planning(source_tolerance_pu=0.0, load_kw=1.0, load_diversity_kw=0.0)
 
 
 class Outcome(NamedTuple):
@@ -42,7 +43,7 @@ def run_trial(file_format, seed, output_directory=None):
     with TemporaryDirectory() as temporary_directory:
         path = files.write_file(rng, Path(output_directory or temporary_directory))
         try:
-            study = study_file(path)
+            study = study_file(path, STATED_BOUND if seed % 2 else DEFAULT_BOUND)
         except InputError as error:
             return Outcome(seed, refusal=str(error))
         if not get_limits_w(study).any():
@@ -56,5 +57,5 @@ def run_trial(file_format, seed, output_directory=None):
     return Outcome(seed, has_capacity=True, excess=float(excess))
 
 
-def study_file(path):
-    return study_network(path, export_kw=REQUEST_KW, import_kw=REQUEST_KW, planning=PLANNING)
+def study_file(path, planning):
+    return study_network(path, export_kw=REQUEST_KW, import_kw=REQUEST_KW, planning=planning)
