@@ -29,9 +29,23 @@ TEXT_VALUES = {
     "states": "[0] [1]",
     "status": "fixed variable exempt",
     "units": "km m kft mi",
+    **dict.fromkeys(("rmatrix", "xmatrix", "cmatrix"), "[1|.3,1|.3,.3,1] [.5|.3,.6|.1,.2,.4] [2]"),
     **dict.fromkeys(("normal", "state"), "open closed charging discharging"),
     **dict.fromkeys(("daily", "yearly", "duty", "cvrcurve", "defaultdaily"), "shape0 shape1"),
     **dict.fromkeys(("effcurve", "p-tcurve", "rcurve", "lcurve", "vvc_curve1"), "curve"),
+}
+# Commands and properties with which the engine itself prints to the terminal or crashes.
+EXCLUDED = {"?", "about", "help", "comparecases", "di_plot", "yearlycurves", "memorymapping"}
+TARGETS = {
+    "bus1": "mv1 pole0",
+    "capacitor": "extra",
+    "transformer": "cell0",
+    **dict.fromkeys(("element", "monitoredobj", "switchedobj"), "line.mv1 line.main0"),
+}
+PREREQUISITES = {
+    "capcontrol": "new capacitor.extra bus1=mv0 kv=11 kvar=200\n",
+    "storagecontroller": "new storage.extra bus1=mv0 kv=11 kwrated=100\n",
+    **dict.fromkeys(("invcontrol", "expcontrol"), "new pvsystem.extra bus1=mv0 kv=11\n"),
 }
 CONTROLS = [
     "new swtcontrol.switch switchedobj=line.main0 switchedterm=1",
@@ -139,17 +153,20 @@ def draw_uncontrolled_element(rng, index):
 def draw_mutation(rng, engine):
     names, kind = list_engine_names(), rng.random()
     if kind < 0.03:
-        # These three print to the terminal.
-        return rng.choice([name for name in names.commands if name not in ("help", "about", "?")])
+        return "solve\n" + rng.choice([name for name in names.commands if name not in EXCLUDED])
     if kind < 0.1:
         option = rng.choice(names.options if rng.random() < 0.7 else ["loadmult", "genmult"])
         return f"set {option}={draw_value(rng, option, '1')}"
     if kind < 0.14:
         element_class = rng.choice(list(names.classes))
-        has_bus = "bus1" in list_properties(element_class)
-        return f"new {element_class}.extra " + has_bus * f"bus1={rng.choice(['mv1', 'pole0'])}"
+        targets = TARGETS.keys() & set(list_properties(element_class))
+        values = [f"{name}={rng.choice(TARGETS[name].split())}" for name in sorted(targets)]
+        return PREREQUISITES.get(element_class, "") + " ".join(
+            [f"new {element_class}.extra", *values]
+        )
     name = rng.choice([*engine.Circuit.AllElementNames(), "LineCode.code", "LoadShape.shape0"])
-    property_name = rng.choice(list_properties(name.partition(".")[0].lower()))
+    properties = list_properties(name.partition(".")[0].lower())
+    property_name = rng.choice([each for each in properties if each not in EXCLUDED])
     if property_name == "like":
         engine.Circuit.SetActiveClass(name.partition(".")[0])
         return f"edit {name} like={rng.choice(engine.ActiveClass.AllNames())}"

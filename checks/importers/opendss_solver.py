@@ -31,19 +31,18 @@ class StateSolver:
         engine.Text.Command("makebuslist")
         engine.Solution.BuildYMatrix(opendssdirect.enums.YMatrixModes.WholeMatrix, True)
         self._disable_home_devices()
-        # Outside these voltages, the engine substitutes an impedance to aid convergence.
-        for element_class in ("Load.", *DEVICE_CLASSES):
-            engine.Text.Command(f"batchedit {element_class}.* vminpu=0.51 vmaxpu=100")
+        self._widen_constant_power_ranges()
         engine.Text.Commands(["set maxiterations=200", *list_state_commands(engine)])
-        engine.Text.Command("set controlmode=off tolerance=1e-8")
+        engine.Text.Command("set controlmode=off maxcontroliter=10 tolerance=1e-8")
         for load in self._loads:
-            engine.Text.Command(f"edit {load} model=1 vminpu=0.001 vlowpu=0.0001")
+            engine.Text.Command(f"edit {load} model=1 vminpu=0.001 vlowpu=0.0001 vmaxpu=1000")
         engine.Solution.SolveSnap()
         has_solution = engine.Solution.Converged()
         self.file_load_va = has_solution * np.array(list(map(self._get_power_va, self._loads)))
         for load in self._loads:
             engine.Text.Command(f"edit {load} status=fixed kw=0 kvar=0")
         engine.Solution.SolveDirect()
+        engine.Solution.SolveSnap()
         nodes = engine.Circuit.AllNodeNames()
         neutrals = [f"{node.partition('.')[0]}.4" for node in nodes]
         self._neutral = [nodes.index(node) if node in nodes else -1 for node in neutrals]
@@ -72,6 +71,14 @@ class StateSolver:
         for name in self._engine.Circuit.AllElementNames():
             if name.startswith(DEVICE_CLASSES) and self._get_connection(name) in homes:
                 self._engine.Text.Command(f"disable {name}")
+
+    def _widen_constant_power_ranges(self):
+        """Outside its range, the engine replaces an element with an impedance for convergence."""
+        for name in self._engine.Circuit.AllElementNames():
+            if name.startswith(("Load.", *DEVICE_CLASSES)):
+                self._engine.Circuit.SetActiveElement(name)
+                max_pu = 1.1 * float(self._engine.Properties.Value("vmaxpu"))
+                self._engine.Text.Command(f"edit {name} vminpu=0.51 vmaxpu={max_pu}")
 
     def _get_connection(self, name):
         self._engine.Circuit.SetActiveElement(name)

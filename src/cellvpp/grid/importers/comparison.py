@@ -18,7 +18,6 @@ from cellvpp.grid.importers.network import (
     DivergenceError,
     Load,
     Network,
-    list_phases,
 )
 from cellvpp.grid.importers.radial import RadialNetwork
 
@@ -26,8 +25,14 @@ _INJECTION_COUNT: Final = 3
 _PEAK_DEVIATION_PU: Final = 0.03  # injections are scaled to this voltage change on each feeder
 _NO_LOAD_TOLERANCE_PU: Final = 5e-4
 _RELATIVE_TOLERANCE: Final = 0.01  # of the largest voltage change in the same cell
+_MEDIUM_VOLTAGE_TOLERANCE_PU: Final = 2e-3  # no home is there; it detects a missing ground
 _SOLVER_TOLERANCE_PU: Final = 1e-5
 _MAX_SWEEP_COUNT: Final = 50
+# By phase mask. Envelopes ignore a three-phase shunt's response to imbalance, as does this.
+_SHUNT_MATRICES: Final = [
+    *(np.diag(mask >> np.arange(3) & 1) for mask in range(ALL_PHASES)),
+    SEQUENCE_PROJECTORS[POSITIVE_SEQUENCE],
+]
 
 
 def find_disagreements(
@@ -68,7 +73,8 @@ def find_disagreements(
         bus, difference_pu = points[index].bus, error_pu[:, index].flat[severity[:, index].argmax()]
         cause = "the imported model and the file's own engine give different voltages"
         supply = f" below {radial.buses[root].branch.name}" if root >= 0 else ""
-        name = f"bus {bus}{supply} (by {abs(difference_pu):.4f} pu)"
+        size = f"by {abs(difference_pu):.2g} pu" if abs(difference_pu) < 1 else "no solution"
+        name = f"bus {bus}{supply} ({size})"
         defects.append(Defect(cause, name, (bus,)))
     return defects
 
@@ -103,11 +109,11 @@ class _PowerFlow:
         gains = [[not bus.branch.blocks_zero_sequence for bus in buses], lag, lag.conj()]
         self._voltage_transfer = np.einsum("sb,sij->bij", np.array(gains), SEQUENCE_PROJECTORS)
         self._current_transfer = self._voltage_transfer.conj().swapaxes(1, 2)
-        self._admittance_pu = np.zeros((len(buses), 3, 1), np.complex128)
+        self._admittance_pu = np.zeros((len(buses), 3, 3), np.complex128)
         for shunt in network.shunts:
             if (index := radial.find_bus(shunt.bus)) is not None:
                 admittance_pu = shunt.admittance_s * voltage_v[index] ** 2
-                self._admittance_pu[index, list_phases(shunt.phases)] += admittance_pu
+                self._admittance_pu[index] += admittance_pu * _SHUNT_MATRICES[shunt.phases]
 
     def draw_injections(self) -> ComplexArray:
         """Return consumed power of shape (cases, points). The first case is no load.
@@ -131,9 +137,7 @@ class _PowerFlow:
         np.add.at(load_va, self._point_bus, shares[..., None] * power_va.T[:, None])
         voltage_pu = self._sweep_tree(np.zeros_like(load_va))
         for _ in range(_MAX_SWEEP_COUNT):
-            # Envelopes ignore the response of a shunt to imbalance, so this model does too.
-            balanced_pu = SEQUENCE_PROJECTORS[POSITIVE_SEQUENCE] @ voltage_pu
-            current_va = np.conj(load_va / voltage_pu) + self._admittance_pu * balanced_pu
+            current_va = np.conj(load_va / voltage_pu) + self._admittance_pu @ voltage_pu
             previous_pu, voltage_pu = voltage_pu, self._sweep_tree(current_va)
             if abs(voltage_pu - previous_pu).max() < tolerance_pu:
                 return np.asarray(voltage_pu[self._point_bus].transpose(2, 0, 1))
@@ -159,5 +163,6 @@ def _compute_tolerance_pu(model: _PowerFlow, model_pu: ComplexArray) -> Float64A
     np.maximum.at(peak_pu, model.cell_root, change_pu)
     tolerance_pu = np.full(model_pu.shape, _NO_LOAD_TOLERANCE_PU)
     tolerance_pu[1:] = _SOLVER_TOLERANCE_PU + _RELATIVE_TOLERANCE * peak_pu[model.cell_root, None]
+    tolerance_pu[:, model.cell_root < 0] = _MEDIUM_VOLTAGE_TOLERANCE_PU
     tolerance_pu[0] += model.source_imbalance_pu[:, None]
     return tolerance_pu

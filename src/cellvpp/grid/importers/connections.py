@@ -85,11 +85,9 @@ class Connections:
     def reserve_excess_loads(self, compute_load_bound_va: Callable[[int], complex]) -> None:
         """Count as fixed power the part of the homes' loads in the file that exceeds the bound."""
         loads_by_source = defaultdict(list)
-        for load in self.loads:
+        for load, bus in zip(self.loads, self.home_bus.tolist(), strict=True):
             if load.power_va and not is_too_large(load):
-                loads_by_source[self._radial.buses[self._radial.get_bus(load.bus)].source].append(
-                    load
-                )
+                loads_by_source[self._radial.buses[bus].source].append(load)
         for loads in loads_by_source.values():
             bounds_va = np.array([compute_load_bound_va(i + 1) for i in range(len(loads))])
             for load, excess_va in zip(loads, _compute_excess_va(loads, bounds_va), strict=True):
@@ -101,11 +99,18 @@ class Connections:
                     )
                     self._add_fixed_load(load._replace(power_va=excess_va, opposite_va=leading_va))
 
+    def _compute_voltage_factor(self, element: Load | Device) -> float:
+        """Return the element's power at the highest voltage, over its rated power."""
+        response, bus = element.voltage_response, self._radial.find_bus(element.bus)
+        if response is None or bus is None:
+            return 1
+        if (voltage_v := self._radial.buses[bus].voltage_v) < response.threshold_v:
+            return 1
+        return max(_MAX_VOLTAGE_PU * voltage_v / response.rated_voltage_v, 1) ** 2
+
     def _scale_to_max_voltage(self, load: Load) -> Load:
-        if load.rated_voltage_v == math.inf or (bus := self._radial.find_bus(load.bus)) is None:
+        if (factor := self._compute_voltage_factor(load)) == 1:
             return load
-        voltage_v = _MAX_VOLTAGE_PU * self._radial.buses[bus].voltage_v
-        factor = max(voltage_v / load.rated_voltage_v, 1) ** 2
         return load._replace(
             power_va=factor * load.power_va,
             opposite_va=factor * load.opposite_va,
@@ -200,7 +205,9 @@ class Connections:
 
     def _reserve_device(self, device: Device, power_w: float) -> None:
         """Reserve `power_w` of the device's power, and the same share of its reactive power."""
-        share = power_w / device.power_w if device.power_w else 1
+        factor = self._compute_voltage_factor(device)
+        power_w *= factor
+        share = power_w / device.power_w if device.power_w else factor
         power_va, opposite_va = -1j * share * device.reactive_var, -1j * share * device.opposite_var
         self._add_fixed_load(Load(device.name, device.bus, power_va, device.phases, opposite_va))
         if device.kind != SOLAR:

@@ -61,6 +61,13 @@ class Branch(NamedTuple):
     neutral_rating_a: float = np.inf
 
 
+class VoltageResponse(NamedTuple):
+    """Power that may grow as V^2 above `rated_voltage_v`. Voltages are line to neutral."""
+
+    rated_voltage_v: float
+    threshold_v: float = 0.0  # on a bus with a lower no-load voltage, the power is constant
+
+
 class Load(NamedTuple):
     """Consumed power, in total over `phases`. Generation is negative."""
 
@@ -71,7 +78,7 @@ class Load(NamedTuple):
     opposite_va: complex = 0j  # the extreme watts and var of the other sign, if they change sign
     # The highest watts and var in each period. All loads of a network have the same periods.
     profile_va: ComplexArray | None = None
-    rated_voltage_v: float = np.inf  # line to neutral; above it, power may grow as V^2
+    voltage_response: VoltageResponse | None = None  # None for constant power
 
 
 class Shunt(NamedTuple):
@@ -91,6 +98,7 @@ class Device(NamedTuple):
     home: str | None = None  # the name of its connection point, if the file says
     reactive_var: float = 0.0  # generated at full power, unless a home controls it
     opposite_var: float = 0.0  # the extreme of the other sign, if it both generates and absorbs
+    voltage_response: VoltageResponse | None = None  # unless a home controls it
 
 
 class Defect(NamedTuple):
@@ -99,6 +107,7 @@ class Defect(NamedTuple):
     cause: str
     element: str
     buses: tuple[str, ...]
+    is_skippable: bool = True
 
 
 class DivergenceError(Exception):
@@ -152,6 +161,8 @@ class Network:
     defects: list[Defect] = field(default_factory=list)
     assumptions: Findings = field(default_factory=Findings)  # values that the file leaves open
     warnings: Findings = field(default_factory=Findings)  # elements that get no envelope
+    # With the least fraction of `turns_ratio` that the file may mean.
+    ambiguous_taps: list[tuple[Branch, float]] = field(default_factory=list)
     engine: PowerFlowEngine | None = None  # None for a format that has no engine
 
     def assume_zero_sequence(self, name: str, positive: complex, is_transformer: bool) -> complex:

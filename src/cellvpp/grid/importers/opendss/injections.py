@@ -6,10 +6,11 @@ from typing import Any, Final
 import numpy as np
 
 from cellvpp.arrays import BATTERY, SOLAR, ComplexArray
-from cellvpp.grid.importers.network import Device, Load, Network, build_phase_mask
+from cellvpp.grid.importers.network import Device, Load, Network, VoltageResponse, build_phase_mask
 from cellvpp.grid.importers.opendss.elements import PHASE_NODES, Element, ReturnPaths
 from cellvpp.grid.importers.opendss.shapes import ShapeTable
 
+_MAX_RATING_MISMATCH: Final = 1.05  # admits a 230 V load with the default VMaxpu on a 250 V supply
 _CONSTANT_POWER_MODEL: Final = 1
 _VOLTAGE_REGULATING_MODEL: Final = 3  # of a generator
 _POLYNOMIAL_MODEL: Final = 8  # of a load; the power of each other model grows as V^2 at most
@@ -29,17 +30,13 @@ class InjectionReader:
         multiplier = element.engine.Solution.LoadMult()
         range_va = 1000 * self._shapes.compute_range_kva(element, multiplier)
         power_va, opposite_va = _split_extremes(range_va)
-        load = Load(name, element.buses[0], power_va, phases, opposite_va)
-        if range_va.shape[1] > 1:
-            load = load._replace(profile_va=range_va[1].copy())
+        profile_va = range_va[1].copy() if range_va.shape[1] > 1 else None
+        bus, response = element.buses[0], self._read_voltage_response(element, model)
         if model == _POLYNOMIAL_MODEL:
-            self._network.add_unmodelled("a ZIPV load", element.name, load.bus)
-        elif model != _CONSTANT_POWER_MODEL:
-            voltage_v = 1000 * element.get_number("kV") / math.sqrt(3) ** (phases.bit_count() > 1)
-            load = load._replace(rated_voltage_v=voltage_v)
-            if not voltage_v > 0:
-                self._network.add_unmodelled("a load whose kV is not positive", element.name)
-        self._network.loads.append(load)
+            self._network.add_unmodelled("a ZIPV load", element.name, bus)
+        self._network.loads.append(
+            Load(name, bus, power_va, phases, opposite_va, profile_va, response)
+        )
 
     def read_generator(self, element: Element) -> None:
         self._network.assumptions.add(
@@ -100,8 +97,23 @@ class InjectionReader:
                 phases=self._read_connection(element, name),
                 reactive_var=1000 * max(*reactive_kvar, 0),
                 opposite_var=1000 * min(*reactive_kvar, 0),
+                voltage_response=self._read_voltage_response(element, model),
             )
         )
+
+    def _read_voltage_response(self, element: Element, model: float) -> VoltageResponse | None:
+        """Above `VMaxpu`, the engine replaces constant power with an impedance.
+
+        That aids convergence, and counts only where `kV` or `VMaxpu` is too low for the bus.
+        """
+        is_line_to_line = element.engine.CktElement.NumPhases() > 1
+        voltage_v = 1000 * element.get_number("kV") / math.sqrt(3) ** is_line_to_line
+        if is_constant_power := model == _CONSTANT_POWER_MODEL:
+            voltage_v *= element.get_number("VMaxpu")
+        if not voltage_v > 0:
+            self._network.add_unmodelled("a kV or VMaxpu that is not positive", element.name)
+            return None
+        return VoltageResponse(voltage_v, is_constant_power * _MAX_RATING_MISMATCH * voltage_v)
 
     def _read_connection(self, element: Element, point_name: str) -> int:
         """Return the phase mask of a load or device."""
