@@ -125,15 +125,15 @@ def test_fixed_power_acts_like_a_home_at_the_same_bus():
     assert np.abs(solution.lv.voltage_pu) == pytest.approx(expected_pu, abs=1e-4)
 
 
-def test_voltage_collapse_is_finite_and_does_not_spoil_the_next_solution():
+@pytest.mark.parametrize("active_w", [-30_000, -1e9, np.nan])
+def test_divergence_raises_and_does_not_spoil_the_next_solution(active_w):
     grid = build_feeder()
     power_flow, zeros = PowerFlow(grid), np.zeros(grid.home_count)
 
-    collapsed = solve_feeder(power_flow, zeros - 30_000, zeros)
+    with pytest.raises(ArithmeticError, match="feeder 0 does not converge"):
+        solve_feeder(power_flow, zeros + active_w, zeros)
     recovered = solve_feeder(power_flow, zeros - 500, zeros)
 
-    assert np.isfinite(collapsed.extremes_pu).all()
-    assert collapsed.extremes_pu.min() < 0.94
     expected_pu = solve_balanced_reference(grid, zeros - 500, zeros)
     assert np.abs(recovered.lv.voltage_pu) == pytest.approx(expected_pu, abs=1e-4)
 

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Iterator
+from functools import partial
 
 import numpy as np
 
@@ -10,13 +11,15 @@ from cellvpp.audit import records
 from cellvpp.audit.binding import find_binding_elements
 from cellvpp.audit.curtailment import CurtailmentMeter
 from cellvpp.audit.dispatches import DispatchObserver
+from cellvpp.audit.excursions import ExcursionChecker
 from cellvpp.audit.leases import LeaseChecker
-from cellvpp.audit.power_flow import PowerFlow, Solution, split_into_slices
+from cellvpp.audit.network import NetworkChecker
+from cellvpp.audit.power_flow import Injections, PowerFlow, Solution, split_into_slices
 from cellvpp.audit.recorder import Recorder
 from cellvpp.audit.tracking import TrackingMeter
 from cellvpp.audit.true_state import ControllerState, HomePowers
-from cellvpp.audit.voltage import TOLERANCE_PU, NetworkLimits, VoltageChecker
-from cellvpp.audit.worst_case import Corners
+from cellvpp.audit.voltage import TOLERANCE_PU, NetworkLimits
+from cellvpp.audit.worst_case import UNIFORM_CORNER_COUNT, Corners
 from cellvpp.compiler import kernel
 from cellvpp.control.gateway_protocol import Setpoints
 from cellvpp.control.timing import Timing
@@ -41,13 +44,14 @@ class FieldAudit:
         self.leases = LeaseChecker(state.default_w, timing)
         self._corners = Corners(grid, limits)
         compute_load_only_pu = self._corners.compute_load_only_extremes_pu
-        self.voltages = VoltageChecker(grid, limits, compute_load_only_pu)
+        self._steps = NetworkChecker(grid, limits, compute_load_only_pu)
+        self._excursions = ExcursionChecker(grid, limits, powers.load_w)
         self.curtailment = CurtailmentMeter(grid.lv.connection_start)
         self.dispatches = DispatchObserver(devices, recorder)
         self._tracking = TrackingMeter(powers, state, self.dispatches, timing)
         self._is_impaired = np.zeros(grid.home_count, np.bool_)
         self._rating_factor = np.zeros(grid.feeder_count, np.float32)
-        self._corner_voltages = VoltageChecker(grid, limits, compute_load_only_pu)
+        self._worst_case = NetworkChecker(grid, limits, compute_load_only_pu)
         # A corner can lie exactly on a limit, so its error must be well below the tolerance.
         self._corner_flows: dict[int, PowerFlow] = defaultdict(
             lambda: PowerFlow(grid, change_pu=TOLERANCE_PU)
@@ -74,8 +78,19 @@ class FieldAudit:
         detail = f"{count} homes applied sequence {frame.lease_id.sequence} after a higher one"
         self._record_violation("dispatch_order", count, detail)
 
-    def check_voltages(self, solution: Solution, feeders: range, source_pu: Float32Array) -> None:
-        finding = self.voltages.check_feeders(solution, feeders, source_pu)
+    def check_step(self, solution: Solution, injections: Injections, feeders: range) -> None:
+        """Check the true state of `feeders`, which `solution` holds for `injections`."""
+
+        def solve_load_only() -> Solution:
+            load_only = injections._replace(
+                active_w=injections.active_w.clip(-self._powers.load_w, 0)
+            )
+            return PowerFlow(self._grid).try_solve_feeders(load_only, feeders)
+
+        source_pu, time_s = injections.source_pu, self._recorder.get_time_s()
+        for violation in self._steps.find_violations(solution, feeders, source_pu, solve_load_only):
+            self._record_violation(*violation)
+        finding = self._excursions.check_feeders(solution, injections, feeders, time_s)
         self._record_violation("voltage", *finding)
 
     def observe_held_envelopes(self) -> None:
@@ -127,7 +142,7 @@ class FieldAudit:
         shard, time_s = self._recorder.create_header()
         sequence = self.dispatches.sequence
         tracking = self._tracking.measure_interval(time_s)
-        range_pu = self.voltages.pop_recent_range_pu()
+        range_pu = self._steps.voltages.pop_recent_range_pu()
         self._recorder.append(
             records.IntervalSample(shard, time_s, interval, sequence, tracking, devices, *range_pu)
         )
@@ -153,24 +168,28 @@ class FieldAudit:
     def record_summary(self, get_bus_name: Callable[[int, int], str]) -> None:
         grid, meter = self._grid, self.curtailment
         export_corner = next(self._corners.iterate_injections(self._state.held_w))
-        solution = PowerFlow(grid).solve_feeders(export_corner, range(grid.feeder_count))
+        solution = PowerFlow(grid).try_solve_feeders(export_corner, range(grid.feeder_count))
         starts = grid.lv.connection_start[:-1]
         homes = meter.find_most_curtailed_homes()
         self._recorder.append(
             records.CellSummary(
                 *self._recorder.create_header(),
                 first_cell=grid.first_cell,
-                voltage_min_pu=self.voltages.minimum_pu.copy(),
-                voltage_max_pu=self.voltages.maximum_pu.copy(),
+                voltage_min_pu=self._steps.voltages.minimum_pu.copy(),
+                voltage_max_pu=self._steps.voltages.maximum_pu.copy(),
                 solar_available_wh=np.add.reduceat(meter.available_wh, starts, dtype=np.float64),
                 curtailed_wh=np.add.reduceat(meter.curtailed_wh, starts, dtype=np.float64),
                 most_curtailed_home=homes + np.int32(grid.first_home),
                 most_curtailed_wh=meter.curtailed_wh[homes],
                 binding_element=find_binding_elements(grid, self._limits, solution, get_bus_name),
                 curtailment_histogram=meter.compute_histogram(),
-                worst_case_min_pu=float(self._corner_voltages.minimum_pu.min()),
-                worst_case_max_pu=float(self._corner_voltages.maximum_pu.max()),
-                excused_voltage_count=self.voltages.excused_count,
+                worst_case_min_pu=float(self._worst_case.voltages.minimum_pu.min()),
+                worst_case_max_pu=float(self._worst_case.voltages.maximum_pu.max()),
+                excused_voltage_count=self._steps.voltages.excused_count,
+                longest_voltage_excursion_s=self._excursions.longest_s,
+                peak_loading=self._steps.peak_loading,
+                diverged_step_count=self._steps.diverged_count,
+                diverged_corner_count=self._worst_case.diverged_count,
             )
         )
 
@@ -178,11 +197,14 @@ class FieldAudit:
         for index, corner in enumerate(self._corners.iterate_injections(held_w)):
             power_flow = self._corner_flows[index]
             for feeders in self._slices:
-                solution = power_flow.solve_feeders(corner, feeders)
-                count, detail = self._corner_voltages.check_feeders(
-                    solution, feeders, corner.source_pu
-                )
-                self._record_violation("voltage", count, f"worst case of held envelopes: {detail}")
+                for kind, count, detail in self._worst_case.find_violations(
+                    power_flow.try_solve_feeders(corner, feeders),
+                    feeders,
+                    corner.source_pu,
+                    partial(self._corners.solve_load_only, index, feeders),
+                    checks_feeder_ratings=index < UNIFORM_CORNER_COUNT,
+                ):
+                    self._record_violation(kind, count, f"worst case of held envelopes: {detail}")
                 yield
 
     def _record_violation(self, kind: records.ViolationKind, count: int, detail: str) -> None:

@@ -1,7 +1,7 @@
 """Nonlinear AC power flow over the MV and LV trees, by backward and forward sweeps.
 
 A cell's complex power, losses included, divides equally among its MV phases. Its LV source is
-balanced, at the mean magnitude of those phases.
+the mean magnitude of those phases, plus the negative sequence that the other cells cause.
 """
 
 import cmath
@@ -11,7 +11,13 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import Float32Array, Int16Array
+from cellvpp.arrays import BoolArray, Float32Array, Int16Array
+from cellvpp.audit.imbalance import (
+    NegativeSequence,
+    add_negative_sequence_currents,
+    create_negative_sequence,
+    solve_negative_sequence,
+)
 from cellvpp.audit.sweeps import (
     ComplexArray,
     Flow,
@@ -33,7 +39,8 @@ from cellvpp.vectorisation import get_span
 MINIMUM: Final = 0
 MAXIMUM: Final = 1
 
-_MAX_SWEEP_COUNT: Final = 30
+_MAX_SWEEP_COUNT: Final = 50
+_DIVERGED_PU: Final = 10.0  # sweeps stop above this voltage, long before they overflow
 _BUSES_PER_SLICE: Final = 32_000
 
 
@@ -49,6 +56,11 @@ class Solution(NamedTuple):
     mv: Flow
     lv: Flow
     extremes_pu: Float32Array  # (2, cells) over each cell's buses; 1 for cells not solved
+    has_diverged: BoolArray  # (feeders,) where true, the other fields hold the last sweep
+
+
+class ConvergenceError(ArithmeticError):
+    """The sweeps found no solution, as in a voltage collapse."""
 
 
 class PowerFlow:
@@ -65,14 +77,28 @@ class PowerFlow:
         )
         self._mv_voltage_pu = np.full((len(grid.mv.parent), phase_count), self._phasors).ravel()
         self._lv_voltage_pu = np.full((len(grid.lv.parent), phase_count), self._phasors).ravel()
+        self._negative_sequence = create_negative_sequence(grid.mv, self._phasors)
+        self._diverged_feeders: set[int] = set()
 
     def solve_feeders(self, injections: Injections, feeders: range) -> Solution:
+        """Raise `ConvergenceError` unless all of `feeders` converge."""
+        solution = self.try_solve_feeders(injections, feeders)
+        if solution.has_diverged.any():
+            feeder = self._grid.first_feeder + solution.has_diverged.argmax()
+            raise ConvergenceError(f"the power flow of feeder {feeder} does not converge")
+        return solution
+
+    def try_solve_feeders(self, injections: Injections, feeders: range) -> Solution:
+        """Return a solution whose `has_diverged` the caller must handle."""
         grid, shares = self._grid, injections.fixed_shares
+        for feeder in self._diverged_feeders.intersection(feeders):
+            self._reset_voltages(feeder)
         cell_power = np.empty((2, grid.cell_count), np.float32)
         solution = Solution(
             create_flow(cell_power[0], cell_power[1], shares, self._mv_voltage_pu),
             create_flow(injections.active_w, injections.reactive_var, shares, self._lv_voltage_pu),
             np.ones((2, grid.cell_count), np.float32),
+            np.zeros(grid.feeder_count, np.bool_),
         )
         terminal_va = injections.terminal_va
         if terminal_va is None:
@@ -86,8 +112,10 @@ class PowerFlow:
             terminal_va,
             span,
             self._change_pu,
+            self._negative_sequence,
             solution,
         )
+        self._diverged_feeders.update(solution.has_diverged.nonzero()[0].tolist())
         return solution
 
     def measure_home_voltages_pu(self) -> Float32Array:
@@ -96,6 +124,14 @@ class PowerFlow:
 
     def measure_home_voltages_mpu(self) -> Int16Array:
         return _convert_to_mpu(self.measure_home_voltages_pu())
+
+    def _reset_voltages(self, feeder: int) -> None:
+        mv, lv, phase_count = self._grid.mv, self._grid.lv, len(self._phasors)
+        mv_buses = slice(*mv.bus_start[feeder : feeder + 2])
+        lv_buses = slice(*lv.bus_start[mv.connection_start[feeder : feeder + 2]])
+        self._mv_voltage_pu.reshape(-1, phase_count)[mv_buses] = self._phasors
+        self._lv_voltage_pu.reshape(-1, phase_count)[lv_buses] = self._phasors
+        self._diverged_feeders.remove(feeder)
 
 
 def split_into_slices(grid: Grid) -> list[range]:
@@ -125,6 +161,7 @@ def _solve_feeders(
     terminal_va: ComplexArray,
     feeder_span: tuple[int, int],
     change_pu: float,
+    negative: NegativeSequence,
     solution: Solution,
 ) -> None:
     for feeder in range(*feeder_span):
@@ -141,19 +178,27 @@ def _solve_feeders(
                 solution.mv.reactive_var[cell] = export.imag + terminal_va[cell].imag
             sum_bus_power(mv, phasors, feeder, solution.mv)
             sweep_backward(mv, phasors, feeder, solution.mv)
-            sweep_forward(mv, phasors, feeder, source_pu[feeder], solution.mv)
-            is_converged = True
+            sweep_forward(mv, phasors, feeder, source_pu[feeder], 0j, solution.mv)
+            if len(phasors) > 1:
+                solve_negative_sequence(mv, lv, phasors, feeder, solution.lv, negative)
+            is_converged = is_bounded = True
             for cell in cells:
                 bus = mv.bus_start[feeder] + mv.connection_bus[cell]
                 terminal_pu = _measure_voltage_pu(
                     solution.mv.voltage_pu, bus, mv.connection_phases[cell], len(phasors)
                 )
-                change, lowest, highest = sweep_forward(lv, phasors, cell, terminal_pu, solution.lv)
+                change, lowest, highest = sweep_forward(
+                    lv, phasors, cell, terminal_pu, negative.cell_source_pu[cell], solution.lv
+                )
                 solution.extremes_pu[MINIMUM, cell] = lowest
                 solution.extremes_pu[MAXIMUM, cell] = highest
                 is_converged &= change < change_pu
-            if is_converged:
+                is_bounded &= terminal_pu < _DIVERGED_PU and highest < _DIVERGED_PU  # not if NaN
+            solution.has_diverged[feeder] = not (is_converged and is_bounded)
+            if is_converged or not is_bounded:
                 break
+        if len(phasors) > 1:
+            add_negative_sequence_currents(mv, phasors, feeder, negative, solution.mv)
 
 
 @kernel

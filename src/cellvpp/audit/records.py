@@ -12,7 +12,7 @@ from cellvpp.arrays import BoolArray, Float32Array, Float64Array, Int16Array, In
 
 CURTAILMENT_BIN_COUNT: Final = 10
 
-ViolationKind = Literal["voltage", "expired_lease", "dispatch_order"]
+ViolationKind = Literal["voltage", "overload", "expired_lease", "dispatch_order"]
 
 
 class ShardRecord(msgspec.Struct, frozen=True, tag=True):
@@ -21,7 +21,7 @@ class ShardRecord(msgspec.Struct, frozen=True, tag=True):
 
 
 class Violation(ShardRecord, frozen=True):
-    """One failed check. `count` is in cells for `voltage`, and otherwise in homes."""
+    """One failed check. `count` is in cells or feeders for the network, and otherwise in homes."""
 
     kind: ViolationKind
     count: int
@@ -121,6 +121,10 @@ class CellSummary(ShardRecord, frozen=True):
     worst_case_min_pu: float  # over every corner of the held envelopes that was checked
     worst_case_max_pu: float
     excused_voltage_count: int  # cell-steps beyond a limit through the source or load alone
+    longest_voltage_excursion_s: float = 0.0
+    peak_loading: float = 0.0  # current over rating, in any physics step
+    diverged_step_count: int = 0  # feeder-steps whose power flow did not converge
+    diverged_corner_count: int = 0  # the same, in corners of the held envelopes
 
 
 class FeederSample(ShardRecord, frozen=True):

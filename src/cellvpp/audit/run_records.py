@@ -17,7 +17,13 @@ from cellvpp.control.views import Report
 RecordT = TypeVar("RecordT", bound=ShardRecord)
 
 Counter = Literal[
-    "voltage", "expired_lease", "headroom", "lost_dispatch", "dispatch_order", "false_report"
+    "voltage",
+    "overload",
+    "expired_lease",
+    "headroom",
+    "lost_dispatch",
+    "dispatch_order",
+    "false_report",
 ]
 
 

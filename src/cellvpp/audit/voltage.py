@@ -23,6 +23,11 @@ class NetworkLimits(NamedTuple):
     reactive_ratio: float  # var per watt of uncontrolled load
     thermal_limits: bool
 
+    def compute_excess_pu(self, extremes_pu: Float32Array) -> Float32Array:
+        """Return how far each range of `extremes_pu`, of shape (2, N), is beyond a limit."""
+        below_pu = self.voltage_min_pu - extremes_pu[MINIMUM]
+        return np.asarray(np.maximum(below_pu, extremes_pu[MAXIMUM] - self.voltage_max_pu))
+
 
 class VoltageChecker:
     def __init__(
@@ -54,9 +59,7 @@ class VoltageChecker:
         if limits.voltage_min_pu <= lowest_pu and highest_pu <= limits.voltage_max_pu:
             return 0, ""
 
-        excess_pu = np.maximum(
-            limits.voltage_min_pu - minimum_pu, maximum_pu - limits.voltage_max_pu
-        )
+        excess_pu = limits.compute_excess_pu(solution.extremes_pu[:, cells])
         is_beyond = ~(excess_pu <= TOLERANCE_PU)  # true for NaN as well
         is_in_band = np.isclose(source_pu.clip(*limits.source_band_pu), source_pu)
         is_guaranteed = np.repeat(is_in_band, np.diff(cell_start))[cells]

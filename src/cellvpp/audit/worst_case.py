@@ -10,14 +10,18 @@ once, so each is relieved at its MV terminal down to its share of the feeder's b
 """
 
 from collections.abc import Iterator
-from itertools import pairwise
+from itertools import islice, pairwise
+from typing import Final
 
 import numpy as np
 
 from cellvpp.arrays import EXPORT, IMPORT, Float32Array, Int16Array, Int64Array
-from cellvpp.audit.power_flow import MAXIMUM, MINIMUM, Injections, PowerFlow
+from cellvpp.audit.power_flow import MAXIMUM, MINIMUM, Injections, PowerFlow, Solution
 from cellvpp.audit.voltage import TOLERANCE_PU, NetworkLimits
 from cellvpp.grid.model import Grid
+
+# All-export and all-import. The other corners can exceed the load bound on a feeder's branches.
+UNIFORM_CORNER_COUNT: Final = 2
 
 
 class Corners:
@@ -36,16 +40,17 @@ class Corners:
     def compute_load_only_extremes_pu(self) -> Float32Array:
         """Return the LV extremes over the corners of zero envelopes, of shape (2, buses * P)."""
         if self._load_only_pu is None:
-            grid, feeders = self._grid, range(self._grid.feeder_count)
-            voltage_pu = [
-                np.abs(PowerFlow(grid, TOLERANCE_PU).solve_feeders(corner, feeders).lv.voltage_pu)
-                for corner in self.iterate_injections(np.zeros((2, grid.home_count), np.int16))
-            ]
+            solutions = map(self._solve_corner, self._iterate_load_only())
+            voltage_pu = [np.abs(solution.lv.voltage_pu) for solution in solutions]
             self._load_only_pu = np.stack([np.min(voltage_pu, 0), np.max(voltage_pu, 0)])
         return self._load_only_pu
 
+    def solve_load_only(self, index: int, feeders: range) -> Solution:
+        """Solve corner `index` of zero envelopes."""
+        return self._solve_corner(next(islice(self._iterate_load_only(), index, None)), feeders)
+
     def iterate_injections(self, held_w: Int16Array) -> Iterator[Injections]:
-        """Yield each corner of `held_w`, of shape (2, homes), starting with all-export."""
+        """Yield each corner of `held_w`, of shape (2, homes), starting with the uniform ones."""
         limits, lv = self._limits, self._grid.lv
         high = (limits.source_band_pu[MAXIMUM], (0.0, 1.0))
         low = (limits.source_band_pu[MINIMUM], (1.0, 0.0), self._relief_va)
@@ -67,12 +72,20 @@ class Corners:
             yield Injections(active_w, reactive_var, *high)
             yield Injections(active_w, reactive_var, *low)
 
+    def _iterate_load_only(self) -> Iterator[Injections]:
+        return self.iterate_injections(np.zeros((2, self._grid.home_count), np.int16))
+
+    def _solve_corner(self, corner: Injections, feeders: range | None = None) -> Solution:
+        power_flow = PowerFlow(self._grid, TOLERANCE_PU)
+        return power_flow.try_solve_feeders(corner, feeders or range(self._grid.feeder_count))
+
 
 def _rank_homes(grid: Grid) -> Int64Array:
     """Number each cell's homes from 0, upstream from the one that uniform load affects most."""
     lv, load_w = grid.lv, np.full(grid.home_count, -500, np.float32)
     uniform = Injections(load_w, np.zeros_like(load_w), grid.source_voltage_pu, (0.0, 0.0))
-    solution = PowerFlow(grid).solve_feeders(uniform, range(grid.feeder_count))
+    # Every order keeps to the load bound, so that of a diverged flow is valid too.
+    solution = PowerFlow(grid).try_solve_feeders(uniform, range(grid.feeder_count))
     voltage_pu = np.abs(solution.lv.voltage_pu).reshape(len(lv.parent), -1).min(axis=1)
     ranks = np.empty(grid.home_count, np.int64)
     for first_bus, (start, stop) in zip(lv.bus_start, pairwise(lv.connection_start), strict=False):

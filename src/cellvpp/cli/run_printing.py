@@ -32,6 +32,9 @@ def print_summary(summary: Summary) -> None:
         "Unforced lapses": str(summary.unforced_lapse_count),
         "Latency (ms)": _format_figures(summary.latency_ms, ".1f"),
         "Voltage (pu)": _format_figures(summary.voltage_pu, ".4f"),
+        "Excursion (s)": _format_figures(
+            {"longest": summary.longest_voltage_excursion_s or None}, ".1f"
+        ),
         "Violations": _format_figures(summary.violations, "d"),
         "CPU (s)": _format_figures(summary.cpu_s, ".1f"),
         "Memory (MB)": _format_figures({"peak": summary.peak_rss_mb}, ",.0f"),

@@ -7,6 +7,7 @@ from typing import Any, Final
 import msgspec
 import numpy as np
 
+from cellvpp.audit import ratings
 from cellvpp.audit.records import CURTAILMENT_BIN_COUNT, CellSummary
 from cellvpp.audit.run import AuditResult
 from cellvpp.audit.run_records import RunRecords
@@ -50,6 +51,9 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     worst_case_voltage_pu: dict[str, float | None]
     voltage_limits_pu: dict[str, float]
     excused_voltage_count: int
+    longest_voltage_excursion_s: float | None = None  # None in the output of 0.2.0
+    peak_loading: float | None = None
+    diverged_corner_count: int = 0
     violations: dict[str, int]
     requested_target_met_count: int
     shortfall_mwh: float
@@ -72,10 +76,14 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
         counts = {
             "Cell-steps beyond a voltage limit through load alone or a source outside its planning "
             "band, where P1 guarantees nothing": self.excused_voltage_count,
+            "Worst cases of a feeder whose power flow did not converge": self.diverged_corner_count,
             "Missed deadlines": self.missed_deadline_count,
             "Intervals off target": self.dispatch_count - self.on_target_count,
         }
-        return [f"{label}: {count:,}." for label, count in counts.items() if count]
+        warnings = [f"{label}: {count:,}." for label, count in counts.items() if count]
+        if self.peak_loading and self.peak_loading > 1 + ratings.TOLERANCE:
+            warnings.append(f"A branch reached {self.peak_loading:.1%} of its rating.")
+        return warnings
 
 
 def summarise_run(
@@ -88,6 +96,11 @@ def summarise_run(
     shortfall_mw = sum(score.true_shortfall_mw or 0.0 for score in scores)
     histograms = [np.zeros(CURTAILMENT_BIN_COUNT, np.int64)]
     histograms += [part.curtailment_histogram for part in cells]
+    excursion_s = max((part.longest_voltage_excursion_s for part in cells), default=0.0)
+    peak_loading = max((part.peak_loading for part in cells), default=0.0)
+    failures = [*execution.failures, *result.missing_records]
+    if diverged_count := sum(part.diverged_step_count for part in cells):
+        failures.append(f"the power flow did not converge in {diverged_count:,} feeder-steps")
     return Summary(
         name=scenario.name,
         seed=scenario.seed,
@@ -115,6 +128,9 @@ def summarise_run(
         ),
         voltage_limits_pu={"min": planning.voltage_min_pu, "max": planning.voltage_max_pu},
         excused_voltage_count=sum(part.excused_voltage_count for part in cells),
+        longest_voltage_excursion_s=round(excursion_s, 2),
+        peak_loading=round(peak_loading, 4) if planning.thermal_limits else None,
+        diverged_corner_count=sum(part.diverged_corner_count for part in cells),
         violations=result.count_violations(),
         requested_target_met_count=sum(score.requested_target_met for score in scores),
         shortfall_mwh=round(shortfall_mw * records.interval_s / 3600, 6),
@@ -128,7 +144,7 @@ def summarise_run(
         startup_s=execution.startup_s,
         events=[msgspec.to_builtins(event) for event in scenario.events if event.at_s < end_s],
         findings=_select_findings(result),
-        failures=[*execution.failures, *result.missing_records],
+        failures=failures,
     )
 
 

@@ -46,7 +46,7 @@ def test_whole_day_fills_and_empties_batteries_and_charges_every_vehicle():
     assert charge[16 * 60] > 0.85 and charge[6 * 60] < 0.55
     assert list_totals(head, "ev_departure_count")[-1] == 120
     assert list_totals(head, "ev_undercharged_count")[-1] == 0
-    assert {record.kind for record in head.list_records(Violation)} <= {"voltage"}
+    assert {record.kind for record in head.list_records(Violation)} <= {"voltage", "overload"}
 
     for hour in (6, 12, 20, 24):
         started = create_unconstrained_head(start_time_s=hour * HOUR_S - 60)

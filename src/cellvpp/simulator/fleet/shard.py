@@ -44,13 +44,13 @@ class ShardSimulation:
     ) -> None:
         self._settings, self.shard, self._scheduler = settings, shard, scheduler
         self._recorder = recorder
-        self._grid = settings.grid_source.build(shard.feeders)
-        limits = derive_network_limits(self._grid, settings.planning)
-        self.homes = _create_homes(settings, self._grid, limits, scheduler, recorder)
+        self.grid = settings.grid_source.build(shard.feeders)
+        limits = derive_network_limits(self.grid, settings.planning)
+        self.homes = _create_homes(settings, self.grid, limits, scheduler, recorder)
         self.gateway = ShardGateway(settings, shard, self.homes, scheduler, send)
         self._conditions = Conditions(settings, shard, self.homes.equipment.table)
-        self._slices = split_into_slices(self._grid)
-        self._source_pu = self._setpoint_pu = derive_source_setpoint_pu(self._grid, limits)
+        self._slices = split_into_slices(self.grid)
+        self._source_pu = self._setpoint_pu = derive_source_setpoint_pu(self.grid, limits)
         self._apply_transition(-math.inf)
         self._step_due_s = scheduler.now_s - shard.stagger * settings.physics_step_s
         self._start_step()
@@ -103,8 +103,8 @@ class ShardSimulation:
         export_limit_w = homes.leases.state.held_w[EXPORT].copy()  # can change between slices
         for feeders in self._slices:
             yield
-            solution = homes.equipment.network.solve_feeders(injections, feeders)
-            homes.audit.check_voltages(solution, feeders, injections.source_pu)
+            solution = homes.equipment.network.try_solve_feeders(injections, feeders)
+            homes.audit.check_step(solution, injections, feeders)
         if row_time_s is not None:
             self._record_trace(row_time_s, injections, export_limit_w)
         # An overloaded process skips steps instead of queueing them.

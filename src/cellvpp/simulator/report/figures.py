@@ -19,8 +19,8 @@ class Promise(NamedTuple):
 PROMISES: Final = (
     Promise(
         "P1 Lease",
-        "Devices act only on live leases, and voltages stay within limits.",
-        ("expired_lease", "voltage"),
+        "Devices act only on live leases, and voltages and currents stay within limits.",
+        ("expired_lease", "voltage", "overload"),
     ),
     Promise("P2 Headroom", "Live envelopes never exceed a feeder's headroom.", ("headroom",)),
     Promise(
@@ -96,6 +96,10 @@ def list_figures(run: Run) -> dict[str, str]:
         "Precision score": _format_number(score.precision if score else None, "{:.3f}"),
         "Voltage range": _format_range(summary.voltage_pu),
         "Envelope worst case": _format_range(summary.worst_case_voltage_pu),
+        "Longest voltage excursion": _format_number(
+            summary.longest_voltage_excursion_s, "{:,.1f} s"
+        ),
+        "Peak loading": _format_number(summary.peak_loading, "{:.1%}"),
         "Latency p50": _format_number(summary.latency_ms["p50"], "{:,.1f} ms"),
         "Latency p99": _format_number(summary.latency_ms["p99"], "{:,.1f} ms"),
         "Latency maximum": _format_number(summary.latency_ms["max"], "{:,.1f} ms"),

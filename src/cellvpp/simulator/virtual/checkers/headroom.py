@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from cellvpp.audit.power_flow import PowerFlow
+from cellvpp.audit.power_flow import ConvergenceError, PowerFlow
 from cellvpp.audit.voltage import VoltageChecker
 from cellvpp.audit.worst_case import Corners
 from cellvpp.control.gateway_protocol import Envelopes
@@ -64,7 +64,12 @@ class HeadroomChecker:
         feeders = range(grid.feeder_count)
         checker = VoltageChecker(grid, self._limits, self._corners.compute_load_only_extremes_pu)
         for corner in self._corners.iterate_injections(limits_w):
-            solution = PowerFlow(grid).solve_feeders(corner, feeders)
+            try:
+                solution = PowerFlow(grid).solve_feeders(corner, feeders)
+            except ConvergenceError as error:
+                raise SafetyError(
+                    f"P2: in the worst case of the live envelopes, {error}"
+                ) from error
             count, detail = checker.check_feeders(solution, feeders, corner.source_pu)
             if count:
                 raise SafetyError(f"P2: in the worst case of the live envelopes, {detail}")

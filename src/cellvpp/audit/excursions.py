@@ -1,0 +1,94 @@
+"""Times each cell's voltage excursions, and finds those that devices could have relieved.
+
+An excursion lasts while any bus and phase of a cell is beyond a limit, whatever the cause. It is
+relievable while zero limits on the cell's feeder would end it, or reduce it by `MIN_RELIEF_PU`.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import Final
+
+import numpy as np
+
+from cellvpp.arrays import BoolArray, Float32Array, Int16Array
+from cellvpp.audit.power_flow import Injections, PowerFlow, Solution
+from cellvpp.audit.voltage import TOLERANCE_PU, NetworkLimits
+from cellvpp.grid.model import Grid
+
+MAX_RELIEVABLE_S: Final = 30.0
+MIN_RELIEF_PU: Final = 0.002
+_PROBE_INTERVAL_S: Final = 2.0  # a probe costs up to eight power flows
+
+
+class ExcursionChecker:
+    def __init__(self, grid: Grid, limits: NetworkLimits, load_w: Int16Array) -> None:
+        self._grid, self._limits, self._load_w = grid, limits, load_w
+        self.longest_s = 0.0
+        self._is_beyond, self._is_relievable, self._is_reported = np.zeros(
+            (3, grid.cell_count), np.bool_
+        )
+        self._start_s, self._observed_s, self._relievable_s, self._next_probe_s = np.zeros(
+            (4, grid.cell_count)
+        )
+        self._probe_flows: dict[int, PowerFlow] = defaultdict(lambda: PowerFlow(grid))
+
+    def check_feeders(
+        self, solution: Solution, injections: Injections, feeders: range, time_s: float
+    ) -> tuple[int, str]:
+        """Return the number of cells that have just passed `MAX_RELIEVABLE_S`, and the worst."""
+        cell_start = self._grid.mv.connection_start
+        cells = slice(cell_start[feeders.start], cell_start[feeders.stop])
+        excess_pu = self._limits.compute_excess_pu(solution.extremes_pu[:, cells])
+        is_beyond = excess_pu > TOLERANCE_PU
+        if not (is_beyond | self._is_beyond[cells]).any():
+            return 0, ""
+
+        self._advance_timers(cells, is_beyond, time_s)
+        if (self._next_probe_s[cells][is_beyond] <= time_s).any():
+            self._next_probe_s[cells] = time_s + _PROBE_INTERVAL_S
+            self._is_relievable[cells] = self._find_relievable(
+                injections, feeders, cells, excess_pu
+            )
+        is_overdue = is_beyond & (self._relievable_s[cells] > MAX_RELIEVABLE_S)
+        is_new = is_overdue & ~self._is_reported[cells]
+        self._is_reported[cells] = is_overdue
+        worst = cells.start + int(np.argmax(excess_pu * is_new))
+        minimum_pu, maximum_pu = solution.extremes_pu[:, worst]
+        return int(np.count_nonzero(is_new)), (
+            f"cell {self._grid.first_cell + worst} spans {minimum_pu:.4f} to {maximum_pu:.4f} pu, "
+            f"and devices could have relieved it for over {MAX_RELIEVABLE_S:g} s"
+        )
+
+    def _advance_timers(self, cells: slice, is_beyond: BoolArray, time_s: float) -> None:
+        """The state of a physics step holds until the next step."""
+        was_beyond = self._is_beyond[cells]
+        self._relievable_s[cells] += (time_s - self._observed_s[cells]) * self._is_relievable[cells]
+        self._relievable_s[cells][~was_beyond] = 0
+        self._start_s[cells][~was_beyond] = self._next_probe_s[cells][~was_beyond] = time_s
+        self.longest_s = max(self.longest_s, time_s - float(self._start_s[cells].min()))
+        self._observed_s[cells], self._is_beyond[cells] = time_s, is_beyond
+
+    def _find_relievable(
+        self, injections: Injections, feeders: range, cells: slice, excess_pu: Float32Array
+    ) -> BoolArray:
+        relieved_pu = np.maximum(excess_pu - MIN_RELIEF_PU, 0)
+        is_relievable = excess_pu <= TOLERANCE_PU
+        for index, active_w in enumerate(self._iterate_limited_powers(injections.active_w)):
+            probe = injections._replace(active_w=active_w)
+            extremes_pu = self._probe_flows[index].try_solve_feeders(probe, feeders).extremes_pu
+            is_relievable |= self._limits.compute_excess_pu(extremes_pu[:, cells]) <= relieved_pu
+            if is_relievable.all():
+                break
+        return is_relievable
+
+    def _iterate_limited_powers(self, active_w: Float32Array) -> Iterator[Float32Array]:
+        """Yield the net export under each pattern of zero limits."""
+        yield (without_export_w := np.minimum(active_w, 0))
+        yield (without_import_w := np.maximum(active_w, -self._load_w))
+        if self._grid.lv.resistance_pu.shape[1] == 1:
+            return
+        # Export raises a home's own phase, and can lower the other two.
+        for phase in range(3):
+            is_on_phase = self._grid.lv.connection_phases >> phase & 1
+            yield np.where(is_on_phase, without_export_w, without_import_w)
+            yield np.where(is_on_phase, without_import_w, without_export_w)
