@@ -20,6 +20,18 @@ def test_response_60_s_late_loses_a_fifth_of_the_delay_score():
     assert (score.correlation, score.delay) == pytest.approx((1, 0.8))
 
 
+def test_response_that_follows_only_the_slow_trend_loses_the_correlation_score():
+    trend_mw = np.repeat([-700, -200, 300, 800], 75)
+    score = compute_performance_score(trend_mw + SIGNAL_MW[:300] / 8, trend_mw, 4)
+    assert score.correlation < 0.2
+    assert score.precision == pytest.approx(0.9, abs=0.01)
+
+
+def test_short_last_window_counts_by_its_length():
+    score = compute_performance_score(SIGNAL_MW[:40], [*SIGNAL_MW[:30], *[0] * 10], 10)
+    assert (score.correlation, score.delay) == pytest.approx((0.75, 0.75))
+
+
 def test_no_response_scores_zero():
     assert compute_performance_score(SIGNAL_MW, 0 * SIGNAL_MW, 4) == (0, 0, 0)
 
