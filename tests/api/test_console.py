@@ -47,7 +47,7 @@ def check_drill_down(page):
     page.get_by_role("link", name=re.compile("^home-")).first.click()
     expect(page.locator("h1")).to_have_text(re.compile(r"Feeder 2 . Cell \d+ . home-\d+"))
     expect(page.locator(".tile", has_text="Envelope lease")).to_contain_text("s left")
-    page.get_by_label("Id", exact=True).fill("999")
+    page.get_by_label("Id or name").fill("999")
     page.keyboard.press("Enter")
     expect(page.get_by_role("alert")).to_contain_text(re.compile("Not available.*999"))
 

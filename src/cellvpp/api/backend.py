@@ -10,6 +10,7 @@ from cellvpp.api.errors import ApiError
 from cellvpp.api.schemas import SimulationEventKind
 from cellvpp.control.requests import ListReports, Refusal, Request, Response
 from cellvpp.control.views import ReportPage, Status
+from cellvpp.grid.source import GridSource
 
 # Starts a disturbance and returns a sentence that describes it. Only simulations provide one.
 EventInjector = Callable[[SimulationEventKind], Awaitable[str]]
@@ -27,6 +28,10 @@ class NodeBackend(Backend, Protocol):
     @property
     def registry(self) -> CollectorRegistry:
         """The node's own metrics."""
+
+    @property
+    def grid_source(self) -> GridSource:
+        """The whole grid, for its names."""
 
     def is_ready(self) -> bool:
         """Return whether the node can serve a dispatch."""

@@ -65,6 +65,10 @@ class IdParameters(Input, frozen=True):
     id: Index
 
 
+class NameParameters(Input, frozen=True):
+    name: Annotated[str, Meta(min_length=1, max_length=1024)]
+
+
 class SequenceParameters(Input, frozen=True):
     sequence: Index
 
@@ -89,6 +93,15 @@ class Acknowledgement(msgspec.Struct, frozen=True):
     """A successful response that carries no view."""
 
     message: str
+
+
+class NamedElement(msgspec.Struct, frozen=True):
+    id: int
+    name: str
+
+
+class HomeList(msgspec.Struct, frozen=True):
+    homes: list[NamedElement]
 
 
 class ErrorBody(msgspec.Struct, frozen=True):

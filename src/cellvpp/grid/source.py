@@ -1,5 +1,6 @@
 """One way to open a grid, generated or imported, and to build any range of its feeders."""
 
+import re
 from pathlib import Path
 from typing import Final, Protocol
 
@@ -26,6 +27,9 @@ class GridSource(Protocol):
 
     def get_home_name(self, home: int) -> str: ...
 
+    def find_homes(self, name: str) -> list[int]:
+        """Return the homes whose whole name is `name`, ignoring case."""
+
     def get_bus_name(self, cell: int, bus: int) -> str: ...
 
 
@@ -49,6 +53,10 @@ class GeneratedGrid:
 
     def get_home_name(self, home: int) -> str:
         return f"home-{home}"
+
+    def find_homes(self, name: str) -> list[int]:
+        match = re.fullmatch("home-(0|[1-9][0-9]{0,9})", name.casefold())
+        return [int(match[1])] if match and int(match[1]) < self.layout.home_start[-1] else []
 
     def get_bus_name(self, cell: int, bus: int) -> str:
         return f"cell-{cell}/bus-{bus}"

@@ -2,6 +2,7 @@
 
 import tempfile
 import zlib
+from functools import cached_property
 from pathlib import Path
 from typing import Any, Final, NamedTuple
 from zipfile import BadZipFile
@@ -86,8 +87,17 @@ class StoredGrid:
     def get_home_name(self, home: int) -> str:
         return str(self.names.homes[home])
 
+    def find_homes(self, name: str) -> list[int]:
+        key = name.casefold()
+        candidates = np.flatnonzero(self._home_name_hashes == hash(key)).tolist()
+        return [home for home in candidates if self.get_home_name(home).casefold() == key]
+
     def get_bus_name(self, cell: int, bus: int) -> str:
         return str(self.names.lv_buses[self.grid.lv.bus_start[cell] + bus])
+
+    @cached_property
+    def _home_name_hashes(self) -> NDArray[np.int64]:
+        return np.fromiter((hash(name.casefold()) for name in self.names.homes), np.int64)
 
     def _collect_arrays(self) -> dict[str, NDArray[Any]]:
         grid = self.grid

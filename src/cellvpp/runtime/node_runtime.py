@@ -51,6 +51,7 @@ class NodeRuntime(Driver):
             {"node": is_bulk, "gateway": is_bulk_frame},
         )
         self.metrics = NodeMetrics(self.transport, self.get_status)
+        self.grid_source = node.settings.grid_source
         self.registry = self.metrics.registry
         self._log_writer = LogWriter(write_batch, self._confirm_durable, self.stop_with_error)
         self._records = records

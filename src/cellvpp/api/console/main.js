@@ -2,6 +2,7 @@
 
 import { ClusterApi, sleep } from "./api.js";
 import { formatTime } from "./format.js";
+import { connectSearchForm } from "./search.js";
 import { ClusterStore } from "./store.js";
 import { createCellView } from "./views/cell.js";
 import { createClusterView } from "./views/cluster.js";
@@ -18,7 +19,6 @@ const GRID_VIEWS = { feeders: createFeederView, cells: createCellView, homes: cr
 const main = document.querySelector("main");
 const banner = document.querySelector("#banner");
 const signInForm = document.querySelector("#sign-in");
-const searchForm = document.querySelector("#search");
 
 const api = new ClusterApi(sessionStorage.getItem("token") ?? "");
 const store = new ClusterStore(api);
@@ -120,11 +120,7 @@ signInForm.addEventListener("submit", (event) => {
   refreshStore();
   refreshResource(view);
 });
-searchForm.addEventListener("submit", (event) => {
-  event.preventDefault();
-  const { collection, index } = searchForm.elements;
-  location.hash = `#/${collection.value}/${index.valueAsNumber}`;
-});
+connectSearchForm(document.querySelector("#search"), document.querySelector("#search-result"), api);
 addEventListener("hashchange", showRoute);
 setInterval(renderFreshness, 500);
 

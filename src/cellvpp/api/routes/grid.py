@@ -1,13 +1,14 @@
 """Routes for capacity, feeders, cells and homes."""
 
+import asyncio
 from typing import Final
 
 import msgspec
 from starlette.responses import Response
 
 from cellvpp.api.backend import fetch_view_json
-from cellvpp.api.endpoint import Call, Endpoint, forward_read, forward_request
-from cellvpp.api.schemas import Derate, IdParameters, Input
+from cellvpp.api.endpoint import Call, Endpoint, create_json_response, forward_read, forward_request
+from cellvpp.api.schemas import Derate, HomeList, IdParameters, Input, NamedElement, NameParameters
 from cellvpp.control import requests, views
 
 
@@ -40,6 +41,15 @@ async def get_cell(call: Call[IdParameters, None]) -> Response:
     return await forward_read(call, requests.GetCell(call.parameters.id))
 
 
+async def find_homes(call: Call[NameParameters, None]) -> Response:
+    """Return the homes whose whole name is `name`, ignoring case."""
+    source = call.services.backend.grid_source
+    # The first search of an imported grid indexes every name, which must not delay a dispatch.
+    ids = await asyncio.to_thread(source.find_homes, call.parameters.name)
+    homes = [NamedElement(home_id, source.get_home_name(home_id)) for home_id in ids]
+    return create_json_response(HomeList(homes))
+
+
 async def get_home(call: Call[IdParameters, None]) -> Response:
     """Return a home's envelope, lease, binding constraint and setpoints."""
     return await forward_read(call, requests.GetHome(call.parameters.id))
@@ -51,5 +61,6 @@ ENDPOINTS: Final = (
     Endpoint("GET", "/v1/feeders/{id}", get_feeder, views.FeederView),
     Endpoint("POST", "/v1/feeders/{id}/derate", derate_feeder, views.FeederView, "operate"),
     Endpoint("GET", "/v1/cells/{id}", get_cell, views.CellView),
+    Endpoint("GET", "/v1/homes", find_homes, HomeList),
     Endpoint("GET", "/v1/homes/{id}", get_home, views.HomeView),
 )

@@ -2,6 +2,7 @@
 
 import { createElement, createHeading, createText } from "../elements.js";
 import { formatMw } from "../format.js";
+import { parsePowerMw } from "../parse.js";
 
 const RENEWAL_INTERVAL_MS = 4000;
 const EVENT_LABELS = {
@@ -50,8 +51,8 @@ function createTargetForm(api) {
     new Option("Net export", "net_export_mw"),
   );
   const power = createElement("input", {
-    type: "number",
-    step: "any",
+    type: "text",
+    autocomplete: "off",
     required: true,
     placeholder: "MW",
     ariaLabel: "Target in MW",
@@ -61,12 +62,21 @@ function createTargetForm(api) {
     onchange: () => (renewedTarget = null),
   });
   const output = createElement("p", { className: "note", role: "status" });
+  // Apart from `output`, which each renewal overwrites.
+  const inputError = createElement("div", { className: "bad", ariaLive: "assertive" });
   const sendTarget = (target) => showOutcome(output, () => postTarget(target));
   renewalTimer.onmessage = () => renewedTarget && sendTarget(renewedTarget);
 
   function submitForm(event) {
     event.preventDefault();
-    const target = { [field.value]: power.valueAsNumber };
+    let target;
+    try {
+      target = { [field.value]: parsePowerMw(power.value) };
+    } catch (error) {
+      inputError.textContent = `Not posted: ${error.message}`;
+      return;
+    }
+    inputError.textContent = "";
     renewedTarget = renewal.checked ? target : null;
     renewalTimer.postMessage(RENEWAL_INTERVAL_MS);
     sendTarget(target);
@@ -81,7 +91,8 @@ function createTargetForm(api) {
     createElement("label", {}, renewal, " After posting, renew every 4 s"),
   );
   const heading = createHeading("Post a target", "export is positive");
-  return createElement("div", { className: "subsection", hidden: true }, heading, form, output);
+  const children = [heading, form, inputError, output];
+  return createElement("div", { className: "subsection", hidden: true }, ...children);
 }
 
 function createSimulationPanel(api) {
