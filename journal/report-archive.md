@@ -26,3 +26,12 @@ in ms on a busy 32-core machine:
 **What each change gained.** Ending a page at 200 kB instead of 600 kB took the largest from 5.0 to
 2.6 ms. Calling `gc.freeze` as a node does cut the worst page from 56 to 15 ms. Excluding chunks from
 garbage collection did not remove the remaining outliers of about 16 ms, whose cause is not known.
+
+**Clients.** Only the newest 1,024 `client_id`s were kept, and every `cellvpp dispatch` is a new one, so
+a desk's late retry could be accepted. A larger dictionary would be encoded whole at each snapshot.
+Clients are now sealed like reports, 4,096 to a segment. With 660,000 clients that takes 10.4 MB and
+0.38 ms for an unknown client; the slowest seal took 22 ms.
+
+**Missing reports.** A deposed head must not deny a report, so each such read committed an entry, and
+a read token could fill the log. A leader lease would rest on clocks. The head now asks a majority for
+its term, which writes nothing.
