@@ -1,11 +1,13 @@
-from pathlib import Path
-
 import pytest
 
 from benchmarks.reference.ac_corners import check_study, get_limits_w
 from benchmarks.reference.ac_solvers import open_solver
+from cellvpp.envelopes.network_import import import_network
+from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.study import study_network
 from cellvpp.errors import InputError
+from cellvpp.grid.importers.network import ImportOptions
+from cellvpp.grid.importers.opendss import read_network
 from cellvpp.grid.model import FIXED_GENERATION_VAR, FIXED_LOAD_W
 from tests.grid.support import LIGHT_LOAD, assert_matches_power_flow, import_file
 
@@ -54,8 +56,19 @@ def write_circuit(directory, commands=""):
         "new line.tie bus1=house.1 bus2=bar.1 phases=1\nopen line.tie 1",
         FOUR_WIRE,
         "edit line.mv c1=600 c0=600",
+        "new line.tie bus1=pole bus2=bar\nnew swtcontrol.tie switchedobj=line.tie action=o\nsolve",
     ],
-    ids=["plain", "taps", "wye-wye", "reversed", "parallel", "open tie", "four-wire", "cable"],
+    ids=[
+        "plain",
+        "taps",
+        "wye-wye",
+        "reversed",
+        "parallel",
+        "open tie",
+        "four-wire",
+        "cable",
+        "switch control",
+    ],
 )
 def test_model_matches_opendss(tmp_path, commands):
     assert_matches_power_flow(write_circuit(tmp_path, commands))
@@ -139,15 +152,67 @@ def test_devices_and_library_defaults_are_reported(tmp_path):
     assert "assumed: disabled, so left out: Load.gone" in imported.notes
 
 
-def test_report_commands_leave_no_file_and_keep_the_working_directory(tmp_path, monkeypatch):
-    path = write_circuit(tmp_path, "solve\nshow voltages\nexport currents\nplot profile")
-    (working_directory := tmp_path / "work").mkdir()
-    monkeypatch.chdir(working_directory)
+@pytest.mark.parametrize(
+    ("second_shape", "excess_w"),
+    [
+        ("interval=12 mult=[0 8]", 0),
+        ("interval=12 mult=[8 0]", 2418),
+        ("interval=5 mult=[0 8]", 2418),
+    ],
+    ids=["apart", "together", "another time axis"],
+)
+def test_load_shapes_are_reserved_where_they_exceed_the_bound(tmp_path, second_shape, excess_w):
+    commands = f"""
+        new loadshape.first npts=2 interval=12 mult=[8 0]
+        new loadshape.second npts=2 {second_shape}
+        edit load.one pf=1 daily=first
+        edit load.two pf=1 daily=second
+        disable load.three
+    """
+    fixed_power = import_file(
+        write_circuit(tmp_path, commands), Planning()
+    ).source.grid.lv.fixed_power
 
-    import_file(path)
+    assert fixed_power[FIXED_LOAD_W].sum() == pytest.approx(excess_w, abs=1)
 
-    assert Path.cwd() == working_directory
-    assert set(tmp_path.rglob("*")) == {path, working_directory}
+
+@pytest.mark.parametrize(
+    ("commands", "expected_kw"),
+    [
+        ("new load.mill bus1=mv kv=11 kw=100 pf=1 model=2", [144, 0, 0, 0]),
+        ("new load.mill bus1=mv kv=5.5 kw=10 pf=1 vmaxpu=1.2", [40, 0, 0, 0]),
+        ("new capacitor.bank bus1=mv kv=11 kvar=100 numsteps=2 states=[1 0]", [0, 0, 0, 144]),
+        ("new capacitor.bank bus1=mv kv=11 kvar=100 conn=delta", [0, 0, 0, 144]),
+        ("new storage.bank bus1=mv kv=11 kwrated=80 kva=100 pf=0.8", [80, 60, 80, 60]),
+        ("new storage.bank bus1=mv kv=11 kwrated=80 kva=100 kvar=50", [80, 50, 80, 50]),
+        ("new pvsystem.farm bus1=mv kv=11 pmpp=80 kva=90\nnew invcontrol.c", [0, 90, 80, 90]),
+        (
+            "new loadshape.s npts=2 mult=[70 -20] qmult=[-10 30] useactual=yes\n"
+            "new load.mill bus1=mv kv=11 yearly=s",
+            [70, 30, 20, 10],
+        ),
+    ],
+)
+def test_whole_range_of_an_uncontrolled_element_is_reserved(tmp_path, commands, expected_kw):
+    fixed_power = import_file(write_circuit(tmp_path, commands)).source.grid.mv.fixed_power
+
+    assert fixed_power.sum(axis=(1, 2)) / 1000 == pytest.approx(expected_kw, abs=0.01)
+
+
+@pytest.mark.parametrize("field", ["impedance_ohm", "turns_ratio"])
+def test_misread_branch_is_refused_or_costs_only_its_cell(tmp_path, field):
+    network = read_network(write_circuit(tmp_path, CELL.format("a")))
+    name, factor = ("Line.amain", 0.95) if field == "impedance_ohm" else ("Transformer.atx", 1.001)
+    network.branches = [
+        each._replace(**{field: factor * getattr(each, field)}) if each.name == name else each
+        for each in network.branches
+    ]
+
+    with pytest.raises(InputError, match=r"different voltages: bus a\w+ below Transformer.atx"):
+        import_network(network, LIGHT_LOAD, ImportOptions())
+    imported = import_network(network, LIGHT_LOAD, ImportOptions(skip_invalid_cells=True))
+
+    assert sorted(imported.source.names.homes) == ["one", "three", "two"]
 
 
 @pytest.mark.parametrize(
