@@ -45,12 +45,14 @@ def allocate_study(grid: Grid, planning: Planning, demand: Demand) -> StudyAlloc
     """Return the limits for `demand`.
 
     Balanced margins are small except for `max-total` without ratings, so only that is refined.
-    Three-phase cells that share a feeder keep their margins: `join_feeder` omits their coupling.
+    A three-phase cell that shares its feeder with another cell or with unbalanced power keeps its
+    margins: `join_feeder` omits their coupling.
     """
     if grid.lv.resistance_pu.shape[1] == 1:
         is_refined = planning.policy == "max-total" and not planning.thermal_limits
     else:
-        is_refined = grid.cell_count == grid.feeder_count
+        is_balanced = grid.mv.unbalanced_power.max(initial=0) < 1
+        is_refined = grid.cell_count == grid.feeder_count and is_balanced
     if is_refined:
         models = build_models(grid, planning, climb_count=0)
         if not models[1].withholding.violations:

@@ -79,14 +79,15 @@ def test_library_name_never_reaches_the_engine(tmp_path, commands):
         ("makeposseq", "the command 'makeposseq' is not supported"),
         ("solve year=3", "the option 'year' is not supported"),
         ("new cable.main", "'cable.main' is not the class and name"),
-        ("redirect Master.dss", "limit of 20 levels"),
+        ("clear\nredirect Master.dss", "limit of 20 levels"),
         ("redirect absent.dss", "line 4: the file 'absent.dss' does not exist"),
         ("line.main.linecode=absent", "(?s)line 4: .*absent"),
         ("edit vsource.source daily=default", "property 'daily' is not modelled: Vsource.source"),
         ("batchedit load..* cvrwatts=3", "property 'cvrwatts' is not modelled: Load"),
         ("new load.a rneut=1 enabled=no\nnew load.b like=a enabled=yes", "'rneut'.*Load.b"),
         ("new gendispatcher.peak element=line.main", "not modelled: GenDispatcher.peak"),
-        ("new recloser.loose", "line 4: recloser.loose needs"),
+        ("new reactor.r bus1=house rmatrix=[1|0 1|0 0 1]", "'rmatrix'.*Reactor.r"),
+        ("new swtcontrol.s line.main state=open\n~ state=closed", "yet to open.*SwtControl.s"),
     ],
 )
 def test_statement_that_is_not_understood_is_named(tmp_path, commands, message):
@@ -102,7 +103,7 @@ def test_statement_that_is_not_understood_is_named(tmp_path, commands, message):
         "/* disable load.home\nedit load.home kw=9\n*/\nLoad.home.kW=4 pf=.7!comment",
         "var @power=5\nselect load.home\n~ kw=@power\nbatchedit line.m.* length=2",
         "edit load.home kw=2 daily='' kw=3",
-        "redirect 'my parts/shape.dss'\nredirect last",
+        "redirect 'my parts/shape.dss'\nredirect last.dss",
         "compile (my parts/shape.dss)\nredirect ../last.dss",
     ],
 )

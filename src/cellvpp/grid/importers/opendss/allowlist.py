@@ -91,9 +91,10 @@ ACCEPTED_PROPERTIES: Final = {
     "wiredata": _split_names(_CONDUCTOR),
     "cndata": _split_names(_CABLE, "diastrand gmrstrand k rstrand"),
     "tsdata": _split_names(_CABLE, "diashield tapelap tapelayer"),
+    # `rmatrix` is absent because the engine crashes on it unless `xmatrix` is also set.
     "reactor": _split_names(
         _ELEMENT,
-        "bus1 bus2 conn kv kvar lmh normamps parallel r rmatrix rp x xmatrix z z0 z1 z2",
+        "bus1 bus2 conn kv kvar lmh normamps r rp x z z0 z1 z2",
     ),
     "capacitor": _split_names(_ELEMENT, "bus1 bus2 conn cuf kv kvar normamps numsteps states"),
     "transformer": _split_names(_ELEMENT, _WINDINGS, "bus buses leadlag normamps xfmrcode"),

@@ -211,7 +211,9 @@ class ScriptRunner:
         elif name in ("action", "normal", "state"):
             if element_class == "loadshape":
                 return value.startswith("n")  # `normalize`; the other actions write files
-            self.switch_requests[self._active_object][name] = value
+            requests = self.switch_requests[self._active_object]
+            requests.setdefault("normal", value)  # as in the engine, which resets a switch to it
+            requests[name] = value
         return True
 
 

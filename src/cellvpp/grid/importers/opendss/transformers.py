@@ -1,7 +1,7 @@
 """OpenDSS transformers as branches."""
 
 import math
-from typing import Any, NamedTuple
+from typing import Any, Final, NamedTuple
 
 import numpy as np
 
@@ -9,6 +9,9 @@ from cellvpp.arrays import PHASORS
 from cellvpp.grid.importers.network import Branch, Network, Shunt, build_phase_matrix
 from cellvpp.grid.importers.opendss.elements import GROUND, PHASE_NODES, Element, ReturnPaths
 from cellvpp.grid.importers.radial import MAX_LOW_VOLTAGE_V
+
+# A delta's line current over its balanced value, at power angles that differ by 24 degrees.
+_DELTA_CURRENT_RATIO: Final = 1.1
 
 
 class _Winding(NamedTuple):
@@ -86,6 +89,8 @@ def _describe_unmodelled_windings(primary: _Winding, secondaries: list[_Winding]
 def _compute_rating_va(element: Element, windings: list[_Winding]) -> float:
     """Return the power at which a winding first reaches its rated current, or `NormAmps`."""
     normal_va: float = 3 * windings[0].voltage_v * element.engine.CktElement.NormalAmps()
+    if windings[0].is_delta:
+        normal_va /= _DELTA_CURRENT_RATIO
     rated_va = min(winding.rating_va * min(winding.tap_pu, 1) for winding in windings)
     return min(rated_va, normal_va) if normal_va > 0 else rated_va
 
