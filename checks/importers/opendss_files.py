@@ -36,6 +36,7 @@ TEXT_VALUES = {
 }
 # Commands and properties with which the engine itself prints to the terminal or crashes.
 EXCLUDED = {"?", "about", "help", "comparecases", "di_plot", "yearlycurves", "memorymapping"}
+EXCLUDED |= {"debugtrace", "monbus"}
 TARGETS = {
     "bus1": "mv1 pole0",
     "capacitor": "extra",
