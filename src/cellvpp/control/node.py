@@ -147,11 +147,11 @@ class ControlNode:
         shard = self.settings.topology.find_shard("cells", frame.first_cell)
         if shard is None:
             raise ProtocolError(f"there is no cell {frame.first_cell}")
-        if isinstance(frame, Telemetry) and (head := self.get_head(shard.cell_group)):
-            self._recovery.verify_cell_epoch(head.context, gateway_id, frame)
         head = self.get_head(shard.cell_group)
         if isinstance(head, CellHead):
             head.handle_frame(gateway_id, frame)
+            if isinstance(frame, Telemetry):
+                self._recovery.verify_cell_epoch(head.context, gateway_id, frame)
         if isinstance(frame, Telemetry):
             head = self.get_head(DISPATCHER_GROUP)
             if isinstance(head, DispatcherHead):
