@@ -76,6 +76,9 @@ def test_library_name_never_reaches_the_engine(tmp_path, commands):
     ("commands", "message"),
     [
         ("doscmd dir", "line 4: the command 'doscmd' is not supported"),
+        ("disable", "'' is not the class and name"),
+        ("line.main.seasons=2 ratings=[50 80]", "'seasons=2' is not modelled: Line.main"),
+        ("new swtcontrol.s line.main switchedterm=-1", "'switchedterm=-1'.*SwtControl.s"),
         ("makeposseq", "the command 'makeposseq' is not supported"),
         ("solve year=3", "the option 'year' is not supported"),
         ("new cable.main", "'cable.main' is not the class and name"),

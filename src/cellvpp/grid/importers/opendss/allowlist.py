@@ -114,6 +114,12 @@ ACCEPTED_PROPERTIES: Final = {
     "swtcontrol": _split_names("action enabled lock normal state switchedobj switchedterm"),
     **dict.fromkeys(("fuse", "recloser", "relay"), _split_names(_PROTECTION)),
 }
+# Any other value of these is refused: seasons replace `normamps`, and the engine trusts a terminal.
+ACCEPTED_VALUES: Final = {
+    "seasons": ("1",),
+    "switchedterm": ("1", "2"),
+    "monitoredterm": ("1", "2"),
+}
 # An element of any other class gets only these, so that a refusal can locate it.
 LOCATION_PROPERTIES: Final = _split_names("bus bus1 bus2 buses enabled phases wdg windings")
 

@@ -107,14 +107,15 @@ class ScriptRunner:
         first, *arguments = parameters
         if first.name:  # [class.name.]property=value
             target, _, name = first.name.rpartition(".")
-            self._edit_object("edit", target, [Parameter(name, first.token), *arguments])
+            properties = [Parameter(name, first.token), *arguments]
+            self._edit_object("edit", target or self._active_object, properties)
             return
         command = expand_name(strip_quotes(first.token), list_engine_names().commands)
         target = strip_quotes(arguments[0].token) if arguments else ""
         if command in ("new", "edit", "batchedit"):
             self._edit_object(command, target, arguments[1:])
         elif command in ("more", "m", "~"):
-            self._edit_object("edit", "", arguments)
+            self._edit_object("edit", self._active_object, arguments)
         elif command in ("select", "enable", "disable", "open", "close"):
             self._switch_object(command, target, arguments[1:])
         elif command in ("set", "solve"):
@@ -172,8 +173,8 @@ class ScriptRunner:
             self.engine.Text.Command("solve")
 
     def _select_object(self, target: str) -> str:
-        """Make `target` the active object, unless it is empty, and return the object's class."""
-        name = target.lower() or self._active_object
+        """Make `target` the active object, and return its class."""
+        name = target.lower()
         self._active_object = "vsource.source" if name.startswith("circuit.") else name
         element_class, separator, _ = self._active_object.partition(".")
         if not separator or element_class not in list_engine_names().classes or '"' in name:
@@ -197,15 +198,17 @@ class ScriptRunner:
 
     def _screen_property(self, element_class: str, parameter: Parameter) -> bool:
         """Return whether to pass on a property of the active object, and record a refusal."""
-        name = parameter.name
+        name, value = parameter.name, strip_quotes(parameter.token).strip().lower()
         if element_class not in allowlist.ACCEPTED_PROPERTIES:
             return name in allowlist.LOCATION_PROPERTIES
+        if value not in allowlist.ACCEPTED_VALUES.get(name, [value]):
+            self.refused_properties[self._active_object].add(f"{name}={value}")
+            return False
         if name not in allowlist.ACCEPTED_PROPERTIES[element_class]:
             ignored = allowlist.IGNORED_PROPERTIES_BY_CLASS.get(element_class, ())
             if name not in ignored and name not in allowlist.IGNORED_PROPERTIES:
                 self.refused_properties[self._active_object].add(name)
             return False
-        value = strip_quotes(parameter.token).lower()
         if name == "like" and (copied := self.refused_properties.get(f"{element_class}.{value}")):
             self.refused_properties[self._active_object] |= copied
         elif name in ("action", "normal", "state"):
