@@ -33,3 +33,14 @@ def test_other_version_and_corrupt_archive_are_refused(tmp_path):
     path.write_bytes(path.read_bytes()[:50])
     with pytest.raises(InputError, match="cannot read the imported grid"):
         StoredGrid.load(path)
+
+
+def test_archive_without_the_optional_fields_keeps_its_fingerprint(tmp_path):
+    original = import_file(copy_example(tmp_path)).source
+    path = original.save(tmp_path)
+    with np.load(path) as archive:
+        optional_fields = ("unbalanced_power", "neutral_rating_va")
+        arrays = {key: archive[key] for key in archive if not key.endswith(optional_fields)}
+    np.savez(path, **arrays)
+
+    assert StoredGrid.load(path).fingerprint == original.fingerprint

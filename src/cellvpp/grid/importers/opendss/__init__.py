@@ -18,7 +18,7 @@ from cellvpp.grid.importers.opendss.script import ScriptRunner
 def read_network(path: Path) -> Network:
     script = ScriptRunner()
     try:
-        script.run_file(path)
+        script.run_file(path.resolve())
         return read_circuit(script)
     except (opendssdirect.DSSException, OSError) as error:
         raise InputError(f"OpenDSS cannot read {path}: {error}") from error
