@@ -42,8 +42,9 @@ class _StatementError(Exception):
 
 
 def create_engine() -> Any:
+    # This is process-wide. Until it is set, a new context changes the working directory.
+    opendssdirect.Basic.AllowChangeDir(False)
     engine = opendssdirect.NewContext()
-    engine.Basic.AllowChangeDir(False)
     engine.Basic.AllowEditor(False)
     engine.Basic.AllowDOScmd(False)
     return engine
