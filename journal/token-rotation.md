@@ -31,3 +31,7 @@ its certificate, so the first sign may still be a later reconnection.
 ran hosts inside the operator's directory, where `grow` rewrites every cluster file. That hid the fact
 that a restarted gateway knew only its original nodes. Gateways now store announced nodes, and a running
 desk learns them from the status.
+
+Its third run found a race. `drain` was refused for too few reachable nodes about 0.1 s after the
+replacement had started, although a status already showed that node as up. Nodes' views differ for a
+few heartbeats, so the command now retries that refusal for 2 s. The test is unchanged.
