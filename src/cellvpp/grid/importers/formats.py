@@ -15,7 +15,7 @@ MAX_FILE_BYTES: Final = 500_000_000
 _READER_BY_SUFFIX: Final = {
     ".dss": "opendss",
     ".txt": "opendss",
-    ".json": "pandapower_json",
+    ".json": "pandapower.reader",
     ".csv": "csv_tables",
 }
 

@@ -54,7 +54,7 @@ def _skip_cells(
     return {root for root in cell_roots if root is not None}
 
 
-def _has_valid_values(branch: Branch) -> bool:
+def has_valid_values(branch: Branch) -> bool:
     return bool(
         np.isfinite(branch.impedance_ohm).all()
         and branch.impedance_ohm.real.diagonal().min() >= -1e-9
@@ -65,7 +65,7 @@ def _has_valid_values(branch: Branch) -> bool:
 
 def _replace_invalid_values(branch: Branch) -> Branch:
     """Keep the connection of an invalid branch, so that tracing finds the remaining defects."""
-    if _has_valid_values(branch):
+    if has_valid_values(branch):
         return branch
     ratio = branch.turns_ratio
     return branch._replace(
@@ -86,7 +86,7 @@ def _find_invalid_values(network: Network) -> Iterator[Defect]:
             cause = "a source needs a base voltage, a finite impedance and 0.8 to 1.2 pu"
             yield Defect(cause, source.name, ())
     for branch in network.branches:
-        if not _has_valid_values(branch):
+        if not has_valid_values(branch):
             cause = "a branch needs a finite impedance, resistance >= 0, rating > 0 and ratio > 0"
             yield Defect(cause, branch.name, (branch.to_bus,))
 

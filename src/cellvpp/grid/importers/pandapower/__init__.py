@@ -1,0 +1,1 @@
+"""The importer of pandapower's JSON files."""
