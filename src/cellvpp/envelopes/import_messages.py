@@ -75,7 +75,7 @@ def _suggest_source_voltage(
     if any(each.kind != "overvoltage" for each in violations):
         return []
     highest_pu = max(each.value for each in violations)
-    min_pu, max_pu = _get_source_range_pu(source, planning)
+    min_pu, max_pu = planning.get_source_range_pu(source.grid.source_voltage_pu.tolist())
     fitting_pu = max_pu * planning.voltage_max_pu / highest_pu
     suggested_pu = round(fitting_pu - _SUGGESTED_HEADROOM_PU, 2)
     return [
@@ -85,21 +85,14 @@ def _suggest_source_voltage(
     ]
 
 
-def _get_source_range_pu(source: StoredGrid, planning: Planning) -> tuple[float, float]:
-    setpoints_pu, tolerance_pu = (
-        source.grid.source_voltage_pu.tolist(),
-        planning.source_tolerance_pu,
-    )
-    default = min(setpoints_pu) - tolerance_pu, max(setpoints_pu) + tolerance_pu
-    return planning.source_voltage_pu or default
-
-
 def list_notes(
     network: Network, connections: Connections, load: LoadAssumption, source: StoredGrid
 ) -> list[str]:
     planning = load.planning
     grid, nominal_v = source.grid, planning.nominal_voltage_v
-    source_min_pu, source_max_pu = _get_source_range_pu(source, planning)
+    source_min_pu, source_max_pu = planning.get_source_range_pu(
+        source.grid.source_voltage_pu.tolist()
+    )
     no_load_v = nominal_v * np.sort(grid.lv.voltage_ratio)
     assumptions = [
         f"voltage limits {planning.voltage_min_pu:g} to {planning.voltage_max_pu:g} pu of "

@@ -1,8 +1,11 @@
 """The import pipeline: read, validate, assemble, and check safety with no controllable power."""
 
+from collections import defaultdict
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from cellvpp.envelopes.assembly import assemble_arrays
 from cellvpp.envelopes.calibration import CLIMB_COUNT
@@ -34,7 +37,7 @@ from cellvpp.grid.stored import StoredGrid
 
 class ImportedGrid(NamedTuple):
     source: StoredGrid
-    planning: Planning
+    planning: Planning  # with the source band that the models need
     is_too_large: list[bool]  # for a home, by connection point
     notes: list[str]  # assumptions, then warnings
     withholding: Withholding
@@ -82,11 +85,27 @@ def import_network(
 ) -> ImportedGrid:
     """Return the grid with its notes, or raise `InputError`."""
     importer = _Importer(network, planning.nominal_voltage_v, options, climb_count)
+    planning = _widen_source_band(planning, network, importer.radial)
     load = assume_load(planning)
     connections, source, withholding = importer.build_grid(load)
     notes = list_notes(network, connections, load, source)
     too_large = list(map(is_too_large, connections.loads))
     return ImportedGrid(source, load.planning, too_large, notes, withholding)
+
+
+def _widen_source_band(planning: Planning, network: Network, radial: RadialNetwork) -> Planning:
+    """Lower the minimum source voltage as far as the ambiguous taps on any path can lower a bus."""
+    if not network.ambiguous_taps:
+        return planning
+    fractions: dict[int | None, float] = defaultdict(lambda: 1.0)  # by bus
+    for branch, fraction in network.ambiguous_taps:
+        index = radial.find_bus(branch.to_bus)
+        fractions[index] = min(fractions[index], fraction)
+    for index, bus in enumerate(radial.buses):
+        fractions[index] *= fractions[bus.parent]
+    min_pu, max_pu = planning.get_source_range_pu([source.voltage_pu for source in network.sources])
+    band_pu = float(min_pu * min(fractions.values())), float(max_pu)
+    return replace(planning, source_voltage_pu=band_pu)
 
 
 class _Importer:
@@ -97,7 +116,7 @@ class _Importer:
     ) -> None:
         self._network, self._nominal_v = network, nominal_v
         self._options, self._climb_count = options, climb_count
-        self._radial, self._skipped_roots = validate_network(
+        self.radial, self._skipped_roots = validate_network(
             network, nominal_v, options.skip_invalid_cells
         )
 
@@ -123,7 +142,7 @@ class _Importer:
         """Skip unsafe cells if `may_skip`, or raise an error that has the user's names."""
         while True:
             connections = self._sort_connections(load)
-            source = assemble_grid(self._network, self._radial, connections, self._nominal_v)
+            source = assemble_grid(self._network, self.radial, connections, self._nominal_v)
             try:
                 _, withholding = assemble_arrays(
                     source.grid, load.planning, self._climb_count, may_withhold=may_withhold
@@ -134,7 +153,7 @@ class _Importer:
 
     def _sort_connections(self, load: LoadAssumption) -> Connections:
         connections = Connections(
-            self._network, self._radial, self._skipped_roots, load.compute_bound_va, self._options
+            self._network, self.radial, self._skipped_roots, load.compute_bound_va, self._options
         )
         if not connections.loads:
             raise build_refusal("no valid cell has a low-voltage load", self._network.warnings)
@@ -160,6 +179,4 @@ class _Importer:
             raise build_refusal(heading, findings, *hints) from error
         for statement, names in findings.names_by_statement.items():
             self._network.warnings.add(f"skipped, {statement}", *names)
-        self._skipped_roots |= {
-            self._radial.get_bus(source.get_bus_name(cell, 0)) for cell in cells
-        }
+        self._skipped_roots |= {self.radial.get_bus(source.get_bus_name(cell, 0)) for cell in cells}

@@ -41,7 +41,7 @@ class Planning(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # The largest defaults. A cell gets less where these would not be safe.
     default_export_kw: float = 1.5
     default_import_kw: float = 1.5
-    policy: Policy = "proportional"
+    policy: str = "proportional"  # a `Policy`; msgspec's own error would not list the values
     thermal_limits: bool = True
 
     def __post_init__(self) -> None:
@@ -61,6 +61,12 @@ class Planning(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def reactive_ratio(self) -> float:
         """The var per watt of uncontrolled load."""
         return math.tan(math.acos(self.power_factor))
+
+    def get_source_range_pu(self, setpoints_pu: list[float]) -> tuple[float, float]:
+        """Return the lowest and the highest voltage of sources with these setpoints."""
+        tolerance_pu = self.source_tolerance_pu
+        default_pu = min(setpoints_pu) - tolerance_pu, max(setpoints_pu) + tolerance_pu
+        return self.source_voltage_pu or default_pu
 
     def compute_load_bound_w(self, home_count: ArrayLike) -> Float64Array:
         """Return the bound on the total uncontrolled load of `home_count` homes."""

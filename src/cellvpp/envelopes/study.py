@@ -81,11 +81,11 @@ def study_network(
     tolerance_pu = max(planning.source_tolerance_pu, float(imbalance_pu))
     planning = msgspec.structs.replace(planning, source_tolerance_pu=tolerance_pu)
     options = ImportOptions(skip_invalid_cells, may_withhold=reduce_load_bound)
-    source, planning, is_too_large, notes, _ = import_network(
+    source, model_planning, is_too_large, notes, _ = import_network(
         network, planning, options, climb_count=0
     )
     request = f"assumed: each home requests {export_kw:g} kW export and {import_kw:g} kW import"
-    demand, allocation = _allocate_requests(source.grid, planning, (export_kw, import_kw))
+    demand, allocation = _allocate_requests(source.grid, model_planning, (export_kw, import_kw))
     withholding = allocation.cell_model.withholding
     violations = name_violations(withholding.violations, source)
     allocation.cell_model.withholding = withholding._replace(violations=violations)

@@ -82,7 +82,9 @@ def read_network(path: Path) -> Network:
     for branch in _read_rows(network, directory / "branches.csv", _BranchRow):
         ends = branch.from_bus, branch.to_bus
         if unknown := [f"{bus} ({branch.name})" for bus in ends if bus not in buses]:
-            network.defects += [Defect("not in buses.csv", name, ()) for name in unknown]
+            network.defects += [
+                Defect("not in buses.csv", name, ends, is_skippable=False) for name in unknown
+            ]
         else:
             _add_branch(network, branch, [buses[bus] for bus in ends])
     _report_isolated_buses(network, buses.values())

@@ -1,8 +1,10 @@
-"""Validation of an imported network. It lists every defect, by element name, in one error."""
+"""Validation of an imported network. One error lists its defects by element name."""
 
 import cmath
 import math
-from collections.abc import Iterator
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from itertools import permutations
 from typing import Final
 
 import numpy as np
@@ -28,30 +30,66 @@ def validate_network(
     defects = [*network.defects, *_find_invalid_values(network), *_find_invalid_powers(network)]
     network.branches = [_replace_invalid_values(branch) for branch in network.branches]
     radial = RadialNetwork(network)
-    defects += [
+    traced_defects = [
         *radial.defects,
         *_find_unsupplied_elements(network, radial),
         *_find_voltage_level_defects(radial, nominal_voltage_v),
+        *_find_reversed_ambiguous_taps(network, radial),
     ]
-    skipped_roots = _skip_cells(network, radial, defects, skip_invalid_cells)
+    affected_buses = _find_affected_buses(network, radial, defects)
+    follow_on_defects: list[Defect] = []
+    for defect in traced_defects:
+        is_independent = network.sources and affected_buses.isdisjoint(defect.buses)
+        (defects if is_independent else follow_on_defects).append(defect)
+    skipped_roots = _skip_cells(network, radial, defects, skip_invalid_cells, follow_on_defects)
     disagreements = find_disagreements(network, radial, skipped_roots)
     return radial, skipped_roots | _skip_cells(network, radial, disagreements, skip_invalid_cells)
 
 
 def _skip_cells(
-    network: Network, radial: RadialNetwork, defects: list[Defect], skip_invalid_cells: bool
+    network: Network,
+    radial: RadialNetwork,
+    defects: list[Defect],
+    skip_invalid_cells: bool,
+    follow_on_defects: Sequence[Defect] = (),
 ) -> set[int]:
     """Return the root buses of the cells with `defects`, or raise if they cannot be skipped."""
-    cell_roots = {radial.find_cell_root(bus) for defect in defects for bus in defect.buses}
-    is_skippable = -1 not in cell_roots and all(defect.buses for defect in defects)
+    all_defects = [*defects, *follow_on_defects]
+    cell_roots = {radial.find_cell_root(bus) for defect in all_defects for bus in defect.buses}
+    is_skippable = -1 not in cell_roots and all(
+        defect.buses and defect.is_skippable for defect in all_defects
+    )
     if defects and not (is_skippable and skip_invalid_cells):
         findings = Findings()
         for cause, element in dict.fromkeys(defect[:2] for defect in defects):
             findings.add(cause, element)
         raise build_refusal("invalid network:", findings, *[SKIP_HINT] * is_skippable)
-    for defect in defects:
+    for defect in all_defects:
         network.warnings.add(f"skipped, {defect.cause}", defect.element)
     return {root for root in cell_roots if root is not None}
+
+
+def _find_affected_buses(
+    network: Network, radial: RadialNetwork, defects: list[Defect]
+) -> set[str]:
+    """Return the buses of `defects`, those below them, and unsupplied ones connected to them."""
+    pending, affected = [bus for defect in defects for bus in defect.buses], set()
+    downstream = defaultdict(list)
+    for branch in network.branches if pending else ():
+        for start, end in permutations((branch.from_bus, branch.to_bus)):
+            if (radial.find_bus(start) or 0) <= (radial.find_bus(end) or 0):
+                downstream[start].append(end)
+    while pending:
+        affected.add(bus := pending.pop())
+        pending += downstream.pop(bus, ())
+    return affected
+
+
+def _find_reversed_ambiguous_taps(network: Network, radial: RadialNetwork) -> Iterator[Defect]:
+    for branch, _ in network.ambiguous_taps:
+        if (radial.find_bus(branch.from_bus) or 0) > (radial.find_bus(branch.to_bus) or 0):
+            cause = "a transformer supplied from its low-voltage side needs a tap changer type"
+            yield Defect(cause, branch.name, ())
 
 
 def has_valid_values(branch: Branch) -> bool:

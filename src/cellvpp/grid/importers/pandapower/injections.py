@@ -130,3 +130,9 @@ def _compute_voltage_factor(row: Row, part: str) -> float:
     impedance_share = abs(row.get_number(f"const_z_{part}_percent", 0)) / 100
     current_share = abs(row.get_number(f"const_i_{part}_percent", 0)) / 100
     return 1 + impedance_share * (_MAX_VOLTAGE_PU**2 - 1) + current_share * (_MAX_VOLTAGE_PU - 1)
+
+
+def _decode_list(encoded: Any) -> list[Any]:
+    """Return the items of an encoded sequence, or a scalar as the only item."""
+    value = unwrap_value(encoded)
+    return list(map(unwrap_value, value)) if isinstance(value, list) else [value]

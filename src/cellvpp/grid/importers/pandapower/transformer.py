@@ -20,6 +20,8 @@ class Transformer(NamedTuple):
 def read_transformer(network: Network, row: Row, has_mv_zero_sequence: bool) -> Transformer:
     """Model the highest ratio that the taps can mean."""
     get = row.get_number
+    if get("oltc", 0) or get("autoTap", 0):
+        network.warnings.add("an on-load tap with no controller stays at its position", row.name)
     (primary_v, max_primary_v), (min_secondary_v, secondary_v) = _apply_taps(network, row)
     rating_va = 1e6 * get("sn_mva") * row.fill_number("parallel", 1)
     base_ohm, turns_ratio = secondary_v**2 / rating_va, secondary_v / primary_v
