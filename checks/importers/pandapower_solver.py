@@ -91,15 +91,13 @@ class RandomStateSolver:
 
 
 def draw_interpretation(net, rng):
-    """Choose a time step, and whether stated taps and temperatures apply."""
+    """Choose a time step, and whether a tap with no changer type applies."""
     for controller in net.controller["object"]:
         controller.time_step(net, rng.integers(len(controller.data_source.df)))
     for column in net.trafo.filter(like="changer_type"):
         if rng.random() < 0.5:
             is_stated = net.trafo[column].isin(["Symmetrical", "Ideal"])
             net.trafo[column] = np.where(is_stated, net.trafo[column], "Ratio")
-    if np.min(net.line.get("temperature_degree_celsius", 0)) >= 20 and rng.random() < 0.5:
-        net.user_pf_options["consider_line_temperature"] = True
 
 
 def draw_switching_states(net, rng):

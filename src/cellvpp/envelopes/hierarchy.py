@@ -16,18 +16,18 @@ from cellvpp.envelopes.cell_kernels import CellArrays
 from cellvpp.envelopes.curves import CURVE_SIZE
 from cellvpp.envelopes.feeder_kernels import FeederArrays, FeederLoading
 from cellvpp.envelopes.grants import BAND, Demand
-from cellvpp.envelopes.planning import Planning, Policy
+from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.problem import Method
 from cellvpp.envelopes.withholding import NO_WITHHOLDING, Withholding
 
 _FAIR_PRIORITIES: Final = (8.0, 1.0, 1 / 8)
 _TOTAL_PRIORITIES: Final = (2.0, 1.0, 0.2)
-_CELL_METHODS: Final[dict[Policy, Method]] = {
+_CELL_METHODS: Final[dict[str, Method]] = {
     "proportional": Method(_FAIR_PRIORITIES, 1, 0.15, 0.5),
     "equal": Method(_FAIR_PRIORITIES, 1, 0.15, 0.5, equalise=True),
     "max-total": Method(_TOTAL_PRIORITIES, 50, 0.005, 0.02, maximise=True),
 }
-_FEEDER_METHODS: Final[dict[Policy, Method]] = {
+_FEEDER_METHODS: Final[dict[str, Method]] = {
     "proportional": Method(_FAIR_PRIORITIES, 12, 0.01),
     "equal": Method(_FAIR_PRIORITIES, 12, 0.01),
     "max-total": Method(_TOTAL_PRIORITIES, 100, 0.002, maximise=True),

@@ -29,6 +29,7 @@ from cellvpp.grid.importers.connections import Connections, is_too_large
 from cellvpp.grid.importers.formats import read_network
 from cellvpp.grid.importers.network import ImportOptions, Network
 from cellvpp.grid.importers.penetration import add_drawn_devices, resolve_penetrations
+from cellvpp.grid.importers.radial import RadialNetwork
 from cellvpp.grid.importers.refusal import build_refusal
 from cellvpp.grid.importers.validation import SKIP_HINT, validate_network
 from cellvpp.grid.spec import GridSpec

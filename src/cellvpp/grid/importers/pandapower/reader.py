@@ -167,14 +167,13 @@ class _NetReader:
         self._add_branch("line", row, branch, ends)
 
     def _read_line_impedances(self, row: Row) -> tuple[complex, complex]:
-        """Return the zero and positive sequence in ohms per km, at the line's temperature.
-
-        A temperature that raises the resistance counts even without `consider_line_temperature`.
-        """
+        """Return the zero and the positive sequence, in ohms per km."""
         get = row.get_number
         rise_k = get("temperature_degree_celsius", _REFERENCE_CELSIUS) - _REFERENCE_CELSIUS
-        if not self._net.user_pf_options.get("consider_line_temperature"):
-            rise_k = max(rise_k, 0)
+        if rise_k and not self._net.user_pf_options.get("consider_line_temperature"):
+            statement = "resistance at 20 degrees C, as consider_line_temperature is not set"
+            self._network.assumptions.add(statement, row.name)
+            rise_k = 0
         factor = 1 + row.fill_number("alpha", _DEFAULT_ALPHA) * rise_k
         positive = complex(factor * get("r_ohm_per_km"), get("x_ohm_per_km"))
         zero = complex(factor * get("r0_ohm_per_km"), get("x0_ohm_per_km"))
