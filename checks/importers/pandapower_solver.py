@@ -94,6 +94,7 @@ def draw_interpretation(net, rng):
     """Choose a time step, and whether a tap with no changer type applies."""
     for controller in net.controller["object"]:
         controller.time_step(net, rng.integers(len(controller.data_source.df)))
+    net.trafo["tap_changer_type"] = net.trafo.get("tap_changer_type")  # absent before format 3
     for column in net.trafo.filter(like="changer_type"):
         if rng.random() < 0.5:
             is_stated = net.trafo[column].isin(["Symmetrical", "Ideal"])

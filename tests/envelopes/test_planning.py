@@ -1,5 +1,6 @@
 import math
 
+import msgspec
 import pytest
 
 from cellvpp.envelopes.planning import Planning
@@ -23,3 +24,8 @@ def test_invalid_value_is_refused_by_name(name, value):
 def test_load_bound_per_home_falls_with_the_home_count():
     planning = Planning(load_kw=1.0, load_diversity_kw=4.0)
     assert planning.compute_load_bound_w([0, 1, 100]).tolist() == [0, 5000, 140_000]
+
+
+def test_unknown_policy_in_a_file_lists_the_valid_ones():
+    with pytest.raises(msgspec.ValidationError, match=r"proportional.*equal.*max-total.*EQUAL"):
+        msgspec.toml.decode('policy = "EQUAL"', type=Planning)

@@ -1,15 +1,20 @@
 import math
+import sys
 
 import numpy as np
 import pandapower as pp
+import pandas as pd
 import pytest
-from pandapower.control import DiscreteTapControl
+from pandapower.control import ConstControl, DiscreteTapControl
+from pandapower.timeseries import DFData
 
 from benchmarks.reference.ac_corners import get_limits_w
 from cellvpp.envelopes.study import study_network
 from cellvpp.errors import InputError
-from cellvpp.grid.importers.pandapower_json import convert_net
+from cellvpp.grid.importers.formats import read_network
+from cellvpp.grid.importers.pandapower.schema import MODELLED_COLUMNS, list_known_columns
 from cellvpp.grid.model import FIXED_GENERATION_W, FIXED_LOAD_W
+from checks.importers.pandapower_files import list_columns
 from tests.grid.support import LIGHT_LOAD, assert_matches_power_flow, import_file
 
 SOURCE, MV, BUSBAR, PILLAR, END = range(5)
@@ -40,7 +45,7 @@ def save(net, directory):
         {},
         {"tap_pos": -1},
         {"tap_pos": 2, "tap_side": "lv"},
-        {"tap_pos": 2, "tap_changer_type": None},
+        {"tap_pos": 1, "tap_changer_type": None},
         {"parallel": 2, "vn_lv_kv": 0.42},
     ],
     ids=str,
@@ -69,13 +74,15 @@ def test_unbalanced_model_matches_pandapower(net, tmp_path):
     assert_matches_power_flow(save(net, tmp_path))
 
 
-def test_unequal_phase_powers_and_switch_ratings_are_not_understated(net):
+def test_unequal_phase_powers_and_switch_ratings_are_not_understated(net, tmp_path):
     pp.create_asymmetric_load(net, END, p_a_mw=0.009, p_b_mw=0.001)
     net.switch["in_ka"] = 0.1
 
-    network = convert_net(net)
+    network = read_network(save(net, tmp_path))
 
-    assert max(load.power_va.real for load in network.loads) == pytest.approx(18_000)
+    assert max(load.power_va.real for load in network.loads) == pytest.approx(10_000)
+    offsets_va = {load.phases: load.power_va for load in network.fixed_loads}
+    assert offsets_va == pytest.approx({0b001: 4000, 0b010: -4000})
     assert min(branch.rating_a for branch in network.branches) == 100
 
 
@@ -157,5 +164,61 @@ def test_unsupported_elements_are_named(net, tmp_path):
     DiscreteTapControl(net, 0, 0.99, 1.01)
     net.line.loc[1, "r_ohm_per_km"] = math.nan
 
-    with pytest.raises(InputError, match=r"(?s)turbine.*equivalent.*DiscreteTapControl.*street"):
+    with pytest.raises(InputError, match=r"(?s)turbine.*DiscreteTapControl.*equivalent.*street"):
+        import_file(save(net, tmp_path))
+
+
+@pytest.mark.parametrize("table", MODELLED_COLUMNS)
+def test_every_column_of_the_library_is_classified(table):
+    assert set(list_columns(table)) <= list_known_columns(table)
+
+
+def test_unknown_column_is_listed_and_unknown_option_is_refused(net, tmp_path):
+    net.line["owner"] = "council"
+    assert import_file(save(net, tmp_path)).notes[-1].endswith("ignored: line.owner")
+
+    net.user_pf_options["tdpf"] = True
+    with pytest.raises(InputError, match="user_pf_options is not modelled: tdpf = True"):
+        import_file(save(net, tmp_path))
+
+
+def test_disagreement_with_the_engine_names_the_bus_and_can_be_skipped(net, tmp_path):
+    busbar = pp.create_bus(net, 0.4, name="farm")
+    pp.create_load(net, busbar, 0.001)
+    for shift_degree in (0, 10):  # the circulating current is not modelled
+        pp.create_transformer_from_parameters(
+            net, SOURCE, busbar, 0.25, 20, 0.4, 1, 4, 0, 0, shift_degree
+        )
+    path = save(net, tmp_path)
+
+    with pytest.raises(InputError, match="different voltages: bus farm"):
+        import_file(path)
+    assert import_file(path, skip_invalid_cells=True).source.grid.home_count == 2
+
+
+def test_time_series_is_reserved_at_its_extremes(net, tmp_path):
+    factory, source = pp.create_load(net, MV, 0.1), DFData(pd.DataFrame({"day": [-0.1, 0.3]}))
+    ConstControl(net, "load", "p_mw", factory, "day", source, scale_factor=2)
+
+    fixed_power = import_file(save(net, tmp_path)).source.grid.mv.fixed_power.sum(axis=(1, 2))
+
+    assert fixed_power[[FIXED_LOAD_W, FIXED_GENERATION_W]] == pytest.approx([0.6e6, 0.2e6])
+    ConstControl(net, "ext_grid", "vm_pu", 0, "day", source)
+    with pytest.raises(InputError, match=r"time series of ext_grid\.vm_pu"):
+        import_file(save(net, tmp_path))
+
+
+def test_module_that_the_file_names_is_not_imported(net, tmp_path, monkeypatch):
+    (tmp_path / "user_module.py").write_text("def get_owner(): pass")
+    monkeypatch.syspath_prepend(tmp_path)
+    net["callback"] = {"_module": "user_module", "_class": "function", "_object": "get_owner"}
+    net.load["callback"] = [net["callback"]] * 2
+
+    assert import_file(save(net, tmp_path)).source.grid.home_count == 2
+    assert "user_module" not in sys.modules
+
+
+def test_text_in_a_numeric_column_names_the_element(net, tmp_path):
+    net.line["length_km"] = [20, "0,3"]
+    with pytest.raises(InputError, match="length_km of street is '0,3', not a number"):
         import_file(save(net, tmp_path))

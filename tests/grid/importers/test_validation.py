@@ -1,3 +1,6 @@
+import tempfile
+from pathlib import Path
+
 import pytest
 from msgspec.structs import replace
 
@@ -28,6 +31,32 @@ def test_one_error_lists_every_defect(tmp_path):
         ("phases must be", "odd (X)"),
     ):
         assert any(cause in line and element in line for line in str(raised.value).splitlines())
+
+
+def test_long_refusal_is_shortened_and_written_to_a_new_file(tmp_path, monkeypatch):
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+    network = copy_example(tmp_path, homes=[f"home-{index},nowhere,A" for index in range(5000)])
+    paths = set()
+    for _ in range(2):
+        with pytest.raises(InputError, match=r"no supply: home-0 .* and 4,997 more") as raised:
+            import_file(network)
+        assert len(str(raised.value)) < 1000
+        paths.add(Path(str(raised.value).partition("The full list is in ")[2]))
+
+    assert [path.read_text().count("home-") for path in paths] == [5000, 5000]
+
+
+def test_follow_on_defects_are_omitted(tmp_path):
+    network = copy_example(
+        tmp_path,
+        buses=["lane,0.415", "hut,0.415"],
+        branches=["typo,mil-3,lane,0.1,0.1,50", "service,lane,hut,0.1,0.1,50"],
+        homes=["hermit,hut,A"],
+    )
+    with pytest.raises(InputError) as raised:
+        import_file(network, skip_invalid_cells=True)
+
+    assert str(raised.value) == "invalid network:\n- not in buses.csv: mil-3 (typo)"
 
 
 def test_skipped_cell_remains_as_uncontrolled_power(tmp_path):
@@ -85,7 +114,7 @@ def test_other_nominal_voltage_names_the_option():
     [
         ("network.xlsx", "is not an OpenDSS master file"),
         ("network.dss", "OpenDSS cannot read"),
-        ("network.json", "pandapower cannot read"),
+        ("network.json", "not a valid pandapower file"),
         ("network.csv", "buses.csv"),
     ],
 )

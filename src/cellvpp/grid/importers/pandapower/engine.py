@@ -53,9 +53,6 @@ class Engine:
             | (switch.et == "l") & switch.element.isin(net.line.index)
             | (switch.et == "t") & switch.element.isin(net.trafo.index)
         ].copy()
-        if not self._is_balanced:  # `runpp_3ph` puts these ohms on a base three times too large
-            net.switch["z_ohm"] *= 3
-            net.trafo[net.trafo.columns.intersection(["rn_ohm", "xn_ohm"])] *= 3
         net.user_pf_options = {
             "switch_rx_ratio": self._net.user_pf_options.get("switch_rx_ratio", 2),
             "consider_line_temperature": bool(self.rows["line"]),

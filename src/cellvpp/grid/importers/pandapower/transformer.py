@@ -28,6 +28,10 @@ def read_transformer(network: Network, row: Row, has_mv_zero_sequence: bool) -> 
     positive = _compose_complex(get("vkr_percent"), get("vk_percent")) / 100 * base_ohm
     is_unbalanced = network.phase_count == 3 and (secondary_v <= 1000 or has_mv_zero_sequence)
     row.values["vector_group"] = _read_vector_group(network, row) if is_unbalanced else "dyn"
+    for column in ("rn_ohm", "xn_ohm"):
+        # `runpp_3ph` counts a third of this impedance, and neither value bounds the other.
+        if is_unbalanced and get(column, 0):
+            network.add_unmodelled(f"trafo.{column}", row.name, row.buses[1])
     zero = _compute_zero_sequence(network, row, base_ohm)
     # Each winding's rated current is that of its neutral tap.
     rated_v = 1000 * max(get("vn_lv_kv"), get("vn_hv_kv") * turns_ratio)
@@ -101,15 +105,13 @@ def _compute_zero_sequence(network: Network, row: Row, base_ohm: float) -> compl
     row.values["mag0_percent"] = get("mag0_percent", 0) or _NO_MAGNETISING_PERCENT
     leakage_ohm = np.complex128(_compose_complex(get("vkr0_percent"), get("vk0_percent")))
     leakage_ohm *= base_ohm / 100
-    neutral_ohm = complex(row.fill_number("rn_ohm", 0), row.fill_number("xn_ohm", 0))
-    series_ohm = leakage_ohm + 3 * neutral_ohm
     magnitude_ohm = abs(leakage_ohm) * get("mag0_percent") / 100
     magnetising_ohm = compose_from_ratio(magnitude_ohm, row.fill_number("mag0_rx", 0))
-    primary_ohm = row.fill_number("si0_hv_partial", 0.9) * series_ohm
-    secondary_ohm = series_ohm - primary_ohm
+    primary_ohm = row.fill_number("si0_hv_partial", 0.9) * leakage_ohm
+    secondary_ohm = leakage_ohm - primary_ohm
     if row.values["vector_group"] == "ynyn":
-        return complex(series_ohm)
-    product_sum = primary_ohm * secondary_ohm + magnetising_ohm * series_ohm
+        return complex(leakage_ohm)
+    product_sum = primary_ohm * secondary_ohm + magnetising_ohm * leakage_ohm
     if row.values["vector_group"] == "dyn":
         return complex(product_sum / (primary_ohm + magnetising_ohm))
     parallel_ohm = secondary_ohm * magnetising_ohm / (secondary_ohm + magnetising_ohm)
