@@ -17,6 +17,8 @@ from cellvpp.envelopes.violations import TreeCheck, Violation
 
 _MIN_COUPLING: Final = 1e-5  # of a branch's largest impedance; less is float32 rounding
 _MIN_IMPEDANCE_PU: Final = 1e-15  # 1e-6 pu per GW; an ideal source has rounding errors below this
+# Radians by which load can turn the phases, and so reverse a nearly reactive mutual impedance.
+_MAX_ANGLE_SWING: Final = 0.2
 # Squared voltage by which the loss margins of the remaining limits may move a relaxed bound. With
 # none, those margins alone block a whole feeder's export: see journal/imported-load-bound.md.
 _LOSS_RELAXATION: Final = 0.01
@@ -91,8 +93,10 @@ def _assign_cause(
     impedance_pu = np.hypot(resistance_pu, branches["reactance_pu"]).max(axis=(1, 2), keepdims=True)
     threshold_pu = _MIN_COUPLING * impedance_pu + _MIN_IMPEDANCE_PU
     is_on_phase = PHASE_SHARE.T[:phase_count, :set_count] > 0
-    is_aligned = (resistance_pu > threshold_pu) | (is_on_phase & (impedance_pu > threshold_pu))
-    is_opposed = resistance_pu < -threshold_pu
+    swing_pu = _MAX_ANGLE_SWING * abs(branches["reactance_pu"]) * ~is_on_phase
+    is_aligned = resistance_pu + swing_pu > threshold_pu
+    is_aligned |= is_on_phase & (impedance_pu > threshold_pu)
+    is_opposed = resistance_pu - swing_pu < -threshold_pu
 
     is_on_path = is_violated[:, VOLTAGE, :, None].copy()  # (buses, P, 1, 2)
     mark_ancestors(parent, is_on_path.reshape(len(parent), -1))

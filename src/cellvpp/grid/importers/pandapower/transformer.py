@@ -47,6 +47,9 @@ def read_transformer(network: Network, row: Row, has_mv_zero_sequence: bool) -> 
     )
     core_loss_pu = row.fill_number("pfe_kw", 0) / 1000 / get("sn_mva")
     core_pu = _compose_complex(core_loss_pu, row.fill_number("i0_percent", 0) / 100)
+    # Any core current from none to all behind the leakage impedance is reserved, which covers the
+    # T model. The engine solves the second extreme; it divides by zero at a ratio of 1.
+    row.values |= {f"leakage_{part}_ratio_hv": 0.999 for part in ("resistance", "reactance")}
     min_ratio_fraction = min_secondary_v / max_primary_v / turns_ratio
     return Transformer(branch, core_pu.conjugate() / base_ohm, min_ratio_fraction)
 
