@@ -98,7 +98,18 @@ class _NetReader:
                 description = f"an element of table {table}"
                 for row in self._list_rows(table):
                     self._network.add_unmodelled(description, row.name, *row.buses)
+        self._report_mixed_voltages()
         return self._network
+
+    def _report_mixed_voltages(self) -> None:
+        """pandapower solves a line or switch between unequal `vn_kv` as an ideal transformer."""
+        voltages_kv = dict(zip(self._bus_names.values(), self._net.bus.vn_kv, strict=True))
+        for branch in self._network.branches:
+            ends = branch.from_bus, branch.to_bus
+            start_kv, end_kv = (voltages_kv.get(bus, math.nan) for bus in ends)
+            if branch.turns_ratio is None and abs(start_kv - end_kv) > 1e-5 * start_kv:
+                description = "a line or switch between buses of different vn_kv"
+                self._network.add_unmodelled(description, branch.name, *ends)
 
     def _get_bus_name(self, bus: int) -> str:
         return self._bus_names.get(bus, f"missing bus {bus}")
