@@ -17,7 +17,7 @@ from pandapower.timeseries import DFData
 
 from checks.importers.pandapower_solver import RandomStateSolver
 
-UNBALANCED_SHARE = 0.2  # their corner search takes 20 times as long
+UNBALANCED_SHARE = 0.12  # their corner search takes about 10 times as long
 
 # The first pattern that matches `table.column` gives a list of choices or a uniform range.
 VALUES = {
@@ -71,10 +71,16 @@ def write_file(rng, directory):
 
 
 def open_solver(path, connection_points, rng):
-    return RandomStateSolver(deepcopy(parse_network(path.read_text())), connection_points, rng)
+    net, solutions = parse_network(path.read_text())
+    return RandomStateSolver(deepcopy(net), connection_points, rng, solutions)
 
 
-parse_network = lru_cache(1)(pandapower.from_json_string)
+@lru_cache(1)
+def parse_network(text):
+    """Return the network, and the cache of solutions that its solvers share."""
+    return pandapower.from_json_string(text), {}
+
+
 get_empty_network = cache(pandapower.create_empty_network)
 
 

@@ -24,8 +24,8 @@ class RandomStateSolver:
 
     default_corner_count = None
 
-    def __init__(self, net, connection_points, rng):
-        self._net, self._solutions = net, {}
+    def __init__(self, net, connection_points, rng, solutions):
+        self._net, self._solutions = net, solutions
         for option in SOLVER_OPTIONS:
             net.user_pf_options.pop(option, None)
         draw_interpretation(net, rng)
@@ -43,16 +43,22 @@ class RandomStateSolver:
         self._homes.loc[self._rows, homes.filter(like="const_").columns] = 0.0
         is_controlled = net.sgen.bus.isin(homes.bus)
         net.sgen.loc[is_controlled, net.sgen.filter(like="p_mw").columns] = 0.0
-        self._states = list(draw_switching_states(net, rng))
+        self._states = list(draw_switching_states(net, rng, connection_points))
+        self._interpretation = str(
+            [
+                net[table].filter(regex="^[pq]_|changer_type").to_numpy().tolist()
+                for table in ("trafo", *CONSUMPTION_SIGNS)
+            ]
+        )
         self._buses = net.bus.index[net.bus.vn_kv < 1]
         self.home_nodes = self._buses.get_indexer(homes.bus)
 
     def solve(self, load_va, source_pu, is_high):
-        key = np.asarray(load_va, complex).tobytes(), is_high
+        state = np.concatenate([load_va, *(values[is_high] for *_, values in self._states)])
+        key = self._interpretation, *state.tolist()
         if key not in self._solutions:
             for table, column, values in self._states:
                 self._net[table][column] = values[is_high]
-            self._homes.loc[self._rows, "scaling"] = 1.0
             load_mva = self._shares * np.asarray(load_va)[:, None] / 1e6
             self._homes.loc[self._rows, self._columns[0]] = load_mva.real
             self._homes.loc[self._rows, self._columns[1]] = load_mva.imag
@@ -101,11 +107,13 @@ def draw_interpretation(net, rng):
             net.trafo[column] = np.where(is_stated, net.trafo[column], "Ratio")
 
 
-def draw_switching_states(net, rng):
+def draw_switching_states(net, rng, connection_points):
     """Yield a table, its switching column, and that column's values at low and high corners."""
     for table, sign in CONSUMPTION_SIGNS.items():
         frame, column = net[table], "step" if table == "shunt" else "scaling"
         size = np.fmax(frame[column], frame.get("max_step", np.nan)).to_numpy(float)
         is_consuming = sign * size * frame.filter(regex="^[pq]_").sum(axis=1).to_numpy(float) > 0
         is_flipped = rng.random((2, len(frame))) < 0.15
-        yield table, column, list(size * (np.array([is_consuming, ~is_consuming]) ^ is_flipped))
+        values = size * (np.array([is_consuming, ~is_consuming]) ^ is_flipped)
+        is_constant = frame.name.isin(connection_points) | ~frame.filter(regex="^[pq]_").any(axis=1)
+        yield table, column, list(np.where(is_constant, 1.0, values))

@@ -3,7 +3,7 @@ import pytest
 from checks.importers.trial import run_trial
 
 
-@pytest.mark.parametrize(("file_format", "seed_count"), [("opendss", 20)])
+@pytest.mark.parametrize(("file_format", "seed_count"), [("opendss", 20), ("pandapower", 6)])
 def test_random_files_are_refused_or_safe(file_format, seed_count):
     outcomes = [run_trial(file_format, seed) for seed in range(seed_count)]
 

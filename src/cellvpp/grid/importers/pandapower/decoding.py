@@ -8,6 +8,8 @@ import json
 import re
 from collections.abc import Iterator
 from contextlib import contextmanager
+from copy import deepcopy
+from functools import cache
 from io import StringIO
 from pathlib import Path
 from typing import Any, Final
@@ -18,6 +20,7 @@ import pandas
 from cellvpp.errors import InputError
 
 _PLAIN_DTYPE: Final = re.compile(r"bool|(u?int|float)(8|16|32|64)")
+_get_template_net: Final = cache(pandapower.create_empty_network)
 
 
 @contextmanager
@@ -31,6 +34,11 @@ def translate_errors(path: Path) -> Iterator[None]:
         raise InputError(f"{path} is not a valid pandapower file: {error!s:.300}") from error
 
 
+def create_empty_net() -> Any:
+    """Copy a template, which is several times faster than building pandapower's tables."""
+    return deepcopy(_get_template_net())
+
+
 def load_net(path: Path) -> Any:
     """Return a `pandapowerNet` in the current format. Controllers remain encoded."""
     content = json.loads(path.read_text("utf-8-sig"))
@@ -42,7 +50,7 @@ def load_net(path: Path) -> Any:
             f"{path} is not a valid pandapower file: it has no pandapower bus table. "
             "The only JSON format that cellvpp reads is the output of pandapower.to_json"
         )
-    net = pandapower.create_empty_network()
+    net = create_empty_net()
     for key, value in content.items():
         if key.startswith(("res_", "_")) or key.endswith("_geodata"):
             continue

@@ -11,6 +11,7 @@ import pandas
 
 from cellvpp.arrays import ComplexArray, Float64Array
 from cellvpp.grid.importers.network import DivergenceError, Load
+from cellvpp.grid.importers.pandapower.decoding import create_empty_net
 from cellvpp.grid.importers.pandapower.row import Row
 
 _MAX_ITERATION_COUNT: Final = 100
@@ -39,8 +40,8 @@ class Engine:
         return np.asarray(voltage_pu * np.outer(base_v, np.ones(3)))
 
     def _build_net(self, load_buses: list[int]) -> Any:
-        net = pandapower.create_empty_network(f_hz=self._net.f_hz, sn_mva=self._net.sn_mva)
-        net.bus = self._net.bus
+        net = create_empty_net()
+        net.update({key: self._net[key] for key in ("bus", "f_hz", "sn_mva")})
         for table, rows in self.rows.items():
             if rows:
                 index = None if table == "ext_grid" else [row.index for row in rows]
