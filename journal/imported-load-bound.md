@@ -129,6 +129,36 @@ The audit first excused a cell whose extremes were within those of zero envelope
 any smaller violation on another bus or phase, so it now compares each bus and phase. CSIRO J, M, O and Q,
 Melbourne, CIGRE and SimBench pass that for 240 s at noon and at 19:00, with targets of -50 and 50 MW.
 
+## Halving was unsafe too
+
+A review of 0.2.0 found a three-home feeder where a weaker line got larger limits, because only the weaker
+one had its bound halved: 0.874 to 1.117 pu at the documented bound. Halving is gone. So is the choice not to
+reserve a load above 20 kW, which dropped a 40 kW shop under `--load-kw 1` (0.892 pu).
+
+| total export / import kW | 0.2.0 | now | now, with `--load-kw 1` |
+| --- | --- | --- | --- |
+| Melbourne | 71 / 103 | 0 / 0 | 84 / 216 |
+| ENWL 1-1 | 47 / 34 | 0 / 0 | 43 / 93 |
+| CSIRO M | 82 / 0 | 0 / 0 | 187 / 129 |
+| CSIRO V | 42 / 22 | 25 / 0 | 42 / 35 |
+| CIGRE LV | 150 / 10 | 150 / 4 | 150 / 44 |
+| SimBench rural | 16,570 / 0 | 14,536 / 0 | 16,191 / 11,377 |
+
+These figures are for this change alone. A stated bound used to refuse any violation. With large loads always
+reserved, no bound could then import CSIRO Q, so a violation that only the large loads cause withholds capacity
+instead. A study still takes the source voltage as the file states it, while a cluster adds 0.005 pu each way.
+
+## Zero limits with no reason
+
+A study refined its limits from unfitted margins, which put one transformer at 99.9% under load alone. In AC it
+was at 100.4%, so the box shrank to zero and blamed the feeder's budget. A feeder that ends at zero now falls
+back to fitted margins, which name the overload.
+
+That first gave 22 kW of export, and the new test found it unsafe: export on one phase raised the overloaded
+phase from 100.4% to 100.6%. Withholding used the sign of the rotated mutual resistance at no load, and here the
+mutual impedance was within a few degrees of purely reactive. Within 0.2 radians of that, both directions are
+now withheld. CSIRO O and V lose nothing by it.
+
 ## Left open
 
 - The excess of the file's loads is added to a bound that may be spread differently, so some load
