@@ -17,7 +17,7 @@ a column that the reader did not look at. `pandapower.from_json` also imported a
 
 Modelling the higher ratio matters: the upstream impedance scales with the square of the ratio, so a band above
 the lower ratio would understate it. The band applies to every cell, so it costs capacity: the test case fell
-from 38 to 11 kW of export, all of which the stated tap explains.
+from 38 to 11 kW of export.
 
 ## Wrong guesses
 
