@@ -1,12 +1,14 @@
 """A virtual cluster whose true network and voltage readings differ from its records."""
 
 from copy import copy
+from functools import cache
 from unittest.mock import patch
 
 import numpy as np
 
 from cellvpp.audit.power_flow import PowerFlow
 from cellvpp.control.timing import Timing
+from cellvpp.envelopes.models import build_models
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
 from cellvpp.leases.terms import LeaseMargins
@@ -14,8 +16,10 @@ from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 
 CELL_GROUP = 2
-GRID = GridSpec(homes=240, cells=3, feeders=1, ev_chargers=120)
+GRID = GridSpec(homes=120, cells=3, feeders=1, ev_chargers=60)
 SLOW_TIMING = Timing(grant_lease_s=34, margins=LeaseMargins(settle_s=15))
+
+_MODELS = {}
 
 
 class TrueNetwork(PowerFlow):
@@ -59,25 +63,46 @@ def split_phases(grid, seed):
     )
 
 
+@cache
+def open_source(spec, phase_count):
+    source = copy(open_grid(spec))
+    grid = source.build(range(1))
+    if phase_count > source.phase_count:
+        grid = split_phases(grid, spec.seed)
+    source.phase_count, source.build = phase_count, lambda _: grid
+    return source
+
+
+def build_cached_models(grid, planning):
+    """Calibrating three phases takes seconds. The cache keeps `grid` alive, so its id is unique."""
+    if id(grid) not in _MODELS:
+        _MODELS[id(grid)] = grid, build_models(grid, planning)
+    return _MODELS[id(grid)][1]
+
+
 class Plant:
     """One shard with converged envelopes."""
 
     def __init__(self, phase_count=1, grid=GRID, **scenario_options):
-        source = copy(open_grid(grid))
+        source = open_source(grid, phase_count)
         self.grid = source.build(range(1))
-        if phase_count == 3:
-            self.grid = split_phases(self.grid, grid.seed)
-        source.phase_count, source.build = phase_count, lambda _: self.grid
-        with patch("cellvpp.simulator.virtual.cluster.open_grid", return_value=source):
+        with (
+            patch("cellvpp.simulator.virtual.cluster.open_grid", return_value=source),
+            patch("cellvpp.simulator.fleet.shard.build_models", build_cached_models),
+            patch("cellvpp.control.shard_model.build_models", build_cached_models),
+        ):
             self.cluster = VirtualCluster(Scenario(grid=grid, **scenario_options))
-        self.cluster.wait_until_ready()
+            self.cluster.wait_until_ready()
         (self.shard,) = self.cluster.fleet.machine.simulations.values()
         self.replace_lv_network()
         self.cluster.start_scenario()
         self.cluster.run_for(12)
 
-    def get_head(self):
-        return self.cluster.list_heads(CELL_GROUP)[-1]
+    def get_backstop(self):
+        return self.cluster.list_heads(CELL_GROUP)[-1].envelopes.backstop
+
+    def get_limits_w(self):
+        return self.shard.homes.leases.state.held_w.copy()
 
     def replace_lv_network(self, **changes):
         true_grid = self.grid._replace(lv=self.grid.lv._replace(**changes))

@@ -1,0 +1,104 @@
+import numpy as np
+import pytest
+
+from cellvpp.arrays import EXPORT, IMPORT
+from cellvpp.control.gateway_protocol import Envelopes
+from cellvpp.control.requests import GetCell
+from cellvpp.control.views import CellView
+from tests.control.cell.backstop.support import CELL_GROUP, SLOW_TIMING, Plant
+from tests.simulator.virtual.clusters import record_messages
+
+
+@pytest.mark.parametrize("phase_count", [1, 3])
+@pytest.mark.parametrize(
+    ("start_time", "target_mw", "voltage_pu", "limit_pu"),
+    [("12:00", 5.0, 1.106, 1.10), ("19:00", -5.0, 0.934, 0.94)],
+)
+def test_source_step_is_relieved_with_wrong_records_and_slow_devices(
+    phase_count, start_time, target_mw, voltage_pu, limit_pu
+):
+    plant = Plant(phase_count, timing=SLOW_TIMING, start_time=start_time)
+    plant.falsify_records(seed=0)
+    plant.run_for(8, target_mw)
+    plant.step_source_to(voltage_pu)
+    assert 0 < plant.run_for(160, target_mw) <= 30
+    settled_pu = np.array(plant.network.extremes_pu)[-80:, int(limit_pu > 1)]
+    assert np.ptp(settled_pu) < 0.005
+    assert abs(settled_pu.mean() - limit_pu) < 0.01
+
+
+def test_limits_return_to_those_of_an_undisturbed_cluster():
+    disturbed, undisturbed = Plant(), Plant()
+    disturbed.step_source_to(1.11)
+    disturbed.run_for(12)
+    assert disturbed.get_limits_w().sum() < undisturbed.get_limits_w().sum()
+    disturbed.network.source_step_pu = 0
+    assert disturbed.run_for(88) == undisturbed.run_for(100) == 0
+    np.testing.assert_array_equal(disturbed.get_limits_w(), undisturbed.get_limits_w())
+    np.testing.assert_array_equal(
+        disturbed.get_backstop().ceilings_w, undisturbed.get_backstop().ceilings_w
+    )
+
+
+def test_high_reading_stops_export_and_dispatch_in_its_cell_only():
+    plant = Plant()
+    plant.run_for(4, 5.0)
+    other_homes = slice(plant.grid.lv.connection_start[1], None)
+    other_limits_w = plant.get_limits_w()[:, other_homes]
+    assert any(home.confirmed_w for home in plant.cluster.send_request(GetCell(0), CellView).homes)
+    plant.network.false_readings_mpu = {5: 1230}
+    assert plant.run_for(12, 5.0) == 0
+    cell = plant.cluster.send_request(GetCell(0), CellView)
+    assert max(home.envelope.export_limit_w for home in cell.homes) == 0
+    assert not any(home.confirmed_w for home in cell.homes)
+    assert any("a measured voltage" in home.binding_constraint for home in cell.homes)
+    assert plant.get_limits_w()[:, other_homes].sum() >= 0.99 * other_limits_w.sum()
+
+
+def test_low_reading_stops_curtailment_before_the_next_target():
+    plant = Plant()
+    baseline_w = plant.network.net_export_w[-1].sum()
+    plant.cluster.post_target(-5.0)
+    plant.cluster.run_for(1)
+    assert plant.network.net_export_w[-1].sum() < 0
+    plant.step_source_to(0.935)
+    plant.cluster.run_for(5)
+    assert plant.network.net_export_w[-1].sum() >= 0.98 * baseline_w
+
+
+def test_limits_below_the_default_survive_a_failover_and_become_sustained():
+    plant = Plant()
+    plant.step_source_to(1.2)
+    plant.run_for(8)
+    assert plant.get_backstop().get_sustained_ceilings_w().all()
+    frames = record_messages(plant.cluster, Envelopes)
+    # These readings are inside the deadband, so a new head has no reason of its own to act.
+    plant.network.false_readings_mpu = dict.fromkeys(range(plant.grid.home_count), 1096)
+    plant.run_for(4)
+    plant.cluster.kill_node(plant.cluster.find_head_node(CELL_GROUP))
+    plant.run_for(72)
+    assert len({frame.lease_id.epoch for frame in frames}) == 2
+    assert max(frame.export_limit_w.max() for frame in frames) == 0
+    has_default = plant.shard.homes.leases.state.default_w[EXPORT] > 0
+    sustained_w = plant.get_backstop().get_sustained_ceilings_w()
+    assert has_default.any()
+    np.testing.assert_array_equal(sustained_w[EXPORT] == 0, has_default)
+    assert sustained_w[IMPORT].all()
+
+
+def test_feeder_relieves_a_cell_that_has_nothing_left_to_reduce():
+    plant = Plant()
+    plant.network.false_readings_mpu = dict.fromkeys(range(plant.grid.lv.connection_start[1]), 1130)
+    import_limit_w = plant.get_limits_w()[IMPORT].sum()
+    plant.run_for(20)
+    assert not plant.get_limits_w()[EXPORT].any()
+    assert plant.get_limits_w()[IMPORT].sum() >= 0.99 * import_limit_w
+
+
+@pytest.mark.parametrize("reading_mpu", [900, 1050, 1130])
+def test_false_reading_at_the_highest_home_does_not_prevent_relief(reading_mpu):
+    plant = Plant(3)
+    highest_home = plant.network.measure_home_voltages_mpu().argmax()
+    plant.network.false_readings_mpu = {highest_home: reading_mpu}
+    plant.step_source_to(1.106)
+    assert 0 < plant.run_for(60) <= 30
