@@ -1,6 +1,6 @@
 """Names the constraint that keeps each home under its request."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from functools import cache
 from typing import Final
 
@@ -31,6 +31,7 @@ def describe_binding_constraints(
     grants: Int32Array,
     cell: int,
     get_bus_name: Callable[[int], str],
+    ceilings_w: Mapping[str, Int32Array],
 ) -> list[str]:
     """Name, for each curtailed direction of each home, the first limit that growth would reach."""
     homes = slice(*arrays.network.connection_start[cell : cell + 2])
@@ -45,6 +46,9 @@ def describe_binding_constraints(
     binding = np.where(cause < 0, binding, len(candidates) + cause)
     names = [name for name, _ in candidates]
     names += [f"withheld, assumed load alone can cause {each.describe()}" for each in violations]
+    for name, ceiling_w in ceilings_w.items():
+        binding[limits_w[:, homes] >= ceiling_w[:, homes]] = len(names)
+        names.append(name)
 
     @cache
     def format_label(*indices: int) -> str:

@@ -4,7 +4,7 @@
 Equal arguments give equal results. A model has scratch space, so it serves one thread at a time.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import Final
 
 import numpy as np
@@ -83,10 +83,18 @@ class CellModel:
         grants: Int32Array,
         cell: int,
         get_bus_name: Callable[[int], str],
+        ceilings_w: Mapping[str, Int32Array] | None = None,
     ) -> list[str]:
-        """Name what keeps each home of `cell` under its request."""
+        """Name what keeps each home of `cell` under its request. `ceilings_w` is keyed by cause."""
         return describe_binding_constraints(
-            self.arrays, self.withholding, demand, limits_w, grants, cell, get_bus_name
+            self.arrays,
+            self.withholding,
+            demand,
+            limits_w,
+            grants,
+            cell,
+            get_bus_name,
+            ceilings_w or {},
         )
 
     def _mask_demand(self, demand: Demand) -> Demand:

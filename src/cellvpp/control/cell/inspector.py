@@ -115,6 +115,7 @@ class CellInspector:
             self._issuer.grants.get_grants(self._context.now_s),
             cell,
             partial(self._context.settings.grid_source.get_bus_name, self._model.shard.cells[cell]),
+            {"a measured voltage near its limit": self._envelopes.backstop.ceilings_w},
         )
         first_home = int(self._telemetry.table.home_start[cell])
         return constraints[homes.start - first_home : homes.stop - first_home]

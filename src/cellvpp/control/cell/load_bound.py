@@ -5,15 +5,10 @@ import math
 import numpy as np
 
 from cellvpp.arrays import BoolArray, Int16Array, UInt8Array
-from cellvpp.compiler import inline_kernel, kernel
+from cellvpp.compiler import kernel
 from cellvpp.control.gateway_protocol import OFFLINE
 from cellvpp.envelopes.network import Network
 from cellvpp.vectorisation import get_span
-
-
-@inline_kernel
-def _exceeds_bound(load_w: float, home_count: float, bound_kw: tuple[float, float]) -> bool:
-    return load_w > 1000 * (bound_kw[0] * home_count + bound_kw[1] * math.sqrt(home_count))
 
 
 @kernel
@@ -24,7 +19,7 @@ def find_excess_load(
     load_w: Int16Array,
     bound_kw: tuple[float, float],
 ) -> BoolArray:
-    """Mark the cells where the online homes below a branch, or those on one phase, are over.
+    """Mark the cells where the online homes below a branch, on any set of phases, are over.
 
     `bound_kw` is (`load_kw`, `load_diversity_kw`) of `Planning`.
     """
@@ -39,12 +34,14 @@ def find_excess_load(
             below_w[slot] += load_w[home] * (status[home] != OFFLINE)
             below_count[slot] += 1
         for bus in range(len(branches) - 1, -1, -1):
-            total_w = total_count = 0
             for phase_set in range(set_count):
-                set_w, home_count = below_w[bus, phase_set], below_count[bus, phase_set]
-                below_w[branches[bus].parent, phase_set] += set_w
-                below_count[branches[bus].parent, phase_set] += home_count
-                total_w, total_count = total_w + set_w, total_count + home_count
-                is_over[index] |= _exceeds_bound(set_w, home_count, bound_kw)
-            is_over[index] |= _exceeds_bound(total_w, total_count, bound_kw)
+                below_w[branches[bus].parent, phase_set] += below_w[bus, phase_set]
+                below_count[branches[bus].parent, phase_set] += below_count[bus, phase_set]
+                total_w = home_count = 0
+                for subset in range(phase_set + 1):
+                    is_subset = (subset + 1) & ~(phase_set + 1) == 0
+                    total_w += below_w[bus, subset] * is_subset
+                    home_count += below_count[bus, subset] * is_subset
+                bound_w = 1000 * (bound_kw[0] * home_count + bound_kw[1] * math.sqrt(home_count))
+                is_over[index] |= total_w > bound_w
     return is_over

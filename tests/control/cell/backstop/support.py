@@ -113,7 +113,7 @@ class Plant:
         lv, generator = self.grid.lv, np.random.default_rng([seed, 1])
         phases = lv.connection_phases
         if lv.resistance_pu.shape[1] == 3:
-            phases = np.where(generator.random(len(phases)) < 0.1, phases * 2 % 7, phases)
+            phases = np.where(generator.random(len(phases)) < 0.1, (phases * 2 - 1) % 7 + 1, phases)
         self.replace_lv_network(
             resistance_pu=lv.resistance_pu * np.float32(1.2),
             reactance_pu=lv.reactance_pu * np.float32(1.2),
