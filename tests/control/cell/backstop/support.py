@@ -33,9 +33,9 @@ class TrueNetwork(PowerFlow):
         self.extremes_pu = []  # (lowest, highest) per step
         self.net_export_w = []  # (homes,) per step
 
-    def solve_feeders(self, injections, feeders):
+    def try_solve_feeders(self, injections, feeders):
         source_pu = injections.source_pu + np.float32(self.source_step_pu)
-        solution = super().solve_feeders(injections._replace(source_pu=source_pu), feeders)
+        solution = super().try_solve_feeders(injections._replace(source_pu=source_pu), feeders)
         self.extremes_pu.append((solution.extremes_pu[0].min(), solution.extremes_pu[1].max()))
         self.net_export_w.append(injections.active_w)
         return solution

@@ -49,16 +49,24 @@ def test_linear_response_agrees_with_the_power_flow(grid):
 
 def test_overvoltage_reduces_export_on_its_phase_and_import_on_another(grid):
     cells = select_cells(grid, 0)
-    state = create_reduction(cells, 0.1)
+    is_on_phase = cells.phase_share[0] == 1
+    state = create_reduction(cells, np.where(is_on_phase, 0.01, 0.5))
     state.headroom_pu[EXPORT, 9] = -0.004
     reduce_power(cells, state, cells.phase_share)
-    is_on_phase = cells.phase_share[0] == 1
     is_reduced = state.reducible_w[BASELINE] < 3000
     assert is_reduced[EXPORT, is_on_phase].all()
     assert is_reduced[IMPORT].any()
     assert not (is_reduced[EXPORT] & is_reduced[IMPORT]).any()
     np.testing.assert_array_equal(state.reducible_w[DISPATCHED] == 0, is_reduced)
     assert state.headroom_pu[EXPORT, 9] == pytest.approx(0, abs=5e-4)
+
+
+def test_overvoltage_on_every_phase_leaves_import_alone(grid):
+    cells = select_cells(grid, 0)
+    state = create_reduction(cells, [[-0.01], [0.5]])
+    reduce_power(cells, state, cells.phase_share)
+    assert not state.is_cause[IMPORT].any()
+    assert state.headroom_pu.min() > -0.0025
 
 
 @pytest.mark.parametrize(("reading_count", "is_trusted"), [(1, False), (2, True)])

@@ -102,3 +102,16 @@ def test_false_reading_at_the_highest_home_does_not_prevent_relief(reading_mpu):
     plant.network.false_readings_mpu = {highest_home: reading_mpu}
     plant.step_source_to(1.106)
     assert 0 < plant.run_for(60) <= 30
+
+
+def test_only_high_reading_is_relieved_although_its_recorded_phase_is_wrong():
+    plant = Plant(3, timing=SLOW_TIMING)
+    home = plant.network.measure_home_voltages_mpu().argmax()
+    phases = plant.grid.lv.connection_phases.copy()
+    phases[home] = phases[home] * 2 % 7
+    plant.replace_lv_network(connection_phases=phases)
+    plant.network.false_readings_mpu = dict.fromkeys(set(range(len(phases))) - {home}, 1050)
+    plant.run_for(4)
+    plant.network.source_step_pu = 1.106 - plant.network.measure_home_voltages_mpu()[home] / 1000
+    plant.run_for(28)
+    assert plant.network.measure_home_voltages_mpu()[home] < 1100

@@ -11,7 +11,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float64Array
+from cellvpp.arrays import BoolArray, Float64Array, Int64Array
 from cellvpp.control.cell.backstop.response import TreeSelection
 
 READING_ERROR_PU: Final = 0.0025  # of the meter, and of rounding to 0.001 pu
@@ -52,6 +52,8 @@ def reduce_power(trees: TreeSelection, state: Reduction, phase_share: Float64Arr
         sign = trees.expand(DIRECTION_SIGN[open_pu[:, worst].argmin(axis=0), 0] * has_deficit)
         is_same_limit = sign == DIRECTION_SIGN
         effect = (DIRECTION_SIGN * sign * trees.compute_sensitivities(worst, phase_share)).clip(0)
+        if effect[~is_same_limit].any():
+            effect *= is_same_limit | _find_unstressed(trees, state, is_same_limit, worst)
         is_cause |= effect > 0
 
         # Stopping a dispatch that a release has admitted, at every small change of load, would
@@ -92,6 +94,31 @@ def compute_release_fraction(
             allowed = _divide_or_inf(step_pu.clip(0), deviation_pu).min(axis=0)
             fractions[direction] = trees.reduce(np.minimum, allowed).clip(max=1)
     return fractions
+
+
+def _find_unstressed(
+    trees: TreeSelection, state: Reduction, is_same_limit: BoolArray, worst: Int64Array
+) -> BoolArray:
+    """Mark the connections whose own phase can do without the power that relieves it.
+
+    Import raises another phase but lowers its own by more, and export does the reverse. Without
+    that power, the own reading must stay inside its target, and the own phase better than that of
+    `worst`. Phases compare by their means, which a few wrong records do not change.
+    """
+    deviation_pu = trees.bound_deviation_pu(state.reducible_w.sum(axis=0) * ~is_same_limit)
+    loss_pu = ((deviation_pu * trees.phase_share).sum(axis=1) * ~is_same_limit).sum(axis=0)
+    headroom_pu = np.where(is_same_limit, state.headroom_pu, 0).sum(axis=0)
+    has_reading = headroom_pu < np.inf
+    weights = trees.phase_share * has_reading
+    weights /= trees.expand(trees.reduce(np.add, weights)).clip(1e-9)
+
+    def compute_phase_mean(values: Float64Array) -> Float64Array:
+        means = trees.reduce(np.add, weights * np.where(has_reading, values, 0))
+        return np.asarray((trees.expand(means) * trees.phase_share).sum(axis=0))
+
+    worst_mean_pu = trees.expand(compute_phase_mean(headroom_pu)[worst])
+    is_better: BoolArray = compute_phase_mean(headroom_pu - loss_pu) > worst_mean_pu
+    return np.asarray(is_better & (headroom_pu > loss_pu))
 
 
 def _share_deficit(

@@ -1,4 +1,4 @@
-"""The backstop's state for one shard. `docs/math.md` describes the control law.
+"""The backstop's state for one shard. `docs/backstop.md` describes the control law.
 
     calm -> a reading nears a limit -> ceilings, lowered and raised by feedback
          <- the ceilings have withheld nothing for `HOLD_S` <-
