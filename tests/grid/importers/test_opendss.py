@@ -174,6 +174,8 @@ def test_load_shapes_are_reserved_where_they_exceed_the_bound(tmp_path, second_s
     ).source.grid.lv.fixed_power
 
     assert fixed_power[FIXED_LOAD_W].sum() == pytest.approx(excess_w, abs=1)
+    missing_lag_var = 16_000 * Planning().reactive_ratio
+    assert fixed_power[FIXED_GENERATION_VAR].sum() == pytest.approx(missing_lag_var, abs=1)
 
 
 @pytest.mark.parametrize(

@@ -53,6 +53,7 @@ class Connections:
         options: ImportOptions,
     ) -> None:
         self._radial = radial
+        self._is_balanced = network.phase_count == 1
         self._options = options
         self.assumptions, self.warnings = Findings(), Findings()
         self.fixed_power = np.zeros((FIXED_ROW_COUNT, len(radial.buses), 3))
@@ -90,9 +91,10 @@ class Connections:
                 loads_by_source[self._radial.buses[bus].source].append(load)
         for loads in loads_by_source.values():
             bounds_va = np.array([compute_load_bound_va(i + 1) for i in range(len(loads))])
+            lag_ratio = 0 if self._is_balanced else bounds_va[0].imag / bounds_va[0].real
             for load, excess_va in zip(loads, _compute_excess_va(loads, bounds_va), strict=True):
                 # Negative watts are the home's own generation, which its export limit governs.
-                leading_va = 1j * min(load.power_va.imag, load.opposite_va.imag, 0)
+                leading_va = 1j * _compute_leading_var(load, lag_ratio)
                 if abs(excess_va - leading_va) >= 1:
                     self.assumptions.add(
                         "its load in the file beyond the bound is reserved", load.name
@@ -232,6 +234,13 @@ def _compute_excess_va(loads: list[Load], bounds_va: ComplexArray) -> ComplexArr
     covered_w = np.take_along_axis(np.diff(total_w, prepend=0), np.argsort(order), 1)
     excess_va = load_va - covered_w * complex(1, reactive_ratio)
     return np.asarray(excess_va.real.max(0, initial=0) + 1j * excess_va.imag.max(0, initial=0))
+
+
+def _compute_leading_var(load: Load, reactive_ratio: float) -> float:
+    """Return the least var of `load` beside the bound's, whose lag can relieve another phase."""
+    load_va = np.array([load.power_va]) if load.profile_va is None else load.profile_va
+    difference_var = load_va.imag - reactive_ratio * load_va.real.clip(0)
+    return float(difference_var.min(initial=min(load.power_va.imag, load.opposite_va.imag, 0)))
 
 
 def is_too_large(load: Load) -> bool:

@@ -12,9 +12,7 @@ def _split_names(*groups: str) -> frozenset[str]:
 
 
 # Besides those that `ScriptRunner` interprets itself.
-ACCEPTED_COMMANDS: Final = _split_names(
-    "calcvoltagebases makebuslist reprocessbuses setkvbase setloadandgenkv var"
-)
+ACCEPTED_COMMANDS: Final = _split_names("calcvoltagebases makebuslist reprocessbuses setkvbase var")
 IGNORED_COMMANDS: Final = _split_names(
     "? about addbusmarker alignfile allpceatbus allpdeatbus buildy buscoords cktlosses classes",
     "clearbusmarkers closedi comparecases currents cvrtloadshapes di_plot dump export",
