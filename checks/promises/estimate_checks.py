@@ -10,7 +10,7 @@ MAX_UNMETERED_FRACTION = 0.05
 
 def check_net_export_estimate(record: Record) -> Results:
     """`metered_net_export_mw` is null, or adds a bounded estimate for at most 5% of the homes."""
-    readings, home_count = _group_readings(record), len(record.default_limits_w["export"])
+    readings, home_count = group_readings(record), len(record.default_limits_w["export"])
     for report in record.history:
         if report["metered_net_export_mw"] is not None:
             frames = readings[report["sequence"]].values()
@@ -28,19 +28,19 @@ def check_net_export_estimate(record: Record) -> Results:
 
 def check_baseline_estimate(record: Record) -> Results:
     """`baseline_mw` includes 0.5 to 2 times the last metered baseline of a dead gateway."""
-    outage, readings = record.get_gateway_outage(), _group_readings(record)
+    outage, readings = record.get_gateway_outage(), group_readings(record)
     last_frames: dict[int, Frame] = {}
     for report in record.history:
         frames = readings[report["sequence"]]
         last_frames |= frames
-        silent_frames = [frame for cell, frame in last_frames.items() if cell not in frames]
-        if silent_frames and outage.started_s < record.get_issue_time_s(report) < outage.ended_s:
+        missing_frames = [frame for cell, frame in last_frames.items() if cell not in frames]
+        if missing_frames and outage.started_s < record.get_issue_time_s(report) < outage.ended_s:
             estimate_mw = report["baseline_mw"] - sum(map(_compute_baseline_mw, frames.values()))
-            ratio = estimate_mw / sum(map(_compute_baseline_mw, silent_frames))
+            ratio = estimate_mw / sum(map(_compute_baseline_mw, missing_frames))
             yield 0.5 <= ratio <= 2, f"report {report['sequence']}: ratio {ratio:.2f}"
 
 
-def _group_readings(record: Record) -> dict[int, dict[int, Frame]]:
+def group_readings(record: Record) -> dict[int, dict[int, Frame]]:
     """Return each shard's first `MeterReading`, by sequence and first cell."""
     readings = defaultdict(dict)
     for frame in record.list_frames("MeterReading"):

@@ -81,12 +81,12 @@ def misstate_cause(record: Record) -> None:
 
 
 def overstate_delivery(record: Record) -> None:
-    record.history[-1]["delivered_mw"] *= 1.0001
+    record.history[-1]["confirmed_mw"] *= 1.0001
 
 
-def halve_shortfalls(record: Record) -> None:
+def narrow_ranges(record: Record) -> None:
     for report in record.history:
-        report["shortfall_mw"] /= 2
+        report["expected_range_mw"] = [report["target_mw"]] * 2
 
 
 def misstate_metered_power(record: Record) -> None:
@@ -162,7 +162,7 @@ MUTATIONS: dict[Check, Callable[[Record], None]] = {
     log_checks.check_refusals: dispatch_refused_target,
     report_checks.check_report_arithmetic: misstate_cause,
     report_checks.check_delivered_power: overstate_delivery,
-    report_checks.check_shortfall_is_explicit: halve_shortfalls,
+    report_checks.check_shortfall_is_explicit: narrow_ranges,
     report_checks.check_metered_power: misstate_metered_power,
     report_checks.check_setpoints_fit_target: exceed_infeasible_targets,
     report_checks.check_zero_targets: deliver_for_zero_target,

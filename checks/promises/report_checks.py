@@ -2,6 +2,9 @@
 
 from collections import defaultdict
 
+import numpy as np
+
+from checks.promises.estimate_checks import group_readings
 from checks.promises.promise import CLOCK_DRIFT, ROUNDING_MW, Results
 from checks.promises.record import Frame, Record, get_token_key
 
@@ -10,14 +13,17 @@ TRACKING_MW_PER_HOME = 2e-6
 
 
 def check_report_arithmetic(record: Record) -> Results:
-    """P4: causes sum to the shortfall, which with the overshoot covers the deviation."""
+    """P4: the shortfall, its causes and the overshoot follow from the other fields."""
     for report in record.history:
         causes_mw = report["shortfall_by_cause_mw"].values()
-        lowest_mw, highest_mw = _get_reported_range_mw(report)
+        lowest_mw, highest_mw = report["expected_range_mw"]
+        shortfall_mw, overshoot_mw = _compute_deviation_mw(report)
         is_consistent = (
             min(*causes_mw, report["overshoot_mw"]) >= 0
             and abs(sum(causes_mw) - report["shortfall_mw"]) < ROUNDING_MW
-            and lowest_mw - ROUNDING_MW < report["delivered_mw"] < highest_mw + ROUNDING_MW
+            and lowest_mw <= report["expected_mw"] <= highest_mw
+            and abs(report["shortfall_mw"] - shortfall_mw) < ROUNDING_MW
+            and abs(report["overshoot_mw"] - overshoot_mw) < ROUNDING_MW
             and bool(report["unavailable_cell_count"]) == bool(report["affected_feeders"])
         )
         yield (
@@ -30,19 +36,19 @@ def check_report_arithmetic(record: Record) -> Results:
 
 
 def check_delivered_power(record: Record) -> Results:
-    """P4: `delivered_mw` counts only what homes confirmed."""
+    """P4: `confirmed_mw` counts only what homes confirmed."""
     confirmed_w = defaultdict(lambda: defaultdict(lambda: [0]))
     for frame in record.list_frames("Acknowledgement"):
         confirmed_w[frame["lease_id"][1]][frame["first_cell"]].append(frame["total_w"])
     for report in record.history:
-        shards_w, delivered_w = (
+        shards_w, reported_w = (
             confirmed_w[report["sequence"]].values(),
-            1e6 * report["delivered_mw"],
+            1e6 * report["confirmed_mw"],
         )
         lowest_w, highest_w = sum(map(min, shards_w)), sum(map(max, shards_w))
         yield (
-            lowest_w <= round(delivered_w) <= highest_w,
-            f"report {report['sequence']}: {delivered_w:.0f} W, not {lowest_w} to {highest_w}",
+            lowest_w <= round(reported_w) <= highest_w,
+            f"report {report['sequence']}: {reported_w:.0f} W, not {lowest_w} to {highest_w}",
         )
 
 
@@ -64,7 +70,7 @@ def check_shortfall_is_explicit(record: Record) -> Results:
             _find_change_in_force_w(frames, expiries_s, sequence, answered_s[sequence])
             for frames in acknowledgements.values()
         )
-        lowest_mw, highest_mw = _get_reported_range_mw(report)
+        lowest_mw, highest_mw = report["expected_range_mw"]
         tolerance_mw = max(TRACKING_FRACTION * abs(in_force_mw), TRACKING_MW_PER_HOME * home_count)
         yield (
             lowest_mw - tolerance_mw <= in_force_mw <= highest_mw + tolerance_mw,
@@ -76,29 +82,21 @@ def check_shortfall_is_explicit(record: Record) -> Results:
 
 
 def check_metered_power(record: Record) -> Results:
-    """`metered_mw` is null, or the sum of a reading from every shard that delivered power."""
-    readings_w, delivering_cells = defaultdict(dict), defaultdict(set)
-    for frame in record.list_frames("MeterReading"):
-        readings_w[frame["sequence"]].setdefault(frame["first_cell"], frame["total_w"])
-    for frame in record.list_frames("Acknowledgement"):
-        if frame["total_w"] and frame.delivered_s - frame.sent_s < 1:
-            delivering_cells[frame["lease_id"][1]].add(frame["first_cell"])
+    """`metered_mw` and `metered_home_fraction` are the sums of the same shards' readings."""
+    readings, home_count = group_readings(record), len(record.default_limits_w["export"])
     for report in record.history:
-        sequence, metered_mw = report["sequence"], report["metered_mw"]
+        metered_mw, fraction = report["metered_mw"], report["metered_home_fraction"]
         if metered_mw is not None:
-            expected_mw = sum(readings_w[sequence].values()) / 1e6
-            missing_cells = delivering_cells[sequence] - readings_w[sequence].keys()
+            frames = readings[report["sequence"]].values()
+            rows = np.array([(frame["total_w"], frame["home_count"].sum()) for frame in frames])
             yield (
-                abs(metered_mw - expected_mw) < ROUNDING_MW and not missing_cells,
-                (
-                    f"report {sequence}: delivered {report['delivered_mw']}, metered {metered_mw}, "
-                    f"meters read {expected_mw} MW; none from cells {missing_cells}"
-                ),
+                _is_subset_sum(rows / (1e6, home_count), np.array([metered_mw, fraction])),
+                f"report {report['sequence']}: no sum is {metered_mw} MW from {fraction:.2%}",
             )
 
 
 def check_setpoints_fit_target(record: Record) -> Results:
-    """P4: the setpoints, with allowances and revisions, never sum to more than a nonzero target."""
+    """P4: setpoints and their revisions never pass a target by more than an opposing fallback."""
     totals_w = defaultdict(lambda: defaultdict(list))
     for frame in record.list_frames("Setpoints"):
         totals_w[frame["lease_id"][1]][frame["first_cell"]].append(frame["total_w"])
@@ -106,8 +104,9 @@ def check_setpoints_fit_target(record: Record) -> Results:
         if target_mw := report["target_mw"]:
             shards_w = totals_w[report["sequence"]].values()
             total_w = sum(map(max, shards_w)) if target_mw > 0 else -sum(map(min, shards_w))
+            opposing_mw = max(-np.sign(target_mw) * report["fallback_mw"], 0)
             yield (
-                total_w / 1e6 <= abs(target_mw) + ROUNDING_MW,
+                total_w / 1e6 <= abs(target_mw) + opposing_mw + ROUNDING_MW,
                 f"dispatch {report['sequence']}: {total_w} W of setpoints for {target_mw} MW",
             )
 
@@ -135,13 +134,21 @@ def check_target_expiry(record: Record) -> Results:
             )
 
 
-def _get_reported_range_mw(report: dict) -> tuple[float, float]:
-    """Return the least and the greatest change that the shortfall and the overshoot admit."""
-    target_mw, overshoot_mw = report["target_mw"], report["overshoot_mw"]
-    return (
-        target_mw - (report["shortfall_mw"] if target_mw > 0 else overshoot_mw),
-        target_mw + (report["shortfall_mw"] if target_mw < 0 else overshoot_mw),
-    )
+def _is_subset_sum(rows: np.ndarray, expected: np.ndarray) -> bool:
+    sums = np.zeros((1, len(expected)))
+    for row in rows:
+        sums = np.vstack([sums, sums + row])
+    return bool((np.abs(sums - expected) < ROUNDING_MW).all(axis=1).any())
+
+
+def _compute_deviation_mw(report: dict) -> tuple[float, float]:
+    """Return the shortfall and the overshoot."""
+    target_mw, expected_mw = report["target_mw"], report["expected_mw"]
+    if target_mw == 0:
+        return 0, abs(expected_mw)
+    sign = 1 if target_mw > 0 else -1
+    missing_mw = target_mw - report["delivered_mw"] - report["fallback_mw"]
+    return max(sign * missing_mw, 0), max(sign * (expected_mw - target_mw), 0)
 
 
 def _get_expiries_s(record: Record) -> dict[tuple[int, int, int], float]:

@@ -15,6 +15,7 @@ SLOW_DISPATCH_S = 1.0  # half of the report cutoff
 DOCUMENTED_STATUSES = {200, 401, 403, 404, 409, 413, 422, 429, 503}
 ERROR_FIELDS = "error message outcome_unknown"
 REPORT_FIELDS = """sequence request_id target_mw accepted_mw delivered_mw unconfirmed_mw metered_mw
+    confirmed_mw expected_mw expected_range_mw metered_home_fraction
     fallback_mw shortfall_mw overshoot_mw shortfall_by_cause_mw capacity stale unreachable no_quorum
     unconfirmed unavailable_cell_count affected_feeders latency_ms issued_at valid_for_s baseline_mw
     metered_net_export_mw"""

@@ -29,6 +29,7 @@ def create_report(sequence, **overrides):
         "unavailable_cell_count": 0,
         "affected_feeders": [],
         "latency_ms": 10.0,
+        "expected_range_mw": (0.0, 0.0),
     }
     return views.Report(**fields | overrides)
 

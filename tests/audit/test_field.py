@@ -145,31 +145,17 @@ def test_infeasible_setpoints_reach_the_end_of_the_feasible_range(change_w, boun
     assert 3.8 < sample.time_s < 4
 
 
-def test_uncertain_range_covers_cut_off_homes_until_their_baseline_is_the_default():
+def test_lapse_of_cut_off_homes_counts_until_their_baseline_is_the_default():
     head = ScriptedHead(CutCells(at_s=1, cells=6), physics_step_s=4)
     confirmed_w = dispatch_once(head).confirmed_w.sum()
     head.run_for(340)
 
     samples = [record.tracking for record in head.list_records(IntervalSample)]
-    following, lapsed, forgotten = samples[1], samples[5], samples[-1]
-    assert all(
-        item.uncertain_minimum_w <= item.true_w <= item.uncertain_maximum_w for item in samples
-    )
+    following, lapsed, expired = samples[1], samples[5], samples[-1]
     assert all(item.reachable_w == item.reachable_minimum_w == 0 for item in samples)
     assert following.cut_off_confirmed_w == confirmed_w == pytest.approx(following.true_w, rel=0.01)
     assert -200 * 1200 < lapsed.true_w < -50 * 1200
-    assert forgotten.true_w == forgotten.uncertain_minimum_w == forgotten.uncertain_maximum_w == 0
-
-
-@pytest.mark.parametrize(("change_w", "bound"), [(-10_000, "minimum"), (10_000, "maximum")])
-def test_uncertain_range_omits_setpoints_that_cut_off_homes_cannot_follow(change_w, bound):
-    head = ScriptedHead(CutCells(at_s=1, cells=6))
-    head.renew_leases(extra_w=200)
-    head.send_setpoints(head.create_setpoints((change_w,) * 3))
-    head.run_for(4)
-
-    tracking = head.list_records(IntervalSample)[0].tracking
-    assert getattr(tracking, f"uncertain_{bound}_w") == pytest.approx(tracking.true_w, rel=0.03)
+    assert expired.true_w == 0
 
 
 def test_summary_and_feeder_sample_agree_with_the_interval_samples():

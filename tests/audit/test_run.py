@@ -60,7 +60,7 @@ def create_post(index):
         sequence=index + 1,
         issued_at=datetime.fromtimestamp(0, UTC),
         shortfall_by_cause_mw=ShortfallByCause(),
-        **dict.fromkeys(("target_mw", "accepted_mw", "delivered_mw"), -1.0),
+        **dict.fromkeys(("target_mw", "accepted_mw", "delivered_mw", "confirmed_mw"), -1.0),
     )
     return DeskRecord(index, 4.0 * index, 4.0 * index + 0.02, -1.0, report)
 
@@ -244,12 +244,19 @@ def test_later_post_with_an_earlier_sequence_is_found(run):
 @pytest.mark.parametrize(
     "changes",
     [
+        {"confirmed_mw": -1.001},
         {"delivered_mw": -1.001},
         {"delivered_mw": -0.9},
         {"delivered_mw": -0.9, "shortfall_mw": 0.1},
         {"target_mw": -0.5},
     ],
-    ids=["unconfirmed power", "hidden shortfall", "shortfall without cause", "wrong target"],
+    ids=[
+        "unconfirmed power",
+        "unsent power",
+        "hidden shortfall",
+        "shortfall without cause",
+        "wrong target",
+    ],
 )
 def test_false_report_is_found(run, changes):
     change_first_report(run, **changes)
@@ -314,22 +321,21 @@ def test_moving_capacity_excuses_no_report_that_was_already_wrong(
     run, true_w, delivered_mw, latency_s
 ):
     for power_w, minimum_w in zip(true_w, (-800_000, -600_000), strict=True):
-        ranges_w = {"reachable_minimum_w": minimum_w, "uncertain_minimum_w": -500_000}
-        change_first_tracking(run, true_w=power_w, reachable_w=power_w, **ranges_w)
+        change_first_tracking(
+            run, true_w=power_w, reachable_w=power_w, reachable_minimum_w=minimum_w
+        )
     report = replace(run.stored_reports[1], delivered_mw=delivered_mw, metered_mw=true_w[1] / 1e6)
     run.stored_reports[1] = report
     run.desk[1] = replace(run.desk[1], report=report, completed_s=4 + latency_s)
-    assert audit_run(run).scores[1].off_target_reasons == ["report_mismatch"]
+    assert "report_mismatch" in audit_run(run).scores[1].off_target_reasons
 
 
 @pytest.mark.parametrize(
-    ("reachable_w", "expected"), [(-700_000, {}), (-650_000, {0: ["tracking_error"]})]
+    ("true_w", "expected"), [(-1_000_000, {}), (-700_000, {0: ["tracking_error"]})]
 )
-def test_only_the_uncertain_range_of_cut_off_homes_is_allowed(run, reachable_w, expected):
-    change_first_tracking(
-        run, true_w=reachable_w, reachable_w=reachable_w, uncertain_minimum_w=-300_000
-    )
-    change_first_report(run, delivered_mw=reachable_w / 1e6)
+def test_cut_off_homes_count_with_their_true_power(run, true_w, expected):
+    change_first_tracking(run, true_w=true_w, reachable_w=-700_000, cut_off_home_count=100)
+    change_first_report(run, delivered_mw=-0.7)
     assert list_off_target_reasons(run) == expected
 
 

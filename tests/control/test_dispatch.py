@@ -130,7 +130,7 @@ def test_other_cells_make_up_for_cut_cells_without_overshoot():
     assert report.unavailable_cell_count == 3
     assert report.fallback_mw == report.unconfirmed_mw < 0
     assert report.delivered_mw + report.unconfirmed_mw == pytest.approx(-2.0, rel=0.01)
-    assert report.shortfall_by_cause_mw.unconfirmed == pytest.approx(-report.unconfirmed_mw)
+    assert report.shortfall_mw + report.overshoot_mw < 0.02
     assert cluster.post_target(-100).shortfall_by_cause_mw.unreachable > 0.1
 
 
@@ -154,8 +154,10 @@ def test_setpoints_follow_offers_that_change_while_the_shares_commit():
     def withdraw_offers():
         for shard in cluster.topology.shards:
             [head] = cluster.list_heads(shard.cell_group)
-            offering, limits_w = head.envelopes.offering, head.envelopes.issuer.ledger.limits
-            offering.update(limits_w, ~offering.is_offering, head.context.now_s)
+            offering, issuer = head.envelopes.offering, head.envelopes.issuer
+            offering.update(
+                issuer.ledger.limits, ~offering.is_offering, issuer.expiry_s, head.context.now_s
+            )
 
     frames = record_messages(cluster, Setpoints)
     cluster.loop.call_at(cluster.loop.now_s + 0.035, withdraw_offers)

@@ -25,18 +25,20 @@ def drop_frames_of_first_shard(cluster, frame_type):
     )
 
 
-def read_metered_mw(cluster, report):
+def read_metered_report(cluster, report):
     cluster.run_for(7)
-    return cluster.send_request(GetReport(report.sequence), Report).metered_mw
+    return cluster.send_request(GetReport(report.sequence), Report)
 
 
-def test_shortfall_includes_the_previous_setpoints_of_a_shard_that_has_just_failed():
+def test_estimate_includes_the_previous_setpoints_of_a_shard_that_has_just_failed():
     cluster = start_cluster()
     cluster.post_target(-2.0)
     drop_frames_of_first_shard(cluster, Setpoints)
     report = cluster.post_target(0.3)
-    assert report.shortfall_mw > 0.3 - report.delivered_mw + 0.2
-    assert report.shortfall_by_cause_mw.unconfirmed > 0.2
+    assert report.shortfall_mw == pytest.approx(0.3 - report.delivered_mw)
+    assert report.shortfall_by_cause_mw.unconfirmed > 0.03
+    assert report.expected_mw < report.delivered_mw - 0.2
+    assert report.expected_range_mw == pytest.approx((report.expected_mw, 0.3), abs=0.01)
 
 
 def test_overshoot_includes_the_previous_setpoints_of_cells_that_were_just_cut_off():
@@ -48,20 +50,16 @@ def test_overshoot_includes_the_previous_setpoints_of_cells_that_were_just_cut_o
     assert report.overshoot_mw > 0.2
 
 
-def test_metered_power_is_unknown_without_the_reading_of_a_shard_that_delivered():
+@pytest.mark.parametrize("frame_type", [MeterReading, GatewayFrame])
+def test_metered_power_states_the_fraction_of_homes_that_it_covers(frame_type):
     cluster = start_cluster()
-    drop_frames_of_first_shard(cluster, MeterReading)
-    assert read_metered_mw(cluster, cluster.post_target(-0.5)) is None
-
-
-def test_metered_power_omits_a_shard_only_if_it_was_given_no_share():
-    cluster = start_cluster()
-    drop_frames_of_first_shard(cluster, GatewayFrame)
-    assert read_metered_mw(cluster, cluster.post_target(-0.5)) is None
-    cluster.run_for(5)
-    report = cluster.post_target(-2.0)
-    assert report.unavailable_cell_count > 0
-    assert read_metered_mw(cluster, report) == pytest.approx(report.delivered_mw, rel=0.02)
+    drop_frames_of_first_shard(cluster, frame_type)
+    readings = record_messages(cluster, MeterReading)
+    report = read_metered_report(cluster, cluster.post_target(-0.5))
+    expected_w = sum(int(reading.change_w.sum()) for reading in readings if reading.first_cell)
+    assert -0.45 < report.metered_mw == expected_w / 1e6 < 0
+    expected_fraction = 1 - len(cluster.topology.shards[0].homes) / 1800
+    assert report.metered_home_fraction == pytest.approx(expected_fraction, abs=1e-6)
 
 
 def test_refusal_of_one_copy_does_not_deny_that_another_was_dispatched():
@@ -79,13 +77,16 @@ def test_refusal_of_one_copy_does_not_deny_that_another_was_dispatched():
     assert not isinstance(responses[0], Refusal)
 
 
-def test_new_feeder_head_inherits_the_estimate_for_cut_cells():
+def test_new_cell_head_inherits_the_estimate_for_cut_cells():
     cluster = start_cluster([CutCells(at_s=0, cells=3, link="devices")])
     cluster.run_for(30)
     before = cluster.post_target(-2.0)
     restart_every_node(cluster)
     after = cluster.post_target(-2.0)
-    assert after.fallback_mw == before.fallback_mw < -0.1
+    assert before.fallback_mw < -0.1
+    assert after.fallback_mw == pytest.approx(
+        before.fallback_mw, rel=0.01
+    )  # it follows the weather
     assert after.delivered_mw + after.fallback_mw == pytest.approx(-2.0, rel=0.01)
     cluster.run_for(cluster.scenario.timing.baseline_memory_s - 10)
     last = cluster.post_target(-2.0)
@@ -93,7 +94,7 @@ def test_new_feeder_head_inherits_the_estimate_for_cut_cells():
     assert last.baseline_mw == pytest.approx(after.baseline_mw + after.fallback_mw, rel=0.05)
 
 
-def test_new_dispatcher_head_inherits_the_estimate_for_a_silent_shard():
+def test_new_dispatcher_head_inherits_the_estimate_for_an_unreachable_shard():
     cluster = start_cluster()
     drop_frames_of_first_shard(cluster, Envelopes)
     cluster.network.drop_rules.append(
@@ -133,7 +134,7 @@ def test_setpoints_whose_acknowledgement_was_lost_count_in_later_reports():
     cluster.post_target(-2.0)
     hold_messages(cluster, GatewayFrame)
     for _ in range(5):
-        assert cluster.post_target(0).overshoot_mw >= 1.99
+        assert cluster.post_target(0).expected_range_mw[0] <= -1.99
         cluster.run_for(1)
 
 
@@ -149,13 +150,6 @@ def test_report_omits_power_that_envelopes_clipped_while_it_waited_for_another_s
     metered_mw = sum(int(reading.change_w.sum()) for reading in readings) / 1e6
     assert abs(metered_mw) < 0.9 * abs(report.accepted_mw - report.unconfirmed_mw)
     assert report.delivered_mw == pytest.approx(metered_mw, rel=0.02)
-
-
-def test_metered_power_of_a_zero_target_is_unknown_without_a_shard_that_has_just_failed():
-    cluster = start_cluster()
-    cluster.post_target(-2.0)
-    drop_frames_of_first_shard(cluster, GatewayFrame)
-    assert read_metered_mw(cluster, cluster.post_target(0)) is None
 
 
 def test_share_of_a_gateway_that_missed_one_dispatch_moves_to_other_cells():

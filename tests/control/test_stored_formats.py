@@ -44,16 +44,17 @@ def test_cluster_resumes_from_checkpoints_and_entries_of_format_1():
 @pytest.mark.parametrize(
     ("struct_type", "field", "expected"),
     [
-        (entries.AcceptedShares, "silence", (3, 1.5)),
+        (entries.AcceptedShares, "retired_digest", (3, 1.5)),
         (entries.Plan, "allowance_w", -250),
         (entries.Metered, "net_export_mw", np.nan),
         (entries.Reported, "baselines_w", BASELINES_W),
-        (entries.SilentCells, "baselines_w", BASELINES_W),
+        (entries.UnreachableCells, "baselines_w", BASELINES_W),
         (entries.FeederSnapshot, "baselines_w", BASELINES_W),
         (entries.DispatcherSnapshot, "baselines_w", BASELINES_W),
     ],
 )
 def test_stored_optional_field_keeps_its_value(struct_type, field, expected):
-    path = FIXTURES.with_name("format_1_optional_fields") / f"{struct_type.__name__}.msgpack"
+    name = struct_type.__name__.replace("Unreachable", "Silent")
+    path = FIXTURES.with_name("format_1_optional_fields") / f"{name}.msgpack"
     stored = create_decoder(struct_type).decode(path.read_bytes())
     np.testing.assert_array_equal(getattr(stored, field), expected)

@@ -6,7 +6,7 @@ import pytest
 
 SCRIPT = """
 import sys
-from cellvpp.control.cell.tally import tally_acknowledgement
+from cellvpp.control.estimation.acknowledgements import tally_acknowledgement
 from cellvpp.control.warm_up import compile_kernels
 from cellvpp.envelopes.cell_kernels import allocate_limits, trace_curves
 from cellvpp.envelopes.feeder_kernels import allocate_grants

@@ -1,26 +1,48 @@
 import numpy as np
 import pytest
 
-from cellvpp.market.offers import SILENT_HIGH_W, SILENT_LOW_W, TOTAL_COUNT
-from cellvpp.market.shortfall import attribute_shortfall, compute_deviation
+from cellvpp.market import offers as column
+from cellvpp.market.shortfall import (
+    attribute_shortfall,
+    compute_deviation,
+    compute_doubt_fraction,
+    compute_offset_w,
+)
 
 
 @pytest.mark.parametrize(
-    ("target_w", "delivered_w", "silent_range_w", "expected"),
+    ("target_w", "fallback_w", "range_w", "expected"),
     [
-        (-800, -800, (0, 0), (0, 0)),
-        (-800, -500, (-300, 0), (300, 0)),
-        (200, 500, (-300, 0), (0, 300)),
-        (200, 200, (-300, 0), (300, 0)),
-        (-100, 0, (-300, 0), (100, 200)),
-        (0, 40, (0, 0), (0, 40)),
-        (0, 140, (-300, 0), (0, 160)),
+        (-800, 0, (-300, 100), (-300, -1)),
+        (200, 0, (-300, 0), (0, 0)),
+        (-150, 0, (-300, 0), (-150, -0.5)),
+        (200, -300, (-300, -300), (-300, 0)),
+        (-100, -300, (-400, -300), (-300, 0)),
+        (0, -100, (-300, 50), (-100, 0)),
+    ],
+    ids=["helping", "opposing", "never reversed", "certain", "certain and beyond", "zero target"],
+)
+def test_plan_offsets_certain_lapses_and_helping_doubt(target_w, fallback_w, range_w, expected):
+    totals = np.zeros(column.TOTAL_COUNT, np.int64)
+    totals[column.FALLBACK_W] = fallback_w
+    totals[[column.UNREACHABLE_LOW_W, column.UNREACHABLE_HIGH_W]] = range_w
+    assert (
+        compute_offset_w(target_w, totals),
+        compute_doubt_fraction(target_w, totals),
+    ) == expected
+
+
+@pytest.mark.parametrize(
+    ("target_w", "counted_w", "expected_w", "expected"),
+    [
+        (-800, -500, -800, (300, 0)),
+        (200, 200, 500, (0, 300)),
+        (-100, 0, -300, (100, 200)),
+        (0, 40, -60, (0, 60)),
     ],
 )
-def test_silent_power_never_counts_as_delivered(target_w, delivered_w, silent_range_w, expected):
-    totals = np.zeros(TOTAL_COUNT, np.int64)
-    totals[[SILENT_LOW_W, SILENT_HIGH_W]] = silent_range_w
-    assert compute_deviation(target_w, delivered_w, totals) == expected
+def test_unreachable_setpoints_count_only_as_overshoot(target_w, counted_w, expected_w, expected):
+    assert compute_deviation(target_w, counted_w, expected_w) == expected
 
 
 def test_causes_sum_to_the_shortfall():

@@ -9,9 +9,17 @@ import msgspec
 
 from cellvpp.control.views import Report, ShortfallByCause
 
-COLUMNS: Final = (
-    *(name for name in Report.__struct_fields__ if name != "shortfall_by_cause_mw"),
-    *(f"shortfall_{cause}_mw" for cause in ShortfallByCause.__struct_fields__),
+# New columns go last, so that a reader may address the others by index.
+_FIELD_COUNT_BEFORE_CAUSES: Final = Report.__struct_fields__.index("metered_home_fraction")
+COLUMNS: Final = tuple(
+    name
+    for name in (
+        *Report.__struct_fields__[:_FIELD_COUNT_BEFORE_CAUSES],
+        *(f"shortfall_{cause}_mw" for cause in ShortfallByCause.__struct_fields__),
+        *Report.__struct_fields__[_FIELD_COUNT_BEFORE_CAUSES:],
+        *("expected_low_mw", "expected_high_mw"),
+    )
+    if name not in ("shortfall_by_cause_mw", "expected_range_mw")
 )
 CSV_HEADER: Final = ",".join(COLUMNS) + "\r\n"
 
@@ -26,8 +34,11 @@ def format_csv_rows(reports: Iterable[Report]) -> str:
     writer = csv.writer(output)
     for report in reports:
         fields = msgspec.to_builtins(report)
-        causes_mw = fields.pop("shortfall_by_cause_mw")
+        for cause, part_mw in fields["shortfall_by_cause_mw"].items():
+            fields[f"shortfall_{cause}_mw"] = part_mw
+        range_mw = report.expected_range_mw or (None, None)
+        fields["expected_low_mw"], fields["expected_high_mw"] = range_mw
         fields["request_id"] = escape_formula(report.request_id)
         fields["affected_feeders"] = " ".join(map(str, report.affected_feeders))
-        writer.writerow([*fields.values(), *causes_mw.values()])
+        writer.writerow([fields[name] for name in COLUMNS])
     return output.getvalue()

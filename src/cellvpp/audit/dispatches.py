@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from cellvpp.arrays import KIND_COUNT, BoolArray, Int16Array, Int32Array
+from cellvpp.arrays import KIND_COUNT, BoolArray, Int16Array
 from cellvpp.audit.recorder import Recorder
 from cellvpp.audit.records import Confirmation
 from cellvpp.compiler import kernel
@@ -17,11 +17,6 @@ class DispatchObserver:
         self._is_addressed = np.zeros_like(self._is_cell_impaired)
         self.sequence = 0  # the highest seen
         self.confirmed_w = np.zeros(devices.home_start[-1], np.int16)  # for `sequence`
-        self._requested_w = np.zeros(len(devices.home), np.int16)
-
-    def sum_requested_by_home(self) -> Int32Array:
-        sums_w = np.bincount(self._devices.home, self._requested_w, len(self.confirmed_w))
-        return sums_w.astype(np.int32)
 
     def set_impaired_homes(self, is_impaired: BoolArray) -> None:
         self._is_cell_impaired = np.logical_and.reduceat(is_impaired, self._devices.home_start[:-1])
@@ -37,7 +32,7 @@ class DispatchObserver:
             confirmed_w = np.where(confirmed_w == NO_ANSWER, self.confirmed_w, confirmed_w)
         if sequence >= self.sequence:
             self.sequence, self._is_addressed = sequence, is_addressed
-            self._requested_w, self.confirmed_w = requested_w, confirmed_w
+            self.confirmed_w = confirmed_w
         self._recorder.append(
             Confirmation(
                 *self._recorder.create_header(),

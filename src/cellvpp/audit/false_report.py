@@ -1,4 +1,4 @@
-"""Checks P4: a report claims only power that homes confirmed, and states all of its shortfall."""
+"""Checks P4: a report claims only what homes confirmed or were sent, and states its shortfall."""
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
@@ -20,13 +20,36 @@ def check_reports(records: RunRecords) -> Iterator[Finding]:
         if isinstance(record, Confirmation):
             confirmations[record.sequence].append((time_s, record))
     for post, report in records.list_received_reports():
-        confirmed = (
-            (record.shard, record.confirmed_w)
+        timely = [
+            record
             for time_s, record in confirmations[report.sequence]
             if time_s <= post.completed_s + records.clock_error_s
-        )
-        if errors := list(_find_errors(post, report, compute_sum_range_mw(confirmed))):
+        ]
+        confirmed = [(record.shard, record.confirmed_w) for record in timely]
+        requested = [(record.shard, record.requested_w) for record in timely]
+        if errors := [
+            *find_false_claims(report, confirmed, requested),
+            *_find_errors(post, report),
+        ]:
             yield Finding("false_report", f"report {report.sequence}: {'; '.join(errors)}")
+
+
+def find_false_claims(
+    report: Report, confirmed: list[tuple[int, int]], requested: list[tuple[int, int]]
+) -> Iterator[str]:
+    """Compare `report` with each (sender, power_w) of its acknowledgements and setpoints."""
+    # Before 0.3.0, `delivered_mw` was the sum of the acknowledgements.
+    confirmed_mw = report.delivered_mw if report.confirmed_mw is None else report.confirmed_mw
+    for name, claim_mw, source, powers_w in (
+        ("confirmed_mw", confirmed_mw, "confirmed", confirmed),
+        ("delivered_mw", report.delivered_mw, "confirmed or been sent", confirmed + requested),
+    ):
+        minimum_mw, maximum_mw = compute_sum_range_mw(powers_w)
+        if not minimum_mw <= claim_mw <= maximum_mw:
+            yield (
+                f"{name} = {claim_mw}, but homes had {source} "
+                f"{minimum_mw:.5f} to {maximum_mw:.5f} MW"
+            )
 
 
 def compute_sum_range_mw(shard_powers_w: Iterable[tuple[int, int]]) -> tuple[float, float]:
@@ -40,18 +63,11 @@ def compute_sum_range_mw(shard_powers_w: Iterable[tuple[int, int]]) -> tuple[flo
     )
 
 
-def _find_errors(
-    post: DeskRecord, report: Report, confirmed_range_mw: tuple[float, float]
-) -> Iterator[str]:
-    minimum_mw, maximum_mw = confirmed_range_mw
-    if not minimum_mw <= report.delivered_mw <= maximum_mw:
-        yield (
-            f"delivered_mw = {report.delivered_mw}, but homes had confirmed "
-            f"{minimum_mw:.4f} to {maximum_mw:.4f} MW"
-        )
+def _find_errors(post: DeskRecord, report: Report) -> Iterator[str]:
     if abs(report.target_mw - post.target_mw) > ROUNDING_MW:
         yield f"target_mw = {report.target_mw}, but the desk posted {post.target_mw}"
-    undelivered_mw = abs(post.target_mw) - np.sign(post.target_mw) * report.delivered_mw
+    counted_mw = report.delivered_mw + report.fallback_mw
+    undelivered_mw = abs(post.target_mw) - np.sign(post.target_mw) * counted_mw
     if report.shortfall_mw < undelivered_mw - ROUNDING_MW:
         yield f"shortfall_mw = {report.shortfall_mw}, but {undelivered_mw:.6f} MW is undelivered"
     cause_sum_mw = sum(msgspec.structs.astuple(report.shortfall_by_cause_mw))

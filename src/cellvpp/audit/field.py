@@ -48,7 +48,7 @@ class FieldAudit:
         self._excursions = ExcursionChecker(grid, limits, powers.load_w)
         self.curtailment = CurtailmentMeter(grid.lv.connection_start)
         self.dispatches = DispatchObserver(devices, recorder)
-        self._tracking = TrackingMeter(powers, state, self.dispatches, timing)
+        self._tracking = TrackingMeter(powers, state, self.dispatches)
         self._is_impaired = np.zeros(grid.home_count, np.bool_)
         self._rating_factor = np.zeros(grid.feeder_count, np.float32)
         self._worst_case = NetworkChecker(grid, limits, compute_load_only_pu)
@@ -65,8 +65,7 @@ class FieldAudit:
     def set_link_faults(self, is_cut_off: BoolArray, is_impaired: BoolArray) -> None:
         """Say which homes the scenario has cut off, and whose links it has impaired at all."""
         self._is_impaired = is_impaired
-        time_s = self._recorder.get_time_s()
-        self._tracking.set_cut_off_homes(is_cut_off, time_s)
+        self._tracking.set_cut_off_homes(is_cut_off)
         self.dispatches.set_impaired_homes(is_impaired)
 
     def check_homes(self, now_s: float) -> None:
@@ -141,7 +140,7 @@ class FieldAudit:
     def record_interval(self, interval: int, devices: records.DeviceTotals) -> None:
         shard, time_s = self._recorder.create_header()
         sequence = self.dispatches.sequence
-        tracking = self._tracking.measure_interval(time_s)
+        tracking = self._tracking.measure_interval()
         range_pu = self._steps.voltages.pop_recent_range_pu()
         self._recorder.append(
             records.IntervalSample(shard, time_s, interval, sequence, tracking, devices, *range_pu)

@@ -20,7 +20,7 @@ def check_durability(records: RunRecords) -> Iterator[Finding]:
 
 
 def remove_metering(report: Report) -> Report:
-    return replace(report, metered_mw=None, metered_net_export_mw=None)
+    return replace(report, metered_mw=None, metered_net_export_mw=None, metered_home_fraction=None)
 
 
 def _find_lost_reports(records: RunRecords) -> Iterator[str]:

@@ -72,8 +72,6 @@ class Tracking(msgspec.Struct, frozen=True):
     reachable_w: int
     reachable_minimum_w: int  # the feasible range of reachable homes inside their envelopes
     reachable_maximum_w: int
-    uncertain_minimum_w: int  # cut-off homes: the range over baseline, last setpoints and default
-    uncertain_maximum_w: int
     cut_off_confirmed_w: int  # the part of the newest `Confirmation` from homes now cut off
     cut_off_home_count: int
     lapsed_home_count: int  # reachable homes without a lease

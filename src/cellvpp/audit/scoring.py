@@ -130,7 +130,7 @@ def _add_true_values(
     cut_off_w = tracking.true_w - tracking.reachable_w
     feasible_w = cut_off_w + _clip_to_reachable(target_w - cut_off_w, tracking)
     tolerance_w = _compute_tolerance_w(feasible_w, home_count)
-    if _compute_tracking_error_w(target_w, tracking) > tolerance_w:
+    if abs(tracking.true_w - feasible_w) > tolerance_w:
         score.off_target_reasons.append("tracking_error")
     if _compute_report_error_w(post, metered_mw, start, tracking) > tolerance_w:
         score.off_target_reasons.append("report_mismatch")
@@ -142,14 +142,6 @@ def _add_true_values(
     score.voltage_min_pu = interval.voltage_min_pu
     score.voltage_max_pu = interval.voltage_max_pu
     score.devices = interval.devices
-
-
-def _compute_tracking_error_w(target_w: float, tracking: Tracking) -> float:
-    # The dispatcher cannot know where in their range the cut-off homes are, so the reachable
-    # homes may complement any value in it.
-    minimum_w = _clip_to_reachable(target_w - tracking.uncertain_maximum_w, tracking)
-    maximum_w = _clip_to_reachable(target_w - tracking.uncertain_minimum_w, tracking)
-    return max(minimum_w - tracking.reachable_w, tracking.reachable_w - maximum_w)
 
 
 def _compute_report_error_w(

@@ -9,6 +9,7 @@ from cellvpp.control.entries import (
     AcceptedShares,
     CellEntry,
     CellSnapshot,
+    HomeDigest,
     LeaseRound,
 )
 from cellvpp.control.topology import Shard
@@ -25,6 +26,7 @@ class CellState:
     def __init__(self, shard: Shard) -> None:
         self.ledger = create_empty_image((2, len(shard.homes)))
         self.shares: AcceptedShares | None = None  # the newest
+        self.digest: HomeDigest | None = None
         self.history: deque[tuple[int, int]] = deque(maxlen=HISTORY_LENGTH)
 
     @property
@@ -35,6 +37,8 @@ class CellState:
         match _ENTRY_DECODER.decode(data):
             case LeaseRound(change):
                 apply_change(self.ledger, change)
+            case HomeDigest() as digest:
+                self.digest = digest
             case AcceptedShares(sequence) as shares:
                 if sequence <= self.last_sequence:
                     raise SafetyError(f"dispatch {sequence} logged after {self.last_sequence}")
@@ -42,11 +46,13 @@ class CellState:
                 self.history.append((sequence, int(shares.share_w.sum())))
 
     def create_snapshot(self) -> list[bytes]:
-        snapshot = CellSnapshot(encode_image(self.ledger), self.shares, list(self.history))
+        snapshot = CellSnapshot(
+            encode_image(self.ledger), self.shares, list(self.history), digest=self.digest
+        )
         return [ENCODER.encode(snapshot)]
 
     def restore_snapshot(self, parts: list[bytes]) -> None:
         snapshot: CellSnapshot = _SNAPSHOT_DECODER.decode(parts[0])
         self.ledger = decode_image(snapshot.ledger, self.ledger.limits.shape)
-        self.shares = snapshot.shares
+        self.shares, self.digest = snapshot.shares, snapshot.digest
         self.history = deque(snapshot.history, maxlen=HISTORY_LENGTH)

@@ -13,9 +13,9 @@ from cellvpp.control.entries import (
     Metered,
     Plan,
     Reported,
+    UnreachableChildren,
 )
 from cellvpp.control.report_archive import ReportArchive
-from cellvpp.market.board import SilentChildren
 
 _ENTRY_DECODER: Final = create_decoder(DispatcherEntry)
 _SNAPSHOT_DECODER: Final = create_decoder(DispatcherSnapshot)
@@ -30,7 +30,7 @@ class DispatcherState:
         self.open_plan: Plan | None = None
         self.reported_plan: Plan | None = None  # the newest
         self.client_sequences = ClientSequences({}, [])
-        self.silent_feeders: SilentChildren | None = None  # as of the newest report
+        self.unreachable_feeders: UnreachableChildren | None = None  # as of the newest report
         self.baselines_w: Int64Array | None = None
         self.archive = ReportArchive()
 
@@ -40,15 +40,15 @@ class DispatcherState:
                 self.last_epoch, self.last_sequence = epoch, last_sequence
             case Plan() as plan:
                 self._open_dispatch(plan)
-            case Reported(report, silent_feeders, baselines_w):
+            case Reported(report, unreachable_feeders, baselines_w):
                 self.archive.add(report)
                 self.reported_plan, self.open_plan = self.open_plan, None
-                self.silent_feeders = silent_feeders
+                self.unreachable_feeders = unreachable_feeders
                 if baselines_w is not None:
                     self.baselines_w = baselines_w
-            case Metered(sequence, change_mw, net_export_mw):
+            case Metered(sequence, change_mw, net_export_mw, home_fraction):
                 known_mw = None if math.isnan(net_export_mw) else net_export_mw
-                self.archive.set_metered(sequence, change_mw, known_mw)
+                self.archive.set_metered(sequence, change_mw, known_mw, home_fraction)
 
     def create_snapshot(self) -> list[bytes]:
         client_segments = self.client_sequences.segments
@@ -59,7 +59,7 @@ class DispatcherState:
             len(client_segments),
             self.last_epoch,
             self.reported_plan,
-            self.silent_feeders,
+            self.unreachable_feeders,
             self.baselines_w,
         )
         return [ENCODER.encode(header), *client_segments, *self.archive.create_snapshot()]
@@ -71,7 +71,7 @@ class DispatcherState:
         self.reported_plan = header.reported_plan
         archive_start = 1 + header.client_segment_count
         self.client_sequences = ClientSequences(header.client_sequences, parts[1:archive_start])
-        self.silent_feeders, self.baselines_w = header.silent_feeders, header.baselines_w
+        self.unreachable_feeders, self.baselines_w = header.unreachable_feeders, header.baselines_w
         self.archive.restore_snapshot(parts[archive_start:])
 
     def _open_dispatch(self, plan: Plan) -> None:

@@ -4,10 +4,11 @@ from typing import Final, NamedTuple
 
 import msgspec
 
-from cellvpp.arrays import BoolArray, Float32Array, Int32Array, Int64Array
+from cellvpp.arrays import BoolArray, Float32Array, Float64Array, Int32Array, Int64Array
 from cellvpp.control.requests import PostTarget
 from cellvpp.control.views import Report
-from cellvpp.market.board import SilentChildren
+from cellvpp.market.offers import Offers
+from cellvpp.market.shortfall import PlanTerms
 
 HISTORY_LENGTH: Final = 4096  # of `CellSnapshot.history`
 
@@ -22,11 +23,24 @@ class LeaseRound(Entry, frozen=True, tag=1):
     change: bytes
 
 
-class SilenceDigest(NamedTuple):
-    """What a new head needs to estimate the homes of its shard that are already silent."""
+class UnreachableChildren(NamedTuple):
+    """What a head last knew of its unreachable children, which a new head cannot ask again."""
 
-    forgotten_count: int  # homes whose baseline has become their default
-    mean_silent_for_s: float  # of the other silent homes
+    indices: Int64Array
+    unreachable_for_s: Float64Array
+    offers: Offers
+    setpoint_range_w: Int64Array
+
+
+class HomeDigest(Entry, frozen=True, tag=12):
+    """What a new cell head needs to estimate the homes that it cannot reach."""
+
+    default_export_w: Int32Array  # (cells,) net export if every home were on its default limits
+    lapse_change_w: Int32Array  # (cells,) that, less the baseline
+    expired_count: int  # unreachable homes whose baseline has become their default
+    recent_count: int  # the other unreachable homes
+    recent_lapse_change_w: int  # their sum
+    expiry_s: Float64Array  # (cohorts,) of their leases, from the time of this entry
 
 
 class AcceptedShares(Entry, frozen=True, tag=2):
@@ -35,7 +49,9 @@ class AcceptedShares(Entry, frozen=True, tag=2):
     sequence: int
     addressed: BoolArray  # (cells,)
     share_w: Int32Array  # (cells,) zero where not addressed
-    silence: SilenceDigest | None = None
+    retired_digest: tuple[int, float] | None = None  # stored by 0.2.0; `HomeDigest` replaces it
+    offered_w: Int32Array | None = None  # (cells,) `share_w` without its allowance
+    terms: PlanTerms = PlanTerms()
 
 
 class Derate(Entry, frozen=True, tag=3):
@@ -61,7 +77,7 @@ class Reported(Entry, frozen=True, tag=5):
     """Closes the open plan."""
 
     report: Report
-    silent_feeders: SilentChildren | None = None
+    unreachable_feeders: UnreachableChildren | None = None
     baselines_w: Int64Array | None = None  # (feeders, 3) if they have moved
 
 
@@ -71,16 +87,17 @@ class Metered(Entry, frozen=True, tag=6):
     sequence: int
     change_mw: float
     net_export_mw: float  # NaN if unknown
+    home_fraction: float | None = None
 
 
 class Barrier(Entry, frozen=True, tag=7):
     """Changes nothing. Only the logs of versions 0.1.0 and 0.2.0 contain it."""
 
 
-class SilentCells(Entry, frozen=True, tag=8):
-    """Replaces what a shard's feeders last knew of their silent cells."""
+class UnreachableCells(Entry, frozen=True, tag=8):
+    """Replaces what a shard's feeders last knew of their unreachable cells."""
 
-    cells: SilentChildren | None
+    cells: UnreachableChildren | None
     baselines_w: Int64Array | None = None  # (cells, 3) if they have moved
 
 
@@ -91,8 +108,8 @@ class EpochStart(Entry, frozen=True, tag=9):
     last_sequence: int
 
 
-CellEntry = LeaseRound | AcceptedShares
-FeederEntry = LeaseRound | Derate | SilentCells
+CellEntry = LeaseRound | AcceptedShares | HomeDigest
+FeederEntry = LeaseRound | Derate | UnreachableCells
 DispatcherEntry = Plan | Reported | Metered | Barrier | EpochStart
 
 
@@ -102,6 +119,7 @@ class CellSnapshot(msgspec.Struct, frozen=True):
     ledger: bytes
     shares: AcceptedShares | None
     history: list[tuple[int, int]]  # (sequence, total_w) of recent dispatches, in applied order
+    digest: HomeDigest | None = None
 
 
 class FeederSnapshot(msgspec.Struct, frozen=True):
@@ -110,7 +128,7 @@ class FeederSnapshot(msgspec.Struct, frozen=True):
     ledger: bytes
     rating_factor: Float32Array
     rating_version: Int64Array
-    silent_cells: SilentChildren | None = None
+    unreachable_cells: UnreachableChildren | None = msgspec.field(default=None, name="silent_cells")
     baselines_w: Int64Array | None = None
 
 
@@ -123,5 +141,7 @@ class DispatcherSnapshot(msgspec.Struct, frozen=True):
     client_segment_count: int = 0
     last_epoch: int = 0
     reported_plan: Plan | None = None
-    silent_feeders: SilentChildren | None = None
+    unreachable_feeders: UnreachableChildren | None = msgspec.field(
+        default=None, name="silent_feeders"
+    )
     baselines_w: Int64Array | None = None

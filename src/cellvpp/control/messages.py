@@ -18,21 +18,28 @@ import msgspec
 
 from cellvpp.arrays import BoolArray, Float32Array, Int32Array, Int64Array
 from cellvpp.consensus import messages as consensus
+from cellvpp.control.estimation.model import ESTIMATE_COLUMN_COUNT
 from cellvpp.control.grid_health import GridHealth
 from cellvpp.control.records import HeadroomRecord
 from cellvpp.control.requests import Refusal, Request
 from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.market.offers import Offers
+from cellvpp.market.shortfall import PlanTerms
 
 # Columns of `Outcome.power_w`.
 ACCEPTED: Final = 0
-DELIVERED: Final = 1
+DELIVERED: Final = 1  # expected of the reachable homes
 UNCONFIRMED: Final = 2  # sent to homes that have not answered
 UNREACHABLE: Final = 3  # shares that did not reach their cells
-RESIDUAL_LOW: Final = 4  # the range of the setpoints that homes without an answer may follow
-RESIDUAL_HIGH: Final = 5
-RESIDUAL: Final = slice(RESIDUAL_LOW, RESIDUAL_HIGH + 1)
-OUTCOME_COLUMN_COUNT: Final = 6
+CONFIRMED: Final = 4  # the sum of the acknowledgements
+FIRST_ESTIMATE_COLUMN: Final = 5
+OUTCOME_COLUMN_COUNT: Final = FIRST_ESTIMATE_COLUMN + ESTIMATE_COLUMN_COUNT
+ESTIMATE: Final = slice(FIRST_ESTIMATE_COLUMN, OUTCOME_COLUMN_COUNT)  # of all homes
+
+# Columns of `Metering.power_w`.
+METERED_CHANGE: Final = 0  # from the baseline
+METERED_NET_EXPORT: Final = 1
+METERED_HOME_COUNT: Final = 2
 
 
 class GrantRequest(NamedTuple):
@@ -57,6 +64,7 @@ class Summary(HeadMessage, frozen=True):
     token: Token
     present: BoolArray
     offers: Offers
+    forecast_w: Int64Array  # (rows, FORECAST_STEP_COUNT, ESTIMATE_COLUMN_COUNT) unreachable homes
     health: GridHealth
     grant_request: GrantRequest | None
 
@@ -81,6 +89,7 @@ class Shares(HeadMessage, frozen=True):
     present: BoolArray
     share_w: Int64Array
     allowance_w: int = 0  # of the `Plan`; feeders add it to their cells' shares
+    terms: PlanTerms = PlanTerms()
 
 
 class Outcome(HeadMessage, frozen=True):
@@ -100,7 +109,7 @@ class Metering(HeadMessage, frozen=True):
     shard: int
     sequence: int
     present: BoolArray
-    power_w: Int64Array  # (rows, 3) change from the baseline, net export, and homes metered
+    power_w: Int64Array  # (rows, 3) with the METERED columns
 
 
 class HeadToken(HeadMessage, frozen=True):

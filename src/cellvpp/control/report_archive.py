@@ -93,13 +93,20 @@ class ReportArchive:
             self._evict_oldest_segment()
 
     def set_metered(
-        self, sequence: int, metered_mw: float, metered_net_export_mw: float | None
+        self,
+        sequence: int,
+        metered_mw: float,
+        metered_net_export_mw: float | None,
+        home_fraction: float | None = None,
     ) -> None:
         """Add the metered power to a report. An unknown `sequence` is ignored."""
         if report := self.get(sequence):
             self.add(
                 msgspec.structs.replace(
-                    report, metered_mw=metered_mw, metered_net_export_mw=metered_net_export_mw
+                    report,
+                    metered_mw=metered_mw,
+                    metered_net_export_mw=metered_net_export_mw,
+                    metered_home_fraction=home_fraction,
                 )
             )
 

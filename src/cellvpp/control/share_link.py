@@ -6,6 +6,7 @@ from cellvpp.arrays import BoolArray, Int64Array
 from cellvpp.control.context import HeadContext
 from cellvpp.control.messages import Shares, Summary
 from cellvpp.leases.terms import LeaseRequest
+from cellvpp.market.shortfall import PlanTerms
 
 
 class Deadlines(NamedTuple):
@@ -46,7 +47,8 @@ class ShareLink:
         deadlines: Deadlines,
         present: BoolArray,
         share_w: Int64Array,
-        allowance_w: int = 0,
+        allowance_w: int,
+        terms: PlanTerms,
     ) -> None:
         if request := self._get_newest_request():
             margins = self._context.timing.margins
@@ -60,6 +62,7 @@ class ShareLink:
                     present,
                     share_w,
                     allowance_w,
+                    terms,
                 )
             )
 

@@ -7,7 +7,6 @@ import msgspec
 
 from cellvpp.errors import InputError
 from cellvpp.leases.terms import LeaseMargins
-from cellvpp.market.silence import SilenceTimeline
 
 # In each pair, the first duration must be shorter than the second.
 _ORDERED_DURATIONS: Final = (
@@ -86,18 +85,3 @@ class Timing(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def offer_validity_s(self) -> float:
         """How long telemetry and offers stay in use: a renewal period, and time for a slow one."""
         return 1.75 * self.renewal_s
-
-    @property
-    def home_silence(self) -> SilenceTimeline:
-        """What a home may do after its last lease."""
-        return SilenceTimeline(
-            setpoint_end_s=self.renewal_s + self.target_validity_s,
-            earliest_lapse_s=self.envelope_lease_s - self.renewal_s - self.dispatch_interval_s,
-            latest_lapse_s=self.margins.compute_expiry_s(0, self.envelope_lease_s),
-            baseline_memory_s=self.baseline_memory_s,
-        )
-
-    @property
-    def cell_silence(self) -> SilenceTimeline:
-        """What a cell may do after its last offer: it can renew leases until its grant expires."""
-        return self.home_silence._replace(latest_lapse_s=self.grant_lease_s)

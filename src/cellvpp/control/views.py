@@ -29,9 +29,9 @@ class Report(View, frozen=True):
     target_mw: float  # change from the baseline
     target_net_export_mw: float | None  # the absolute target, if the desk posted one
     accepted_mw: float
-    delivered_mw: float
+    delivered_mw: float  # the part of `expected_mw` that comes from reachable homes
     unconfirmed_mw: float
-    fallback_mw: float
+    fallback_mw: float  # the part of `expected_mw` that comes from certain lapses
     shortfall_mw: float
     overshoot_mw: float
     shortfall_by_cause_mw: ShortfallByCause
@@ -41,6 +41,11 @@ class Report(View, frozen=True):
     latency_ms: float
     metered_mw: float | None = None
     metered_net_export_mw: float | None = None
+    # The following are null in reports stored before 0.3.0.
+    metered_home_fraction: float | None = None  # of all homes, those in `metered_mw`
+    confirmed_mw: float | None = None  # the sum of the homes' acknowledgements
+    expected_mw: float | None = None  # the estimated change of all homes at the interval's end
+    expected_range_mw: tuple[float, float] | None = None
 
 
 class ReportPage(View, frozen=True):

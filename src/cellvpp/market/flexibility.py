@@ -30,19 +30,18 @@ class HomeLimits(NamedTuple):
 
 
 class Flexibility(NamedTuple):
-    """Per-device and per-home results. A home that does not offer keeps its last home values."""
+    """Per-device and per-home results. A home's values mean nothing unless it offers."""
 
     device_w: Int16Array  # (2, devices) magnitudes, up and down from the baseline
     baseline_w: Int32Array  # (homes,) net export
     lapse_change_w: Int32Array  # (homes,) the change in export if its lease lapsed
+    surplus_w: Int32Array  # (homes,) preferred net export, less the default export limit
 
 
 def create_flexibility(table: DeviceTable) -> Flexibility:
     home_count = table.home_start[-1]
     return Flexibility(
-        np.zeros((2, len(table.home)), np.int16),
-        np.zeros(home_count, np.int32),
-        np.zeros(home_count, np.int32),
+        np.zeros((2, len(table.home)), np.int16), *np.zeros((3, home_count), np.int32)
     )
 
 
@@ -106,9 +105,9 @@ def _compute_baselines(
         is_offering = homes.is_offering[home]
         shift_w[home] += power_w * is_offering
         up_room_w[home], down_room_w[home] = up_w * is_offering, down_w * is_offering
-        if is_offering:
-            result.baseline_w[home] = power_w - load_w
-            result.lapse_change_w[home] = lapsed_w - power_w
+        result.baseline_w[home] = power_w - load_w
+        result.lapse_change_w[home] = lapsed_w - power_w
+        result.surplus_w[home] = preferred_w - load_w - default_export_w[home]
 
 
 @kernel
@@ -118,7 +117,7 @@ def _sum_homes(
     for cell in range(len(home_start) - 1):
         baseline_w = lapse_change_w = leased_count = 0
         for home in get_span(home_start, cell):
-            baseline_w += result.baseline_w[home]
+            baseline_w += result.baseline_w[home] * is_offering[home]
             lapse_change_w += result.lapse_change_w[home] * is_offering[home]
             leased_count += is_offering[home]
         offers.totals[cell, BASELINE_W] = baseline_w

@@ -11,19 +11,20 @@ DOWN: Final = 1
 
 BAND_NAMES: Final = ("battery", "ev_charger", "solar")
 
-# Columns of `Offers.totals`.
-BASELINE_W: Final = 0  # net export without a dispatch; 0 if unknown
-LAPSE_CHANGE_W: Final = 1  # how export would change if the offering homes fell to their defaults
-FALLBACK_W: Final = 2  # how export has changed through leases that have lapsed
-SILENT_LOW_W: Final = 3  # the range of the change that silent homes make
-SILENT_HIGH_W: Final = 4
-LOST_UP_W: Final = 5  # what silent cells last offered
+# Columns of `Offers.totals`. Log entries store them, so new ones go last.
+BASELINE_W: Final = 0  # net export without a dispatch, of all but the unknown homes
+LAPSE_CHANGE_W: Final = 1  # how export would change if the remaining leases lapsed
+FALLBACK_W: Final = 2  # how export has changed through leases that have certainly lapsed
+UNREACHABLE_LOW_W: Final = 3  # in a plan: the range of the change that unreachable homes make
+UNREACHABLE_HIGH_W: Final = 4
+LOST_UP_W: Final = 5  # what unreachable homes would offer
 LOST_DOWN_W: Final = 6
 STORED_WH: Final = 7
 STORABLE_WH: Final = 8
 LEASED_HOME_COUNT: Final = 9
 UNAVAILABLE_CELL_COUNT: Final = 10
-TOTAL_COUNT: Final = 11
+UNKNOWN_HOME_COUNT: Final = 11  # homes without a baseline
+TOTAL_COUNT: Final = 12
 
 
 class Offers(NamedTuple):

@@ -1,44 +1,53 @@
-"""How far a dispatch fell short of its target or passed it, given the range of silent homes."""
+"""P4: how much of a target is cleared, and how far a dispatch fell short of it or passed it."""
 
 from collections.abc import Mapping
 from typing import NamedTuple
 
-import numpy as np
-
 from cellvpp.arrays import Int64Array
-from cellvpp.market.offers import SILENT_HIGH_W, SILENT_LOW_W
+from cellvpp.market.offers import FALLBACK_W, UNREACHABLE_HIGH_W, UNREACHABLE_LOW_W
 
 
 class Deviation(NamedTuple):
-    """Magnitudes. Each assumes the end of the silent range that makes it larger."""
+    """Magnitudes."""
 
     shortfall_w: int
     overshoot_w: int
 
 
-def choose_silent_change_w(target_w: int, totals: Int64Array) -> int:
-    """Return the end of the silent range that lies furthest in the direction of `target_w`."""
-    low_w, high_w = int(totals[SILENT_LOW_W]), int(totals[SILENT_HIGH_W])
+class PlanTerms(NamedTuple):
+    """What a cell needs to keep its change as planned until the next dispatch."""
+
+    doubt_fraction: float = 0.0  # see `compute_doubt_fraction`
+    is_absolute: bool = False  # the target is a net export
+
+
+def compute_offset_w(target_w: int, totals: Int64Array) -> int:
+    """Return the change that a plan assumes of unreachable homes. The others get the rest.
+
+    Certain lapses count in either direction. Power in doubt counts at its far end if it helps and
+    as zero if it opposes, and never sends the other homes against the target.
+    """
+    fallback_w = int(totals[FALLBACK_W])
+    if target_w > 0:
+        return max(fallback_w, min(int(totals[UNREACHABLE_HIGH_W]), target_w))
+    if target_w < 0:
+        return min(fallback_w, max(int(totals[UNREACHABLE_LOW_W]), target_w))
+    return fallback_w
+
+
+def compute_doubt_fraction(target_w: int, totals: Int64Array) -> float:
+    """Return where the offset lies, from -1 (low end) through 0 (the fallback) to 1 (high end)."""
+    fallback_w = int(totals[FALLBACK_W])
+    far_end_w = int(totals[UNREACHABLE_HIGH_W if target_w > 0 else UNREACHABLE_LOW_W])
+    return (compute_offset_w(target_w, totals) - fallback_w) / max(abs(far_end_w - fallback_w), 1)
+
+
+def compute_deviation(target_w: int, counted_w: int, expected_w: int) -> Deviation:
+    """`counted_w` is the delivered power plus the fallback: it omits unreachable setpoints."""
     if target_w == 0:
-        return (low_w + high_w) // 2
-    return high_w if target_w > 0 else low_w
-
-
-def widen_silent_range(totals: Int64Array, residual_w: Int64Array) -> Int64Array:
-    """Return `totals` with a silent range that allows for the ranges in `residual_w`."""
-    widened = totals.copy()
-    widened[SILENT_LOW_W] += residual_w[:, 0].sum()
-    widened[SILENT_HIGH_W] += residual_w[:, 1].sum()
-    return widened
-
-
-def compute_deviation(target_w: int, delivered_w: int, totals: Int64Array) -> Deviation:
-    if target_w == 0:
-        return Deviation(0, int(np.abs(delivered_w + totals[[SILENT_LOW_W, SILENT_HIGH_W]]).max()))
-    most_w = delivered_w + choose_silent_change_w(target_w, totals)
-    least_w = delivered_w + choose_silent_change_w(-target_w, totals)
+        return Deviation(0, abs(expected_w))
     sign = 1 if target_w > 0 else -1
-    return Deviation(max(sign * (target_w - least_w), 0), max(sign * (most_w - target_w), 0))
+    return Deviation(max(sign * (target_w - counted_w), 0), max(sign * (expected_w - target_w), 0))
 
 
 def attribute_shortfall(

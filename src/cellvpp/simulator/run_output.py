@@ -54,6 +54,7 @@ def _write_dispatches(path: Path, records: RunRecords, result: AuditResult) -> N
         rows[post.index] = msgspec.structs.asdict(report) | {
             "metered_mw": metered.metered_mw,
             "metered_net_export_mw": metered.metered_net_export_mw,
+            "metered_home_fraction": metered.metered_home_fraction,
         }
     lines = [rows.get(score.index, {}) | msgspec.structs.asdict(score) for score in result.scores]
     path.write_bytes(msgspec.json.Encoder().encode_lines(lines))

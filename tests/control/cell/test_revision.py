@@ -2,7 +2,7 @@ import numpy as np
 
 from cellvpp.audit.scoring import score_intervals
 from cellvpp.control.cell.revision import plan_revision
-from cellvpp.control.gateway_protocol import Setpoints
+from cellvpp.control.gateway_protocol import NO_ANSWER, Setpoints
 from cellvpp.grid.spec import GridSpec
 from cellvpp.simulator.field_events import DerateFeeders
 from cellvpp.simulator.scenario import DeskTable, Scenario, Target
@@ -30,17 +30,22 @@ def test_steady_envelopes_cause_no_revision():
     assert {frame.revision for frame in frames} == {0}
 
 
-def test_revision_leaves_out_the_power_of_silent_homes():
+def test_revision_leaves_out_the_power_of_unreachable_homes():
     cluster = start_cluster()
     cluster.post_target(-0.5)
     head = cluster.list_heads(cluster.topology.shards[0].cell_group)[-1]
     offering, table = head.envelopes.offering, head.telemetry.table
     confirmed_w = head.dispatch.active.acknowledgements[0].confirmed_w
     is_offering = np.arange(len(confirmed_w)) % 2 == 0
-    offering.update(head.envelopes.issuer.ledger.limits, is_offering, head.context.now_s)
+    offering.update(
+        head.envelopes.issuer.ledger.limits,
+        is_offering,
+        head.envelopes.issuer.expiry_s,
+        head.context.now_s,
+    )
     offering.setpoints_w = np.full_like(offering.setpoints_w, 100)  # only batteries can follow
 
-    revision = plan_revision(table, offering, confirmed_w)
+    revision = plan_revision(table, offering, confirmed_w != NO_ANSWER)
 
     assert revision.setpoints_w.sum() == 100 * is_offering[table.home].sum()
     assert not revision.setpoints_w[~is_offering[table.home]].any()

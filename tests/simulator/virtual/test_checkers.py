@@ -76,7 +76,7 @@ def test_overstated_or_changed_report_breaks_p4():
     checker = watch_promises(cluster)
     cluster.wait_until_ready()
     report = cluster.post_target(-0.01)
-    with pytest.raises(SafetyError, match="outside the acknowledged"):
+    with pytest.raises(SafetyError, match="but homes had confirmed"):
         checker.check_report(DeskRecord(0, 0, 1, -0.01, replace(report, delivered_mw=-0.011)))
     with pytest.raises(SafetyError, match="two different reports"):
         checker.check_report(DeskRecord(0, 0, 1, -0.01, report))

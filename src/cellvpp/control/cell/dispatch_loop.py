@@ -13,25 +13,29 @@ from cellvpp.arrays import BoolArray, Int16Array, Int64Array
 from cellvpp.control.cell.gateway_monitor import GatewayMonitor
 from cellvpp.control.cell.offering import CellOffering
 from cellvpp.control.cell.revision import compute_clipped_w, plan_revision
-from cellvpp.control.cell.tally import SentSetpoints, tally_acknowledgement
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.control.cell_state import CellState
 from cellvpp.control.context import HeadContext
 from cellvpp.control.entries import AcceptedShares
+from cellvpp.control.estimation.acknowledgements import SentSetpoints
+from cellvpp.control.estimation.model import EXPECTED, HIGH, LOW
 from cellvpp.control.gateway_protocol import NO_ANSWER, REVISION_COUNT, Acknowledgement, Setpoints
 from cellvpp.control.messages import (
     ACCEPTED,
     DELIVERED,
+    ESTIMATE,
     OUTCOME_COLUMN_COUNT,
-    UNCONFIRMED,
     Outcome,
     Shares,
 )
 from cellvpp.control.share_link import Deadlines, read_deadlines
 from cellvpp.control.topology import Shard
 from cellvpp.leases.terms import LeaseId
+from cellvpp.market.setpoints import compute_remainder_w
 
 _METERING_POINT: Final = 0.9  # of the dispatch interval
+# A gateway that waited this fraction of `report_cutoff_s` has slow links: missing homes are late.
+_SLOW_LINK_FRACTION: Final = 0.5
 
 
 @dataclass
@@ -40,6 +44,7 @@ class ActiveDispatch:
 
     shares: AcceptedShares
     lease_id: LeaseId
+    started_s: float
     deadlines: Deadlines
     sent: SentSetpoints
     power_w: Int64Array  # (cells, OUTCOME_COLUMN_COUNT)
@@ -47,6 +52,8 @@ class ActiveDispatch:
     clipped_w: Int64Array  # (cells,) confirmed power that newer offers no longer allow
     awaited_gateways: set[int]
     acknowledgements: dict[int, Acknowledgement]
+    untallied_gateways: set[int]
+    is_revised: BoolArray | bool = False  # (homes,) those that a revision gave setpoints
     revision: int = 0
 
 
@@ -70,7 +77,7 @@ class DispatchLoop:
         self._monitor = monitor
         self._proposed_sequence = state.last_sequence
         self.active: ActiveDispatch | None = None
-        offering.silent_homes.inherit(state.shares.silence if state.shares else None)
+        self._all_cells = np.ones(len(shard.cells), np.bool_)
 
     def handle_shares(self, message: Shares) -> None:
         deadlines = read_deadlines(self._context, message)
@@ -80,8 +87,15 @@ class DispatchLoop:
         if message.sequence > self._proposed_sequence:
             self._proposed_sequence = message.sequence
             share_w = (message.share_w * message.present).astype(np.int32)
-            digest = self._offering.silent_homes.digest
-            entry = AcceptedShares(message.sequence, message.present, share_w, digest)
+            available_w = self._offering.offers.available_w
+            offered_w = share_w - compute_remainder_w(share_w.astype(np.int64), available_w)
+            entry = AcceptedShares(
+                message.sequence,
+                message.present,
+                share_w,
+                offered_w=offered_w.astype(np.int32),
+                terms=message.terms,
+            )
             self._context.commit(entry, lambda: self._actuate_shares(entry, deadlines))
             self._context.call_during_write(lambda: self._offering.prepare_setpoints(share_w))
         elif self.active and self.active.shares.sequence == message.sequence:
@@ -96,17 +110,11 @@ class DispatchLoop:
         if gateway.id not in active.awaited_gateways:
             return
         active.acknowledgements[gateway.id] = frame
-        self._offering.silent_homes.pending_answers[gateway.id] = frame.confirmed_w
         if frame.is_final:
             active.awaited_gateways.remove(gateway.id)
-        tally_acknowledgement(
-            self._telemetry.table,
-            gateway.cells.start,
-            active.sent,
-            frame.confirmed_w,
-            active.power_w[gateway.cells],
-            active.has_failed[gateway.cells],
-        )
+        waited_s = self._context.now_s - active.started_s
+        is_slow = waited_s > _SLOW_LINK_FRACTION * self._context.timing.report_cutoff_s
+        self._tally_answers(active, gateway, frame.confirmed_w, is_slow or not frame.is_final)
         self._send_outcome(active)
 
     def stop_awaiting(self, gateway: Gateway) -> None:
@@ -115,7 +123,7 @@ class DispatchLoop:
             self._send_outcome(self.active)
 
     def revise_setpoints(self) -> None:
-        """Move the power that new envelopes have clipped to other devices of the same cell."""
+        """Keep each cell's change as planned after new envelopes have clipped or freed power."""
         active, telemetry = self.active, self._telemetry
         if not active or self._context.now_s >= active.deadlines.expiry_s:
             return
@@ -126,10 +134,23 @@ class DispatchLoop:
             self._report_clipped_power(active, confirmed_w)
         if active.awaited_gateways or active.revision + 1 == REVISION_COUNT:
             return
-        if revision := plan_revision(telemetry.table, self._offering, confirmed_w):
+        has_setpoints = (confirmed_w != NO_ANSWER) | active.is_revised
+        if revision := plan_revision(telemetry.table, self._offering, has_setpoints):
+            active.is_revised |= self._offering.is_offering & telemetry.expand_to_homes(
+                revision.addressed
+            )
+            self._offering.estimator.clear_share_correction()
             active.revision += 1
             self._offering.setpoints_w = revision.setpoints_w
             self._send_frames(active, revision.addressed, active.acknowledgements)
+
+    def _tally_answers(
+        self, active: ActiveDispatch, gateway: Gateway, confirmed_w: Int16Array, is_waiting: bool
+    ) -> None:
+        active.untallied_gateways.discard(gateway.id)
+        self._offering.estimator.tally_answers(
+            active.sent, gateway.cells, confirmed_w, is_waiting, (active.power_w, active.has_failed)
+        )
 
     def _report_clipped_power(self, active: ActiveDispatch, confirmed_w: Int16Array) -> None:
         """Update the outcome, because the report may still be waiting for another shard."""
@@ -142,14 +163,24 @@ class DispatchLoop:
         if self._context.now_s > deadlines.start_s:
             return
         share_w = shares.share_w.astype(np.int64)
-        has_expired = not self.active or self._context.now_s > self.active.deadlines.expiry_s
+        offering, now_s = self._offering, self._context.now_s
+        offered_w = offering.replace_setpoints(shares.share_w)
+        sent = SentSetpoints(
+            offering.setpoints_w,
+            offered_w,
+            offering.is_offering,
+            shares.addressed,
+            deadlines.expiry_s,
+            offering.estimator.start_dispatch(shares.terms, now_s),
+        )
         power_w = np.zeros((len(share_w), OUTCOME_COLUMN_COUNT), np.int64)
-        power_w[:, ACCEPTED] = power_w[:, UNCONFIRMED] = share_w
+        power_w[:, ACCEPTED] = share_w
         self.active = ActiveDispatch(
             shares,
             LeaseId(self._context.epoch, shares.sequence),
+            now_s,
             deadlines,
-            self._offering.replace_setpoints(shares.share_w, has_expired),
+            sent,
             power_w,
             has_failed=np.ones_like(share_w),
             clipped_w=np.zeros_like(share_w),
@@ -159,6 +190,7 @@ class DispatchLoop:
                 if gateway.is_responsive
             },
             acknowledgements={},
+            untallied_gateways=set(self._telemetry.gateways),
         )
         self._send_setpoints(self.active)
         if not self.active.awaited_gateways:
@@ -194,15 +226,21 @@ class DispatchLoop:
                 self._context.send_to_gateway(gateway.id, frame)
 
     def _send_outcome(self, active: ActiveDispatch) -> None:
+        for gateway_id in sorted(active.untallied_gateways):
+            gateway = self._telemetry.gateways[gateway_id]
+            no_answers_w = np.full(gateway.homes.stop - gateway.homes.start, NO_ANSWER, np.int16)
+            self._tally_answers(active, gateway, no_answers_w, is_waiting=False)
         power_w = active.power_w.copy()
-        power_w[:, DELIVERED] -= active.clipped_w
+        if active.clipped_w.any():
+            power_w[:, DELIVERED] -= active.clipped_w
+            power_w[:, ESTIMATE][:, [EXPECTED, LOW, HIGH]] -= active.clipped_w[:, None]
         self._context.send_to_head(
             Outcome(
                 self._shard.feeder_group,
                 self._shard.id,
                 active.shares.sequence,
                 not active.awaited_gateways,
-                active.shares.addressed,
+                self._all_cells,
                 power_w,
                 active.has_failed.copy(),
             )

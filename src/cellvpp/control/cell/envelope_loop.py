@@ -20,6 +20,7 @@ from cellvpp.control.cell.planner import EnvelopePlanner
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.cell_state import CellState
 from cellvpp.control.context import HeadContext
+from cellvpp.control.estimation.homes import HomeEstimator
 from cellvpp.control.gateway_protocol import LEASED
 from cellvpp.control.grid_health import GridHealth
 from cellvpp.control.messages import GrantRequest, Grants, Summary
@@ -53,9 +54,8 @@ class EnvelopeLoop:
         self.backstop = VoltageBackstop(
             model, telemetry, context.settings.planning, context.timing, self.issuer.ledger.ceilings
         )
-        self.offering = CellOffering(
-            telemetry, model.cells.default_limits_w, context.timing.home_silence
-        )
+        self.estimator = HomeEstimator(model, context.timing, state, context.now_s)
+        self.offering = CellOffering(telemetry, model.cells.default_limits_w, self.estimator)
         self.refresh = Repeater(context, self._run_refresh)
 
     def handle_grants(self, message: Grants) -> None:
@@ -117,8 +117,10 @@ class EnvelopeLoop:
         else:
             is_unexpired = self._telemetry.expand_to_homes(issuer.expiry_s > now_s)
             is_offering = issuer.is_leased & is_unexpired & ~issuer.is_refusing
-        self.offering.update(issuer.ledger.limits, is_offering, now_s)
+        self.offering.update(issuer.ledger.limits, is_offering, issuer.expiry_s, now_s)
         self._send_summary()
+        if digest := self.estimator.pop_changed_digest():
+            self._context.commit(digest, lambda: None)
         self.refresh.finish()
         yield
         self._on_offers()
@@ -133,6 +135,7 @@ class EnvelopeLoop:
                 context.create_token(),
                 np.ones(len(self._model.shard.cells), np.bool_),
                 self.offering.offers,
+                self.estimator.forecast_w,
                 self._summarise_health(),
                 GrantRequest(self.planner.get_curves(), issuer.released_id, issuer.has_released),
             )

@@ -11,6 +11,7 @@ from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.control.cell.validation import FrameValidator
 from cellvpp.control.cell_state import CellState
 from cellvpp.control.context import HeadContext, Respond
+from cellvpp.control.estimation.meters import MeterCollector
 from cellvpp.control.gateway_protocol import (
     LAPSED,
     Acknowledgement,
@@ -20,7 +21,6 @@ from cellvpp.control.gateway_protocol import (
     Telemetry,
 )
 from cellvpp.control.messages import Call, Grants, Metering, RoleMessage, Shares
-from cellvpp.control.metering import MeterCollector
 from cellvpp.control.requests import GetCell, GetHome
 from cellvpp.control.shard_model import ShardModel
 

@@ -2,44 +2,41 @@
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Int16Array, Int32Array, Int64Array
-from cellvpp.control.cell.silent_homes import SilentHomes
-from cellvpp.control.cell.tally import SentSetpoints
+from cellvpp.arrays import BoolArray, Float64Array, Int16Array, Int32Array, Int64Array
 from cellvpp.control.cell.telemetry_store import TelemetryStore
+from cellvpp.control.estimation.homes import HomeEstimator, RoundState
+from cellvpp.control.gateway_protocol import LAPSED
 from cellvpp.market import offers as column
 from cellvpp.market.flexibility import HomeLimits, compute_flexibility, create_flexibility
 from cellvpp.market.offers import create_offers
 from cellvpp.market.setpoints import compute_remainder_w, compute_setpoints, spread_remainder
-from cellvpp.market.silence import SilenceTimeline
 
 
 class CellOffering:
     """`offers` always holds the sums of `flexibility`, and is replaced rather than changed."""
 
     def __init__(
-        self, telemetry: TelemetryStore, default_limits_w: Int32Array, timeline: SilenceTimeline
+        self, telemetry: TelemetryStore, default_limits_w: Int32Array, estimator: HomeEstimator
     ) -> None:
         self._telemetry = telemetry
         self._default_limits_w = default_limits_w
-        self._updated_s = 0.0
         self.is_offering: BoolArray = np.zeros(len(telemetry.status), np.bool_)
         self.flexibility = create_flexibility(telemetry.table)
-        self.silent_homes = SilentHomes(telemetry, self.flexibility, timeline)
+        self.estimator = estimator
+        self._mean_offer_w = np.zeros((2, len(telemetry.home_counts)))  # per home, up and down
         self.offers = create_offers(len(telemetry.home_counts))
         self.setpoints_w: Int16Array = np.zeros(len(telemetry.table.home), np.int16)  # the newest
         self._prepared: tuple[Int32Array, Int16Array, Int16Array] | None = None
 
-    def update(self, limits_w: Int32Array, is_leased: BoolArray, now_s: float) -> None:
+    def update(
+        self, limits_w: Int32Array, is_leased: BoolArray, lease_expiry_s: Float64Array, now_s: float
+    ) -> None:
         """Recompute the offers from the newest telemetry and the envelopes that homes hold."""
         telemetry, is_offering = self._telemetry, is_leased.copy()
         for gateway in telemetry.gateways.values():
             if not gateway.is_responsive:
                 is_offering[gateway.homes] = False
-        self.silent_homes.apply_answers()
-        self.silent_homes.record_silence(
-            self.is_offering & ~is_offering, self.setpoints_w, self._updated_s
-        )
-        self.is_offering, self._updated_s = is_offering, now_s
+        self.is_offering = is_offering
         self.offers, self._prepared = create_offers(len(telemetry.home_counts)), None
         homes = HomeLimits(is_offering, telemetry.load_w, limits_w, self._default_limits_w)
         compute_flexibility(telemetry.table, telemetry.powers, homes, self.flexibility, self.offers)
@@ -48,7 +45,14 @@ class CellOffering:
         totals[:, column.STORABLE_WH] = telemetry.storable_wh
         has_no_lease = totals[:, column.LEASED_HOME_COUNT] == 0
         totals[:, column.UNAVAILABLE_CELL_COUNT] = has_no_lease & (telemetry.home_counts > 0)
-        self.silent_homes.add_estimates(totals, is_offering, now_s)
+        state = RoundState(
+            homes,
+            self.flexibility,
+            telemetry.powers,
+            lease_expiry_s,
+            telemetry.status == LAPSED,
+        )
+        self.estimator.record_round(state, totals, now_s)
         if not is_offering.all():
             self._estimate_lost_offers()
 
@@ -58,13 +62,10 @@ class CellOffering:
             self._prepared = share_w, *self.divide_shares(share_w.astype(np.int64))
         return self._prepared[1:]
 
-    def replace_setpoints(self, share_w: Int32Array, has_expired: bool) -> SentSetpoints:
-        """Set `setpoints_w` for a new dispatch. `has_expired` refers to the previous one."""
-        self.silent_homes.apply_answers()
-        if has_expired:
-            self.silent_homes.range_w[:] = 0
+    def replace_setpoints(self, share_w: Int32Array) -> Int16Array:
+        """Set `setpoints_w` for a new dispatch, and return the part of them that is on offer."""
         self.setpoints_w, offered_w = self.prepare_setpoints(share_w)
-        return SentSetpoints(offered_w, self.is_offering, self.silent_homes.range_w)
+        return offered_w
 
     def divide_shares(self, share_w: Int64Array) -> tuple[Int16Array, Int16Array]:
         """Return the devices' setpoints for `share_w`, and the part of them that is on offer."""
@@ -78,8 +79,13 @@ class CellOffering:
         return spread_remainder(remainder_w, offered_w, table, self.is_offering), offered_w
 
     def _estimate_lost_offers(self) -> None:
-        """Silent homes would offer about as much as their neighbours do."""
+        """Unreachable homes would offer about as much as their neighbours do."""
         available_w, totals = self.offers
-        leased_count = np.maximum(totals[:, column.LEASED_HOME_COUNT], 1)
-        lost_w = available_w.sum(axis=2).T * (self._telemetry.home_counts / leased_count - 1)
+        leased_counts, offered_w = totals[:, column.LEASED_HOME_COUNT], available_w.sum(axis=2).T
+        shard_mean_w = offered_w.sum(axis=1, keepdims=True) / max(leased_counts.sum(), 1)
+        if leased_counts.any():
+            self._mean_offer_w = np.where(
+                leased_counts, offered_w / np.maximum(leased_counts, 1), shard_mean_w
+            )
+        lost_w = self._mean_offer_w * (self._telemetry.home_counts - leased_counts)
         totals[:, column.LOST_UP_W], totals[:, column.LOST_DOWN_W] = lost_w

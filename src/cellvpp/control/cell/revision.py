@@ -23,17 +23,19 @@ class Revision(NamedTuple):
 
 
 def plan_revision(
-    table: DeviceTable, offering: CellOffering, confirmed_w: Int16Array
+    table: DeviceTable, offering: CellOffering, has_setpoints: BoolArray
 ) -> Revision | None:
-    """Divide again, within each cell, what was asked of the offering homes that answered.
+    """Divide again, within each cell, what was asked of the offering homes in `has_setpoints`.
 
-    A home that has fallen silent may still follow its setpoints, so its part is not moved.
+    An unreachable home may still follow its setpoints, so its part is not moved. Each cell
+    adds the estimator's `share_correction_w`.
     """
-    is_counted = offering.is_offering & (confirmed_w != NO_ANSWER)
+    is_counted = offering.is_offering & has_setpoints
     flexibility_w = offering.flexibility.device_w
     share_w, kept_w = _sum_shares(table, is_counted, offering.setpoints_w, flexibility_w)
-    offered_w = share_w - compute_remainder_w(share_w, offering.offers.available_w)
-    recovered_w = np.abs(offered_w) - np.abs(kept_w)
+    share_w += offering.estimator.share_correction_w
+    remainder_w = compute_remainder_w(share_w, offering.offers.available_w)
+    recovered_w = np.abs(share_w - kept_w) - np.abs(remainder_w)
     addressed = recovered_w > 0
     if recovered_w[addressed].sum() <= MATERIAL_RECOVERY * np.abs(share_w).sum():
         return None

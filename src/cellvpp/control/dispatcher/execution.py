@@ -12,9 +12,9 @@ import numpy as np
 from cellvpp.control.context import HeadContext
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.entries import Plan
-from cellvpp.control.messages import DELIVERED, OUTCOME_COLUMN_COUNT, RESIDUAL, UNCONFIRMED, Outcome
+from cellvpp.control.messages import ESTIMATE, OUTCOME_COLUMN_COUNT, UNCONFIRMED, Outcome
 from cellvpp.control.share_link import Deadlines
-from cellvpp.market.offers import SILENT_HIGH_W, SILENT_LOW_W, UNAVAILABLE_CELL_COUNT
+from cellvpp.market.shortfall import PlanTerms, compute_doubt_fraction
 
 _OUTSTANDING_FRACTION: Final = 0.005  # of the target
 
@@ -37,20 +37,23 @@ class Execution:
         self._is_due = False
         self._is_in_grace = False
         self._all_feeders = np.ones(len(plan.share_w), np.bool_)
+        self._terms = PlanTerms(
+            compute_doubt_fraction(plan.target_w, plan.totals),
+            plan.request.net_export_mw is not None,
+        )
         self.plan = plan
         self.share_w = plan.share_w.astype(np.int64)
         self.power_w = np.zeros((len(plan.share_w), OUTCOME_COLUMN_COUNT), np.int64)
         self.failed_cell_count = np.zeros(len(plan.share_w), np.int64)
         self.has_answered = np.zeros(len(plan.share_w), np.bool_)
-        is_addressed = market.board.check_validity(context.now_s) | (self.share_w != 0)
-        self._totals = market.board.get_offers(context.now_s).totals.copy()
-        market.board.record_shares(self.share_w, is_addressed, context.now_s)
-        market.allowances.record_plan(plan)
+        self._started_s = context.now_s
+        is_addressed = market.offers.find_reachable(context.now_s) | (self.share_w != 0)
+        market.offers.record_shares(self.share_w, context.now_s)
         first_feeders = [feeders.start for feeders in market.feeders]
         self._unfinished_shards = set(
             np.flatnonzero(np.logical_or.reduceat(is_addressed, first_feeders)).tolist()
         )
-        self._silent_shards = set(self._unfinished_shards)
+        self._unanswered_shards = set(self._unfinished_shards)
 
     def start(self) -> None:
         self._send_until_due()
@@ -68,6 +71,7 @@ class Execution:
                 self._all_feeders[feeders],
                 self.share_w[feeders],
                 self.plan.allowance_w,
+                self._terms,
             )
 
     def handle_outcome(self, outcome: Outcome) -> None:
@@ -79,7 +83,7 @@ class Execution:
         self.power_w[feeders] = outcome.power_w
         self.failed_cell_count[feeders] = outcome.failed_cell_count
         self.has_answered[feeders] = True
-        self._silent_shards.discard(outcome.shard)
+        self._unanswered_shards.discard(outcome.shard)
         if outcome.is_final:
             self._unfinished_shards.discard(outcome.shard)
         self._check_progress()
@@ -93,7 +97,7 @@ class Execution:
     def _check_progress(self) -> None:
         if not self._unfinished_shards:
             self._finish_dispatch()
-        elif not self._silent_shards and not self._is_in_grace:
+        elif not self._unanswered_shards and not self._is_in_grace:
             outstanding_w = np.abs(self.power_w[:, UNCONFIRMED]).sum()
             if outstanding_w <= _OUTSTANDING_FRACTION * abs(self.plan.target_w):
                 self._is_in_grace = True
@@ -103,22 +107,14 @@ class Execution:
         if self._is_due:
             return
         self._is_due = True
-        self._record_power_in_force()
-        for shard in self._silent_shards:
-            self._market.board.withdraw(self._market.feeders[shard])
+        self._complete_estimate()
+        for shard in self._unanswered_shards:
+            self._market.offers.withdraw_offers(self._market.feeders[shard])
         self._on_due(self)
 
-    def _record_power_in_force(self) -> None:
-        """Add the last setpoints of feeders where no cell answered, beyond their silent range.
-
-        The feeders' own head may be too new to know those setpoints.
-        """
-        board, now_s, totals = self._market.board, self._context.now_s, self._totals
-        unavailable_count = board.get_offers(now_s).totals[:, UNAVAILABLE_CELL_COUNT]
-        missing_count = self.failed_cell_count + unavailable_count
-        has_failed = ~self.has_answered | (missing_count >= self._market.cell_counts)
-        residual_w = self.power_w[:, RESIDUAL]
-        board.record_delivery(self.power_w[:, DELIVERED] + residual_w.sum(1), ~has_failed, now_s)
-        known_w = board.get_residual_w(has_failed, now_s)
-        known_w -= known_w.clip(totals[:, [SILENT_LOW_W]], totals[:, [SILENT_HIGH_W]])
-        np.copyto(residual_w, known_w, where=np.abs(known_w) > np.abs(residual_w))
+    def _complete_estimate(self) -> None:
+        """Store the feeders' own estimates, and estimate the feeders that gave none."""
+        offers, estimate_w = self._market.offers, self.power_w[:, ESTIMATE]
+        offers.record_outcome(estimate_w, self.has_answered, self._started_s)
+        if len(feeders := np.flatnonzero(~self.has_answered)):
+            estimate_w[feeders] = offers.estimate_for_report(feeders, self._started_s)

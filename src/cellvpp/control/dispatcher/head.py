@@ -6,13 +6,12 @@ from typing import Final
 import numpy as np
 
 from cellvpp.control.context import HeadContext, Respond
-from cellvpp.control.dispatcher.lease_probe import LeaseProbe
 from cellvpp.control.dispatcher.market import Market
-from cellvpp.control.dispatcher.metering import find_excused_feeders, sum_readings
 from cellvpp.control.dispatcher.sequencer import Sequencer
 from cellvpp.control.dispatcher_state import DispatcherState
+from cellvpp.control.estimation.lease_probe import LeaseProbe
+from cellvpp.control.estimation.meters import MeterCollector, sum_readings
 from cellvpp.control.messages import Beacon, Call, Metering, Outcome, RoleMessage, Summary
-from cellvpp.control.metering import MeterCollector
 from cellvpp.control.requests import (
     GetCapacity,
     GetReport,
@@ -33,15 +32,12 @@ class DispatcherHead:
         self.context = context
         self.state = state
         self.market = Market(context)
-        self.market.board.inherit(state.baselines_w, state.silent_feeders, context.now_s)
+        offers = self.market.offers
+        offers.inherit_estimates(state.baselines_w, state.unreachable_feeders, context.now_s)
         if plan := state.reported_plan:
-            share_w = plan.share_w.astype(np.int64)
-            self.market.board.record_delivery(share_w, share_w != 0, context.now_s)
-            self.market.allowances.record_plan(plan)
-        self.lease_probe = LeaseProbe(context, self.market)
+            offers.inherit_shares(plan.share_w.astype(np.int64), context.now_s)
+        self.lease_probe = LeaseProbe(context, offers, self.market.links)
         self.sequencer = Sequencer(context, state, self.market)
-        # Readings of earlier dispatches may have gone to the previous head, so sums would be wrong.
-        self._first_metered_sequence = state.last_sequence + (0 if state.open_plan else 1)
         self._meters = MeterCollector(
             context, len(context.topology.shards), context.timing.report_cutoff_s, self._log_metered
         )
@@ -63,7 +59,7 @@ class DispatcherHead:
                     self.sequencer.start_next()
                 if is_new_head and self.market.has_heard_from_all():
                     self._resume_reads()
-            case Metering() if message.sequence >= self._first_metered_sequence:
+            case Metering():
                 self._meters.add(message.sequence, message.shard, message)
 
     def handle_call(self, call: Call, respond: Respond) -> None:
@@ -90,7 +86,7 @@ class DispatcherHead:
         if self._deferred_reads is not None:
             self._deferred_reads.append(answer)
         else:
-            is_complete = self.market.board.check_validity(self.context.now_s).all()
+            is_complete = self.market.offers.find_reachable(self.context.now_s).all()
             self._confirm_unless(bool(is_complete), answer)
 
     def _resume_reads(self) -> None:
@@ -110,9 +106,10 @@ class DispatcherHead:
         return report or Refusal("not_found", f"there is no report with sequence {sequence}")
 
     def _log_metered(self, sequence: int, readings: dict[int, Metering]) -> None:
-        plans = (plan for plan in self.sequencer.reported_plans if plan.sequence == sequence)
-        excused_feeders = find_excused_feeders(next(plans, None), self.state.archive.get(sequence))
-        if entry := sum_readings(self.market, sequence, readings, excused_feeders):
+        report = self.state.archive.get(sequence)
+        if report is None or report.metered_mw is None:
+            totals = self.market.offers.get_offers(self.context.now_s).totals.sum(axis=0)
+            entry = sum_readings(sequence, readings.values(), self.market.home_count, totals)
             self.context.commit(entry, lambda: None)
 
     def _send_beacons(self) -> None:

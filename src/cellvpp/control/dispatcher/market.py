@@ -4,8 +4,9 @@ import numpy as np
 
 from cellvpp.arrays import EXPORT, IMPORT, Int64Array
 from cellvpp.control.context import HeadContext
-from cellvpp.control.dispatcher.allowances import LiveAllowances
 from cellvpp.control.entries import Plan
+from cellvpp.control.estimation.children import OfferTable, estimate_baselines_w
+from cellvpp.control.estimation.model import EXPIRED, FALLBACK, HIGH, LOW
 from cellvpp.control.formatting import convert_to_mega
 from cellvpp.control.grid_health import HealthTable
 from cellvpp.control.messages import Summary
@@ -14,11 +15,9 @@ from cellvpp.control.share_link import ShareLink
 from cellvpp.control.topology import Shard
 from cellvpp.control.views import BandCapacity, Capacity, FeederTable
 from cellvpp.market import offers as column
-from cellvpp.market.board import OfferBoard
 from cellvpp.market.clearing import clear_offers, compute_allowance_w
 from cellvpp.market.offers import BAND_NAMES, DOWN, UP
-from cellvpp.market.shortfall import choose_silent_change_w
-from cellvpp.market.silence import estimate_baselines_w
+from cellvpp.market.shortfall import compute_offset_w
 
 
 class Market:
@@ -28,21 +27,19 @@ class Market:
         topology, timing = context.topology, context.timing
         self._context = context
         self.cell_counts = np.diff(topology.layout.cell_start).astype(np.int64)
-        self.home_counts = np.diff(topology.layout.home_start[topology.layout.cell_start]).astype(
-            np.int64
-        )
+        home_counts = np.diff(topology.layout.home_start[topology.layout.cell_start])
+        self.home_count = int(home_counts.sum())
         self._device_count = int(topology.layout.device_counts.sum())
-        self.allowances = LiveAllowances(context, int(self.cell_counts.sum()), self._device_count)
         self._feeder_bounds = np.array([0, len(self.cell_counts)], np.int32)
         self._health = HealthTable(len(self.cell_counts), timing)
-        self.board = OfferBoard(self.cell_counts, timing.offer_validity_s, timing.cell_silence)
+        self.offers = OfferTable(self.cell_counts, home_counts.astype(np.int64), timing)
         self.links = [ShareLink(context, shard.feeder_group) for shard in topology.shards]
         self.feeders = [slice(shard.feeders.start, shard.feeders.stop) for shard in topology.shards]
 
     def store_summary(self, summary: Summary) -> None:
         if self.links[summary.shard].accept_summary(summary):
             feeders = self.feeders[summary.shard]
-            self.board.post(feeders, summary.offers, summary.present, self._context.now_s)
+            self.offers.update_offers(feeders, summary, self._context.now_s)
             self._health.update_rows(
                 feeders.start, summary.health, summary.present, self._context.now_s
             )
@@ -55,25 +52,30 @@ class Market:
         return get_head(shard.feeder_group) is not None and get_head(shard.cell_group) is not None
 
     def create_plan(self, sequence: int, request: PostTarget) -> Plan:
-        """Clear the target, less what silent homes may contribute, against the valid offers."""
-        available_w, feeder_totals = self.board.get_offers(self._context.now_s)
+        """Clear the target, less the offset for unreachable homes, against the valid offers."""
+        available_w, feeder_totals = self.offers.get_offers(self._context.now_s)
         totals = self._sum_totals(feeder_totals)
+        estimate_w = self.offers.estimate_for_plan(self._context.now_s).sum(axis=0)
+        totals[column.BASELINE_W] += estimate_w[EXPIRED]
+        totals[column.FALLBACK_W] = estimate_w[FALLBACK]
+        totals[column.UNREACHABLE_LOW_W] = estimate_w[LOW]
+        totals[column.UNREACHABLE_HIGH_W] = estimate_w[HIGH]
         if request.net_export_mw is None:
             target_w = round(1e6 * (request.export_change_mw or 0))
         else:
             target_w = round(1e6 * request.net_export_mw) - int(totals[column.BASELINE_W])
-        change_w = np.array([target_w - choose_silent_change_w(target_w, totals)])
+        change_w = np.array([target_w - compute_offset_w(target_w, totals)])
         share_w = clear_offers(change_w, available_w, self._feeder_bounds)
         allowance_w = compute_allowance_w(int(change_w[0] - share_w.sum()), self._device_count)
         return Plan(sequence, request, target_w, share_w.astype(np.int32), totals, allowance_w)
 
     def compute_mean_lapse_change_w(self) -> float:
         """Return how the export of an average leased home would change on its default limits."""
-        totals = self.board.get_offers(self._context.now_s).totals.sum(axis=0)
+        totals = self.offers.get_offers(self._context.now_s).totals.sum(axis=0)
         return int(totals[column.LAPSE_CHANGE_W]) / max(int(totals[column.LEASED_HOME_COUNT]), 1)
 
     def describe_capacity(self) -> Capacity:
-        offers = self.board.get_offers(self._context.now_s)
+        offers = self.offers.get_offers(self._context.now_s)
         available_w, totals = (
             offers.available_w.sum(axis=0),
             self._sum_totals(offers.totals).tolist(),
@@ -93,7 +95,7 @@ class Market:
             ],
             stored_mwh=convert_to_mega(totals[column.STORED_WH]),
             storable_mwh=convert_to_mega(totals[column.STORABLE_WH]),
-            home_count=self._context.topology.shards[-1].homes.stop,
+            home_count=self.home_count,
             leased_home_count=int(health.leased_home_count.sum()),
             lapsed_home_count=int(health.lapsed_home_count.sum()),
             alarm_cell_count=int(health.alarm_cell_count.sum()),
@@ -103,16 +105,20 @@ class Market:
     def describe_feeders(self) -> FeederTable:
         now_s, planning = self._context.now_s, self._context.settings.planning
         health = self._health.get_health(now_s)
-        totals = self.board.get_offers(now_s).totals
+        totals = self.offers.get_offers(now_s).totals
+        baseline_w = estimate_baselines_w(totals, self.home_count)
+        net_export_w = (
+            baseline_w + totals[:, column.FALLBACK_W] + self.offers.get_setpoints_w(now_s)
+        )
         headroom_mw, leased_mw = (
             (health.headroom_w / 1e6).round(3),
             (health.leased_w / 1e6).round(3),
         )
         voltage_pu = health.voltage_pu.astype(np.float64).round(3)  # JSON encodes NaN as null
         return FeederTable(
-            is_fresh=self.board.check_validity(now_s).tolist(),
-            baseline_mw=(estimate_baselines_w(totals, self.home_counts) / 1e6).round(3).tolist(),
-            net_export_mw=(estimate_baselines_w(totals, self.home_counts) / 1e6).round(3).tolist(),
+            is_fresh=self.offers.find_reachable(now_s).tolist(),
+            baseline_mw=(baseline_w / 1e6).round(3).tolist(),
+            net_export_mw=(net_export_w / 1e6).round(3).tolist(),
             export_headroom_mw=headroom_mw[:, EXPORT].tolist(),
             import_headroom_mw=headroom_mw[:, IMPORT].tolist(),
             export_leased_mw=leased_mw[:, EXPORT].tolist(),
@@ -129,5 +135,5 @@ class Market:
     def _sum_totals(self, feeder_totals: Int64Array) -> Int64Array:
         """Return the totals of all feeders' offers, with estimates for unknown baselines."""
         totals: Int64Array = feeder_totals.sum(axis=0)
-        totals[column.BASELINE_W] = estimate_baselines_w(feeder_totals, self.home_counts).sum()
+        totals[column.BASELINE_W] = estimate_baselines_w(feeder_totals, self.home_count).sum()
         return totals

@@ -5,40 +5,39 @@ import numpy as np
 from cellvpp.control.context import HeadContext
 from cellvpp.control.dispatcher.execution import Execution
 from cellvpp.control.dispatcher.market import Market
+from cellvpp.control.estimation.model import EXPECTED, FALLBACK, HIGH, LOW
 from cellvpp.control.formatting import convert_to_mega
-from cellvpp.control.messages import ACCEPTED, DELIVERED, RESIDUAL, UNCONFIRMED, UNREACHABLE
+from cellvpp.control.messages import (
+    ACCEPTED,
+    CONFIRMED,
+    DELIVERED,
+    ESTIMATE,
+    UNCONFIRMED,
+    UNREACHABLE,
+)
 from cellvpp.control.requests import PostTarget
 from cellvpp.control.views import Report, ShortfallByCause
 from cellvpp.market import offers as column
 from cellvpp.market.offers import Offers
-from cellvpp.market.shortfall import (
-    attribute_shortfall,
-    choose_silent_change_w,
-    compute_deviation,
-    widen_silent_range,
-)
+from cellvpp.market.shortfall import attribute_shortfall, compute_deviation, compute_offset_w
 
 
 def build_report(
     context: HeadContext, market: Market, execution: Execution, request: PostTarget, posted_s: float
 ) -> Report:
     plan = execution.plan
-    offers = market.board.get_offers(context.now_s)
+    offers = market.offers.get_offers(context.now_s)
     power_w = execution.power_w.sum(axis=0).tolist()
     unanswered_w = int(execution.share_w[~execution.has_answered].sum())
-    silent_w = choose_silent_change_w(plan.target_w, plan.totals)
+    offset_w = compute_offset_w(plan.target_w, plan.totals)
     missing_count = offers.totals[:, column.UNAVAILABLE_CELL_COUNT] + execution.failed_cell_count
     unavailable_count = np.where(
         execution.has_answered, np.minimum(missing_count, market.cell_counts), market.cell_counts
     )
-    totals = widen_silent_range(plan.totals, execution.power_w[:, RESIDUAL])
-    allowance_w = market.allowances.estimate_silent_range_w(totals, int(unavailable_count.sum()))
-    totals = widen_silent_range(totals, allowance_w)
-    silent_range_w = int(totals[column.SILENT_HIGH_W] - totals[column.SILENT_LOW_W])
-    deviation = compute_deviation(plan.target_w, power_w[DELIVERED], totals)
-    causes_w = _find_causes(
-        context, market, execution, offers, deviation.shortfall_w, silent_range_w
-    )
+    estimate_w = power_w[ESTIMATE]
+    counted_w = power_w[DELIVERED] + estimate_w[FALLBACK]
+    deviation = compute_deviation(plan.target_w, counted_w, estimate_w[EXPECTED])
+    causes_w = _find_causes(context, market, execution, offers, deviation.shortfall_w)
     return Report(
         sequence=plan.sequence,
         request_id=request.request_id,
@@ -49,9 +48,9 @@ def build_report(
         accepted_mw=convert_to_mega(power_w[ACCEPTED]),
         delivered_mw=convert_to_mega(power_w[DELIVERED]),
         unconfirmed_mw=convert_to_mega(
-            silent_w + unanswered_w + power_w[UNCONFIRMED] + power_w[UNREACHABLE]
+            offset_w + unanswered_w + power_w[UNCONFIRMED] + power_w[UNREACHABLE]
         ),
-        fallback_mw=convert_to_mega(plan.totals[column.FALLBACK_W]),
+        fallback_mw=convert_to_mega(estimate_w[FALLBACK]),
         shortfall_mw=convert_to_mega(deviation.shortfall_w),
         overshoot_mw=convert_to_mega(deviation.overshoot_w),
         shortfall_by_cause_mw=ShortfallByCause(
@@ -61,6 +60,9 @@ def build_report(
         affected_feeders=np.flatnonzero(unavailable_count).tolist(),
         baseline_mw=convert_to_mega(plan.totals[column.BASELINE_W]),
         latency_ms=round(1000 * (context.now_s - posted_s), 2),
+        confirmed_mw=convert_to_mega(power_w[CONFIRMED]),
+        expected_mw=convert_to_mega(estimate_w[EXPECTED]),
+        expected_range_mw=(convert_to_mega(estimate_w[LOW]), convert_to_mega(estimate_w[HIGH])),
     )
 
 
@@ -70,22 +72,23 @@ def _find_causes(
     execution: Execution,
     offers: Offers,
     shortfall_w: int,
-    silent_range_w: int,
 ) -> dict[str, int]:
     """Attribute the shares that failed, and then the part of the target that was never cleared."""
     plan = execution.plan
     sign = 1 if plan.target_w > 0 else -1
     power_w = (sign * execution.power_w.sum(axis=0)).tolist()
-    silent_w = sign * choose_silent_change_w(plan.target_w, plan.totals)
-    uncleared_w = max(sign * (plan.target_w - int(execution.share_w.sum())) - silent_w, 0)
+    offset_w = sign * compute_offset_w(plan.target_w, plan.totals)
+    uncleared_w = max(sign * (plan.target_w - int(execution.share_w.sum())) - offset_w, 0)
     uncommitted_w = sign * int(execution.share_w[~execution.has_answered].sum())
     missing_w = _sum_missing_offers(context, market, execution, offers, uncleared_w)
     uncleared_parts_w = attribute_shortfall(uncleared_w, missing_w, "capacity")
+    in_doubt_w = offset_w - sign * int(plan.totals[column.FALLBACK_W])
+    late_w = max(power_w[DELIVERED] - power_w[CONFIRMED], 0)
     limits_w = {
         "unreachable": power_w[UNREACHABLE] + uncleared_parts_w["unreachable"],
         "no_quorum": uncommitted_w + uncleared_parts_w["no_quorum"],
         "capacity": uncleared_parts_w["capacity"],
-        "unconfirmed": power_w[UNCONFIRMED] + silent_range_w,
+        "unconfirmed": power_w[UNCONFIRMED] - late_w + in_doubt_w,
     }
     return attribute_shortfall(shortfall_w, limits_w, "stale")
 
@@ -93,7 +96,7 @@ def _find_causes(
 def _sum_missing_offers(
     context: HeadContext, market: Market, execution: Execution, offers: Offers, uncleared_w: int
 ) -> dict[str, int]:
-    """Return, by cause, the power that silent homes, cells and shards could have offered."""
+    """Return, by cause, the power that unreachable homes, cells and shards would offer."""
     sign = 1 if execution.plan.target_w > 0 else -1
     lost_w = offers.totals[:, column.LOST_UP_W if sign > 0 else column.LOST_DOWN_W]
     missing_w = {

@@ -6,7 +6,6 @@ A new head may inherit a plan without a report. It cannot tell how old that targ
 the plan's shares again only if the desk retries. Otherwise it reports them as unconfirmed.
 """
 
-from collections import deque
 from dataclasses import dataclass
 from typing import Final
 
@@ -17,7 +16,6 @@ from cellvpp.control.dispatcher.reporting import build_report
 from cellvpp.control.dispatcher_state import DispatcherState
 from cellvpp.control.entries import Plan, Reported
 from cellvpp.control.messages import Call
-from cellvpp.control.metering import MAX_OPEN_COUNT
 from cellvpp.control.requests import PostTarget, Refusal
 from cellvpp.control.share_link import Deadlines
 from cellvpp.control.views import Report
@@ -51,7 +49,6 @@ class Sequencer:
         self._offers_due_s = context.now_s + offer_timeout_s
         self._retry_due_s = context.now_s + context.timing.request_timeout_s
         self.execution: Execution | None = None
-        self.reported_plans: deque[Plan] = deque(maxlen=MAX_OPEN_COUNT)
         context.call_later(offer_timeout_s, self.start_next)
         context.call_later(context.timing.request_timeout_s, self.start_next)
 
@@ -154,11 +151,10 @@ class Sequencer:
             self.start_next()
 
         self.execution = None
-        self.reported_plans.append(execution.plan)
-        board = self._market.board
-        silent_feeders = board.describe_silent_children(self._context.now_s)
-        baselines_w = board.describe_moved_baselines(self._state.baselines_w)
-        self._context.commit(Reported(report, silent_feeders, baselines_w), answer)
+        offers = self._market.offers
+        unreachable_feeders = offers.describe_unreachable(self._context.now_s)
+        baselines_w = offers.describe_moved_baselines(self._state.baselines_w)
+        self._context.commit(Reported(report, unreachable_feeders, baselines_w), answer)
 
 
 def _has_target(request: PostTarget, change_mw: float, net_export_mw: float | None) -> bool:

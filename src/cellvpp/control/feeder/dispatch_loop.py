@@ -7,10 +7,11 @@ import numpy as np
 
 from cellvpp.arrays import KIND_COUNT, BoolArray, Int64Array
 from cellvpp.control.context import HeadContext
+from cellvpp.control.estimation.children import OfferTable
 from cellvpp.control.messages import (
     ACCEPTED,
     DELIVERED,
-    RESIDUAL,
+    ESTIMATE,
     UNCONFIRMED,
     UNREACHABLE,
     Outcome,
@@ -19,9 +20,9 @@ from cellvpp.control.messages import (
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.control.share_link import Deadlines, ShareLink, read_deadlines
 from cellvpp.control.topology import DISPATCHER_GROUP
-from cellvpp.market.board import OfferBoard
 from cellvpp.market.clearing import clear_offers
 from cellvpp.market.offers import sum_by_parent
+from cellvpp.market.shortfall import PlanTerms
 
 _MAX_SHARE_W: Final = np.iinfo(np.int32).max  # as cells log it
 
@@ -29,10 +30,12 @@ _MAX_SHARE_W: Final = np.iinfo(np.int32).max  # as cells log it
 @dataclass
 class _Division:
     sequence: int
+    started_s: float
     deadlines: Deadlines
     addressed: BoolArray  # (cells,)
     cleared_w: Int64Array  # (cells,)
     share_w: Int64Array  # (cells,) `cleared_w` plus the allowance
+    terms: PlanTerms
 
 
 class DispatchLoop:
@@ -45,12 +48,10 @@ class DispatchLoop:
         self._cell_start = model.grid.mv.connection_start
         self._device_counts = np.diff(model.devices.band_start[::KIND_COUNT]).astype(np.int64)
         self._division: _Division | None = None
-        self._addressed_sequence = np.zeros(cell_count, np.int64)  # each cell's newest
         self.all_feeders = np.ones(len(model.shard.feeders), np.bool_)
         self.link = ShareLink(context, model.shard.cell_group)
-        self.board = OfferBoard(
-            np.ones(cell_count, np.int64), timing.offer_validity_s, timing.cell_silence
-        )
+        home_counts = np.diff(model.devices.home_start).astype(np.int64)
+        self.offers = OfferTable(np.ones(cell_count, np.int64), home_counts, timing)
 
     def handle_shares(self, message: Shares) -> None:
         deadlines = read_deadlines(self._context, message)
@@ -60,43 +61,50 @@ class DispatchLoop:
             self._division.deadlines = deadlines
         else:
             now_s = self._context.now_s
-            available_w = self.board.get_offers(now_s).available_w
+            available_w = self.offers.get_offers(now_s).available_w
             cleared_w = share_w = clear_offers(message.share_w, available_w, self._cell_start)
             if message.allowance_w:
                 share_w = cleared_w + message.allowance_w * self._device_counts
                 share_w = share_w.clip(-_MAX_SHARE_W, _MAX_SHARE_W)
-            addressed = self.board.check_validity(now_s)
-            self.board.record_shares(cleared_w, addressed, now_s)
-            # A previous head may have addressed any cell, up to this head's first dispatch.
-            self._addressed_sequence[addressed | (self._division is None)] = message.sequence
-            self._division = _Division(message.sequence, deadlines, addressed, cleared_w, share_w)
+            addressed = self.offers.find_available(now_s)
+            self.offers.record_shares(cleared_w, now_s)
+            self._division = _Division(
+                message.sequence,
+                now_s,
+                deadlines,
+                addressed,
+                cleared_w,
+                share_w,
+                message.terms,
+            )
         self.send_shares()
 
     def send_shares(self) -> None:
         division = self._division
         if division and self._context.now_s < division.deadlines.start_s:
             self.link.send_shares(
-                division.sequence, division.deadlines, division.addressed, division.share_w
+                division.sequence,
+                division.deadlines,
+                division.addressed,
+                division.share_w,
+                allowance_w=0,
+                terms=division.terms,
             )
-
-    def find_unaddressed_cells(self, sequence: int) -> BoolArray:
-        """Mark the cells that certainly have no share of dispatch `sequence`."""
-        return (self._addressed_sequence < sequence) & (self._division is not None)
 
     def handle_outcome(self, message: Outcome) -> None:
         division = self._division
         if not division or message.sequence != division.sequence:
             return
+        has_answered = message.present & (message.failed_cell_count == 0)
         power_w = message.power_w * message.present[:, None]
-        power_w[:, UNREACHABLE] = division.cleared_w * ~message.present
+        power_w[:, UNREACHABLE] = division.cleared_w * (~has_answered & (power_w[:, ACCEPTED] == 0))
         if division.share_w is not division.cleared_w:
             _omit_unused_allowance(power_w, division.cleared_w)
-        has_answered = message.present & (message.failed_cell_count == 0)
-        self.board.record_delivery(power_w[:, DELIVERED], has_answered, self._context.now_s)
+        estimate_w = power_w[:, ESTIMATE]
+        self.offers.record_outcome(estimate_w, message.present, division.started_s)
+        if len(cells := np.flatnonzero(~message.present)):
+            estimate_w[cells] = self.offers.estimate_for_report(cells, division.started_s)
         has_failed = division.addressed & ~has_answered
-        if has_failed.any():
-            residual_w = self.board.get_residual_w(has_failed, self._context.now_s)
-            power_w[has_failed, RESIDUAL] = residual_w[has_failed]
         self._context.send_to_head(
             Outcome(
                 DISPATCHER_GROUP,

@@ -3,7 +3,7 @@
 import numpy as np
 
 from cellvpp.control.context import HeadContext, Respond
-from cellvpp.control.entries import Derate, SilentCells
+from cellvpp.control.entries import Derate, UnreachableCells
 from cellvpp.control.feeder.dispatch_loop import DispatchLoop
 from cellvpp.control.feeder.grant_loop import GrantLoop
 from cellvpp.control.feeder.inspector import FeederInspector
@@ -21,8 +21,7 @@ from cellvpp.control.requests import DerateFeeder, GetFeeder, Refusal
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.control.topology import DISPATCHER_GROUP
 from cellvpp.control.views import FeederView
-from cellvpp.market.offers import BASELINE_W, UNAVAILABLE_CELL_COUNT, Offers, sum_by_parent
-from cellvpp.market.silence import estimate_baselines_w
+from cellvpp.market.offers import Offers, sum_by_parent
 
 
 class FeederHead:
@@ -34,10 +33,11 @@ class FeederHead:
         self.model = model
         self.grants = GrantLoop(context, state, model)
         self.dispatch = DispatchLoop(context, model)
-        self.dispatch.board.inherit(state.baselines_w, state.silent_cells, context.now_s)
-        self._inspector = FeederInspector(context, state, model, self.grants, self.dispatch.board)
+        self.dispatch.offers.inherit_estimates(
+            state.baselines_w, state.unreachable_cells, context.now_s
+        )
+        self._inspector = FeederInspector(context, state, model, self.grants, self.dispatch.offers)
         self._cell_start = model.grid.mv.connection_start
-        self._home_counts = np.diff(model.grid.lv.connection_start).astype(np.int64)
         self._cell_health = HealthTable(len(model.shard.cells), context.timing)
 
     def handle_message(self, message: RoleMessage) -> None:
@@ -73,26 +73,23 @@ class FeederHead:
         is_new_head = summary.epoch > link.epoch
         if summary.grant_request is None or not link.accept_summary(summary):
             return
-        is_offering = summary.present & (summary.offers.totals[:, UNAVAILABLE_CELL_COUNT] == 0)
-        self.dispatch.board.post(slice(None), summary.offers, is_offering, self.context.now_s)
+        self.dispatch.offers.update_offers(slice(None), summary, self.context.now_s)
         self._cell_health.update_rows(0, summary.health, summary.present, self.context.now_s)
         self.grants.handle_request(summary, summary.grant_request)
         self._send_summary()
         if is_new_head:
             self.dispatch.send_shares()
-        self._log_silent_cells()
+        self._log_unreachable_cells()
 
-    def _log_silent_cells(self) -> None:
-        board = self.dispatch.board
-        cells = board.describe_silent_children(self.context.now_s)
-        baselines_w = board.describe_moved_baselines(self.state.baselines_w)
-        if cells or self.state.silent_cells or baselines_w is not None:
-            self.context.commit(SilentCells(cells, baselines_w), lambda: None)
+    def _log_unreachable_cells(self) -> None:
+        offers = self.dispatch.offers
+        cells = offers.describe_unreachable(self.context.now_s)
+        baselines_w = offers.describe_moved_baselines(self.state.baselines_w)
+        if cells or self.state.unreachable_cells or baselines_w is not None:
+            self.context.commit(UnreachableCells(cells, baselines_w), lambda: None)
 
     def _forward_metering(self, message: Metering) -> None:
-        """A feeder's reading is complete if it lacks only cells that were given no share."""
-        is_complete = message.present | self.dispatch.find_unaddressed_cells(message.sequence)
-        present = np.logical_and.reduceat(is_complete, self._cell_start[:-1])
+        present = self.dispatch.all_feeders
         power_w = sum_by_parent(message.power_w * message.present[:, None], self._cell_start)
         self.context.send_to_head(
             Metering(DISPATCHER_GROUP, message.shard, message.sequence, present, power_w)
@@ -100,9 +97,7 @@ class FeederHead:
 
     def _send_summary(self) -> None:
         context, cell_start = self.context, self._cell_start
-        available_w, totals = self.dispatch.board.get_offers(context.now_s)
-        totals = totals.copy()
-        totals[:, BASELINE_W] = estimate_baselines_w(totals, self._home_counts)
+        available_w, totals = self.dispatch.offers.get_offers(context.now_s)
         health = summarise_feeders(
             self._cell_health.get_health(context.now_s),
             cell_start,
@@ -116,6 +111,7 @@ class FeederHead:
                 context.create_token(),
                 self.dispatch.all_feeders,
                 Offers(sum_by_parent(available_w, cell_start), sum_by_parent(totals, cell_start)),
+                sum_by_parent(self.dispatch.offers.compute_forecast(context.now_s), cell_start),
                 health,
                 grant_request=None,
             )

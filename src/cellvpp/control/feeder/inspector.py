@@ -3,13 +3,13 @@
 import numpy as np
 
 from cellvpp.control.context import HeadContext
+from cellvpp.control.estimation.children import OfferTable
 from cellvpp.control.feeder.grant_loop import GrantLoop
 from cellvpp.control.feeder_state import FeederState
 from cellvpp.control.formatting import convert_to_mega, describe_grant, round_voltage
 from cellvpp.control.grid_health import GridHealth
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.control.views import FeederCellView, FeederView
-from cellvpp.market.board import OfferBoard
 
 
 class FeederInspector:
@@ -19,13 +19,13 @@ class FeederInspector:
         state: FeederState,
         model: ShardModel,
         grants: GrantLoop,
-        board: OfferBoard,
+        offers: OfferTable,
     ) -> None:
         self._context = context
         self._state = state
         self._model = model
         self._grants = grants
-        self._board = board
+        self._offers = offers
 
     def describe_feeder(self, feeder: int, health: GridHealth) -> FeederView:
         context, state, model, grants = self._context, self._state, self._model, self._grants
@@ -39,7 +39,7 @@ class FeederInspector:
             )
         )
         is_pending = not grants.check_fit(charges, np.array([feeder], np.int32))[0]
-        is_reachable = self._board.check_validity(context.now_s)
+        is_reachable = self._offers.find_available(context.now_s)
         home_counts = np.diff(model.grid.lv.connection_start)
         return FeederView(
             id=model.shard.feeders[feeder],

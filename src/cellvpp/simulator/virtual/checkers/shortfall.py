@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 
-from cellvpp.audit.false_report import compute_sum_range_mw
+from cellvpp.audit.false_report import find_false_claims
 from cellvpp.audit.lost_dispatch import remove_metering
 from cellvpp.audit.run_records import DeskRecord
 from cellvpp.control.dispatcher_state import DispatcherState
@@ -24,9 +24,11 @@ class ShortfallChecker:
         self._request_ids: dict[int, str] = {}  # by sequence
         self._reports: dict[str, Report] = {}
         self._confirmed_w: dict[int, list[tuple[int, int]]] = defaultdict(list)  # by sequence
+        self._requested_w: dict[int, list[tuple[int, int]]] = defaultdict(list)
         cluster.environment.request_observers.append(self._record_request)
         cluster.environment.step_observers.append(self._record_plan)
         cluster.network.add_observer(Setpoints, self._check_expiry)
+        cluster.network.add_observer(Setpoints, self._record_setpoints)
         cluster.network.add_observer(Acknowledgement, self._record_confirmation)
 
     def check_report(self, post: DeskRecord) -> None:
@@ -35,12 +37,9 @@ class ShortfallChecker:
         report = remove_metering(post.report)
         if self._reports.setdefault(report.request_id, report) != report:
             raise SafetyError(f"P4: request {report.request_id} has two different reports")
-        minimum_mw, maximum_mw = compute_sum_range_mw(self._confirmed_w[report.sequence])
-        if not minimum_mw <= report.delivered_mw <= maximum_mw:
-            raise SafetyError(
-                f"P4: report {report.sequence} has delivered_mw = {report.delivered_mw}, "
-                f"outside the acknowledged {minimum_mw:.5f} to {maximum_mw:.5f} MW"
-            )
+        powers_w = self._confirmed_w[report.sequence], self._requested_w[report.sequence]
+        if error := next(find_false_claims(report, *powers_w), None):
+            raise SafetyError(f"P4: report {report.sequence} has {error}")
 
     def _record_request(self, request: Request) -> None:
         if isinstance(request, PostTarget):
@@ -59,6 +58,11 @@ class ShortfallChecker:
         frame: Acknowledgement = packet.message
         total_w = int(frame.confirmed_w[frame.confirmed_w != NO_ANSWER].sum())
         self._confirmed_w[frame.lease_id.sequence].append((frame.first_cell, total_w))
+
+    def _record_setpoints(self, packet: Packet) -> None:
+        frame: Setpoints = packet.message
+        total_w = int(frame.change_w.sum())
+        self._requested_w[frame.lease_id.sequence].append((frame.first_cell, total_w))
 
     def _check_expiry(self, packet: Packet) -> None:
         frame: Setpoints = packet.message

@@ -1,14 +1,11 @@
 """What reports say of the homes that a head cannot reach."""
 
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from cellvpp.control.dispatcher.metering import sum_readings
 from cellvpp.control.gateway_protocol import Envelopes
-from cellvpp.control.messages import Metering, Summary
+from cellvpp.control.messages import Summary
 from cellvpp.control.requests import GetReport
-from cellvpp.control.topology import DISPATCHER_GROUP
 from cellvpp.control.views import Report
 from cellvpp.simulator.field_events import CloudEdge, CutCells, FieldLink
 from tests.control.support import restart_every_node, start_cluster
@@ -25,10 +22,17 @@ def measure_net_export_mw(cluster):
     return total_w / 1e6
 
 
+def measure_change_mw(cluster):
+    total_w = 0
+    for shard in cluster.fleet.machine.simulations.values():
+        shard.homes.actuate_devices()
+        total_w += shard.homes.audit._tracking.measure_interval().true_w
+    return total_w / 1e6
+
+
 def check_range(report, true_mw):
-    below_mw = report.shortfall_mw if report.target_mw > 0 else report.overshoot_mw
-    above_mw = report.shortfall_mw if report.target_mw < 0 else report.overshoot_mw
-    assert -below_mw - LOAD_NOISE_MW < true_mw - report.target_mw < above_mw + LOAD_NOISE_MW
+    low_mw, high_mw = report.expected_range_mw
+    assert low_mw - LOAD_NOISE_MW < true_mw < high_mw + LOAD_NOISE_MW
 
 
 def read_metered_report(cluster, report):
@@ -76,7 +80,7 @@ def test_new_cell_head_continues_the_fallback_of_single_offline_homes():
     assert cluster.post_target(-2.0).fallback_mw == pytest.approx(before.fallback_mw, rel=0.15)
 
 
-def test_new_feeder_head_estimates_cells_that_fell_silent_with_the_old_one():
+def test_new_cell_head_estimates_cells_that_were_lost_with_the_old_one():
     cluster = start_cluster([CutCells(at_s=0, cells=2)])
     baseline_mw = measure_net_export_mw(cluster)
     restart_every_node(cluster)
@@ -84,7 +88,7 @@ def test_new_feeder_head_estimates_cells_that_fell_silent_with_the_old_one():
     check_range(cluster.post_target(-2.0), measure_net_export_mw(cluster) - baseline_mw)
 
 
-def test_new_dispatcher_head_estimates_a_shard_that_fell_silent_with_the_old_one():
+def test_new_dispatcher_head_estimates_a_shard_that_was_lost_with_the_old_one():
     cluster = start_cluster()
     before = cluster.post_target(0)
     cluster.network.drop_rules.append(
@@ -109,7 +113,7 @@ def test_range_includes_the_previous_setpoints_of_single_homes_that_miss_a_dispa
         cluster.run_for(5)
 
 
-def test_compensation_stops_while_a_silent_shard_renews_its_leases():
+def test_no_lapse_is_offset_while_an_unreachable_shard_renews_its_leases():
     cluster = start_cluster()
     baseline_mw = measure_net_export_mw(cluster)
     shard = cluster.topology.shards[0]
@@ -124,8 +128,7 @@ def test_compensation_stops_while_a_silent_shard_renews_its_leases():
     cluster.network.drop_rules.append(
         lambda packet: isinstance(packet.message, Summary) and packet.message.shard == shard.id
     )
-    assert measure_dispatch_after(20) > -1.5
-    for delay_s in (6, *[0.9] * 9):
+    for delay_s in (20, 6, *[0.9] * 9):
         assert measure_dispatch_after(delay_s) == pytest.approx(-2.0, abs=LOAD_NOISE_MW)
     cluster.network.drop_rules.append(
         lambda packet: (
@@ -137,24 +140,25 @@ def test_compensation_stops_while_a_silent_shard_renews_its_leases():
 
 
 @pytest.mark.parametrize("event", [CutCells(at_s=8.3, cells=4), FieldLink(at_s=8.3, offline=0.5)])
-def test_range_covers_the_allowance_of_silent_homes_until_it_expires(event):
+def test_range_covers_the_allowance_of_unreachable_homes_until_it_expires(event):
     cluster = start_cluster([CloudEdge(at_s=0, duration_s=9, solar_systems=1400, ramp_s=0), event])
     cluster.run_for(8)
     cluster.post_target(-8)
     for _ in range(3):
         cluster.run_for(4)
         report = cluster.post_target(-0.5)
-        true_w = 0
-        for shard in cluster.fleet.machine.simulations.values():
-            shard.homes.actuate_devices()
-            true_w += shard.homes.audit._tracking.measure_interval(0).true_w
-        check_range(report, true_w / 1e6)
-    assert report.overshoot_mw < 1
+        check_range(report, measure_change_mw(cluster))
+    assert report.expected_range_mw[0] > -1.5
 
 
-def test_homes_of_a_reading_without_a_count_are_not_estimated_again():
-    market = start_cluster().list_heads(DISPATCHER_GROUP)[-1].market
-    readings = {}
-    for shard, power_w in enumerate([[0, 1000], [0, 1000, 890], [0, 1000, 890]]):
-        readings[shard] = Metering(0, shard, 1, np.ones(1, bool), np.array([power_w]))
-    assert np.isnan(sum_readings(market, 1, readings, []).net_export_mw)
+@pytest.mark.parametrize("event", [CutCells(at_s=0, cells=3), FieldLink(at_s=0, offline=0.3)])
+def test_fallback_follows_a_cloud_that_arrives_after_the_lapse(event):
+    cluster = start_cluster(
+        [event, CloudEdge(at_s=22, solar_systems=1440, ramp_s=0, irradiance=0.6)]
+    )
+    cluster.run_for(20)
+    before = cluster.post_target(0)
+    cluster.run_for(12)
+    after = cluster.post_target(0)
+    assert before.fallback_mw < 2 * after.fallback_mw < 0
+    assert measure_change_mw(cluster) == pytest.approx(0, abs=0.1 * -before.fallback_mw)

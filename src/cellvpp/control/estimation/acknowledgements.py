@@ -1,0 +1,183 @@
+"""Turns the homes' answers to one dispatch into an outcome for each cell.
+
+A home without an answer is *late* if the gateway was still waiting for it and a neighbour has
+answered. It is expected to follow its new setpoints. Any other is unreachable. The range of both
+covers the old setpoints and the new.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from cellvpp.arrays import KIND_COUNT, BoolArray, Int16Array, Int32Array, Int64Array
+from cellvpp.compiler import inline_kernel, kernel
+from cellvpp.control import messages
+from cellvpp.control.estimation.model import (
+    EXPECTED,
+    FALLBACK,
+    HIGH,
+    LOW,
+    Holders,
+    Horizon,
+    estimate_holder,
+)
+from cellvpp.control.gateway_protocol import NO_ANSWER
+from cellvpp.market.devices import DeviceTable
+from cellvpp.market.offers import DOWN, UP
+
+
+class SentSetpoints(NamedTuple):
+    """What a dispatch asked of a shard's homes."""
+
+    setpoints_w: Int16Array  # (devices,)
+    offered_w: Int16Array  # (devices,) the setpoints without their allowance
+    is_offering: BoolArray  # (homes,)
+    is_addressed: BoolArray  # (cells,)
+    expiry_s: float
+    horizon: Horizon
+
+
+class Allowances(NamedTuple):
+    """Magnitudes of shape (2, homes), up and down. They widen a report's range, but no plan's."""
+
+    possible_w: Int16Array  # the largest setpoints, with allowance, that a home may hold
+    rated_w: Int16Array  # the largest change that its devices' ratings allow
+
+
+@kernel
+def tally_acknowledgement(
+    table: DeviceTable,
+    holders: Holders,
+    allowances: Allowances,
+    sent: SentSetpoints,
+    first_cell: int,
+    confirmed_w: Int16Array,
+    is_waiting: bool,
+    power_w: Int64Array,
+    has_failed: Int64Array,
+) -> None:
+    """Set each cell's outcome and whether no home answered, and record the missing answers.
+
+    The arguments from `first_cell` on cover one gateway's cells, and the others the shard.
+    """
+    first_home = table.home_start[first_cell]
+    for row in range(len(power_w)):
+        cell = first_cell + row
+        start, stop = table.home_start[cell], table.home_start[cell + 1]
+        answers_w = confirmed_w[start - first_home : stop - first_home]
+        total_w, missing_count, offering_count = _sum_answers(
+            answers_w, sent.is_offering[start:stop]
+        )
+        has_failed[row] = 0 < missing_count == stop - start
+        outcome_w, estimate_w = power_w[row], power_w[row, messages.FIRST_ESTIMATE_COLUMN :]
+        outcome_w[messages.CONFIRMED] = outcome_w[messages.DELIVERED] = total_w
+        estimate_w[EXPECTED] = estimate_w[LOW] = estimate_w[HIGH] = total_w
+        outcome_w[messages.UNCONFIRMED] = estimate_w[FALLBACK] = 0
+        if not missing_count and offering_count == stop - start:
+            continue
+        offered_w = _sum_by_home(table, cell, sent.offered_w)
+        requested_w = _sum_by_home(table, cell, sent.setpoints_w)
+        for home in range(start, stop):
+            index = home - start
+            is_missing = answers_w[index] == NO_ANSWER
+            if not is_missing and sent.is_offering[home]:
+                continue
+            if not is_missing:
+                _record_answer(holders, allowances, home, 0, sent.expiry_s)  # it is in `total_w`
+            elif sent.is_addressed[cell]:
+                _widen_range(holders, allowances, home, offered_w[index], requested_w[index], sent)
+                outcome_w[messages.UNCONFIRMED] += offered_w[index]
+            expected_w, low_w, high_w, fallback_w = estimate_holder(holders, home, sent.horizon)
+            lease_expiry_s = holders.sent_lease_expiry_s[home]
+            is_late = is_missing and is_waiting and not has_failed[row]
+            if is_late and lease_expiry_s >= sent.horizon.earliest_end_s:
+                expected_w = offered_w[index]
+                outcome_w[messages.DELIVERED] += expected_w
+            if min(lease_expiry_s, holders.range_expiry_s[home]) > sent.horizon.start_s:
+                low_w = min(low_w, -allowances.possible_w[DOWN, home])
+                high_w = max(high_w, allowances.possible_w[UP, home])
+            estimate_w[EXPECTED] += expected_w
+            estimate_w[LOW] += low_w
+            estimate_w[HIGH] += high_w
+            estimate_w[FALLBACK] += fallback_w
+
+
+@kernel
+def record_answers(
+    holders: Holders,
+    allowances: Allowances,
+    first_home: int,
+    confirmed_w: Int16Array,
+    expiry_s: float,
+) -> None:
+    """Store each answer. Frames arrive in order, so it also confirms the lease sent before it."""
+    for index in range(len(confirmed_w)):
+        if confirmed_w[index] != NO_ANSWER:
+            home = first_home + index
+            _record_answer(holders, allowances, home, confirmed_w[index], expiry_s)
+            holders.confirmed_lease_expiry_s[home] = holders.sent_lease_expiry_s[home]
+
+
+@kernel
+def record_allowances(table: DeviceTable, allowances: Allowances, setpoints_w: Int16Array) -> None:
+    """An answer omits the allowance, which the home still uses if capacity appears."""
+    for cell in range(len(table.home_start) - 1):
+        for index, requested_w in enumerate(_sum_by_home(table, cell, setpoints_w)):
+            _widen_allowance(allowances, table.home_start[cell] + index, requested_w)
+
+
+@inline_kernel
+def _record_answer(
+    holders: Holders, allowances: Allowances, home: int, answer_w: int, expiry_s: float
+) -> None:
+    holders.setpoint_w[home] = answer_w
+    holders.low_w[home], holders.high_w[home] = min(answer_w, 0), max(answer_w, 0)
+    holders.setpoint_expiry_s[home] = holders.range_expiry_s[home] = expiry_s
+    allowances.possible_w[UP, home] = allowances.possible_w[DOWN, home] = 0
+
+
+@inline_kernel
+def _widen_range(
+    holders: Holders,
+    allowances: Allowances,
+    home: int,
+    offered_w: int,
+    requested_w: int,
+    sent: SentSetpoints,
+) -> None:
+    if not requested_w:
+        return
+    if holders.range_expiry_s[home] <= sent.horizon.start_s:
+        _record_answer(holders, allowances, home, 0, sent.expiry_s)
+    holders.low_w[home] = min(holders.low_w[home], offered_w)
+    holders.high_w[home] = max(holders.high_w[home], offered_w)
+    holders.range_expiry_s[home] = sent.expiry_s
+    _widen_allowance(allowances, home, requested_w)
+
+
+@inline_kernel
+def _widen_allowance(allowances: Allowances, home: int, requested_w: int) -> None:
+    direction = UP if requested_w > 0 else DOWN
+    possible_w = min(abs(requested_w), allowances.rated_w[direction, home])
+    allowances.possible_w[direction, home] = max(allowances.possible_w[direction, home], possible_w)
+
+
+@inline_kernel
+def _sum_answers(answers_w: Int16Array, is_offering: BoolArray) -> tuple[int, int, int]:
+    """Return the sum of the answers, the count of homes without one, and the count that offer."""
+    total_w = missing_count = offering_count = 0
+    for home in range(len(answers_w)):
+        total_w += answers_w[home]
+        missing_count += answers_w[home] == NO_ANSWER
+        offering_count += is_offering[home]
+    return total_w - missing_count * NO_ANSWER, missing_count, offering_count
+
+
+@kernel
+def _sum_by_home(table: DeviceTable, cell: int, device_w: Int16Array) -> Int32Array:
+    first_home = table.home_start[cell]
+    sums_w = np.zeros(table.home_start[cell + 1] - first_home, np.int32)
+    start, stop = table.band_start[cell * KIND_COUNT], table.band_start[(cell + 1) * KIND_COUNT]
+    for device in range(np.uint32(start), np.uint32(stop)):
+        sums_w[np.uint32(table.home[device] - first_home)] += device_w[device]
+    return sums_w

@@ -1,0 +1,223 @@
+"""A feeder head's view of its cells, or the dispatcher's view of the feeders.
+
+Each child has one slot for its newest offer and forecast, so nothing queues however fast they
+change. A child without a valid offer is unreachable, and is estimated here as one holder.
+"""
+
+from typing import Final
+
+import numpy as np
+
+from cellvpp.arrays import BoolArray, Float64Array, Int64Array
+from cellvpp.control.entries import UnreachableChildren
+from cellvpp.control.estimation import model
+from cellvpp.control.estimation.digest import MATERIAL_BASELINE_CHANGE
+from cellvpp.control.estimation.model import EXPECTED, EXPIRED, FALLBACK, HIGH, LOW
+from cellvpp.control.messages import Summary
+from cellvpp.control.timing import Timing
+from cellvpp.market import offers as column
+from cellvpp.market.offers import DOWN, UP, Offers, create_offers
+
+_BASELINE_COLUMNS: Final = slice(column.BASELINE_W, column.FALLBACK_W + 1)
+
+
+class OfferTable:
+    """The children's offers, with an estimate in place of each unreachable child's."""
+
+    def __init__(self, cell_counts: Int64Array, home_counts: Int64Array, timing: Timing) -> None:
+        child_count = len(cell_counts)
+        self._cell_counts, self._home_counts, self._timing = cell_counts, home_counts, timing
+        self._offers = create_offers(child_count)
+        self._forecast_w = np.zeros(
+            (child_count, model.FORECAST_STEP_COUNT, model.ESTIMATE_COLUMN_COUNT), np.int64
+        )
+        self._rows = np.arange(child_count)
+        self._received_s = np.full(child_count, -np.inf)
+        self._valid_until_s = np.full(child_count, -np.inf)
+        self._holders = model.create_holders(child_count)
+
+    def update_offers(self, children: slice, summary: Summary, now_s: float) -> None:
+        """Store `summary`. The `children` that it does not speak for become unreachable."""
+        rows = slice(None) if summary.present.all() else summary.present  # a slice copies faster
+        self._offers.available_w[children][rows] = summary.offers.available_w[rows]
+        self._offers.totals[children][rows] = summary.offers.totals[rows]
+        self._forecast_w[children][rows] = summary.forecast_w[rows]
+        self._record_contact(self._rows[children][rows], now_s)
+        valid_until_s = now_s + self._timing.offer_validity_s
+        self._valid_until_s[children] = np.where(summary.present, valid_until_s, -np.inf)
+
+    def withdraw_offers(self, children: slice) -> None:
+        """Treat `children` as unreachable until their next summary."""
+        self._valid_until_s[children] = -np.inf
+
+    def record_renewal(self, children: slice, after_s: float, before_s: float) -> None:
+        """Note that the homes of unreachable `children` got leases between the two times."""
+        holders, lease_s = self._holders, self._timing.envelope_lease_s
+        holders.confirmed_lease_expiry_s[children] = after_s + lease_s
+        holders.sent_lease_expiry_s[children] = before_s + lease_s
+
+    def record_lease_status(self, children: slice, has_lapsed: bool, now_s: float) -> None:
+        """Note what the homes of unreachable `children` say. It stands for one renewal period."""
+        expiry_s = self._holders.sent_lease_expiry_s[children]
+        if has_lapsed:
+            np.minimum(expiry_s, now_s, out=expiry_s)
+        else:
+            np.maximum(expiry_s, now_s + self._timing.renewal_s, out=expiry_s)
+
+    def record_shares(self, share_w: Int64Array, now_s: float) -> None:
+        """Widen the children's ranges to the shares that were sent to them."""
+        holders = self._holders
+        is_live = holders.range_expiry_s > now_s
+        holders.low_w[:] = np.minimum(holders.low_w * is_live, share_w)
+        holders.high_w[:] = np.maximum(holders.high_w * is_live, share_w)
+        holders.range_expiry_s[share_w != 0] = now_s + self._timing.target_validity_s
+
+    def record_outcome(
+        self, estimate_w: Int64Array, has_answered: BoolArray, started_s: float
+    ) -> None:
+        """Store the children's own estimates for the dispatch that began at `started_s`."""
+        holders, expiry_s = self._holders, started_s + self._timing.target_validity_s
+        setpoints_w = estimate_w - estimate_w[:, [FALLBACK]]
+        np.copyto(holders.setpoint_w, setpoints_w[:, EXPECTED], where=has_answered)
+        np.minimum(setpoints_w[:, LOW], 0, out=holders.low_w, where=has_answered)
+        np.maximum(setpoints_w[:, HIGH], 0, out=holders.high_w, where=has_answered)
+        holders.setpoint_expiry_s[has_answered] = holders.range_expiry_s[has_answered] = expiry_s
+
+    def find_reachable(self, now_s: float) -> BoolArray:
+        return self._valid_until_s > now_s
+
+    def find_available(self, now_s: float) -> BoolArray:
+        """Mark the reachable children that have a cell with a leased home."""
+        unavailable_counts = self._offers.totals[:, column.UNAVAILABLE_CELL_COUNT]
+        return self.find_reachable(now_s) & (unavailable_counts < self._cell_counts)
+
+    def get_offers(self, now_s: float) -> Offers:
+        is_reachable = self.find_reachable(now_s)
+        if is_reachable.all():
+            return self._offers
+        available_w, totals = self._offers.available_w.copy(), self._offers.totals.copy()
+        totals[~is_reachable] = self._estimate_totals(np.flatnonzero(~is_reachable), now_s)
+        available_w[~is_reachable] = 0
+        return Offers(available_w, totals)
+
+    def get_setpoints_w(self, now_s: float) -> Int64Array:
+        """Return the change that each child's unexpired setpoints are expected to make."""
+        holders = self._holders
+        return holders.setpoint_w.astype(np.int64) * (holders.setpoint_expiry_s > now_s)
+
+    def estimate_for_plan(self, now_s: float, step: int = 0) -> Int64Array:
+        """Return each child's estimate of its unreachable homes, `step` forecast steps from now."""
+        steps = model.find_forecast_steps(self._timing, now_s - self._received_s) + step
+        estimate_w = self._forecast_w[self._rows, np.minimum(steps, model.FORECAST_STEP_COUNT - 1)]
+        if len(children := np.flatnonzero(~self.find_reachable(now_s))):
+            horizon = model.create_plan_horizon(self._timing, now_s, step)
+            estimate_w[children] = self._estimate_children(children, horizon)
+            estimate_w[children[self._find_expired_baselines(children, now_s)]] = 0
+        return estimate_w
+
+    def compute_forecast(self, now_s: float) -> Int64Array:
+        if (self._received_s == now_s).all():
+            return self._forecast_w
+        steps = range(model.FORECAST_STEP_COUNT)
+        return np.stack([self.estimate_for_plan(now_s, step) for step in steps], axis=1)
+
+    def estimate_for_report(self, children: Int64Array, started_s: float) -> Int64Array:
+        """Return the estimates of `children` that gave no outcome of a dispatch."""
+        horizon = model.create_report_horizon(self._timing, started_s)
+        return self._estimate_children(children, horizon)
+
+    def describe_unreachable(self, now_s: float) -> UnreachableChildren | None:
+        """Return None unless a child that once offered is unreachable."""
+        indices = np.flatnonzero(~self.find_reachable(now_s) & np.isfinite(self._received_s))
+        if not len(indices):
+            return None
+        holders = self._holders
+        range_w = np.array([holders.low_w[indices], holders.high_w[indices]], np.int64)
+        return UnreachableChildren(
+            indices,
+            now_s + self._timing.grant_lease_s - holders.sent_lease_expiry_s[indices],
+            Offers(self._offers.available_w[indices], self._offers.totals[indices]),
+            range_w * (holders.range_expiry_s[indices] > now_s),
+        )
+
+    def describe_moved_baselines(self, logged_w: Int64Array | None) -> Int64Array | None:
+        """Return each child's baseline, lapse change and fallback, unless `logged_w` is close.
+
+        A new head needs them for the children that became unreachable before the old one noticed.
+        """
+        baselines_w = self._offers.totals[:, _BASELINE_COLUMNS].copy()
+        change_w = baselines_w if logged_w is None else baselines_w - logged_w
+        has_moved = np.abs(change_w).sum() > MATERIAL_BASELINE_CHANGE * np.abs(baselines_w).sum()
+        return baselines_w if has_moved else None
+
+    def inherit_estimates(
+        self, baselines_w: Int64Array | None, children: UnreachableChildren | None, now_s: float
+    ) -> None:
+        """Continue a previous head's estimates. The time since it logged them counts as zero."""
+        holders, (available_w, totals) = self._holders, self._offers
+        if baselines_w is not None:
+            totals[:, _BASELINE_COLUMNS] = baselines_w
+            self._record_contact(np.flatnonzero(baselines_w.any(axis=1)), now_s)
+        if children:
+            indices, logged_totals = children.indices, children.offers.totals
+            available_w[indices] = children.offers.available_w
+            totals[indices, : logged_totals.shape[1]] = logged_totals  # 0.2.0 logged fewer columns
+            self._record_contact(indices, now_s - children.unreachable_for_s)
+            holders.low_w[indices], holders.high_w[indices] = children.setpoint_range_w
+            holders.range_expiry_s[indices] = now_s + self._timing.target_validity_s
+        # The outage before this head may have been of any length.
+        np.minimum(holders.confirmed_lease_expiry_s, now_s, out=holders.confirmed_lease_expiry_s)
+
+    def inherit_shares(self, share_w: Int64Array, now_s: float) -> None:
+        """Assume that the previous head's last dispatch has just started."""
+        self.record_shares(share_w, now_s)
+        self._holders.setpoint_w[:] = share_w
+        self._holders.setpoint_expiry_s[:] = now_s + self._timing.target_validity_s
+
+    def _record_contact(self, children: Int64Array, received_s: float | Float64Array) -> None:
+        """A summary follows a round of envelopes, and a cell can renew until its grant expires."""
+        holders, timing = self._holders, self._timing
+        self._received_s[children] = received_s
+        holders.lapse_change_w[children] = self._offers.totals[children, column.LAPSE_CHANGE_W]
+        holders.confirmed_lease_expiry_s[children] = received_s + timing.envelope_lease_s
+        holders.sent_lease_expiry_s[children] = received_s + timing.grant_lease_s
+
+    def _estimate_children(self, children: Int64Array, horizon: model.Horizon) -> Int64Array:
+        """The fallback in a child's last offer stays certain for `baseline_memory_s`."""
+        count = len(children)
+        estimate_w = model.sum_estimates(self._holders, children, np.arange(count), count, horizon)
+        is_recent = self._received_s[children] + horizon.baseline_memory_s > horizon.start_s
+        fallback_w = self._offers.totals[children, column.FALLBACK_W]
+        estimate_w[:, [EXPECTED, LOW, HIGH, FALLBACK]] += (fallback_w * is_recent)[:, None]
+        estimate_w[:, EXPIRED] += fallback_w * ~is_recent
+        return estimate_w
+
+    def _find_expired_baselines(self, children: Int64Array, now_s: float) -> BoolArray:
+        return self._holders.sent_lease_expiry_s[children] + self._timing.baseline_memory_s <= now_s
+
+    def _estimate_totals(self, children: Int64Array, now_s: float) -> Int64Array:
+        totals, lost_w = self._offers.totals[children], self._offers.available_w[children].sum(2)
+        is_baseline_expired = self._find_expired_baselines(children, now_s)
+        estimate = np.zeros_like(totals)
+        estimate[:, _BASELINE_COLUMNS] = totals[:, _BASELINE_COLUMNS]
+        horizon = model.create_plan_horizon(self._timing, now_s, 0)
+        fallback_w = self._estimate_children(children, horizon)[:, FALLBACK]
+        estimate[:, column.LAPSE_CHANGE_W] += totals[:, column.FALLBACK_W] - fallback_w
+        estimate[:, column.FALLBACK_W] = fallback_w
+        estimate[is_baseline_expired] = 0
+        estimate[:, column.UNKNOWN_HOME_COUNT] = np.where(
+            is_baseline_expired, self._home_counts[children], totals[:, column.UNKNOWN_HOME_COUNT]
+        )
+        estimate[:, column.LOST_UP_W] = totals[:, column.LOST_UP_W] + lost_w[:, UP]
+        estimate[:, column.LOST_DOWN_W] = totals[:, column.LOST_DOWN_W] + lost_w[:, DOWN]
+        estimate[:, column.UNAVAILABLE_CELL_COUNT] = self._cell_counts[children]
+        return estimate
+
+
+def estimate_baselines_w(totals: Int64Array, home_count: int) -> Int64Array:
+    """Return the offers' baselines. An unknown home exports what the others would on defaults."""
+    unknown_counts = totals[:, column.UNKNOWN_HOME_COUNT]
+    if not unknown_counts.any():
+        return totals[:, column.BASELINE_W]
+    mean_w = int(totals[:, _BASELINE_COLUMNS].sum() // max(home_count - unknown_counts.sum(), 1))
+    return totals[:, column.BASELINE_W] + unknown_counts * mean_w

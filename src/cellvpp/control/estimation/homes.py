@@ -1,0 +1,232 @@
+"""A cell head's estimate of its shard's homes."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from cellvpp.arrays import (
+    EXPORT,
+    MAX_HOME_POWER_W,
+    BoolArray,
+    Float64Array,
+    Int16Array,
+    Int32Array,
+    Int64Array,
+)
+from cellvpp.control.cell_state import CellState
+from cellvpp.control.entries import HomeDigest
+from cellvpp.control.estimation import model
+from cellvpp.control.estimation.acknowledgements import (
+    Allowances,
+    SentSetpoints,
+    record_allowances,
+    record_answers,
+    tally_acknowledgement,
+)
+from cellvpp.control.estimation.digest import (
+    create_digest,
+    divide_lapse_change_w,
+    expand_digest,
+    has_changed,
+)
+from cellvpp.control.estimation.weather import LapseModel, NeighbourMean
+from cellvpp.control.shard_model import ShardModel
+from cellvpp.control.timing import Timing
+from cellvpp.market import offers as column
+from cellvpp.market.devices import DeviceRanges
+from cellvpp.market.flexibility import Flexibility, HomeLimits
+from cellvpp.market.shortfall import PlanTerms
+
+
+class RoundState(NamedTuple):
+    """A shard's homes after a round of envelopes. Those that do not offer are unreachable."""
+
+    limits: HomeLimits
+    flexibility: Flexibility
+    powers: DeviceRanges
+    lease_expiry_s: Float64Array  # (cells,) -inf before this head's first lease
+    is_lapsed: BoolArray  # (homes,) by its own telemetry
+
+
+class HomeEstimator:
+    """The only writer of the per-home state. `forecast_w` is replaced rather than changed."""
+
+    def __init__(self, shard: ShardModel, timing: Timing, state: CellState, now_s: float) -> None:
+        self._table, self._timing, ratings = shard.devices, timing, shard.grid.homes
+        self._home_counts = np.diff(self._table.home_start)
+        home_count, cell_count = len(ratings.solar_w), len(self._home_counts)
+        self._solar_w = ratings.solar_w
+        up_w = 2 * ratings.battery_w + ratings.ev_charger_w
+        rated_w = np.minimum([up_w, up_w + ratings.solar_w], MAX_HOME_POWER_W).astype(np.int16)
+        self._allowances = Allowances(np.zeros_like(rated_w), rated_w)
+        self._holders = model.create_holders(home_count)
+        self._lapse_model = LapseModel(self._table, ratings.solar_w)
+        self._default_export_w = NeighbourMean(cell_count)
+        self._is_reachable: BoolArray = np.zeros(home_count, np.bool_)
+        self._was_ever_reachable = np.zeros(home_count, np.bool_)
+        # By first home, with their expiry. They are stored later, off the critical path.
+        self._pending_answers: dict[int, tuple[Int16Array, float]] = {}
+        self._pending_setpoints_w: Int16Array | None = None  # if they have an allowance
+        self._dispatch_horizon: model.Horizon | None = None
+        self._terms = PlanTerms()
+        self._started_s = self._updated_s = now_s
+        self._inherited_digest = self._logged_digest = self._digest = state.digest
+        if state.digest:
+            mean_w = state.digest.default_export_w / np.maximum(self._home_counts, 1)
+            self._default_export_w.restore_values(mean_w)
+        if state.shares and state.shares.offered_w is not None:
+            self._inherit_setpoints(state.shares.offered_w // np.maximum(self._home_counts, 1))
+        self.forecast_w = self._compute_forecast(np.zeros(0, np.int64))
+        # (cells,) the change that the newest plan assumed of homes that have since returned. For
+        # an absolute target, it also undoes what new envelopes have done to the baseline.
+        self.share_correction_w = np.zeros(cell_count, np.int64)
+
+    def record_round(self, state: RoundState, totals: Int64Array, now_s: float) -> None:
+        """Update the forecast, and add the unreachable homes to the cells' offer `totals`."""
+        self._store_answers()
+        self._updated_s, is_reachable = now_s, state.limits.is_offering
+        if self._dispatch_horizon:
+            returned = np.flatnonzero(is_reachable & ~self._is_reachable)
+            self.share_correction_w += self._sum_offsets(returned, self._dispatch_horizon)
+            if self._terms.is_absolute:
+                self.share_correction_w -= self._sum_baseline_changes(state, self._dispatch_horizon)
+        self._record_leases(state)
+        homes = np.flatnonzero(~is_reachable)
+        # Gateways answer a new head one by one, so the set that the digest describes can shrink.
+        if self._inherited_digest and now_s < self._started_s + self._timing.offer_validity_s:
+            self._inherit_leases(self._inherited_digest)
+        self._follow_weather(state, homes)
+        expiry_s = self._holders.sent_lease_expiry_s[homes] + self._timing.baseline_memory_s
+        recent = homes[expiry_s > now_s]
+        self.forecast_w = self._compute_forecast(recent)
+        self._add_baselines(homes, recent, totals)
+
+    def start_dispatch(self, terms: PlanTerms, now_s: float) -> model.Horizon:
+        """Return the horizon of a new dispatch. The same lapses are certain as in its plan."""
+        self._store_answers()
+        self.clear_share_correction()
+        self._terms = terms
+        step = int(model.find_forecast_steps(self._timing, np.array(now_s - self._updated_s)))
+        self._dispatch_horizon = model.create_plan_horizon(self._timing, self._updated_s, step)
+        horizon = model.create_report_horizon(self._timing, now_s)
+        return horizon._replace(start_s=self._dispatch_horizon.start_s)
+
+    def clear_share_correction(self) -> None:
+        self.share_correction_w[:] = 0
+
+    def tally_answers(
+        self,
+        sent: SentSetpoints,
+        cells: slice,
+        confirmed_w: Int16Array,
+        is_waiting: bool,
+        outcome: tuple[Int64Array, Int64Array],
+    ) -> None:
+        """Set the rows `cells` of `outcome`, which is (power_w, failed_cell_count)."""
+        self._pending_answers[int(self._table.home_start[cells.start])] = confirmed_w, sent.expiry_s
+        if sent.setpoints_w is not sent.offered_w:
+            self._pending_setpoints_w = sent.setpoints_w
+        power_w, failed_cell_count = outcome
+        state = self._table, self._holders, self._allowances
+        answers = cells.start, confirmed_w, is_waiting
+        tally_acknowledgement(*state, sent, *answers, power_w[cells], failed_cell_count[cells])
+
+    def pop_changed_digest(self) -> HomeDigest | None:
+        """Return the newest digest if it must be logged."""
+        if self._digest and has_changed(self._digest, self._logged_digest):
+            self._logged_digest = self._digest
+            return self._digest
+        return None
+
+    def _store_answers(self) -> None:
+        while self._pending_answers:
+            first_home, answers = self._pending_answers.popitem()
+            record_answers(self._holders, self._allowances, first_home, *answers)
+        if self._pending_setpoints_w is not None:
+            record_allowances(self._table, self._allowances, self._pending_setpoints_w)
+            self._pending_setpoints_w = None
+
+    def _record_leases(self, state: RoundState) -> None:
+        holders, is_reachable = self._holders, state.limits.is_offering
+        inherited_s = self._started_s + self._timing.envelope_lease_s
+        cell_expiry_s = np.where(state.lease_expiry_s > -np.inf, state.lease_expiry_s, inherited_s)
+        sent_s = np.repeat(cell_expiry_s, self._home_counts)
+        for destination, source in (
+            (holders.confirmed_lease_expiry_s, np.minimum(holders.sent_lease_expiry_s, sent_s)),
+            (holders.sent_lease_expiry_s, sent_s),
+            (holders.lapse_change_w, state.flexibility.lapse_change_w),
+        ):
+            np.copyto(destination, source, where=is_reachable)
+        expiry_s = holders.sent_lease_expiry_s
+        np.minimum(expiry_s, self._updated_s, out=expiry_s, where=state.is_lapsed & ~is_reachable)
+        self._is_reachable = is_reachable
+        self._was_ever_reachable |= is_reachable
+
+    def _inherit_setpoints(self, mean_setpoint_w: Int32Array) -> None:
+        """Assume that the previous head's last dispatch has just started."""
+        setpoint_w = np.repeat(mean_setpoint_w, self._home_counts).astype(np.int16)
+        self._pending_answers[0] = setpoint_w, self._started_s + self._timing.target_validity_s
+
+    def _inherit_leases(self, digest: HomeDigest) -> None:
+        """Continue the previous head's estimate. The time since it logged it counts as zero."""
+        homes, lease_s = np.flatnonzero(~self._was_ever_reachable), self._timing.envelope_lease_s
+        change_w = divide_lapse_change_w(digest, self._home_counts, self._solar_w)
+        expand_digest(digest, self._holders, homes, change_w, self._started_s, lease_s)
+        self._lapse_model.restore_homes(homes, self._holders.lapse_change_w[homes])
+
+    def _follow_weather(self, state: RoundState, homes: Int64Array) -> None:
+        self._lapse_model.record_telemetry(state.limits, state.powers, state.flexibility.surplus_w)
+        self._holders.lapse_change_w[homes] += self._lapse_model.apply_weather(
+            homes, self._find_cells(homes), state.limits.default_limits_w[EXPORT]
+        )
+
+    def _add_baselines(self, homes: Int64Array, recent: Int64Array, totals: Int64Array) -> None:
+        """A baseline is the neighbours' export on their defaults, less the home's lapse change."""
+        holders, memory_s = self._holders, self._timing.baseline_memory_s
+        leased_counts, mean = totals[:, column.LEASED_HOME_COUNT], self._default_export_w
+        leased_change_w = totals[:, column.LAPSE_CHANGE_W]
+        mean.update_values(totals[:, column.BASELINE_W] + leased_change_w, leased_counts)
+        unreachable_counts = self._home_counts - leased_counts
+        if leased_counts.any() or len(recent):
+            totals[:, column.BASELINE_W] += (unreachable_counts * mean.values).astype(np.int64)
+        else:
+            totals[:, column.UNKNOWN_HOME_COUNT] = unreachable_counts
+        change_w = self._sum_by_cell(recent, holders.lapse_change_w[recent])
+        default_export_w = totals[:, column.BASELINE_W] + leased_change_w
+        self._digest = create_digest(
+            holders, homes, default_export_w, leased_change_w + change_w, self._updated_s, memory_s
+        )
+        fallback_w = self.forecast_w[:, 0, model.FALLBACK]
+        totals[:, column.BASELINE_W] -= change_w
+        totals[:, column.LAPSE_CHANGE_W] += change_w - fallback_w
+        totals[:, column.FALLBACK_W] = fallback_w
+
+    def _compute_forecast(self, homes: Int64Array) -> Int64Array:
+        cells, cell_count = self._find_cells(homes), len(self._home_counts)
+        return model.compute_forecast(
+            self._holders, homes, cells, cell_count, self._timing, self._updated_s
+        )
+
+    def _sum_offsets(self, homes: Int64Array, horizon: model.Horizon) -> Int64Array:
+        cells, cell_count = self._find_cells(homes), len(self._home_counts)
+        estimate_w = model.sum_estimates(self._holders, homes, cells, cell_count, horizon)
+        far_end_w = estimate_w[:, model.HIGH if self._terms.doubt_fraction > 0 else model.LOW]
+        fallback_w = estimate_w[:, model.FALLBACK]
+        return (fallback_w + abs(self._terms.doubt_fraction) * (far_end_w - fallback_w)).astype(
+            np.int64
+        )
+
+    def _sum_baseline_changes(self, state: RoundState, horizon: model.Horizon) -> Int64Array:
+        """Return how far each cell's reachable baselines have moved from their defaults."""
+        holders, homes = self._holders, np.flatnonzero(state.limits.is_offering)
+        expiry_s = holders.sent_lease_expiry_s + horizon.baseline_memory_s
+        planned_w = holders.lapse_change_w * (expiry_s > horizon.earliest_end_s)
+        change_w = (planned_w - state.flexibility.lapse_change_w)[homes]
+        return self._sum_by_cell(homes, change_w)
+
+    def _sum_by_cell(self, homes: Int64Array, values_w: Int32Array) -> Int64Array:
+        sums_w = np.bincount(self._find_cells(homes), values_w, len(self._home_counts))
+        return sums_w.astype(np.int64)
+
+    def _find_cells(self, homes: Int64Array) -> Int64Array:
+        return np.searchsorted(self._table.home_start, homes, side="right") - 1

@@ -1,0 +1,71 @@
+"""Collects the meter readings of a dispatch from several senders, and sums them."""
+
+import math
+from collections.abc import Callable, Iterable
+from typing import Final, Generic, TypeVar
+
+import numpy as np
+
+from cellvpp.arrays import Int64Array
+from cellvpp.control.context import HeadContext
+from cellvpp.control.entries import Metered
+from cellvpp.control.formatting import convert_to_mega
+from cellvpp.control.messages import (
+    METERED_CHANGE,
+    METERED_HOME_COUNT,
+    METERED_NET_EXPORT,
+    Metering,
+)
+from cellvpp.market.offers import LAPSE_CHANGE_W, LEASED_HOME_COUNT
+
+_Reading = TypeVar("_Reading")
+
+MAX_OPEN_COUNT: Final = 64
+MAX_UNMETERED_FRACTION: Final = 0.05  # of the homes; above it the net export is unknown
+
+
+class MeterCollector(Generic[_Reading]):
+    """Passes on a dispatch's readings once, when all are in or `timeout_s` after the first."""
+
+    def __init__(
+        self,
+        context: HeadContext,
+        sender_count: int,
+        timeout_s: float,
+        on_complete: Callable[[int, dict[int, _Reading]], None],
+    ) -> None:
+        self._context = context
+        self._sender_count = sender_count
+        self._timeout_s = timeout_s
+        self._on_complete = on_complete
+        self._readings: dict[int, dict[int, _Reading]] = {}
+        self._newest_sequence = 0
+
+    def add(self, sequence: int, sender: int, reading: _Reading) -> None:
+        if sequence > self._newest_sequence and len(self._readings) < MAX_OPEN_COUNT:
+            self._newest_sequence = sequence
+            self._readings[sequence] = {}
+            self._context.call_later(self._timeout_s, lambda: self._complete_sequence(sequence))
+        if sequence in self._readings:
+            self._readings[sequence][sender] = reading
+            if len(self._readings[sequence]) == self._sender_count:
+                self._complete_sequence(sequence)
+
+    def _complete_sequence(self, sequence: int) -> None:
+        if sequence in self._readings:
+            self._on_complete(sequence, self._readings.pop(sequence))
+
+
+def sum_readings(
+    sequence: int, readings: Iterable[Metering], home_count: int, totals: Int64Array
+) -> Metered:
+    """Sum `readings`. In the net export, any other home is an average one on its defaults."""
+    sums = np.concatenate([reading.power_w for reading in readings]).sum(axis=0).tolist()
+    change_w, metered_count = sums[METERED_CHANGE], sums[METERED_HOME_COUNT]
+    unmetered_count, net_export_mw = home_count - metered_count, math.nan
+    if unmetered_count <= MAX_UNMETERED_FRACTION * home_count:
+        lapse_change_w = int(totals[LAPSE_CHANGE_W]) / max(int(totals[LEASED_HOME_COUNT]), 1)
+        home_w = (sums[METERED_NET_EXPORT] - change_w) / metered_count + lapse_change_w
+        net_export_mw = convert_to_mega(sums[METERED_NET_EXPORT] + round(unmetered_count * home_w))
+    home_fraction = round(metered_count / home_count, 6)
+    return Metered(sequence, convert_to_mega(change_w), net_export_mw, home_fraction)

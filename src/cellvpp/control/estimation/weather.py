@@ -1,0 +1,128 @@
+"""Unreachable homes share the weather and the load of their reachable neighbours."""
+
+from typing import Final
+
+import numpy as np
+
+from cellvpp.arrays import (
+    BATTERY,
+    EXPORT,
+    KIND_COUNT,
+    SOLAR,
+    BoolArray,
+    Float64Array,
+    Int16Array,
+    Int32Array,
+    Int64Array,
+)
+from cellvpp.compiler import kernel
+from cellvpp.market.devices import DeviceRanges, DeviceTable
+from cellvpp.market.flexibility import HomeLimits
+from cellvpp.vectorisation import get_span
+
+# A digest has no limits. At 1, noise in the weather could only shrink an inherited lapse change.
+_INHERITED_MARGIN: Final = 1.25
+
+
+class NeighbourMean:
+    """A weighted mean over each cell's reachable homes.
+
+    A cell without any moves as the shard's other cells do, or takes their mean if it has no value.
+    """
+
+    def __init__(self, cell_count: int) -> None:
+        self.values = np.zeros(cell_count)
+        self._is_known = np.zeros(cell_count, np.bool_)
+        self.change = np.zeros(cell_count)  # in the newest update
+        self._was_measured = np.zeros(cell_count, np.bool_)
+
+    def restore_values(self, values: Float64Array) -> None:
+        self.values = values
+        self._is_known[:] = self._was_measured[:] = True
+
+    def update_values(self, sums: Int64Array, weights: Int64Array) -> None:
+        is_measured = weights > 0
+        measured = sums / np.maximum(weights, 1)
+        common_weights = weights * self._was_measured
+        shard_change = (measured - self.values) @ common_weights / max(common_weights.sum(), 1)
+        shard_mean = sums.sum() / max(weights.sum(), 1)
+        inferred = np.where(self._is_known, self.values + shard_change, shard_mean)
+        values = np.where(is_measured, measured, inferred)
+        self.change = (values - self.values) * self._is_known
+        self.values, self._was_measured = values, is_measured
+        self._is_known |= is_measured.any()
+
+
+class LapseModel:
+    """How the weather moves the export that an unreachable home loses by a lapse."""
+
+    def __init__(self, table: DeviceTable, solar_w: Int32Array) -> None:
+        self._table, self._solar_w = table, solar_w
+        bands = np.repeat(np.arange(len(table.band_start) - 1), np.diff(table.band_start))
+        self._batteries = np.flatnonzero(bands % KIND_COUNT == BATTERY)
+        self._solar_yield = NeighbourMean(len(table.home_start) - 1)
+        # (homes,) preferred net export and leased export limit, both less the default limit.
+        self._surplus_w, self._margin_w = np.zeros((2, len(solar_w)), np.int32)
+        # (homes,) the lowest and the highest change that the battery can make.
+        self._battery_low_w, self._battery_high_w = np.zeros((2, len(solar_w)), np.int32)
+
+    def restore_homes(self, homes: Int64Array, lapse_change_w: Int32Array) -> None:
+        self._surplus_w[homes] = np.maximum(-lapse_change_w, 0)
+        self._margin_w[homes] = _INHERITED_MARGIN * self._surplus_w[homes]
+
+    def record_telemetry(
+        self, limits: HomeLimits, powers: DeviceRanges, surplus_w: Int32Array
+    ) -> None:
+        is_reachable = limits.is_offering
+        margin_w = limits.limits_w[EXPORT] - limits.default_limits_w[EXPORT]
+        np.copyto(self._surplus_w, surplus_w, where=is_reachable)
+        np.copyto(self._margin_w, margin_w, where=is_reachable)
+        batteries = self._batteries[is_reachable[self._table.home[self._batteries]]]
+        homes, power_w = self._table.home[batteries], powers.preferred_w[batteries].astype(np.int32)
+        self._battery_low_w[homes] = np.minimum(powers.minimum_w[batteries] - power_w, 0)
+        self._battery_high_w[homes] = np.maximum(powers.maximum_w[batteries] - power_w, 0)
+        self._solar_yield.update_values(
+            *_sum_solar_power(self._table, powers.preferred_w, self._solar_w, is_reachable)
+        )
+
+    def apply_weather(
+        self, homes: Int64Array, cells: Int64Array, default_limit_w: Int32Array
+    ) -> Int32Array:
+        """Move `homes` with the weather of their `cells`, and return their lapse changes' step."""
+        solar_step_w = (
+            (self._solar_w[homes] * self._solar_yield.change[cells]).round().astype(np.int32)
+        )
+        previous_w = self._compute_lapse_change_w(homes)
+        net_export_w = self._surplus_w[homes] + default_limit_w[homes] + solar_step_w
+        # A battery in self-consumption opposes the step while that brings net export nearer to 0.
+        battery_step_w = -net_export_w.clip(
+            np.minimum(solar_step_w, 0), np.maximum(solar_step_w, 0)
+        )
+        battery_step_w = battery_step_w.clip(
+            self._battery_low_w[homes], self._battery_high_w[homes]
+        )
+        self._battery_low_w[homes] -= battery_step_w
+        self._battery_high_w[homes] -= battery_step_w
+        self._surplus_w[homes] += solar_step_w + battery_step_w
+        return self._compute_lapse_change_w(homes) - previous_w
+
+    def _compute_lapse_change_w(self, homes: Int64Array) -> Int32Array:
+        surplus_w, margin_w = self._surplus_w[homes], self._margin_w[homes]
+        change_w: Int32Array = np.minimum(surplus_w, 0) - np.minimum(surplus_w, margin_w)
+        return change_w
+
+
+@kernel
+def _sum_solar_power(
+    table: DeviceTable, preferred_w: Int16Array, rating_w: Int32Array, is_reachable: BoolArray
+) -> Int64Array:
+    """Return the reachable homes' available and rated solar power, of shape (2, cells)."""
+    sums_w = np.empty((2, len(table.home_start) - 1), np.int64)
+    for cell in range(sums_w.shape[1]):
+        available_w = rated_w = 0
+        for device in get_span(table.band_start, cell * KIND_COUNT + SOLAR):
+            home = np.uint32(table.home[device])
+            available_w += preferred_w[device] * is_reachable[home]
+            rated_w += rating_w[home] * is_reachable[home]
+        sums_w[:, cell] = available_w, rated_w
+    return sums_w

@@ -1,0 +1,87 @@
+"""Each directory of `cases/` has a `scenario.toml` and an `expected.toml`.
+
+`expected.toml` gives a `[minimum, maximum]` for keys of `compute_measures`. Its `[run]` table may
+set `net_export_mw`, which replaces the desk's targets, and `from_s`, the first interval measured.
+"""
+
+import tomllib
+from pathlib import Path
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from cellvpp.audit.false_report import check_reports
+from cellvpp.audit.scoring import score_intervals
+from cellvpp.simulator.scenario import load_scenario
+from cellvpp.simulator.virtual.cluster import VirtualCluster
+from cellvpp.simulator.virtual.run import VirtualRun
+
+CASES = sorted(Path(__file__).with_name("cases").iterdir())
+
+
+def play_scenario(scenario, net_export_mw):
+    run = VirtualRun(VirtualCluster(scenario, physics_step_s=4))
+
+    def post_absolute_target(index, _target_mw):
+        request = run.cluster.create_target(0)
+        run.desk.send_target(
+            index, replace(request, export_change_mw=None, net_export_mw=net_export_mw)
+        )
+
+    if net_export_mw is not None:
+        run.desk.post_target = post_absolute_target
+    return run.play_to_end()
+
+
+def compute_net_export_mw(devices):
+    return (devices.solar_w + devices.battery_w + devices.ev_charger_w - devices.load_w) / 1e6
+
+
+def compute_measures(records, net_export_mw=None, from_s=0):
+    """Return a function for each measure. Errors are at the intervals' ends."""
+    scores = [score for score in score_intervals(records) if score.at_s >= from_s]
+    posts = {post.index: post for post in records.desk}
+
+    def get_reported(name):
+        return np.array([getattr(posts[score.index].report, name) for score in scores])
+
+    def compute_range_errors_mw():
+        low_mw, high_mw = get_reported("expected_range_mw").T
+        return np.abs(true_mw - true_mw.clip(low_mw, high_mw))
+
+    true_mw, target_mw = np.array([(score.true_mw, score.target_mw) for score in scores]).T
+    if net_export_mw is None:
+        ratios = true_mw / target_mw
+    else:
+        ratios = (
+            np.array([compute_net_export_mw(score.devices) for score in scores]) / net_export_mw
+        )
+    errors = np.abs(ratios - 1)
+    return {
+        "wrong_sign_count": lambda: np.count_nonzero(ratios <= 0),
+        "mean_relative_error": errors.mean,
+        "max_relative_error": errors.max,
+        "max_on_target_relative_error": lambda: errors[[score.on_target for score in scores]].max(),
+        "target_met_count": lambda: sum(score.requested_target_met for score in scores),
+        "median_true_mw": lambda: np.median(true_mw),
+        "max_shortfall_mw": lambda: get_reported("shortfall_mw").max(),
+        "mean_delivered_error_mw": lambda: np.abs(get_reported("delivered_mw") - true_mw).mean(),
+        "mean_expected_error_mw": lambda: np.abs(get_reported("expected_mw") - true_mw).mean(),
+        "max_range_error_mw": lambda: compute_range_errors_mw().max(),
+        "max_range_width_mw": lambda: np.diff(get_reported("expected_range_mw")).max(),
+    }
+
+
+@pytest.mark.parametrize("directory", CASES, ids=lambda path: path.name)
+def test_case_gives_its_expected_values(directory):
+    expected = tomllib.loads((directory / "expected.toml").read_text())
+    options = expected.pop("run", {})
+    records = play_scenario(
+        load_scenario(str(directory / "scenario.toml")), options.get("net_export_mw")
+    )
+    measures = compute_measures(records, **options)
+    for name, (minimum, maximum) in expected.items():
+        assert minimum <= measures[name]() <= maximum, name
+    if "net_export_mw" not in options:  # the desk records only relative targets
+        assert list(check_reports(records)) == []

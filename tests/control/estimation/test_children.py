@@ -1,0 +1,65 @@
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from cellvpp.control.entries import UnreachableChildren
+from cellvpp.control.estimation.children import OfferTable, estimate_baselines_w
+from cellvpp.control.estimation.model import ESTIMATE_COLUMN_COUNT, EXPIRED, FORECAST_STEP_COUNT
+from cellvpp.control.timing import Timing
+from cellvpp.market import offers as column
+
+
+def create_table():
+    """One cell of 10 homes that offered at time 0 and confirmed a setpoint of +200 W."""
+    table = OfferTable(np.array([1]), np.array([10]), Timing())
+    offers = column.create_offers(1)
+    offers.available_w[0] = [[400, 100, 0], [0, 0, 900]]
+    offers.totals[0, [column.BASELINE_W, column.LAPSE_CHANGE_W]] = 1000, -300
+    forecast_w = np.zeros((1, FORECAST_STEP_COUNT, ESTIMATE_COLUMN_COUNT), np.int64)
+    summary = SimpleNamespace(offers=offers, forecast_w=forecast_w, present=np.array([True]))
+    table.update_offers(slice(None), summary, 0.0)
+    table.record_outcome(np.array([[200, 200, 200, 0, 0]]), summary.present, 0.0)
+    return table
+
+
+def test_offer_is_withdrawn_when_its_validity_ends():
+    table = create_table()
+    assert table.get_offers(6.9).available_w.sum() == 1400
+    available_w, totals = table.get_offers(7.1)
+    assert not available_w.any()
+    columns = [column.LOST_UP_W, column.LOST_DOWN_W, column.UNAVAILABLE_CELL_COUNT]
+    assert totals[0, columns].tolist() == [500, 900, 1]
+
+
+@pytest.mark.parametrize(
+    ("now_s", "expected"),
+    [
+        (1.0, [200, 0, 200, 0]),
+        (10.0, [0, -300, 200, 0]),
+        (18.0, [-300, -300, 0, 0]),
+        (30.0, [-300, -300, -300, -300]),
+        (330.0, [0, 0, 0, 0]),
+    ],
+)
+def test_unreachable_cell_moves_from_its_setpoint_through_doubt_to_its_default(now_s, expected):
+    table = create_table()
+    table.withdraw_offers(slice(None))
+    assert table.estimate_for_plan(now_s)[0, :EXPIRED].tolist() == expected
+    assert table.get_offers(now_s).totals[0, column.UNKNOWN_HOME_COUNT] == 10 * (now_s > 320)
+
+
+def test_children_logged_without_the_unknown_count_are_inherited():
+    available_w, totals = create_table().get_offers(0.0)
+    offers = column.Offers(available_w, totals[:, : column.UNKNOWN_HOME_COUNT])
+    children = UnreachableChildren(np.array([0]), np.array([30.0]), offers, np.zeros((2, 1), int))
+    table = OfferTable(np.array([1]), np.array([10]), Timing())
+    table.inherit_estimates(None, children, 500.0)
+    assert table.estimate_for_plan(500.0)[0, :EXPIRED].tolist() == [-300] * 4
+
+
+def test_baseline_of_zero_is_known():
+    totals = column.create_offers(3).totals
+    totals[:, column.BASELINE_W] = 600, 0, 0
+    totals[2, column.UNKNOWN_HOME_COUNT] = 1
+    assert estimate_baselines_w(totals, 3).tolist() == [600, 0, 300]
