@@ -31,7 +31,7 @@ own load. An overload is instead compared with the same step or corner at zero e
 when a rating is exceeded. Feeder branches are checked in the all-export and all-import corners alone.
 The mixed corners relieve a cell's terminal by all or none of its excess load, which misstates MV flows.
 
-36 runs on 20 public and test networks, with 90% solar and targets beyond capacity in both directions,
+36 runs on 21 public and test networks, with 90% solar and targets beyond capacity in both directions,
 had no overload. In CSIRO's network Q, 9 corners diverge under the default load bound alone. Those had
 passed silently, and are now a warning.
 
@@ -55,7 +55,7 @@ One core, 300,000 homes, old and new alternately, three times each, on a busy ma
 | the same, three-phase with rated neutrals | 5.0, 5.0, 6.9 | 6.2, 6.5, 5.1 |
 | all corners of a round, three-phase | 98, 98, 133 | 112, 121, 89 |
 
-Multiplied out, 3,000,000 three-phase homes need 0.13 cores for steps, and 1.2 core-seconds a round.
+Multiplied out, 3,000,000 three-phase homes need 0.12 cores for steps, and 1.1 core-seconds a round.
 
 ## The trace
 
