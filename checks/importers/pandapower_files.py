@@ -206,6 +206,8 @@ def set_option(net, rng):
 
 
 def add_time_series(net, rng):
+    if not net.controller.empty:  # `ConstControl` cannot inspect a row from `add_element`
+        return
     for table in ("load", "sgen", "storage"):
         for index in net[table].index[net[table].name.isna()]:
             column = choose_item(rng, ["p_mw", "q_mvar"])
