@@ -6,14 +6,13 @@ import msgspec
 
 from cellvpp.audit.recorder import Recorder
 from cellvpp.audit.records import FieldRecord
+from cellvpp.control.cell.telemetry_store import check_lengths
 from cellvpp.control.gateway_protocol import (
     REVISION_COUNT,
-    Envelopes,
     FieldFrame,
     HeadFrame,
     Setpoints,
 )
-from cellvpp.control.topology import Shard
 from cellvpp.errors import ProtocolError
 from cellvpp.simulator.field_events import FieldEvent
 from cellvpp.simulator.fleet.conditions import select_targets
@@ -46,6 +45,11 @@ class Fleet:
                 settings, shard, scheduler, recorder, self._send_frame
             )
             scheduler.finish_tasks()
+        self._gateways_by_first_cell = {
+            first_cell: simulation.gateways
+            for simulation in self.simulations.values()
+            for first_cell in simulation.gateways.parts
+        }
 
     def start_scenario(self, origin_s: float) -> None:
         """Start the time of day, the events and the samples at local time `origin_s`."""
@@ -63,15 +67,17 @@ class Fleet:
 
     def receive(self, node_id: int, frame: HeadFrame, now_s: float) -> None:
         """Raise `ProtocolError` unless `frame` is well-formed and covers one of our shards."""
-        simulation = self.simulations.get(frame.first_cell)
-        if simulation is None or frame.cell_count != len(simulation.shard.cells):
+        gateways = self._gateways_by_first_cell.get(frame.first_cell)
+        if gateways is None or frame.cell_count != gateways.parts[frame.first_cell].cell_count:
             raise ProtocolError(
                 f"first_cell = {frame.first_cell} and cell_count = {frame.cell_count} "
                 "match no shard of this gateway"
             )
-        _check_frame(frame, simulation.shard)
+        check_lengths(frame, gateways.parts[frame.first_cell])
+        if isinstance(frame, Setpoints):
+            _check_setpoints(frame)
         self._scheduler.advance_to(now_s)
-        simulation.gateway.receive_frame(node_id, frame)
+        gateways.receive_frame(node_id, frame)
 
     def run_background(self, now_s: float) -> None:
         """Run one slice of physics or auditing."""
@@ -102,21 +108,11 @@ class Fleet:
         self._frames.append((node_id, frame))
 
 
-def _check_frame(frame: HeadFrame, shard: Shard) -> None:
-    lengths = {}
-    if isinstance(frame, Envelopes):
-        lengths = dict.fromkeys(("export_limit_w", "import_limit_w"), len(shard.homes))
-        lengths["duration_s"] = frame.cell_count
-    elif isinstance(frame, Setpoints):
-        lengths = {"addressed": frame.cell_count, "change_w": shard.device_count}
-        if not 0 <= frame.revision < REVISION_COUNT:
-            raise ProtocolError(f"revision = {frame.revision} must be 0 to {REVISION_COUNT - 1}")
-        if not math.isfinite(frame.duration_s + frame.meter_after_s):
-            raise ProtocolError(
-                f"duration_s = {frame.duration_s} and meter_after_s = {frame.meter_after_s} "
-                "must be finite"
-            )
-    for field, length in lengths.items():
-        shape = getattr(frame, field).shape
-        if shape != (length,):
-            raise ProtocolError(f"{field} has shape {shape}, expected ({length},)")
+def _check_setpoints(frame: Setpoints) -> None:
+    if not 0 <= frame.revision < REVISION_COUNT:
+        raise ProtocolError(f"revision = {frame.revision} must be 0 to {REVISION_COUNT - 1}")
+    if not math.isfinite(frame.duration_s + frame.meter_after_s):
+        raise ProtocolError(
+            f"duration_s = {frame.duration_s} and meter_after_s = {frame.meter_after_s} "
+            "must be finite"
+        )

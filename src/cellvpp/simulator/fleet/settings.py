@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from cellvpp.control.timing import Timing
-from cellvpp.control.topology import Shard
+from cellvpp.control.topology import GatewayRange, Shard
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.source import GridSource
 from cellvpp.simulator.field_events import FieldEvent
@@ -18,6 +18,7 @@ class FleetSettings:
     planning: Planning
     timing: Timing
     seed: int
+    gateways: Sequence[GatewayRange] = ()  # each within one shard; by default, one per shard
     start_time_s: float = 12 * 3600.0  # local solar time of the first dispatch
     events: Sequence[FieldEvent] = ()
     interval_s: float = 4.0  # between the desk's scheduled posts

@@ -23,7 +23,7 @@ from cellvpp.simulator.field_events import CloudEdge, EvSurge, FieldEvent, Reboo
 from cellvpp.simulator.fleet.actuation import compute_injections
 from cellvpp.simulator.fleet.conditions import Conditions
 from cellvpp.simulator.fleet.equipment import Equipment
-from cellvpp.simulator.fleet.gateway import ShardGateway
+from cellvpp.simulator.fleet.gateway_group import GatewayGroup
 from cellvpp.simulator.fleet.home_leases import HomeLeases
 from cellvpp.simulator.fleet.homes import SimulatedHomes
 from cellvpp.simulator.fleet.scheduler import ScenarioScheduler
@@ -47,7 +47,7 @@ class ShardSimulation:
         self.grid = settings.grid_source.build(shard.feeders)
         limits = derive_network_limits(self.grid, settings.planning)
         self.homes = _create_homes(settings, self.grid, limits, scheduler, recorder)
-        self.gateway = ShardGateway(settings, shard, self.homes, scheduler, send)
+        self.gateways = GatewayGroup(settings, shard, self.homes, scheduler, send)
         self._conditions = Conditions(settings, shard, self.homes.equipment.table)
         self._slices = split_into_slices(self.grid)
         self._source_pu = self._setpoint_pu = derive_source_setpoint_pu(self.grid, limits)
@@ -87,7 +87,7 @@ class ShardSimulation:
             conditions.find_cut_off_homes(time_s), conditions.find_impaired_homes(time_s)
         )
         homes.audit.record_ratings(conditions.compute_rating_factor(time_s))
-        self.gateway.impairments = conditions.compute_impairments(time_s)
+        self.gateways.set_impairments(conditions.compute_impairments(time_s))
         self._source_pu = self._setpoint_pu + conditions.compute_source_step_pu(time_s)
 
     def _start_step(self) -> None:
@@ -151,7 +151,7 @@ class ShardSimulation:
         )
         homes.actuate_devices()
         homes.update_change_range()
-        self.gateway.send_change_notice()
+        self.gateways.send_change_notices()
 
     def _schedule_sample(self, interval: int) -> None:
         interval_s = self._settings.interval_s

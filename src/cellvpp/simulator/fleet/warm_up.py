@@ -46,6 +46,6 @@ def compile_kernels(phase_count: int) -> None:
         Envelopes(*lease, np.ones(1, np.float32), limit_w, limit_w),
         Setpoints(*lease, 1.0, 1.0, np.ones(1, np.uint8), change_w),
     ):
-        simulation.gateway.receive_frame(0, frame)
+        simulation.gateways.receive_frame(0, frame)
         scheduler.advance_to(0.0)
     scheduler.advance_to(settings.interval_s)

@@ -13,6 +13,7 @@ from datetime import UTC, datetime, timedelta
 from typing import Final, TypeVar
 
 import msgspec
+import numpy as np
 
 from cellvpp.consensus.timing import ConsensusTiming
 from cellvpp.control.node import PRODUCTION_ROLES, Roles
@@ -51,10 +52,11 @@ class VirtualCluster:
         consensus_timing: ConsensusTiming | None = None,
         physics_step_s: float = FleetSettings.physics_step_s,
         shard_count: int | None = None,
+        gateway_count: int = 1,
     ) -> None:
         self.scenario = scenario
         self.settings = _create_settings(
-            scenario, consensus_timing or ConsensusTiming(), shard_count
+            scenario, consensus_timing or ConsensusTiming(), shard_count, gateway_count
         )
         self.topology = self.settings.topology
         self.environment = environment = Environment(scenario.seed, self._deliver_packet)
@@ -74,6 +76,7 @@ class VirtualCluster:
             boot_id=1,
             grid_source=self.settings.grid_source,
             shards=self.topology.shards,
+            gateways=list(itertools.chain(*map(self.topology.list_gateways, self.topology.shards))),
             planning=scenario.planning,
             timing=scenario.timing,
             physics_step_s=physics_step_s,
@@ -195,7 +198,10 @@ class VirtualCluster:
 
 
 def _create_settings(
-    scenario: Scenario, consensus_timing: ConsensusTiming, shard_count: int | None
+    scenario: Scenario,
+    consensus_timing: ConsensusTiming,
+    shard_count: int | None,
+    gateway_count: int,
 ) -> NodeSettings:
     """Return the settings that all nodes share, with placeholders for the identity."""
     table, source = scenario.cluster, open_grid(scenario.grid)
@@ -205,10 +211,14 @@ def _create_settings(
         NodeInfo(index, f"site-{index * table.sites // node_count}", f"host-{index}", url="")
         for index in range(node_count)
     ]
+    gateway_cells = np.array_split(np.arange(len(source.layout.device_counts)), gateway_count)
     topology = Topology(
         source.layout,
         shard_count or choose_shard_count(source.layout, node_count, table.cells_per_group),
-        [GatewayRange(0, 0, len(source.layout.device_counts))],
+        [
+            GatewayRange(index, int(cells[0]), len(cells))
+            for index, cells in enumerate(gateway_cells)
+        ],
     )
     return NodeSettings(
         node_id=0,

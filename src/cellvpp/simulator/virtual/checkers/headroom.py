@@ -41,7 +41,7 @@ class HeadroomChecker:
                 self._check_sums()
 
     def _observe_round(self, packet: Packet) -> None:
-        if packet.message.first_cell == self._grid.first_cell:
+        if packet.message.first_cell in self._live.shard.cells:
             self._check_sums()
             self._check_voltages()
 

@@ -18,6 +18,7 @@ from cellvpp.simulator.virtual.network import Packet
 
 class _SentRound(NamedTuple):
     lease_id: int  # packed
+    homes: slice  # those of one gateway
     limits_w: Int16Array  # (2, homes)
     live_until_s: Float64Array  # (homes,) in true time
 
@@ -30,7 +31,7 @@ class LiveEnvelopes:
         self.homes = cluster.fleet.machine.simulations[shard.cells.start].homes
         self._loop = cluster.loop
         self._margins = cluster.scenario.timing.margins
-        self._home_counts = np.diff(cluster.topology.layout.home_start)[shard.cells]
+        self._home_start = cluster.topology.layout.home_start - shard.homes.start
         self._rounds: list[_SentRound] = []
         self._settled_ids = np.zeros(len(shard.homes), np.int64)
         cluster.network.add_observer(Envelopes, self._add_round)
@@ -40,25 +41,35 @@ class LiveEnvelopes:
         """Return each home's maximum over its default and its live envelopes."""
         now_s = self._loop.now_s
         self._rounds = [sent for sent in self._rounds if sent.live_until_s.max() > now_s]
-        limits_w = self.homes.leases.state.default_w
+        limits_w = self.homes.leases.state.default_w.copy()
         for sent in self._rounds:
-            is_live = (sent.live_until_s > now_s) & (self._settled_ids <= sent.lease_id)
-            limits_w = np.maximum(limits_w, sent.limits_w * is_live)
+            is_live = (sent.live_until_s > now_s) & (self._settled_ids[sent.homes] <= sent.lease_id)
+            limits_w[:, sent.homes] = np.maximum(limits_w[:, sent.homes], sent.limits_w * is_live)
         return limits_w
 
     def _add_round(self, packet: Packet) -> None:
         frame: Envelopes = packet.message
-        if frame.first_cell == self.shard.cells.start:
-            duration_s = np.repeat(frame.duration_s.astype(np.float64), self._home_counts)
+        if frame.first_cell in self.shard.cells:
+            home_counts = np.diff(self._home_start[frame.first_cell :][: frame.cell_count + 1])
+            duration_s = np.repeat(frame.duration_s.astype(np.float64), home_counts)
             end_s = frame.token.time_s + duration_s / (1 - self._margins.clock_drift)
             is_offered = (frame.export_limit_w != NO_LEASE) & (duration_s > 0)
             limits_w = np.stack((frame.export_limit_w, frame.import_limit_w)) * is_offered
             self._rounds.append(
-                _SentRound(frame.lease_id.pack(), limits_w, end_s + self._margins.settle_s)
+                _SentRound(
+                    frame.lease_id.pack(),
+                    self._find_homes(frame),
+                    limits_w,
+                    end_s + self._margins.settle_s,
+                )
             )
 
     def _record_settled(self, packet: Packet) -> None:
         frame: Telemetry = packet.message
-        if frame.first_cell == self.shard.cells.start:
+        if frame.first_cell in self.shard.cells:
             settled_ids = frame.lease_id.pack() * (frame.status == SETTLED)
-            np.maximum(self._settled_ids, settled_ids, out=self._settled_ids)
+            known_ids = self._settled_ids[self._find_homes(frame)]
+            np.maximum(known_ids, settled_ids, out=known_ids)
+
+    def _find_homes(self, frame: Envelopes | Telemetry) -> slice:
+        return slice(*self._home_start[[frame.first_cell, frame.first_cell + frame.cell_count]])

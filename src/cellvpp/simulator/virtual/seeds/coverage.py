@@ -19,6 +19,7 @@ COUNTER_NAMES: Final = (
     *("kill node", "pause node", "partition node", "fault between a step and its output"),
     *("slow disk", "fail disk", "write failed", "write torn"),
     *("disk empty", "disk stale", "disk corrupt", "corrupt frame skipped"),
+    *("gateway cut off", "gateway keeps reconnecting", "gateway sends invalid telemetry"),
     *("post from a second client", "late retry of a post"),
     *("append rejected", "leadership transferred", "replica moved to another node"),
     *("dispatcher snapshot sent", "feeder snapshot sent", "cell snapshot sent"),

@@ -17,6 +17,7 @@ from cellvpp.simulator.virtual.network import Packet
 from cellvpp.simulator.virtual.run import VirtualRun
 from cellvpp.simulator.virtual.seeds.coverage import CoverageCounter
 from cellvpp.simulator.virtual.seeds.faults import FaultInjector
+from cellvpp.simulator.virtual.seeds.gateway_faults import GatewayFaultInjector
 from cellvpp.simulator.virtual.seeds.scenarios import draw_trial
 
 _PHYSICS_STEP_S = 1.0
@@ -32,8 +33,8 @@ def run_seed(
     seed: int, roles: Roles = PRODUCTION_ROLES, write_trace: Callable[[str], None] | None = None
 ) -> SeedResult:
     """Equal arguments give equal results. An exception in the cluster counts as a failure."""
-    scenario, timing, shard_count, repair_at_s = draw_trial(seed)
-    cluster = VirtualCluster(scenario, roles, timing, _PHYSICS_STEP_S, shard_count)
+    scenario, timing, shard_count, gateway_count, repair_at_s = draw_trial(seed)
+    cluster = VirtualCluster(scenario, roles, timing, _PHYSICS_STEP_S, shard_count, gateway_count)
     if write_trace:
         write_trace(f"{scenario}\n{timing}\nplacement: {cluster.settings.placement}")
         _trace_cluster(cluster, write_trace)
@@ -49,6 +50,7 @@ def _play_trial(cluster: VirtualCluster, repair_at_s: float) -> list[str]:
     coverage = CoverageCounter(cluster)
     run = VirtualRun(cluster)
     injector = FaultInjector(run, repair_at_s)
+    GatewayFaultInjector(cluster).schedule_faults(repair_at_s)
     for desk in (run.desk, injector.second_desk):
         desk.observers.append(shortfall_checker.check_report)
     records = run.play_to_end()

@@ -22,6 +22,7 @@ class Trial(NamedTuple):
     scenario: Scenario
     consensus_timing: ConsensusTiming
     shard_count: int
+    gateway_count: int
     repair_at_s: float
 
 
@@ -57,7 +58,8 @@ def draw_trial(seed: int) -> Trial:
     # Slow heartbeats make a run cheaper, and let a deposed head run for longer.
     heartbeat_s = rng.choices((0.05, 0.2, 0.4), (1, 4, 10))[0]
     timing = ConsensusTiming(heartbeat_s=heartbeat_s, replace_after_s=rng.choice((8.0, 60.0)))
-    return Trial(scenario, timing, rng.randint(1, counts.feeders), repair_at_s)
+    shard_count, gateway_count = rng.randint(1, counts.feeders), rng.randint(1, counts.cells)
+    return Trial(scenario, timing, shard_count, gateway_count, repair_at_s)
 
 
 def draw_duration_s(rng: random.Random, maximum_s: float) -> float:
