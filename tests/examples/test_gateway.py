@@ -7,7 +7,7 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
-from cellvpp.control.gateway_protocol import ChangeNotice
+from cellvpp.control.gateway_protocol import NO_ANSWER, OFFLINE, ChangeNotice
 from cellvpp.runtime.framing import encode_frames
 from cellvpp.runtime.provisioning import get_host_directory
 from examples import gateway
@@ -83,7 +83,7 @@ def raise_timeout(_powers_w):
     [
         pytest.param(lambda _: None, 0, gateway.SETTLED, id="not-moved-yet"),
         pytest.param(lambda _: {"solar": 7000}, -1000, gateway.SETTLED, id="accepted-in-part"),
-        pytest.param(raise_timeout, gateway.NO_ANSWER, gateway.OFFLINE, id="unreachable"),
+        pytest.param(raise_timeout, NO_ANSWER, OFFLINE, id="unreachable"),
     ],
 )
 def test_home_confirms_what_its_devices_accepted(write_devices, expected_w, expected_status):
