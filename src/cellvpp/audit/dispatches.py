@@ -21,7 +21,8 @@ class DispatchObserver:
     def set_impaired_homes(self, is_impaired: BoolArray) -> None:
         self._is_cell_impaired = np.logical_and.reduceat(is_impaired, self._devices.home_start[:-1])
 
-    def record_confirmation(self, frame: Setpoints, confirmed_w: Int16Array) -> None:
+    def record_confirmation(self, frame: Setpoints, confirmed_w: Int16Array, homes: slice) -> None:
+        """The arrays cover the shard, and `homes` are those of the gateway that acknowledges."""
         epoch, sequence = frame.lease_id
         is_addressed, requested_w = frame.addressed != 0, frame.change_w
         if not is_addressed.all():
@@ -39,7 +40,8 @@ class DispatchObserver:
                 epoch=epoch,
                 sequence=sequence,
                 requested_w=sum_answers(requested_w),
-                confirmed_w=sum_answers(confirmed_w),
+                confirmed_w=sum_answers(confirmed_w[homes]),
+                first_home=homes.start,
                 unaddressed_cell_count=int(
                     np.count_nonzero(~(is_addressed | self._is_cell_impaired))
                 ),

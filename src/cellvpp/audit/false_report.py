@@ -1,7 +1,7 @@
 """Checks P4: a report claims only what homes confirmed or were sent, and states its shortfall."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Hashable, Iterable, Iterator, Sequence
 from typing import Final
 
 import msgspec
@@ -25,8 +25,8 @@ def check_reports(records: RunRecords) -> Iterator[Finding]:
             for time_s, record in confirmations[report.sequence]
             if time_s <= post.completed_s + records.clock_error_s
         ]
-        confirmed = [(record.shard, record.confirmed_w) for record in timely]
-        requested = [(record.shard, record.requested_w) for record in timely]
+        confirmed = [((record.shard, record.first_home), record.confirmed_w) for record in timely]
+        requested = [((record.shard, record.first_home), record.requested_w) for record in timely]
         if errors := [
             *find_false_claims(report, confirmed, requested),
             *_find_errors(post, report),
@@ -35,14 +35,16 @@ def check_reports(records: RunRecords) -> Iterator[Finding]:
 
 
 def find_false_claims(
-    report: Report, confirmed: list[tuple[int, int]], requested: list[tuple[int, int]]
+    report: Report,
+    confirmed: Sequence[tuple[Hashable, int]],
+    requested: Sequence[tuple[Hashable, int]],
 ) -> Iterator[str]:
     """Compare `report` with each (sender, power_w) of its acknowledgements and setpoints."""
     # Before 0.3.0, `delivered_mw` was the sum of the acknowledgements.
     confirmed_mw = report.delivered_mw if report.confirmed_mw is None else report.confirmed_mw
     for name, claim_mw, source, powers_w in (
         ("confirmed_mw", confirmed_mw, "confirmed", confirmed),
-        ("delivered_mw", report.delivered_mw, "confirmed or been sent", confirmed + requested),
+        ("delivered_mw", report.delivered_mw, "confirmed or been sent", [*confirmed, *requested]),
     ):
         minimum_mw, maximum_mw = compute_sum_range_mw(powers_w)
         if not minimum_mw <= claim_mw <= maximum_mw:
@@ -52,11 +54,11 @@ def find_false_claims(
             )
 
 
-def compute_sum_range_mw(shard_powers_w: Iterable[tuple[int, int]]) -> tuple[float, float]:
-    """Return the range of the sums that take at most one power of each shard, with rounding."""
-    powers_w: dict[int, list[int]] = defaultdict(lambda: [0])
-    for shard, power_w in shard_powers_w:
-        powers_w[shard].append(power_w)
+def compute_sum_range_mw(sender_powers_w: Iterable[tuple[Hashable, int]]) -> tuple[float, float]:
+    """Return the range of the sums that take at most one power of each sender, with rounding."""
+    powers_w: dict[Hashable, list[int]] = defaultdict(lambda: [0])
+    for sender, power_w in sender_powers_w:
+        powers_w[sender].append(power_w)
     return (
         sum(min(choices) for choices in powers_w.values()) / 1e6 - ROUNDING_MW,
         sum(max(choices) for choices in powers_w.values()) / 1e6 + ROUNDING_MW,

@@ -59,6 +59,7 @@ class Confirmation(ShardRecord, frozen=True):
     requested_w: int  # the sum of the setpoints of the addressed cells
     confirmed_w: int  # the sum of the answers that have reached the gateway
     unaddressed_cell_count: int  # among the cells whose links the scenario has not impaired
+    first_home: int = 0  # in the shard, of the gateway whose homes the two sums cover
 
 
 class Tracking(msgspec.Struct, frozen=True):

@@ -117,6 +117,16 @@ class DispatchLoop:
         self._tally_answers(active, gateway, frame.confirmed_w, is_slow or not frame.is_final)
         self._send_outcome(active)
 
+    def is_reading_due(self, sequence: int) -> bool:
+        """An early reading would end the collection before the other gateways' readings arrive."""
+        active, timing = self.active, self._context.timing
+        if sequence != self._state.last_sequence:
+            return sequence < self._state.last_sequence
+        if active is None or active.shares.sequence != sequence:
+            return False
+        delay_s = _METERING_POINT * timing.dispatch_interval_s / timing.margins.rate_ratio
+        return self._context.now_s >= active.started_s + delay_s - timing.retry_s / 2
+
     def stop_awaiting(self, gateway: Gateway) -> None:
         if self.active and gateway.id in self.active.awaited_gateways:
             self.active.awaited_gateways.remove(gateway.id)

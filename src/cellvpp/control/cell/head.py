@@ -93,7 +93,7 @@ class CellHead:
                 self.dispatch.handle_acknowledgement(gateway, frame)
             case Telemetry():
                 self._handle_telemetry(gateway, frame)
-            case MeterReading() if frame.sequence <= self.state.last_sequence:
+            case MeterReading() if self.dispatch.is_reading_due(frame.sequence):
                 self._meters.add(frame.sequence, gateway.id, frame)
             case ChangeNotice():
                 self._poller.record_changes(gateway, int(frame.changed_home_count.sum()))

@@ -55,7 +55,9 @@ class ShardGateway:
         homes: SimulatedHomes,
         scheduler: ScenarioScheduler,
         send: Callable[[int, FieldFrame], None],
+        own_homes: slice,
     ) -> None:
+        self._own_homes = own_homes
         self._settings, self._homes, self._scheduler, self._send = settings, homes, scheduler, send
         self._cells = (int(shard.cells.start), len(shard.cells))
         self._home_start = homes.equipment.table.home_start
@@ -187,7 +189,7 @@ class ShardGateway:
         if not previous or previous.lease_id <= frame.lease_id:
             self._acknowledgement = acknowledgement
         self._send(dispatch.node_id, acknowledgement)
-        self._homes.audit.dispatches.record_confirmation(frame, confirmed_w)
+        self._homes.audit.dispatches.record_confirmation(frame, confirmed_w, self._own_homes)
 
     def _schedule_meter_reading(self, dispatch: _Dispatch) -> None:
         previous, lease_id = self._unmetered, dispatch.frame.lease_id

@@ -41,6 +41,7 @@ class GatewayGroup:
                 homes,
                 scheduler,
                 partial(self._send_part, part),
+                part.homes,
             )
             for part in self.parts.values()
         }
