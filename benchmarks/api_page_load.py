@@ -11,8 +11,8 @@ import numpy as np
 import typer
 from playwright.sync_api import sync_playwright
 
+from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.grid.source import open_grid
-from cellvpp.runtime.cluster_directory import ClusterDirectory
 from cellvpp.runtime.credentials import read_client_config
 
 WAIT_FOR_DATA_JS = """async () => {

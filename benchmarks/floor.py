@@ -22,7 +22,7 @@ import numba
 import numpy as np
 
 from cellvpp.arrays import Int16Array
-from cellvpp.runtime.affinity import divide_cores, pin_process
+from cellvpp.runtime.process.affinity import divide_cores, pin_process
 
 MESSAGE = struct.Struct("<BBi")  # kind, log, sequence
 APPEND, APPENDED, SHARE, DONE = range(4)

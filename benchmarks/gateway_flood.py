@@ -18,10 +18,10 @@ import psutil
 
 from benchmarks.timing.percentiles import print_percentiles
 from cellvpp.control.gateway_protocol import ChangeNotice, Telemetry
+from cellvpp.deployment.provisioning import get_host_directory
 from cellvpp.grid.spec import PRESETS
 from cellvpp.leases.terms import LeaseId, Token
-from cellvpp.runtime.framing import KEEPALIVE_FRAME, encode_frames
-from cellvpp.runtime.provisioning import get_host_directory
+from cellvpp.runtime.transport.framing import KEEPALIVE_FRAME, encode_frames
 from tests.runtime.live_cluster import LiveCluster
 
 NODE_COUNT = 3

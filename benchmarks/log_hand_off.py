@@ -13,7 +13,7 @@ import numpy as np
 import uvloop
 
 from benchmarks.timing.percentiles import print_percentiles
-from cellvpp.runtime.log_writer import LogWriter
+from cellvpp.runtime.wal.writer import LogWriter
 
 WRITE_COUNT = 300
 SLICE_S = 0.001

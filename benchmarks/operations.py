@@ -14,8 +14,8 @@ from pathlib import Path
 
 import numpy as np
 
+from cellvpp.deployment.provisioning import get_host_directory
 from cellvpp.grid.spec import PRESETS
-from cellvpp.runtime.provisioning import get_host_directory
 from tests.runtime.live_cluster import LiveCluster
 
 INTERVAL_S = 1.0

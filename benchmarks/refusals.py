@@ -20,13 +20,13 @@ from msgspec.structs import replace
 
 from benchmarks.cluster_load import fetch_metrics
 from cellvpp.consensus.messages import TimeoutNow
-from cellvpp.runtime.certificates import create_authority, issue_certificate
-from cellvpp.runtime.cluster_directory import ClusterDirectory
-from cellvpp.runtime.cluster_file import NodeConfig
+from cellvpp.deployment.certificates import create_authority, issue_certificate
+from cellvpp.deployment.cluster_directory import ClusterDirectory
+from cellvpp.deployment.cluster_file import NodeConfig
+from cellvpp.deployment.provisioning import get_host_directory
 from cellvpp.runtime.credentials import read_client_config
-from cellvpp.runtime.framing import HEADER, MAX_FRAME_BYTES, encode_frames
-from cellvpp.runtime.handshake import MAX_HELLO_BYTES, Peer
-from cellvpp.runtime.provisioning import get_host_directory
+from cellvpp.runtime.transport.framing import HEADER, MAX_FRAME_BYTES, encode_frames
+from cellvpp.runtime.transport.handshake import MAX_HELLO_BYTES, Peer
 
 GATEWAY = Peer("gateway", 0)
 TIMEOUT_S = 2.0  # below the node's own timeouts, so that only a refusal closes the connection

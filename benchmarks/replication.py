@@ -14,7 +14,7 @@ from cellvpp.consensus.host import ReplicaHost
 from cellvpp.consensus.log import ORIGIN, Entry
 from cellvpp.consensus.storage import EntriesRecord, TombstoneRecord, WriteBatch
 from cellvpp.control.placement import adapt_placement, place_groups
-from cellvpp.runtime.log_store import LogStore
+from cellvpp.runtime.wal.store import LogStore
 from tests.consensus.cluster import create_node_info, create_shards, start_cluster
 
 

@@ -19,14 +19,15 @@ import uvloop
 
 from benchmarks.timing.percentiles import print_percentiles
 from cellvpp.arrays import Int16Array
-from cellvpp.runtime.certificates import create_authority, extract_certificate, issue_certificate
+from cellvpp.deployment.certificates import create_authority, extract_certificate, issue_certificate
+from cellvpp.deployment.cluster_directory import ClusterDirectory, write_file_atomically
+from cellvpp.deployment.endpoints import load_tls_contexts
 from cellvpp.runtime.clock import read_monotonic_s
-from cellvpp.runtime.cluster_directory import ClusterDirectory, write_file_atomically
 from cellvpp.runtime.driver import Driver
-from cellvpp.runtime.endpoint import Endpoint, load_tls_contexts
-from cellvpp.runtime.handshake import Hello, NodeAddress, Peer
-from cellvpp.runtime.sockets import LOOPBACK_ADDRESS, bind_socket
-from cellvpp.runtime.transport import Transport
+from cellvpp.runtime.transport.endpoint import Endpoint
+from cellvpp.runtime.transport.handshake import Hello, NodeAddress, Peer
+from cellvpp.runtime.transport.sockets import LOOPBACK_ADDRESS, bind_socket
+from cellvpp.runtime.transport.transport import Transport
 
 ROUND_TRIP_COUNT = 500
 SHARD_DEVICE_COUNT = 68_000

@@ -6,7 +6,7 @@ import sys
 import msgspec
 
 from cellvpp.audit.run import audit_run
-from cellvpp.runtime.cluster_file import encode_toml
+from cellvpp.deployment.cluster_file import encode_toml
 from cellvpp.simulator.live.collection import collect_records
 from cellvpp.simulator.scenario import Scenario
 

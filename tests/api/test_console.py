@@ -10,7 +10,7 @@ from playwright.sync_api import expect
 
 from cellvpp.api.client import Client
 from cellvpp.cli.api_client import run_with_client
-from cellvpp.runtime.cluster_directory import ClusterDirectory
+from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.runtime.credentials import read_client_config
 from tests.api.browser import open_page
 from tests.live_cluster import start_cluster

@@ -3,11 +3,11 @@ from datetime import UTC, datetime, timedelta
 
 import pytest
 
+from cellvpp.deployment.cluster_directory import ClusterDirectory
+from cellvpp.deployment.cluster_file import ClusterSpec
+from cellvpp.deployment.local_cluster import prepare_local_cluster
+from cellvpp.deployment.provisioning import get_host_directory
 from cellvpp.grid.spec import GridSpec
-from cellvpp.runtime.cluster_directory import ClusterDirectory
-from cellvpp.runtime.cluster_file import ClusterSpec
-from cellvpp.runtime.local_cluster import prepare_local_cluster
-from cellvpp.runtime.provisioning import get_host_directory
 from cellvpp.simulator.field_plan import create_field_plan, write_field_plan
 from cellvpp.simulator.scenario import load_scenario
 from tests.live_cluster import SMALL_GRID, write_scenario

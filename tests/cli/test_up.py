@@ -4,7 +4,7 @@ import urllib.request
 
 import psutil
 
-from cellvpp.runtime.cluster_directory import ClusterDirectory
+from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.simulator.field_plan import read_field_plan
 from tests.live_cluster import start_cluster
 from tests.support import block_until, has_exited, run_cli

@@ -20,7 +20,7 @@ from cellvpp.control.operations import ClusterOperations
 from cellvpp.control.placement import place_groups
 from cellvpp.control.settings import NodeInfo, NodeSettings
 from cellvpp.control.topology import Shard
-from cellvpp.runtime.log_store import LogStore
+from cellvpp.runtime.wal.store import LogStore
 from cellvpp.simulator.virtual.disk import VirtualDisk
 
 DECODER = msgspec.msgpack.Decoder(list[ConsensusMessage])

@@ -6,7 +6,7 @@ from unittest import mock
 
 from cellvpp.consensus import checkpoints, progress, snapshots
 from cellvpp.errors import InputError
-from cellvpp.runtime import log_store
+from cellvpp.runtime.wal import store as log_store
 from cellvpp.simulator.virtual.disk import VirtualDisk
 from tests.consensus.cluster import start_cluster
 

@@ -3,7 +3,7 @@ import functools
 import pytest
 
 from cellvpp.consensus import checkpoints, snapshots
-from cellvpp.runtime import log_store
+from cellvpp.runtime.wal import store as log_store
 from tests.consensus.cluster import start_cluster
 
 ENTRY_BYTES = 10_000

@@ -8,8 +8,8 @@ import numpy as np
 import pytest
 
 from cellvpp.control.gateway_protocol import NO_ANSWER, OFFLINE, ChangeNotice
-from cellvpp.runtime.framing import encode_frames
-from cellvpp.runtime.provisioning import get_host_directory
+from cellvpp.deployment.provisioning import get_host_directory
+from cellvpp.runtime.transport.framing import encode_frames
 from examples import gateway
 from tests.runtime.live_cluster import LiveCluster
 from tests.support import block_until, run_async

@@ -188,7 +188,7 @@ MUTANTS = {
         "control/test_dispatch.py::test_share_that_arrives_after_the_cutoff_is_not_actuated",
     ),
     "no-fsync": Mutant(
-        "runtime.log_store",
+        "runtime.wal.store",
         "self._file_system.sync_file(self._path)",
         "pass",
         CLUSTER_TESTS + "test_report_survives_a_power_loss_of_every_node",

@@ -1,10 +1,10 @@
 import pytest
 
-from cellvpp.runtime import transport
-from cellvpp.runtime.certificates import create_authority, extract_certificate, issue_certificate
-from cellvpp.runtime.cluster_directory import ClusterDirectory, write_file_atomically
-from cellvpp.runtime.endpoint import load_tls_contexts
-from cellvpp.runtime.sockets import LOOPBACK_ADDRESS, reserve_port
+from cellvpp.deployment.certificates import create_authority, extract_certificate, issue_certificate
+from cellvpp.deployment.cluster_directory import ClusterDirectory, write_file_atomically
+from cellvpp.deployment.endpoints import load_tls_contexts
+from cellvpp.runtime.transport import transport
+from cellvpp.runtime.transport.sockets import LOOPBACK_ADDRESS, reserve_port
 
 
 @pytest.fixture

@@ -11,14 +11,14 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 
 from cellvpp.api.client import Client
-from cellvpp.runtime.cluster_directory import ClusterDirectory
+from cellvpp.deployment.cluster_directory import ClusterDirectory
+from cellvpp.deployment.endpoints import load_endpoint
+from cellvpp.deployment.provisioning import get_host_directory
 from cellvpp.runtime.credentials import read_client_config
-from cellvpp.runtime.endpoint import load_endpoint
-from cellvpp.runtime.framing import encode_frames
-from cellvpp.runtime.handshake import Peer
-from cellvpp.runtime.provisioning import get_host_directory
-from cellvpp.runtime.sockets import LOOPBACK_ADDRESS, reserve_port
-from cellvpp.runtime.supervisor import Supervisor
+from cellvpp.runtime.process.supervisor import Supervisor
+from cellvpp.runtime.transport.framing import encode_frames
+from cellvpp.runtime.transport.handshake import Peer
+from cellvpp.runtime.transport.sockets import LOOPBACK_ADDRESS, reserve_port
 from cellvpp.simulator.live.waiting import wait_until_ready
 from tests.support import START_TIMEOUT_S, TIMEOUT_S, run_cli
 

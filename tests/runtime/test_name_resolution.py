@@ -5,11 +5,11 @@ import time
 
 import pytest
 
-from cellvpp.runtime import listen_address, resolver
-from cellvpp.runtime.endpoint import Endpoint
-from cellvpp.runtime.handshake import NodeAddress
-from cellvpp.runtime.listen_address import find_listen_address
-from cellvpp.runtime.sockets import bind_socket, is_local_address
+from cellvpp.runtime.transport import listen_address, resolver
+from cellvpp.runtime.transport.endpoint import Endpoint
+from cellvpp.runtime.transport.handshake import NodeAddress
+from cellvpp.runtime.transport.listen_address import find_listen_address
+from cellvpp.runtime.transport.sockets import bind_socket, is_local_address
 from tests.runtime.support import NODE, SERVER, Process, create_hello, run_init
 from tests.support import run_async, run_cli, wait_until
 
@@ -48,7 +48,9 @@ def create_server(address, port):
 
 @pytest.fixture
 def create_client(port, monkeypatch):
-    monkeypatch.setattr("cellvpp.runtime.transport.is_loopback", lambda host: host == HOST)
+    monkeypatch.setattr(
+        "cellvpp.runtime.transport.transport.is_loopback", lambda host: host == HOST
+    )
     return lambda: Process(Endpoint(create_hello(NODE), [NodeAddress(0, HOST, port)]))
 
 
@@ -71,7 +73,7 @@ def test_node_whose_name_never_resolves_exits_with_a_status_that_is_restarted(
     dns, tmp_path, monkeypatch, capsys
 ):
     monkeypatch.setattr(listen_address, "ADDRESS_TIMEOUT_S", 0.05)
-    monkeypatch.setattr("cellvpp.runtime.node_process.configure_logging", lambda _: None)
+    monkeypatch.setattr("cellvpp.runtime.process.node_process.configure_logging", lambda _: None)
     dns.failure_count = 10**6
     assert run_init(tmp_path, [{"name": HOST, "nodes": 3, "fleets": 1}]) == 0
     assert run_cli("node", "--id", 0, "--data-dir", tmp_path / "operator" / "hosts" / HOST) == 1

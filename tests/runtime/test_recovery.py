@@ -6,7 +6,7 @@ import shutil
 import psutil
 import pytest
 
-from cellvpp.runtime.provisioning import get_host_directory
+from cellvpp.deployment.provisioning import get_host_directory
 from tests.runtime.live_cluster import LiveCluster
 from tests.support import block_until
 

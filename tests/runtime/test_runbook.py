@@ -12,9 +12,9 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from cellvpp.control.messages import Reply
-from cellvpp.runtime.certificates import read_expiry_s
-from cellvpp.runtime.framing import HEADER, MAX_FRAME_BYTES, encode_frames
-from cellvpp.runtime.provisioning import get_host_directory
+from cellvpp.deployment.certificates import read_expiry_s
+from cellvpp.deployment.provisioning import get_host_directory
+from cellvpp.runtime.transport.framing import HEADER, MAX_FRAME_BYTES, encode_frames
 from tests.runtime.live_cluster import LiveCluster
 from tests.support import TIMEOUT_S, block_until, has_exited
 

@@ -13,8 +13,8 @@ from typing import Final, Literal
 import msgspec
 
 from cellvpp.api.errors import ApiError
-from cellvpp.runtime.rate_limiter import RateLimiter
 from cellvpp.runtime.tokens import Tokens
+from cellvpp.runtime.transport.rate_limiter import RateLimiter
 
 Permission = Literal["read", "dispatch", "operate"]
 _PERMISSIONS: Final[list[Permission]] = ["read", "dispatch", "operate"]

@@ -11,7 +11,7 @@ from prometheus_client.core import GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from cellvpp.control.views import Capacity, Report, Status
-from cellvpp.runtime.metrics import create_gauge
+from cellvpp.runtime.process.metrics import create_gauge
 
 _LATENCY_BUCKETS_S: Final = (0.005, 0.01, 0.02, 0.03, 0.05, 0.1, 0.25, 0.5, 1.0, 2.0, 4.0)
 _REPORT_QUANTITIES: Final = ("target", "accepted", "delivered", "unconfirmed", "overshoot")

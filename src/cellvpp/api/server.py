@@ -19,8 +19,12 @@ from cellvpp.api.metrics import ApiMetrics
 from cellvpp.api.read_cache import ReadCache
 from cellvpp.api.read_throttle import ReadThrottle
 from cellvpp.api.report_stream import POLL_INTERVAL_S
-from cellvpp.runtime.acceptor import HANDSHAKE_TIMEOUT_S, accept_connections, limit_pool_size
 from cellvpp.runtime.tokens import Tokens
+from cellvpp.runtime.transport.acceptor import (
+    HANDSHAKE_TIMEOUT_S,
+    accept_connections,
+    limit_pool_size,
+)
 
 KEEP_ALIVE_TIMEOUT_S: Final = 75
 SHUTDOWN_TIMEOUT_S: Final = 0.5

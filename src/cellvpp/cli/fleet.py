@@ -8,7 +8,7 @@ from cellvpp.cli.host_options import (
     choose_process_id,
     load_field_plan,
 )
-from cellvpp.runtime.cluster_directory import ClusterDirectory
+from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.simulator.fleet_process import run_fleet
 
 

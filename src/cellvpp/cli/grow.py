@@ -3,10 +3,10 @@
 import typer
 
 from cellvpp.cli.host_options import HostsPath, OperatorPath, print_hosts
-from cellvpp.runtime.cluster_directory import ClusterDirectory
-from cellvpp.runtime.cluster_file import read_toml_file
-from cellvpp.runtime.hosts import HostsFile
-from cellvpp.runtime.provisioning import add_hosts
+from cellvpp.deployment.cluster_directory import ClusterDirectory
+from cellvpp.deployment.cluster_file import read_toml_file
+from cellvpp.deployment.hosts import HostsFile
+from cellvpp.deployment.provisioning import add_hosts
 
 
 def run_command(hosts_path: HostsPath, operator_path: OperatorPath) -> None:

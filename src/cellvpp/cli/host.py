@@ -8,11 +8,11 @@ from typing import Final
 import typer
 
 from cellvpp.cli.host_options import FieldScenario, HostPath, StartAt, load_field_plan
+from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.errors import InputError
-from cellvpp.runtime.cluster_directory import ClusterDirectory
-from cellvpp.runtime.handshake import Peer
-from cellvpp.runtime.logs import configure_logging
-from cellvpp.runtime.supervisor import Supervisor
+from cellvpp.runtime.process.logs import configure_logging
+from cellvpp.runtime.process.supervisor import Supervisor
+from cellvpp.runtime.transport.handshake import Peer
 from cellvpp.simulator.field_plan import write_field_plan
 
 RESTART_INTERVAL_S: Final = 1.0

@@ -6,10 +6,10 @@ from typing import Annotated
 
 import typer
 
+from cellvpp.deployment.cluster_directory import ClusterDirectory
+from cellvpp.deployment.cluster_file import ClusterConfig
 from cellvpp.errors import InputError
-from cellvpp.runtime.cluster_directory import ClusterDirectory
-from cellvpp.runtime.cluster_file import ClusterConfig
-from cellvpp.runtime.handshake import PeerKind
+from cellvpp.runtime.transport.handshake import PeerKind
 from cellvpp.simulator.field_events import check_event
 from cellvpp.simulator.field_plan import FieldPlan, create_field_plan
 from cellvpp.simulator.scenario import load_scenario

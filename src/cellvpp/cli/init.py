@@ -6,11 +6,11 @@ from typing import Annotated
 import typer
 
 from cellvpp.cli.host_options import HostsPath, print_hosts
+from cellvpp.deployment.cluster_directory import ClusterDirectory
+from cellvpp.deployment.cluster_file import read_toml_file
+from cellvpp.deployment.hosts import HostsFile
+from cellvpp.deployment.provisioning import initialise_cluster, list_host_names
 from cellvpp.envelopes.preparation import check_preset_planning
-from cellvpp.runtime.cluster_directory import ClusterDirectory
-from cellvpp.runtime.cluster_file import read_toml_file
-from cellvpp.runtime.hosts import HostsFile
-from cellvpp.runtime.provisioning import initialise_cluster, list_host_names
 from cellvpp.simulator.scenario import load_scenario
 
 

@@ -4,9 +4,9 @@ import typer
 
 from cellvpp.api.server import serve_api
 from cellvpp.cli.host_options import HostPath, ProcessId, choose_process_id
-from cellvpp.runtime.cluster_directory import ClusterDirectory
-from cellvpp.runtime.listen_address import AddressUnavailableError
-from cellvpp.runtime.node_process import run_node
+from cellvpp.deployment.cluster_directory import ClusterDirectory
+from cellvpp.runtime.process.node_process import run_node
+from cellvpp.runtime.transport.listen_address import AddressUnavailableError
 
 
 def run_command(host_path: HostPath, node_id: ProcessId = None) -> None:

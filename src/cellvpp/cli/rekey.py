@@ -6,9 +6,9 @@ from typing import Annotated, Final
 import typer
 
 from cellvpp.cli.host_options import OperatorPath, print_hosts
+from cellvpp.deployment.cluster_directory import ClusterDirectory
+from cellvpp.deployment.provisioning import list_host_names, renew_secrets
 from cellvpp.errors import InputError
-from cellvpp.runtime.cluster_directory import ClusterDirectory
-from cellvpp.runtime.provisioning import list_host_names, renew_secrets
 
 DEFAULT_OVERLAP_S: Final = 86_400
 MAX_OVERLAP_S: Final = 90 * 86_400

@@ -12,9 +12,9 @@ from msgspec.structs import replace
 
 from cellvpp.cli.event_loop import run_until_signal
 from cellvpp.cli.output import print_next_step
+from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.errors import InputError
 from cellvpp.grid.spec import PRESETS, GridSpec
-from cellvpp.runtime.cluster_directory import ClusterDirectory
 from cellvpp.simulator.field_plan import read_field_plan
 from cellvpp.simulator.live.cluster import launch_cluster
 from cellvpp.simulator.live.plan import LaunchPlan, plan_launch

@@ -16,7 +16,7 @@ from typing import Any, Final
 from cellvpp.codec import create_decoder
 from cellvpp.errors import InputError, ProtocolError
 from cellvpp.runtime.audit_clock import AuditClock
-from cellvpp.runtime.framing import HEADER, decode_payload, encode_frames
+from cellvpp.runtime.transport.framing import HEADER, decode_payload, encode_frames
 
 SEGMENT_BYTES: Final = 32 << 20
 MAX_RECORD_BYTES: Final = 1 << 30  # per process

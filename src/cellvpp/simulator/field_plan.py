@@ -4,7 +4,7 @@ from typing import Any, Final
 
 import msgspec
 
-from cellvpp.runtime.cluster_directory import ClusterDirectory, write_file_atomically
+from cellvpp.deployment.cluster_directory import ClusterDirectory, write_file_atomically
 from cellvpp.simulator.field_events import FieldEvent
 from cellvpp.simulator.scenario import Scenario
 

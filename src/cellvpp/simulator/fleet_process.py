@@ -11,18 +11,19 @@ from typing import Any, Final
 import uvloop
 
 from cellvpp.control.gateway_protocol import FieldFrame, HeadFrame
+from cellvpp.deployment.announced_nodes import AnnouncedNodes
+from cellvpp.deployment.cluster_directory import ClusterDirectory
+from cellvpp.deployment.cluster_file import ClusterConfig
+from cellvpp.deployment.endpoints import load_endpoint
 from cellvpp.errors import InputError
-from cellvpp.runtime.announced_nodes import AnnouncedNodes
 from cellvpp.runtime.clock import read_monotonic_s
-from cellvpp.runtime.cluster_directory import ClusterDirectory
-from cellvpp.runtime.cluster_file import ClusterConfig
 from cellvpp.runtime.driver import Driver
-from cellvpp.runtime.endpoint import Endpoint, load_endpoint
-from cellvpp.runtime.handshake import Hello, NodeAddress, Peer
-from cellvpp.runtime.logs import configure_logging
+from cellvpp.runtime.process.logs import configure_logging
+from cellvpp.runtime.process.tuning import tune_interpreter
 from cellvpp.runtime.records import RecordWriter
-from cellvpp.runtime.transport import Transport, is_bulk_frame
-from cellvpp.runtime.tuning import tune_interpreter
+from cellvpp.runtime.transport.endpoint import Endpoint
+from cellvpp.runtime.transport.handshake import Hello, NodeAddress, Peer
+from cellvpp.runtime.transport.transport import Transport, is_bulk_frame
 from cellvpp.simulator.field_plan import FieldPlan, read_field_plan, write_field_plan
 from cellvpp.simulator.fleet.fleet import Fleet, FleetOutput
 from cellvpp.simulator.fleet.settings import FleetSettings

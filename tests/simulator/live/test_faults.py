@@ -4,8 +4,8 @@ import time
 import psutil
 import pytest
 
-from cellvpp.runtime.cluster_directory import ClusterDirectory
-from cellvpp.runtime.supervisor import Supervisor
+from cellvpp.deployment.cluster_directory import ClusterDirectory
+from cellvpp.runtime.process.supervisor import Supervisor
 from cellvpp.simulator.clock import DriftingClock
 from cellvpp.simulator.fault_state import (
     ActiveFault,

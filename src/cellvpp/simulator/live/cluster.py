@@ -8,13 +8,13 @@ from pathlib import Path
 from typing import Final
 
 from cellvpp.api.client import Client
+from cellvpp.deployment.cluster_directory import ClusterDirectory
+from cellvpp.deployment.local_cluster import prepare_local_cluster
 from cellvpp.grid.model import Layout
 from cellvpp.runtime.audit_clock import AuditClock
-from cellvpp.runtime.cluster_directory import ClusterDirectory
 from cellvpp.runtime.credentials import ClientConfig
-from cellvpp.runtime.local_cluster import prepare_local_cluster
+from cellvpp.runtime.process.supervisor import Supervisor
 from cellvpp.runtime.records import RecordWriter
-from cellvpp.runtime.supervisor import Supervisor
 from cellvpp.simulator.fault_state import NodeOptions
 from cellvpp.simulator.field_plan import create_field_plan, write_field_plan
 from cellvpp.simulator.live.compilation import compile_kernels

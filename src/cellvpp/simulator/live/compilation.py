@@ -14,7 +14,7 @@ from typing import Final
 import xxhash
 
 import cellvpp
-from cellvpp.runtime.supervisor import Supervisor
+from cellvpp.runtime.process.supervisor import Supervisor
 from cellvpp.simulator.live.waiting import RunError
 
 # The functions of a stage run in parallel. Those of the second both need the first's kernels.

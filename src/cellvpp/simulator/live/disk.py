@@ -6,7 +6,7 @@ import time
 from collections import defaultdict
 from pathlib import Path
 
-from cellvpp.runtime.file_system import LocalFileSystem
+from cellvpp.runtime.wal.file_system import LocalFileSystem
 from cellvpp.simulator.fault_state import FaultState
 
 

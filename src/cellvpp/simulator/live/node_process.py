@@ -15,12 +15,12 @@ import msgspec
 from cellvpp.api.server import serve_api
 from cellvpp.control.node import PRODUCTION_ROLES
 from cellvpp.control.requests import PostTarget, Request, Response
+from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.runtime.clock import read_monotonic_s
-from cellvpp.runtime.cluster_directory import ClusterDirectory
-from cellvpp.runtime.handshake import Peer
-from cellvpp.runtime.node_process import NodeEnvironment, run_node
-from cellvpp.runtime.node_runtime import NodeRuntime
+from cellvpp.runtime.process.node_process import NodeEnvironment, run_node
+from cellvpp.runtime.process.node_runtime import NodeRuntime
 from cellvpp.runtime.tokens import Tokens
+from cellvpp.runtime.transport.handshake import Peer
 from cellvpp.simulator.clock import DriftingClock
 from cellvpp.simulator.fault_state import FaultState, NodeOptions
 from cellvpp.simulator.feeder_links import FeederLinkFilter

@@ -8,9 +8,9 @@ from typing import Final
 
 import msgspec
 
-from cellvpp.runtime.affinity import divide_cores, pin_process
-from cellvpp.runtime.cluster_directory import ClusterDirectory
-from cellvpp.runtime.supervisor import Supervisor
+from cellvpp.deployment.cluster_directory import ClusterDirectory
+from cellvpp.runtime.process.affinity import divide_cores, pin_process
+from cellvpp.runtime.process.supervisor import Supervisor
 from cellvpp.simulator.fault_state import ActiveFault, NodeOptions, compute_fault_state
 from cellvpp.simulator.live.waiting import RunError
 from cellvpp.simulator.node_events import FailDisk, KillNode, PauseNode

@@ -10,7 +10,7 @@ from cellvpp.consensus.storage import RecoveredState, WriteBatch
 from cellvpp.control.node import ControlNode, Output, Roles
 from cellvpp.control.requests import Refusal, Request, Response
 from cellvpp.control.settings import NodeSettings
-from cellvpp.runtime.log_store import LogStore
+from cellvpp.runtime.wal.store import LogStore
 from cellvpp.simulator.clock import DriftingClock
 from cellvpp.simulator.node_events import DiskState
 from cellvpp.simulator.virtual.disk import VirtualDisk

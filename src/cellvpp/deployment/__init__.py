@@ -1,0 +1,1 @@
+"""The files, hosts and certificates of a cluster."""

@@ -1,0 +1,156 @@
+"""The data directory of a host.
+
+cluster.toml            the cluster file
+host.toml               which host this is; absent in a single-machine cluster
+client.json             URLs and a token for API clients
+ca.pem                  the certificate authority's certificate
+secrets/                tokens.toml, and NAME.pem with the key and certificate of a process
+node-ID/                a node's log, and identity.toml that says whose it is
+gateway-ID.nodes.toml   the nodes that a simulated gateway knows only from announcements
+network-*.npz           an imported grid, with the homes' names
+records/, logs/, locks/
+"""
+
+import fcntl
+import os
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from cellvpp.deployment.cluster_file import ClusterConfig, Table, encode_toml, read_toml_file
+from cellvpp.errors import InputError
+from cellvpp.runtime.credentials import ClientConfig
+from cellvpp.runtime.tokens import TOKENS_FILE, Tokens
+from cellvpp.runtime.transport.handshake import Peer
+from cellvpp.runtime.wal.file_system import LocalFileSystem
+
+
+class HostIdentity(Table, frozen=True):
+    """The owner of a data directory."""
+
+    host: str
+
+
+class NodeIdentity(Table, frozen=True):
+    """The owner of a node directory."""
+
+    cluster_id: str
+    fingerprint: str
+    node_id: int
+
+
+def write_file_atomically(path: Path, content: bytes, mode: int = 0o600) -> None:
+    """Replace `path` durably, so that a reader or a crash sees the old content or the new."""
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as draft:
+        draft.write(content)
+        draft.flush()
+        os.fchmod(draft.fileno(), mode)
+        os.fsync(draft.fileno())
+    LocalFileSystem().rename_file(Path(draft.name), path)
+
+
+class ClusterDirectory:
+    """Names, reads and writes the files of a data directory."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path = path.absolute()
+        self.cluster_file = path / "cluster.toml"
+        self.host_file = path / "host.toml"
+        self.client_file = path / "client.json"
+        self.ca_file = path / "ca.pem"
+        self.tokens_file = path / TOKENS_FILE
+        self.records = path / "records"
+        self.logs = path / "logs"
+
+    def get_node_directory(self, node_id: int) -> Path:
+        return self.path / f"node-{node_id}"
+
+    def get_key_file(self, name: str) -> Path:
+        return self.path / "secrets" / f"{name}.pem"
+
+    def load_config(self) -> ClusterConfig:
+        config = read_toml_file(self.cluster_file, ClusterConfig)
+        if config.grid.network is None:
+            return config
+        grid = replace(config.grid, network=str(self.path / config.grid.network))
+        return replace(config, grid=grid)
+
+    def save_config(self, config: ClusterConfig) -> None:
+        """Write the cluster file. An imported network goes beside it, so both can be copied."""
+        if config.grid.network is not None:
+            network = Path(config.grid.network)
+            write_file_atomically(self.path / network.name, network.read_bytes())
+            config = replace(config, grid=replace(config.grid, network=network.name))
+        write_file_atomically(
+            self.cluster_file, encode_toml(config), 0o644 if config.tls else 0o600
+        )
+
+    def restrict_network_files(self) -> None:
+        """Make imported grids private. Releases up to 0.2.0 wrote them with mode 0644."""
+        for path in self.path.glob("network-*.npz"):
+            with suppress(OSError):  # another user may own the file
+                path.chmod(0o600)
+
+    def load_tokens(self) -> Tokens:
+        return read_toml_file(self.tokens_file, Tokens)
+
+    def save_tokens(self, tokens: Tokens) -> None:
+        write_file_atomically(self.tokens_file, encode_toml(tokens))
+
+    def write_client_file(self) -> None:
+        config = self.load_config()
+        ca_file = self.ca_file.name if config.tls else None
+        client = ClientConfig(config.urls, self.load_tokens().operate, ca_file)
+        content = msgspec.json.format(msgspec.json.encode(client)) + b"\n"
+        write_file_atomically(self.client_file, content)
+
+    def list_local_peers(self) -> list[Peer]:
+        """Return the nodes and simulated gateways that run from this directory."""
+        config = self.load_config()
+        if not self.host_file.exists():
+            raise InputError(
+                f"{self.host_file} does not exist; pass one of the directories that "
+                "`cellvpp init` wrote below hosts/"
+            )
+        peers = config.list_peers(read_toml_file(self.host_file, HostIdentity).host)
+        return [
+            peer
+            for peer in peers
+            if peer.kind == "node" or not config.gateways[peer.id].is_external
+        ]
+
+    def claim_node_directory(self, config: ClusterConfig, node_id: int) -> Path:
+        """Return the node's directory, marked as its own. Raises `InputError` for another's."""
+        directory = self.get_node_directory(node_id)
+        path = directory / "identity.toml"
+        expected = NodeIdentity(config.cluster_id, config.compute_fingerprint(), node_id)
+        if not path.exists():
+            write_file_atomically(path, encode_toml(expected))
+        elif (found := read_toml_file(path, NodeIdentity)) != expected:
+            raise InputError(
+                f"{directory} belongs to another node, cluster or grid: it was written by {found}, "
+                f"and this is {expected}"
+            )
+        return directory
+
+    @contextmanager
+    def lock(self, name: str = "launcher") -> Iterator[None]:
+        """Exclude any other process with this `name`. The kernel unlocks when the holder dies."""
+        try:
+            (self.path / "locks").mkdir(parents=True, exist_ok=True)
+            lock_file = (self.path / "locks" / name).open("a")
+        except OSError as error:
+            raise InputError(f"cannot use data directory {self.path}: {error.strerror}") from error
+        with lock_file:
+            try:
+                fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise InputError(
+                    f"data directory {self.path} is in use by another {name} process"
+                ) from None
+            yield

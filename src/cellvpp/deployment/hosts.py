@@ -1,0 +1,151 @@
+"""From a list of hosts to a cluster file."""
+
+import secrets
+import tempfile
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from itertools import pairwise
+from pathlib import Path
+from typing import Annotated, Final
+
+import msgspec
+from msgspec.structs import replace
+
+from cellvpp.control.placement import place_groups
+from cellvpp.control.topology import Shard, choose_shard_count, split_into_shards
+from cellvpp.deployment.cluster_file import (
+    ClusterConfig,
+    ClusterSpec,
+    GatewayConfig,
+    NodeConfig,
+    Table,
+)
+from cellvpp.envelopes.preparation import prepare_grid
+from cellvpp.errors import InputError
+from cellvpp.grid.source import open_grid
+from cellvpp.runtime.transport.sockets import Port
+
+DEFAULT_PORT: Final = 7400
+DEFAULT_API_PORT: Final = 8400
+
+Name = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}\Z")]
+Address = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9:][A-Za-z0-9.:-]{0,252}\Z")]
+ProcessCount = Annotated[int, msgspec.Meta(ge=0, le=1000)]
+
+
+class CellRange(Table, frozen=True):
+    """The cells of an external gateway."""
+
+    first_cell: Annotated[int, msgspec.Meta(ge=0)]
+    cell_count: Annotated[int, msgspec.Meta(ge=1)]
+
+
+class Host(Table, frozen=True):
+    """One machine. Its nodes take consecutive ports, and `address` defaults to `name`."""
+
+    name: Name
+    address: Address | None = None
+    bind_address: Address | None = None
+    site: Name = "main"
+    nodes: ProcessCount = 1
+    fleets: ProcessCount = 0
+    gateways: tuple[CellRange, ...] = ()
+    port: Port = DEFAULT_PORT
+    api_port: Port = DEFAULT_API_PORT
+
+    def __post_init__(self) -> None:
+        if max(self.port, self.api_port) + self.nodes > 65_536:
+            raise InputError(f"the {self.nodes} nodes of {self.name} need ports above 65535")
+
+
+class HostsFile(Table, frozen=True):
+    """The input of `cellvpp init` and `cellvpp grow`."""
+
+    hosts: Annotated[tuple[Host, ...], msgspec.Meta(min_length=1)]
+
+    def __post_init__(self) -> None:
+        names = sorted(host.name for host in self.hosts)
+        for previous, name in pairwise(names):
+            if name == previous:
+                raise InputError(f"host {name} is listed twice")
+
+
+@contextmanager
+def import_network(spec: ClusterSpec) -> Iterator[ClusterSpec]:
+    """Prepare the grid in a temporary directory, so that a later error leaves no file behind."""
+    with tempfile.TemporaryDirectory() as directory:
+        grid, planning = prepare_grid(spec.grid, spec.planning, Path(directory))
+        yield replace(spec, grid=grid, planning=planning)
+
+
+def list_nodes(hosts: Sequence[Host], first_id: int = 0) -> tuple[NodeConfig, ...]:
+    slots = [(host, index) for host in hosts for index in range(host.nodes)]
+    return tuple(
+        NodeConfig(
+            id=node_id,
+            site=host.site,
+            host=host.name,
+            address=host.address or host.name,
+            port=host.port + index,
+            api_port=host.api_port + index,
+            bind_address=host.bind_address,
+        )
+        for node_id, (host, index) in enumerate(slots, start=first_id)
+    )
+
+
+def create_cluster_config(spec: ClusterSpec, hosts: Sequence[Host], tls: bool) -> ClusterConfig:
+    """Shard the grid of `spec`, which must be prepared, and place its groups on `hosts`."""
+    nodes = list_nodes(hosts)
+    if len(nodes) < spec.replicas:
+        raise InputError(f"replicas = {spec.replicas} exceeds the node count of {len(nodes)}")
+    source = open_grid(spec.grid)
+    shard_count = spec.shard_count or choose_shard_count(
+        source.layout, len(nodes), spec.cells_per_group
+    )
+    shards = split_into_shards(source.layout, shard_count)
+    placement = place_groups(shards, nodes, spec.replicas, spec.separate_heads)
+    return ClusterConfig(
+        cluster_id=secrets.token_hex(16),
+        grid_fingerprint=source.fingerprint,
+        tls=tls,
+        replicas=spec.replicas,
+        shard_count=shard_count,
+        placement=tuple(placement[group] for group in sorted(placement)),
+        grid=spec.grid,
+        planning=spec.planning,
+        timing=spec.timing,
+        nodes=nodes,
+        gateways=_list_gateways(hosts, shards),
+    )
+
+
+def _list_gateways(hosts: Sequence[Host], shards: Sequence[Shard]) -> tuple[GatewayConfig, ...]:
+    """Return the external gateways, or else simulated fleets that share the shards evenly."""
+    fleet_hosts = [host.name for host in hosts for _ in range(host.fleets)][: len(shards)]
+    ranges = sorted(
+        (cells.first_cell, cells.cell_count, host.name) for host in hosts for cells in host.gateways
+    )
+    if bool(fleet_hosts) == bool(ranges):
+        raise InputError("the hosts must have either `fleets` or `gateways`, but not both")
+    for index, host_name in enumerate(fleet_hosts):
+        first, stop = (len(shards) * each // len(fleet_hosts) for each in (index, index + 1))
+        cells = range(shards[first].cells.start, shards[stop - 1].cells.stop)
+        ranges.append((cells.start, len(cells), host_name))
+    _check_coverage(ranges, shards[-1].cells.stop)
+    return tuple(
+        GatewayConfig(gateway_id, *fields, is_external=not fleet_hosts)
+        for gateway_id, fields in enumerate(ranges)
+    )
+
+
+def _check_coverage(ranges: Sequence[tuple[int, int, str]], total_cell_count: int) -> None:
+    next_cell = 0
+    for first_cell, cell_count, _ in [*ranges, (total_cell_count, 0, "")]:
+        if first_cell != next_cell:
+            raise InputError(
+                f"gateways must cover cells 0 to {total_cell_count - 1} exactly once, but there is "
+                f"{'a gap' if first_cell > next_cell else 'an overlap or excess'} "
+                f"at cell {min(first_cell, next_cell)}"
+            )
+        next_cell += cell_count

@@ -1,0 +1,150 @@
+"""The directories of a cluster on several hosts.
+
+The operator's directory holds the certificate authority's key. Below it, `hosts/NAME` is the data
+directory to copy to each host, with only the secrets of that host's processes.
+"""
+
+from collections.abc import Iterable, Sequence
+from datetime import timedelta
+
+from msgspec.structs import replace
+
+from cellvpp.deployment.certificates import (
+    AUTHORITY_NAME,
+    choose_validity,
+    create_authority,
+    extract_certificate,
+    issue_certificate,
+)
+from cellvpp.deployment.cluster_directory import (
+    ClusterDirectory,
+    HostIdentity,
+    write_file_atomically,
+)
+from cellvpp.deployment.cluster_file import ClusterConfig, ClusterSpec, encode_toml
+from cellvpp.deployment.hosts import Host, create_cluster_config, import_network, list_nodes
+from cellvpp.errors import InputError
+from cellvpp.runtime.tokens import generate_tokens, rotate_tokens
+
+
+def get_host_directory(operator: ClusterDirectory, host_name: str) -> ClusterDirectory:
+    return ClusterDirectory(operator.path / "hosts" / host_name)
+
+
+def list_host_names(config: ClusterConfig) -> list[str]:
+    names = [node.host for node in config.active_nodes]
+    names += [gateway.host for gateway in config.gateways]
+    return list(dict.fromkeys(names))
+
+
+def initialise_cluster(
+    operator: ClusterDirectory, spec: ClusterSpec, hosts: Sequence[Host]
+) -> ClusterConfig:
+    """Write a new cluster into `operator`, which must be absent or empty."""
+    if operator.path.exists() and (not operator.path.is_dir() or any(operator.path.iterdir())):
+        raise InputError(f"{operator.path} exists and is not an empty directory")
+    if any(host.gateways for host in hosts):  # real homes need a load bound that was not guessed
+        spec = replace(spec, grid=replace(spec.grid, reduce_load_bound=False))
+    with import_network(spec) as spec:
+        config = create_cluster_config(spec, hosts, tls=True)
+        with operator.lock():
+            operator.path.chmod(0o700)
+            operator.save_config(config)
+            operator.save_tokens(generate_tokens())
+            authority = create_authority(config.cluster_id)
+            write_file_atomically(operator.get_key_file(AUTHORITY_NAME), authority)
+            write_file_atomically(operator.ca_file, extract_certificate(authority), 0o644)
+            _write_host_directories(operator, authority, list_host_names(config))
+    return operator.load_config()
+
+
+def add_hosts(operator: ClusterDirectory, hosts: Sequence[Host]) -> ClusterConfig:
+    """Add the nodes of `hosts`, and write those hosts' directories."""
+    authority = _read_authority(operator)
+    with operator.lock():
+        config = operator.load_config()
+        for host in hosts:
+            if host.name in list_host_names(config):
+                raise InputError(f"host {host.name} is already in the cluster")
+            if host.fleets or host.gateways or not host.nodes:
+                raise InputError(
+                    f"host {host.name} must have nodes only: `init` fixed the gateways"
+                )
+        config = replace(config, nodes=config.nodes + list_nodes(hosts, len(config.nodes)))
+        operator.save_config(config)
+        _write_host_directories(operator, authority, [host.name for host in hosts])
+    return config
+
+
+def renew_secrets(
+    operator: ClusterDirectory,
+    token_overlap: timedelta | None,
+    revoked_node_ids: Sequence[int],
+    revoked_gateway_ids: Sequence[int],
+) -> None:
+    """Give every process a new key and certificate, except the revoked nodes.
+
+    A gateway keeps its id and its cells, so only its earlier certificates are revoked. Unless
+    `token_overlap` is None the tokens are replaced, and the old ones stay valid for that long.
+    """
+    authority = _read_authority(operator)
+    with operator.lock():
+        config = _advance_generations(operator.load_config(), revoked_gateway_ids)
+        revoked_nodes = tuple(sorted({*config.revoked_nodes, *revoked_node_ids}))
+        operator.save_config(replace(config, revoked_nodes=revoked_nodes))
+        if token_overlap is not None:
+            tokens = rotate_tokens(operator.load_tokens(), token_overlap, revoked_nodes)
+            operator.save_tokens(tokens)
+        _write_host_directories(operator, authority, list_host_names(config))
+
+
+def _advance_generations(config: ClusterConfig, gateway_ids: Sequence[int]) -> ClusterConfig:
+    gateways = list(config.gateways)
+    for gateway_id in gateway_ids:
+        if gateway_id not in range(len(gateways)):
+            raise InputError(f"there is no gateway {gateway_id} to revoke")
+        generation = gateways[gateway_id].certificate_generation + 1
+        gateways[gateway_id] = replace(gateways[gateway_id], certificate_generation=generation)
+    return replace(config, gateways=tuple(gateways))
+
+
+def _read_authority(operator: ClusterDirectory) -> bytes:
+    path = operator.get_key_file(AUTHORITY_NAME)
+    try:
+        return path.read_bytes()
+    except OSError as error:
+        raise InputError(
+            f"cannot read {path}: {error.strerror}; pass the output directory of `cellvpp init`"
+        ) from error
+
+
+def _write_host_directories(
+    operator: ClusterDirectory, authority: bytes, rekeyed_host_names: Iterable[str]
+) -> None:
+    """Update the cluster file of every host, and the secrets of `rekeyed_host_names`."""
+    config = operator.load_config()
+    tokens = operator.load_tokens()
+    # Expired tokens are withheld, so that a host with a slow wall clock cannot accept them.
+    tokens = replace(tokens, previous=tokens.list_unexpired())
+    for host_name in rekeyed_host_names:
+        directory = get_host_directory(operator, host_name)
+        write_file_atomically(directory.host_file, encode_toml(HostIdentity(host_name)))
+        write_file_atomically(directory.ca_file, extract_certificate(authority), 0o644)
+        for peer in config.list_peers(host_name):
+            address = config.nodes[peer.id].address if peer.kind == "node" else None
+            generation = config.get_certificate_generation(peer)
+            validity = choose_validity(peer)
+            certificate = issue_certificate(authority, peer.name, address, generation, validity)
+            write_file_atomically(directory.get_key_file(peer.name), certificate)
+            if peer.kind == "node":
+                directory.save_tokens(tokens)
+    for host_name in list_host_names(config):
+        get_host_directory(operator, host_name).save_config(config)
+    for gateway in config.gateways:
+        if gateway.is_external:
+            # Imported here because Numba loads slowly, and simulated fleets need no manifest.
+            from cellvpp.deployment.manifest import encode_manifest
+
+            path = get_host_directory(operator, gateway.host).path / f"gateway-{gateway.id}.json"
+            write_file_atomically(path, encode_manifest(config, gateway))
+    operator.write_client_file()

@@ -1,0 +1,1 @@
+"""Starting, tuning and supervising operating system processes."""

@@ -1,0 +1,123 @@
+"""The node process: it claims its ports and directory, recovers its log, and serves."""
+
+import logging
+import os
+import secrets
+import socket
+import ssl
+from collections.abc import Callable, Coroutine
+from dataclasses import dataclass, field
+from typing import Any
+
+import uvloop
+
+from cellvpp.control.node import PRODUCTION_ROLES, ControlNode, Roles
+from cellvpp.control.settings import NodeInfo, NodeSettings
+from cellvpp.control.warm_up import compile_kernels
+from cellvpp.deployment.cluster_directory import ClusterDirectory
+from cellvpp.deployment.cluster_file import ClusterConfig
+from cellvpp.deployment.endpoints import load_endpoint
+from cellvpp.runtime.clock import Clock, read_monotonic_s
+from cellvpp.runtime.process.logs import configure_logging
+from cellvpp.runtime.process.model_builder import ModelBuilder
+from cellvpp.runtime.process.node_runtime import NodeRuntime
+from cellvpp.runtime.process.tuning import tune_interpreter
+from cellvpp.runtime.records import RecordWriter
+from cellvpp.runtime.tokens import Tokens
+from cellvpp.runtime.transport.handshake import Peer
+from cellvpp.runtime.transport.listen_address import find_listen_address
+from cellvpp.runtime.transport.sockets import bind_socket
+from cellvpp.runtime.wal.file_system import FileSystem, LocalFileSystem
+from cellvpp.runtime.wal.store import LogStore
+
+Service = Coroutine[Any, Any, None]
+ApiServer = Callable[[NodeRuntime, socket.socket, Tokens, ssl.SSLContext | None], Service]
+
+_logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class NodeEnvironment:
+    """What a node runs on. The defaults are for production; the simulator replaces them."""
+
+    clock: Clock = read_monotonic_s
+    file_system: FileSystem = field(default_factory=LocalFileSystem)
+    is_unreachable: Callable[[Peer], bool] | None = None  # messages to such a peer are dropped
+    roles: Roles = PRODUCTION_ROLES
+
+
+def run_node(
+    directory: ClusterDirectory,
+    node_id: int,
+    serve_api: ApiServer,
+    environment: NodeEnvironment | None = None,
+) -> None:
+    """Run the node until SIGINT or SIGTERM. An `InputError` leaves its directory unchanged."""
+    uvloop.run(_serve_node(directory, node_id, serve_api, environment or NodeEnvironment()))
+
+
+async def _serve_node(
+    directory: ClusterDirectory, node_id: int, serve_api: ApiServer, environment: NodeEnvironment
+) -> None:
+    config = directory.load_config()
+    local = Peer("node", node_id)
+    endpoint = load_endpoint(directory, config, local)
+    tokens = directory.load_tokens()
+    settings = _create_settings(config, node_id)
+    node_config = config.nodes[node_id]
+    configure_logging(local.name)
+    address = await find_listen_address(node_config.bind_address or node_config.address)
+    with (
+        directory.lock(local.name),
+        bind_socket(address, node_config.port) as peer_socket,
+        bind_socket(address, node_config.api_port) as api_socket,
+    ):
+        store = LogStore(directory.claim_node_directory(config, node_id), environment.file_system)
+        directory.restrict_network_files()
+        compile_kernels(settings.grid_source.phase_count)
+        recovered = store.recover()
+        store.preallocate_segments()
+        if recovered.damaged_bytes:
+            _logger.warning("log is damaged", extra={"damaged_bytes": recovered.damaged_bytes})
+        poll_model = ModelBuilder(settings).poll_model
+        runtime = NodeRuntime(
+            ControlNode(settings, recovered, environment.clock(), environment.roles, poll_model),
+            endpoint._replace(listener=peer_socket),
+            store.write,
+            RecordWriter(directory.records, local.name),
+            environment.clock,
+            environment.is_unreachable,
+        )
+        del recovered  # its snapshots would stay in memory for the life of the process
+        services = [
+            runtime.transport.run(),
+            runtime.monitor_gateways(),
+            runtime.metrics.sample_loop_lag(),
+            serve_api(runtime, api_socket, tokens, endpoint.tls.api if endpoint.tls else None),
+        ]
+        runtime.handle_stop_signals()
+        tune_interpreter()
+        _logger.info("started", extra={"url": endpoint.hello.url, "pid": settings.pid})
+        try:
+            await runtime.run_until_stopped(services)
+        finally:
+            runtime.close()
+
+
+def _create_settings(config: ClusterConfig, node_id: int) -> NodeSettings:
+    source = config.open_grid()
+    return NodeSettings(
+        node_id=node_id,
+        boot_id=secrets.randbits(63),
+        pid=os.getpid(),
+        nodes=[
+            NodeInfo(each.id, each.site, each.host, config.get_url(each))
+            for each in config.active_nodes
+        ],
+        placement=dict(enumerate(config.placement)),
+        topology=config.create_topology(source.layout),
+        grid_source=source,
+        planning=config.planning,
+        timing=config.timing,
+        consensus_timing=config.consensus_timing,
+    )

@@ -1,0 +1,166 @@
+"""A `ControlNode` on sockets, a disk and a clock."""
+
+import asyncio
+import logging
+from collections import defaultdict
+from collections.abc import Callable
+from typing import Any, Final
+
+from cellvpp.consensus.storage import WriteBatch
+from cellvpp.control.gateway_protocol import FieldFrame
+from cellvpp.control.messages import NodeMessage, is_bulk
+from cellvpp.control.node import ControlNode, Output
+from cellvpp.control.requests import Refusal, Request, Response, WriteRequest
+from cellvpp.control.settings import NodeInfo
+from cellvpp.control.views import NodeStatus, Status
+from cellvpp.runtime.clock import Clock
+from cellvpp.runtime.driver import Driver
+from cellvpp.runtime.process.metrics import NodeMetrics
+from cellvpp.runtime.records import RecordWriter
+from cellvpp.runtime.transport.endpoint import Endpoint
+from cellvpp.runtime.transport.handshake import Hello, Peer
+from cellvpp.runtime.transport.transport import Transport, is_bulk_frame
+from cellvpp.runtime.wal.writer import LogWriter
+
+HAND_OFF_TIMEOUT_S: Final = 2.0
+_GATEWAY_POLL_INTERVAL_S: Final = 0.1
+_HAND_OFF_POLL_INTERVAL_S: Final = 0.02
+
+
+_logger = logging.getLogger(__name__)
+
+
+class NodeRuntime(Driver):
+    """Performs a node's I/O. It is also the backend of the node's API."""
+
+    def __init__(
+        self,
+        node: ControlNode,
+        endpoint: Endpoint,
+        write_batch: Callable[[WriteBatch], object],
+        records: RecordWriter,
+        clock: Clock,
+        is_unreachable: Callable[[Peer], bool] | None = None,
+    ) -> None:
+        super().__init__(clock)
+        self.node = node
+        self.transport = Transport(
+            endpoint,
+            self,
+            {"node": NodeMessage, "gateway": FieldFrame},
+            {"node": is_bulk, "gateway": is_bulk_frame},
+        )
+        self.metrics = NodeMetrics(self.transport, self.get_status)
+        self.grid_source = node.settings.grid_source
+        self.registry = self.metrics.registry
+        self._log_writer = LogWriter(write_batch, self._confirm_durable, self.stop_with_error)
+        self._records = records
+        self._is_unreachable = is_unreachable
+        self._pending_request_count = 0
+
+    async def submit(self, request: Request) -> Response:
+        """Forward `request` to the head that can answer it."""
+        future: asyncio.Future[Response] = self._loop.create_future()
+
+        def respond(response: Response) -> None:
+            if not future.done():
+                future.set_result(response)
+
+        def refuse_after_stop(_: object) -> None:
+            is_write = isinstance(request, WriteRequest)
+            respond(
+                Refusal("outcome_unknown" if is_write else "unavailable", "the node has stopped")
+            )
+
+        self._pending_request_count += 1
+        self._outcome.add_done_callback(refuse_after_stop)
+        try:
+            self.deliver_input(self.node.submit, request, respond)
+            return await future
+        finally:
+            self._outcome.remove_done_callback(refuse_after_stop)
+            self._pending_request_count -= 1
+
+    def get_status(self) -> Status:
+        return self.node.get_status()
+
+    def is_ready(self) -> bool:
+        """Return whether every replica here has caught up and a dispatch can be forwarded."""
+        status = self.get_status()
+        return (
+            not self.stop_requested.is_set()
+            and status.dispatcher_head is not None
+            and _get_local_status(status).state == "up"
+        )
+
+    async def monitor_gateways(self) -> None:
+        """Report a silent gateway to the node well before its connection times out."""
+        peers = [Peer("gateway", gateway.id) for gateway in self.node.settings.topology.gateways]
+        reported_ids: set[int] = set()
+        while True:
+            silent_ids = {peer.id for peer in peers if not self.transport.is_responsive(peer)}
+            for gateway_id in silent_ids ^ reported_ids:
+                is_connected = gateway_id not in silent_ids
+                self.deliver_input(self.node.report_gateway_connection, gateway_id, is_connected)
+            reported_ids = silent_ids
+            await asyncio.sleep(_GATEWAY_POLL_INTERVAL_S)
+
+    def handle_connect(self, hello: Hello) -> None:
+        if hello.kind == "node":
+            info = NodeInfo(hello.id, hello.site, hello.host, hello.url, hello.pid)
+            self.deliver_input(self.node.register_node, info)
+
+    def handle_disconnect(self, peer: Peer) -> None:
+        if peer.kind == "node":
+            self.deliver_input(self.node.report_disconnect, peer.id)
+
+    def handle_message(self, peer: Peer, message: Any) -> None:
+        node = self.node
+        receive = node.receive_from_node if peer.kind == "node" else node.receive_from_gateway
+        self.deliver_input(receive, peer.id, message)
+
+    def run_background(self, now_s: float) -> None:
+        self.node.run_background(now_s)
+
+    def flush_output(self, now_s: float) -> Output:
+        output = self.node.advance(now_s)
+        if output.records:
+            self._records.append(output.records)
+        if output.write_batch is not None:
+            self._log_writer.submit_batch(output.write_batch)
+        for node_id, messages in output.node_messages.items():
+            self._send_messages(Peer("node", node_id), messages)
+        frames_by_gateway: dict[int, list[Any]] = defaultdict(list)
+        for gateway_id, frame in output.gateway_frames:
+            frames_by_gateway[gateway_id].append(frame)
+        for gateway_id, frames in frames_by_gateway.items():
+            self._send_messages(Peer("gateway", gateway_id), frames)
+        return output
+
+    async def shut_down(self) -> None:
+        """Hand off every head and answer the pending requests, for up to `HAND_OFF_TIMEOUT_S`."""
+        self.deliver_input(self.node.begin_shutdown)
+        deadline_s = self._loop.time() + HAND_OFF_TIMEOUT_S
+        while self._loop.time() < deadline_s and not self._is_hand_off_complete():
+            await asyncio.sleep(_HAND_OFF_POLL_INTERVAL_S)
+        _logger.info("stopped", extra={"is_hand_off_complete": self._is_hand_off_complete()})
+
+    def close(self) -> None:
+        self._log_writer.close()
+        self._records.close()
+
+    def _is_hand_off_complete(self) -> bool:
+        return not (self._pending_request_count or _get_local_status(self.get_status()).head_count)
+
+    def _send_messages(self, peer: Peer, messages: list[Any]) -> None:
+        if self._is_unreachable and self._is_unreachable(peer):
+            messages = []
+        self.transport.send_messages(peer, messages)
+
+    def _confirm_durable(self, batch: WriteBatch, duration_s: float) -> None:
+        self.deliver_input(self.node.confirm_durable, batch.id)
+        self.metrics.log_write_seconds.observe(duration_s)
+
+
+def _get_local_status(status: Status) -> NodeStatus:
+    return next(node for node in status.nodes if node.id == status.node)

@@ -1,0 +1,153 @@
+"""A node's write-ahead log: numbered segment files that all its groups share.
+
+A process never appends to a segment that an earlier one wrote, so recovery changes no byte. A
+segment is obsolete once every group has a later checkpoint. Its file is then reused, because an
+fsync that allocates no block takes half as long.
+"""
+
+import math
+import re
+from collections import deque
+from pathlib import Path
+from typing import Final
+
+from cellvpp.consensus.storage import (
+    ChunkRecord,
+    GroupRecord,
+    Record,
+    RecoveredState,
+    TombstoneRecord,
+    WriteBatch,
+)
+from cellvpp.runtime.wal.file_system import FileSystem, LocalFileSystem
+from cellvpp.runtime.wal.format import decode_frames, encode_frame
+
+SEGMENT_BYTES: Final = 4 << 20
+MAX_OBSOLETE_PER_LIVE_SEGMENT: Final = 8
+SPARE_SEGMENT_COUNT: Final = 6  # enough to last until the first checkpoints free some
+
+# Linux caches a large write as one large page, and would later write all of it back for each fsync.
+_ZERO_PAGE: Final = bytes(4096)
+_SEGMENT_NAME: Final = re.compile(r"\d{10}\.wal", re.ASCII)
+
+
+class LogStore:
+    """Call `recover` once, and then `write` from one thread."""
+
+    def __init__(self, directory: Path, file_system: FileSystem | None = None) -> None:
+        self._directory = directory
+        self._file_system = file_system or LocalFileSystem()
+        self._segments: list[int] = []
+        self._path: Path | None = None
+        self._offset = 0
+        self._failure: OSError | None = None
+        # By group, the first segment that its state needs. Other records are under their type.
+        self._first_segments: dict[int | type, int] = {}
+        self._checkpoint_segments: dict[int, int] = {}  # where its newest checkpoint started
+
+    def read_state(self) -> RecoveredState:
+        """Replay the log, skipping torn and corrupt frames. This only reads."""
+        state = RecoveredState()
+        paths = self._file_system.list_files(self._directory)
+        self._segments = sorted(
+            int(path.stem) for path in paths if _SEGMENT_NAME.fullmatch(path.name)
+        )
+        sizes = {segment: self._replay_segment(segment, state) for segment in self._segments}
+        live_segments = self._segments[self._count_obsolete_segments() :]
+        state.log_bytes = sum(sizes[segment] for segment in live_segments)
+        return state
+
+    def recover(self) -> RecoveredState:
+        """Return the stored state, once it and the log's directory are durable."""
+        state = self.read_state()
+        if self._segments:
+            self._sync_last_frame(self._segments[-1])
+        self._file_system.sync_directory(self._directory.parent)
+        return state
+
+    def preallocate_segments(self) -> None:
+        """Give a new log segments to reuse, so that its first fsyncs are as fast as later ones."""
+        if self._segments:
+            return
+        self._segments = list(range(1, SPARE_SEGMENT_COUNT + 1))
+        for path in map(self._get_path, self._segments):
+            self._file_system.create_file(path)
+            for offset in range(0, SEGMENT_BYTES, len(_ZERO_PAGE)):
+                self._file_system.write_file(path, offset, _ZERO_PAGE)
+            self._file_system.sync_file(path)
+
+    def write(self, batch: WriteBatch) -> None:
+        """Make `batch` durable with one write and one fsync.
+
+        After an `OSError`, every later call raises it too: the kernel may have dropped the failed
+        pages, so a second fsync that succeeds proves nothing.
+        """
+        if self._failure:
+            raise self._failure
+        try:
+            if self._path is None or self._offset >= SEGMENT_BYTES:
+                self._path, self._offset = self._start_segment(), 0
+            frame = encode_frame(batch.records, self._segments[-1])
+            self._file_system.write_file(self._path, self._offset, frame)
+            self._file_system.sync_file(self._path)
+        except OSError as error:
+            self._failure = error
+            raise
+        self._offset += len(frame)
+        self._track_records(batch.records, self._segments[-1])
+
+    def _replay_segment(self, segment: int, state: RecoveredState) -> int:
+        """Return the offset after the last valid frame."""
+        offset = 0
+        for frame in decode_frames(self._file_system.read_file(self._get_path(segment)), segment):
+            state.damaged_bytes += frame.start - offset
+            offset = frame.stop
+            self._track_records(frame.records, segment)
+            for record in frame.records:
+                state.replay_record(record)
+        return offset
+
+    def _sync_last_frame(self, segment: int) -> None:
+        """Sync the only frame that the previous process may have left in the page cache alone.
+
+        It is written again, because Linux marks a page as clean when its fsync has failed.
+        """
+        path = self._get_path(segment)
+        data = self._file_system.read_file(path)
+        for frame in deque(decode_frames(data, segment), maxlen=1):
+            self._file_system.write_file(path, frame.start, data[frame.start : frame.stop])
+        self._file_system.sync_file(path)
+
+    def _track_records(self, records: list[Record], segment: int) -> None:
+        first_segments = self._first_segments
+        for record in records:
+            if not isinstance(record, GroupRecord):
+                first_segments[type(record)] = segment
+            elif record.group not in first_segments or isinstance(record, TombstoneRecord):
+                first_segments[record.group] = segment
+            if isinstance(record, ChunkRecord):
+                if record.chunk.ordinal == 0:
+                    self._checkpoint_segments[record.group] = segment
+                if record.chunk.is_last and record.group in self._checkpoint_segments:
+                    first_segments[record.group] = self._checkpoint_segments.pop(record.group)
+
+    def _count_obsolete_segments(self) -> int:
+        first_live = min(self._first_segments.values(), default=math.inf)
+        return sum(segment < first_live for segment in self._segments)
+
+    def _start_segment(self) -> Path:
+        segment = self._segments[-1] + 1 if self._segments else 1
+        path = self._get_path(segment)
+        obsolete_count = self._count_obsolete_segments()
+        live_count = max(len(self._segments) - obsolete_count, 1)
+        if obsolete_count > MAX_OBSOLETE_PER_LIVE_SEGMENT * live_count:
+            self._file_system.delete_file(self._get_path(self._segments.pop(0)))
+        if obsolete_count:
+            self._file_system.rename_file(self._get_path(self._segments.pop(0)), path)
+        else:
+            self._file_system.create_file(path)
+        self._segments.append(segment)
+        return path
+
+    def _get_path(self, segment: int) -> Path:
+        return self._directory / f"{segment:010d}.wal"

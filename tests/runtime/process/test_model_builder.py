@@ -1,0 +1,62 @@
+import itertools
+import threading
+from dataclasses import replace
+
+import pytest
+
+from cellvpp.consensus.messages import Append
+from cellvpp.consensus.storage import RecoveredState
+from cellvpp.control import shard_model
+from cellvpp.control.node import ControlNode
+from cellvpp.control.settings import NodeInfo
+from cellvpp.control.shard_model import build_shard_model
+from cellvpp.control.warm_up import create_node
+from cellvpp.errors import ProtocolError
+from cellvpp.runtime.process import model_builder
+from cellvpp.runtime.process.model_builder import ModelBuilder
+from tests.support import TIMEOUT_S, block_until
+
+DISPATCHER_GROUP, FEEDER_GROUP, CELL_GROUP, UNKNOWN_GROUP = range(4)
+TICK_TIMES_S = itertools.count(0.0)
+
+
+@pytest.fixture
+def added_node(monkeypatch):
+    settings = replace(create_node(1).settings, node_id=1, nodes=[NodeInfo(1, "", "", "")])
+    monkeypatch.delattr(shard_model, "build_shard_model")  # so that a build on this thread fails
+    return ControlNode(
+        settings, RecoveredState(), 0.0, poll_model=ModelBuilder(settings).poll_model
+    )
+
+
+def send_probe(node, group):
+    """Return whether `node` has a replica of `group` after a leader's probe."""
+    now_s = next(TICK_TIMES_S)
+    node.advance(now_s)  # a tick admits one new replica
+    node.receive_from_node(0, Append(group, 1, 0, 0, (), 0), now_s)
+    return group in node.role_replicas
+
+
+def test_replica_is_created_only_after_its_model_is_built_once(added_node, monkeypatch):
+    may_finish, built_shards = threading.Event(), []
+
+    def build_slowly(shard, *arguments):
+        may_finish.wait(TIMEOUT_S)
+        built_shards.append(shard.id)
+        return build_shard_model(shard, *arguments)
+
+    monkeypatch.setattr(model_builder, "build_shard_model", build_slowly)
+    assert not any(send_probe(added_node, group) for group in (FEEDER_GROUP, CELL_GROUP))
+    assert send_probe(added_node, DISPATCHER_GROUP)
+    with pytest.raises(ProtocolError, match="no group"):
+        send_probe(added_node, UNKNOWN_GROUP)
+    may_finish.set()
+    block_until(lambda: send_probe(added_node, CELL_GROUP))
+    assert send_probe(added_node, FEEDER_GROUP)
+    assert built_shards == [0]
+
+
+def test_error_of_a_build_is_raised_on_the_polling_thread(added_node, monkeypatch):
+    monkeypatch.setattr(model_builder, "build_shard_model", lambda *_: 1 / 0)
+    with pytest.raises(ZeroDivisionError):
+        block_until(lambda: send_probe(added_node, CELL_GROUP))

@@ -1,0 +1,27 @@
+import asyncio
+from datetime import UTC, datetime
+from unittest.mock import MagicMock
+
+import pytest
+
+from cellvpp.control.requests import GetCapacity, PostTarget
+from cellvpp.runtime.clock import read_monotonic_s
+from cellvpp.runtime.process.node_runtime import NodeRuntime
+
+
+def test_requests_are_refused_once_the_node_has_stopped():
+    async def collect_responses():
+        node, endpoint, write_batch, records = (MagicMock() for _ in range(4))
+        runtime = NodeRuntime(node, endpoint, write_batch, records, read_monotonic_s)
+        node.advance.side_effect = OSError("the node stops at its first step")
+        running = asyncio.create_task(runtime.run_until_stopped([]))
+        try:
+            pending = await runtime.submit(PostTarget("first", datetime.now(UTC), -1.0))
+            with pytest.raises(OSError, match="first step"):
+                await running
+            return pending, await runtime.submit(GetCapacity())
+        finally:
+            runtime.close()
+
+    responses = asyncio.run(asyncio.wait_for(collect_responses(), 10))
+    assert [response.reason for response in responses] == ["outcome_unknown", "unavailable"]
