@@ -7,9 +7,9 @@ import uuid
 from datetime import timedelta
 
 from benchmarks.timing.percentiles import print_percentiles
-from cellvpp.control.report_archive import RETAINED_REPORT_COUNT, ReportArchive
-from cellvpp.control.requests import ListReports
-from cellvpp.control.views import ShortfallByCause
+from cellvpp.control.dispatcher.report_archive import RETAINED_REPORT_COUNT, ReportArchive
+from cellvpp.protocol.requests import ListReports
+from cellvpp.protocol.views import ShortfallByCause
 from tests.api.support import START_TIME, create_report
 
 

@@ -14,13 +14,13 @@ import time
 import numpy as np
 import psutil
 
-from cellvpp.control.gateway_protocol import Envelopes, Poll, Setpoints
-from cellvpp.control.timing import Timing
-from cellvpp.control.topology import Shard, choose_shard_count, split_into_shards
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
 from cellvpp.leases.terms import LeaseId, Token
+from cellvpp.model.topology import Shard, choose_shard_count, split_into_shards
+from cellvpp.protocol.gateway_frames import Envelopes, Poll, Setpoints
+from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import FieldLink
 from cellvpp.simulator.fleet.fleet import Fleet
 from cellvpp.simulator.fleet.settings import FleetSettings

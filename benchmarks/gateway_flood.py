@@ -17,10 +17,10 @@ import numpy as np
 import psutil
 
 from benchmarks.timing.percentiles import print_percentiles
-from cellvpp.control.gateway_protocol import ChangeNotice, Telemetry
 from cellvpp.deployment.provisioning import get_host_directory
 from cellvpp.grid.spec import PRESETS
 from cellvpp.leases.terms import LeaseId, Token
+from cellvpp.protocol.gateway_frames import ChangeNotice, Telemetry
 from cellvpp.runtime.transport.framing import KEEPALIVE_FRAME, encode_frames
 from tests.runtime.live_cluster import LiveCluster
 

@@ -14,10 +14,10 @@ import numpy as np
 from benchmarks.quality_response import TrueState
 from benchmarks.workloads.quality_runs import create_scenario, require_no_violation
 from cellvpp.control.cell.planner import EnvelopePlanner
-from cellvpp.control.context import HeadContext
-from cellvpp.control.entries import LeaseRound
+from cellvpp.control.host.context import HeadContext
 from cellvpp.envelopes.models import FeederModel
 from cellvpp.leases.ledger import Ledger, finish_round
+from cellvpp.protocol.entries import LeaseRound
 from cellvpp.simulator.virtual.disk import VirtualDisk
 
 WARM_UP_S = 40

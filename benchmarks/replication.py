@@ -13,7 +13,7 @@ from benchmarks.timing.percentiles import print_percentiles
 from cellvpp.consensus.host import ReplicaHost
 from cellvpp.consensus.log import ORIGIN, Entry
 from cellvpp.consensus.storage import EntriesRecord, TombstoneRecord, WriteBatch
-from cellvpp.control.placement import adapt_placement, place_groups
+from cellvpp.control.cluster.placement import adapt_placement, place_groups
 from cellvpp.runtime.wal.store import LogStore
 from tests.consensus.cluster import create_node_info, create_shards, start_cluster
 

@@ -13,12 +13,12 @@ import numpy as np
 from cellvpp.arrays import KIND_COUNT
 from cellvpp.control.dispatcher import market
 from cellvpp.control.feeder import dispatch_loop
-from cellvpp.control.messages import Summary
 from cellvpp.control.share_link import ShareLink
-from cellvpp.control.topology import DISPATCHER_GROUP, get_role
 from cellvpp.grid.spec import GridSpec
 from cellvpp.market.clearing import clear_offers
 from cellvpp.market.offers import DOWN, UP
+from cellvpp.model.topology import DISPATCHER_GROUP, get_role
+from cellvpp.protocol.messages import Summary
 from cellvpp.simulator.field_events import CloudEdge
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster

@@ -15,9 +15,10 @@ import zstandard
 
 from benchmarks.quality_response import CLOUD
 from benchmarks.workloads.quality_runs import create_scenario, require_no_violation
-from cellvpp.control import cell_state, feeder_state
 from cellvpp.control.cell import issuer
+from cellvpp.control.cell import state as cell_state
 from cellvpp.control.feeder import grant_loop
+from cellvpp.control.feeder import state as feeder_state
 from cellvpp.leases.image import apply_change, encode_change
 from cellvpp.simulator.virtual.run import run_virtual
 

@@ -10,8 +10,8 @@ import msgspec
 from prometheus_client import CollectorRegistry
 
 from cellvpp.api.server import serve_api
-from cellvpp.control import requests, views
-from cellvpp.control.report_archive import ReportArchive
+from cellvpp.control.dispatcher.report_archive import ReportArchive
+from cellvpp.protocol import requests, views
 from cellvpp.runtime.credentials import ClientConfig
 from cellvpp.runtime.tokens import Tokens
 

@@ -8,9 +8,9 @@ from msgspec.structs import replace
 
 from cellvpp.api.client import Client
 from cellvpp.api.errors import ApiError
-from cellvpp.control.requests import Refusal
 from cellvpp.deployment.certificates import create_authority, extract_certificate, issue_certificate
 from cellvpp.errors import InputError
+from cellvpp.protocol.requests import Refusal
 from tests.api.support import create_report, start_fake_cluster
 from tests.support import run_async
 

@@ -6,7 +6,7 @@ from cellvpp.api.admission import AdmissionControl, ApiLimits
 from cellvpp.api.errors import ApiError
 from cellvpp.api.read_cache import ReadCache
 from cellvpp.api.read_throttle import ReadThrottle
-from cellvpp.control.requests import GetCapacity, GetHome
+from cellvpp.protocol.requests import GetCapacity, GetHome
 from tests.api.support import TOKENS, start_fake_cluster
 from tests.support import run_async
 

@@ -8,7 +8,7 @@ import pytest
 from prometheus_client import Gauge
 
 from cellvpp.api.application import ENDPOINTS
-from cellvpp.control import requests
+from cellvpp.protocol import requests
 from tests.api.support import TOKENS, start_fake_cluster
 from tests.support import run_async
 

@@ -12,10 +12,10 @@ from msgspec.structs import replace
 from cellvpp.api.admission import AdmissionControl, ApiLimits
 from cellvpp.api.client import Client
 from cellvpp.api.errors import ApiError
-from cellvpp.control.requests import Refusal
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.endpoints import load_tls_contexts
 from cellvpp.deployment.provisioning import get_host_directory
+from cellvpp.protocol.requests import Refusal
 from cellvpp.runtime.credentials import ClientConfig
 from tests.api.support import TOKENS, start_fake_cluster
 from tests.runtime.support import run_init

@@ -3,9 +3,9 @@ import pytest
 
 from cellvpp.audit.leases import LeaseChecker
 from cellvpp.audit.true_state import ControllerState, HomePowers
-from cellvpp.control.gateway_protocol import Envelopes, Setpoints
-from cellvpp.control.timing import Timing
 from cellvpp.leases.terms import LeaseId, Token
+from cellvpp.protocol.gateway_frames import Envelopes, Setpoints
+from cellvpp.protocol.timing import Timing
 
 HOME_START = np.array([0, 2], np.int32)
 HEADER = (0, 1, Token(1, 0.0), LeaseId(1, 1))

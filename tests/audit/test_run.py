@@ -18,13 +18,13 @@ from cellvpp.audit.run_records import (
     ReplicaLog,
     RunRecords,
 )
-from cellvpp.control.records import HeadroomRecord
-from cellvpp.control.timing import Timing
-from cellvpp.control.topology import Topology
-from cellvpp.control.views import Report, ShortfallByCause
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
 from cellvpp.leases.terms import LeaseId
+from cellvpp.model.topology import Topology
+from cellvpp.protocol.records import HeadroomRecord
+from cellvpp.protocol.timing import Timing
+from cellvpp.protocol.views import Report, ShortfallByCause
 
 DISPATCH_COUNT = 10
 TARGET_W = -1_000_000

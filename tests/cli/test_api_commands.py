@@ -7,7 +7,7 @@ from unittest.mock import AsyncMock, Mock
 import msgspec
 import pytest
 
-from cellvpp.control.requests import Refusal
+from cellvpp.protocol.requests import Refusal
 from tests.api.support import start_fake_cluster
 from tests.support import run_async, run_cli
 

@@ -2,7 +2,7 @@ import asyncio
 
 import msgspec
 
-from cellvpp.control.requests import Refusal
+from cellvpp.protocol.requests import Refusal
 from tests.api.support import start_fake_cluster
 from tests.support import run_async, run_cli, wait_until
 

@@ -16,10 +16,10 @@ import msgspec
 from cellvpp.consensus.host import ReplicaHost
 from cellvpp.consensus.messages import ConsensusMessage, is_bulk
 from cellvpp.consensus.timing import ConsensusTiming
-from cellvpp.control.operations import ClusterOperations
-from cellvpp.control.placement import place_groups
-from cellvpp.control.settings import NodeInfo, NodeSettings
-from cellvpp.control.topology import Shard
+from cellvpp.control.cluster.operations import ClusterOperations
+from cellvpp.control.cluster.placement import place_groups
+from cellvpp.control.host.settings import NodeInfo, NodeSettings
+from cellvpp.model.topology import Shard
 from cellvpp.runtime.wal.store import LogStore
 from cellvpp.simulator.virtual.disk import VirtualDisk
 

@@ -3,11 +3,11 @@ import pytest
 from msgspec.structs import asdict, replace
 
 from cellvpp.control.dispatcher.sequencer import MAX_QUEUED_TARGETS
-from cellvpp.control.gateway_protocol import Setpoints
-from cellvpp.control.messages import Call, Shares
-from cellvpp.control.requests import GetCapacity, GetReport, ListReports, Refusal
-from cellvpp.control.topology import DISPATCHER_GROUP
-from cellvpp.control.views import Capacity, Report, ReportPage
+from cellvpp.model.topology import DISPATCHER_GROUP
+from cellvpp.protocol.gateway_frames import Setpoints
+from cellvpp.protocol.messages import Call, Shares
+from cellvpp.protocol.requests import GetCapacity, GetReport, ListReports, Refusal
+from cellvpp.protocol.views import Capacity, Report, ReportPage
 from cellvpp.simulator.field_events import CloudEdge, CutCells, FieldLink
 from tests.control.support import hold_messages, release_packets, start_cluster
 from tests.simulator.virtual.clusters import record_messages

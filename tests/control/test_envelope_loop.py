@@ -2,10 +2,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from cellvpp.control.gateway_protocol import ChangeNotice, Envelopes, Poll, Telemetry
-from cellvpp.control.requests import DerateFeeder, GetCell, GetFeeder, GetHome, ListFeeders
-from cellvpp.control.views import CellView, FeederTable, FeederView, HomeView
 from cellvpp.errors import ProtocolError
+from cellvpp.protocol.gateway_frames import ChangeNotice, Envelopes, Poll, Telemetry
+from cellvpp.protocol.requests import DerateFeeder, GetCell, GetFeeder, GetHome, ListFeeders
+from cellvpp.protocol.views import CellView, FeederTable, FeederView, HomeView
 from cellvpp.simulator.field_events import FieldLink
 from cellvpp.simulator.virtual.network import GATEWAY, Packet
 from tests.control.support import start_cluster

@@ -1,11 +1,11 @@
 import msgspec
 import pytest
 
-from cellvpp.control.gateway_protocol import Acknowledgement, Telemetry
-from cellvpp.control.requests import GetReport
-from cellvpp.control.topology import DISPATCHER_GROUP
-from cellvpp.control.views import Report
 from cellvpp.grid.spec import GridSpec
+from cellvpp.model.topology import DISPATCHER_GROUP
+from cellvpp.protocol.gateway_frames import Acknowledgement, Telemetry
+from cellvpp.protocol.requests import GetReport
+from cellvpp.protocol.views import Report
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from tests.control.support import hold_messages, release_packets, start_cluster

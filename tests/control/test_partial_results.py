@@ -3,17 +3,17 @@
 import pytest
 
 from cellvpp.control.dispatcher.sequencer import MAX_QUEUED_TARGETS
-from cellvpp.control.gateway_protocol import (
+from cellvpp.model.topology import DISPATCHER_GROUP
+from cellvpp.protocol.gateway_frames import (
     Acknowledgement,
     Envelopes,
     GatewayFrame,
     MeterReading,
     Setpoints,
 )
-from cellvpp.control.messages import Reply, Shares, Summary
-from cellvpp.control.requests import DerateFeeder, GetReport, ListReports, Refusal
-from cellvpp.control.topology import DISPATCHER_GROUP
-from cellvpp.control.views import Report, ReportPage
+from cellvpp.protocol.messages import Reply, Shares, Summary
+from cellvpp.protocol.requests import DerateFeeder, GetReport, ListReports, Refusal
+from cellvpp.protocol.views import Report, ReportPage
 from cellvpp.simulator.field_events import CutCells
 from tests.control.support import hold_messages, release_packets, restart_every_node, start_cluster
 from tests.simulator.virtual.clusters import record_messages

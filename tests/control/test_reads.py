@@ -1,10 +1,10 @@
 import msgspec
 import pytest
 
-from cellvpp.control.messages import Summary
-from cellvpp.control.requests import GetCapacity, GetReport, ListFeeders, ListReports, Refusal
-from cellvpp.control.topology import DISPATCHER_GROUP
-from cellvpp.control.views import Capacity, FeederTable, Report, ReportPage
+from cellvpp.model.topology import DISPATCHER_GROUP
+from cellvpp.protocol.messages import Summary
+from cellvpp.protocol.requests import GetCapacity, GetReport, ListFeeders, ListReports, Refusal
+from cellvpp.protocol.views import Capacity, FeederTable, Report, ReportPage
 from tests.control.support import hold_messages, start_cluster
 from tests.simulator.virtual.clusters import hold_packets
 

@@ -10,10 +10,10 @@ import numpy as np
 import pytest
 
 from cellvpp.codec import create_decoder
-from cellvpp.control import entries
-from cellvpp.control.requests import GetFeeder, ListReports
-from cellvpp.control.views import FeederView, Report, ReportPage
 from cellvpp.grid.spec import GridSpec
+from cellvpp.protocol import entries
+from cellvpp.protocol.requests import GetFeeder, ListReports
+from cellvpp.protocol.views import FeederView, Report, ReportPage
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 

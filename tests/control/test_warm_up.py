@@ -20,7 +20,7 @@ print([len(kernel.signatures) for kernel in kernels])
 LATE_KERNEL_SCRIPT = """
 from numba.core.dispatcher import Dispatcher
 from cellvpp.control import warm_up
-from cellvpp.control.requests import GetCell, GetFeeder, GetHome
+from cellvpp.protocol.requests import GetCell, GetFeeder, GetHome
 from cellvpp.simulator import field_events as events
 from cellvpp.simulator.fleet import warm_up as fleet_warm_up
 from tests.control.support import start_cluster

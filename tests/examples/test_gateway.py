@@ -7,8 +7,8 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
-from cellvpp.control.gateway_protocol import NO_ANSWER, OFFLINE, ChangeNotice
 from cellvpp.deployment.provisioning import get_host_directory
+from cellvpp.protocol.gateway_frames import NO_ANSWER, OFFLINE, ChangeNotice
 from cellvpp.runtime.transport.framing import encode_frames
 from examples import gateway
 from tests.runtime.live_cluster import LiveCluster

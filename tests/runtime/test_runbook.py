@@ -11,9 +11,9 @@ import psutil
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
-from cellvpp.control.messages import Reply
 from cellvpp.deployment.certificates import read_expiry_s
 from cellvpp.deployment.provisioning import get_host_directory
+from cellvpp.protocol.messages import Reply
 from cellvpp.runtime.transport.framing import HEADER, MAX_FRAME_BYTES, encode_frames
 from tests.runtime.live_cluster import LiveCluster
 from tests.support import TIMEOUT_S, block_until, has_exited

@@ -3,10 +3,10 @@
 import pytest
 
 from cellvpp.audit.run import audit_run
-from cellvpp.control.messages import Summary
 from cellvpp.control.node import PRODUCTION_ROLES
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.spec import GridSpec
+from cellvpp.protocol.messages import Summary
 from cellvpp.simulator.field_events import CloudEdge, FieldLink
 from cellvpp.simulator.flaws import FLAWS
 from cellvpp.simulator.node_events import KillNode

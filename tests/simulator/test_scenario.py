@@ -3,9 +3,9 @@ from pathlib import Path
 
 import pytest
 
-from cellvpp.control.views import GroupStatus, Status
 from cellvpp.errors import InputError
 from cellvpp.grid.source import open_grid
+from cellvpp.protocol.views import GroupStatus, Status
 from cellvpp.simulator.node_events import select_nodes
 from cellvpp.simulator.scenario import list_bundled_names, load_scenario
 from tests.live_cluster import write_scenario

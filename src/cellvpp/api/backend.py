@@ -8,9 +8,9 @@ from prometheus_client import CollectorRegistry
 
 from cellvpp.api.errors import ApiError
 from cellvpp.api.schemas import SimulationEventKind
-from cellvpp.control.requests import ListReports, Refusal, Request, Response
-from cellvpp.control.views import ReportPage, Status
 from cellvpp.grid.source import GridSource
+from cellvpp.protocol.requests import ListReports, Refusal, Request, Response
+from cellvpp.protocol.views import ReportPage, Status
 
 # Starts a disturbance and returns a sentence that describes it. Only simulations provide one.
 EventInjector = Callable[[SimulationEventKind], Awaitable[str]]

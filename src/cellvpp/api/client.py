@@ -15,8 +15,8 @@ from cellvpp.api import schemas
 from cellvpp.api.errors import ApiError, NodeConnectionError
 from cellvpp.api.failover import HEDGE_DELAY_S, RETRY_DELAY_S, TIMEOUT_S
 from cellvpp.api.session import ClusterSession
-from cellvpp.control import views
 from cellvpp.errors import InputError
+from cellvpp.protocol import views
 from cellvpp.runtime.credentials import ClientConfig
 
 HEAD_LOOKUP_DELAY_S: Final = 1.0  # after a report, so that the lookup falls between dispatches

@@ -13,7 +13,7 @@ from cellvpp.api.admission import Permission
 from cellvpp.api.backend import Backend, EventInjector, NodeBackend, fetch_view_json
 from cellvpp.api.metrics import ApiMetrics
 from cellvpp.api.schemas import Input
-from cellvpp.control.requests import Request
+from cellvpp.protocol.requests import Request
 
 JSON_MEDIA_TYPE: Final = "application/json"
 

@@ -10,7 +10,7 @@ from prometheus_client import CollectorRegistry, Counter, Histogram, generate_la
 from prometheus_client.core import GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from cellvpp.control.views import Capacity, Report, Status
+from cellvpp.protocol.views import Capacity, Report, Status
 from cellvpp.runtime.process.metrics import create_gauge
 
 _LATENCY_BUCKETS_S: Final = (0.005, 0.01, 0.02, 0.03, 0.05, 0.1, 0.25, 0.5, 1.0, 2.0, 4.0)

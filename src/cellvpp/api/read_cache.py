@@ -4,8 +4,8 @@ import asyncio
 from typing import Final
 
 from cellvpp.api.backend import Backend
-from cellvpp.control.requests import Request, Response
-from cellvpp.control.views import Status
+from cellvpp.protocol.requests import Request, Response
+from cellvpp.protocol.views import Status
 
 MAX_ENTRY_COUNT: Final = 256
 

@@ -9,7 +9,7 @@ import time
 from typing import Final
 
 from cellvpp.api.backend import Backend
-from cellvpp.control.requests import GetCapacity, GetReport, Refusal, Request, Response
+from cellvpp.protocol.requests import GetCapacity, GetReport, Refusal, Request, Response
 
 MAX_QUEUED_READ_COUNT: Final = 128
 PAUSE_FACTOR: Final = 4

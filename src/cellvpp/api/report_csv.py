@@ -7,7 +7,7 @@ from typing import Final
 
 import msgspec
 
-from cellvpp.control.views import Report, ShortfallByCause
+from cellvpp.protocol.views import Report, ShortfallByCause
 
 # New columns go last, so that a reader may address the others by index.
 _FIELD_COUNT_BEFORE_CAUSES: Final = Report.__struct_fields__.index("metered_home_fraction")

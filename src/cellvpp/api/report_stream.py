@@ -9,8 +9,8 @@ from typing import Final
 
 from cellvpp.api.backend import Backend, fetch_report_page
 from cellvpp.api.errors import ApiError
-from cellvpp.control.requests import ListReports
-from cellvpp.control.views import Report
+from cellvpp.protocol.requests import ListReports
+from cellvpp.protocol.views import Report
 
 POLL_INTERVAL_S: Final = 0.2
 

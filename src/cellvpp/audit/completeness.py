@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from cellvpp.audit.records import CellSummary, FeederRatings, HeldEnvelopes, IntervalSample
 from cellvpp.audit.run_records import RunRecords
-from cellvpp.control.topology import Shard
+from cellvpp.model.topology import Shard
 
 
 def find_missing_records(records: RunRecords) -> list[str]:

@@ -4,7 +4,7 @@ from typing import Final
 
 from cellvpp.audit.records import Confirmation, IntervalSample
 from cellvpp.audit.run_records import DeskRecord, RunRecords
-from cellvpp.control.topology import DISPATCHER_GROUP, Shard
+from cellvpp.model.topology import DISPATCHER_GROUP, Shard
 
 REPORT_DEADLINE_S: Final = 4.0
 

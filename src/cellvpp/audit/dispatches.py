@@ -6,8 +6,8 @@ from cellvpp.arrays import KIND_COUNT, BoolArray, Int16Array
 from cellvpp.audit.recorder import Recorder
 from cellvpp.audit.records import Confirmation
 from cellvpp.compiler import kernel
-from cellvpp.control.gateway_protocol import NO_ANSWER, Setpoints
 from cellvpp.market.devices import DeviceTable
+from cellvpp.protocol.gateway_frames import NO_ANSWER, Setpoints
 
 
 class DispatchObserver:

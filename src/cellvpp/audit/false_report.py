@@ -9,7 +9,7 @@ import numpy as np
 
 from cellvpp.audit.records import Confirmation
 from cellvpp.audit.run_records import DeskRecord, Finding, RunRecords
-from cellvpp.control.views import Report
+from cellvpp.protocol.views import Report
 
 ROUNDING_MW: Final = 1e-5
 

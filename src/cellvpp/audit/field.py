@@ -21,10 +21,10 @@ from cellvpp.audit.true_state import ControllerState, HomePowers
 from cellvpp.audit.voltage import TOLERANCE_PU, NetworkLimits
 from cellvpp.audit.worst_case import UNIFORM_CORNER_COUNT, Corners
 from cellvpp.compiler import kernel
-from cellvpp.control.gateway_protocol import Setpoints
-from cellvpp.control.timing import Timing
 from cellvpp.grid.model import Grid
 from cellvpp.market.devices import DeviceTable
+from cellvpp.protocol.gateway_frames import Setpoints
+from cellvpp.protocol.timing import Timing
 from cellvpp.vectorisation import get_span
 
 

@@ -9,9 +9,9 @@ from numpy.typing import NDArray
 from cellvpp.arrays import Float64Array
 from cellvpp.audit.records import FeederRatings, HeldEnvelopes
 from cellvpp.audit.run_records import DerateDelay, Finding, RunRecords
-from cellvpp.control.records import HeadroomRecord
-from cellvpp.control.timing import Timing
-from cellvpp.control.topology import Shard
+from cellvpp.model.topology import Shard
+from cellvpp.protocol.records import HeadroomRecord
+from cellvpp.protocol.timing import Timing
 
 Step = tuple[float, NDArray[Any]]
 Publication = tuple[float, HeadroomRecord]

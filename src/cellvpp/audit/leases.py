@@ -19,8 +19,8 @@ from cellvpp.arrays import (
 )
 from cellvpp.audit.true_state import ControllerState, HomePowers, sum_devices
 from cellvpp.compiler import inline_kernel, kernel
-from cellvpp.control.gateway_protocol import Envelopes, Setpoints
-from cellvpp.control.timing import Timing
+from cellvpp.protocol.gateway_frames import Envelopes, Setpoints
+from cellvpp.protocol.timing import Timing
 from cellvpp.vectorisation import get_span, narrow_int32
 
 

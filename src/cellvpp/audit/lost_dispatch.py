@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from cellvpp.audit.false_report import compute_sum_range_mw
 from cellvpp.audit.records import Confirmation
 from cellvpp.audit.run_records import Finding, RunRecords
-from cellvpp.control.topology import Shard
-from cellvpp.control.views import Report
+from cellvpp.model.topology import Shard
+from cellvpp.protocol.views import Report
 
 
 def check_durability(records: RunRecords) -> Iterator[Finding]:

@@ -5,8 +5,8 @@ from typing import Final
 from cellvpp.audit.run_records import LoggedShare, ReplicaLog
 from cellvpp.codec import create_decoder
 from cellvpp.consensus.storage import RecoveredState, StoredGroup
-from cellvpp.control.entries import HISTORY_LENGTH, AcceptedShares, CellEntry, CellSnapshot
-from cellvpp.control.topology import get_role
+from cellvpp.model.topology import get_role
+from cellvpp.protocol.entries import HISTORY_LENGTH, AcceptedShares, CellEntry, CellSnapshot
 
 _ENTRY_DECODER: Final = create_decoder(CellEntry)
 _SNAPSHOT_DECODER: Final = create_decoder(CellSnapshot)

@@ -9,10 +9,10 @@ from typing import Any, Literal, NamedTuple, TypeVar
 import msgspec
 
 from cellvpp.audit.records import FieldRecord, ShardRecord
-from cellvpp.control.records import HeadroomRecord
-from cellvpp.control.timing import Timing
-from cellvpp.control.topology import Shard, Topology
-from cellvpp.control.views import Report
+from cellvpp.model.topology import Shard, Topology
+from cellvpp.protocol.records import HeadroomRecord
+from cellvpp.protocol.timing import Timing
+from cellvpp.protocol.views import Report
 
 RecordT = TypeVar("RecordT", bound=ShardRecord)
 

@@ -20,10 +20,10 @@ from cellvpp.cli.run_options import (
     create_output_directory,
 )
 from cellvpp.cli.run_printing import print_dispatch
-from cellvpp.control.timing import Timing
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.errors import InputError
 from cellvpp.grid.model import Layout
+from cellvpp.protocol.timing import Timing
 from cellvpp.runtime.credentials import read_client_config
 from cellvpp.runtime.records import RecordWriter
 from cellvpp.simulator.field_events import CutCells, DerateFeeders, check_event

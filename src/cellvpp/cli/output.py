@@ -7,7 +7,7 @@ from typing import Final
 import msgspec
 import typer
 
-from cellvpp.control.views import Report
+from cellvpp.protocol.views import Report
 
 # Devices move between an offer and its dispatch, so most reports deviate by a few parts in 100,000.
 NEGLIGIBLE_SHARE_OF_TARGET: Final = 0.001

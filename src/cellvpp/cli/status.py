@@ -11,8 +11,8 @@ from rich.table import Table
 from cellvpp.api.client import Client
 from cellvpp.cli.api_client import DataDirectory, run_with_client
 from cellvpp.cli.output import print_next_command
-from cellvpp.control.grid_health import MAX_LISTED_ALARM_COUNT
-from cellvpp.control.views import Capacity, FeederTable, Status
+from cellvpp.protocol.grid_health import MAX_LISTED_ALARM_COUNT
+from cellvpp.protocol.views import Capacity, FeederTable, Status
 
 
 def run_command(

@@ -3,8 +3,8 @@
 import math
 
 from cellvpp.arrays import EXPORT, IMPORT, Int32Array
-from cellvpp.control.views import GrantView
 from cellvpp.envelopes.models import get_voltage_band_pu
+from cellvpp.protocol.views import GrantView
 
 
 def convert_to_mega(value: float) -> float:

@@ -15,16 +15,29 @@ from cellvpp.consensus.host import Ready, ReplicaHost
 from cellvpp.consensus.messages import ConsensusMessage, CreatingMessage
 from cellvpp.consensus.storage import RecoveredState, WriteBatch
 from cellvpp.control.cell.head import CellHead
-from cellvpp.control.cell_state import CellState
-from cellvpp.control.cluster import Cluster
-from cellvpp.control.connectivity import Connectivity
-from cellvpp.control.context import HeadContext
+from cellvpp.control.cell.state import CellState
+from cellvpp.control.cluster.connectivity import Connectivity
+from cellvpp.control.cluster.directory import Cluster
+from cellvpp.control.cluster.overload import OverloadMonitor
+from cellvpp.control.cluster.recovery import RecoveryGuard
 from cellvpp.control.dispatcher.head import DispatcherHead
-from cellvpp.control.dispatcher_state import DispatcherState
+from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.feeder.head import FeederHead
-from cellvpp.control.feeder_state import FeederState
-from cellvpp.control.gateway_protocol import FieldFrame, HeadFrame, Telemetry
-from cellvpp.control.messages import (
+from cellvpp.control.feeder.state import FeederState
+from cellvpp.control.host.context import HeadContext
+from cellvpp.control.host.outbox import Outbox
+from cellvpp.control.host.read_queue import MAX_QUEUED_CALL_COUNT, ReadQueue
+from cellvpp.control.host.replica import Head, RoleReplica
+from cellvpp.control.host.router import Router
+from cellvpp.control.host.scheduler import Scheduler
+from cellvpp.control.host.settings import NodeInfo, NodeSettings
+from cellvpp.control.host.token_refresh import schedule_token_refresh
+from cellvpp.control.shard_model import ModelPoller, ShardModel, ShardModels
+from cellvpp.errors import ProtocolError
+from cellvpp.leases.terms import LeaseRequest
+from cellvpp.model.topology import DISPATCHER_GROUP, get_role
+from cellvpp.protocol.gateway_frames import FieldFrame, HeadFrame, Telemetry
+from cellvpp.protocol.messages import (
     Beacon,
     Call,
     HeadMessage,
@@ -33,13 +46,8 @@ from cellvpp.control.messages import (
     Reply,
     Shares,
 )
-from cellvpp.control.outbox import Outbox
-from cellvpp.control.overload import OverloadMonitor
-from cellvpp.control.read_queue import MAX_QUEUED_CALL_COUNT, ReadQueue
-from cellvpp.control.records import HeadroomRecord
-from cellvpp.control.recovery import RecoveryGuard
-from cellvpp.control.replica import Head, RoleReplica
-from cellvpp.control.requests import (
+from cellvpp.protocol.records import HeadroomRecord
+from cellvpp.protocol.requests import (
     BackgroundRead,
     OperatorRequest,
     PostTarget,
@@ -47,15 +55,7 @@ from cellvpp.control.requests import (
     Request,
     Response,
 )
-from cellvpp.control.router import Router
-from cellvpp.control.scheduler import Scheduler
-from cellvpp.control.settings import NodeInfo, NodeSettings
-from cellvpp.control.shard_model import ModelPoller, ShardModel, ShardModels
-from cellvpp.control.token_refresh import schedule_token_refresh
-from cellvpp.control.topology import DISPATCHER_GROUP, get_role
-from cellvpp.control.views import Status, View
-from cellvpp.errors import ProtocolError
-from cellvpp.leases.terms import LeaseRequest
+from cellvpp.protocol.views import Status, View
 
 
 class Roles(NamedTuple):

@@ -3,14 +3,14 @@
 from collections.abc import Callable, Set
 from typing import NamedTuple
 
-from cellvpp.control.register import Register, build_register
-from cellvpp.control.settings import NodeSettings
-from cellvpp.control.topology import DISPATCHER_GROUP, Shard
+from cellvpp.control.host.settings import NodeSettings
 from cellvpp.envelopes.models import CellModel, FeederModel, build_models
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.model import Grid
 from cellvpp.grid.source import GridSource
 from cellvpp.market.devices import DeviceTable, build_device_table
+from cellvpp.model.register import Register, build_register
+from cellvpp.model.topology import DISPATCHER_GROUP, Shard
 
 
 class ShardModel(NamedTuple):

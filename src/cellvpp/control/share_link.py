@@ -3,10 +3,10 @@
 from typing import NamedTuple
 
 from cellvpp.arrays import BoolArray, Int64Array
-from cellvpp.control.context import HeadContext
-from cellvpp.control.messages import Shares, Summary
+from cellvpp.control.host.context import HeadContext
 from cellvpp.leases.terms import LeaseRequest
 from cellvpp.market.shortfall import PlanTerms
+from cellvpp.protocol.messages import Shares, Summary
 
 
 class Deadlines(NamedTuple):

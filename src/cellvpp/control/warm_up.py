@@ -7,14 +7,14 @@ from typing import Final
 import numpy as np
 
 from cellvpp.consensus.storage import RecoveredState
-from cellvpp.control import gateway_protocol as protocol
+from cellvpp.control.host.settings import NodeInfo, NodeSettings
 from cellvpp.control.node import ControlNode
-from cellvpp.control.requests import GetCell, GetFeeder, PostTarget
-from cellvpp.control.settings import NodeInfo, NodeSettings
-from cellvpp.control.topology import GatewayRange, Shard, Topology
 from cellvpp.grid.minimal import MinimalGrid
 from cellvpp.leases.ledger import Ledger
 from cellvpp.leases.terms import LeaseId, Token
+from cellvpp.model.topology import GatewayRange, Shard, Topology
+from cellvpp.protocol import gateway_frames as protocol
+from cellvpp.protocol.requests import GetCell, GetFeeder, PostTarget
 
 _STEP_S: Final = 0.02
 _STEPS_PER_REQUEST: Final = 100

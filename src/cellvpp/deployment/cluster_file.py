@@ -9,13 +9,13 @@ import msgspec
 import xxhash
 
 from cellvpp.consensus.timing import ConsensusTiming
-from cellvpp.control.timing import Timing
-from cellvpp.control.topology import DEFAULT_CELLS_PER_GROUP, GatewayRange, Topology
 from cellvpp.envelopes.planning import Planning
 from cellvpp.errors import InputError
 from cellvpp.grid.model import Layout
 from cellvpp.grid.source import GridSource, open_grid
 from cellvpp.grid.spec import GridSpec
+from cellvpp.model.topology import DEFAULT_CELLS_PER_GROUP, GatewayRange, Topology
+from cellvpp.protocol.timing import Timing
 from cellvpp.runtime.transport.handshake import Hello, NodeAddress, Peer
 from cellvpp.runtime.transport.sockets import Port, is_loopback
 

@@ -11,8 +11,7 @@ from typing import Annotated, Final
 import msgspec
 from msgspec.structs import replace
 
-from cellvpp.control.placement import place_groups
-from cellvpp.control.topology import Shard, choose_shard_count, split_into_shards
+from cellvpp.control.cluster.placement import place_groups
 from cellvpp.deployment.cluster_file import (
     ClusterConfig,
     ClusterSpec,
@@ -23,6 +22,7 @@ from cellvpp.deployment.cluster_file import (
 from cellvpp.envelopes.preparation import prepare_grid
 from cellvpp.errors import InputError
 from cellvpp.grid.source import open_grid
+from cellvpp.model.topology import Shard, choose_shard_count, split_into_shards
 from cellvpp.runtime.transport.sockets import Port
 
 DEFAULT_PORT: Final = 7400

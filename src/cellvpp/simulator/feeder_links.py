@@ -9,10 +9,10 @@ from collections.abc import Iterable
 import numpy as np
 from msgspec.structs import replace
 
-from cellvpp.control.context import HeadContext
-from cellvpp.control.messages import Call, HeadToken, RoleMessage
+from cellvpp.control.host.context import HeadContext
 from cellvpp.control.node import Roles
-from cellvpp.control.topology import DISPATCHER_GROUP, Topology
+from cellvpp.model.topology import DISPATCHER_GROUP, Topology
+from cellvpp.protocol.messages import Call, HeadToken, RoleMessage
 from cellvpp.simulator.field_events import CutCells, select_cells
 
 

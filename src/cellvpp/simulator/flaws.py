@@ -11,18 +11,18 @@ import numpy as np
 
 from cellvpp.arrays import BoolArray, Float32Array, Int32Array
 from cellvpp.control.cell.head import CellHead
-from cellvpp.control.cell_state import CellState
-from cellvpp.control.context import HeadContext
+from cellvpp.control.cell.state import CellState
 from cellvpp.control.feeder.head import FeederHead
-from cellvpp.control.feeder_state import FeederState
-from cellvpp.control.gateway_protocol import ChangeNotice, FieldFrame
-from cellvpp.control.messages import RoleMessage
+from cellvpp.control.feeder.state import FeederState
+from cellvpp.control.host.context import HeadContext
+from cellvpp.control.host.scheduler import Task
 from cellvpp.control.node import PRODUCTION_ROLES, Roles
-from cellvpp.control.scheduler import Task
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.envelopes.models import FeederModel
 from cellvpp.leases.ledger import Ledger
 from cellvpp.leases.terms import LeaseId
+from cellvpp.protocol.gateway_frames import ChangeNotice, FieldFrame
+from cellvpp.protocol.messages import RoleMessage
 
 
 class _WorkQueue:

@@ -10,12 +10,12 @@ from typing import Any, Final
 
 import uvloop
 
-from cellvpp.control.gateway_protocol import FieldFrame, HeadFrame
 from cellvpp.deployment.announced_nodes import AnnouncedNodes
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.cluster_file import ClusterConfig
 from cellvpp.deployment.endpoints import load_endpoint
 from cellvpp.errors import InputError
+from cellvpp.protocol.gateway_frames import FieldFrame, HeadFrame
 from cellvpp.runtime.clock import read_monotonic_s
 from cellvpp.runtime.driver import Driver
 from cellvpp.runtime.process.logs import configure_logging

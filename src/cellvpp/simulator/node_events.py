@@ -6,8 +6,8 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from cellvpp.control.views import Status
 from cellvpp.errors import InputError
+from cellvpp.protocol.views import Status
 from cellvpp.simulator.field_events import Event
 
 DiskState = Literal["intact", "empty", "stale"]

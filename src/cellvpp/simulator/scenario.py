@@ -11,14 +11,14 @@ import msgspec
 from msgspec.structs import replace
 
 from cellvpp.api.schemas import TargetMw
-from cellvpp.control.timing import Timing
-from cellvpp.control.topology import DEFAULT_CELLS_PER_GROUP
 from cellvpp.deployment.cluster_file import ClusterSpec, Table
 from cellvpp.envelopes.planning import Planning
 from cellvpp.errors import InputError
 from cellvpp.grid.model import Layout
 from cellvpp.grid.spec import GridSpec
 from cellvpp.grid.tables import read_table
+from cellvpp.model.topology import DEFAULT_CELLS_PER_GROUP
+from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import CutCells, FieldEvent, Seconds, check_event
 from cellvpp.simulator.node_events import NodeEvent, NodeFault, check_node_event
 

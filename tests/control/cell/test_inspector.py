@@ -1,8 +1,8 @@
 import pytest
 from msgspec.structs import replace
 
-from cellvpp.control.requests import GetCell, GetHome
-from cellvpp.control.views import CellView, HomeView
+from cellvpp.protocol.requests import GetCell, GetHome
+from cellvpp.protocol.views import CellView, HomeView
 from tests.control.support import start_cluster
 
 

@@ -1,6 +1,6 @@
-from cellvpp.control.gateway_protocol import Envelopes
-from cellvpp.control.messages import Grants
 from cellvpp.leases.terms import LeaseRequest, Token
+from cellvpp.protocol.gateway_frames import Envelopes
+from cellvpp.protocol.messages import Grants
 from tests.control.support import hold_messages
 from tests.simulator.virtual.clusters import CELL_GROUP, record_messages, start_cluster
 

@@ -1,7 +1,7 @@
 import pytest
 
-from cellvpp.control.requests import GetCell
-from cellvpp.control.views import CellView
+from cellvpp.protocol.requests import GetCell
+from cellvpp.protocol.views import CellView
 from tests.control.support import start_cluster
 
 ALARM = "uncontrolled load is above the planning bound"

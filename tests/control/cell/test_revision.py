@@ -2,8 +2,8 @@ import numpy as np
 
 from cellvpp.audit.scoring import score_intervals
 from cellvpp.control.cell.revision import plan_revision
-from cellvpp.control.gateway_protocol import NO_ANSWER, Setpoints
 from cellvpp.grid.spec import GridSpec
+from cellvpp.protocol.gateway_frames import NO_ANSWER, Setpoints
 from cellvpp.simulator.field_events import DerateFeeders
 from cellvpp.simulator.scenario import DeskTable, Scenario, Target
 from cellvpp.simulator.virtual.run import run_virtual

@@ -5,7 +5,12 @@ import pytest
 from msgspec.structs import replace
 
 from cellvpp.arrays import MAX_HOME_POWER_W
-from cellvpp.control.gateway_protocol import (
+from cellvpp.envelopes.network_import import import_cluster_grid
+from cellvpp.envelopes.planning import Planning
+from cellvpp.grid.spec import GridSpec
+from cellvpp.grid.stored import StoredGrid
+from cellvpp.leases.terms import LeaseId, Token
+from cellvpp.protocol.gateway_frames import (
     NO_LEASE,
     SETTLED,
     Acknowledgement,
@@ -17,13 +22,8 @@ from cellvpp.control.gateway_protocol import (
     Telemetry,
     iterate_arrays,
 )
-from cellvpp.control.requests import GetCapacity, GetCell, GetHome, GetReport, ListFeeders
-from cellvpp.control.views import Capacity, CellView, FeederTable, HomeView, Report
-from cellvpp.envelopes.network_import import import_cluster_grid
-from cellvpp.envelopes.planning import Planning
-from cellvpp.grid.spec import GridSpec
-from cellvpp.grid.stored import StoredGrid
-from cellvpp.leases.terms import LeaseId, Token
+from cellvpp.protocol.requests import GetCapacity, GetCell, GetHome, GetReport, ListFeeders
+from cellvpp.protocol.views import Capacity, CellView, FeederTable, HomeView, Report
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.network import GATEWAY, LATENCY_S, Packet

@@ -3,11 +3,11 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from cellvpp.control.entries import UnreachableChildren
 from cellvpp.control.estimation.children import OfferTable, estimate_baselines_w
 from cellvpp.control.estimation.model import ESTIMATE_COLUMN_COUNT, EXPIRED, FORECAST_STEP_COUNT
-from cellvpp.control.timing import Timing
 from cellvpp.market import offers as column
+from cellvpp.protocol.entries import UnreachableChildren
+from cellvpp.protocol.timing import Timing
 
 
 def create_table():

@@ -3,10 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from cellvpp.control.gateway_protocol import Envelopes
-from cellvpp.control.messages import Summary
-from cellvpp.control.requests import GetReport
-from cellvpp.control.views import Report
+from cellvpp.protocol.gateway_frames import Envelopes
+from cellvpp.protocol.messages import Summary
+from cellvpp.protocol.requests import GetReport
+from cellvpp.protocol.views import Report
 from cellvpp.simulator.field_events import CloudEdge, CutCells, FieldLink
 from tests.control.support import restart_every_node, start_cluster
 

@@ -7,8 +7,8 @@ import pytest
 from cellvpp.consensus.messages import Append
 from cellvpp.consensus.storage import RecoveredState
 from cellvpp.control import shard_model
+from cellvpp.control.host.settings import NodeInfo
 from cellvpp.control.node import ControlNode
-from cellvpp.control.settings import NodeInfo
 from cellvpp.control.shard_model import build_shard_model
 from cellvpp.control.warm_up import create_node
 from cellvpp.errors import ProtocolError

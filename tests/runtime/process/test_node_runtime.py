@@ -4,7 +4,7 @@ from unittest.mock import MagicMock
 
 import pytest
 
-from cellvpp.control.requests import GetCapacity, PostTarget
+from cellvpp.protocol.requests import GetCapacity, PostTarget
 from cellvpp.runtime.clock import read_monotonic_s
 from cellvpp.runtime.process.node_runtime import NodeRuntime
 

@@ -8,9 +8,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from cellvpp.codec import ENCODER, create_decoder
-from cellvpp.control.gateway_protocol import Acknowledgement, FieldFrame, MeterReading
 from cellvpp.errors import ProtocolError
 from cellvpp.leases.terms import LeaseId
+from cellvpp.protocol.gateway_frames import Acknowledgement, FieldFrame, MeterReading
 from cellvpp.runtime.transport.framing import (
     HEADER,
     KEEPALIVE_FRAME,

@@ -5,7 +5,12 @@ import numpy as np
 from cellvpp.arrays import KIND_COUNT
 from cellvpp.audit.records import FieldRecord
 from cellvpp.codec import ENCODER, create_decoder
-from cellvpp.control.gateway_protocol import (
+from cellvpp.envelopes.planning import Planning
+from cellvpp.grid.source import open_grid
+from cellvpp.grid.spec import GridSpec
+from cellvpp.leases.terms import LeaseId
+from cellvpp.model.topology import split_into_shards
+from cellvpp.protocol.gateway_frames import (
     Acknowledgement,
     Envelopes,
     FieldFrame,
@@ -13,12 +18,7 @@ from cellvpp.control.gateway_protocol import (
     Setpoints,
     Telemetry,
 )
-from cellvpp.control.timing import Timing
-from cellvpp.control.topology import split_into_shards
-from cellvpp.envelopes.planning import Planning
-from cellvpp.grid.source import open_grid
-from cellvpp.grid.spec import GridSpec
-from cellvpp.leases.terms import LeaseId
+from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.fleet.fleet import Fleet
 from cellvpp.simulator.fleet.settings import FleetSettings
 

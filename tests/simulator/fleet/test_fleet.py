@@ -1,8 +1,8 @@
 import pytest
 
 from cellvpp.audit.records import FeederSample
-from cellvpp.control.gateway_protocol import OFFLINE, Acknowledgement
 from cellvpp.envelopes.planning import Planning
+from cellvpp.protocol.gateway_frames import OFFLINE, Acknowledgement
 from cellvpp.simulator.field_events import CutCells
 from tests.simulator.fleet.scripted_head import ScriptedHead
 

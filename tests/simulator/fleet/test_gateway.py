@@ -3,7 +3,9 @@ import numpy as np
 import pytest
 
 from cellvpp.audit.records import Confirmation, Violation
-from cellvpp.control.gateway_protocol import (
+from cellvpp.errors import ProtocolError
+from cellvpp.leases.terms import LeaseId
+from cellvpp.protocol.gateway_frames import (
     NO_ANSWER,
     OFFLINE,
     Acknowledgement,
@@ -12,8 +14,6 @@ from cellvpp.control.gateway_protocol import (
     Poll,
     Telemetry,
 )
-from cellvpp.errors import ProtocolError
-from cellvpp.leases.terms import LeaseId
 from cellvpp.simulator.field_events import CloudEdge, CutCells, FieldLink
 from cellvpp.simulator.fleet.home_leases import HomeLeases
 from tests.simulator.fleet.scripted_head import ScriptedHead

@@ -2,8 +2,8 @@ import msgspec
 import numpy as np
 
 from cellvpp.audit.records import IntervalSample, Violation
-from cellvpp.control.gateway_protocol import LAPSED, LEASED, NO_LEASE, SETTLED, MeterReading
 from cellvpp.leases.terms import LeaseId
+from cellvpp.protocol.gateway_frames import LAPSED, LEASED, NO_LEASE, SETTLED, MeterReading
 from cellvpp.simulator.field_events import CutCells, RebootDevices
 from tests.simulator.fleet.scripted_head import ScriptedHead
 

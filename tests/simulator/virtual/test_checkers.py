@@ -6,8 +6,8 @@ from msgspec.structs import replace
 
 from cellvpp.audit.run import audit_run
 from cellvpp.audit.run_records import DeskRecord
-from cellvpp.control.gateway_protocol import Envelopes, Setpoints
 from cellvpp.errors import SafetyError
+from cellvpp.protocol.gateway_frames import Envelopes, Setpoints
 from cellvpp.simulator.node_events import KillNode
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.checkers.promises import watch_promises

@@ -7,11 +7,11 @@ import pytest
 from msgspec.structs import replace
 
 from cellvpp.consensus.messages import Append
-from cellvpp.control.gateway_protocol import Envelopes
-from cellvpp.control.messages import Grants, Summary
-from cellvpp.control.requests import DerateFeeder, GetFeeder, GetReport, Refusal
-from cellvpp.control.topology import DISPATCHER_GROUP
-from cellvpp.control.views import FeederView, Report
+from cellvpp.model.topology import DISPATCHER_GROUP
+from cellvpp.protocol.gateway_frames import Envelopes
+from cellvpp.protocol.messages import Grants, Summary
+from cellvpp.protocol.requests import DerateFeeder, GetFeeder, GetReport, Refusal
+from cellvpp.protocol.views import FeederView, Report
 from cellvpp.simulator.field_events import CutCells
 from cellvpp.simulator.virtual.network import Packet
 from tests.simulator.virtual.clusters import (

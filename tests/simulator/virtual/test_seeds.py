@@ -1,7 +1,7 @@
 import subprocess
 import sys
 
-from cellvpp.control.gateway_protocol import Envelopes
+from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.simulator.flaws import FLAWS
 from cellvpp.simulator.virtual.seeds.coverage import COUNTER_NAMES, CoverageCounter
 from cellvpp.simulator.virtual.seeds.runner import run_seed

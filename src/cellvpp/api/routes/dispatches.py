@@ -21,8 +21,8 @@ from cellvpp.api.schemas import (
     Target,
 )
 from cellvpp.api.validation import convert_parameters
-from cellvpp.control.requests import GetReport, ListReports, PostTarget
-from cellvpp.control.views import Report, ReportPage
+from cellvpp.protocol.requests import GetReport, ListReports, PostTarget
+from cellvpp.protocol.views import Report, ReportPage
 
 
 async def post_dispatch(call: Call[Input, Target]) -> Response:

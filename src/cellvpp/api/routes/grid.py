@@ -9,7 +9,7 @@ from starlette.responses import Response
 from cellvpp.api.backend import fetch_view_json
 from cellvpp.api.endpoint import Call, Endpoint, create_json_response, forward_read, forward_request
 from cellvpp.api.schemas import Derate, HomeList, IdParameters, Input, NamedElement, NameParameters
-from cellvpp.control import requests, views
+from cellvpp.protocol import requests, views
 
 
 async def get_capacity(call: Call[Input, None]) -> Response:

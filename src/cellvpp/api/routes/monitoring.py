@@ -15,8 +15,8 @@ from cellvpp.api.endpoint import Call, Endpoint, create_json_response
 from cellvpp.api.errors import ApiError
 from cellvpp.api.metrics import ViewCollector
 from cellvpp.api.schemas import Acknowledgement, Input
-from cellvpp.control.requests import GetCapacity, ListFeeders, ListReports, Request
-from cellvpp.control.views import Capacity, FeederTable, ReportPage, Status
+from cellvpp.protocol.requests import GetCapacity, ListFeeders, ListReports, Request
+from cellvpp.protocol.views import Capacity, FeederTable, ReportPage, Status
 
 # Above the 0.21 s that a read can wait for a dispatch, and below the console's 1 s hedge delay.
 VIEW_TIMEOUT_S: Final = 0.75

@@ -14,8 +14,8 @@ from cellvpp.api.schemas import (
     Recovery,
     SimulationEvent,
 )
-from cellvpp.control.requests import DrainNode, RecoverGroups
-from cellvpp.control.views import Status
+from cellvpp.protocol.requests import DrainNode, RecoverGroups
+from cellvpp.protocol.views import Status
 
 
 async def drain_node(call: Call[IdParameters, Drain]) -> Response:

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from cellvpp.arrays import BoolArray
 from cellvpp.control.cell.telemetry_store import Gateway
-from cellvpp.control.context import HeadContext
+from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
 
 

@@ -25,9 +25,9 @@ from cellvpp.arrays import (
     UInt8Array,
 )
 from cellvpp.compiler import kernel
-from cellvpp.control.gateway_protocol import OFFLINE
 from cellvpp.envelopes.models import Demand
 from cellvpp.market.devices import DeviceRanges, DeviceTable
+from cellvpp.protocol.gateway_frames import OFFLINE
 from cellvpp.vectorisation import get_span
 
 # A cell's demand is replaced when it has moved by this fraction in all, or by this much at a home.

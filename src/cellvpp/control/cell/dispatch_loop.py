@@ -13,14 +13,18 @@ from cellvpp.arrays import BoolArray, Int16Array, Int64Array
 from cellvpp.control.cell.gateway_monitor import GatewayMonitor
 from cellvpp.control.cell.offering import CellOffering
 from cellvpp.control.cell.revision import compute_clipped_w, plan_revision
+from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
-from cellvpp.control.cell_state import CellState
-from cellvpp.control.context import HeadContext
-from cellvpp.control.entries import AcceptedShares
 from cellvpp.control.estimation.acknowledgements import SentSetpoints
 from cellvpp.control.estimation.model import EXPECTED, HIGH, LOW
-from cellvpp.control.gateway_protocol import NO_ANSWER, REVISION_COUNT, Acknowledgement, Setpoints
-from cellvpp.control.messages import (
+from cellvpp.control.host.context import HeadContext
+from cellvpp.control.share_link import Deadlines, read_deadlines
+from cellvpp.leases.terms import LeaseId
+from cellvpp.market.setpoints import compute_remainder_w
+from cellvpp.model.topology import Shard
+from cellvpp.protocol.entries import AcceptedShares
+from cellvpp.protocol.gateway_frames import NO_ANSWER, REVISION_COUNT, Acknowledgement, Setpoints
+from cellvpp.protocol.messages import (
     ACCEPTED,
     DELIVERED,
     ESTIMATE,
@@ -28,10 +32,6 @@ from cellvpp.control.messages import (
     Outcome,
     Shares,
 )
-from cellvpp.control.share_link import Deadlines, read_deadlines
-from cellvpp.control.topology import Shard
-from cellvpp.leases.terms import LeaseId
-from cellvpp.market.setpoints import compute_remainder_w
 
 _METERING_POINT: Final = 0.9  # of the dispatch interval
 # A gateway that waited this fraction of `report_cutoff_s` has slow links: missing homes are late.

@@ -17,17 +17,17 @@ from cellvpp.control.cell.health import assess_cells, summarise_health
 from cellvpp.control.cell.issuer import EnvelopeIssuer
 from cellvpp.control.cell.offering import CellOffering
 from cellvpp.control.cell.planner import EnvelopePlanner
+from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import TelemetryStore
-from cellvpp.control.cell_state import CellState
-from cellvpp.control.context import HeadContext
 from cellvpp.control.estimation.homes import HomeEstimator
-from cellvpp.control.gateway_protocol import LEASED
-from cellvpp.control.grid_health import GridHealth
-from cellvpp.control.messages import GrantRequest, Grants, Summary
-from cellvpp.control.repeater import Repeater
-from cellvpp.control.scheduler import Task
+from cellvpp.control.host.coalescing_task import Repeater
+from cellvpp.control.host.context import HeadContext
+from cellvpp.control.host.scheduler import Task
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.leases.image import is_empty
+from cellvpp.protocol.gateway_frames import LEASED
+from cellvpp.protocol.grid_health import GridHealth
+from cellvpp.protocol.messages import GrantRequest, Grants, Summary
 
 
 class EnvelopeLoop:

@@ -6,7 +6,7 @@ Its homes keep their demand and their envelopes, so a short stall costs no capac
 from collections.abc import Callable
 
 from cellvpp.control.cell.telemetry_store import Gateway
-from cellvpp.control.context import HeadContext
+from cellvpp.control.host.context import HeadContext
 
 
 class GatewayMonitor:

@@ -3,9 +3,9 @@
 import numpy as np
 
 from cellvpp.arrays import BoolArray, Int32Array
-from cellvpp.control.messages import Grants
 from cellvpp.leases.holder import accept_leases, create_holders
 from cellvpp.leases.terms import LeaseId
+from cellvpp.protocol.messages import Grants
 
 
 class HeldGrants:

@@ -7,12 +7,13 @@ from cellvpp.control.cell.envelope_loop import EnvelopeLoop
 from cellvpp.control.cell.gateway_monitor import GatewayMonitor
 from cellvpp.control.cell.inspector import CellInspector
 from cellvpp.control.cell.polling import Poller
+from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.control.cell.validation import FrameValidator
-from cellvpp.control.cell_state import CellState
-from cellvpp.control.context import HeadContext, Respond
 from cellvpp.control.estimation.meters import MeterCollector
-from cellvpp.control.gateway_protocol import (
+from cellvpp.control.host.context import HeadContext, Respond
+from cellvpp.control.shard_model import ShardModel
+from cellvpp.protocol.gateway_frames import (
     LAPSED,
     Acknowledgement,
     ChangeNotice,
@@ -20,9 +21,8 @@ from cellvpp.control.gateway_protocol import (
     MeterReading,
     Telemetry,
 )
-from cellvpp.control.messages import Call, Grants, Metering, RoleMessage, Shares
-from cellvpp.control.requests import GetCell, GetHome
-from cellvpp.control.shard_model import ShardModel
+from cellvpp.protocol.messages import Call, Grants, Metering, RoleMessage, Shares
+from cellvpp.protocol.requests import GetCell, GetHome
 
 
 class CellHead:

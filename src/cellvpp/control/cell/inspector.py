@@ -9,14 +9,14 @@ from cellvpp.control.cell.dispatch_loop import ActiveDispatch, DispatchLoop
 from cellvpp.control.cell.envelope_loop import EnvelopeLoop
 from cellvpp.control.cell.health import assess_cells
 from cellvpp.control.cell.telemetry_store import TelemetryStore
-from cellvpp.control.context import HeadContext
 from cellvpp.control.formatting import describe_grant
-from cellvpp.control.gateway_protocol import LEASED, NO_ANSWER, OFFLINE
+from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
-from cellvpp.control.views import CellView, EnvelopeView, HomeView, LeaseView
 from cellvpp.grid.model import Forest
 from cellvpp.leases.terms import LeaseId
 from cellvpp.market.offers import BAND_NAMES
+from cellvpp.protocol.gateway_frames import LEASED, NO_ANSWER, OFFLINE
+from cellvpp.protocol.views import CellView, EnvelopeView, HomeView, LeaseView
 
 
 class CellInspector:

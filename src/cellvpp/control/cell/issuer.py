@@ -7,11 +7,16 @@ import numpy as np
 from cellvpp.arrays import EXPORT, IMPORT, MAX_HOME_POWER_W, BoolArray, Float64Array, Int32Array
 from cellvpp.control.cell.fit_cache import FitCache
 from cellvpp.control.cell.grants import HeldGrants
+from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
-from cellvpp.control.cell_state import CellState
-from cellvpp.control.context import HeadContext
-from cellvpp.control.entries import LeaseRound
-from cellvpp.control.gateway_protocol import (
+from cellvpp.control.host.context import HeadContext
+from cellvpp.control.host.scheduler import Task
+from cellvpp.envelopes.models import CellModel
+from cellvpp.leases.image import encode_change
+from cellvpp.leases.ledger import Ledger, Round
+from cellvpp.leases.terms import LeaseId, LeaseRequest
+from cellvpp.protocol.entries import LeaseRound
+from cellvpp.protocol.gateway_frames import (
     LAPSED,
     NO_LEASE,
     OFFLINE,
@@ -19,11 +24,6 @@ from cellvpp.control.gateway_protocol import (
     Envelopes,
     Telemetry,
 )
-from cellvpp.control.scheduler import Task
-from cellvpp.envelopes.models import CellModel
-from cellvpp.leases.image import encode_change
-from cellvpp.leases.ledger import Ledger, Round
-from cellvpp.leases.terms import LeaseId, LeaseRequest
 
 
 class EnvelopeIssuer:

@@ -6,8 +6,8 @@ import numpy as np
 
 from cellvpp.arrays import BoolArray, Int16Array, UInt8Array
 from cellvpp.compiler import kernel
-from cellvpp.control.gateway_protocol import OFFLINE
 from cellvpp.envelopes.network import Network
+from cellvpp.protocol.gateway_frames import OFFLINE
 from cellvpp.vectorisation import get_span
 
 

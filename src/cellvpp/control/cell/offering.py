@@ -5,11 +5,11 @@ import numpy as np
 from cellvpp.arrays import BoolArray, Float64Array, Int16Array, Int32Array, Int64Array
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.estimation.homes import HomeEstimator, RoundState
-from cellvpp.control.gateway_protocol import LAPSED
 from cellvpp.market import offers as column
 from cellvpp.market.flexibility import HomeLimits, compute_flexibility, create_flexibility
 from cellvpp.market.offers import create_offers
 from cellvpp.market.setpoints import compute_remainder_w, compute_setpoints, spread_remainder
+from cellvpp.protocol.gateway_frames import LAPSED
 
 
 class CellOffering:

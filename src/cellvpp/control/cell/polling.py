@@ -5,8 +5,8 @@ from typing import Final
 
 from cellvpp.control.cell.alarms import AlarmTable
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
-from cellvpp.control.context import HeadContext
-from cellvpp.control.gateway_protocol import Poll
+from cellvpp.control.host.context import HeadContext
+from cellvpp.protocol.gateway_frames import Poll
 
 # A shard is also polled in mid-period once this fraction of its homes has changed.
 _EARLY_POLL_FRACTION: Final = 0.25

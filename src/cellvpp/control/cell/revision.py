@@ -7,10 +7,10 @@ import numpy as np
 from cellvpp.arrays import KIND_COUNT, BoolArray, Int16Array, Int32Array, Int64Array
 from cellvpp.compiler import kernel
 from cellvpp.control.cell.offering import CellOffering
-from cellvpp.control.gateway_protocol import NO_ANSWER
 from cellvpp.market.devices import DeviceTable
 from cellvpp.market.offers import DOWN, UP
 from cellvpp.market.setpoints import compute_remainder_w
+from cellvpp.protocol.gateway_frames import NO_ANSWER
 from cellvpp.vectorisation import get_span
 
 # A revision must restore this fraction of the power that was asked of the shard's homes.

@@ -5,11 +5,11 @@ from dataclasses import dataclass
 import numpy as np
 
 from cellvpp.arrays import KIND_COUNT, BoolArray, Int32Array
-from cellvpp.control.gateway_protocol import OFFLINE, GatewayFrame, Telemetry, iterate_arrays
-from cellvpp.control.topology import GatewayRange
 from cellvpp.errors import ProtocolError
 from cellvpp.leases.terms import LeaseRequest
 from cellvpp.market.devices import DeviceRanges, DeviceTable
+from cellvpp.model.topology import GatewayRange
+from cellvpp.protocol.gateway_frames import OFFLINE, GatewayFrame, Telemetry, iterate_arrays
 
 
 @dataclass

@@ -21,7 +21,11 @@ from numpy.typing import NDArray
 from cellvpp.arrays import BoolArray
 from cellvpp.control.cell.alarms import AlarmTable
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore, check_lengths
-from cellvpp.control.gateway_protocol import (
+from cellvpp.errors import ProtocolError
+from cellvpp.leases.terms import LeaseId
+from cellvpp.market.devices import DeviceRanges
+from cellvpp.model.register import ABSOLUTE_TOLERANCE, MAX_LOAD_W, Register, ValidRange
+from cellvpp.protocol.gateway_frames import (
     ARRAY_AXES,
     LEASED,
     NO_ANSWER,
@@ -33,10 +37,6 @@ from cellvpp.control.gateway_protocol import (
     MeterReading,
     Telemetry,
 )
-from cellvpp.control.register import ABSOLUTE_TOLERANCE, MAX_LOAD_W, Register, ValidRange
-from cellvpp.errors import ProtocolError
-from cellvpp.leases.terms import LeaseId
-from cellvpp.market.devices import DeviceRanges
 
 _STATUS: Final = ValidRange(*np.array([[OFFLINE], [SETTLED]] * 2, np.uint8))
 _VOLTAGE_MPU: Final = ValidRange(*np.array([[500], [1500]] * 2, np.int16))

@@ -9,12 +9,12 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.control.context import HeadContext
 from cellvpp.control.dispatcher.market import Market
-from cellvpp.control.entries import Plan
-from cellvpp.control.messages import ESTIMATE, OUTCOME_COLUMN_COUNT, UNCONFIRMED, Outcome
+from cellvpp.control.host.context import HeadContext
 from cellvpp.control.share_link import Deadlines
 from cellvpp.market.shortfall import PlanTerms, compute_doubt_fraction
+from cellvpp.protocol.entries import Plan
+from cellvpp.protocol.messages import ESTIMATE, OUTCOME_COLUMN_COUNT, UNCONFIRMED, Outcome
 
 _OUTSTANDING_FRACTION: Final = 0.005  # of the target
 

@@ -5,14 +5,14 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.control.context import HeadContext, Respond
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.dispatcher.sequencer import Sequencer
-from cellvpp.control.dispatcher_state import DispatcherState
+from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.estimation.lease_probe import LeaseProbe
 from cellvpp.control.estimation.meters import MeterCollector, sum_readings
-from cellvpp.control.messages import Beacon, Call, Metering, Outcome, RoleMessage, Summary
-from cellvpp.control.requests import (
+from cellvpp.control.host.context import HeadContext, Respond
+from cellvpp.protocol.messages import Beacon, Call, Metering, Outcome, RoleMessage, Summary
+from cellvpp.protocol.requests import (
     GetCapacity,
     GetReport,
     ListFeeders,
@@ -20,7 +20,7 @@ from cellvpp.control.requests import (
     PostTarget,
     Refusal,
 )
-from cellvpp.control.views import Report
+from cellvpp.protocol.views import Report
 
 _BEACON_PERIOD_S: Final = 0.5
 

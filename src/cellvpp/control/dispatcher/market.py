@@ -3,21 +3,21 @@
 import numpy as np
 
 from cellvpp.arrays import EXPORT, IMPORT, Int64Array
-from cellvpp.control.context import HeadContext
-from cellvpp.control.entries import Plan
 from cellvpp.control.estimation.children import OfferTable, estimate_baselines_w
 from cellvpp.control.estimation.model import EXPIRED, FALLBACK, HIGH, LOW
 from cellvpp.control.formatting import convert_to_mega
-from cellvpp.control.grid_health import HealthTable
-from cellvpp.control.messages import Summary
-from cellvpp.control.requests import PostTarget
+from cellvpp.control.host.context import HeadContext
 from cellvpp.control.share_link import ShareLink
-from cellvpp.control.topology import Shard
-from cellvpp.control.views import BandCapacity, Capacity, FeederTable
 from cellvpp.market import offers as column
 from cellvpp.market.clearing import clear_offers, compute_allowance_w
 from cellvpp.market.offers import BAND_NAMES, DOWN, UP
 from cellvpp.market.shortfall import compute_offset_w
+from cellvpp.model.topology import Shard
+from cellvpp.protocol.entries import Plan
+from cellvpp.protocol.grid_health import HealthTable
+from cellvpp.protocol.messages import Summary
+from cellvpp.protocol.requests import PostTarget
+from cellvpp.protocol.views import BandCapacity, Capacity, FeederTable
 
 
 class Market:

@@ -2,12 +2,15 @@
 
 import numpy as np
 
-from cellvpp.control.context import HeadContext
 from cellvpp.control.dispatcher.execution import Execution
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.estimation.model import EXPECTED, FALLBACK, HIGH, LOW
 from cellvpp.control.formatting import convert_to_mega
-from cellvpp.control.messages import (
+from cellvpp.control.host.context import HeadContext
+from cellvpp.market import offers as column
+from cellvpp.market.offers import Offers
+from cellvpp.market.shortfall import attribute_shortfall, compute_deviation, compute_offset_w
+from cellvpp.protocol.messages import (
     ACCEPTED,
     CONFIRMED,
     DELIVERED,
@@ -15,11 +18,8 @@ from cellvpp.control.messages import (
     UNCONFIRMED,
     UNREACHABLE,
 )
-from cellvpp.control.requests import PostTarget
-from cellvpp.control.views import Report, ShortfallByCause
-from cellvpp.market import offers as column
-from cellvpp.market.offers import Offers
-from cellvpp.market.shortfall import attribute_shortfall, compute_deviation, compute_offset_w
+from cellvpp.protocol.requests import PostTarget
+from cellvpp.protocol.views import Report, ShortfallByCause
 
 
 def build_report(

@@ -9,16 +9,16 @@ the plan's shares again only if the desk retries. Otherwise it reports them as u
 from dataclasses import dataclass
 from typing import Final
 
-from cellvpp.control.context import HeadContext, Respond
 from cellvpp.control.dispatcher.execution import Execution
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.dispatcher.reporting import build_report
-from cellvpp.control.dispatcher_state import DispatcherState
-from cellvpp.control.entries import Plan, Reported
-from cellvpp.control.messages import Call
-from cellvpp.control.requests import PostTarget, Refusal
+from cellvpp.control.dispatcher.state import DispatcherState
+from cellvpp.control.host.context import HeadContext, Respond
 from cellvpp.control.share_link import Deadlines
-from cellvpp.control.views import Report
+from cellvpp.protocol.entries import Plan, Reported
+from cellvpp.protocol.messages import Call
+from cellvpp.protocol.requests import PostTarget, Refusal
+from cellvpp.protocol.views import Report
 
 MAX_QUEUED_TARGETS: Final = 16
 

@@ -11,7 +11,6 @@ import numpy as np
 
 from cellvpp.arrays import KIND_COUNT, BoolArray, Int16Array, Int32Array, Int64Array
 from cellvpp.compiler import inline_kernel, kernel
-from cellvpp.control import messages
 from cellvpp.control.estimation.model import (
     EXPECTED,
     FALLBACK,
@@ -21,9 +20,10 @@ from cellvpp.control.estimation.model import (
     Horizon,
     estimate_holder,
 )
-from cellvpp.control.gateway_protocol import NO_ANSWER
 from cellvpp.market.devices import DeviceTable
 from cellvpp.market.offers import DOWN, UP
+from cellvpp.protocol import messages
+from cellvpp.protocol.gateway_frames import NO_ANSWER
 
 
 class SentSetpoints(NamedTuple):

@@ -9,14 +9,14 @@ from typing import Final
 import numpy as np
 
 from cellvpp.arrays import BoolArray, Float64Array, Int64Array
-from cellvpp.control.entries import UnreachableChildren
 from cellvpp.control.estimation import model
 from cellvpp.control.estimation.digest import MATERIAL_BASELINE_CHANGE
 from cellvpp.control.estimation.model import EXPECTED, EXPIRED, FALLBACK, HIGH, LOW
-from cellvpp.control.messages import Summary
-from cellvpp.control.timing import Timing
 from cellvpp.market import offers as column
 from cellvpp.market.offers import DOWN, UP, Offers, create_offers
+from cellvpp.protocol.entries import UnreachableChildren
+from cellvpp.protocol.messages import Summary
+from cellvpp.protocol.timing import Timing
 
 _BASELINE_COLUMNS: Final = slice(column.BASELINE_W, column.FALLBACK_W + 1)
 

@@ -13,8 +13,7 @@ from cellvpp.arrays import (
     Int32Array,
     Int64Array,
 )
-from cellvpp.control.cell_state import CellState
-from cellvpp.control.entries import HomeDigest
+from cellvpp.control.cell.state import CellState
 from cellvpp.control.estimation import model
 from cellvpp.control.estimation.acknowledgements import (
     Allowances,
@@ -31,11 +30,12 @@ from cellvpp.control.estimation.digest import (
 )
 from cellvpp.control.estimation.weather import LapseModel, NeighbourMean
 from cellvpp.control.shard_model import ShardModel
-from cellvpp.control.timing import Timing
 from cellvpp.market import offers as column
 from cellvpp.market.devices import DeviceRanges
 from cellvpp.market.flexibility import Flexibility, HomeLimits
 from cellvpp.market.shortfall import PlanTerms
+from cellvpp.protocol.entries import HomeDigest
+from cellvpp.protocol.timing import Timing
 
 
 class RoundState(NamedTuple):

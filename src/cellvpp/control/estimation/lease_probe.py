@@ -3,12 +3,12 @@
 Such a shard does not fall to its defaults, so the other cells must not compensate for that.
 """
 
-from cellvpp.control.context import HeadContext
 from cellvpp.control.estimation.children import OfferTable
-from cellvpp.control.gateway_protocol import LAPSED, LEASED, Poll, Telemetry
+from cellvpp.control.host.context import HeadContext
 from cellvpp.control.share_link import ShareLink
-from cellvpp.control.topology import Shard
 from cellvpp.leases.terms import LeaseId
+from cellvpp.model.topology import Shard
+from cellvpp.protocol.gateway_frames import LAPSED, LEASED, Poll, Telemetry
 
 
 class LeaseProbe:

@@ -7,16 +7,16 @@ from typing import Final, Generic, TypeVar
 import numpy as np
 
 from cellvpp.arrays import Int64Array
-from cellvpp.control.context import HeadContext
-from cellvpp.control.entries import Metered
 from cellvpp.control.formatting import convert_to_mega
-from cellvpp.control.messages import (
+from cellvpp.control.host.context import HeadContext
+from cellvpp.market.offers import LAPSE_CHANGE_W, LEASED_HOME_COUNT
+from cellvpp.protocol.entries import Metered
+from cellvpp.protocol.messages import (
     METERED_CHANGE,
     METERED_HOME_COUNT,
     METERED_NET_EXPORT,
     Metering,
 )
-from cellvpp.market.offers import LAPSE_CHANGE_W, LEASED_HOME_COUNT
 
 _Reading = TypeVar("_Reading")
 

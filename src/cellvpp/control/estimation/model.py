@@ -13,7 +13,7 @@ import numpy as np
 
 from cellvpp.arrays import Float64Array, Int32Array, Int64Array
 from cellvpp.compiler import inner_kernel, kernel
-from cellvpp.control.timing import Timing
+from cellvpp.protocol.timing import Timing
 
 # Columns of an estimate. Each adds over holders.
 EXPECTED: Final = 0

@@ -6,9 +6,15 @@ from typing import Final
 import numpy as np
 
 from cellvpp.arrays import KIND_COUNT, BoolArray, Int64Array
-from cellvpp.control.context import HeadContext
 from cellvpp.control.estimation.children import OfferTable
-from cellvpp.control.messages import (
+from cellvpp.control.host.context import HeadContext
+from cellvpp.control.shard_model import ShardModel
+from cellvpp.control.share_link import Deadlines, ShareLink, read_deadlines
+from cellvpp.market.clearing import clear_offers
+from cellvpp.market.offers import sum_by_parent
+from cellvpp.market.shortfall import PlanTerms
+from cellvpp.model.topology import DISPATCHER_GROUP
+from cellvpp.protocol.messages import (
     ACCEPTED,
     DELIVERED,
     ESTIMATE,
@@ -17,12 +23,6 @@ from cellvpp.control.messages import (
     Outcome,
     Shares,
 )
-from cellvpp.control.shard_model import ShardModel
-from cellvpp.control.share_link import Deadlines, ShareLink, read_deadlines
-from cellvpp.control.topology import DISPATCHER_GROUP
-from cellvpp.market.clearing import clear_offers
-from cellvpp.market.offers import sum_by_parent
-from cellvpp.market.shortfall import PlanTerms
 
 _MAX_SHARE_W: Final = np.iinfo(np.int32).max  # as cells log it
 

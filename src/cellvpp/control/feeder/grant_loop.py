@@ -6,19 +6,19 @@ summary -> optimise -> commit a round -> publish the headroom -> grants to cells
 import numpy as np
 
 from cellvpp.arrays import BoolArray, Int32Array, Int64Array
-from cellvpp.control.context import HeadContext
-from cellvpp.control.entries import LeaseRound
 from cellvpp.control.feeder.planner import GrantPlanner
-from cellvpp.control.feeder_state import FeederState
-from cellvpp.control.messages import GrantRequest, Grants, Summary
-from cellvpp.control.records import HeadroomRecord
-from cellvpp.control.repeater import Repeater
-from cellvpp.control.scheduler import Task
+from cellvpp.control.feeder.state import FeederState
+from cellvpp.control.host.coalescing_task import Repeater
+from cellvpp.control.host.context import HeadContext
+from cellvpp.control.host.scheduler import Task
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.envelopes.grants import BAND
 from cellvpp.leases.image import encode_change
 from cellvpp.leases.ledger import Ledger
 from cellvpp.market.offers import sum_by_parent
+from cellvpp.protocol.entries import LeaseRound
+from cellvpp.protocol.messages import GrantRequest, Grants, Summary
+from cellvpp.protocol.records import HeadroomRecord
 
 
 class GrantLoop:

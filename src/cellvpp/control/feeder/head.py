@@ -2,14 +2,17 @@
 
 import numpy as np
 
-from cellvpp.control.context import HeadContext, Respond
-from cellvpp.control.entries import Derate, UnreachableCells
 from cellvpp.control.feeder.dispatch_loop import DispatchLoop
 from cellvpp.control.feeder.grant_loop import GrantLoop
 from cellvpp.control.feeder.inspector import FeederInspector
-from cellvpp.control.feeder_state import FeederState
-from cellvpp.control.grid_health import HealthTable, summarise_feeders
-from cellvpp.control.messages import (
+from cellvpp.control.feeder.state import FeederState
+from cellvpp.control.host.context import HeadContext, Respond
+from cellvpp.control.shard_model import ShardModel
+from cellvpp.market.offers import Offers, sum_by_parent
+from cellvpp.model.topology import DISPATCHER_GROUP
+from cellvpp.protocol.entries import Derate, UnreachableCells
+from cellvpp.protocol.grid_health import HealthTable, summarise_feeders
+from cellvpp.protocol.messages import (
     Call,
     Metering,
     Outcome,
@@ -17,11 +20,8 @@ from cellvpp.control.messages import (
     Shares,
     Summary,
 )
-from cellvpp.control.requests import DerateFeeder, GetFeeder, Refusal
-from cellvpp.control.shard_model import ShardModel
-from cellvpp.control.topology import DISPATCHER_GROUP
-from cellvpp.control.views import FeederView
-from cellvpp.market.offers import Offers, sum_by_parent
+from cellvpp.protocol.requests import DerateFeeder, GetFeeder, Refusal
+from cellvpp.protocol.views import FeederView
 
 
 class FeederHead:

@@ -2,14 +2,14 @@
 
 import numpy as np
 
-from cellvpp.control.context import HeadContext
 from cellvpp.control.estimation.children import OfferTable
 from cellvpp.control.feeder.grant_loop import GrantLoop
-from cellvpp.control.feeder_state import FeederState
+from cellvpp.control.feeder.state import FeederState
 from cellvpp.control.formatting import convert_to_mega, describe_grant, round_voltage
-from cellvpp.control.grid_health import GridHealth
+from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
-from cellvpp.control.views import FeederCellView, FeederView
+from cellvpp.protocol.grid_health import GridHealth
+from cellvpp.protocol.views import FeederCellView, FeederView
 
 
 class FeederInspector:

@@ -5,7 +5,7 @@ from typing import Final
 import numpy as np
 
 from cellvpp.arrays import EXPORT, IMPORT, BoolArray, Float32Array, Int32Array
-from cellvpp.control.scheduler import Task
+from cellvpp.control.host.scheduler import Task
 from cellvpp.envelopes.models import CURVE_SIZE, FeederModel
 
 # A new grant makes its cell optimise again and log new limits, so a feeder keeps its allocation in

@@ -11,7 +11,7 @@ from prometheus_client import CollectorRegistry, Histogram, ProcessCollector
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from cellvpp.control.views import Status
+from cellvpp.protocol.views import Status
 from cellvpp.runtime.transport.transport import Transport
 
 LAG_SAMPLE_INTERVAL_S: Final = 0.1

@@ -3,9 +3,9 @@
 import threading
 from concurrent.futures import Future
 
-from cellvpp.control.settings import NodeSettings
+from cellvpp.control.host.settings import NodeSettings
 from cellvpp.control.shard_model import ShardModel, build_shard_model
-from cellvpp.control.topology import Shard
+from cellvpp.model.topology import Shard
 
 
 class ModelBuilder:

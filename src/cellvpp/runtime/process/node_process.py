@@ -11,8 +11,8 @@ from typing import Any
 
 import uvloop
 
+from cellvpp.control.host.settings import NodeInfo, NodeSettings
 from cellvpp.control.node import PRODUCTION_ROLES, ControlNode, Roles
-from cellvpp.control.settings import NodeInfo, NodeSettings
 from cellvpp.control.warm_up import compile_kernels
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.cluster_file import ClusterConfig

@@ -7,12 +7,12 @@ from collections.abc import Callable
 from typing import Any, Final
 
 from cellvpp.consensus.storage import WriteBatch
-from cellvpp.control.gateway_protocol import FieldFrame
-from cellvpp.control.messages import NodeMessage, is_bulk
+from cellvpp.control.host.settings import NodeInfo
 from cellvpp.control.node import ControlNode, Output
-from cellvpp.control.requests import Refusal, Request, Response, WriteRequest
-from cellvpp.control.settings import NodeInfo
-from cellvpp.control.views import NodeStatus, Status
+from cellvpp.protocol.gateway_frames import FieldFrame
+from cellvpp.protocol.messages import NodeMessage, is_bulk
+from cellvpp.protocol.requests import Refusal, Request, Response, WriteRequest
+from cellvpp.protocol.views import NodeStatus, Status
 from cellvpp.runtime.clock import Clock
 from cellvpp.runtime.driver import Driver
 from cellvpp.runtime.process.metrics import NodeMetrics

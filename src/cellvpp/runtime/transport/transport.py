@@ -17,8 +17,8 @@ from functools import partial
 from typing import Any, Final, Protocol, get_args
 
 from cellvpp.codec import create_decoder
-from cellvpp.control.gateway_protocol import ChangeNotice, Envelopes, GatewayFrame, Telemetry
 from cellvpp.errors import ProtocolError
+from cellvpp.protocol.gateway_frames import ChangeNotice, Envelopes, GatewayFrame, Telemetry
 from cellvpp.runtime.transport.acceptor import accept_connections
 from cellvpp.runtime.transport.connection import (
     LIVENESS_CHECK_INTERVAL_S,

@@ -7,13 +7,13 @@ import msgspec
 from cellvpp.audit.recorder import Recorder
 from cellvpp.audit.records import FieldRecord
 from cellvpp.control.cell.telemetry_store import check_lengths
-from cellvpp.control.gateway_protocol import (
+from cellvpp.errors import ProtocolError
+from cellvpp.protocol.gateway_frames import (
     REVISION_COUNT,
     FieldFrame,
     HeadFrame,
     Setpoints,
 )
-from cellvpp.errors import ProtocolError
 from cellvpp.simulator.field_events import FieldEvent
 from cellvpp.simulator.fleet.conditions import select_targets
 from cellvpp.simulator.fleet.scheduler import ScenarioScheduler

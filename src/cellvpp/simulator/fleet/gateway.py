@@ -10,7 +10,9 @@ import numpy as np
 from cellvpp.arrays import EV_CHARGER, SOLAR, BoolArray, Int16Array, Int32Array
 from cellvpp.audit.true_state import HomePowers
 from cellvpp.compiler import kernel
-from cellvpp.control.gateway_protocol import (
+from cellvpp.leases.terms import LeaseId, Token
+from cellvpp.model.topology import Shard
+from cellvpp.protocol.gateway_frames import (
     NO_ANSWER,
     Acknowledgement,
     ChangeNotice,
@@ -22,8 +24,6 @@ from cellvpp.control.gateway_protocol import (
     Setpoints,
     Telemetry,
 )
-from cellvpp.control.topology import Shard
-from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.simulator.fleet.equipment import gather_devices
 from cellvpp.simulator.fleet.homes import SimulatedHomes
 from cellvpp.simulator.fleet.link import Exchange, Impairments, start_exchange

@@ -8,8 +8,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from cellvpp.control.cell.telemetry_store import Gateway, locate_gateway
-from cellvpp.control.gateway_protocol import NO_LEASE, FieldFrame, HeadFrame, iterate_arrays
-from cellvpp.control.topology import GatewayRange, Shard
+from cellvpp.model.topology import GatewayRange, Shard
+from cellvpp.protocol.gateway_frames import NO_LEASE, FieldFrame, HeadFrame, iterate_arrays
 from cellvpp.simulator.fleet.gateway import ShardGateway
 from cellvpp.simulator.fleet.homes import SimulatedHomes
 from cellvpp.simulator.fleet.link import Impairments

@@ -19,7 +19,9 @@ from cellvpp.arrays import (
 )
 from cellvpp.audit.true_state import ControllerState
 from cellvpp.compiler import kernel
-from cellvpp.control.gateway_protocol import (
+from cellvpp.leases.holder import Holders, accept_lease, create_holders
+from cellvpp.leases.terms import LeaseId
+from cellvpp.protocol.gateway_frames import (
     LAPSED,
     LEASED,
     OFFLINE,
@@ -28,9 +30,7 @@ from cellvpp.control.gateway_protocol import (
     Envelopes,
     Setpoints,
 )
-from cellvpp.control.timing import Timing
-from cellvpp.leases.holder import Holders, accept_lease, create_holders
-from cellvpp.leases.terms import LeaseId
+from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.fleet.settling import Settling, is_settling
 from cellvpp.vectorisation import get_span
 

@@ -8,8 +8,8 @@ import numpy as np
 
 from cellvpp.arrays import BoolArray, Int16Array, Int32Array
 from cellvpp.audit.field import FieldAudit
-from cellvpp.control.gateway_protocol import Envelopes, Setpoints
 from cellvpp.leases.terms import LeaseId
+from cellvpp.protocol.gateway_frames import Envelopes, Setpoints
 from cellvpp.simulator.fleet.actuation import (
     actuate_devices,
     compute_change_range,

@@ -2,7 +2,7 @@
 
 import math
 
-from cellvpp.control.scheduler import Scheduler
+from cellvpp.control.host.scheduler import Scheduler
 
 
 class ScenarioScheduler(Scheduler):

@@ -3,10 +3,10 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from cellvpp.control.timing import Timing
-from cellvpp.control.topology import GatewayRange, Shard
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.source import GridSource
+from cellvpp.model.topology import GatewayRange, Shard
+from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import FieldEvent
 
 

@@ -14,11 +14,11 @@ from cellvpp.audit.power_flow import Injections, split_into_slices
 from cellvpp.audit.recorder import Recorder
 from cellvpp.audit.records import HomeNames, TraceStep
 from cellvpp.audit.voltage import NetworkLimits
-from cellvpp.control.gateway_protocol import FieldFrame
-from cellvpp.control.topology import Shard
 from cellvpp.envelopes.models import build_models
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.model import Grid
+from cellvpp.model.topology import Shard
+from cellvpp.protocol.gateway_frames import FieldFrame
 from cellvpp.simulator.field_events import CloudEdge, EvSurge, FieldEvent, RebootDevices
 from cellvpp.simulator.fleet.actuation import compute_injections
 from cellvpp.simulator.fleet.conditions import Conditions

@@ -5,12 +5,12 @@ from functools import cache
 import numpy as np
 
 from cellvpp.audit.recorder import Recorder
-from cellvpp.control.gateway_protocol import Envelopes, Poll, Setpoints
-from cellvpp.control.timing import Timing
-from cellvpp.control.topology import split_into_shards
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.minimal import MinimalGrid
 from cellvpp.leases.terms import LeaseId, Token
+from cellvpp.model.topology import split_into_shards
+from cellvpp.protocol.gateway_frames import Envelopes, Poll, Setpoints
+from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import FieldLink
 from cellvpp.simulator.fleet.conditions import select_targets
 from cellvpp.simulator.fleet.scheduler import ScenarioScheduler

@@ -10,10 +10,10 @@ from typing import Any, Final
 from cellvpp.audit.records import CellSummary, FieldRecord
 from cellvpp.audit.replica_logs import parse_replica_logs
 from cellvpp.audit.run_records import DerateDelay, DeskRecord, NodeOutage, ReplicaLog, RunRecords
-from cellvpp.control.records import HeadroomRecord
 from cellvpp.deployment.cluster_directory import ClusterDirectory, NodeIdentity
 from cellvpp.deployment.cluster_file import ClusterConfig, read_toml_file
 from cellvpp.errors import InputError
+from cellvpp.protocol.records import HeadroomRecord
 from cellvpp.runtime.records import RecordReader, list_record_names
 from cellvpp.runtime.wal.store import LogStore
 from cellvpp.simulator.live.desk import DESK_RECORD_NAME, DeskEntry, RunStart, StoredReports

@@ -9,7 +9,7 @@ import msgspec
 from cellvpp.api.client import Client
 from cellvpp.api.errors import ApiError
 from cellvpp.audit.run_records import DerateDelay, DeskRecord, NodeOutage
-from cellvpp.control.views import Report
+from cellvpp.protocol.views import Report
 from cellvpp.runtime.records import RecordWriter
 from cellvpp.simulator.live.waiting import retry_request, sleep_until
 from cellvpp.simulator.scenario import Scenario

@@ -10,7 +10,7 @@ from typing import Final
 import msgspec
 
 from cellvpp.api.errors import ApiError
-from cellvpp.control.views import Status
+from cellvpp.protocol.views import Status
 from cellvpp.simulator.fault_state import ActiveFault
 from cellvpp.simulator.live.cluster import LiveCluster
 from cellvpp.simulator.live.waiting import sleep_until

@@ -16,14 +16,14 @@ import msgspec
 import numpy as np
 
 from cellvpp.consensus.timing import ConsensusTiming
+from cellvpp.control.cluster.placement import place_groups
+from cellvpp.control.host.replica import Head, ReplicatedState
+from cellvpp.control.host.settings import NodeInfo, NodeSettings
 from cellvpp.control.node import PRODUCTION_ROLES, Roles
-from cellvpp.control.placement import place_groups
-from cellvpp.control.replica import Head, ReplicatedState
-from cellvpp.control.requests import GetCapacity, PostTarget, Refusal, Request, Response
-from cellvpp.control.settings import NodeInfo, NodeSettings
-from cellvpp.control.topology import GatewayRange, Topology, choose_shard_count
-from cellvpp.control.views import Capacity, Report, Status, View
 from cellvpp.grid.source import open_grid
+from cellvpp.model.topology import GatewayRange, Topology, choose_shard_count
+from cellvpp.protocol.requests import GetCapacity, PostTarget, Refusal, Request, Response
+from cellvpp.protocol.views import Capacity, Report, Status, View
 from cellvpp.simulator.clock import DriftingClock
 from cellvpp.simulator.feeder_links import FeederLinkFilter
 from cellvpp.simulator.field_plan import create_field_plan

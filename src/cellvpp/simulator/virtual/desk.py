@@ -7,8 +7,8 @@ import msgspec
 
 from cellvpp.api.failover import HEDGE_DELAY_S, RETRY_DELAY_S, TIMEOUT_S
 from cellvpp.audit.run_records import DeskRecord
-from cellvpp.control.requests import PostTarget, Refusal, Request, Response
-from cellvpp.control.views import Report
+from cellvpp.protocol.requests import PostTarget, Refusal, Request, Response
+from cellvpp.protocol.views import Report
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 
 

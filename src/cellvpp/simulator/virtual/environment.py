@@ -6,8 +6,8 @@ from collections.abc import Callable
 from typing import Any
 
 from cellvpp.audit.records import FieldRecord
-from cellvpp.control.records import HeadroomRecord
-from cellvpp.control.requests import Request
+from cellvpp.protocol.records import HeadroomRecord
+from cellvpp.protocol.requests import Request
 from cellvpp.simulator.virtual.event_loop import EventLoop
 from cellvpp.simulator.virtual.network import Network, Packet
 

@@ -5,8 +5,8 @@ from functools import partial
 import msgspec
 
 from cellvpp.audit.run_records import DerateDelay, NodeOutage
-from cellvpp.control.requests import DerateFeeder, GetFeeder, Refusal, Response
-from cellvpp.control.views import FeederView
+from cellvpp.protocol.requests import DerateFeeder, GetFeeder, Refusal, Response
+from cellvpp.protocol.views import FeederView
 from cellvpp.simulator.fault_state import ActiveFault, compute_fault_state
 from cellvpp.simulator.field_events import (
     CutCells,

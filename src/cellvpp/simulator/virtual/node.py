@@ -7,9 +7,9 @@ from pathlib import Path
 from typing import Final
 
 from cellvpp.consensus.storage import RecoveredState, WriteBatch
+from cellvpp.control.host.settings import NodeSettings
 from cellvpp.control.node import ControlNode, Output, Roles
-from cellvpp.control.requests import Refusal, Request, Response
-from cellvpp.control.settings import NodeSettings
+from cellvpp.protocol.requests import Refusal, Request, Response
 from cellvpp.runtime.wal.store import LogStore
 from cellvpp.simulator.clock import DriftingClock
 from cellvpp.simulator.node_events import DiskState

@@ -12,11 +12,11 @@ from cellvpp.audit.replica_logs import parse_replica_logs
 from cellvpp.audit.run_records import DeskRecord, RunRecords
 from cellvpp.consensus.timing import ConsensusTiming
 from cellvpp.control.node import PRODUCTION_ROLES
-from cellvpp.control.requests import ListReports
-from cellvpp.control.topology import choose_shard_count
-from cellvpp.control.views import Report, ReportPage
 from cellvpp.envelopes.preparation import check_preset_planning, prepare_grid
 from cellvpp.grid.source import open_grid
+from cellvpp.model.topology import choose_shard_count
+from cellvpp.protocol.requests import ListReports
+from cellvpp.protocol.views import Report, ReportPage
 from cellvpp.simulator.flaws import FLAWS
 from cellvpp.simulator.fleet.settings import FleetSettings
 from cellvpp.simulator.scenario import Scenario

@@ -2,9 +2,9 @@ import numpy as np
 import pytest
 
 from cellvpp.arrays import EXPORT, IMPORT
-from cellvpp.control.gateway_protocol import Envelopes
-from cellvpp.control.requests import GetCell
-from cellvpp.control.views import CellView
+from cellvpp.protocol.gateway_frames import Envelopes
+from cellvpp.protocol.requests import GetCell
+from cellvpp.protocol.views import CellView
 from tests.control.cell.backstop.support import CELL_GROUP, SLOW_TIMING, Plant
 from tests.simulator.virtual.clusters import record_messages
 

@@ -11,7 +11,7 @@ import numpy as np
 from cellvpp.arrays import EXPORT, IMPORT, KIND_COUNT, Float64Array, Int16Array, Int32Array
 from cellvpp.control.cell.backstop.response import TreeSelection
 from cellvpp.control.cell.telemetry_store import TelemetryStore
-from cellvpp.control.gateway_protocol import OFFLINE
+from cellvpp.protocol.gateway_frames import OFFLINE
 
 
 class HomePower(NamedTuple):

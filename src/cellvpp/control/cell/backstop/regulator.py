@@ -17,12 +17,12 @@ from cellvpp.control.cell.backstop.home_power import sum_home_power
 from cellvpp.control.cell.backstop.response import TreeSelection
 from cellvpp.control.cell.health import compute_voltage_extremes_pu
 from cellvpp.control.cell.telemetry_store import TelemetryStore
-from cellvpp.control.gateway_protocol import OFFLINE, SETTLED
-from cellvpp.control.scheduler import Task
+from cellvpp.control.host.scheduler import Task
 from cellvpp.control.shard_model import ShardModel
-from cellvpp.control.timing import Timing
 from cellvpp.envelopes.planning import Planning
 from cellvpp.leases.image import NO_CEILING
+from cellvpp.protocol.gateway_frames import OFFLINE, SETTLED
+from cellvpp.protocol.timing import Timing
 
 HOLD_S: Final = 60.0
 SUSTAINED_S: Final = 60.0  # below the default, after which the stored default should follow

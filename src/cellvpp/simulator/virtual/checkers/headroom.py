@@ -10,9 +10,9 @@ import numpy as np
 from cellvpp.audit.power_flow import ConvergenceError, PowerFlow
 from cellvpp.audit.voltage import VoltageChecker
 from cellvpp.audit.worst_case import Corners
-from cellvpp.control.gateway_protocol import Envelopes
-from cellvpp.control.records import HeadroomRecord
 from cellvpp.errors import SafetyError
+from cellvpp.protocol.gateway_frames import Envelopes
+from cellvpp.protocol.records import HeadroomRecord
 from cellvpp.simulator.fleet.shard import derive_network_limits
 from cellvpp.simulator.virtual.checkers.live_envelopes import LiveEnvelopes
 from cellvpp.simulator.virtual.cluster import VirtualCluster

@@ -10,8 +10,8 @@ from typing import NamedTuple
 import numpy as np
 
 from cellvpp.arrays import Float64Array, Int16Array
-from cellvpp.control.gateway_protocol import NO_LEASE, SETTLED, Envelopes, Telemetry
-from cellvpp.control.topology import Shard
+from cellvpp.model.topology import Shard
+from cellvpp.protocol.gateway_frames import NO_LEASE, SETTLED, Envelopes, Telemetry
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.network import Packet
 

@@ -1,10 +1,10 @@
 """P3: a share is on a majority of disks before it reaches a home, and no replica ever loses it."""
 
 from cellvpp.audit.replica_logs import parse_replica_logs
-from cellvpp.control.cell_state import CellState
-from cellvpp.control.gateway_protocol import Setpoints
-from cellvpp.control.topology import Shard
+from cellvpp.control.cell.state import CellState
 from cellvpp.errors import SafetyError
+from cellvpp.model.topology import Shard
+from cellvpp.protocol.gateway_frames import Setpoints
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.network import Packet
 from cellvpp.simulator.virtual.node import VirtualNode

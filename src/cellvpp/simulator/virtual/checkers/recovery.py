@@ -5,7 +5,7 @@ from typing import Final
 
 from cellvpp.audit.run_records import RunRecords
 from cellvpp.audit.scoring import IntervalScore
-from cellvpp.control.views import Status
+from cellvpp.protocol.views import Status
 
 FINAL_PERIOD_S: Final = 12.0
 

@@ -5,12 +5,12 @@ from collections import defaultdict
 from cellvpp.audit.false_report import find_false_claims
 from cellvpp.audit.lost_dispatch import remove_metering
 from cellvpp.audit.run_records import DeskRecord
-from cellvpp.control.dispatcher_state import DispatcherState
-from cellvpp.control.gateway_protocol import NO_ANSWER, Acknowledgement, Setpoints
-from cellvpp.control.requests import PostTarget, Request
-from cellvpp.control.topology import DISPATCHER_GROUP
-from cellvpp.control.views import Report
+from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.errors import SafetyError
+from cellvpp.model.topology import DISPATCHER_GROUP
+from cellvpp.protocol.gateway_frames import NO_ANSWER, Acknowledgement, Setpoints
+from cellvpp.protocol.requests import PostTarget, Request
+from cellvpp.protocol.views import Report
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.network import Packet
 

@@ -7,9 +7,9 @@ import msgspec
 from cellvpp.audit.records import Lapses
 from cellvpp.audit.run_records import RunRecords
 from cellvpp.consensus.messages import Append, AppendRejected, InstallChunk, TimeoutNow
-from cellvpp.control.gateway_protocol import Envelopes
-from cellvpp.control.messages import Summary
-from cellvpp.control.topology import get_role
+from cellvpp.model.topology import get_role
+from cellvpp.protocol.gateway_frames import Envelopes
+from cellvpp.protocol.messages import Summary
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.network import Packet
 

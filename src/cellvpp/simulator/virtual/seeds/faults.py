@@ -11,9 +11,9 @@ from typing import Any, Final
 from msgspec.structs import replace
 
 from cellvpp.consensus.messages import AppendAccepted, InstallChunk, VoteGranted, VoteRequest
-from cellvpp.control.gateway_protocol import Envelopes, Setpoints
-from cellvpp.control.messages import Call, Grants, Outcome, Reply, Shares, Summary
 from cellvpp.control.node import Output
+from cellvpp.protocol.gateway_frames import Envelopes, Setpoints
+from cellvpp.protocol.messages import Call, Grants, Outcome, Reply, Shares, Summary
 from cellvpp.simulator import node_events as events
 from cellvpp.simulator.virtual.desk import VirtualDesk
 from cellvpp.simulator.virtual.network import GATEWAY, LinkConditions, Packet

@@ -5,8 +5,8 @@ import random
 import numpy as np
 from msgspec.structs import replace
 
-from cellvpp.control.gateway_protocol import GatewayFrame, Telemetry
-from cellvpp.control.topology import GatewayRange
+from cellvpp.model.topology import GatewayRange
+from cellvpp.protocol.gateway_frames import GatewayFrame, Telemetry
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.network import LATENCY_S, Packet
 from cellvpp.simulator.virtual.seeds.scenarios import draw_duration_s

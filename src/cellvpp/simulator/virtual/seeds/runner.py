@@ -7,9 +7,9 @@ from typing import NamedTuple
 
 from cellvpp.audit.run import audit_run
 from cellvpp.consensus.messages import Heartbeat
-from cellvpp.control.gateway_protocol import ChangeNotice
-from cellvpp.control.messages import Beacon
 from cellvpp.control.node import PRODUCTION_ROLES, Roles
+from cellvpp.protocol.gateway_frames import ChangeNotice
+from cellvpp.protocol.messages import Beacon
 from cellvpp.simulator.virtual.checkers.promises import watch_promises
 from cellvpp.simulator.virtual.checkers.recovery import find_recovery_failures
 from cellvpp.simulator.virtual.cluster import VirtualCluster

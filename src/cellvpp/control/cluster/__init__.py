@@ -1,0 +1,1 @@
+"""The cluster's nodes, and the placement of groups on them."""

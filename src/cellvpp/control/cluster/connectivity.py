@@ -1,0 +1,106 @@
+"""Finds the groups that this node could lead with a quorum, but could not serve.
+
+Raft keeps a leader for as long as it reaches a majority of its own group. A shard's heads must
+also reach the dispatcher's head, and a cell head must reach the shard's gateways. Both need
+enough processor time to renew their leases.
+"""
+
+import math
+from collections import defaultdict
+from dataclasses import dataclass
+from typing import Final
+
+from cellvpp.consensus.host import ReplicaHost
+from cellvpp.control.cluster.overload import OverloadMonitor
+from cellvpp.model.topology import DISPATCHER_GROUP, Topology, get_role
+
+REVIEW_INTERVAL_S: Final = 0.05
+
+_STABLE_AFTER_S: Final = 10.0
+_HOLD_DOWN_S: Final = (0.0, 30.0, 300.0, 3600.0)  # by flap count
+# The cost of one cell to a head:
+_FLAPPING_COST: Final = 1
+_UNSERVED_COST: Final = 2
+
+
+@dataclass
+class _GatewayLink:
+    """Flap damping: a link that keeps failing counts as down for longer each time.
+
+    A faulty gateway may lose its connection to whichever node is the head. Every replica then
+    soon holds it down, so that all cost the same and the head stops moving.
+    """
+
+    is_connected: bool = True
+    changed_s: float = -math.inf
+    previous_outage_s: float = 0.0
+    flap_count: int = 0
+
+    def record_change(self, is_connected: bool, now_s: float) -> None:
+        if is_connected == self.is_connected:
+            return
+        elapsed_s = now_s - self.changed_s
+        if is_connected:
+            self.previous_outage_s = elapsed_s
+        elif elapsed_s > _STABLE_AFTER_S + 2 * _HOLD_DOWN_S[self.flap_count]:
+            self.flap_count = 0
+        else:
+            self.flap_count = min(self.flap_count + 1, len(_HOLD_DOWN_S) - 1)
+        self.is_connected, self.changed_s = is_connected, now_s
+
+    def compute_cost(self, now_s: float) -> int:
+        """An unusually long outage costs more than a flap, so a head still escapes from it."""
+        elapsed_s = now_s - self.changed_s
+        if self.is_connected:
+            return _FLAPPING_COST if elapsed_s < _HOLD_DOWN_S[self.flap_count] else 0
+        is_flapping = self.flap_count and elapsed_s < 2 * self.previous_outage_s
+        return _FLAPPING_COST if is_flapping else _UNSERVED_COST
+
+
+class Connectivity:
+    """Declines such groups, so that their heads move to the replica that serves the most cells."""
+
+    def __init__(
+        self, topology: Topology, replicas: ReplicaHost, overload: OverloadMonitor
+    ) -> None:
+        self._links: defaultdict[int, _GatewayLink] = defaultdict(_GatewayLink)
+        self._topology = topology
+        self._replicas = replicas
+        self._overload = overload
+        self._gateways = [topology.list_gateways(shard) for shard in topology.shards]
+        self._next_review_s = float("-inf")
+
+    def record_connection(self, gateway_id: int, is_connected: bool, now_s: float) -> None:
+        self._links[gateway_id].record_change(is_connected, now_s)
+
+    def review_groups(self, now_s: float) -> None:
+        """Update the declined groups. Call this before each `advance`."""
+        if now_s >= self._next_review_s:
+            self._next_review_s = now_s + REVIEW_INTERVAL_S
+            costs = self._find_unserved_groups(now_s)
+            for group in self._overload.find_overloaded_groups(now_s):
+                # Both heads move, because a new cell head cannot renew without a new grant.
+                shard = self._topology.get_shard(group)
+                cost = _UNSERVED_COST * len(shard.cells)
+                costs[shard.feeder_group] = costs[shard.cell_group] = cost
+            self._replicas.decline_groups(costs)
+
+    def _find_unserved_groups(self, now_s: float) -> dict[int, int]:
+        """Return the cost of each group that has unserved cells."""
+        has_dispatcher = self._replicas.get_leader(DISPATCHER_GROUP) is not None
+        link_costs = {gateway: link.compute_cost(now_s) for gateway, link in self._links.items()}
+        if has_dispatcher and not any(link_costs.values()):
+            return {}
+        groups = self._replicas.replicas.keys() - {DISPATCHER_GROUP}
+        costs = {group: self._compute_cost(group, has_dispatcher, link_costs) for group in groups}
+        return {group: cost for group, cost in costs.items() if cost}
+
+    def _compute_cost(self, group: int, has_dispatcher: bool, link_costs: dict[int, int]) -> int:
+        shard = self._topology.get_shard(group)
+        if not has_dispatcher:
+            return _UNSERVED_COST * len(shard.cells)
+        if get_role(group) != "cell":
+            return 0
+        return sum(
+            part.cell_count * link_costs.get(part.id, 0) for part in self._gateways[shard.id]
+        )

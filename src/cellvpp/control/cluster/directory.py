@@ -1,0 +1,79 @@
+"""One node's view of the cluster's nodes, and the operator requests that it answers by itself."""
+
+from functools import partial
+from typing import Final
+
+from cellvpp.consensus.host import ReplicaHost
+from cellvpp.control.cluster.operations import ClusterOperations, UnknownNodeError
+from cellvpp.control.host.context import Respond
+from cellvpp.control.host.scheduler import Scheduler
+from cellvpp.control.host.settings import NodeSettings
+from cellvpp.errors import InputError
+from cellvpp.model.topology import DISPATCHER_GROUP, get_role
+from cellvpp.protocol.requests import DrainNode, OperatorRequest, RecoverGroups, Refusal
+from cellvpp.protocol.views import GroupStatus, NodeStatus, Status
+
+_DRAIN_POLL_INTERVAL_S: Final = 0.01
+
+
+class Cluster:
+    """Answers status and operator requests, which need no group to have a head."""
+
+    def __init__(self, settings: NodeSettings, replicas: ReplicaHost, scheduler: Scheduler) -> None:
+        self._settings = settings
+        self._replicas = replicas
+        self._scheduler = scheduler
+        self.operations = ClusterOperations(settings, replicas)
+        self.nodes = self.operations.nodes
+        self.nodes[settings.node_id] = self.nodes[settings.node_id]._replace(pid=settings.pid)
+
+    def handle_request(self, request: OperatorRequest, respond: Respond) -> None:
+        try:
+            match request:
+                case DrainNode(node_id, is_drained):
+                    self.operations.set_drained(node_id, is_drained)
+                    deadline_s = self._scheduler.now_s + self._settings.timing.request_timeout_s
+                    self._answer_drain(request, respond, deadline_s)
+                case RecoverGroups(lost_nodes):
+                    self.operations.force_recovery(list(lost_nodes))
+                    respond(self.get_status())
+        except UnknownNodeError as error:
+            respond(Refusal("not_found", str(error)))
+        except InputError as error:
+            respond(Refusal("conflict", str(error)))
+
+    def get_status(self) -> Status:
+        settings, health = self._settings, self._replicas.describe_cluster()
+        return Status(
+            node=settings.node_id,
+            dispatcher_head=health.groups[DISPATCHER_GROUP].head,
+            nodes=[
+                NodeStatus(
+                    id=node_id,
+                    pid=self.nodes[node_id].pid,
+                    url=self.nodes[node_id].url,
+                    site=self.nodes[node_id].site,
+                    **node._asdict(),
+                )
+                for node_id, node in health.nodes.items()
+                if node_id in self.nodes
+            ],
+            groups=[
+                GroupStatus(id=group_id, role=get_role(group_id), **group._asdict())
+                for group_id, group in health.groups.items()
+            ],
+        )
+
+    def _answer_drain(self, request: DrainNode, respond: Respond, deadline_s: float) -> None:
+        """Respond once the flag survives the loss of this node, or at `deadline_s`."""
+        now_s, flag = self._scheduler.now_s, f"the drain flag of node {request.id}"
+        if self._replicas.peers.is_drained(request.id) != request.is_drained:
+            respond(Refusal("conflict", f"another request has changed {flag}"))
+        elif self.operations.is_drain_flag_durable(request.id):
+            respond(self.get_status())
+        elif now_s >= deadline_s:
+            message = f"too few nodes have stored {flag}; send the same request again"
+            respond(Refusal("outcome_unknown", message))
+        else:
+            retry = partial(self._answer_drain, request, respond, deadline_s)
+            self._scheduler.call_at(now_s + _DRAIN_POLL_INTERVAL_S, None, retry)

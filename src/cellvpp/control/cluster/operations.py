@@ -1,0 +1,110 @@
+"""Changes to the set of nodes: growth, draining, replacement and recovery.
+
+Every node computes the same target placement from the nodes that may hold replicas, and moves the
+groups that it leads towards it. No operation needs a quorum to start.
+"""
+
+from typing import Final
+
+from cellvpp.consensus.host import ReplicaHost
+from cellvpp.control.cluster.placement import adapt_placement
+from cellvpp.control.host.settings import NodeInfo, NodeSettings
+from cellvpp.errors import InputError
+
+REVIEW_INTERVAL_S: Final = 1.0
+
+
+class UnknownNodeError(InputError):
+    """A command names a node that the cluster does not have."""
+
+
+class ClusterOperations:
+    """A command that raises `InputError` has changed nothing."""
+
+    def __init__(self, settings: NodeSettings, replicas: ReplicaHost) -> None:
+        self.nodes: dict[int, NodeInfo] = {}
+        self._settings = settings
+        self._replicas = replicas
+        self._peers = replicas.peers
+        self._initial_nodes = {node for nodes in settings.placement.values() for node in nodes}
+        self._replica_count = max(map(len, settings.placement.values()))
+        self._eligible_nodes = sorted(self._initial_nodes)
+        self._next_review_s = float("-inf")
+        for node in settings.nodes:
+            self.register_node(node)
+
+    def register_node(self, node: NodeInfo) -> None:
+        """Learn of a node. Replicas and heads move to a new one once it is reachable."""
+        self.nodes[node.id] = node
+        self._peers.add_node(node.id)
+
+    def review_placement(self, now_s: float) -> None:
+        """Recompute the target if a node has come or gone. Call this before each `advance`."""
+        if now_s < self._next_review_s:
+            return
+        self._next_review_s = now_s + REVIEW_INTERVAL_S
+        eligible_nodes = self._list_eligible_nodes()
+        if eligible_nodes and eligible_nodes != self._eligible_nodes:
+            self._eligible_nodes = eligible_nodes
+            settings, nodes = self._settings, [self.nodes[node] for node in eligible_nodes]
+            targets = adapt_placement(settings.placement, settings.topology.shards, nodes)
+            self._replicas.set_targets(targets)
+
+    def set_drained(self, node: int, is_drained: bool) -> None:
+        """Move every replica off `node`, or let it hold replicas again."""
+        self._check_node(node)
+        remaining_count = sum(
+            other != node and self._peers.is_reachable(other)
+            for other in self._list_eligible_nodes()
+        )
+        if is_drained and remaining_count < self._replica_count:
+            raise InputError(
+                f"draining node {node} would leave {remaining_count} reachable nodes for "
+                f"{self._replica_count} replicas; add a node first"
+            )
+        self._replicas.set_drained(node, is_drained)
+
+    def is_drain_flag_durable(self, node: int) -> bool:
+        """Return whether the drain flag of `node` is on as many disks as a committed entry."""
+        return 2 * self._peers.count_drain_copies(node) > self._replica_count
+
+    def force_recovery(self, lost_nodes: list[int]) -> list[int]:
+        """Re-form the groups that wait only for `lost_nodes`, and return them.
+
+        Entries that only the lost nodes held are gone. Those can include lease rounds, so the
+        command is refused until every lease that a lost node issued has expired.
+        """
+        required_s = self._settings.timing.lease_expiry_s
+        for node in lost_nodes:
+            self._check_node(node)
+            if self._peers.is_reachable(node):
+                raise InputError(f"node {node} is reachable, so it cannot be declared lost")
+            if (down_s := self._peers.get_state_age_s(node)) < required_s:
+                raise InputError(
+                    f"node {node} has been unreachable for {down_s:.0f} s, and its leases may be "
+                    f"live for {required_s:.0f} s; try again after that"
+                )
+        groups = [
+            group
+            for group, health in self._replicas.describe_cluster().groups.items()
+            if health.state == "waiting"
+            and (survivors := set(health.replicas).difference(lost_nodes))
+            and all(map(self._peers.is_reachable, survivors))
+        ]
+        if not groups:
+            raise InputError(f"no group with a surviving replica waits only for nodes {lost_nodes}")
+        self._replicas.force_recovery(lost_nodes)
+        return groups
+
+    def _check_node(self, node: int) -> None:
+        if node not in self.nodes and node not in self._initial_nodes:
+            raise UnknownNodeError(f"there is no node {node}: the nodes are {sorted(self.nodes)}")
+
+    def _list_eligible_nodes(self) -> list[int]:
+        peers, timeout_s = self._peers, self._settings.consensus_timing.replace_after_s
+        return [
+            node
+            for node in sorted(self.nodes)
+            if not peers.is_drained(node)
+            and (peers.is_reachable(node) or peers.get_state_age_s(node) < timeout_s)
+        ]

@@ -1,0 +1,164 @@
+"""Which nodes hold each group's replicas, in the order in which they should lead it.
+
+A shard's two groups share their nodes, so each node builds only the grid of its own shards. Both
+functions are deterministic: nodes that agree on their arguments need no coordinator.
+"""
+
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from typing import Final, Protocol
+
+from cellvpp.errors import InputError
+from cellvpp.model.topology import DISPATCHER_GROUP, Shard
+
+Placement = dict[int, tuple[int, ...]]
+
+REPLICA_COUNTS: Final = (3, 5)
+DISPATCHER_WEIGHT: Final = 1  # it has no devices, so it goes to the least loaded nodes
+
+
+class Location(Protocol):
+    """A node and its failure domains."""
+
+    @property
+    def id(self) -> int: ...
+    @property
+    def site(self) -> str: ...
+    @property
+    def host(self) -> str: ...
+
+
+class _Balancer:
+    """Tracks the devices that each node replicates and heads while replicas are assigned."""
+
+    def __init__(self, nodes: Sequence[Location]) -> None:
+        self.sites = {node.id: node.site for node in nodes}
+        self.hosts = {node.id: (node.site, node.host) for node in nodes}
+        self.replica_loads: Counter[int] = Counter()
+        self.head_loads: Counter[int] = Counter()
+
+    def choose_nodes(self, members: list[int], count: int, weight: int) -> list[int]:
+        """Extend `members` to `count` nodes: other sites first, then other hosts, then by load."""
+        members = members.copy()
+        while len(members) < min(count, len(self.sites)):
+            node = self.choose_node(sorted(self.sites), members)
+            members.append(node)
+            self.replica_loads[node] += weight
+        return members
+
+    def choose_node(self, options: Sequence[int], members: Sequence[int]) -> int:
+        """Return the first of `options` with the least overlap with `members`, then least load."""
+        sites, hosts, loads = self.sites, self.hosts, self.replica_loads
+        used_sites, used_hosts = (
+            [sites[node] for node in members],
+            [hosts[node] for node in members],
+        )
+        return min(
+            (node for node in options if node not in members),
+            key=lambda node: (
+                used_sites.count(sites[node]),
+                used_hosts.count(hosts[node]),
+                loads.get(node, 0),
+            ),
+        )
+
+    def move_replicas(self, members: list[int], weight: int, new_nodes: list[int]) -> None:
+        """Replace members by `new_nodes` where that improves the spread, or else the balance."""
+        loads = self.replica_loads
+        for index, member in reversed(list(enumerate(members))):
+            others = [node for node in members if node != member]
+            loads[member] -= weight
+            members[index] = self.choose_node([member, *new_nodes], others)
+            loads[members[index]] += weight
+
+    def move_head(self, members: list[int], weight: int) -> None:
+        """Put first the member that heads the fewest other devices."""
+        self.head_loads[members[0]] -= weight
+        head = min(members, key=self.head_loads.__getitem__)
+        self.head_loads[head] += weight
+        members.insert(0, members.pop(members.index(head)))
+
+
+def place_groups(
+    shards: Sequence[Shard],
+    nodes: Sequence[Location],
+    replica_count: int,
+    separate_heads: bool = False,
+) -> Placement:
+    """Return the first placement. With three sites or more, none holds a group's majority."""
+    if replica_count not in REPLICA_COUNTS:
+        raise InputError(f"replicas must be 3 or 5, not {replica_count}")
+    if len(nodes) < replica_count:
+        raise InputError(f"{replica_count} replicas need {replica_count} nodes, not {len(nodes)}")
+    balancer, weights = _Balancer(nodes), _get_weights(shards)
+    heads = {}
+    for group, weight in weights.items():
+        heads[group] = min(balancer.sites, key=balancer.head_loads.__getitem__)
+        balancer.head_loads[heads[group]] += weight
+    balancer.replica_loads.update(balancer.head_loads)
+    successions: Counter[tuple[int, int]] = Counter()
+    members = {}
+    for group, head in heads.items():  # a dead head's groups go to different successors
+        *_, successor = min(
+            (
+                balancer.sites[node] == balancer.sites[head],
+                balancer.hosts[node] == balancer.hosts[head],
+                successions[head, node],
+                balancer.replica_loads[node],
+                node,
+            )
+            for node in balancer.sites
+            if node != head
+        )
+        successions[head, successor] += 1
+        balancer.replica_loads[successor] += weights[group]
+        members[group] = [head, successor]
+    for group, weight in weights.items():
+        members[group] = balancer.choose_nodes(members[group], replica_count, weight)
+    return _add_feeder_groups(members, shards, separate_heads)
+
+
+def adapt_placement(
+    initial: Mapping[int, Sequence[int]], shards: Sequence[Shard], nodes: Sequence[Location]
+) -> Placement:
+    """Return `initial` with few changes: off the nodes not in `nodes`, and on to the new ones.
+
+    A group keeps an absent node only if `nodes` has no replacement for it.
+    """
+    balancer, weights = _Balancer(nodes), _get_weights(shards)
+    members = {
+        group: [node for node in initial[group] if node in balancer.sites] for group in weights
+    }
+    for group, weight in weights.items():
+        balancer.replica_loads.update(dict.fromkeys(members[group], weight))
+    new_nodes = sorted(balancer.sites.keys() - balancer.replica_loads.keys())
+    for group, weight in weights.items():
+        members[group] = balancer.choose_nodes(members[group], len(initial[group]), weight)
+    if new_nodes:
+        for group, weight in weights.items():
+            balancer.move_replicas(members[group], weight, new_nodes)
+            balancer.head_loads[members[group][0]] += weight
+        for group, weight in [*weights.items()] * 2:  # the second pass corrects the first's order
+            balancer.move_head(members[group], weight)
+    for group, chosen in members.items():
+        absent_nodes = [node for node in initial[group] if node not in chosen]
+        chosen += absent_nodes[: len(initial[group]) - len(chosen)]
+    separate_heads = initial[shards[0].feeder_group][0] != initial[shards[0].cell_group][0]
+    return _add_feeder_groups(members, shards, separate_heads)
+
+
+def _get_weights(shards: Sequence[Shard]) -> dict[int, int]:
+    """Return the weights of the cell groups and the dispatcher, the heaviest first."""
+    ordered = sorted(shards, key=lambda shard: -shard.device_count)
+    weights = {shard.cell_group: shard.device_count + 1 for shard in ordered}
+    return weights | {DISPATCHER_GROUP: DISPATCHER_WEIGHT}
+
+
+def _add_feeder_groups(
+    members: dict[int, list[int]], shards: Sequence[Shard], separate_heads: bool
+) -> Placement:
+    placement = {group: tuple(nodes) for group, nodes in members.items()}
+    for shard in shards:
+        nodes = placement[shard.cell_group]
+        placement[shard.feeder_group] = (*nodes[1:], nodes[0]) if separate_heads else nodes
+    return dict(sorted(placement.items()))

@@ -1,0 +1,65 @@
+"""Moves a group that has lost committed entries past the sequences and epochs that they used."""
+
+from collections.abc import Iterable
+from typing import Final
+
+from cellvpp.consensus.host import ReplicaHost
+from cellvpp.consensus.replica import RECOVERY_TERM_STEP
+from cellvpp.control.cell.state import CellState
+from cellvpp.control.dispatcher.state import DispatcherState
+from cellvpp.control.host.context import HeadContext
+from cellvpp.control.host.replica import RoleReplica
+from cellvpp.protocol.entries import EpochStart
+from cellvpp.protocol.gateway_frames import Telemetry
+
+# The lost nodes may have made dispatches that no survivor has heard of: 46 days of them, at 4 s.
+RECOVERY_SEQUENCE_STEP: Final = 1_000_000
+MAX_REPORTED_EPOCH: Final = 1 << 24  # a gateway cannot use up the epochs
+
+
+class RecoveryGuard:
+    """Compares this node's heads with what the other nodes and the gateways have seen."""
+
+    def __init__(self, replicas: ReplicaHost, role_replicas: Iterable[RoleReplica]) -> None:
+        self.is_skip_pending = False  # the dispatcher's head must plan nothing until it commits
+        self._replicas = replicas
+        self._high_water = replicas.high_water
+        self._compared_gateways: set[tuple[int, int]] = set()  # (group, gateway_id)
+        for replica in role_replicas:  # their logs are more exact than the stored mark
+            if isinstance(replica.state, CellState):
+                self._high_water.merge_sequence(replica.state.last_sequence)
+
+    def start_dispatcher_epoch(self, context: HeadContext, state: DispatcherState) -> None:
+        """Log the new head's epoch, and skip sequences if entries may have been lost before it."""
+        sequence = max(state.last_sequence, self._high_water.marks.sequence)
+        self.is_skip_pending = (
+            sequence > state.last_sequence or context.epoch >= state.last_epoch + RECOVERY_TERM_STEP
+        )
+        if self.is_skip_pending:
+            sequence += RECOVERY_SEQUENCE_STEP
+
+        def finish_skip() -> None:
+            self.is_skip_pending = False
+
+        context.commit(EpochStart(context.epoch, sequence), finish_skip)
+        self._verify_sequence(context, state)
+
+    def verify_cell_epoch(self, context: HeadContext, gateway_id: int, frame: Telemetry) -> None:
+        """End the head's epoch if the gateway already had a lease of it, or of a later one.
+
+        This covers the loss or restore of every disk, after which only the gateways know. Only
+        a gateway's first frame counts, so a faulty one causes one election per process at most.
+        """
+        if (context.group, gateway_id) not in self._compared_gateways:
+            self._compared_gateways.add((context.group, gateway_id))
+            if context.epoch <= frame.lease_id.epoch <= MAX_REPORTED_EPOCH:
+                self._replicas.step_down(context.group, frame.lease_id.epoch)
+
+    def _verify_sequence(self, context: HeadContext, state: DispatcherState) -> None:
+        """End the epoch if a node that connected since its start knows of later dispatches."""
+        if self.is_skip_pending or self._high_water.marks.sequence <= state.last_sequence:
+            context.call_later(
+                context.timing.retry_s, lambda: self._verify_sequence(context, state)
+            )
+        else:
+            self._replicas.step_down(context.group, context.epoch)

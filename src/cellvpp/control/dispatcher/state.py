@@ -1,0 +1,81 @@
+"""The replicated state of the dispatcher: the open plan and the reports."""
+
+import math
+from typing import Final
+
+from cellvpp.arrays import Int64Array
+from cellvpp.codec import ENCODER, create_decoder
+from cellvpp.control.dispatcher.client_sequences import ClientSequences
+from cellvpp.control.dispatcher.report_archive import ReportArchive
+from cellvpp.protocol.entries import (
+    DispatcherEntry,
+    DispatcherSnapshot,
+    EpochStart,
+    Metered,
+    Plan,
+    Reported,
+    UnreachableChildren,
+)
+
+_ENTRY_DECODER: Final = create_decoder(DispatcherEntry)
+_SNAPSHOT_DECODER: Final = create_decoder(DispatcherSnapshot)
+
+
+class DispatcherState:
+    """What every replica of the dispatcher holds. At most one plan is without a report."""
+
+    def __init__(self) -> None:
+        self.last_sequence = 0
+        self.last_epoch = 0
+        self.open_plan: Plan | None = None
+        self.reported_plan: Plan | None = None  # the newest
+        self.client_sequences = ClientSequences({}, [])
+        self.unreachable_feeders: UnreachableChildren | None = None  # as of the newest report
+        self.baselines_w: Int64Array | None = None
+        self.archive = ReportArchive()
+
+    def apply(self, data: bytes) -> None:
+        match _ENTRY_DECODER.decode(data):
+            case EpochStart(epoch, last_sequence):
+                self.last_epoch, self.last_sequence = epoch, last_sequence
+            case Plan() as plan:
+                self._open_dispatch(plan)
+            case Reported(report, unreachable_feeders, baselines_w):
+                self.archive.add(report)
+                self.reported_plan, self.open_plan = self.open_plan, None
+                self.unreachable_feeders = unreachable_feeders
+                if baselines_w is not None:
+                    self.baselines_w = baselines_w
+            case Metered(sequence, change_mw, net_export_mw, home_fraction):
+                known_mw = None if math.isnan(net_export_mw) else net_export_mw
+                self.archive.set_metered(sequence, change_mw, known_mw, home_fraction)
+
+    def create_snapshot(self) -> list[bytes]:
+        client_segments = self.client_sequences.segments
+        header = DispatcherSnapshot(
+            self.last_sequence,
+            self.open_plan,
+            self.client_sequences.unsealed,
+            len(client_segments),
+            self.last_epoch,
+            self.reported_plan,
+            self.unreachable_feeders,
+            self.baselines_w,
+        )
+        return [ENCODER.encode(header), *client_segments, *self.archive.create_snapshot()]
+
+    def restore_snapshot(self, parts: list[bytes]) -> None:
+        header: DispatcherSnapshot = _SNAPSHOT_DECODER.decode(parts[0])
+        self.last_sequence, self.last_epoch = header.last_sequence, header.last_epoch
+        self.open_plan = header.open_plan
+        self.reported_plan = header.reported_plan
+        archive_start = 1 + header.client_segment_count
+        self.client_sequences = ClientSequences(header.client_sequences, parts[1:archive_start])
+        self.unreachable_feeders, self.baselines_w = header.unreachable_feeders, header.baselines_w
+        self.archive.restore_snapshot(parts[archive_start:])
+
+    def _open_dispatch(self, plan: Plan) -> None:
+        self.last_sequence = plan.sequence
+        self.open_plan = plan
+        if plan.request.client_sequence is not None:
+            self.client_sequences.set_sequence(plan.request.client_id, plan.request.client_sequence)

@@ -1,0 +1,1 @@
+"""The services that a node provides to the heads that it hosts."""

@@ -1,0 +1,30 @@
+"""A background job of which at most one run is active and one is waiting."""
+
+from collections.abc import Callable
+
+from cellvpp.control.host.context import HeadContext
+from cellvpp.control.host.scheduler import Task
+
+
+class Repeater:
+    """Merges requests, so that no queue grows with their rate. A run ends by calling `finish`."""
+
+    def __init__(self, context: HeadContext, create_task: Callable[[], Task]) -> None:
+        self._context = context
+        self._create_task = create_task
+        self._is_running = False
+        self._is_requested = False
+        self.requested_s = context.now_s  # when the current run was queued
+
+    def request(self) -> None:
+        if self._is_running:
+            self._is_requested = True
+        else:
+            self._is_running, self._is_requested = True, False
+            self.requested_s = self._context.now_s
+            self._context.start_task(self._create_task())
+
+    def finish(self) -> None:
+        self._is_running = False
+        if self._is_requested:
+            self.request()

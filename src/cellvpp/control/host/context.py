@@ -1,0 +1,82 @@
+"""Everything that a head can do to the world outside it, for the length of one epoch."""
+
+from collections.abc import Callable
+
+from cellvpp.codec import ENCODER
+from cellvpp.consensus.host import ReplicaHost
+from cellvpp.control.host.outbox import Outbox
+from cellvpp.control.host.scheduler import Callback, Scheduler, Task
+from cellvpp.control.host.settings import NodeSettings
+from cellvpp.leases.terms import LeaseRequest, Token
+from cellvpp.protocol.entries import Entry
+from cellvpp.protocol.requests import Refusal
+from cellvpp.protocol.views import View
+
+Respond = Callable[[View | Refusal], None]
+
+
+class HeadContext:
+    """When the epoch ends, no timer, task or commit callback of the head runs again."""
+
+    def __init__(
+        self,
+        settings: NodeSettings,
+        scheduler: Scheduler,
+        outbox: Outbox,
+        replicas: ReplicaHost,
+        group: int,
+        epoch: int,
+    ) -> None:
+        self.settings = settings
+        self.timing = settings.timing
+        self.topology = settings.topology
+        self.group = group
+        self.epoch = epoch
+        self.boot_id = settings.boot_id ^ epoch  # each epoch is a new boot of the holder
+        self.get_head = outbox.get_head
+        self.send_to_head = outbox.send_to_head
+        self.send_to_gateway = outbox.send_to_gateway
+        self.broadcast = outbox.broadcast
+        self.publish = outbox.publish
+        self.child_tokens: dict[int, LeaseRequest] = {}  # by group, from its last `HeadToken`
+        self._scheduler = scheduler
+        self._replicas = replicas
+        self._commit_callbacks: dict[int, Callable[[], None]] = {}
+
+    @property
+    def now_s(self) -> float:
+        return self._scheduler.now_s
+
+    def create_token(self) -> Token:
+        return Token(self.boot_id, self.now_s)
+
+    def is_own_token(self, token: Token) -> bool:
+        return token.boot_id == self.boot_id
+
+    def commit(self, entry: Entry, on_commit: Callable[[], None]) -> None:
+        """Log `entry`, and call `on_commit` once a majority has it and it has been applied."""
+        index = self._replicas.propose(self.group, ENCODER.encode(entry))
+        self._commit_callbacks[index] = on_commit
+
+    def confirm_leadership(self, on_confirmed: Callable[[], None]) -> None:
+        """Call `on_confirmed` once a majority has confirmed that no newer head exists."""
+        self._replicas.confirm_leadership(self.group, on_confirmed)
+
+    def confirm_commit(self, index: int) -> None:
+        if on_commit := self._commit_callbacks.pop(index, None):
+            on_commit()
+
+    def call_later(self, delay_s: float, callback: Callable[[], None]) -> None:
+        self._scheduler.call_at(self.now_s + delay_s, self.group, callback)
+
+    def call_after_pause(self, callback: Callback) -> None:
+        self._scheduler.call_after_pause(self.group, callback)
+
+    def call_during_write(self, callback: Callback) -> None:
+        self._scheduler.call_during_write(self.group, callback)
+
+    def start_task(self, task: Task) -> None:
+        self._scheduler.start_task(self.group, task)
+
+    def close(self) -> None:
+        self._scheduler.cancel_group(self.group)

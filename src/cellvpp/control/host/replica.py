@@ -1,0 +1,57 @@
+"""Joins one Raft replica to its role: the replicated state always, and the head while it leads."""
+
+from collections.abc import Callable
+from typing import Protocol
+
+from cellvpp.control.host.context import HeadContext, Respond
+from cellvpp.protocol.messages import Call, RoleMessage
+
+
+class ReplicatedState(Protocol):
+    """Changes only through committed entries, so it is the same on every replica."""
+
+    def apply(self, data: bytes) -> None: ...
+
+    def create_snapshot(self) -> list[bytes]: ...
+
+    def restore_snapshot(self, parts: list[bytes]) -> None: ...
+
+
+class Head(Protocol):
+    """The active side of a role. It is built from the replicated state and lasts one epoch."""
+
+    context: HeadContext
+
+    def handle_message(self, message: RoleMessage) -> None: ...
+
+    def handle_call(self, call: Call, respond: Respond) -> None: ...
+
+    def handle_new_parent(self) -> None: ...
+
+
+class RoleReplica:
+    """The state machine that consensus drives."""
+
+    def __init__(self, state: ReplicatedState, create_head: Callable[[int], Head]) -> None:
+        self.state = state
+        self.head: Head | None = None
+        self._create_head = create_head
+
+    def apply(self, index: int, data: bytes) -> None:
+        self.state.apply(data)
+        if self.head:
+            self.head.context.confirm_commit(index)
+
+    def create_snapshot(self) -> list[bytes]:
+        return self.state.create_snapshot()
+
+    def restore_snapshot(self, parts: list[bytes]) -> None:
+        self.state.restore_snapshot(parts)
+
+    def start_leading(self, term: int) -> None:
+        self.head = self._create_head(term)
+
+    def stop_leading(self) -> None:
+        if self.head:
+            self.head.context.close()
+            self.head = None

@@ -1,0 +1,131 @@
+"""Forwards users' requests to the right head, and sends them again through a failover."""
+
+import itertools
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Literal
+
+from cellvpp.control.host.outbox import Outbox
+from cellvpp.control.host.scheduler import Scheduler
+from cellvpp.control.host.settings import NodeSettings
+from cellvpp.leases.terms import Token
+from cellvpp.model.topology import DISPATCHER_GROUP, Topology, get_role
+from cellvpp.protocol.messages import Beacon, Call, Reply
+from cellvpp.protocol.requests import (
+    DerateFeeder,
+    GetCell,
+    GetFeeder,
+    GetHome,
+    PostTarget,
+    Refusal,
+    Request,
+    Response,
+    WriteRequest,
+)
+
+
+@dataclass
+class _PendingCall:
+    group: int
+    request: Request
+    respond: Callable[[Response], None]
+    submitted_s: float
+    send_count: int = 0
+
+
+class Router:
+    """Answers every request exactly once, by `request_timeout_s` at the latest."""
+
+    def __init__(self, settings: NodeSettings, scheduler: Scheduler, outbox: Outbox) -> None:
+        self._settings = settings
+        self._scheduler = scheduler
+        self._outbox = outbox
+        self._call_numbers = itertools.count()
+        self._calls: dict[tuple[int, int], _PendingCall] = {}
+        self._beacon: Beacon | None = None
+        self._beacon_received_s = 0.0
+
+    def submit(self, request: Request, respond: Callable[[Response], None]) -> None:
+        group = _find_group(self._settings.topology, request)
+        if isinstance(group, Refusal):
+            respond(group)
+            return
+        call_id = self._settings.boot_id, next(self._call_numbers)
+        self._calls[call_id] = _PendingCall(group, request, respond, self._scheduler.now_s)
+        self._send_until_answered(call_id)
+
+    def handle_reply(self, reply: Reply) -> None:
+        call, response = self._calls.get(reply.call_id), reply.response
+        is_overloaded = isinstance(response, Refusal) and response.reason == "overloaded"
+        # A full queue refuses only one copy of a call. Another copy may still be dispatched.
+        if call and not (is_overloaded and call.send_count > 1):
+            self._calls.pop(reply.call_id).respond(response)
+
+    def handle_beacon(self, beacon: Beacon) -> None:
+        previous = self._beacon
+        if previous and (beacon.epoch, beacon.token) <= (previous.epoch, previous.token):
+            return
+        self._beacon, self._beacon_received_s = beacon, self._scheduler.now_s
+        if not previous or beacon.epoch > previous.epoch:
+            self.handle_new_head(DISPATCHER_GROUP)
+
+    def handle_new_head(self, group: int) -> None:
+        for call_id, call in self._calls.items():
+            if call.group == group:
+                self._send_call(call_id, call)
+
+    def _send_until_answered(self, call_id: tuple[int, int]) -> None:
+        call, timing, now_s = self._calls.get(call_id), self._settings.timing, self._scheduler.now_s
+        if call is None:
+            return
+        deadline_s = call.submitted_s + timing.request_timeout_s
+        if now_s >= deadline_s:
+            self._calls.pop(call_id).respond(_describe_timeout(call))
+            return
+        self._send_call(call_id, call)
+        retry_at_s = min(now_s + timing.retry_s, deadline_s)
+        self._scheduler.call_at(retry_at_s, None, lambda: self._send_until_answered(call_id))
+
+    def _send_call(self, call_id: tuple[int, int], call: _PendingCall) -> None:
+        posted = self._convert_to_dispatcher_time(call.submitted_s)
+        if self._outbox.get_head(call.group) is None:
+            return
+        if posted or not isinstance(call.request, PostTarget):
+            call.send_count += 1
+            node_id = self._settings.node_id
+            self._outbox.send_to_head(Call(call.group, node_id, call_id, call.request, posted))
+
+    def _convert_to_dispatcher_time(self, time_s: float) -> Token | None:
+        """Return a lower bound, so that a delay on the way can only shorten a target's life."""
+        if self._beacon is None:
+            return None
+        elapsed_s, ratio = (
+            time_s - self._beacon_received_s,
+            self._settings.timing.margins.rate_ratio,
+        )
+        boot_id, beacon_s = self._beacon.token
+        return Token(boot_id, beacon_s + min(elapsed_s / ratio, elapsed_s * ratio))
+
+
+def _find_group(topology: Topology, request: Request) -> int | Refusal:
+    axis: Literal["feeders", "cells", "homes"]
+    match request:
+        case GetFeeder(index) | DerateFeeder(index):
+            axis = "feeders"
+        case GetCell(index):
+            axis = "cells"
+        case GetHome(index):
+            axis = "homes"
+        case _:
+            return DISPATCHER_GROUP
+    if shard := topology.find_shard(axis, index):
+        return shard.feeder_group if axis == "feeders" else shard.cell_group
+    name, last_index = axis.removesuffix("s"), getattr(topology.shards[-1], axis).stop - 1
+    return Refusal("not_found", f"there is no {name} {index}: ids run from 0 to {last_index}")
+
+
+def _describe_timeout(call: _PendingCall) -> Refusal:
+    group = f"{get_role(call.group)} group {call.group}"
+    if call.send_count and isinstance(call.request, WriteRequest):
+        return Refusal("outcome_unknown", f"{group} did not answer; send the same request again")
+    return Refusal("unavailable", f"{group} has no head that this node can reach")

@@ -1,0 +1,37 @@
+"""What a node needs to know when it starts."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from cellvpp.consensus.timing import ConsensusTiming
+from cellvpp.envelopes.planning import Planning
+from cellvpp.grid.source import GridSource
+from cellvpp.model.topology import Topology
+from cellvpp.protocol.timing import Timing
+
+
+class NodeInfo(NamedTuple):
+    """One node of the cluster."""
+
+    id: int
+    site: str
+    host: str
+    url: str
+    pid: int | None = None  # known once the node has connected
+
+
+@dataclass(frozen=True)
+class NodeSettings:
+    """`boot_id` is random and new at each start. It is the incarnation and seeds the timers."""
+
+    node_id: int
+    boot_id: int
+    pid: int
+    nodes: Sequence[NodeInfo]
+    placement: Mapping[int, Sequence[int]]
+    topology: Topology
+    grid_source: GridSource
+    planning: Planning = field(default_factory=Planning)
+    timing: Timing = field(default_factory=Timing)
+    consensus_timing: ConsensusTiming = field(default_factory=ConsensusTiming)

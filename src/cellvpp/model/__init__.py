@@ -1,0 +1,1 @@
+"""The compiled description of the network that a cluster controls."""

@@ -1,0 +1,1 @@
+"""What crosses a process boundary: frames, messages, log entries, requests and views."""

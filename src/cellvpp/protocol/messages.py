@@ -1,0 +1,156 @@
+"""The messages between heads.
+
+    dispatcher            feeder head           cell head
+           <-- Summary --          <-- Summary --      offers; from cells also a grant request
+                                   -- Grants -->
+           -- Shares -->           -- Shares -->
+           <-- Outcome --          <-- Outcome --
+           <-- Metering --         <-- Metering --
+
+Each covers one shard. Its arrays have a row per feeder on the left and per cell on the right, and
+`present` marks the rows that the message speaks for. Any message may be lost, delayed, repeated
+or delivered to a node that no longer heads `group`.
+"""
+
+from typing import Final, NamedTuple
+
+import msgspec
+
+from cellvpp.arrays import BoolArray, Float32Array, Int32Array, Int64Array
+from cellvpp.consensus import messages as consensus
+from cellvpp.control.estimation.model import ESTIMATE_COLUMN_COUNT
+from cellvpp.leases.terms import LeaseId, Token
+from cellvpp.market.offers import Offers
+from cellvpp.market.shortfall import PlanTerms
+from cellvpp.protocol.grid_health import GridHealth
+from cellvpp.protocol.records import HeadroomRecord
+from cellvpp.protocol.requests import Refusal, Request
+
+# Columns of `Outcome.power_w`.
+ACCEPTED: Final = 0
+DELIVERED: Final = 1  # expected of the reachable homes
+UNCONFIRMED: Final = 2  # sent to homes that have not answered
+UNREACHABLE: Final = 3  # shares that did not reach their cells
+CONFIRMED: Final = 4  # the sum of the acknowledgements
+FIRST_ESTIMATE_COLUMN: Final = 5
+OUTCOME_COLUMN_COUNT: Final = FIRST_ESTIMATE_COLUMN + ESTIMATE_COLUMN_COUNT
+ESTIMATE: Final = slice(FIRST_ESTIMATE_COLUMN, OUTCOME_COLUMN_COUNT)  # of all homes
+
+# Columns of `Metering.power_w`.
+METERED_CHANGE: Final = 0  # from the baseline
+METERED_NET_EXPORT: Final = 1
+METERED_HOME_COUNT: Final = 2
+
+
+class GrantRequest(NamedTuple):
+    """What cells tell their feeders in order to get grants."""
+
+    curves: Float32Array | None  # (cells, CURVE_SIZE); None until a new head has computed them
+    held_id: LeaseId
+    has_released: BoolArray  # (cells,) the grants before `held_id`
+
+
+class HeadMessage(msgspec.Struct, frozen=True, tag=True, array_like=True):
+    """A message for the head of `group`."""
+
+    group: int
+
+
+class Summary(HeadMessage, frozen=True):
+    """A shard's newest offers, and the token that grants and shares must echo."""
+
+    shard: int
+    epoch: int
+    token: Token
+    present: BoolArray
+    offers: Offers
+    forecast_w: Int64Array  # (rows, FORECAST_STEP_COUNT, ESTIMATE_COLUMN_COUNT) unreachable homes
+    health: GridHealth
+    grant_request: GrantRequest | None
+
+
+class Grants(HeadMessage, frozen=True):
+    """A committed round of grants."""
+
+    token: Token
+    lease_id: LeaseId
+    duration_s: float
+    present: BoolArray
+    grants: Int32Array  # (GRANT_ROW_COUNT, cells)
+
+
+class Shares(HeadMessage, frozen=True):
+    """Part of a dispatch. Both durations count from the token's time."""
+
+    sequence: int
+    token: Token
+    start_within_s: float  # afterwards the share may have moved elsewhere
+    duration_s: float
+    present: BoolArray
+    share_w: Int64Array
+    allowance_w: int = 0  # of the `Plan`; feeders add it to their cells' shares
+    terms: PlanTerms = PlanTerms()
+
+
+class Outcome(HeadMessage, frozen=True):
+    """What has become of a shard's shares so far."""
+
+    shard: int
+    sequence: int
+    is_final: bool
+    present: BoolArray
+    power_w: Int64Array  # (rows, OUTCOME_COLUMN_COUNT)
+    failed_cell_count: Int64Array  # (rows,) cells that were addressed and gave no answer
+
+
+class Metering(HeadMessage, frozen=True):
+    """A shard's metered power at the end of a dispatch's interval."""
+
+    shard: int
+    sequence: int
+    present: BoolArray
+    power_w: Int64Array  # (rows, 3) with the METERED columns
+
+
+class HeadToken(HeadMessage, frozen=True):
+    """A token of the head of `child_group` that is newer than that of its last summary."""
+
+    child_group: int
+    token: Token
+
+
+class Call(HeadMessage, frozen=True):
+    """A user's request, forwarded by the node that took it."""
+
+    caller: int
+    call_id: tuple[int, int]  # the caller's boot and a counter
+    request: Request
+    posted: Token | None  # for a target: no later than its post, on the dispatcher head's clock
+
+
+class Reply(msgspec.Struct, frozen=True, tag=True, array_like=True):
+    """The answer to a `Call`."""
+
+    call_id: tuple[int, int]
+    response: bytes | Refusal
+
+
+class Beacon(msgspec.Struct, frozen=True, tag=True, array_like=True):
+    """The dispatcher head's clock, from which every node dates the targets that it forwards."""
+
+    epoch: int
+    token: Token
+    last_sequence: int  # of the newest dispatch
+
+
+RoleMessage = Summary | Grants | Shares | Outcome | Metering
+NodeMessage = (
+    RoleMessage | HeadToken | Call | Reply | Beacon | HeadroomRecord | consensus.ConsensusMessage
+)
+
+
+def is_bulk(message: NodeMessage) -> bool:
+    """Return whether heartbeats and dispatches should overtake `message`."""
+    if isinstance(message, HeadMessage | Reply | Beacon | HeadroomRecord):
+        return isinstance(message, Summary | Grants)
+    return consensus.is_bulk(message)

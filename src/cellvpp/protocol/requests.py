@@ -1,0 +1,117 @@
+"""What users ask of the heads. Any node takes a request and forwards it to the right head."""
+
+from datetime import datetime
+from typing import Literal
+
+import msgspec
+
+
+class BaseRequest(msgspec.Struct, frozen=True, tag=True):
+    """A request whose answer is a `Response`."""
+
+
+class PostTarget(BaseRequest, frozen=True):
+    """Answered by a `Report`. Exactly one of the two targets is set."""
+
+    request_id: str
+    issued_at: datetime  # UTC, for the report only; safety uses no wall clock
+    export_change_mw: float | None = None
+    net_export_mw: float | None = None
+    client_id: str = ""  # the scope of `client_sequence`
+    client_sequence: int | None = None
+
+
+class GetReport(BaseRequest, frozen=True):
+    """Answered by a `Report`."""
+
+    sequence: int
+
+
+class ListReports(BaseRequest, frozen=True):
+    """Answered by a `ReportPage`. `cursor` is the last sequence of the previous page."""
+
+    limit: int = 100
+    cursor: int | None = None
+    descending: bool = False
+    since: datetime | None = None
+    until: datetime | None = None
+    request_id: str | None = None
+
+
+class GetCapacity(BaseRequest, frozen=True):
+    """Answered by a `Capacity`."""
+
+
+class ListFeeders(BaseRequest, frozen=True):
+    """Answered by a `FeederTable`."""
+
+
+class GetFeeder(BaseRequest, frozen=True):
+    """Answered by a `FeederView`."""
+
+    id: int
+
+
+class DerateFeeder(BaseRequest, frozen=True):
+    """Scales a feeder's ratings by `factor`; 1 restores them. Answered by a `FeederView`.
+
+    It applies only while the feeder has `rating_version`, so a late copy cannot undo a newer one.
+    """
+
+    id: int
+    factor: float
+    rating_version: int = 0
+
+
+class GetCell(BaseRequest, frozen=True):
+    """Answered by a `CellView`."""
+
+    id: int
+
+
+class GetHome(BaseRequest, frozen=True):
+    """Answered by a `HomeView`."""
+
+    id: int
+
+
+class DrainNode(BaseRequest, frozen=True):
+    """Moves a node's heads and replicas away, or lets them return. Answered by a `Status`."""
+
+    id: int
+    is_drained: bool = True
+
+
+class RecoverGroups(BaseRequest, frozen=True):
+    """Re-forms the groups that have lost their majority permanently. Answered by a `Status`."""
+
+    lost_nodes: list[int]
+
+
+WriteRequest = PostTarget | DerateFeeder | DrainNode  # may take effect without an answer
+# A derate starts with `GetFeeder`, which therefore does not queue behind these.
+BackgroundRead = ListFeeders | GetCell | GetHome
+OperatorRequest = DrainNode | RecoverGroups
+HeadRequest = (
+    PostTarget
+    | GetReport
+    | ListReports
+    | GetCapacity
+    | ListFeeders
+    | GetFeeder
+    | DerateFeeder
+    | GetCell
+    | GetHome
+)
+Request = HeadRequest | OperatorRequest
+
+
+class Refusal(msgspec.Struct, frozen=True):
+    """Why a request failed. Only after `outcome_unknown` may it still take effect."""
+
+    reason: Literal["not_found", "conflict", "overloaded", "unavailable", "outcome_unknown"]
+    message: str
+
+
+# A view from `cellvpp.protocol.views` as JSON, which every hop passes on unparsed, or a refusal.
+Response = bytes | Refusal

@@ -1,0 +1,165 @@
+import pytest
+
+from cellvpp.control.cluster.connectivity import Connectivity
+from cellvpp.control.cluster.overload import OverloadMonitor
+from cellvpp.control.host.scheduler import Scheduler
+from cellvpp.model.topology import DISPATCHER_GROUP, GatewayRange, Topology
+from cellvpp.simulator.virtual.network import GATEWAY
+from tests.control.support import start_cluster
+
+
+def cut_link(cluster, *addresses):
+    cluster.network.drop_rules.append(
+        lambda packet: {packet.source, packet.destination} == set(addresses)
+    )
+
+
+def report_gateway_connection(cluster, node_id, is_connected):
+    process = cluster.nodes[node_id].process
+    process.run_step(process.machine.report_gateway_connection, 0, is_connected)
+
+
+def list_heads(cluster):
+    return [cluster.find_head_node(group) for group in range(cluster.topology.group_count)]
+
+
+def check_full_delivery(cluster):
+    report = cluster.post_target(-0.5, cluster.find_head_node(DISPATCHER_GROUP))
+    assert report.unavailable_cell_count == 0
+    assert report.delivered_mw == pytest.approx(-0.5, rel=0.01)
+
+
+def test_heads_leave_a_node_that_has_a_quorum_but_cannot_reach_the_dispatcher():
+    cluster = start_cluster()
+    initial_heads = list_heads(cluster)
+    dispatcher_node = initial_heads[DISPATCHER_GROUP]
+    isolated_node = (dispatcher_node + 1) % 3
+    assert isolated_node in initial_heads
+    cut_link(cluster, dispatcher_node, isolated_node)
+    check_full_delivery(cluster)
+    cluster.run_for(20)
+    assert isolated_node not in list_heads(cluster)
+    cluster.network.drop_rules.clear()
+    cluster.run_for(10)
+    assert list_heads(cluster) == initial_heads
+
+
+def test_head_is_stable_when_its_quorum_across_a_partial_partition_needs_a_slow_disk():
+    cluster = start_cluster(nodes=5, replicas=5)
+    dispatcher_node = cluster.find_head_node(DISPATCHER_GROUP)
+    group, nodes = next(
+        (group, nodes)
+        for group, nodes in cluster.settings.placement.items()
+        if dispatcher_node not in nodes[:2]
+    )
+    head_node, preferred_node = nodes[:2]
+    slow_node, _ = (node for node in nodes[2:] if node != dispatcher_node)
+    cluster.nodes[slow_node].fsync_s = cluster.nodes[dispatcher_node].fsync_s = 0.25
+    cut_link(cluster, head_node, dispatcher_node)
+    cut_link(cluster, head_node, preferred_node)
+    cluster.run_for(5)
+    epoch = cluster.get_status().groups[group].epoch
+    cluster.run_for(5)
+    assert cluster.get_status().groups[group].epoch == epoch
+    assert cluster.find_head_node(group) == preferred_node
+
+
+def test_cell_head_leaves_a_node_that_cannot_reach_its_gateway():
+    cluster = start_cluster()
+    initial_heads = list_heads(cluster)
+    isolated_node = initial_heads[cluster.topology.shards[0].cell_group]
+    cut_link(cluster, isolated_node, GATEWAY)
+    report_gateway_connection(cluster, isolated_node, False)
+    cluster.run_for(20)
+    check_full_delivery(cluster)
+    cluster.network.drop_rules.clear()
+    report_gateway_connection(cluster, isolated_node, True)
+    cluster.run_for(2)
+    assert list_heads(cluster) == initial_heads
+
+
+@pytest.mark.parametrize("gateways_down_for_all", [set(), {1, 2}])
+def test_cell_head_moves_to_the_replica_that_reaches_the_most_cells(gateways_down_for_all):
+    cluster = start_cluster()
+    gateways = [GatewayRange(cell, cell, 1) for cell in range(9)]
+    topology = Topology(cluster.topology.layout, len(cluster.topology.shards), gateways)
+    group = topology.shards[0].cell_group
+    isolated_node = cluster.find_head_node(group)
+    for node_id, node in enumerate(cluster.nodes):
+        overload = OverloadMonitor(Scheduler(0.0), cluster.settings.timing)
+        connectivity = Connectivity(topology, node.process.machine.replicas, overload)
+        for gateway_id in gateways_down_for_all | ({0} if node_id == isolated_node else set()):
+            connectivity.record_connection(gateway_id, False, node.process.clock.read_s())
+        node.process.machine._connectivity = connectivity
+    cluster.run_for(2)
+    groups = cluster.get_status().groups
+    assert groups[group].head not in (None, isolated_node)
+    cluster.run_for(10)
+    assert cluster.get_status().groups == groups
+
+
+@pytest.mark.parametrize("detection_spread_s", [0.2, 0.75])
+def test_outage_of_the_gateway_itself_moves_no_head(detection_spread_s):
+    cluster = start_cluster()
+    initial_groups = cluster.get_status().groups
+    for is_connected in (False, True):
+        for node_id in range(3):
+            report_gateway_connection(cluster, node_id, is_connected)
+            cluster.run_for(detection_spread_s / 2)
+        cluster.run_for(3)
+    assert cluster.get_status().groups == initial_groups
+
+
+def test_gateway_that_disconnects_from_every_head_soon_stops_moving_it():
+    cluster = start_cluster()
+    group = cluster.topology.shards[0].cell_group
+    epochs = []
+    for _ in range(24):
+        node_id = cluster.find_head_node(group)
+        for is_connected, duration_s in ((False, 1.0), (True, 0.2)):
+            report_gateway_connection(cluster, node_id, is_connected)
+            cluster.run_for(duration_s)
+        epochs.append(cluster.get_status().groups[group].epoch)
+    assert epochs[-1] == epochs[10]
+
+    cut_link(cluster, node_id, GATEWAY)
+    report_gateway_connection(cluster, node_id, False)
+    cluster.run_for(4)
+    assert cluster.find_head_node(group) != node_id
+
+
+def test_dispatch_waits_for_the_head_to_leave_a_node_that_lost_its_gateway():
+    cluster = start_cluster()
+    isolated_node = cluster.find_head_node(cluster.topology.shards[0].cell_group)
+    cut_link(cluster, isolated_node, GATEWAY)
+    report_gateway_connection(cluster, isolated_node, False)
+    check_full_delivery(cluster)
+
+
+def test_disconnected_gateway_delays_no_report_and_serves_again_at_once():
+    cluster = start_cluster()
+    for node_id in range(3):
+        cut_link(cluster, node_id, GATEWAY)
+        report_gateway_connection(cluster, node_id, False)
+    cluster.run_for(1.1)
+    report = cluster.post_target(-0.5)
+    assert report.latency_ms < 100
+    assert report.unavailable_cell_count == 9
+    cluster.network.drop_rules.clear()
+    for node_id in range(3):
+        report_gateway_connection(cluster, node_id, True)
+    cluster.run_for(0.3)
+    check_full_delivery(cluster)
+
+
+def test_every_replica_records_the_published_headroom():
+    cluster = start_cluster()
+    recording_nodes = set()
+
+    def observe_step(address, output):
+        if address != GATEWAY and any(record.first_feeder == 0 for record in output.records):
+            recording_nodes.add(address)
+
+    cluster.environment.step_observers.append(observe_step)
+    cluster.run_for(5)
+    assert recording_nodes == {0, 1, 2}

@@ -1,0 +1,157 @@
+"""A cluster that has lost committed entries reuses no epoch and no sequence."""
+
+import pytest
+
+from cellvpp.model.topology import DISPATCHER_GROUP
+from cellvpp.protocol.gateway_frames import LEASED
+from cellvpp.protocol.requests import DrainNode, ListReports, RecoverGroups
+from cellvpp.protocol.views import ReportPage, Status
+from tests.control.support import start_cluster
+from tests.simulator.virtual.clusters import hold_packets
+
+
+def restart_in_turn(cluster):
+    for node_id, node in enumerate(cluster.nodes):
+        cluster.kill_node(node_id)
+        node.start()
+        cluster.run_for(2)
+        cluster.post_target(-0.1)
+
+
+def lose_disks(cluster, lost_nodes, disk="empty"):
+    """Kill every node, and start those that keep their disks."""
+    for node_id, node in enumerate(cluster.nodes):
+        cluster.kill_node(node_id)
+        if node_id in lost_nodes:
+            node.damage_disk(disk)
+        else:
+            node.start()
+
+
+def start_all_nodes(cluster):
+    for node in cluster.nodes:
+        node.start()
+
+
+def isolate_nodes(cluster, node_ids):
+    other_ids = set(range(len(cluster.nodes))) - set(node_ids)
+    hold_packets(
+        cluster,
+        lambda packet: all(
+            {packet.source, packet.destination} & set(side) for side in (node_ids, other_ids)
+        ),
+    )
+
+
+def post_and_verify_target(cluster):
+    """Return a report of a target that needs every shard, after checking that it was met."""
+    report = cluster.post_target(-2.0)
+    assert report.delivered_mw == pytest.approx(-2.0, rel=0.02)
+    assert report.unavailable_cell_count == 0
+    for shard in cluster.topology.shards:
+        [head] = cluster.list_heads(shard.cell_group)
+        assert (head.telemetry.status >= LEASED).all()
+    return report
+
+
+@pytest.mark.parametrize("lost_group", [DISPATCHER_GROUP, 2], ids=["dispatcher", "cell"])
+def test_group_without_a_survivor_resumes_above_its_old_epoch(lost_group):
+    cluster = start_cluster(nodes=6)
+    restart_in_turn(cluster)
+    cursor = cluster.post_target(-0.1).sequence
+    lost_nodes = list(cluster.settings.placement[lost_group])
+    lose_disks(cluster, lost_nodes)
+    cluster.run_for(22)
+    assert isinstance(cluster.send_request(RecoverGroups(lost_nodes), Status), Status)
+    cluster.run_for(1)
+    start_all_nodes(cluster)
+    cluster.run_for(35)
+    assert post_and_verify_target(cluster).sequence > cursor
+
+
+def test_group_without_a_survivor_waits_until_its_old_leases_have_expired():
+    cluster = start_cluster(nodes=6)
+    group = cluster.topology.shards[0].cell_group
+    for node_id in cluster.settings.placement[group]:
+        cluster.kill_node(node_id)
+        cluster.nodes[node_id].damage_disk("empty")
+    start_all_nodes(cluster)
+    start_s = cluster.loop.now_s
+    cluster.find_head_node(group)
+    assert cluster.loop.now_s - start_s > cluster.settings.timing.grant_lease_s
+    cluster.run_for(12)
+    post_and_verify_target(cluster)
+
+
+def test_group_that_formed_out_of_reach_of_the_survivors_catches_up_with_them():
+    cluster = start_cluster(nodes=6)
+    restart_in_turn(cluster)
+    cursor = cluster.post_target(-0.1).sequence
+    lost_nodes = cluster.settings.placement[DISPATCHER_GROUP]
+    lose_disks(cluster, lost_nodes)
+    isolate_nodes(cluster, lost_nodes)
+    start_all_nodes(cluster)
+    cluster.find_head_node(DISPATCHER_GROUP)
+    cluster.network.drop_rules.clear()
+    cluster.run_for(35)
+    assert post_and_verify_target(cluster).sequence > cursor
+
+
+@pytest.mark.parametrize("is_forced", [True, False], ids=["recover", "empty-disks"])
+def test_cursor_skips_no_report_after_a_recovery_from_a_lagging_replica(is_forced):
+    cluster = start_cluster()
+    cluster.post_target(-0.1)
+    isolate_nodes(cluster, [0])
+    cursor = max(cluster.post_target(-0.1, node_id=1).sequence for _ in range(20))
+    lose_disks(cluster, [1, 2])
+    cluster.network.drop_rules.clear()
+    cluster.run_for(22)
+    if is_forced:
+        cluster.send_request(RecoverGroups([1, 2]), Status)
+    else:
+        start_all_nodes(cluster)
+    cluster.run_for(12)
+    report = post_and_verify_target(cluster)
+    assert cluster.send_request(ListReports(cursor=cursor), ReportPage).dispatches == [report]
+    stored = cluster.send_request(ListReports(), ReportPage).dispatches
+    assert [stored_report.sequence for stored_report in stored] == [1, report.sequence]
+
+
+@pytest.mark.parametrize("disk", ["empty", "stale"])
+def test_homes_accept_leases_after_every_disk_is_lost(disk):
+    cluster = start_cluster()
+    restart_in_turn(cluster)
+    lose_disks(cluster, range(3), disk)
+    cluster.run_for(22)
+    start_all_nodes(cluster)
+    cluster.run_for(15)
+    post_and_verify_target(cluster)
+
+
+def test_restarts_without_a_loss_skip_no_sequence():
+    cluster = start_cluster()
+    restart_in_turn(cluster)
+    lose_disks(cluster, [1])
+    start_all_nodes(cluster)
+    assert cluster.post_target(-0.1).sequence == 4
+
+
+def test_confirmed_drain_survives_the_loss_of_the_answering_node():
+    cluster = start_cluster(nodes=5)
+    cluster.nodes[0].fsync_s = 0.1
+    packets = hold_packets(cluster, lambda packet: packet.source == 0)
+    cluster.loop.call_later(0.15, cluster.network.drop_rules.clear)
+    assert isinstance(cluster.send_request(DrainNode(4), Status, node_id=0), Status)
+    cluster.kill_node(0)
+    cluster.run_for(1)
+    assert packets
+    assert cluster.get_status().nodes[4].state in ("draining", "drained")
+
+
+def test_drain_flag_that_no_other_node_can_store_is_not_confirmed():
+    cluster = start_cluster(nodes=5)
+    isolate_nodes(cluster, [0])
+    cluster.run_for(2)
+    assert isinstance(cluster.send_request(DrainNode(4), Status, node_id=1), Status)
+    response = cluster.send_request(DrainNode(4, is_drained=False), Status, node_id=0)
+    assert response.reason == "outcome_unknown"

@@ -1,0 +1,32 @@
+from cellvpp.control.host.read_queue import MAX_QUEUED_CALL_COUNT, ReadQueue
+from cellvpp.control.host.scheduler import Scheduler
+from cellvpp.protocol.messages import Call
+from cellvpp.protocol.requests import GetCell, GetHome, ListFeeders, Refusal
+from tests.control.support import start_cluster
+
+
+def test_reads_share_one_task_and_a_retry_is_answered_once():
+    scheduler, slices = Scheduler(0.0), []
+    queue = ReadQueue(scheduler, lambda call: slices.append(call.request.id))
+    for cell in (0, 1, 0, 2):
+        assert queue.try_enqueue(Call(2, 0, (1, cell), GetCell(cell), None))
+    scheduler.start_task(2, (slices.append("envelopes") for _ in range(2)))
+    scheduler.finish_tasks()
+    assert slices == [0, "envelopes", 1, "envelopes", 2]
+
+
+def test_large_reads_wait_for_an_imminent_dispatch_and_overflow_is_refused():
+    cluster, responses, reports = start_cluster(), [], []
+    for interval_s in (4, 3.98):
+        cluster.submit_request(0, cluster.create_target(-0.1), reports.append)
+        cluster.run_for(interval_s)
+    reads = [ListFeeders(), GetHome(0), *[GetCell(0)] * MAX_QUEUED_CALL_COUNT]
+    for request in reads:
+        cluster.submit_request(0, request, responses.append)
+    cluster.run_for(0.02)
+    assert cluster.post_target(-0.1).sequence == 3
+    assert {type(response) for response in responses} == {Refusal}
+    assert responses[0].reason == "overloaded"
+    cluster.run_for(0.4)
+    assert len(responses) == len(reads)
+    assert sum(isinstance(response, bytes) for response in responses) >= MAX_QUEUED_CALL_COUNT

@@ -1,0 +1,61 @@
+import pytest
+
+from cellvpp.control.host.scheduler import Scheduler
+
+
+def create_scheduler():
+    """Return a scheduler with a task, which has seen dispatches at 0 s and 4 s."""
+    scheduler = Scheduler(0.0)
+    scheduler.start_task(1, iter([None]))
+    for scheduler.now_s in (0.0, 4.0):
+        scheduler.pause_tasks()
+    return scheduler
+
+
+@pytest.mark.parametrize(
+    ("now_s", "is_ready"), [(4.1, False), (4.2, True), (7.9, True), (7.99, False), (8.05, True)]
+)
+def test_tasks_pause_after_a_dispatch_and_around_the_next_expected_one(now_s, is_ready):
+    scheduler = create_scheduler()
+    scheduler.now_s = now_s
+    assert scheduler.has_ready_task == is_ready
+    assert is_ready or now_s < scheduler.wake_at_s < now_s + 0.1
+
+
+def test_takeover_ends_the_pause():
+    scheduler = create_scheduler()
+    scheduler.resume_tasks()
+    assert scheduler.has_ready_task
+
+
+def test_cancelled_group_loses_only_its_own_timers_and_tasks():
+    scheduler, fired = create_scheduler(), []
+    for group in (1, 2):
+        scheduler.call_at(5.0, group, lambda group=group: fired.append(group))
+    scheduler.cancel_group(1)
+    scheduler.now_s = 5.0
+    scheduler.fire_timers()
+    assert fired == [2]
+    assert not scheduler.has_ready_task
+
+
+def test_write_callbacks_run_once_after_a_write_starts_unless_cancelled():
+    scheduler, groups = Scheduler(0.0), []
+    scheduler.call_during_write(1, lambda: groups.append(1))
+    scheduler.call_during_write(2, lambda: groups.append(2))
+    scheduler.fire_timers()
+    assert groups == []
+    scheduler.cancel_group(2)
+    for _ in range(2):
+        scheduler.handle_write_start()
+        scheduler.fire_timers()
+    assert groups == [1]
+
+
+@pytest.mark.parametrize(("now_s", "expected_s"), [(4.1, 4.15), (5.0, 5.0), (7.99, 8.03)])
+def test_callback_waits_only_for_the_present_pause(now_s, expected_s):
+    scheduler = create_scheduler()
+    scheduler.finish_tasks()
+    scheduler.now_s = now_s
+    scheduler.call_after_pause(1, lambda: None)
+    assert scheduler.wake_at_s == pytest.approx(expected_s)

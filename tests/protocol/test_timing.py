@@ -1,0 +1,44 @@
+import pytest
+
+from cellvpp.errors import InputError
+from cellvpp.grid.spec import GridSpec
+from cellvpp.leases.terms import LeaseMargins
+from cellvpp.protocol.timing import Timing
+from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.virtual.cluster import VirtualCluster
+
+
+@pytest.mark.parametrize(
+    "timing",
+    [
+        Timing(renewal_s=60, envelope_lease_s=180, grant_lease_s=300),
+        Timing(renewal_s=10, envelope_lease_s=30, grant_lease_s=60, margins=LeaseMargins(0.1)),
+    ],
+    ids=["long-renewal", "large-drift"],
+)
+def test_every_dispatch_is_delivered_between_rare_renewals(timing):
+    cluster = VirtualCluster(Scenario(grid=GridSpec(homes=400, feeders=1), timing=timing))
+    cluster.wait_until_ready()
+    for _ in range(30):
+        assert cluster.post_target(-0.1).delivered_mw == pytest.approx(-0.1, rel=0.1)
+        cluster.run_for(4)
+
+
+@pytest.mark.parametrize(
+    ("values", "message"),
+    [
+        ({"retry_s": 3}, "retry_s = 3 must be below report_cutoff_s = 2"),
+        ({"renewal_s": 0.25}, "retry_s = 0.5 must be below renewal_s = 0.25"),
+        ({"report_grace_s": 2}, "report_grace_s = 2 must be below report_cutoff_s"),
+        ({"report_cutoff_s": 5}, "report_cutoff_s = 5 must be below request_timeout_s"),
+        ({"target_validity_s": 1}, "request_timeout_s = 3.5 must be below target_validity_s"),
+        ({"dispatch_interval_s": 20}, "dispatch_interval_s = 20 must be below target_validity_s"),
+        (
+            {"renewal_s": 600, "envelope_lease_s": 1800, "grant_lease_s": 3000},
+            "target_validity_s must be at least 24.8",
+        ),
+    ],
+)
+def test_contradictory_timing_is_refused(values, message):
+    with pytest.raises(InputError, match=message):
+        Timing(**values)
