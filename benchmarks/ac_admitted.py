@@ -16,11 +16,11 @@ from benchmarks.reference.ac_corners import find_extremes
 from benchmarks.reference.ac_solvers import PandapowerSolver, open_solver
 from benchmarks.workloads.public_networks import OPENDSS_PATHS, SOURCE_VOLTAGES_PU, export_network
 from cellvpp.arrays import MAX_HOME_POWER_W
-from cellvpp.envelopes.calibration import Calibration
-from cellvpp.envelopes.models import build_models
-from cellvpp.envelopes.network_import import import_cluster_grid
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.spec import GridSpec
+from cellvpp.model.build.assembly import build_models
+from cellvpp.model.build.calibration import Calibration
+from cellvpp.model.build.network_import import import_cluster_grid
 
 
 def check_fit(models, limits_w):

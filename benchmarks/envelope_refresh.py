@@ -15,13 +15,14 @@ from benchmarks.reference.balanced_ac import BalancedAcModel
 from benchmarks.reference.central_lp import TreeProgram
 from benchmarks.workloads.envelope_demand import CASES, draw_demand
 from cellvpp.arrays import EXPORT, IMPORT
-from cellvpp.envelopes.curves import POINT_FRACTIONS
-from cellvpp.envelopes.grants import BAND, BAND_UNIT_PU
-from cellvpp.envelopes.models import CURVE_SIZE, allocate_hierarchy, build_models
+from cellvpp.envelopes.allocation.curves import POINT_FRACTIONS
+from cellvpp.envelopes.models import CURVE_SIZE, allocate_hierarchy
 from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.safety.grants import BAND, BAND_UNIT_PU
 from cellvpp.grid.model import FIXED_LOAD_W
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
+from cellvpp.model.build.assembly import build_models
 
 SAMPLE_COUNT = 100
 BISECTION_STEP_COUNT = 7  # to 1% of the largest request

@@ -16,8 +16,8 @@ from benchmarks.reference.released_capacity import compute_true_demand, find_equ
 from benchmarks.workloads.quality_runs import create_scenario, require_no_violation, run_live
 from cellvpp.arrays import BATTERY, EV_CHARGER, EXPORT, SOLAR
 from cellvpp.audit.records import FeederSample
-from cellvpp.envelopes.models import build_models
 from cellvpp.grid.source import open_grid
+from cellvpp.model.build.assembly import build_models
 from cellvpp.simulator.virtual.run import run_virtual
 
 FIXED_LIMIT_W = 1500

@@ -20,12 +20,12 @@ from benchmarks.workloads.public_networks import SIMBENCH_CODE, export_network
 from benchmarks.workloads.quality_runs import create_scenario, require_no_violation, run_live
 from cellvpp.audit.power_flow import Injections, PowerFlow
 from cellvpp.audit.records import FeederSample, IntervalSample
-from cellvpp.envelopes.network import PHASE_SHARE, get_connection_buses
-from cellvpp.envelopes.network_import import import_network
-from cellvpp.envelopes.preparation import prepare_grid
+from cellvpp.envelopes.safety.network import PHASE_SHARE, get_connection_buses
 from cellvpp.grid.importers.formats import read_network
 from cellvpp.grid.importers.network import ImportOptions
 from cellvpp.grid.source import open_grid
+from cellvpp.model.build.network_import import import_network
+from cellvpp.model.build.preparation import prepare_grid
 from cellvpp.simulator.fleet.shard import derive_network_limits, derive_source_setpoint_pu
 from cellvpp.simulator.scenario import DeskTable, Target
 

@@ -14,7 +14,8 @@ import numpy as np
 from benchmarks.reference.released_capacity import compute_true_demand
 from benchmarks.workloads.quality_runs import create_scenario, require_no_violation
 from cellvpp.arrays import EXPORT, IMPORT
-from cellvpp.envelopes.models import allocate_hierarchy, build_models
+from cellvpp.envelopes.models import allocate_hierarchy
+from cellvpp.model.build.assembly import build_models
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
 

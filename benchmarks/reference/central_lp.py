@@ -11,8 +11,8 @@ from scipy.optimize import linprog
 from scipy.sparse.linalg import spsolve_triangular
 
 from cellvpp.arrays import EXPORT, IMPORT
-from cellvpp.envelopes.extremes import compute_extremes
-from cellvpp.envelopes.models import build_models
+from cellvpp.envelopes.safety.extremes import compute_extremes
+from cellvpp.model.build.assembly import build_models
 
 ROUND_COUNT = 5
 POWER_UNIT_W = 1e3

@@ -3,9 +3,9 @@ import pytest
 
 from cellvpp.audit.power_flow import Injections, PowerFlow
 from cellvpp.envelopes.planning import Planning
-from cellvpp.envelopes.preparation import prepare_grid
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
+from cellvpp.model.build.preparation import prepare_grid
 from checks.replay.circuit import Circuit
 
 TWO_CELLS = """

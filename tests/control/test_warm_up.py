@@ -8,8 +8,8 @@ SCRIPT = """
 import sys
 from cellvpp.control.estimation.acknowledgements import tally_acknowledgement
 from cellvpp.control.warm_up import compile_kernels
-from cellvpp.envelopes.cell_kernels import allocate_limits, trace_curves
-from cellvpp.envelopes.feeder_kernels import allocate_grants
+from cellvpp.envelopes.allocation.cells import allocate_limits, trace_curves
+from cellvpp.envelopes.allocation.feeders import allocate_grants
 from cellvpp.market.setpoints import compute_setpoints
 
 compile_kernels(int(sys.argv[1]))

@@ -1,5 +1,6 @@
 from cellvpp.arrays import EXPORT
-from cellvpp.envelopes.models import allocate_hierarchy, build_models
+from cellvpp.envelopes.models import allocate_hierarchy
+from cellvpp.model.build.assembly import build_models
 from tests.envelopes.model_support import (
     build_single_cell,
     create_demand,

@@ -4,11 +4,12 @@ import pytest
 from benchmarks.reference.central_lp import solve_central_lp
 from benchmarks.workloads.envelope_demand import draw_demand
 from cellvpp.arrays import EXPORT, IMPORT
-from cellvpp.envelopes.grants import BAND
-from cellvpp.envelopes.models import CURVE_SIZE, Demand, allocate_hierarchy, build_models
+from cellvpp.envelopes.models import CURVE_SIZE, Demand, allocate_hierarchy
 from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.safety.grants import BAND
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
+from cellvpp.model.build.assembly import build_models
 from tests.envelopes.model_support import (
     build_preset,
     build_single_cell,

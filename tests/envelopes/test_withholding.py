@@ -2,9 +2,9 @@ import numpy as np
 import pytest
 
 from cellvpp.arrays import EXPORT, IMPORT
-from cellvpp.envelopes.assembly import assemble_arrays
-from cellvpp.envelopes.models import allocate_hierarchy, build_models
+from cellvpp.envelopes.models import allocate_hierarchy
 from cellvpp.envelopes.study import study_network
+from cellvpp.model.build.assembly import assemble_arrays, build_models
 from tests.envelopes.model_support import (
     build_single_cell,
     create_demand,

@@ -3,12 +3,13 @@ import pytest
 
 from cellvpp.arrays import EXPORT, MAX_HOME_POWER_W
 from cellvpp.audit.power_flow import MAXIMUM, MINIMUM, Injections, PowerFlow
-from cellvpp.envelopes.models import Demand, allocate_hierarchy, build_models
+from cellvpp.envelopes.models import Demand, allocate_hierarchy
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.design_rules import LV_DESIGN, MV_DESIGN
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
 from cellvpp.grid.stored import compute_layout
+from cellvpp.model.build.assembly import build_models
 from tests.grid.support import assert_parts_equal_whole, build_whole_grid
 
 

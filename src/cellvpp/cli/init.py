@@ -10,7 +10,7 @@ from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.cluster_file import read_toml_file
 from cellvpp.deployment.hosts import HostsFile
 from cellvpp.deployment.provisioning import initialise_cluster, list_host_names
-from cellvpp.envelopes.preparation import check_preset_planning
+from cellvpp.model.build.preparation import check_preset_planning
 from cellvpp.simulator.scenario import load_scenario
 
 

@@ -4,11 +4,12 @@ from collections.abc import Callable, Set
 from typing import NamedTuple
 
 from cellvpp.control.host.settings import NodeSettings
-from cellvpp.envelopes.models import CellModel, FeederModel, build_models
+from cellvpp.envelopes.models import CellModel, FeederModel
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.model import Grid
 from cellvpp.grid.source import GridSource
 from cellvpp.market.devices import DeviceTable, build_device_table
+from cellvpp.model.build.assembly import build_models
 from cellvpp.model.register import Register, build_register
 from cellvpp.model.topology import DISPATCHER_GROUP, Shard
 

@@ -19,9 +19,9 @@ from cellvpp.deployment.cluster_file import (
     NodeConfig,
     Table,
 )
-from cellvpp.envelopes.preparation import prepare_grid
 from cellvpp.errors import InputError
 from cellvpp.grid.source import open_grid
+from cellvpp.model.build.preparation import prepare_grid
 from cellvpp.model.topology import Shard, choose_shard_count, split_into_shards
 from cellvpp.runtime.transport.sockets import Port
 

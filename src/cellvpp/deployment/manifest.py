@@ -7,7 +7,7 @@ import msgspec
 
 from cellvpp.arrays import EXPORT, IMPORT
 from cellvpp.deployment.cluster_file import ClusterConfig, GatewayConfig
-from cellvpp.envelopes.models import build_models
+from cellvpp.model.build.assembly import build_models
 
 
 def encode_manifest(config: ClusterConfig, gateway: GatewayConfig) -> bytes:

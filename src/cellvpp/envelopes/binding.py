@@ -7,11 +7,11 @@ from typing import Final
 import numpy as np
 
 from cellvpp.arrays import EXPORT, Float64Array, Int32Array
-from cellvpp.envelopes.cell_kernels import CellArrays
-from cellvpp.envelopes.extremes import compute_extremes
-from cellvpp.envelopes.grants import BAND, Demand, get_voltage_band_pu
-from cellvpp.envelopes.network import PHASE_SHARE, get_branches
-from cellvpp.envelopes.paths import compute_sensitivity_row, trace_path
+from cellvpp.envelopes.allocation.cells import CellArrays
+from cellvpp.envelopes.safety.extremes import compute_extremes
+from cellvpp.envelopes.safety.grants import BAND, Demand, get_voltage_band_pu
+from cellvpp.envelopes.safety.network import PHASE_SHARE, get_branches
+from cellvpp.envelopes.safety.paths import compute_sensitivity_row, trace_path
 from cellvpp.envelopes.withholding import Withholding
 
 _DIRECTION_NAMES: Final = ("export", "import")

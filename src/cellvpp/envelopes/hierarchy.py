@@ -10,14 +10,15 @@ from typing import Final
 import numpy as np
 
 from cellvpp.arrays import GRANT_ROW_COUNT, BoolArray, Float32Array, Int32Array, Int64Array
-from cellvpp.envelopes import cell_kernels, feeder_kernels
+from cellvpp.envelopes.allocation import cells as cell_kernels
+from cellvpp.envelopes.allocation import feeders as feeder_kernels
+from cellvpp.envelopes.allocation.cells import CellArrays
+from cellvpp.envelopes.allocation.curves import CURVE_SIZE
+from cellvpp.envelopes.allocation.feeders import FeederArrays, FeederLoading
+from cellvpp.envelopes.allocation.problem import Method
 from cellvpp.envelopes.binding import describe_binding_constraints
-from cellvpp.envelopes.cell_kernels import CellArrays
-from cellvpp.envelopes.curves import CURVE_SIZE
-from cellvpp.envelopes.feeder_kernels import FeederArrays, FeederLoading
-from cellvpp.envelopes.grants import BAND, Demand
 from cellvpp.envelopes.planning import Planning
-from cellvpp.envelopes.problem import Method
+from cellvpp.envelopes.safety.grants import BAND, Demand
 from cellvpp.envelopes.withholding import NO_WITHHOLDING, Withholding
 
 _FAIR_PRIORITIES: Final = (8.0, 1.0, 1 / 8)

@@ -1,9 +1,8 @@
 """The envelope models of a range of feeders and of their cells: what other packages import."""
 
-from cellvpp.envelopes.assembly import build_models
-from cellvpp.envelopes.curves import CURVE_SIZE
-from cellvpp.envelopes.grants import Demand, get_voltage_band_pu
+from cellvpp.envelopes.allocation.curves import CURVE_SIZE
 from cellvpp.envelopes.hierarchy import CellModel, FeederModel, allocate_hierarchy
+from cellvpp.envelopes.safety.grants import Demand, get_voltage_band_pu
 from cellvpp.envelopes.violations import UnsafeNetworkError, Violation
 
 __all__ = [
@@ -14,6 +13,5 @@ __all__ = [
     "UnsafeNetworkError",
     "Violation",
     "allocate_hierarchy",
-    "build_models",
     "get_voltage_band_pu",
 ]

@@ -11,18 +11,18 @@ import msgspec
 import numpy as np
 
 from cellvpp.arrays import EXPORT, IMPORT
-from cellvpp.envelopes.import_messages import list_withholding_notes, name_violations
 from cellvpp.envelopes.models import Demand
-from cellvpp.envelopes.network_import import import_network
 from cellvpp.envelopes.planning import Planning
-from cellvpp.envelopes.refinement import StudyAllocation, allocate_study
-from cellvpp.envelopes.sensitivities import Sensitivities, compute_sensitivities, find_feeder
 from cellvpp.errors import InputError
 from cellvpp.grid.importers.formats import read_network
 from cellvpp.grid.importers.network import ALL_PHASES, Findings, ImportOptions, list_phases
 from cellvpp.grid.importers.refusal import MAX_NAME_COUNT
 from cellvpp.grid.model import Grid, Homes
 from cellvpp.grid.stored import StoredGrid
+from cellvpp.model.build.import_messages import list_withholding_notes, name_violations
+from cellvpp.model.build.network_import import import_network
+from cellvpp.study.refinement import StudyAllocation, allocate_study
+from cellvpp.study.sensitivities import Sensitivities, compute_sensitivities, find_feeder
 
 DEFAULT_REQUEST_KW: Final = 10.0
 MAX_REQUEST_KW: Final = 1000.0

@@ -7,12 +7,12 @@ from typing import Final, Literal, NamedTuple
 import numpy as np
 
 from cellvpp.arrays import BoolArray, Float64Array, Int32Array
-from cellvpp.envelopes.cell_kernels import CellArrays
-from cellvpp.envelopes.extremes import Extremes, compute_extremes
-from cellvpp.envelopes.feeder_kernels import FeederArrays
-from cellvpp.envelopes.grants import BAND_UNIT_PU
-from cellvpp.envelopes.network import Network, RecordArray, get_branches
-from cellvpp.envelopes.problem import THERMAL, VOLTAGE
+from cellvpp.envelopes.allocation.cells import CellArrays
+from cellvpp.envelopes.allocation.feeders import FeederArrays
+from cellvpp.envelopes.allocation.problem import THERMAL, VOLTAGE
+from cellvpp.envelopes.safety.extremes import Extremes, compute_extremes
+from cellvpp.envelopes.safety.grants import BAND_UNIT_PU
+from cellvpp.envelopes.safety.network import Network, RecordArray, get_branches
 from cellvpp.errors import InputError
 from cellvpp.grid.model import Grid
 

@@ -10,9 +10,9 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from cellvpp.arrays import IMPORT, BoolArray, Int32Array
-from cellvpp.envelopes.network import PHASE_SHARE, Network, get_branches
-from cellvpp.envelopes.paths import mark_ancestors, mark_descendants
-from cellvpp.envelopes.problem import THERMAL, VOLTAGE
+from cellvpp.envelopes.allocation.problem import THERMAL, VOLTAGE
+from cellvpp.envelopes.safety.network import PHASE_SHARE, Network, get_branches
+from cellvpp.envelopes.safety.paths import mark_ancestors, mark_descendants
 from cellvpp.envelopes.violations import TreeCheck, Violation
 
 _MIN_COUPLING: Final = 1e-5  # of a branch's largest impedance; less is float32 rounding

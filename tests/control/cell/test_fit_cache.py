@@ -2,11 +2,12 @@ import numpy as np
 
 from cellvpp.arrays import IMPORT
 from cellvpp.control.cell.fit_cache import FitCache
-from cellvpp.envelopes.grants import BAND, BAND_UNIT_PU
-from cellvpp.envelopes.models import allocate_hierarchy, build_models
+from cellvpp.envelopes.models import allocate_hierarchy
 from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.safety.grants import BAND, BAND_UNIT_PU
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
+from cellvpp.model.build.assembly import build_models
 from tests.envelopes.model_support import (
     build_single_cell,
     create_demand,

@@ -6,7 +6,7 @@ import numpy as np
 
 from cellvpp.arrays import BoolArray, Int16Array, UInt8Array
 from cellvpp.compiler import kernel
-from cellvpp.envelopes.network import Network
+from cellvpp.envelopes.safety.network import Network
 from cellvpp.protocol.gateway_frames import OFFLINE
 from cellvpp.vectorisation import get_span
 

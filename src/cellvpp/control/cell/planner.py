@@ -13,8 +13,8 @@ from cellvpp.arrays import IMPORT, Float32Array, Int32Array
 from cellvpp.control.cell.demand import add_demand, adopt_material_changes, create_demand
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.host.scheduler import Task
-from cellvpp.envelopes.grants import BAND
 from cellvpp.envelopes.models import CURVE_SIZE, CellModel
+from cellvpp.envelopes.safety.grants import BAND
 
 # Grants that move this fraction of a shard's budgets get a round at once, not in the next period.
 URGENT_BUDGET_CHANGE: Final = 0.003

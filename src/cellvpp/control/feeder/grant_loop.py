@@ -12,7 +12,7 @@ from cellvpp.control.host.coalescing_task import Repeater
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.scheduler import Task
 from cellvpp.control.shard_model import ShardModel
-from cellvpp.envelopes.grants import BAND
+from cellvpp.envelopes.safety.grants import BAND
 from cellvpp.leases.image import encode_change
 from cellvpp.leases.ledger import Ledger
 from cellvpp.market.offers import sum_by_parent

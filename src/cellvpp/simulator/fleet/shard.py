@@ -14,9 +14,9 @@ from cellvpp.audit.power_flow import Injections, split_into_slices
 from cellvpp.audit.recorder import Recorder
 from cellvpp.audit.records import HomeNames, TraceStep
 from cellvpp.audit.voltage import NetworkLimits
-from cellvpp.envelopes.models import build_models
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.model import Grid
+from cellvpp.model.build.assembly import build_models
 from cellvpp.model.topology import Shard
 from cellvpp.protocol.gateway_frames import FieldFrame
 from cellvpp.simulator.field_events import CloudEdge, EvSurge, FieldEvent, RebootDevices

@@ -8,9 +8,9 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from cellvpp.envelopes.preparation import check_preset_planning, prepare_grid
 from cellvpp.grid.model import Layout
 from cellvpp.grid.source import open_grid
+from cellvpp.model.build.preparation import check_preset_planning, prepare_grid
 from cellvpp.simulator.fleet.settings import FleetSettings
 from cellvpp.simulator.live.sizing import (
     ProcessCounts,

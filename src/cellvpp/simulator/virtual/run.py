@@ -12,8 +12,8 @@ from cellvpp.audit.replica_logs import parse_replica_logs
 from cellvpp.audit.run_records import DeskRecord, RunRecords
 from cellvpp.consensus.timing import ConsensusTiming
 from cellvpp.control.node import PRODUCTION_ROLES
-from cellvpp.envelopes.preparation import check_preset_planning, prepare_grid
 from cellvpp.grid.source import open_grid
+from cellvpp.model.build.preparation import check_preset_planning, prepare_grid
 from cellvpp.model.topology import choose_shard_count
 from cellvpp.protocol.requests import ListReports
 from cellvpp.protocol.views import Report, ReportPage

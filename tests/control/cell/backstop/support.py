@@ -7,10 +7,10 @@ from unittest.mock import patch
 import numpy as np
 
 from cellvpp.audit.power_flow import PowerFlow
-from cellvpp.envelopes.models import build_models
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
 from cellvpp.leases.terms import LeaseMargins
+from cellvpp.model.build.assembly import build_models
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster

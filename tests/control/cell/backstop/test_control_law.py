@@ -5,8 +5,8 @@ from cellvpp.arrays import EXPORT, IMPORT
 from cellvpp.audit.power_flow import Injections, PowerFlow
 from cellvpp.control.cell.backstop.control_law import BASELINE, DISPATCHED, Reduction, reduce_power
 from cellvpp.control.cell.backstop.response import TreeSelection
-from cellvpp.envelopes.network import build_network
 from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.safety.network import build_network
 from cellvpp.grid.source import open_grid
 from tests.audit.three_phase import convert_to_three_phase
 from tests.control.cell.backstop.support import GRID

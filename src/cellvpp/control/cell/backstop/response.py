@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from cellvpp.arrays import EXPORT, IMPORT, Float64Array, Int64Array
 from cellvpp.compiler import kernel
-from cellvpp.envelopes.network import PHASE_SHARE, Network
+from cellvpp.envelopes.safety.network import PHASE_SHARE, Network
 
 _Scalar = TypeVar("_Scalar", bound=np.generic)
 

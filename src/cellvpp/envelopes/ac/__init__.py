@@ -1,0 +1,1 @@
+"""AC power flow, against which the linear bounds are calibrated and verified."""

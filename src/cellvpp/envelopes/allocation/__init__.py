@@ -1,0 +1,1 @@
+"""The untrusted optimiser, whose results must pass the safety check."""

@@ -1,0 +1,101 @@
+"""From the constraints' prices to the power that each claim takes."""
+
+from typing import Final
+
+from cellvpp.arrays import EXPORT, IMPORT
+from cellvpp.compiler import inline_kernel, inner_kernel
+from cellvpp.envelopes.allocation.problem import THERMAL, VOLTAGE, Problem
+from cellvpp.envelopes.safety.bounds import Tree, get_peak_deviation, get_smaller
+from cellvpp.envelopes.safety.network import PHASE_SHARE, Record, RecordArray
+
+_MIN_PRICE: Final = 1e-30
+
+
+@inner_kernel
+def respond_to_prices(problem: Problem, equalise: bool, rate: float) -> None:
+    """Set each bus's `power_price` by the transposed sweeps, and each claim's `power_w`.
+
+    A claim moves by the fraction `rate` of the way to what it takes at its price.
+    """
+    tree, claims, constraints, _ = problem
+    branches, buses = tree.branches, tree.buses
+    _assign_prices(tree, constraints)
+    for index in range(len(branches) - 1, 0, -1):
+        price, above = buses[index].deviation_price, buses[branches[index].parent].deviation_price
+        for phase in range(len(price)):
+            for direction in range(2):
+                above[phase, direction] += price[phase, direction]
+    for index in range(len(branches)):
+        _add_branch_price(branches[index], buses[index], buses[branches[index].parent])
+    if equalise:
+        _equalise_prices(buses, claims)
+    for claim in claims:
+        power_w = claim.weight / buses[claim.bus].power_price[claim.phase_set, claim.direction]
+        power_w = rate * get_smaller(power_w, 2.0 * claim.span_w) + (1.0 - rate) * claim.power_w
+        claim.power_w = get_smaller(power_w, claim.span_w)
+
+
+@inline_kernel
+def _assign_prices(tree: Tree, constraints: RecordArray) -> None:
+    """Put each constraint's price on its bus, and the budgets' prices on the source."""
+    for bus in tree.buses:
+        for phase in range(len(bus.flow_price)):
+            bus.flow_price[phase, EXPORT] = bus.flow_price[phase, IMPORT] = 0.0
+            bus.deviation_price[phase, EXPORT] = bus.deviation_price[phase, IMPORT] = 0.0
+    for constraint in constraints:
+        bus, phase, direction = tree.buses[constraint.bus], constraint.phase, constraint.direction
+        price = constraint.price + constraint.surcharge
+        if constraint.kind == VOLTAGE:
+            bus.deviation_price[phase, direction] += price
+            if len(bus.deviation) > 1 and price > 0.0:
+                _assign_peak_price(bus, price * tree.unbalance_margin[direction])
+        elif constraint.kind == THERMAL:
+            bus.flow_price[phase, direction] += price
+            if direction == IMPORT:  # the current rises as the voltage falls
+                bus.deviation_price[phase, IMPORT] += 0.5 * price * constraint.usage
+        else:
+            for phase_set in range(len(bus.power_price)):
+                tree.buses[-1].power_price[phase_set, direction] = price + _MIN_PRICE
+
+
+@inline_kernel
+def _assign_peak_price(bus: Record, price: float) -> None:
+    """Divide the `price` of the squared peak deviation among the deviations near the peak."""
+    total = 1e-30
+    for phase in range(len(bus.deviation)):
+        total += bus.deviation[phase, EXPORT] ** 8 + bus.deviation[phase, IMPORT] ** 8
+    scale = 2.0 * price * get_peak_deviation(bus) / total
+    for phase in range(len(bus.deviation)):
+        for direction in range(2):
+            bus.deviation_price[phase, direction] += scale * bus.deviation[phase, direction] ** 8
+
+
+@inline_kernel
+def _add_branch_price(branch: Record, bus: Record, parent: Record) -> None:
+    for phase_set in range(len(bus.power_price)):
+        export_price = import_price = 0.0
+        for phase in range(len(bus.flow_price)):
+            sensitivity = 2.0 * branch.resistance_pu[phase, phase_set]
+            rise_price = bus.deviation_price[phase, EXPORT]
+            drop_price = bus.deviation_price[phase, IMPORT]
+            export_price += sensitivity * (rise_price if sensitivity >= 0.0 else -drop_price)
+            import_price += sensitivity * (drop_price if sensitivity >= 0.0 else -rise_price)
+            if len(bus.flow_price) > 1:
+                aligned, opposed = branch.imbalance_pu[0], branch.imbalance_pu[1]
+                export_price += aligned * rise_price + opposed * drop_price
+                import_price += aligned * drop_price + opposed * rise_price
+            export_price += PHASE_SHARE[phase_set, phase] * bus.export_slope[phase] * drop_price
+            export_price += PHASE_SHARE[phase_set, phase] * bus.flow_price[phase, EXPORT]
+            import_price += PHASE_SHARE[phase_set, phase] * bus.flow_price[phase, IMPORT]
+        bus.power_price[phase_set, EXPORT] = parent.power_price[phase_set, EXPORT] + export_price
+        bus.power_price[phase_set, IMPORT] = parent.power_price[phase_set, IMPORT] + import_price
+
+
+@inline_kernel
+def _equalise_prices(buses: RecordArray, claims: RecordArray) -> None:
+    highest = buses[-1].power_price
+    for claim in claims:
+        price = buses[claim.bus].power_price[claim.phase_set, claim.direction]
+        highest[0, claim.direction] = max(highest[0, claim.direction], price)
+    for claim in claims:
+        buses[claim.bus].power_price[claim.phase_set, claim.direction] = highest[0, claim.direction]

@@ -1,0 +1,57 @@
+"""The path to one bus, and that bus's row of the sensitivity matrix."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cellvpp.arrays import BoolArray, ComplexArray, Int32Array
+from cellvpp.compiler import kernel
+from cellvpp.envelopes.safety.network import Network, get_branches
+
+
+def compute_sensitivity_row(network: Network, tree: int, bus: int) -> ComplexArray:
+    """Return the rise of each phase's voltage at `bus`, in per unit, of shape (P, connections).
+
+    The real part is per watt that a connection of `tree` exports, and the imaginary part per var.
+    """
+    branches = get_branches(network, tree)
+    connections = slice(network.connection_start[tree], network.connection_start[tree + 1])
+    path, junctions = trace_path(branches["parent"].astype(np.int32), bus)
+    on_path = branches[path]
+    impedance_pu = on_path["resistance_pu"] + 1j * on_path["reactance_pu"]
+    shared_pu: ComplexArray = np.cumsum(impedance_pu, axis=0, dtype=np.complex128)
+    junction = junctions[network.connection_bus[connections]]
+    return shared_pu[junction, :, network.connection_set[connections]].T
+
+
+def trace_path(parent: Int32Array, bus: int) -> tuple[NDArray[np.intp], Int32Array]:
+    """Return the path from the first bus to `bus`, and the index on it where each bus leaves it."""
+    is_on_path = np.zeros(len(parent), np.int32)
+    junctions = np.zeros(len(parent), np.int32)
+    _mark_path(parent, int(bus), is_on_path, junctions)
+    return np.flatnonzero(is_on_path), junctions
+
+
+@kernel
+def _mark_path(parent: Int32Array, bus: int, is_on_path: Int32Array, junctions: Int32Array) -> None:
+    is_on_path[0] = 1
+    while bus:
+        is_on_path[bus] = 1
+        bus = parent[bus]
+    for index in range(1, len(parent)):
+        junctions[index] = junctions[parent[index]] + is_on_path[index]
+
+
+@kernel
+def mark_ancestors(parent: Int32Array, is_marked: BoolArray) -> None:
+    """In each column of `is_marked`, of shape (buses, N), mark the buses above a marked bus."""
+    for bus in range(len(parent) - 1, 0, -1):
+        for column in range(is_marked.shape[1]):
+            is_marked[parent[bus], column] |= is_marked[bus, column]
+
+
+@kernel
+def mark_descendants(parent: Int32Array, is_marked: BoolArray) -> None:
+    """In each column of `is_marked`, of shape (buses, N), mark the buses below a marked bus."""
+    for bus in range(1, len(parent)):
+        for column in range(is_marked.shape[1]):
+            is_marked[bus, column] |= is_marked[parent[bus], column]

@@ -1,0 +1,1 @@
+"""Compiles a network into coefficients, margins and defaults."""

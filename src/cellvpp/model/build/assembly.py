@@ -1,0 +1,184 @@
+"""Builds the models of a grid: joins its MV and LV networks, and reserves defaults in both."""
+
+from typing import Final
+
+import numpy as np
+
+from cellvpp.arrays import EXPORT, GRANT_ROW_COUNT, IMPORT, Float64Array, Int32Array
+from cellvpp.envelopes.allocation.cells import CellArrays
+from cellvpp.envelopes.allocation.feeders import FeederArrays
+from cellvpp.envelopes.allocation.problem import create_scratch
+from cellvpp.envelopes.hierarchy import CellModel, FeederModel
+from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.safety.extremes import compute_extremes
+from cellvpp.envelopes.safety.grants import BAND
+from cellvpp.envelopes.safety.network import (
+    PHASE_SHARE,
+    Network,
+    build_network,
+    get_connection_buses,
+)
+from cellvpp.envelopes.safety.paths import compute_sensitivity_row
+from cellvpp.envelopes.violations import TreeCheck, UnsafeNetworkError, check_trees, list_violations
+from cellvpp.envelopes.withholding import (
+    NO_WITHHOLDING,
+    Withholding,
+    relax_constraints,
+    withhold_capacity,
+)
+from cellvpp.grid.model import FIXED_LOAD_VAR, FIXED_LOAD_W, FIXED_ROW_COUNT, Grid, Homes
+from cellvpp.model.build.calibration import CLIMB_COUNT, Calibration
+from cellvpp.model.build.cell_losses import bound_cell_losses
+from cellvpp.model.build.defaults import compute_defaults
+from cellvpp.model.build.imbalance import add_cell_imbalance
+
+ModelArrays = tuple[FeederArrays, CellArrays]
+
+_RELAXED_FIELDS: Final = ["is_rating_waived", "relaxation"]
+_MAX_EXCESS: Final = 1e4  # of squared voltage; a larger relaxation is too coarse in float32
+
+
+def build_models(
+    grid: Grid, planning: Planning, climb_count: int = CLIMB_COUNT
+) -> tuple[FeederModel, CellModel]:
+    """Build both models, with zero limits for homes that would worsen an unavoidable violation.
+
+    With a `climb_count` of 0, three-phase margins cover uncontrolled power only.
+    """
+    arrays, withholding = assemble_arrays(grid, planning, climb_count, may_withhold=True)
+    installed_w = compute_installed_w(grid.homes) * withholding.is_allowed
+    defaults_w = compute_defaults(planning, *arrays, installed_w)
+    (feeder_arrays, cell_arrays), checks = _reserve_defaults(grid, planning, arrays, defaults_w)
+    if checks:
+        raise UnsafeNetworkError(list_violations(checks, grid))
+    # Compile the kernels of `find_binding_constraints` now, not on a running node's event loop.
+    compute_extremes(cell_arrays.network, 0, defaults_w, np.ones(2))
+    compute_sensitivity_row(cell_arrays.network, 0, 0)
+    return FeederModel(feeder_arrays, planning), CellModel(cell_arrays, planning, withholding)
+
+
+def _reserve_defaults(
+    grid: Grid, planning: Planning, arrays: ModelArrays, limits_w: Int32Array
+) -> tuple[ModelArrays, list[TreeCheck]]:
+    """Make `limits_w` the defaults, and the least grants that they need the default grants.
+
+    Also return the checks of the feeders that do not fit, and of their cells.
+    """
+    feeder_arrays, cell_arrays = arrays
+    cells = np.arange(grid.cell_count, dtype=np.int32)
+    feeders = np.arange(grid.feeder_count, dtype=np.int32)
+    grants = CellModel(cell_arrays, planning).compute_least_grants(limits_w, cells).astype(np.int32)
+    fits, bands, root_va = FeederModel(feeder_arrays, planning).compute_loading(
+        grants, np.ones(len(feeders), np.float32), feeders
+    )
+    feeder_arrays = feeder_arrays._replace(default_grants=grants, default_root_va=root_va)
+    cell_arrays = cell_arrays._replace(
+        default_limits_w=limits_w, default_grants=grants, narrowest_bands=bands
+    )
+    checks = list(check_trees(feeder_arrays, cell_arrays, feeders[~fits]))
+    return (feeder_arrays, cell_arrays), checks
+
+
+def compute_installed_w(homes: Homes) -> Int32Array:
+    """Return the most that each home's devices can export and import, of shape (2, homes)."""
+    return homes.battery_w + np.stack([homes.solar_w, homes.ev_charger_w])
+
+
+def assemble_arrays(
+    grid: Grid, planning: Planning, climb_count: int = CLIMB_COUNT, *, may_withhold: bool = False
+) -> tuple[ModelArrays, Withholding]:
+    """Build the arrays of both models with no defaults.
+
+    Unless `may_withhold`, raise `UnsafeNetworkError` if `grid` is unsafe with no device power.
+    """
+    withholding = NO_WITHHOLDING
+    arrays, checks = _build_arrays(grid, planning, climb_count, withholding, None)
+    while checks:  # margins that are fitted after a relaxation can expose further violations
+        violations = list_violations(checks, grid)
+        is_bounded = all(each.excess.max() < _MAX_EXCESS for each in checks)
+        if not (may_withhold and violations and is_bounded):
+            raise UnsafeNetworkError(violations)
+        mv, lv = (each.network for each in arrays)
+        withholding = withhold_capacity(withholding, violations, mv, lv)
+        for check in checks:
+            relax_constraints(check, withholding, mv, lv)
+        arrays, checks = _build_arrays(grid, planning, climb_count, withholding, arrays)
+    return arrays, withholding
+
+
+def _build_arrays(
+    grid: Grid,
+    planning: Planning,
+    climb_count: int,
+    withholding: Withholding,
+    relaxed: ModelArrays | None,
+) -> tuple[ModelArrays, list[TreeCheck]]:
+    """Build and check arrays that have the relaxations and waivers of `relaxed`."""
+    source_pu = _get_source_band_pu(grid, planning) * grid.mv.voltage_ratio
+    terminal_pu = np.repeat(source_pu, np.diff(grid.mv.connection_start), axis=1)
+    ratio = grid.lv.voltage_ratio.astype(np.float64)
+    lv = build_network(grid.lv, None, terminal_pu[IMPORT] * ratio, planning)
+    if relaxed:
+        lv.branches[_RELAXED_FIELDS] = relaxed[1].network.branches[_RELAXED_FIELDS]
+    grants = np.zeros((GRANT_ROW_COUNT, grid.cell_count), np.int32)
+    limits_w = np.zeros((2, grid.home_count), np.int32)
+    cell_arrays = CellArrays(lv, *create_scratch(lv), ratio**2, limits_w, grants, grants[:BAND])
+    if grid.lv.resistance_pu.shape[1] > 1:
+        model = CellModel(cell_arrays, planning, withholding)
+        for cell, cell_pu in enumerate(terminal_pu.T):
+            Calibration(grid.lv, planning, model, cell, cell_pu).fit_margins(climb_count)
+    mv = _build_mv_network(grid, planning, lv, source_pu, terminal_pu * ratio)
+    if relaxed:
+        mv.branches[_RELAXED_FIELDS] = relaxed[0].network.branches[_RELAXED_FIELDS]
+    feeder_arrays = FeederArrays(
+        mv,
+        *create_scratch(mv),
+        source_squares=source_pu**2 * [[-1.0], [1.0]],
+        default_grants=grants,
+        root_rating_va=grid.mv.rating_va[grid.mv.bus_start[:-1]].astype(np.float64),
+        default_root_va=np.zeros((2, grid.feeder_count)),
+    )
+    return _reserve_defaults(grid, planning, (feeder_arrays, cell_arrays), limits_w)
+
+
+def _get_source_band_pu(grid: Grid, planning: Planning) -> Float64Array:
+    """Return each feeder's highest (row EXPORT) and lowest (row IMPORT) source voltage."""
+    if planning.source_voltage_pu is not None:
+        return np.outer(planning.source_voltage_pu[::-1], np.ones(grid.feeder_count))
+    tolerance_pu = np.array(
+        [[planning.source_tolerance_pu], [-planning.source_tolerance_pu]], np.float64
+    )
+    return grid.source_voltage_pu + tolerance_pu
+
+
+def _build_mv_network(
+    grid: Grid, planning: Planning, lv: Network, source_pu: Float64Array, lv_pu: Float64Array
+) -> Network:
+    """Build the MV network, with each cell's fixed power and losses attached to its bus."""
+    mv = grid.mv
+    bus_count, phase_count, _ = mv.resistance_pu.shape
+    rise, drop = lv.max_squared_pu - lv_pu[EXPORT] ** 2, lv_pu[IMPORT] ** 2 - lv.min_squared_pu
+    base_losses, factors = bound_cell_losses(lv, np.stack([rise, drop]))
+    cell_power = np.zeros((FIXED_ROW_COUNT, grid.cell_count))
+    cell_power[[FIXED_LOAD_W, FIXED_LOAD_VAR]] = base_losses
+    if grid.lv.fixed_power.size:
+        cell_power += np.add.reduceat(grid.lv.fixed_power.sum(axis=2), lv.bus_start[:-1], axis=1)
+    fixed_power = np.zeros((FIXED_ROW_COUNT, bus_count, phase_count), np.float32)
+    if mv.fixed_power.size:
+        fixed_power += mv.fixed_power
+    buses = get_connection_buses(mv)
+    share = PHASE_SHARE[mv.connection_phases - 1] if phase_count > 1 else np.ones(1)
+    for row, power in zip(fixed_power, cell_power, strict=True):
+        np.add.at(row, buses, power[:, None] * share)
+    cell_losses = np.zeros(bus_count, factors.dtype)
+    for name in factors.dtype.names or ():
+        np.maximum.at(cell_losses[name], buses, factors[name])
+    cell_losses["is_single"] = np.bincount(buses, minlength=bus_count) == 1
+    # A feeder's rating is also published as power, so it takes no credit for a high voltage.
+    rating_voltage_pu = np.minimum(source_pu[IMPORT], 1.0)
+    home_counts = np.diff(grid.lv.connection_start)
+    forest = mv._replace(fixed_power=fixed_power)
+    network = build_network(forest, home_counts, rating_voltage_pu, planning)
+    if phase_count > 1:
+        add_cell_imbalance(network.branches, grid, planning)
+    return network._replace(cell_losses=cell_losses)

@@ -1,0 +1,70 @@
+"""A bound on the voltage imbalance that the cells of a three-phase feeder cause each other.
+
+A feeder sees only budgets, and a cell may put all of its export on one phase and all of its import
+on another. Its negative-sequence current is then (export + import) / (3 V) at most. Through a
+shared branch, that can move any phase of another cell either way, by |Z| times the current. Where
+export lowers a voltage or import raises one, its own positive sequence cancels R of that |Z|.
+"""
+
+import numpy as np
+
+from cellvpp.arrays import Float32Array, Float64Array
+from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.safety.network import (
+    PHASE_SHARE,
+    RecordArray,
+    get_connection_buses,
+    sum_subtrees,
+)
+from cellvpp.grid.importers.network import (
+    ALL_PHASES,
+    compute_sequence_impedances,
+)
+from cellvpp.grid.model import FIXED_ROW_COUNT, Forest, Grid
+
+
+def add_cell_imbalance(branches: RecordArray, grid: Grid, planning: Planning) -> None:
+    """Set `imbalance_pu` of the MV `branches`, and add the imbalance of uncontrolled power."""
+    mv, lv = grid.mv, grid.lv
+    is_unbalanced = lv.connection_phases[:, None] != ALL_PHASES
+    is_on_phase = is_unbalanced & (PHASE_SHARE[lv.connection_phases - 1] > 0)
+    phase_counts = np.add.reduceat(is_on_phase, lv.connection_start[:-1], dtype=np.int32)
+    cell_power = np.add.reduceat(_copy_unbalanced_power(lv), lv.bus_start[:-1], axis=1)
+    feeder_power = _copy_unbalanced_power(mv)
+    sum_subtrees(mv.bus_start, mv.parent, feeder_power)
+    cell_va, feeder_va = (power.max(axis=2).sum(axis=0) for power in (cell_power, feeder_power))
+    by_cell = [np.ones(grid.cell_count), phase_counts.max(axis=1), cell_va]
+    cell_count, home_count, fixed_va = _sum_cells_below(mv, np.stack(by_cell, axis=1)).T
+
+    _, positive_pu, negative_pu = compute_sequence_impedances(
+        mv.resistance_pu + 1j * mv.reactance_pu
+    ).T
+    voltage_ratio = planning.voltage_max_pu / planning.voltage_min_pu
+    rise_per_va = 2 / 3 * voltage_ratio * abs(negative_pu)
+    # A cell's first branch already has the impedance that its own imbalance flows through.
+    aligned = rise_per_va * (cell_count > 1)
+    opposed, opposed_var = (aligned - 2 / 3 * np.stack([positive_pu.real, positive_pu.imag])).clip(
+        0
+    )
+    branches["imbalance_pu"] = (np.stack([aligned, opposed]) * (home_count > 0)).T
+    load_w, ratio = planning.compute_load_bound_w(home_count), planning.reactive_ratio
+    per_load_w = np.stack([opposed + ratio * opposed_var, (1 + ratio) * aligned])
+    deviation = per_load_w * load_w + aligned * fixed_va + rise_per_va * feeder_va
+    branches["deviation"] += deviation.T[:, None]
+
+
+def _copy_unbalanced_power(forest: Forest) -> Float32Array:
+    """Return `unbalanced_power` or, if it is not known, what is not equal on all three phases."""
+    if forest.unbalanced_power.size:
+        return forest.unbalanced_power.copy()
+    if not forest.fixed_power.size:
+        return np.zeros((FIXED_ROW_COUNT, len(forest.parent), 3), np.float32)
+    return np.asarray(forest.fixed_power - forest.fixed_power.min(axis=2, keepdims=True))
+
+
+def _sum_cells_below(mv: Forest, values: Float64Array) -> Float32Array:
+    """Sum `values`, of shape (cells, N), over the cells below each branch."""
+    totals = np.zeros((len(mv.parent), values.shape[1]), np.float32)
+    np.add.at(totals, get_connection_buses(mv), values)
+    sum_subtrees(mv.bus_start, mv.parent, totals[None])
+    return totals

@@ -1,0 +1,1 @@
+"""Offline limits, their refinement by AC power flow, and sensitivities."""
