@@ -18,10 +18,10 @@ import msgspec
 
 from cellvpp.arrays import BoolArray, Float32Array, Int32Array, Int64Array
 from cellvpp.consensus import messages as consensus
-from cellvpp.control.estimation.model import ESTIMATE_COLUMN_COUNT
 from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.market.offers import Offers
 from cellvpp.market.shortfall import PlanTerms
+from cellvpp.protocol.forecast import ESTIMATE_COLUMN_COUNT
 from cellvpp.protocol.grid_health import GridHealth
 from cellvpp.protocol.records import HeadroomRecord
 from cellvpp.protocol.requests import Refusal, Request

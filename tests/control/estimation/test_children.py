@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 
 from cellvpp.control.estimation.children import OfferTable, estimate_baselines_w
-from cellvpp.control.estimation.model import ESTIMATE_COLUMN_COUNT, EXPIRED, FORECAST_STEP_COUNT
 from cellvpp.market import offers as column
 from cellvpp.protocol.entries import UnreachableChildren
+from cellvpp.protocol.forecast import ESTIMATE_COLUMN_COUNT, EXPIRED, FORECAST_STEP_COUNT
 from cellvpp.protocol.timing import Timing
 
 

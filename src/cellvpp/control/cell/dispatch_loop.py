@@ -16,13 +16,13 @@ from cellvpp.control.cell.revision import compute_clipped_w, plan_revision
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.control.estimation.acknowledgements import SentSetpoints
-from cellvpp.control.estimation.model import EXPECTED, HIGH, LOW
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.share_link import Deadlines, read_deadlines
 from cellvpp.leases.terms import LeaseId
 from cellvpp.market.setpoints import compute_remainder_w
 from cellvpp.model.topology import Shard
 from cellvpp.protocol.entries import AcceptedShares
+from cellvpp.protocol.forecast import EXPECTED, HIGH, LOW
 from cellvpp.protocol.gateway_frames import NO_ANSWER, REVISION_COUNT, Acknowledgement, Setpoints
 from cellvpp.protocol.messages import (
     ACCEPTED,

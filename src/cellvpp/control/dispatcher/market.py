@@ -4,7 +4,6 @@ import numpy as np
 
 from cellvpp.arrays import EXPORT, IMPORT, Int64Array
 from cellvpp.control.estimation.children import OfferTable, estimate_baselines_w
-from cellvpp.control.estimation.model import EXPIRED, FALLBACK, HIGH, LOW
 from cellvpp.control.formatting import convert_to_mega
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.share_link import ShareLink
@@ -14,6 +13,7 @@ from cellvpp.market.offers import BAND_NAMES, DOWN, UP
 from cellvpp.market.shortfall import compute_offset_w
 from cellvpp.model.topology import Shard
 from cellvpp.protocol.entries import Plan
+from cellvpp.protocol.forecast import EXPIRED, FALLBACK, HIGH, LOW
 from cellvpp.protocol.grid_health import HealthTable
 from cellvpp.protocol.messages import Summary
 from cellvpp.protocol.requests import PostTarget

@@ -4,12 +4,12 @@ import numpy as np
 
 from cellvpp.control.dispatcher.execution import Execution
 from cellvpp.control.dispatcher.market import Market
-from cellvpp.control.estimation.model import EXPECTED, FALLBACK, HIGH, LOW
 from cellvpp.control.formatting import convert_to_mega
 from cellvpp.control.host.context import HeadContext
 from cellvpp.market import offers as column
 from cellvpp.market.offers import Offers
 from cellvpp.market.shortfall import attribute_shortfall, compute_deviation, compute_offset_w
+from cellvpp.protocol.forecast import EXPECTED, FALLBACK, HIGH, LOW
 from cellvpp.protocol.messages import (
     ACCEPTED,
     CONFIRMED,

@@ -11,7 +11,10 @@ import numpy as np
 
 from cellvpp.arrays import KIND_COUNT, BoolArray, Int16Array, Int32Array, Int64Array
 from cellvpp.compiler import inline_kernel, kernel
-from cellvpp.control.estimation.model import (
+from cellvpp.market.devices import DeviceTable
+from cellvpp.market.offers import DOWN, UP
+from cellvpp.protocol import messages
+from cellvpp.protocol.forecast import (
     EXPECTED,
     FALLBACK,
     HIGH,
@@ -20,9 +23,6 @@ from cellvpp.control.estimation.model import (
     Horizon,
     estimate_holder,
 )
-from cellvpp.market.devices import DeviceTable
-from cellvpp.market.offers import DOWN, UP
-from cellvpp.protocol import messages
 from cellvpp.protocol.gateway_frames import NO_ANSWER
 
 

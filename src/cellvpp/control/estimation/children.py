@@ -9,12 +9,12 @@ from typing import Final
 import numpy as np
 
 from cellvpp.arrays import BoolArray, Float64Array, Int64Array
-from cellvpp.control.estimation import model
 from cellvpp.control.estimation.digest import MATERIAL_BASELINE_CHANGE
-from cellvpp.control.estimation.model import EXPECTED, EXPIRED, FALLBACK, HIGH, LOW
 from cellvpp.market import offers as column
 from cellvpp.market.offers import DOWN, UP, Offers, create_offers
+from cellvpp.protocol import forecast as model
 from cellvpp.protocol.entries import UnreachableChildren
+from cellvpp.protocol.forecast import EXPECTED, EXPIRED, FALLBACK, HIGH, LOW
 from cellvpp.protocol.messages import Summary
 from cellvpp.protocol.timing import Timing
 

@@ -8,8 +8,8 @@ from typing import Final
 import numpy as np
 
 from cellvpp.arrays import Float64Array, Int32Array, Int64Array
-from cellvpp.control.estimation.model import Holders
 from cellvpp.protocol.entries import HomeDigest
+from cellvpp.protocol.forecast import Holders
 
 MAX_COHORT_COUNT: Final = 64
 # Baselines are logged again once they have moved by this fraction.

@@ -14,7 +14,6 @@ from cellvpp.arrays import (
     Int64Array,
 )
 from cellvpp.control.cell.state import CellState
-from cellvpp.control.estimation import model
 from cellvpp.control.estimation.acknowledgements import (
     Allowances,
     SentSetpoints,
@@ -34,6 +33,7 @@ from cellvpp.market import offers as column
 from cellvpp.market.devices import DeviceRanges
 from cellvpp.market.flexibility import Flexibility, HomeLimits
 from cellvpp.market.shortfall import PlanTerms
+from cellvpp.protocol import forecast as model
 from cellvpp.protocol.entries import HomeDigest
 from cellvpp.protocol.timing import Timing
 
