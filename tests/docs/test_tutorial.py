@@ -44,7 +44,10 @@ def test_commands_give_the_described_results(tmp_path, monkeypatch):
     assert re.search(r"target \+500\.000 MW .* capacity 4\d\d", output)
     flawed = read_summary(Path("runs/flawed"))
     assert flawed["violations"]["headroom"] > 0
-    assert flawed["voltage_pu"]["max"] > 1.10
+    assert flawed["violations"]["voltage"] > 0
+    fixed = read_summary(Path("runs/fixed"))
+    assert fixed["worst_case_voltage_pu"]["max"] < 1.10 < flawed["worst_case_voltage_pu"]["max"]
+    assert fixed["voltage_pu"]["max"] < flawed["voltage_pu"]["max"]
     summaries = map(read_summary, Path("runs").glob("neighbours-*"))
     maximum_pu = {summary["flaw"]: summary["voltage_pu"]["max"] for summary in summaries}
     assert maximum_pu[None] < 1.10 < maximum_pu["nominal-neighbours"]

@@ -27,6 +27,7 @@ class HomeLimits(NamedTuple):
     load_w: Int16Array  # (homes,)
     limits_w: Int32Array  # (2, homes)
     default_limits_w: Int32Array  # (2, homes)
+    dispatch_limits_w: Int32Array  # (2, homes) that no dispatch passes; at most `limits_w`
 
 
 class Flexibility(NamedTuple):
@@ -53,7 +54,7 @@ def compute_flexibility(
 
     With S the sum of a home's preferred powers, its baseline is B = clip(S, -import, export +
     load). Its devices take up B - S in merit order. Then, again in merit order, each offers what
-    it can of the room that is left between B and the two limits.
+    it can of the room that is left between B and the two dispatch limits.
     """
     home_count = len(homes.load_w)
     shift_w = np.zeros(home_count, np.int32)
@@ -91,6 +92,7 @@ def _compute_baselines(
     """Turn `work` = (-S, unset, unset) into (B - S, room above B, room below B)."""
     shift_w, up_room_w, down_room_w = work
     export_w, import_w = homes.limits_w[EXPORT], homes.limits_w[IMPORT]
+    up_limit_w, down_limit_w = homes.dispatch_limits_w[EXPORT], homes.dispatch_limits_w[IMPORT]
     default_export_w = homes.default_limits_w[EXPORT]
     default_import_w = homes.default_limits_w[IMPORT]
     for home in range(len(shift_w)):
@@ -99,9 +101,9 @@ def _compute_baselines(
         lapsed_w = clip_to_envelope(
             preferred_w, load_w, default_export_w[home], default_import_w[home]
         )
-        max_room_w = narrow_int32(MAX_HOME_POWER_W)
-        up_w = min(narrow_int32(export_w[home] + load_w - power_w), max_room_w)
-        down_w = min(narrow_int32(power_w + import_w[home]), max_room_w)
+        min_room_w, max_room_w = narrow_int32(0), narrow_int32(MAX_HOME_POWER_W)
+        up_w = min(max(narrow_int32(up_limit_w[home] + load_w - power_w), min_room_w), max_room_w)
+        down_w = min(max(narrow_int32(power_w + down_limit_w[home]), min_room_w), max_room_w)
         is_offering = homes.is_offering[home]
         shift_w[home] += power_w * is_offering
         up_room_w[home], down_room_w[home] = up_w * is_offering, down_w * is_offering

@@ -136,6 +136,8 @@ class DispatchLoop:
         """Keep each cell's change as planned after new envelopes have clipped or freed power."""
         active, telemetry = self.active, self._telemetry
         if not active or self._context.now_s >= active.deadlines.expiry_s:
+            # The backstop counts `setpoints_w` as in force.
+            self._offering.setpoints_w = np.zeros_like(self._offering.setpoints_w)
             return
         confirmed_w = np.full(len(telemetry.status), NO_ANSWER, np.int16)
         for gateway_id, frame in active.acknowledgements.items():

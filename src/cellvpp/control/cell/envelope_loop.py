@@ -117,6 +117,7 @@ class EnvelopeLoop:
         else:
             is_unexpired = self._telemetry.expand_to_homes(issuer.expiry_s > now_s)
             is_offering = issuer.is_leased & is_unexpired & ~issuer.is_refusing
+        self.offering.set_ceilings(issuer.ledger.ceilings)
         self.offering.update(issuer.ledger.limits, is_offering, issuer.expiry_s, now_s)
         self._send_summary()
         if digest := self.estimator.pop_changed_digest():

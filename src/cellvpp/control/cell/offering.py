@@ -5,6 +5,7 @@ import numpy as np
 from cellvpp.arrays import BoolArray, Float64Array, Int16Array, Int32Array, Int64Array
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.estimation.homes import HomeEstimator, RoundState
+from cellvpp.leases.image import NO_CEILING
 from cellvpp.market import offers as column
 from cellvpp.market.flexibility import HomeLimits, compute_flexibility, create_flexibility
 from cellvpp.market.offers import create_offers
@@ -21,12 +22,17 @@ class CellOffering:
         self._telemetry = telemetry
         self._default_limits_w = default_limits_w
         self.is_offering: BoolArray = np.zeros(len(telemetry.status), np.bool_)
+        self.ceilings_w: Int32Array = np.full_like(default_limits_w, NO_CEILING)
         self.flexibility = create_flexibility(telemetry.table)
         self.estimator = estimator
         self._mean_offer_w = np.zeros((2, len(telemetry.home_counts)))  # per home, up and down
         self.offers = create_offers(len(telemetry.home_counts))
         self.setpoints_w: Int16Array = np.zeros(len(telemetry.table.home), np.int16)  # the newest
         self._prepared: tuple[Int32Array, Int16Array, Int16Array] | None = None
+
+    def set_ceilings(self, ceilings_w: Int32Array) -> None:
+        """Bound the dispatch from the next `update` on, also below zero, where no lease can."""
+        self.ceilings_w = ceilings_w
 
     def update(
         self, limits_w: Int32Array, is_leased: BoolArray, lease_expiry_s: Float64Array, now_s: float
@@ -38,7 +44,10 @@ class CellOffering:
                 is_offering[gateway.homes] = False
         self.is_offering = is_offering
         self.offers, self._prepared = create_offers(len(telemetry.home_counts)), None
-        homes = HomeLimits(is_offering, telemetry.load_w, limits_w, self._default_limits_w)
+        dispatch_limits_w = np.minimum(limits_w, self.ceilings_w)
+        homes = HomeLimits(
+            is_offering, telemetry.load_w, limits_w, self._default_limits_w, dispatch_limits_w
+        )
         compute_flexibility(telemetry.table, telemetry.powers, homes, self.flexibility, self.offers)
         totals = self.offers.totals
         totals[:, column.STORED_WH] = telemetry.stored_wh
@@ -76,7 +85,9 @@ class CellOffering:
         remainder_w = compute_remainder_w(share_w, available_w)
         if not remainder_w.any():
             return offered_w, offered_w
-        return spread_remainder(remainder_w, offered_w, table, self.is_offering), offered_w
+        # A home clamps the remainder only to its lease, which may be above its ceiling.
+        is_uncapped = self.is_offering & (self.ceilings_w.min(axis=0) == NO_CEILING)
+        return spread_remainder(remainder_w, offered_w, table, is_uncapped), offered_w
 
     def _estimate_lost_offers(self) -> None:
         """Unreachable homes would offer about as much as their neighbours do."""

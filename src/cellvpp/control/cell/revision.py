@@ -38,6 +38,13 @@ def plan_revision(
     recovered_w = np.abs(share_w - kept_w) - np.abs(remainder_w)
     addressed = recovered_w > 0
     if recovered_w[addressed].sum() <= MATERIAL_RECOVERY * np.abs(share_w).sum():
+        addressed[:] = False
+    # No lease enforces a negative ceiling, so setpoints beyond one are always withdrawn.
+    is_capped = is_counted & (offering.ceilings_w.min(axis=0) < 0)
+    if is_capped.any():
+        requested_w, allowed_w = _sum_shares(table, is_capped, offering.setpoints_w, flexibility_w)
+        addressed |= requested_w != allowed_w
+    if not addressed.any():
         return None
     new_w = offering.divide_shares(share_w)[0]
     is_new = np.repeat(addressed, np.diff(table.band_start[::KIND_COUNT]))

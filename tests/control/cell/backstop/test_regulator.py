@@ -1,3 +1,6 @@
+import json
+from pathlib import Path
+
 import numpy as np
 import pytest
 
@@ -7,6 +10,14 @@ from cellvpp.protocol.requests import GetCell
 from cellvpp.protocol.views import CellView
 from tests.control.cell.backstop.support import CELL_GROUP, SLOW_TIMING, Plant
 from tests.simulator.virtual.clusters import record_messages
+from tests.support import run_cli
+
+
+def test_town_is_inside_the_limits_within_30_s_of_a_source_step(tmp_path):
+    scenario = Path(__file__).with_name("source-step.toml")
+    assert not run_cli("simulate", scenario, "--virtual-time", "--output", tmp_path / "run")
+    summary = json.loads((tmp_path / "run" / "summary.json").read_text())
+    assert 0 < summary["longest_voltage_excursion_s"] <= 30
 
 
 @pytest.mark.parametrize("phase_count", [1, 3])
@@ -50,8 +61,20 @@ def test_high_reading_stops_export_and_dispatch_in_its_cell_only():
     assert plant.run_for(12, 5.0) == 0
     cell = plant.cluster.send_request(GetCell(0), CellView)
     assert max(home.envelope.export_limit_w for home in cell.homes) == 0
+    assert not any(home.confirmed_w for home in cell.homes)
     assert any("a measured voltage" in home.binding_constraint for home in cell.homes)
     assert plant.get_limits_w()[:, other_homes].sum() >= 0.99 * other_limits_w.sum()
+
+
+def test_low_reading_stops_curtailment_before_the_next_target():
+    plant = Plant()
+    baseline_w = plant.network.net_export_w[-1].sum()
+    plant.cluster.post_target(-5.0)
+    plant.cluster.run_for(1)
+    assert plant.network.net_export_w[-1].sum() < 0
+    plant.step_source_to(0.935)
+    plant.cluster.run_for(5)
+    assert plant.network.net_export_w[-1].sum() >= 0.98 * baseline_w
 
 
 def test_limits_below_the_default_survive_a_failover_and_become_sustained():
