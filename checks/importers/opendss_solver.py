@@ -34,8 +34,8 @@ class StateSolver:
         self._widen_constant_power_ranges()
         engine.Text.Commands(["set maxiterations=200", *list_state_commands(engine)])
         engine.Text.Command("set controlmode=off maxcontroliter=10 tolerance=1e-8")
-        for load in self._loads:
-            engine.Text.Command(f"edit {load} model=1 vminpu=0.001 vlowpu=0.0001 vmaxpu=1000")
+        for load in self._loads:  # at constant power, a low `kv` only makes the iteration diverge
+            engine.Text.Command(f"edit {load} kv=1 model=1 vminpu=0.001 vlowpu=0.0001 vmaxpu=1000")
         engine.Solution.SolveSnap()
         has_solution = engine.Solution.Converged()
         self.file_load_va = has_solution * np.array(list(map(self._get_power_va, self._loads)))

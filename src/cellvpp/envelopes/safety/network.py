@@ -41,6 +41,8 @@ UNLIMITED: Final = 1e12  # a rating or a budget that never binds
 # The most neutral current per phase current, by the number of phases with unbalanced power. Each
 # current is anywhere in the lagging half of its own phase's disc.
 _NEUTRAL_CURRENT_RATIO: Final = np.array([1, 1, 2, 2.5], np.float32)
+# Constant power S on each phase feeds a neutral shift back with gain |Z0| S / V^2. At 1 it diverges.
+_MAX_NEUTRAL_GAIN: Final = 0.6
 
 # Bounds on the LV losses that the budgets of the cells at an MV bus can cause.
 CELL_LOSSES: Final = np.dtype(
@@ -160,9 +162,14 @@ def build_network(
 
 
 def compute_phase_rating_va(forest: Forest) -> Float32Array:
-    """Return the rating of each branch's phases that also keeps its neutral within its rating."""
-    if not forest.neutral_rating_va.size:
+    """Return the rating of each branch's phases that keeps its neutral stable and within rating."""
+    if forest.resistance_pu.shape[1] == 1:
         return forest.rating_va
+    zero_pu = abs((forest.resistance_pu + 1j * forest.reactance_pu).sum(axis=(1, 2))) / 3
+    _sum_paths(forest.bus_start, forest.parent, zero_pu)
+    rating_va = np.minimum(forest.rating_va, _MAX_NEUTRAL_GAIN / zero_pu.clip(1 / UNLIMITED))
+    if not forest.neutral_rating_va.size:
+        return np.asarray(rating_va)
     home_counts = _count_homes(forest, forest.connection_phases - 1, None)
     is_unbalanced = home_counts[:, :-1] @ PHASE_SHARE[:-1] > 0
     neutral_va = forest.neutral_rating_va
@@ -176,7 +183,7 @@ def compute_phase_rating_va(forest: Forest) -> Float32Array:
             neutral_va * _NEUTRAL_CURRENT_RATIO[3] / 3,
         )
     ratio = _NEUTRAL_CURRENT_RATIO[is_unbalanced.sum(axis=1)]
-    return np.asarray(np.minimum(forest.rating_va, neutral_va / ratio))
+    return np.asarray(np.minimum(rating_va, neutral_va / ratio))
 
 
 def get_branches(network: Network, tree: int) -> RecordArray:

@@ -52,6 +52,11 @@ def find_disagreements(
     ]
     if network.engine is None or not points:
         return []
+    if network.phase_count == 3:  # a cell of three-phase loads needs a return path too
+        by_root = {radial.find_cell_root(point.bus): point for point in points}
+        points += [
+            point._replace(phases=1) for point in by_root.values() if point.phases == ALL_PHASES
+        ]
     model = _PowerFlow(network, radial, points)
     try:
         power_va = model.draw_injections()
