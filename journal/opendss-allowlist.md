@@ -60,3 +60,12 @@ estimate of a feeder's highest voltage.
 - The engine crashes on a reactor's `RMatrix` without `XMatrix`, on a negative `SwitchedTerm`, and on
   `SetLoadAndGenKV` before a solution. These are refused. Others may remain: the engine runs in our process.
 - The first new engine context changes the process's working directory, unless that is forbidden beforehand.
+- Three-phase homes behind a zero-sequence impedance of 1.6 ohm had no solution: constant power amplifies a
+  neutral shift by `|Z0| S / V^2`. Ratings now keep that under 0.6, which changes no public network's default limits.
+  The comparison had the same blind spot, and now puts a single-phase injection in every cell.
+- One divergence was the checker's own: it kept a home's `kV` of 0.024, which only affects the engine's iteration.
+
+## Result
+
+`python -m checks.importers opendss --first-seed 20000`: of 2,000 files, 945 were accepted, 851 of them with
+capacity, and no corner passed a limit. The last two findings came from an earlier run of the same seeds.
