@@ -41,7 +41,7 @@ UNLIMITED: Final = 1e12  # a rating or a budget that never binds
 # The most neutral current per phase current, by the number of phases with unbalanced power. Each
 # current is anywhere in the lagging half of its own phase's disc.
 _NEUTRAL_CURRENT_RATIO: Final = np.array([1, 1, 2, 2.5], np.float32)
-# Constant power S on each phase feeds a neutral shift back with gain |Z0| S / V^2. At 1 it diverges.
+# Constant power S per phase feeds a neutral shift back with gain |Z0| S / V^2. At 1 it diverges.
 _MAX_NEUTRAL_GAIN: Final = 0.6
 
 # Bounds on the LV losses that the budgets of the cells at an MV bus can cause.
