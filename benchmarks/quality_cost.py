@@ -13,7 +13,7 @@ import numpy as np
 
 from benchmarks.quality_response import TrueState
 from benchmarks.workloads.quality_runs import create_scenario, require_no_violation
-from cellvpp.control.cell.planner import EnvelopePlanner
+from cellvpp.control.cell.planning.planner import EnvelopePlanner
 from cellvpp.control.host.context import HeadContext
 from cellvpp.envelopes.models import FeederModel
 from cellvpp.leases.ledger import Ledger, finish_round

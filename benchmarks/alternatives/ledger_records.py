@@ -15,8 +15,8 @@ import zstandard
 
 from benchmarks.quality_response import CLOUD
 from benchmarks.workloads.quality_runs import create_scenario, require_no_violation
-from cellvpp.control.cell import issuer
 from cellvpp.control.cell import state as cell_state
+from cellvpp.control.cell.leasing import issuer
 from cellvpp.control.feeder import grant_loop
 from cellvpp.control.feeder import state as feeder_state
 from cellvpp.leases.image import apply_change, encode_change
@@ -32,12 +32,13 @@ WEATHER = {
 
 def encode_full(_, image):
     """Envelopes have two rows and fit 16 bits. Grants need 32."""
-    return np.array(image, "<i2" if len(image.limits) == 2 else "<i4").tobytes()
+    return np.array(image[:2], "<i2" if len(image.limits) == 2 else "<i4").tobytes()
 
 
 def apply_full(image, record):
     values = np.frombuffer(record, f"<i{len(record) // (2 * image.limits.size)}")
     image.limits[:], image.charges[:] = values.reshape(2, *image.limits.shape)
+    return image
 
 
 def encode_compressed(_, image):
@@ -49,6 +50,7 @@ def apply_compressed(image, record):
     planes = np.frombuffer(zstandard.decompress(record), np.uint8).reshape(4, -1)
     limits, excess = np.stack(list(planes), axis=1).view("<i4").reshape(2, *image.limits.shape)
     image.limits[:], image.charges[:] = limits, limits + excess
+    return image
 
 
 FORMATS = {
@@ -68,7 +70,7 @@ def measure_format(encode_record, apply_record, events):
             record = function(image, argument)
             totals[name, "ns"] += time.thread_time_ns() - start_ns
             totals[name, "limit_count"] += image.limits.size
-            totals["bytes"] += len(record or b"")
+            totals["bytes"] += len(record) if name == "encode_change" else 0
             return record
 
         return call_and_time

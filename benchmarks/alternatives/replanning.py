@@ -13,12 +13,12 @@ import numpy as np
 from benchmarks.quality_cost import measure_cost
 from benchmarks.quality_response import CASES, measure_case
 from cellvpp.arrays import EXPORT, IMPORT
-from cellvpp.control.cell import demand
-from cellvpp.control.cell import planner as cell_planner
-from cellvpp.control.cell.planner import EnvelopePlanner
+from cellvpp.control.cell.planning import demand
+from cellvpp.control.cell.planning import planner as cell_planner
+from cellvpp.control.cell.planning.planner import EnvelopePlanner
 from cellvpp.control.feeder import planner as feeder_planner
 from cellvpp.control.feeder.planner import GrantPlanner
-from cellvpp.leases.ledger import Ledger
+from cellvpp.leases.scaling import LimitScaler
 
 
 def wrap_method(owner, name, wrapper):
@@ -50,7 +50,7 @@ def set_urgent_import(change_w):
 
 def grow_from_charges():
     """Bisect all growth together, with no priority for the previous round's target."""
-    yield patch.object(Ledger, "_limit_growth", Ledger._scale_to_fit)
+    yield patch.object(LimitScaler, "select_fitting", lambda _, trial, fallback, *rest: fallback)
 
 
 def quantise_limits(step_w):
@@ -78,17 +78,17 @@ def adopt_import_every_round():
 def grow_directions_separately():
     """Bisect the import rows first, so that a blocked export does not hold them back."""
 
-    def scale_to_fit(original, ledger, lower, upper, parents, check_fit):
-        if lower is ledger._defaults:
-            return (yield from original(ledger, lower, upper, parents, check_fit))
+    def scale_to_fit(original, scaler, lower, upper, parents, check_fit):
+        if check_fit.func.__name__ != "_fits_with_shorter_horizons":
+            return (yield from original(scaler, lower, upper, parents, check_fit))
         for direction in (IMPORT, EXPORT):
             trial = lower.copy()
             trial[direction::2] = upper[direction::2]
-            yield from original(ledger, lower, trial, parents, check_fit)
+            yield from original(scaler, lower, trial, parents, check_fit)
             lower = trial
         return np.copyto(upper, lower)
 
-    yield wrap_method(Ledger, "_scale_to_fit", scale_to_fit)
+    yield wrap_method(LimitScaler, "scale_to_fit", scale_to_fit)
 
 
 VARIANTS = {

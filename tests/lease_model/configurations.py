@@ -53,11 +53,61 @@ CEILINGS = replace(
     ceilings=(((0,), (NO_CEILING,)), ((NO_CEILING,), (NO_CEILING,))),
 )
 
+# A default moves between the homes, or leaves the cell with part of its default grant.
+CELL_DEFAULTS = replace(
+    CELL,
+    demands=(((0,), (0,)), ((2,), (2,))),
+    target_defaults=(((1,), (1,)), ((0,), (2,)), ((0,), (1,))),
+    default_grants=((2, 4), (1, 2)),
+    grants=((1, 2), (3, 6)),
+)
+
+# Home 0 is polled, and home 1 is direct.
+CELL_CLASSES = replace(
+    CELL,
+    slow_holders=(True, False),
+    fast_holders=(False, True),
+    slow_extra_ticks=1,
+    slow_grants=((2, 3), (3, 6)),
+)
+
+FEEDER_DEFAULTS = replace(
+    FEEDER,
+    demands=FEEDER.demands[:2],
+    target_defaults=(((2, -4), (1, -4)), ((1, -4), (2, -4))),
+)
+
+FEEDER_CLASSES = replace(
+    FEEDER,
+    demands=FEEDER.demands[1:],
+    slow_demands=FEEDER.demands[:2],
+    slow_holders=(True, True),
+    slow_extra_ticks=1,
+)
+
 CONFIGURATIONS = {
-    "cell": CELL,
+    "cell": replace(CELL, has_rounds_without_grant=True),
     "feeder": FEEDER,
     "feeder-narrow-defaults": NARROW_DEFAULTS,
     "cell-bands": replace(CELL, grants=((3, 6), (4, 4), (4, 6))),
     "cell-ceilings": CEILINGS,
     "cell-long-leases": replace(CELL, lease_ticks=2, grant_ticks=(2, 3)),
+    "cell-merged-slots": replace(
+        CELL, demands=(((3,), (1,)), ((2,), (2,)), ((1,), (3,))), grants=((4, 7),), slot_count=2
+    ),
+    "cell-defaults": replace(CELL_DEFAULTS, has_rounds_without_grant=True, max_round_count=2),
+    "cell-classes": CELL_CLASSES,
+    "feeder-defaults": FEEDER_DEFAULTS,
+    "feeder-classes": FEEDER_CLASSES,
+    "cell-defaults-and-classes": replace(
+        CELL_DEFAULTS,
+        slow_holders=(True, False),
+        fast_holders=(False, True),
+        slow_extra_ticks=1,
+        slow_grants=CELL_DEFAULTS.grants,
+        max_round_count=2,
+    ),
+    "feeder-defaults-and-classes": replace(
+        FEEDER_CLASSES, target_defaults=FEEDER_DEFAULTS.target_defaults, max_round_count=2
+    ),
 }

@@ -2,7 +2,7 @@ from dataclasses import replace
 
 import pytest
 
-from tests.lease_model.configurations import CELL, CONFIGURATIONS
+from tests.lease_model.configurations import CONFIGURATIONS
 from tests.lease_model.search import search_states
 from tests.lease_model.tier import Tier
 from tests.lease_model.weakenings import WEAKENINGS
@@ -21,8 +21,3 @@ def test_rules_are_safe_with_two_rounds_in_flight(name):
 def test_weakened_rule_has_a_counterexample(name):
     tier_class, configuration = WEAKENINGS[name]
     assert search_states(tier_class(configuration)).counterexample
-
-
-def test_leasing_the_slack_of_a_default_grant_has_a_counterexample():
-    configuration = replace(CELL, default_grant=(3, 6), grant_ticks=(1, 2))
-    assert search_states(Tier(configuration)).counterexample

@@ -8,6 +8,7 @@ runs have any length, with any number of failovers and reboots. The reductions k
 
 - A sent round stays in the network until it expires. The invariant offers it to every holder in
   every state, which covers loss, delay, duplication, reordering and a pause before sending.
+- A round's default can be stored even later, so on expiry it joins each holder's stored default.
 - Tokens are fresh, and a release arrives at once. An older token only shortens a lease, and a late
   release equals a late acceptance.
 - The grantor's clock is as fast, and the holders' clocks as slow, as the drift bound allows.
@@ -17,14 +18,28 @@ runs have any length, with any number of failovers and reboots. The reductions k
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cache
+from itertools import compress, product
 from typing import NamedTuple
 
 import numpy as np
 
 from cellvpp.leases.holder import accept_lease, create_holders
+from cellvpp.leases.horizons import Horizon
 from cellvpp.leases.image import NO_CEILING, LedgerImage
-from cellvpp.leases.ledger import Ledger, _LiveRound
+from cellvpp.leases.ledger import Ledger, Lifetimes, Requests
+from cellvpp.leases.live_leases import SLOT_COUNT
 from cellvpp.leases.terms import LeaseId, LeaseMargins, LeaseRequest, Token
+from tests.lease_model.ledger_state import (
+    LedgerState,
+    dump_ledger,
+    has_first_round_expired,
+    remove_first_round,
+    restore_ledger,
+    to_array,
+    to_tuple,
+)
+
+DEFAULT, SLOW, FAST = HORIZONS = tuple(Horizon)
 
 # One tick is one second of true time. These rates make all clock arithmetic exact.
 CLOCK_DRIFT = 0.5
@@ -56,11 +71,15 @@ class Configuration:
     grant_ticks: tuple = (2,)  # the possible remaining times of a grant when it arrives
     max_round_count: int = 3  # in the network at once
     ceilings: tuple = ()  # that any round may adopt; otherwise it keeps the ledger's
-
-
-class Charge(NamedTuple):
-    limits: tuple
-    remaining_s: float
+    target_defaults: tuple = ()  # that any round may aim for; otherwise `defaults`
+    default_grants: tuple = ()  # that may come with a grant; otherwise `default_grant`
+    slow_grants: tuple = ()  # likewise
+    slow_demands: tuple = ()  # otherwise the same as the fast demand
+    slow_holders: tuple = (False, False)
+    fast_holders: tuple = (True, True)
+    slow_extra_ticks: int = 0  # by which slow leases and grants are longer than fast ones
+    slot_count: int = SLOT_COUNT
+    has_rounds_without_grant: bool = False  # as when only the shard's other cells have one
 
 
 class Grant(NamedTuple):
@@ -68,32 +87,29 @@ class Grant(NamedTuple):
     remaining_ticks: float
 
 
-class LedgerState(NamedTuple):
-    limits: tuple
-    inherited: Charge | None
-    charges: tuple  # a Charge or None for each round of the current epoch
-    ceilings: tuple
-
-
 class Message(NamedTuple):
     age_ticks: int
-    duration_s: float
-    limits: tuple
+    durations_s: tuple  # per horizon
+    limits: tuple  # per horizon
 
 
 class HolderState(NamedTuple):
-    held_position: int  # of the accepted message, from 1; 0 if none
+    held_positions: tuple  # per horizon, of the message that it has settled on, from 1; 0 if none
     boot_position: int  # messages up to this position echo a token of an earlier boot
+    stored_default: tuple  # the largest that it may have, apart from those that it can still accept
 
 
 class State(NamedTuple):
     ledger: LedgerState
-    image: tuple  # the committed limits, charges and ceilings
+    image: LedgerImage  # as committed, in tuples
     messages: tuple
     holders: tuple
-    grant: Grant  # the newest, as the head knows it
-    honoured: tuple  # the grants that the parent still charges
+    grants: tuple  # per horizon, the newest that the head holds, or None
+    honoured: tuple  # per horizon, the grants that the parent still charges
     adopted_ceilings: tuple  # by the newest round that changed them
+
+
+NOTHING_HELD, NO_GRANTS = (0, 0, 0), (None, None, None)
 
 
 @cache
@@ -101,12 +117,16 @@ def compute_maximum(vectors):
     return tuple(map(max, zip(*vectors, strict=True)))
 
 
-def to_array(limits):
-    return np.array(limits, np.int32).T.copy()
+def age_grant(grant):
+    if grant and grant.remaining_ticks > 1:
+        return Grant(grant.value, grant.remaining_ticks - 1)
+    return None
 
 
-def to_tuple(array):
-    return tuple(map(tuple, array.T.tolist()))
+@cache
+def add_grant(honoured, grant):
+    larger = [old for old in honoured if compute_maximum((old.value, grant.value)) != grant.value]
+    return (*larger, grant)
 
 
 class Tier:
@@ -118,36 +138,45 @@ class Tier:
     def __init__(self, configuration):
         self.configuration = configuration
         self.ledger_defaults = configuration.defaults
-        self.lease_s = configuration.lease_ticks * HOLDER_RATE
-        self.horizon_ticks = configuration.lease_ticks + SETTLE_TICKS
+        slow_ticks = configuration.lease_ticks + configuration.slow_extra_ticks
+        self.lease_s = {
+            SLOW: slow_ticks * HOLDER_RATE,
+            FAST: configuration.lease_ticks * HOLDER_RATE,
+        }
+        self.is_member = {SLOW: configuration.slow_holders, FAST: configuration.fast_holders}
+        self.lifetime_ticks = slow_ticks + SETTLE_TICKS
         self.no_ceilings = to_tuple(np.full_like(to_array(configuration.defaults), NO_CEILING))
-        self.default_grant = Grant(configuration.default_grant, PERMANENT)
         for name in (
-            *("run_round", "run_release", "run_takeover", "age_ledger"),
+            *("run_round", "run_release", "run_takeover", "age_ledger", "list_new_grants"),
             *("compute_duration_s", "offer_lease", "compute_acting_limits"),
         ):
             setattr(self, name, cache(getattr(self, name)))
 
     def create_initial_state(self):
-        defaults = self.ledger_defaults
-        holders = (HolderState(0, 0),) * len(defaults)
-        ledger = LedgerState(defaults, None, (), self.no_ceilings)
-        image = (defaults, defaults, self.no_ceilings)
-        return State(ledger, image, (), holders, self.default_grant, (), self.no_ceilings)
+        configuration, defaults = self.configuration, self.ledger_defaults
+        holders = tuple(HolderState(NOTHING_HELD, 0, stored) for stored in configuration.defaults)
+        image = LedgerImage(defaults, defaults, self.no_ceilings, defaults, defaults)
+        grant = Grant(configuration.default_grant, PERMANENT)
+        if configuration.has_leased_parent:
+            grants, honoured = NO_GRANTS, ((grant,), (), ())
+        else:
+            grants, honoured = (grant,) * 3, ((), (), (grant,))
+        ledger = dump_ledger(self.create_ledger())
+        return State(ledger, image, (), holders, grants, honoured, self.no_ceilings)
 
     def is_safe(self, state):
         """Return whether all that the holders could act on fits what the parent honours.
 
         The newest limits, issued or inherited, must also be within the adopted ceilings.
         """
-        for limits, ceilings in zip(state.ledger.limits, state.adopted_ceilings, strict=True):
+        for limits, ceilings in zip(state.ledger.limits[FAST], state.adopted_ceilings, strict=True):
             if compute_maximum((limits, ceilings)) != ceilings:
                 return False
         acting = tuple(
             self.compute_acting_limits(state.messages, index, holder)
             for index, holder in enumerate(state.holders)
         )
-        grants = (self.default_grant.value, *[grant.value for grant in state.honoured])
+        grants = tuple(grant.value for grants in state.honoured for grant in grants)
         return self.configuration.check_fit(acting, compute_maximum(grants))
 
     def list_transitions(self, state):
@@ -155,171 +184,246 @@ class Tier:
         yield ("failover",), self.fail_over(state)
         for index, holder in enumerate(state.holders):
             yield ("reboot", index), self.reboot(state, index)
-            for position, message in enumerate(state.messages, start=1):
-                if self.offer_lease(holder, position, message) is not None:
-                    yield ("release", index, position), self.release(state, index, position)
+            for position in range(1, len(state.messages) + 1):
+                for horizon in self.list_release_horizons():
+                    if self.could_accept(holder, horizon, position):
+                        released = self.release(state, index, position, horizon)
+                        yield ("release", index, position, horizon), released
         if len(state.messages) < self.configuration.max_round_count:
-            for granted in (state, *self.list_new_grants(state)):
-                for demand in self.configuration.demands:
-                    yield ("round", granted.grant, demand), self.issue_round(granted, demand)
-                    for ceilings in self.configuration.ceilings:
-                        capped = self.issue_round(self.adopt_ceilings(granted, ceilings), demand)
-                        yield ("round", granted.grant, demand, ceilings), capped
+            yield from self.list_rounds(state)
 
-    def adopt_ceilings(self, state, ceilings):
-        ledger = state.ledger._replace(ceilings=ceilings)
-        return state._replace(ledger=ledger, adopted_ceilings=ceilings)
+    def list_release_horizons(self):
+        """A home releases all horizons at once. A cell may release only the shorter ones."""
+        configuration = self.configuration
+        if configuration.has_leased_parent:
+            return (DEFAULT,)
+        is_distinct = (True, configuration.target_defaults, any(configuration.slow_holders))
+        return tuple(compress(HORIZONS, is_distinct))
 
-    def list_new_grants(self, state):
-        for value in self.configuration.grants:
-            if not self.configuration.has_leased_parent:
-                pending = [
-                    Grant(old, min(ticks, self.horizon_ticks)) for old, ticks in state.honoured
-                ]
-                yield self.add_grant(state, pending, Grant(value, PERMANENT))
+    def list_rounds(self, state):
+        configuration = self.configuration
+        for (grants, honoured), defaults, slow_demand, demand, ceilings in product(
+            ((state.grants, state.honoured), *self.list_new_grants(state.honoured)),
+            configuration.target_defaults or (self.ledger_defaults,),
+            configuration.slow_demands or (None,),
+            configuration.demands,
+            (None, *configuration.ceilings),
+        ):
+            if not (grants[SLOW] or configuration.has_rounds_without_grant):
                 continue
-            for ticks in self.configuration.grant_ticks:
-                # The parent charges each grant for a full lease, so expiries are in order.
-                if all(old.remaining_ticks <= ticks for old in state.honoured):
-                    yield self.add_grant(state, state.honoured, Grant(value, ticks))
+            start = state._replace(grants=grants, honoured=honoured)
+            if ceilings:
+                ledger = state.ledger._replace(ceilings=ceilings)
+                start = start._replace(ledger=ledger, adopted_ceilings=ceilings)
+            targets = (defaults, slow_demand or demand, demand)
+            yield ("round", grants, targets, ceilings), self.issue_round(start, targets)
 
-    def add_grant(self, state, honoured, grant):
-        larger = [
-            old for old in honoured if compute_maximum((old.value, grant.value)) != grant.value
-        ]
-        return state._replace(grant=grant, honoured=(*larger, grant))
+    def list_new_grants(self, honoured):
+        """Return the pairs of `State.grants` and `State.honoured` that the parent can bring."""
+        configuration = self.configuration
+        if not configuration.has_leased_parent:
+            pending = tuple(
+                Grant(old, min(ticks, self.lifetime_ticks)) for old, ticks in honoured[FAST]
+            )
+            ratings = [Grant(value, PERMANENT) for value in configuration.grants]
+            return [
+                ((self.get_default_rating(new), new, new), ((), (), add_grant(pending, new)))
+                for new in ratings
+            ]
+        results = []
+        for default, slow, fast, ticks in product(
+            configuration.default_grants or (configuration.default_grant,),
+            configuration.slow_grants or (None,),
+            configuration.grants,
+            configuration.grant_ticks,
+        ):
+            # The parent charges each grant for a full lease, so expiries are in order.
+            if all(old.remaining_ticks <= ticks for old in honoured[FAST]):
+                grants = (
+                    Grant(default, PERMANENT),
+                    Grant(slow or default, ticks + configuration.slow_extra_ticks),
+                    Grant(fast, ticks),
+                )
+                results.append((grants, tuple(map(add_grant, honoured, grants))))
+        return results
 
-    def issue_round(self, state, demand):
-        ledger, image, fits = self.run_round(state.ledger, demand, state.grant.value)
-        message = Message(0, self.compute_duration_s(state.grant), ledger.limits)
-        releases_parent = fits and state.grant != self.default_grant
-        honoured = (state.grant,) if releases_parent else state.honoured
-        messages = (*state.messages, message)
+    def get_default_rating(self, rating):
+        """Defaults outlast any derate, so they must fit the least rating."""
+        return Grant(self.configuration.default_grant, PERMANENT)
+
+    def issue_round(self, state, targets):
+        durations_s = (
+            PERMANENT,
+            self.compute_duration_s(SLOW, state.grants[SLOW]),
+            self.compute_duration_s(FAST, state.grants[FAST]),
+        )
+        ledger, image, fits = self.run_round(
+            state.ledger,
+            targets,
+            self.nest_grants(state.grants),
+            tuple(duration_s > 0 for duration_s in durations_s),
+        )
+        honoured = state.honoured
+        if state.grants[DEFAULT]:
+            honoured = tuple(
+                old[-1:] if is_released else old
+                for old, is_released in zip(honoured, fits, strict=True)
+            )
+        messages = (*state.messages, Message(0, durations_s, ledger.limits))
         return state._replace(ledger=ledger, image=image, messages=messages, honoured=honoured)
 
-    def release(self, state, index, position):
-        """Holder `index` accepts the message at `position`, settles and releases older ones."""
-        sequence = position - len(state.messages) + len(state.ledger.charges)
+    def nest_grants(self, grants):
+        """Return each horizon's grant, which includes the unexpired ones of longer horizons."""
+        values = [grants[DEFAULT].value if grants[DEFAULT] else self.configuration.default_grant]
+        for grant in grants[SLOW:]:
+            values.append(compute_maximum((values[-1], grant.value)) if grant else values[-1])
+        return tuple(values)
+
+    def release(self, state, index, position, longest):
+        """Holder `index` settles on message `position`, in `longest` and shorter horizons."""
+        sequence = position - len(state.messages) + state.ledger.sequence
         held_id = LeaseId(CURRENT_EPOCH, sequence) if sequence > 0 else LeaseId(OLD_EPOCH, position)
-        holder = HolderState(position, state.holders[index].boot_position)
-        state = self.replace_holder(state, index, holder)
-        return state._replace(ledger=self.run_release(state.ledger, held_id, index))
+        held, boot_position, stored_default = state.holders[index]
+        held = (*held[:longest], *(max(old, position) for old in held[longest:]))
+        if longest == DEFAULT:
+            stored_default = state.messages[position - 1].limits[DEFAULT][index]
+        state = self.replace_holder(state, index, HolderState(held, boot_position, stored_default))
+        return state._replace(ledger=self.run_release(state.ledger, held_id, index, longest))
 
     def reboot(self, state, index):
-        return self.replace_holder(state, index, HolderState(0, len(state.messages)))
+        default = self.compute_largest_default(state.messages, index, state.holders[index])
+        holder = HolderState(NOTHING_HELD, len(state.messages), default)
+        return self.replace_holder(state, index, holder)
 
     def replace_holder(self, state, index, holder):
         return state._replace(holders=(*state.holders[:index], holder, *state.holders[index + 1 :]))
 
     def fail_over(self, state):
-        grant = self.default_grant if self.configuration.has_leased_parent else state.grant
-        return state._replace(ledger=self.run_takeover(state.image), grant=grant)
+        grants = NO_GRANTS if self.configuration.has_leased_parent else state.grants
+        return state._replace(ledger=self.run_takeover(state.image), grants=grants)
 
     def advance_time(self, state):
-        ledger = self.age_ledger(state.ledger)
+        ledger, holders = self.age_ledger(state.ledger), state.holders
         messages = tuple(
-            Message(min(age_ticks + 1, self.horizon_ticks), duration_s, limits)
-            for age_ticks, duration_s, limits in state.messages
+            Message(min(age_ticks + 1, self.lifetime_ticks), durations_s, limits)
+            for age_ticks, durations_s, limits in state.messages
         )
-        holders = state.holders
         while messages and self.is_expired(messages[0]):
-            if len(ledger.charges) == len(messages):
-                if ledger.charges[0]:
+            if ledger.sequence == len(messages):
+                if not has_first_round_expired(ledger):
                     break
-                ledger = ledger._replace(charges=ledger.charges[1:])
-            messages = messages[1:]
+                ledger = remove_first_round(ledger)
             holders = tuple(
-                HolderState(max(held - 1, 0), max(boot - 1, 0)) for held, boot in holders
+                HolderState(
+                    tuple(max(position - 1, 0) for position in holder.held_positions),
+                    max(holder.boot_position - 1, 0),
+                    self.compute_largest_default(messages[:1], index, holder),
+                )
+                for index, holder in enumerate(holders)
             )
-        honoured = tuple(Grant(value, ticks - 1) for value, ticks in state.honoured if ticks > 1)
-        value, ticks = state.grant
-        grant = Grant(value, ticks - 1) if ticks > 1 else self.default_grant
+            messages = messages[1:]
+        grants = tuple(map(age_grant, state.grants))
+        honoured = tuple(tuple(filter(None, map(age_grant, old))) for old in state.honoured)
         return State(
-            ledger, state.image, messages, holders, grant, honoured, state.adopted_ceilings
+            ledger, state.image, messages, holders, grants, honoured, state.adopted_ceilings
         )
 
     def is_expired(self, message):
-        is_old = message.age_ticks == self.horizon_ticks
-        return is_old and not self.could_act(HolderState(0, 0), 1, message)
+        holder = HolderState(NOTHING_HELD, 0, ())
+        return message.age_ticks == self.lifetime_ticks and not any(
+            self.could_act(holder, horizon, 1, message) for horizon in (SLOW, FAST)
+        )
 
-    def could_act(self, holder, position, message):
-        if position == holder.held_position:
-            holder = holder._replace(held_position=0)
-        expiry_s = self.offer_lease(holder, position, message)
-        if expiry_s is None or message.duration_s <= 0:
+    def could_accept(self, holder, horizon, position):
+        held_position = holder.held_positions[horizon]
+        return self.offer_lease(held_position, holder.boot_position, position, 0, 0.0) is not None
+
+    def could_act(self, holder, horizon, position, message):
+        held_position, duration_s = holder.held_positions[horizon], message.durations_s[horizon]
+        if position == held_position:
+            held_position = 0
+        expiry_s = self.offer_lease(
+            held_position, holder.boot_position, position, message.age_ticks, duration_s
+        )
+        if expiry_s is None or duration_s <= 0:
             return False
         return expiry_s / HOLDER_RATE + SETTLE_TICKS > 0
 
+    def compute_largest_default(self, messages, index, holder):
+        defaults = [
+            message.limits[DEFAULT][index]
+            for position, message in enumerate(messages, start=1)
+            if self.could_accept(holder, DEFAULT, position)
+        ]
+        return compute_maximum((holder.stored_default, *defaults))
+
     def compute_acting_limits(self, messages, index, holder):
         leases = [
-            message.limits[index]
+            message.limits[horizon][index]
             for position, message in enumerate(messages, start=1)
-            if self.could_act(holder, position, message)
+            for horizon in (SLOW, FAST)
+            if self.is_member[horizon][index] and self.could_act(holder, horizon, position, message)
         ]
-        return compute_maximum((self.configuration.defaults[index], *leases))
+        return compute_maximum((self.compute_largest_default(messages, index, holder), *leases))
 
     # The remaining methods call the production code. On every clock, the present is time 0.
 
-    def offer_lease(self, holder, position, message):
+    def offer_lease(self, held_position, boot_position, position, age_ticks, duration_s):
         """Return the expiry on the holder's clock, or None if the holder refuses the lease."""
         holders = create_holders(1)
-        holders.lease_id[0] = holder.held_position
-        has_own_token = position > holder.boot_position
-        token_time_s = -message.age_ticks * HOLDER_RATE
-        if accept_lease(holders, 0, position, has_own_token, token_time_s, message.duration_s):
+        holders.lease_id[0] = held_position
+        token_time_s = -age_ticks * HOLDER_RATE
+        if accept_lease(holders, 0, position, position > boot_position, token_time_s, duration_s):
             return float(holders.expiry_s[0])
         return None
 
-    def compute_duration_s(self, grant):
+    def compute_duration_s(self, horizon, grant):
+        if not grant or not any(self.is_member[horizon]):
+            return 0.0
         request = LeaseRequest(Token(0, 0.0), 0.0)
         deadline_s = grant.remaining_ticks * GRANTOR_RATE
-        return min(self.lease_s, self.margins.compute_settled_duration_s(request, deadline_s))
+        longest_s = self.margins.compute_settled_duration_s(request, deadline_s)
+        return min(self.lease_s[horizon], longest_s)
 
-    def run_round(self, state, demand, grant):
+    def run_round(self, state, targets, grants, has_grant):
         ledger = self.load_ledger(state)
+        ledger.target_defaults = to_array(targets[DEFAULT])
+        requests = {
+            horizon: Requests(to_array(targets[horizon]), np.array(is_member) & has_grant[horizon])
+            for horizon, is_member in self.is_member.items()
+            if any(is_member)
+        }
 
-        def check_fit(limits, parents):
-            return np.full(len(parents), self.configuration.check_fit(to_tuple(limits), grant))
+        def check_fit(horizon, limits, parents):
+            fits = self.configuration.check_fit(to_tuple(limits), grants[horizon])
+            return np.full(len(parents), fits)
 
-        issued = ledger.issue_round(to_array(demand), np.ones(len(demand), bool), check_fit, 0.0)
-        return self.dump_ledger(ledger), tuple(map(to_tuple, issued.image)), bool(issued.fits[0])
+        _, image, fits = ledger.issue_round(requests, check_fit, 0.0)
+        return dump_ledger(ledger), LedgerImage(*map(to_tuple, image)), to_tuple(fits)[0]
 
-    def run_release(self, state, held_id, index):
+    def run_release(self, state, held_id, index, longest):
         ledger = self.load_ledger(state)
-        ledger.release(held_id, np.ones(1, bool), index)
-        return self.dump_ledger(ledger)
+        ledger.release(np.array([held_id.pack()]), index, HORIZONS[longest:])
+        return dump_ledger(ledger)
 
     def run_takeover(self, image):
-        ledger = self.load_ledger(self.create_initial_state().ledger)
+        ledger = self.create_ledger()
         ledger.inherit(LedgerImage(*map(to_array, image)), 0.0)
-        return self.dump_ledger(ledger)
+        return dump_ledger(ledger)
 
     def age_ledger(self, state):
         ledger = self.load_ledger(state)
         ledger.compute_charges(GRANTOR_RATE)
-        return self.dump_ledger(ledger, now_s=GRANTOR_RATE)
+        return dump_ledger(ledger, now_s=GRANTOR_RATE)
 
-    def load_ledger(self, state):
+    def compute_lifetimes(self):
+        compute_expiry_s = self.margins.compute_expiry_s
+        return Lifetimes(*(compute_expiry_s(0.0, lease_s) for lease_s in self.lease_s.values()))
+
+    def create_ledger(self):
         holder_start = np.array([0, len(self.ledger_defaults)], np.int32)
         defaults = to_array(self.ledger_defaults)
-        ledger = self.ledger_class(
-            defaults, holder_start, self.lease_s, self.margins, CURRENT_EPOCH
-        )
-        ledger.lease_id = LeaseId(CURRENT_EPOCH, len(state.charges))
-        ledger.limits, ledger.ceilings = to_array(state.limits), to_array(state.ceilings)
-        ledger._live_rounds = [
-            _LiveRound(
-                LeaseId(CURRENT_EPOCH, sequence), to_array(charge.limits), charge.remaining_s
-            )
-            for sequence, charge in enumerate((state.inherited, *state.charges))
-            if charge
-        ]
-        return ledger
+        return self.ledger_class(defaults, holder_start, self.compute_lifetimes(), CURRENT_EPOCH)
 
-    def dump_ledger(self, ledger, now_s=0.0):
-        charges = [None] * (ledger.lease_id.sequence + 1)
-        for lease_id, limits, expiry_s in ledger._live_rounds:
-            charges[lease_id.sequence] = Charge(to_tuple(limits), expiry_s - now_s)
-        return LedgerState(
-            to_tuple(ledger.limits), charges[0], tuple(charges[1:]), to_tuple(ledger.ceilings)
-        )
+    def load_ledger(self, state):
+        return restore_ledger(self.create_ledger(), state, self.configuration.slot_count)

@@ -1,15 +1,38 @@
 """Tiers that each lack one part of one lease rule."""
 
+from dataclasses import replace
+from unittest.mock import patch
+
 import numpy as np
 
+from cellvpp.leases.growth import RoundPlanner
 from cellvpp.leases.ledger import Ledger
-from tests.lease_model.configurations import CEILINGS, CELL, FEEDER, NARROW_DEFAULTS
-from tests.lease_model.tier import CLOCK_DRIFT, SETTLE_TICKS, CoarseMargins, HolderState, Tier
+from tests.lease_model.configurations import (
+    CEILINGS,
+    CELL,
+    CELL_CLASSES,
+    CELL_DEFAULTS,
+    FEEDER,
+    FEEDER_CLASSES,
+    FEEDER_DEFAULTS,
+    NARROW_DEFAULTS,
+)
+from tests.lease_model.tier import (
+    CLOCK_DRIFT,
+    DEFAULT,
+    FAST,
+    PERMANENT,
+    SETTLE_TICKS,
+    SLOW,
+    CoarseMargins,
+    Grant,
+    Tier,
+)
 
 
 class TimesLeaseFromArrival(Tier):
-    def offer_lease(self, holder, position, message):
-        return super().offer_lease(holder, position, message._replace(age_ticks=0))
+    def offer_lease(self, held_position, boot_position, position, age_ticks, duration_s):
+        return super().offer_lease(held_position, boot_position, position, 0, duration_s)
 
 
 class SendsBeforeCommit(Tier):
@@ -22,25 +45,26 @@ class SendsBeforeCommit(Tier):
 
 
 class ChoosesTokenWhenSending(TimesLeaseFromArrival):
-    def offer_lease(self, holder, position, message):
-        return super().offer_lease(holder._replace(boot_position=0), position, message)
+    def offer_lease(self, held_position, boot_position, *lease):
+        return super().offer_lease(held_position, 0, *lease)
 
 
 class AcceptsLowerLeaseId(Tier):
-    def offer_lease(self, holder, position, message):
-        return super().offer_lease(holder._replace(held_position=0), position, message)
+    def offer_lease(self, held_position, *lease):
+        return super().offer_lease(0, *lease)
 
 
 class AcceptsTokenOfEarlierBoot(Tier):
     def reboot(self, state, index):
-        return self.replace_holder(state, index, HolderState(0, 0))
+        holder = super().reboot(state, index).holders[index]
+        return self.replace_holder(state, index, holder._replace(boot_position=0))
 
 
 class NewestRoundLedger(Ledger):
     rows = slice(None)
 
-    def compute_charges(self, now_s):
-        charges = super().compute_charges(now_s)
+    def compute_charges(self, now_s, horizon=FAST):
+        charges = super().compute_charges(now_s, horizon=horizon)
         charges[self.rows] = self.limits[self.rows]
         return charges
 
@@ -70,15 +94,14 @@ class ReservesNoDefaultBand(Tier):
 
 
 class GrowsBeforeShrinking(Tier):
-    def run_round(self, state, demand, grant):
-        state = state._replace(inherited=None, charges=(None,) * len(state.charges))
-        return super().run_round(state, demand, grant)
+    def run_round(self, state, *request):
+        return super().run_round(state._replace(live=(None, None, None)), *request)
 
 
 class ChargeBoundedLedger(Ledger):
-    def issue_round(self, desired, is_requesting, check_fit, now_s):
-        self.limits = self.compute_charges(now_s)
-        return super().issue_round(desired, is_requesting, check_fit, now_s)
+    def issue_round(self, requests, check_fit, now_s):
+        self._newest[FAST] = self._newest[FAST]._replace(limits=self.compute_charges(now_s))
+        return super().issue_round(requests, check_fit, now_s)
 
 
 class RegrowsBelowCharges(Tier):
@@ -86,14 +109,14 @@ class RegrowsBelowCharges(Tier):
 
 
 class ReleasesBeforeSettling(Tier):
-    def release(self, state, index, position):
-        return super().release(state, index, position)._replace(holders=state.holders)
+    def release(self, state, *release):
+        return super().release(state, *release)._replace(holders=state.holders)
 
 
 class ReleasesGrantBeforeChargesFit(Tier):
-    def run_round(self, state, demand, grant):
-        ledger, image, _ = super().run_round(state, demand, grant)
-        return ledger, image, True
+    def run_round(self, *request):
+        ledger, image, _ = super().run_round(*request)
+        return ledger, image, (True, True, True)
 
 
 class ReleasesGrantWithoutCommit(Tier):
@@ -101,16 +124,18 @@ class ReleasesGrantWithoutCommit(Tier):
 
     def list_transitions(self, state):
         yield from super().list_transitions(state)
-        for granted in self.list_new_grants(state):
-            yield (
-                ("deposed head releases", granted.grant),
-                state._replace(honoured=(granted.grant,)),
-            )
+        for grants, _ in self.list_new_grants(state.honoured):
+            yield ("deposed head releases", grants), state._replace(honoured=tuple(zip(grants)))
 
 
 class OutlivesGrant(Tier):
-    def compute_duration_s(self, grant):
-        return self.lease_s
+    def compute_duration_s(self, horizon, grant):
+        return self.lease_s[horizon] if grant else 0.0
+
+
+class LeasesUnderDefaultGrant(Tier):
+    def compute_duration_s(self, horizon, grant):
+        return super().compute_duration_s(horizon, grant or Grant((), PERMANENT))
 
 
 class IgnoresDrift(Tier):
@@ -128,19 +153,20 @@ class InheritsNoLedger(Tier):
 
 class UsesInheritedGrant(Tier):
     def fail_over(self, state):
-        grant = state.grant._replace(remaining_ticks=max(self.configuration.grant_ticks))
-        return super().fail_over(state)._replace(grant=grant)
+        ticks = max(self.configuration.grant_ticks)
+        renewed = [old and old._replace(remaining_ticks=ticks) for old in state.grants[SLOW:]]
+        return super().fail_over(state)._replace(grants=(state.grants[DEFAULT], *renewed))
 
 
 class CeilingChargingLedger(Ledger):
     """Charges a holder that has no lease above its default at most its ceiling."""
 
-    def issue_round(self, desired, is_requesting, check_fit, now_s):
-        def check_capped_fit(limits, parents):
-            capped = np.where(limits > self._defaults, limits, np.minimum(limits, self.ceilings))
-            return check_fit(capped, parents)
+    def issue_round(self, requests, check_fit, now_s):
+        def check_capped_fit(horizon, limits, parents):
+            capped = np.where(limits > self.defaults, limits, np.minimum(limits, self.ceilings))
+            return check_fit(horizon, capped, parents)
 
-        return super().issue_round(desired, is_requesting, check_capped_fit, now_s)
+        return super().issue_round(requests, check_capped_fit, now_s)
 
 
 class ChargesCeilingBelowDefault(Tier):
@@ -149,8 +175,82 @@ class ChargesCeilingBelowDefault(Tier):
 
 class InheritsNoCeilings(Tier):
     def run_takeover(self, image):
-        return super().run_takeover((*image[:2], self.no_ceilings))
+        return super().run_takeover(image._replace(ceilings=self.no_ceilings))
 
+
+class NewestDefaultLedger(Ledger):
+    def _charge_defaults(self, defaults, sequence):
+        self.default_charges = self.defaults
+
+
+class ChargesNewestDefault(Tier):
+    ledger_class = NewestDefaultLedger
+
+
+class AcknowledgesBeforeStoring(Tier):
+    def release(self, state, index, *release):
+        released = super().release(state, index, *release)
+        old_default = state.holders[index].stored_default
+        holder = released.holders[index]._replace(stored_default=old_default)
+        return self.replace_holder(released, index, holder)
+
+
+class InheritsNewestDefault(Tier):
+    def run_takeover(self, image):
+        return super().run_takeover(image._replace(default_charges=image.defaults))
+
+
+class FitsDefaultsToFastGrant(Tier):
+    def nest_grants(self, grants):
+        _, slow, fast = super().nest_grants(grants)
+        return fast, slow, fast
+
+
+class FitsDefaultsToPresentRating(Tier):
+    def get_default_rating(self, rating):
+        return rating
+
+
+class FitsSlowLeasesToFastGrant(Tier):
+    def nest_grants(self, grants):
+        default, _, fast = super().nest_grants(grants)
+        return default, fast, fast
+
+
+class ChargesSlowLeasesAsFast(Tier):
+    def compute_lifetimes(self):
+        lifetimes = super().compute_lifetimes()
+        return lifetimes._replace(slow_s=lifetimes.fast_s)
+
+
+class InheritsNoSlowLeases(Tier):
+    def run_takeover(self, image):
+        return super().run_takeover(image._replace(slow_limits=None, slow_charges=None))
+
+
+class ReplacesPlannerMethod(Tier):
+    """Replaces the method `method_name` of `RoundPlanner` with `replacement`."""
+
+    def run_round(self, *request):
+        with patch.object(RoundPlanner, self.method_name, self.replacement):
+            return super().run_round(*request)
+
+
+class GrowsWithoutShorterHorizons(ReplacesPlannerMethod):
+    method_name = "_fits_with_shorter_horizons"
+    replacement = staticmethod(lambda planner, *arguments: planner._check_fit(*arguments))
+
+
+class RenewsWithoutLongerHorizons(GrowsWithoutShorterHorizons):
+    method_name = "_fits_with_longer_horizons"
+
+
+class ReleasesEachHorizonAlone(ReplacesPlannerMethod):
+    method_name = "find_releasable_grants"
+    replacement = staticmethod(lambda planner: planner._fits)
+
+
+ONLY_DEFAULTS = replace(CELL_DEFAULTS, demands=CELL_DEFAULTS.demands[:1])
 
 WEAKENINGS = {
     "rule-1-times-from-arrival": (TimesLeaseFromArrival, CELL),
@@ -160,7 +260,7 @@ WEAKENINGS = {
     "rule-4-accepts-earlier-boot": (AcceptsTokenOfEarlierBoot, CELL),
     "rule-5-charges-newest-round": (ChargesNewestRound, CELL),
     "rule-5-honours-newest-band": (HonoursNewestBand, FEEDER),
-    "rule-5-reserves-no-default": (ReservesNoDefault, CELL),
+    "rule-5-reserves-no-default": (ReservesNoDefault, replace(CELL, grants=((2, 3),))),
     "rule-5-reserves-no-default-band": (ReservesNoDefaultBand, NARROW_DEFAULTS),
     "rule-6-grows-before-shrinking": (GrowsBeforeShrinking, CELL),
     "rule-6-regrows-below-charges": (RegrowsBelowCharges, CELL),
@@ -174,4 +274,24 @@ WEAKENINGS = {
     "rule-9-uses-inherited-grant": (UsesInheritedGrant, CELL),
     "ceiling-is-charged-below-default": (ChargesCeilingBelowDefault, CEILINGS),
     "ceiling-is-not-inherited": (InheritsNoCeilings, CEILINGS),
+    "default-grant-is-leased": (
+        LeasesUnderDefaultGrant,
+        replace(CELL, default_grant=(3, 6), lease_ticks=2, has_rounds_without_grant=True),
+    ),
+    "default-is-sent-before-commit": (SendsBeforeCommit, ONLY_DEFAULTS),
+    "default-takes-a-lower-id": (AcceptsLowerLeaseId, ONLY_DEFAULTS),
+    "default-takes-an-earlier-boot": (AcceptsTokenOfEarlierBoot, ONLY_DEFAULTS),
+    "default-falls-without-acknowledgement": (ChargesNewestDefault, ONLY_DEFAULTS),
+    "default-grant-falls-without-release": (ChargesNewestDefault, FEEDER_DEFAULTS),
+    "default-is-acknowledged-before-storing": (AcknowledgesBeforeStoring, ONLY_DEFAULTS),
+    "default-charge-is-not-inherited": (InheritsNewestDefault, ONLY_DEFAULTS),
+    "default-fits-the-fast-grant": (FitsDefaultsToFastGrant, ONLY_DEFAULTS),
+    "default-fits-the-present-rating": (FitsDefaultsToPresentRating, FEEDER_DEFAULTS),
+    "default-grant-is-released-alone": (ReleasesEachHorizonAlone, CELL_DEFAULTS),
+    "slow-lease-fits-the-fast-grant": (FitsSlowLeasesToFastGrant, CELL_CLASSES),
+    "slow-lease-is-charged-as-fast": (ChargesSlowLeasesAsFast, CELL_CLASSES),
+    "slow-lease-is-not-inherited": (InheritsNoSlowLeases, CELL_CLASSES),
+    "slow-grant-is-not-inherited": (InheritsNoSlowLeases, FEEDER_CLASSES),
+    "slow-lease-grows-without-fast-charges": (GrowsWithoutShorterHorizons, CELL_CLASSES),
+    "fast-round-fits-without-slow-charges": (RenewsWithoutLongerHorizons, CELL_CLASSES),
 }

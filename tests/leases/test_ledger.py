@@ -2,24 +2,30 @@
 
 import numpy as np
 
+from cellvpp.leases.horizons import Horizon
 from cellvpp.leases.image import NO_CEILING
-from cellvpp.leases.ledger import Ledger
-from cellvpp.leases.terms import LeaseMargins
+from cellvpp.leases.ledger import Ledger, Lifetimes, Requests
 
-EXPIRY_S = 12 * 1.01 / 0.99 + 1.01
+EXPIRY_S = 13.25
 
 
 def create_ledger(epoch=1, defaults=((10, 10),), holder_start=(0, 2)):
     defaults, holder_start = np.array(defaults, np.int32), np.array(holder_start, np.int32)
-    return Ledger(defaults, holder_start, 12.0, LeaseMargins(), epoch)
+    return Ledger(defaults, holder_start, Lifetimes(600.0, EXPIRY_S), epoch)
 
 
 def issue_round(ledger, desired, now_s, budget=100, is_requesting=(True, True)):
-    def check_fit(limits, parents):
+    def check_fit(horizon, limits, parents):
         return np.full(len(parents), limits.sum() <= budget)
 
     desired = np.array([desired], np.int32)
-    return ledger.issue_round(desired, np.array(is_requesting), check_fit, now_s)
+    return ledger.issue_round(
+        {Horizon.FAST: Requests(desired, np.array(is_requesting))}, check_fit, now_s
+    )
+
+
+def release(ledger, lease_round, has_released, first_holder=0):
+    ledger.release(lease_round.lease_id.pack() * np.array(has_released), first_holder)
 
 
 def get_limits(lease_round):
@@ -40,7 +46,7 @@ def test_rule_5_release_restores_a_negative_default():
     ledger = create_ledger(defaults=[[-1050, -1050]])
     issue_round(ledger, [-1010, -1010], 0.0)
     wider = issue_round(ledger, [-1030, -1030], 4.0)
-    ledger.release(wider.lease_id, np.array([True, False]))
+    release(ledger, wider, [True, False])
     assert ledger.compute_charges(5.0).tolist() == [[-1030, -1010]]
 
 
@@ -49,17 +55,17 @@ def test_rule_6_growth_waits_for_the_release():
     issue_round(ledger, [90, 10], 0.0)
     shrunk = issue_round(ledger, [10, 90], 4.0)
     assert get_limits(shrunk) == [10, 10]
-    ledger.release(shrunk.lease_id, np.array([True, True]))
+    release(ledger, shrunk, [True, True])
     assert get_limits(issue_round(ledger, [10, 90], 8.0)) == [10, 90]
 
 
 def test_rule_6_release_does_not_cover_the_held_lease_or_later_ones():
     ledger = create_ledger()
     held = issue_round(ledger, [50, 10], 0.0)
-    ledger.release(held.lease_id, np.array([True, True]))
+    release(ledger, held, [True, True])
     assert ledger.compute_charges(1.0).tolist() == [[50, 10]]
     issue_round(ledger, [90, 10], 4.0)
-    ledger.release(held.lease_id, np.array([True, True]))
+    release(ledger, held, [True, True])
     assert ledger.compute_charges(5.0).tolist() == [[90, 10]]
 
 
@@ -94,7 +100,7 @@ def test_release_applies_from_the_first_holder_of_a_gateway():
     ledger = create_ledger()
     issue_round(ledger, [50, 50], 0.0)
     shrunk = issue_round(ledger, [20, 20], 4.0)
-    ledger.release(shrunk.lease_id, np.array([True]), first_holder=1)
+    release(ledger, shrunk, [True], first_holder=1)
     assert ledger.compute_charges(5.0).tolist() == [[50, 20]]
 
 
@@ -118,25 +124,29 @@ def test_rule_9_new_head_keeps_to_the_inherited_round_while_charges_exceed_the_g
 def test_blocked_parent_does_not_hold_back_another():
     ledger = create_ledger(defaults=[[10] * 4], holder_start=[0, 2, 4])
 
-    def check_fit(limits, parents):
+    def check_fit(horizon, limits, parents):
         return limits.reshape(2, 2).sum(axis=1)[parents] <= 100
 
     for desired in [[90, 10, 10, 10], [10, 90, 10, 90]]:
         desired = np.array([desired], np.int32)
-        lease_round = ledger.issue_round(desired, np.ones(4, bool), check_fit, 0.0)
+        lease_round = ledger.issue_round(
+            {Horizon.FAST: Requests(desired, np.ones(4, bool))}, check_fit, 0.0
+        )
     assert get_limits(lease_round) == [10, 10, 10, 90]
 
 
 def test_new_request_does_not_block_growth_that_has_been_released_for():
     ledger = create_ledger(defaults=[[10] * 4], holder_start=[0, 4])
 
-    def check_both_circuits(limits, parents):
+    def check_both_circuits(horizon, limits, parents):
         return np.full(len(parents), limits.reshape(2, 2).sum(axis=1).max() <= 100)
 
     for desired in [[90, 10, 90, 10], [10, 90, 90, 10], [10, 90, 10, 90]]:
         desired = np.array([desired], np.int32)
-        lease_round = ledger.issue_round(desired, np.ones(4, bool), check_both_circuits, 0.0)
-        ledger.release(lease_round.lease_id, np.ones(4, bool))
+        lease_round = ledger.issue_round(
+            {Horizon.FAST: Requests(desired, np.ones(4, bool))}, check_both_circuits, 0.0
+        )
+        release(ledger, lease_round, [True] * 4)
     assert get_limits(lease_round) == [10, 90, 10, 10]
 
 
@@ -146,6 +156,7 @@ def test_lease_below_the_default_is_charged_as_the_default():
     lease_round = issue_round(ledger, [50, 100], 0.0)
     assert get_limits(lease_round) == [0, 90]
     assert lease_round.image.charges.tolist() == [[10, 90]]
+    assert ledger.compute_charges(0.0).tolist() == [[10, 90]]
 
 
 def test_ceilings_survive_a_failover_until_they_are_replaced():

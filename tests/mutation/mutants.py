@@ -13,6 +13,7 @@ class Mutant(NamedTuple):
 
 HOLDER_TESTS = "leases/test_holder.py::"
 LEDGER_TESTS = "leases/test_ledger.py::"
+HORIZON_TESTS = "leases/test_horizons.py::"
 ISSUER_TESTS = "control/cell/test_issuer.py::"
 HOME_TESTS = "simulator/fleet/test_home_leases.py::"
 CLUSTER_TESTS = "simulator/virtual/test_rules.py::"
@@ -33,7 +34,7 @@ MUTANTS = {
         is_in_kernel=True,
     ),
     "rule-2-cell-sends-before-commit": Mutant(
-        "control.cell.issuer",
+        "control.cell.leasing.issuer",
         ", send_round)",
         ", lambda: None); send_round()",
         CLUSTER_TESTS + "test_rule_2_round_is_sent_only_after_its_commit[cell]",
@@ -45,14 +46,14 @@ MUTANTS = {
         CLUSTER_TESTS + "test_rule_2_round_is_sent_only_after_its_commit[feeder]",
     ),
     "rule-3-cell-chooses-token-after-commit": Mutant(
-        "control.cell.issuer",
+        "control.cell.leasing.issuer",
         "send_to_gateway(gateway.id, frame)",
         "send_to_gateway(gateway.id, "
         "self._build_frame(gateway, gateway.request, lease_round, is_leased, grant_expiry_s))",
         CLUSTER_TESTS + "test_rule_3_slow_round_echoes_the_token_from_before_its_commit[cell]",
     ),
     "rule-3-cell-chooses-token-after-planning": Mutant(
-        "control.cell.issuer",
+        "control.cell.leasing.issuer",
         "for gateway, request in requests",
         "for gateway, request in telemetry.list_requests()",
         ISSUER_TESTS + "test_round_ignores_a_token_and_a_grant_that_arrive_between_its_steps",
@@ -80,25 +81,25 @@ MUTANTS = {
     ),
     "rule-5-charges-only-the-newest-round": Mutant(
         "leases.ledger",
-        "for live_round in self._live_rounds:",
-        "for live_round in self._live_rounds[-1:]:",
+        "live.raise_charges(charges, int(holders.start or 0))",
+        "np.maximum(charges, self.limits[:, holders], out=charges)",
         LEDGER_TESTS + "test_rule_5_charge_is_the_maximum_of_default_and_live_leases",
     ),
     "rule-6-grows-before-shrinking": Mutant(
-        "leases.ledger",
-        "fits = check_fit(new_charges, self._parents)",
-        "fits = check_fit(limits, self._parents)",
+        "leases.growth",
+        "check_growth(np.maximum(charges, target), ",
+        "check_growth(target, ",
         LEDGER_TESTS + "test_rule_6_growth_waits_for_the_release",
     ),
     "rule-6-round-exceeds-a-reduced-grant": Mutant(
-        "leases.ledger",
-        "yield from self._scale_to_fit(self._defaults, limits, blocked, check_fit)",
+        "leases.growth",
+        "yield from self._scale(defaults, target, blocked, check_round)",
         "pass",
         LEDGER_TESTS + "test_rule_6_round_fits_a_reduced_grant",
     ),
     "rule-6-round-exceeds-the-round-before": Mutant(
-        "leases.ledger",
-        "upper, np.maximum(self.limits, self._defaults), ",
+        "leases.growth",
+        "upper, np.maximum(previous.limits, defaults), ",
         "upper, charges, ",
         LEDGER_TESTS + "test_rule_6_no_holder_grows_while_charges_exceed_the_grant",
     ),
@@ -110,31 +111,31 @@ MUTANTS = {
         is_in_kernel=True,
     ),
     "rule-7-cell-releases-before-charges-fit": Mutant(
-        "control.cell.issuer",
+        "control.cell.leasing.issuer",
         "lease_round.fits & holds_newest",
         "holds_newest",
         CLUSTER_TESTS + "test_rule_7_cell_keeps_its_grant_while_its_homes_hold_old_envelopes",
     ),
     "rule-7-cell-releases-before-commit": Mutant(
-        "control.cell.issuer",
+        "control.cell.leasing.issuer",
         "context.commit(",
         "self.released_id = grant_id; context.commit(",
         CLUSTER_TESTS + "test_rule_7_cell_releases_a_grant_only_after_the_commit",
     ),
     "rule-7-cell-releases-for-a-grant-that-arrived-in-mid-round": Mutant(
-        "control.cell.issuer",
+        "control.cell.leasing.issuer",
         "self.has_released = grant_id,",
         "self.has_released = self.grants.newest_id,",
         ISSUER_TESTS + "test_round_ignores_a_token_and_a_grant_that_arrive_between_its_steps",
     ),
     "rule-8-envelope-takes-the-expiry-of-a-later-grant": Mutant(
-        "control.cell.issuer",
+        "control.cell.leasing.issuer",
         "expiry_s.copy()",
         "expiry_s",
         ISSUER_TESTS + "test_round_ignores_a_token_and_a_grant_that_arrive_between_its_steps",
     ),
     "rule-8-envelope-outlives-its-grant": Mutant(
-        "control.cell.issuer",
+        "control.cell.leasing.issuer",
         "longest_s.clip(0, ",
         "longest_s.clip(timing.envelope_lease_s, ",
         CLUSTER_TESTS + "test_rule_8_envelopes_end_with_the_last_grant_of_a_cut_cell",
@@ -152,7 +153,7 @@ MUTANTS = {
         "leases/test_terms.py::test_rule_8_fast_grantor_waits_for_slow_holder_to_settle",
     ),
     "rule-9-cell-inherits-nothing": Mutant(
-        "control.cell.issuer",
+        "control.cell.leasing.issuer",
         "self.ledger.inherit(state.ledger, context.now_s)",
         "pass",
         CLUSTER_TESTS + "test_rule_9_new_head_keeps_charging_for_unreachable_homes[cell]",
@@ -164,22 +165,96 @@ MUTANTS = {
         CLUSTER_TESTS + "test_rule_9_new_head_keeps_charging_for_unreachable_homes[feeder]",
     ),
     "rule-9-cell-uses-the-previous-heads-grant": Mutant(
-        "control.cell.grants",
+        "control.cell.leasing.grants",
         " & (message.token.boot_id == self._boot_id)",
         "",
         CLUSTER_TESTS + "test_rule_9_grant_of_the_previous_head_authorises_nothing",
     ),
     "ceiling-lowers-the-charge-below-the-default": Mutant(
         "leases.ledger",
-        "new_charges = np.maximum(charges, limits)",
-        "new_charges = apply_ceilings(np.maximum(charges, limits), ceilings)",
+        "charges = self.default_charges[:, holders].copy()",
+        "charges = apply_ceilings(self.default_charges, self.ceilings)[:, holders]",
         LEDGER_TESTS + "test_lease_below_the_default_is_charged_as_the_default",
     ),
     "ceiling-is-lost-in-a-failover": Mutant(
         "leases.ledger",
-        "self.ceilings = image.ceilings.copy()",
+        "self.ceilings = image.ceilings",
         "pass",
         LEDGER_TESTS + "test_ceilings_survive_a_failover_until_they_are_replaced",
+    ),
+    "default-falls-without-acknowledgement": Mutant(
+        "leases.ledger",
+        "self._charge_defaults(previous_defaults, self.lease_id.sequence)",
+        "self.default_charges = defaults",
+        HORIZON_TESTS + "test_default_rises_only_after_its_neighbour_has_acknowledged_a_lower_one",
+    ),
+    "default-is-acknowledged-by-an-earlier-lease": Mutant(
+        "leases.ledger",
+        "(previous_defaults, self.lease_id.sequence)",
+        "(previous_defaults, self.lease_id.sequence - 1)",
+        HORIZON_TESTS + "test_lease_from_before_a_lower_default_does_not_acknowledge_it",
+    ),
+    "release-names-an-unissued-lease": Mutant(
+        "leases.ledger",
+        " & (sequences <= self.lease_id.sequence)",
+        "",
+        HORIZON_TESTS + "test_lease_id_that_this_head_has_not_issued_releases_nothing",
+    ),
+    "default-charge-is-lost-in-a-failover": Mutant(
+        "leases.ledger",
+        "_charge_defaults(image.default_charges,",
+        "_charge_defaults(image.defaults,",
+        HORIZON_TESTS + "test_new_head_charges_an_unacknowledged_default_without_expiry",
+    ),
+    "reported-default-is-released-by-a-running-round": Mutant(
+        "leases.ledger",
+        "(defaults, self.lease_id.sequence + 1)",
+        "(defaults, self.lease_id.sequence)",
+        HORIZON_TESTS
+        + "test_reported_default_is_charged_until_a_round_that_starts_later_is_acknowledged",
+    ),
+    "default-rises-under-a-ceiling": Mutant(
+        "leases.ledger",
+        " & (ceilings >= target)",
+        "",
+        HORIZON_TESTS + "test_default_does_not_rise_without_a_lease_or_under_a_ceiling",
+    ),
+    "horizon-is-released-alone": Mutant(
+        "leases.growth",
+        "np.logical_and.accumulate(self._fits[::-1])[::-1]",
+        "self._fits",
+        HORIZON_TESTS + "test_default_grant_is_released_only_when_every_horizon_fits",
+    ),
+    "slow-lease-is-charged-as-fast": Mutant(
+        "leases.ledger",
+        "self.lifetimes.slow_s if",
+        "self.lifetimes.fast_s if",
+        HORIZON_TESTS + "test_slow_lease_fits_the_slow_grant_and_is_charged_for_its_own_lifetime",
+    ),
+    "slow-lease-grows-into-fast-charges": Mutant(
+        "leases.growth",
+        "if shorter > horizon:",
+        "if False:",
+        HORIZON_TESTS + "test_slow_lease_grows_only_into_what_fast_leases_have_released",
+    ),
+    "fast-round-ignores-slow-charges": Mutant(
+        "leases.growth",
+        "np.maximum(limits, outlasting)",
+        "limits",
+        HORIZON_TESTS + "test_fast_round_fits_a_reduced_grant_beside_the_slow_charges",
+    ),
+    "slow-charge-is-lost-in-a-failover": Mutant(
+        "leases.ledger",
+        "(Horizon.SLOW, image.slow_limits, image.slow_charges),",
+        "",
+        HORIZON_TESTS + "test_new_head_charges_slow_leases_for_a_full_slow_lifetime",
+    ),
+    "merged-slot-keeps-the-earlier-sequence": Mutant(
+        "leases.live_leases",
+        "sequences[1, row, holder] = sequences[0, row, holder]",
+        "pass",
+        "leases/test_live_leases.py",
+        is_in_kernel=True,
     ),
     "late-share-is-actuated": Mutant(
         "control.share_link",

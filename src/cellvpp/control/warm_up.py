@@ -10,7 +10,7 @@ from cellvpp.consensus.storage import RecoveredState
 from cellvpp.control.host.settings import NodeInfo, NodeSettings
 from cellvpp.control.node import ControlNode
 from cellvpp.grid.minimal import MinimalGrid
-from cellvpp.leases.ledger import Ledger
+from cellvpp.leases.ledger import Ledger, Lifetimes
 from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.model.topology import GatewayRange, Shard, Topology
 from cellvpp.protocol import gateway_frames as protocol
@@ -55,8 +55,8 @@ def compile_kernels(phase_count: int) -> None:
                 node.run_background(now_s)
     # The ledger scales a round only when it does not fit, which needs a grant that shrinks.
     defaults = np.zeros((2, 1), np.int32)
-    ledger = Ledger(defaults, np.arange(2, dtype=np.int32), 1.0, node.settings.timing.margins, 1)
-    ledger.reduce_to_fit(defaults, lambda _, parents: np.zeros(len(parents), np.bool_))
+    ledger = Ledger(defaults, np.arange(2, dtype=np.int32), Lifetimes(1.0, 1.0), 1)
+    ledger.reduce_to_fit(defaults, lambda _horizon, _limits, parents: parents < 0)
 
 
 def _answer_frame(

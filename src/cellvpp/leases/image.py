@@ -3,11 +3,11 @@
 A change holds two residuals: the new limits minus the old ones, and the new charges minus the
 maximum of the two limits. Both are zero for a holder that was renewed unchanged and that releases
 promptly, so only the non-zero residuals are stored: their index gaps and values as little-endian
-int32, split into byte planes and compressed with Zstandard. The differences of the ceilings
-follow in the same list, at indices that continue after the last limit.
+int32, split into byte planes and compressed with Zstandard. The image's other arrays change rarely.
+Their differences follow in the same list, at indices that continue from one array to the next.
 """
 
-from typing import Final, NamedTuple
+from typing import Any, Final, NamedTuple
 
 import numpy as np
 import zstandard
@@ -29,8 +29,12 @@ class LedgerImage(NamedTuple):
     """What a new head inherits. All arrays have shape (rows, holders)."""
 
     limits: Int32Array  # of the newest round
-    charges: Int32Array  # including the newest round
+    charges: Int32Array  # of the fast leases, including the newest round
     ceilings: Int32Array  # that the newest round observed
+    defaults: Int32Array | None = None  # None before the first round that logged them
+    default_charges: Int32Array | None = None
+    slow_limits: Int32Array | None = None  # None while no slow lease is live
+    slow_charges: Int32Array | None = None
 
 
 def create_empty_image(shape: tuple[int, ...]) -> LedgerImage:
@@ -43,20 +47,62 @@ def is_empty(image: LedgerImage) -> bool:
     return bool((image.limits == _NO_LIMIT).all())
 
 
+def compute_total_charges(image: LedgerImage) -> Int32Array:
+    """Return the maximum of the charges of every horizon."""
+    charges = (image.charges, image.slow_charges, image.default_charges)
+    return np.asarray(np.maximum.reduce([array for array in charges if array is not None]))
+
+
+def remap_image(
+    image: LedgerImage, old_indices: Int32Array, new_defaults: Int32Array
+) -> LedgerImage:
+    """Return the image for another order of holders.
+
+    `old_indices` has each holder's index in `image`, or -1 for a new holder, which is charged its
+    column of `new_defaults`. A holder that is left out is no longer charged.
+    """
+    is_new = old_indices < 0
+    arrays = {
+        name: np.where(
+            is_new, NO_CEILING if name == "ceilings" else new_defaults, array.take(old_indices, 1)
+        )
+        for name, array in image._asdict().items()
+        if array is not None
+    }
+    return LedgerImage(**arrays)
+
+
 def encode_change(old: LedgerImage, new: LedgerImage) -> bytes:
     """Return the bytes with which `apply_change` turns `old` into `new`."""
-    changed = np.flatnonzero(old.ceilings != new.ceilings)
-    differences = new.ceilings.take(changed) - old.ceilings.take(changed)
+    indices, differences = [np.empty(0, np.int64)], [np.empty(0, np.int32)]
+    for block, (old_array, new_array) in enumerate(zip(old[2:], new[2:], strict=True)):
+        if old_array is not new_array:
+            difference = np.subtract(_fill_absent(new_array), _fill_absent(old_array)).ravel()
+            changed = np.flatnonzero(difference != 0)
+            indices.append(block * old.limits.size + changed)
+            differences.append(difference[changed])
     planes = _list_residuals(
-        old.limits.ravel(), new.limits.ravel(), new.charges.ravel(), changed, differences
+        old.limits.ravel(),
+        new.limits.ravel(),
+        new.charges.ravel(),
+        np.concatenate(indices),
+        np.concatenate(differences),
     )
     return _COMPRESSOR.compress(planes.tobytes())
 
 
-def apply_change(image: LedgerImage, change: bytes) -> None:
-    """Update `image` in place."""
+def apply_change(image: LedgerImage, change: bytes) -> LedgerImage:
+    """Return the changed image. `limits` and `charges` change in place; the others are replaced."""
     planes = np.frombuffer(_DECOMPRESSOR.decompress(change), np.uint8).reshape(_PLANE_COUNT, -1)
-    _add_residuals(image.limits.ravel(), image.charges.ravel(), image.ceilings.ravel(), planes)
+    indices, differences = _add_residuals(image.limits.ravel(), image.charges.ravel(), planes)
+    blocks, indices = np.divmod(indices, image.limits.size)
+    arrays: dict[str, Any] = {}
+    for block in np.unique(blocks):
+        name, is_in_block = image._fields[block + 1], blocks == block
+        array = np.full(image.limits.shape, _fill_absent(getattr(image, name)), np.int32)
+        array.ravel()[indices[is_in_block]] += differences[is_in_block]
+        arrays[name] = None if name != "ceilings" and (array == _NO_LIMIT).all() else array
+    return image._replace(**arrays)
 
 
 def encode_image(image: LedgerImage) -> bytes:
@@ -64,9 +110,11 @@ def encode_image(image: LedgerImage) -> bytes:
 
 
 def decode_image(data: bytes, shape: tuple[int, ...]) -> LedgerImage:
-    image = create_empty_image(shape)
-    apply_change(image, data)
-    return image
+    return apply_change(create_empty_image(shape), data)
+
+
+def _fill_absent(array: Int32Array | None) -> Int32Array | np.int32:
+    return np.int32(_NO_LIMIT) if array is None else array
 
 
 @inline_kernel
@@ -81,11 +129,11 @@ def _list_residuals(
     old_limits: Int32Array,
     limits: Int32Array,
     charges: Int32Array,
-    ceiling_indices: Int64Array,
-    ceiling_differences: Int32Array,
+    other_indices: Int64Array,
+    other_differences: Int32Array,
 ) -> UInt8Array:
     """Return the planes of (index gap, limit residual, charge residual) where either is not 0."""
-    values = np.empty((3, len(limits) + len(ceiling_indices)), np.int32)
+    values = np.empty((3, len(limits) + len(other_indices)), np.int32)
     count = previous_index = 0
     for start in range(0, len(limits), _BLOCK_LENGTH):
         block = range(np.uint64(start), np.uint64(min(start + _BLOCK_LENGTH, len(limits))))
@@ -101,11 +149,11 @@ def _list_residuals(
                 values[0, count] = np.int64(index) - previous_index
                 values[1, count], values[2, count] = limit_residual, charge_residual
                 count, previous_index = count + 1, int(np.int64(index))
-    for position in range(len(ceiling_indices)):
-        ceiling_index = len(limits) + ceiling_indices[position]
-        values[0, count] = ceiling_index - previous_index
-        values[1, count], values[2, count] = ceiling_differences[position], 0
-        count, previous_index = count + 1, ceiling_index
+    for position in range(len(other_indices)):
+        other_index = len(limits) + other_indices[position]
+        values[0, count] = other_index - previous_index
+        values[1, count], values[2, count] = other_differences[position], 0
+        count, previous_index = count + 1, other_index
     planes = np.empty((_PLANE_COUNT, count), np.uint8)
     for plane in range(_PLANE_COUNT):
         for column in range(count):
@@ -123,15 +171,19 @@ def _read_value(planes: UInt8Array, row: int, column: int) -> np.int32:
 
 @kernel
 def _add_residuals(
-    limits: Int32Array, charges: Int32Array, ceilings: Int32Array, planes: UInt8Array
-) -> None:
+    limits: Int32Array, charges: Int32Array, planes: UInt8Array
+) -> tuple[Int64Array, Int32Array]:
+    """Update `limits` and `charges`, and return the indices and differences that follow theirs."""
     for index in range(len(limits)):
         charges[index] = limits[index]
-    index = 0
+    indices, differences = np.empty(planes.shape[1], np.int64), np.empty(planes.shape[1], np.int32)
+    index = count = 0
     for column in range(planes.shape[1]):
         index += int(_read_value(planes, 0, column))
         if index >= len(limits):
-            ceilings[index - len(limits)] += _read_value(planes, 1, column)
+            indices[count], differences[count] = index, _read_value(planes, 1, column)
+            count += 1
             continue
         limits[index] += _read_value(planes, 1, column)
         charges[index] = max(charges[index], limits[index]) + _read_value(planes, 2, column)
+    return indices[:count], differences[:count]

@@ -71,3 +71,24 @@ class LeaseMargins(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     @property
     def _padded_settle_s(self) -> float:
         return self.settle_s * (1 + self.clock_drift)
+
+
+class LeaseClass(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The timing of one class of homes. The defaults suit IEEE 2030.5 clients that poll."""
+
+    lease_s: float = 660.0
+    renewal_s: float = 300.0
+    settle_s: float = 400.0
+    clock_allowance_s: float = 60.0  # by which a home may end a lease late, beyond the drift
+
+    def __post_init__(self) -> None:
+        for name, value in msgspec.structs.asdict(self).items():
+            if not 0 <= value <= 86_400:
+                raise InputError(f"{name} must be from 0 to 86400, not {value}")
+        if not 0 < 2 * self.renewal_s <= self.lease_s:
+            raise InputError(
+                f"renewal_s must be above 0 and at most half of lease_s = {self.lease_s:g}, "
+                f"not {self.renewal_s:g}"
+            )
+        if (margin_s := self.settle_s + self.clock_allowance_s) > 3600:
+            raise InputError(f"settle_s + clock_allowance_s must be at most 3600, not {margin_s:g}")

@@ -47,7 +47,9 @@ class GrantRequest(NamedTuple):
 
     curves: Float32Array | None  # (cells, CURVE_SIZE); None until a new head has computed them
     held_id: LeaseId
-    has_released: BoolArray  # (cells,) the grants before `held_id`
+    has_released: BoolArray  # (horizons, cells) the grants before `held_id`
+    default_grants: Int32Array  # the least that cover the defaults that the homes may have
+    slow_grants: Int32Array | None  # requested; None if the shard has no polled home
 
 
 class HeadMessage(msgspec.Struct, frozen=True, tag=True, array_like=True):
@@ -76,7 +78,8 @@ class Grants(HeadMessage, frozen=True):
     lease_id: LeaseId
     duration_s: float
     present: BoolArray
-    grants: Int32Array  # (GRANT_ROW_COUNT, cells)
+    grants: Int32Array  # (horizons, GRANT_ROW_COUNT, cells)
+    slow_duration_s: float = 0.0  # `duration_s` is the fast grants'; default grants never expire
 
 
 class Shares(HeadMessage, frozen=True):

@@ -6,7 +6,7 @@ from typing import Final
 import msgspec
 
 from cellvpp.errors import InputError
-from cellvpp.leases.terms import LeaseMargins
+from cellvpp.leases.terms import LeaseClass, LeaseMargins
 
 # In each pair, the first duration must be shorter than the second.
 _ORDERED_DURATIONS: Final = (
@@ -34,10 +34,11 @@ class Timing(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     report_grace_s: float = 0.01
     baseline_memory_s: float = 300.0  # how long a lapsed home's baseline keeps its last envelope
     margins: LeaseMargins = LeaseMargins()
+    polled: LeaseClass | msgspec.UnsetType = msgspec.UNSET  # without it, no polled home is leased
 
     def __post_init__(self) -> None:
         for name, value in msgspec.structs.asdict(self).items():
-            if name != "margins" and not 0 < value <= 86_400:
+            if name not in ("margins", "polled") and not 0 < value <= 86_400:
                 raise InputError(f"{name} must be above 0 and at most 86400, not {value}")
         if self.envelope_lease_s < 2 * self.renewal_s:
             raise InputError(
@@ -71,9 +72,29 @@ class Timing(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return 1 - 1 / self.margins.rate_ratio
 
     @property
+    def direct(self) -> LeaseClass:
+        """The class of the homes that time their leases from their own requests."""
+        return LeaseClass(self.envelope_lease_s, self.renewal_s, self.margins.settle_s, 0.0)
+
+    @property
+    def slow_grant_lease_s(self) -> float:
+        """Long enough for a full polled lease for as long as the fast grant is valid."""
+        return self.grant_lease_s + self.compute_lifetime_s(self.polled or LeaseClass())
+
+    @property
     def lease_expiry_s(self) -> float:
         """The time after a head's end by which no home acts on any lease that came from it."""
-        return self.margins.compute_expiry_s(0.0, self.grant_lease_s)
+        longest_s = self.slow_grant_lease_s if self.polled else self.grant_lease_s
+        return self.margins.compute_expiry_s(0.0, longest_s)
+
+    def compute_margins(self, lease_class: LeaseClass) -> LeaseMargins:
+        """Return the margins of rule 8, in which a clock allowance adds to the settle time."""
+        late_s = lease_class.settle_s + lease_class.clock_allowance_s
+        return LeaseMargins(self.margins.clock_drift, late_s)
+
+    def compute_lifetime_s(self, lease_class: LeaseClass) -> float:
+        """Return for how long a cell charges the longest lease of `lease_class`."""
+        return self.compute_margins(lease_class).compute_expiry_s(0.0, lease_class.lease_s)
 
     @property
     def max_token_age_s(self) -> float:

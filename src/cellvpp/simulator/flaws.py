@@ -20,7 +20,6 @@ from cellvpp.control.node import PRODUCTION_ROLES, Roles
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.envelopes.models import FeederModel
 from cellvpp.leases.ledger import Ledger
-from cellvpp.leases.terms import LeaseId
 from cellvpp.protocol.gateway_frames import ChangeNotice, FieldFrame
 from cellvpp.protocol.messages import RoleMessage
 
@@ -91,7 +90,7 @@ class ForgetfulFeederHead(FeederHead):
 
 
 def _release_inherited_leases(ledger: Ledger) -> None:
-    ledger.release(LeaseId(ledger.lease_id.epoch, 1), np.ones(ledger.limits.shape[1], np.bool_))
+    ledger.compute_charges(now_s=np.inf)  # expires every lease
 
 
 class _NominalNeighbourModel(FeederModel):

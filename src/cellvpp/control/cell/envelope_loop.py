@@ -14,9 +14,9 @@ import numpy as np
 from cellvpp.control.cell.alarms import AlarmTable
 from cellvpp.control.cell.backstop.regulator import VoltageBackstop
 from cellvpp.control.cell.health import assess_cells, summarise_health
-from cellvpp.control.cell.issuer import EnvelopeIssuer
+from cellvpp.control.cell.leasing.issuer import EnvelopeIssuer
 from cellvpp.control.cell.offering import CellOffering
-from cellvpp.control.cell.planner import EnvelopePlanner
+from cellvpp.control.cell.planning.planner import EnvelopePlanner
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.estimation.homes import HomeEstimator
@@ -27,7 +27,7 @@ from cellvpp.control.shard_model import ShardModel
 from cellvpp.leases.image import is_empty
 from cellvpp.protocol.gateway_frames import LEASED
 from cellvpp.protocol.grid_health import GridHealth
-from cellvpp.protocol.messages import GrantRequest, Grants, Summary
+from cellvpp.protocol.messages import Grants, Summary
 
 
 class EnvelopeLoop:
@@ -49,7 +49,8 @@ class EnvelopeLoop:
         self._summary_sent_s = -math.inf
         self._granted_token_s = -math.inf
         self.alarms = AlarmTable(context, model)
-        self.issuer = EnvelopeIssuer(context, state, model.cells, telemetry)
+        is_polled = np.zeros(len(telemetry.status), np.bool_)
+        self.issuer = EnvelopeIssuer(context, state, model.cells, telemetry, is_polled)
         self.planner = EnvelopePlanner(model.cells, telemetry, self.issuer.ledger.limits)
         self.backstop = VoltageBackstop(
             model, telemetry, context.settings.planning, context.timing, self.issuer.ledger.ceilings
@@ -62,12 +63,12 @@ class EnvelopeLoop:
         grants = self.issuer.grants
         # Refresh at once if a cell could not have issued a full lease until now.
         deadline_s = self._context.now_s + self._context.timing.envelope_lease_s
-        was_valid = grants.check_validity(deadline_s)
+        was_valid = grants.is_valid_at(deadline_s)
         grants.accept(message)
         if self._context.is_own_token(message.token):
             self._granted_token_s = max(self._granted_token_s, message.token.time_s)
         is_urgent = self.planner.claim_extra_pass(grants.get_grants(self._context.now_s))
-        if is_urgent or (grants.check_validity(deadline_s) & ~was_valid).any():
+        if is_urgent or (grants.is_valid_at(deadline_s) & ~was_valid).any():
             self.refresh.request()
 
     def resend_summary(self) -> None:
@@ -85,7 +86,7 @@ class EnvelopeLoop:
     def _run_refresh(self) -> Task:
         context, grants = self._context, self.issuer.grants
         self._telemetry.discard_older(context.now_s - context.timing.offer_validity_s)
-        has_grant = grants.check_validity(context.now_s).any()
+        has_grant = grants.is_valid_at(context.now_s).any()
         if not (has_grant or self._has_inherited or self._telemetry.status.any()):
             # A first grant requested without telemetry would hold the homes back for two rounds.
             self.refresh.finish()
@@ -103,7 +104,7 @@ class EnvelopeLoop:
             yield from self.backstop.update_ceilings(
                 self.planner.desired_w, ledger.limits, self.offering.setpoints_w
             )
-            ledger.ceilings = self.backstop.ceilings_w
+            self.issuer.set_ceilings(self.backstop.ceilings_w, None)
             yield from self.issuer.start_round(
                 self.planner.desired_w, lambda: context.start_task(self._publish_offers())
             )
@@ -138,7 +139,7 @@ class EnvelopeLoop:
                 self.offering.offers,
                 self.estimator.forecast_w,
                 self._summarise_health(),
-                GrantRequest(self.planner.get_curves(), issuer.released_id, issuer.has_released),
+                issuer.create_grant_request(self.planner.get_curves(), self.planner.desired_w),
             )
         )
         sent_s = self._summary_sent_s = context.now_s

@@ -13,6 +13,7 @@ from cellvpp.control.formatting import describe_grant
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.grid.model import Forest
+from cellvpp.leases.horizons import Horizon
 from cellvpp.leases.terms import LeaseId
 from cellvpp.market.offers import BAND_NAMES
 from cellvpp.protocol.gateway_frames import LEASED, NO_ANSWER, OFFLINE
@@ -52,7 +53,7 @@ class CellInspector:
             head=context.settings.node_id,
             epoch=context.epoch,
             grant=describe_grant(grants.get_grants(context.now_s), cell),
-            lease=self._describe_lease(grant_id, grants.holders.expiry_s[cell]),
+            lease=self._describe_lease(grant_id, grants.expiry_s[Horizon.FAST, cell]),
             export_charged_w=int(charged_w[EXPORT]),
             import_charged_w=int(charged_w[IMPORT]),
             dispatch_sequence=active.shares.sequence if active else 0,

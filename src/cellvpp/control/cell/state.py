@@ -36,7 +36,7 @@ class CellState:
     def apply(self, data: bytes) -> None:
         match _ENTRY_DECODER.decode(data):
             case LeaseRound(change):
-                apply_change(self.ledger, change)
+                self.ledger = apply_change(self.ledger, change)
             case HomeDigest() as digest:
                 self.digest = digest
             case AcceptedShares(sequence) as shares:

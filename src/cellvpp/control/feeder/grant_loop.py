@@ -13,8 +13,9 @@ from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.scheduler import Task
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.envelopes.safety.grants import BAND
+from cellvpp.leases.horizons import Horizon
 from cellvpp.leases.image import encode_change
-from cellvpp.leases.ledger import Ledger
+from cellvpp.leases.ledger import Ledger, Lifetimes, Requests
 from cellvpp.market.offers import sum_by_parent
 from cellvpp.protocol.entries import LeaseRound
 from cellvpp.protocol.messages import GrantRequest, Grants, Summary
@@ -31,14 +32,15 @@ class GrantLoop:
         self._model = model
         self._cell_start = model.grid.mv.connection_start
         self._summary: Summary | None = None
+        self._slow_grants: Int32Array | None = None  # as requested in `_summary`
         self._is_releasing: BoolArray = np.zeros(len(model.shard.cells), np.bool_)
         self._rounds = Repeater(context, self._run_round)
+        lifetimes = Lifetimes(
+            timing.margins.compute_expiry_s(0.0, timing.slow_grant_lease_s),
+            timing.margins.compute_expiry_s(0.0, timing.grant_lease_s),
+        )
         self.ledger = Ledger(
-            model.feeders.default_grants,
-            self._cell_start,
-            timing.grant_lease_s,
-            timing.margins,
-            context.epoch,
+            model.feeders.default_grants, self._cell_start, lifetimes, context.epoch
         )
         self.ledger.inherit(state.ledger, context.now_s)
         self._planner = GrantPlanner(
@@ -46,9 +48,12 @@ class GrantLoop:
         )
 
     def handle_request(self, summary: Summary, request: GrantRequest) -> None:
-        self._summary = summary
-        self._is_releasing = summary.present & ~request.has_released
-        self.ledger.release(request.held_id, request.has_released & summary.present)
+        self._summary, self._slow_grants = summary, request.slow_grants
+        self._is_releasing = summary.present & ~request.has_released[Horizon.FAST]
+        held_ids = request.held_id.pack() * (request.has_released & summary.present)
+        for horizon in Horizon:
+            self.ledger.release(held_ids[horizon], horizons=[horizon])
+        self.ledger.charge_reported_defaults(request.default_grants)
         if request.curves is not None:
             self._planner.store_curves(request.curves, summary.present)
         self._rounds.request()
@@ -57,8 +62,14 @@ class GrantLoop:
         """Return each feeder's export and import total, with shape (feeders, 2)."""
         return sum_by_parent(grants[:BAND].T.astype(np.int64), self._cell_start)
 
-    def check_fit(self, grants: Int32Array, feeders: Int32Array) -> BoolArray:
-        return self._model.feeders.check_fit(grants, self._state.rating_factor, feeders)
+    def check_fit(self, horizon: Horizon, grants: Int32Array, feeders: Int32Array) -> BoolArray:
+        """Default grants outlast any derate, so they must fit the least rating that one leaves."""
+        model, rating_factor = self._model.feeders, self._state.rating_factor
+        if horizon == Horizon.DEFAULT:
+            if np.array_equal(grants, model.default_grants):
+                return np.ones(len(feeders), np.bool_)
+            rating_factor = np.zeros_like(rating_factor)
+        return model.check_fit(grants, rating_factor, feeders)
 
     def _run_round(self) -> Task:
         yield from self._planner.optimise(
@@ -69,16 +80,21 @@ class GrantLoop:
 
     def _commit_round(self, summary: Summary) -> None:
         context, shard = self._context, self._model.shard
-        lease_id, image, _ = self.ledger.issue_round(
-            self._planner.desired, summary.present, self.check_fit, context.now_s
-        )
+        ledger, timing = self.ledger, context.timing
+        # A fast grant that covers an old default lets the cell's other homes grow meanwhile.
+        desired = np.maximum(self._planner.desired, ledger.default_charges)
+        requests = {Horizon.FAST: Requests(desired, summary.present)}
+        if self._slow_grants is not None:
+            requests[Horizon.SLOW] = Requests(self._slow_grants, summary.present)
+        lease_id, image, _ = ledger.issue_round(requests, self.check_fit, context.now_s)
         message = Grants(
             shard.cell_group,
             summary.token,
             lease_id,
-            context.timing.grant_lease_s,
+            timing.grant_lease_s,
             summary.present,
-            image.limits,
+            np.stack([ledger.get_limits(horizon) for horizon in Horizon]),
+            timing.slow_grant_lease_s if Horizon.SLOW in requests else 0.0,
         )
 
         def send_round() -> None:

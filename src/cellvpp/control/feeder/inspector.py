@@ -8,6 +8,7 @@ from cellvpp.control.feeder.state import FeederState
 from cellvpp.control.formatting import convert_to_mega, describe_grant, round_voltage
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
+from cellvpp.leases.horizons import Horizon
 from cellvpp.protocol.grid_health import GridHealth
 from cellvpp.protocol.views import FeederCellView, FeederView
 
@@ -38,7 +39,7 @@ class FeederInspector:
                 model.feeders.default_grants,
             )
         )
-        is_pending = not grants.check_fit(charges, np.array([feeder], np.int32))[0]
+        is_pending = not grants.check_fit(Horizon.FAST, charges, np.array([feeder], np.int32))[0]
         is_reachable = self._offers.find_available(context.now_s)
         home_counts = np.diff(model.grid.lv.connection_start)
         return FeederView(

@@ -34,7 +34,7 @@ class FeederState:
     def apply(self, data: bytes) -> None:
         match _ENTRY_DECODER.decode(data):
             case LeaseRound(change):
-                apply_change(self.ledger, change)
+                self.ledger = apply_change(self.ledger, change)
             case Derate(feeder, factor, version) if version == self.rating_version[feeder]:
                 self.rating_factor[feeder] = factor
                 self.rating_version[feeder] += 1

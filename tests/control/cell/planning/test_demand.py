@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from cellvpp.arrays import EXPORT
-from cellvpp.control.cell.demand import adopt_material_changes, create_demand
+from cellvpp.control.cell.planning.demand import adopt_material_changes, create_demand
 
 
 @pytest.mark.parametrize(

@@ -10,7 +10,7 @@ from typing import Final
 import numpy as np
 
 from cellvpp.arrays import IMPORT, Float32Array, Int32Array
-from cellvpp.control.cell.demand import add_demand, adopt_material_changes, create_demand
+from cellvpp.control.cell.planning.demand import add_demand, adopt_material_changes, create_demand
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.host.scheduler import Task
 from cellvpp.envelopes.models import CURVE_SIZE, CellModel

@@ -1,7 +1,7 @@
 import numpy as np
 
 from cellvpp.arrays import IMPORT
-from cellvpp.control.cell.fit_cache import FitCache
+from cellvpp.control.cell.leasing.fit_cache import FitCache
 from cellvpp.envelopes.models import allocate_hierarchy
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.grants import BAND, BAND_UNIT_PU

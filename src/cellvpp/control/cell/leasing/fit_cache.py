@@ -5,6 +5,7 @@ import numpy as np
 from cellvpp.arrays import BoolArray, Int32Array, Int64Array
 from cellvpp.compiler import kernel
 from cellvpp.envelopes.models import CellModel
+from cellvpp.leases.image import NO_CEILING
 from cellvpp.vectorisation import get_span
 
 
@@ -20,10 +21,18 @@ class FitCache:
 
     def check_fit(self, limits_w: Int32Array, grants: Int32Array, cells: Int32Array) -> BoolArray:
         """Return the same as `CellModel.check_fit`."""
+        self._update_cells(limits_w, cells)
+        return _compare_grants(self._least_grants, grants, cells)
+
+    def compute_least_grants(self, limits_w: Int32Array) -> Int32Array:
+        """Return every cell's least grant, within the range that a ledger can charge."""
+        self._update_cells(limits_w, np.arange(len(self._is_cached), dtype=np.int32))
+        return self._least_grants.clip(-NO_CEILING, NO_CEILING).astype(np.int32)
+
+    def _update_cells(self, limits_w: Int32Array, cells: Int32Array) -> None:
         changed = _store_changed(self._home_start, limits_w, cells, self._limits_w, self._is_cached)
         if len(changed):
             self._least_grants[:, changed] = self._model.compute_least_grants(limits_w, changed)
-        return _compare_grants(self._least_grants, grants, cells)
 
 
 @kernel

@@ -1,20 +1,33 @@
 """Turns desired limits into envelope leases: rules 2, 3, 7 and 8 on the cell's side."""
 
+from collections import defaultdict
 from collections.abc import Callable
+from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, MAX_HOME_POWER_W, BoolArray, Float64Array, Int32Array
-from cellvpp.control.cell.fit_cache import FitCache
-from cellvpp.control.cell.grants import HeldGrants
+from cellvpp.arrays import (
+    EXPORT,
+    IMPORT,
+    MAX_HOME_POWER_W,
+    BoolArray,
+    Float32Array,
+    Float64Array,
+    Int32Array,
+)
+from cellvpp.control.cell.leasing.fit_cache import FitCache
+from cellvpp.control.cell.leasing.grant_needs import GrantNeeds
+from cellvpp.control.cell.leasing.grants import HeldGrants
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.scheduler import Task
 from cellvpp.envelopes.models import CellModel
+from cellvpp.leases.horizons import Horizon
 from cellvpp.leases.image import encode_change
-from cellvpp.leases.ledger import Ledger, Round
-from cellvpp.leases.terms import LeaseId, LeaseRequest
+from cellvpp.leases.ledger import Ledger, Lifetimes, Requests, Round
+from cellvpp.leases.terms import LeaseClass, LeaseId, LeaseRequest
 from cellvpp.protocol.entries import LeaseRound
 from cellvpp.protocol.gateway_frames import (
     LAPSED,
@@ -24,31 +37,46 @@ from cellvpp.protocol.gateway_frames import (
     Envelopes,
     Telemetry,
 )
+from cellvpp.protocol.messages import GrantRequest
+
+
+class _HomeClass(NamedTuple):
+    terms: LeaseClass
+    is_member: BoolArray  # (homes,)
 
 
 class EnvelopeIssuer:
     """Runs one round at a time, because each is logged as a change from the one before."""
 
     def __init__(
-        self, context: HeadContext, state: CellState, model: CellModel, telemetry: TelemetryStore
+        self,
+        context: HeadContext,
+        state: CellState,
+        model: CellModel,
+        telemetry: TelemetryStore,
+        is_polled: BoolArray,
     ) -> None:
-        timing = context.timing
+        timing, home_start = context.timing, telemetry.table.home_start
         self._context = context
         self._state = state
-        self._fit_cache = FitCache(model, telemetry.table.home_start)
         self._telemetry = telemetry
+        self._fit_caches: dict[Horizon, FitCache] = defaultdict(lambda: FitCache(model, home_start))
+        self._needs = GrantNeeds(model, home_start)
+        self._classes = {Horizon.FAST: _HomeClass(timing.direct, ~is_polled)}
+        if timing.polled and is_polled.any():
+            self._classes[Horizon.SLOW] = _HomeClass(timing.polled, is_polled)
         self.grants = HeldGrants(model.default_grants, context.boot_id)
-        self.ledger = Ledger(
-            model.default_limits_w,
-            telemetry.table.home_start,
-            timing.envelope_lease_s,
-            timing.margins,
-            context.epoch,
+        lifetimes = Lifetimes(
+            timing.compute_lifetime_s(timing.polled or LeaseClass()),
+            timing.compute_lifetime_s(timing.direct),
         )
+        self.ledger = Ledger(model.default_limits_w, home_start, lifetimes, context.epoch)
         self.ledger.inherit(state.ledger, context.now_s)
+        # For the following rounds; replace the array to change it.
+        self.target_defaults_w = model.default_limits_w
         # As of the newest committed round:
         self.released_id = LeaseId(0, 0)
-        self.has_released: BoolArray = np.zeros(len(telemetry.home_counts), np.bool_)
+        self.has_released: BoolArray = np.zeros(self.grants.expiry_s.shape, np.bool_)
         self.is_leased: BoolArray | None = None  # (homes,)
         self.expiry_s = np.full(len(telemetry.home_counts), -np.inf)
         # Homes that still report no lease, half a renewal period after they were sent one.
@@ -58,7 +86,7 @@ class EnvelopeIssuer:
     def record_telemetry(self, gateway: Gateway, frame: Telemetry) -> None:
         """Apply the releases in `frame`, which has been stored, and update `is_refusing`."""
         context, homes = self._context, gateway.homes
-        self.ledger.release(frame.lease_id, frame.status == SETTLED, homes.start)
+        self.ledger.release(frame.lease_id.pack() * (frame.status == SETTLED), homes.start)
         since_s = self._unconfirmed_since_s[homes]
         since_s[self._telemetry.status[homes] != LAPSED] = np.inf
         self.is_refusing[homes] = since_s < context.now_s - context.timing.renewal_s / 2
@@ -68,6 +96,29 @@ class EnvelopeIssuer:
         is_unconfirmed = self._unconfirmed_since_s[gateway.homes] < np.inf
         return float((is_unconfirmed & ~self.is_refusing[gateway.homes]).mean())
 
+    def set_ceilings(self, leases_w: Int32Array, defaults_w: Int32Array | None) -> None:
+        """Cap the leases of the following rounds, and the defaults that they send."""
+        target_w = self.target_defaults_w
+        self.ledger.ceilings = leases_w
+        self.ledger.target_defaults = (
+            target_w if defaults_w is None else np.minimum(target_w, defaults_w)
+        )
+
+    def create_grant_request(
+        self, curves: Float32Array | None, desired_w: Int32Array
+    ) -> GrantRequest:
+        now_s, slow_grants = self._context.now_s, None
+        if polled := self._classes.get(Horizon.SLOW):
+            slow_grants = self._needs.compute_slow_grants(
+                self.ledger.compute_charges(now_s, horizon=Horizon.SLOW),
+                desired_w * polled.is_member,
+                self.grants.get_grants(now_s),
+            )
+        default_grants = self._needs.compute_default_grants(self.ledger.default_charges)
+        return GrantRequest(
+            curves, self.released_id, self.has_released, default_grants, slow_grants
+        )
+
     def start_round(self, desired_w: Int32Array, on_sent: Callable[[], None]) -> Task:
         """Commit a round for the homes that have asked, send it, and then call `on_sent`.
 
@@ -75,18 +126,16 @@ class EnvelopeIssuer:
         for the next round, as if the network had delayed them.
         """
         context, telemetry = self._context, self._telemetry
-        grants = self.grants.get_grants(context.now_s)
-        grant_expiry_s = self.grants.holders.expiry_s.copy()
+        check_fit = partial(self._check_fit, self.grants.nest_grants(context.now_s))
+        grant_expiry_s = self.grants.expiry_s.copy()
         requests = telemetry.list_requests()
-        grant_id = self.grants.newest_id
-        holds_newest = self.grants.holders.lease_id == grant_id.pack()
-        has_grant = self.grants.check_validity(context.now_s + context.timing.margins.settle_s)
-        is_leased = (telemetry.status != OFFLINE) & telemetry.expand_to_homes(has_grant)
+        grant_id, holds_newest = self.grants.newest_id, self.grants.holds_newest()
+        selected = {horizon: self._select_homes(horizon) for horizon in self._classes}
+        is_leased = np.logical_or.reduce(list(selected.values()))
         lapsed_homes = np.flatnonzero(is_leased & (telemetry.status == LAPSED))
         lease_round = yield from self.ledger.issue_round_in_steps(
-            desired_w,
-            is_leased,
-            lambda limits_w, cells: self._fit_cache.check_fit(limits_w, grants, cells),
+            {horizon: Requests(desired_w, homes) for horizon, homes in selected.items()},
+            check_fit,
             context.now_s,
         )
         yield
@@ -113,6 +162,22 @@ class EnvelopeIssuer:
 
         context.commit(LeaseRound(encode_change(self._state.ledger, lease_round.image)), send_round)
 
+    def _select_homes(self, horizon: Horizon) -> BoolArray:
+        """Mark the homes of a class that have asked, and whose grant leaves time for a lease."""
+        context, telemetry = self._context, self._telemetry
+        terms, is_member = self._classes[horizon]
+        settled_s = context.now_s + context.timing.compute_margins(terms).settle_s
+        has_grant = telemetry.expand_to_homes(self.grants.is_valid_at(settled_s, horizon))
+        return np.not_equal(telemetry.status, OFFLINE) & has_grant & is_member
+
+    def _check_fit(
+        self, grants: Int32Array, horizon: Horizon, limits_w: Int32Array, cells: Int32Array
+    ) -> BoolArray:
+        if limits_w is self.ledger.default_charges:
+            rows_fit = self._needs.compute_default_grants(limits_w) <= grants[horizon]
+            return np.asarray(rows_fit.all(axis=0)[cells])
+        return self._fit_caches[horizon].check_fit(limits_w, grants[horizon], cells)
+
     def _build_frame(
         self,
         gateway: Gateway,
@@ -123,7 +188,7 @@ class EnvelopeIssuer:
     ) -> Envelopes:
         timing = self._context.timing
         longest_s = timing.margins.compute_settled_duration_s(
-            request, grant_expiry_s[gateway.cells]
+            request, grant_expiry_s[Horizon.FAST, gateway.cells]
         )
         # An inherited limit or a default may exceed what the frame can carry.
         limits_w = (

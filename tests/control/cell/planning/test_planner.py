@@ -1,7 +1,7 @@
 import pytest
 
 from cellvpp.arrays import IMPORT
-from cellvpp.control.cell.planner import URGENT_IMPORT_CHANGE_W
+from cellvpp.control.cell.planning.planner import URGENT_IMPORT_CHANGE_W
 from tests.control.support import start_cluster
 
 
@@ -31,7 +31,7 @@ def test_only_a_large_change_of_grants_gets_an_extra_pass(planned_shard):
 
 
 def test_import_change_of_one_cell_gets_an_extra_pass_in_a_large_shard(planned_shard, monkeypatch):
-    monkeypatch.setattr("cellvpp.control.cell.planner.URGENT_BUDGET_CHANGE", 1.0)
+    monkeypatch.setattr("cellvpp.control.cell.planning.planner.URGENT_BUDGET_CHANGE", 1.0)
     planner, grants = planned_shard
     grants[IMPORT, 0] += URGENT_IMPORT_CHANGE_W - 1
     assert not planner.claim_extra_pass(grants)

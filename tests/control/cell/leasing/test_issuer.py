@@ -1,3 +1,4 @@
+from cellvpp.leases.horizons import Horizon
 from cellvpp.leases.terms import LeaseRequest, Token
 from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.protocol.messages import Grants
@@ -11,7 +12,7 @@ def test_round_ignores_a_token_and_a_grant_that_arrive_between_its_steps():
     cluster.run_for(12)
     head = cluster.list_heads(CELL_GROUP)[-1]
     issuer, [(gateway, request)] = head.envelopes.issuer, head.telemetry.list_requests()
-    grant_id, grant_expiry_s = issuer.grants.newest_id, issuer.grants.holders.expiry_s.max()
+    grant_id, grant_expiry_s = issuer.grants.newest_id, issuer.grants.expiry_s[Horizon.FAST].max()
     frames.clear()
 
     steps = issuer.start_round(issuer.ledger.limits, lambda: None)

@@ -1,0 +1,1 @@
+"""The grants that cells hold, and the leases that they issue."""

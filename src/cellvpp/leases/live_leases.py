@@ -1,0 +1,112 @@
+"""The leases of one horizon that holders may still act on, in space independent of their number.
+
+A lease matters only while no later one is as large, so each limit needs a list that falls from the
+oldest lease to the newest. The list has `SLOT_COUNT` slots, newest first. When it is full, the two
+newest merge into the larger limit with the later sequence. That never undercharges, and it delays
+a release by at most the time that the oldest slot has left.
+"""
+
+from collections import deque
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from cellvpp.arrays import BoolArray, Int32Array
+from cellvpp.compiler import inline_kernel, kernel
+
+SLOT_COUNT: Final = 4
+_UNUSED: Final = -1  # below every sequence
+
+
+class Slots(NamedTuple):
+    """A slot is live unless its sequence has expired, or is below its holder's `held_sequences`."""
+
+    limits: Int32Array  # (slots, rows, holders)
+    sequences: Int32Array  # (slots, rows, holders) of the last round that leased the limit
+    held_sequences: Int32Array  # (holders,)
+
+
+class LiveLeases:
+    """Sequences are those of one epoch, in which 0 stands for all earlier epochs."""
+
+    def __init__(self, shape: tuple[int, ...]) -> None:
+        self._slots = Slots(
+            np.zeros((SLOT_COUNT, *shape), np.int32),
+            np.full((SLOT_COUNT, *shape), _UNUSED, np.int32),
+            np.zeros(shape[1], np.int32),
+        )
+        self._first_sequence = 0  # all earlier ones have expired
+        self._expiries: deque[tuple[int, float]] = deque()
+
+    def add_round(
+        self, sequence: int, limits: Int32Array, is_leased: BoolArray, expiry_s: float | None = None
+    ) -> None:
+        """Charge the marked holders `limits`, until `expiry_s` if there is one."""
+        _add_leases(self._slots, self._first_sequence, sequence, limits, is_leased)
+        if expiry_s is not None:
+            self._expiries.append((sequence, expiry_s))
+
+    def release(self, held_sequences: Int32Array, first_holder: int) -> None:
+        """Stop charging each holder for the rounds before the one that it holds."""
+        held = self._slots.held_sequences[first_holder : first_holder + len(held_sequences)]
+        np.maximum(held, held_sequences, out=held)
+
+    def expire_rounds(self, now_s: float) -> bool:
+        """Stop charging for the rounds that have expired, and return whether any round is left."""
+        while self._expiries and self._expiries[0][1] <= now_s:
+            self._first_sequence = self._expiries.popleft()[0] + 1
+        return bool(self._expiries)
+
+    def discard_leases(self, holders: Int32Array) -> None:
+        self._slots.sequences[:, :, holders] = _UNUSED
+
+    def raise_charges(self, charges: Int32Array, first_holder: int = 0) -> Int32Array:
+        """Raise `charges` in place to every live lease of their holders, and return them."""
+        _raise_to_live(self._slots, self._first_sequence, first_holder, charges)
+        return charges
+
+
+@kernel
+def _raise_to_live(
+    slots: Slots, first_sequence: int, first_holder: int, charges: Int32Array
+) -> None:
+    held_sequences = slots.held_sequences[first_holder:]
+    for slot in range(len(slots.limits)):
+        for row in range(len(charges)):
+            limits, row_charges = slots.limits[slot, row, first_holder:], charges[row]
+            sequences = slots.sequences[slot, row, first_holder:]
+            for index in range(len(row_charges)):
+                is_live = sequences[index] >= max(held_sequences[index], np.int32(first_sequence))
+                charge, limit = row_charges[index], limits[index]
+                row_charges[index] = limit if is_live & (limit > charge) else charge
+
+
+@kernel
+def _add_leases(
+    slots: Slots, first_sequence: int, sequence: int, limits: Int32Array, is_leased: BoolArray
+) -> None:
+    slot_limits, slot_sequences, held_sequences = slots
+    for row in range(len(limits)):
+        for holder in range(len(is_leased)):
+            if not is_leased[holder]:
+                continue
+            if limits[row, holder] < slot_limits[0, row, holder]:
+                first_live = max(held_sequences[holder], first_sequence)
+                _free_first_slot(slot_limits, slot_sequences, row, holder, first_live)
+            slot_limits[0, row, holder] = limits[row, holder]
+            slot_sequences[0, row, holder] = max(sequence, slot_sequences[0, row, holder])
+
+
+@inline_kernel
+def _free_first_slot(
+    limits: Int32Array, sequences: Int32Array, row: int, holder: int, first_live: int
+) -> None:
+    """Shift the slots into the first one that no longer matters, or else merge the first two."""
+    for free in range(1, len(limits)):
+        is_covered = limits[free, row, holder] <= limits[free - 1, row, holder]
+        if is_covered or sequences[free, row, holder] < first_live:
+            for slot in range(free, 0, -1):
+                limits[slot, row, holder] = limits[slot - 1, row, holder]
+                sequences[slot, row, holder] = sequences[slot - 1, row, holder]
+            return
+    sequences[1, row, holder] = sequences[0, row, holder]

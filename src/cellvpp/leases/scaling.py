@@ -1,0 +1,91 @@
+"""Finds limits that fit by bisection, for each parent separately."""
+
+from collections.abc import Callable, Iterator
+from functools import partial
+from typing import Final
+
+import numpy as np
+
+from cellvpp.arrays import BoolArray, Float64Array, Int32Array
+from cellvpp.compiler import kernel
+from cellvpp.leases.horizons import FitCheck, Horizon
+from cellvpp.vectorisation import get_span
+
+# A `FitCheck` whose horizons have been chosen.
+BoundCheck = Callable[[Int32Array, Int32Array], BoolArray]
+
+_BISECTION_STEP_COUNT: Final = 6
+_DIRECTION_COUNT: Final = 2  # rows alternate between export and import
+
+
+class LimitScaler:
+    """Each parent has a contiguous range of holders. The generators yield between checks."""
+
+    def __init__(self, holder_start: Int32Array) -> None:
+        self._holder_start = holder_start
+        self._holder_counts = np.diff(holder_start)
+        self.parents = np.arange(len(holder_start) - 1, dtype=np.int32)
+
+    def mark_holders(self, parents: Int32Array) -> BoolArray:
+        is_marked = np.zeros(len(self.parents), np.bool_)
+        is_marked[parents] = True
+        return is_marked.repeat(self._holder_counts)
+
+    def scale_to_fit(
+        self, lower: Int32Array, upper: Int32Array, parents: Int32Array, check_fit: BoundCheck
+    ) -> Iterator[None]:
+        """Move `upper` toward `lower` until it fits each of `parents`, or equals `lower`."""
+        yield
+        parents = parents[~check_fit(upper, parents)]
+        if not len(parents):
+            return
+        fitting_fraction = np.zeros(len(parents))
+        trial = upper.copy()
+        for step in range(1, _BISECTION_STEP_COUNT + 1):
+            yield
+            fraction = fitting_fraction + 0.5**step
+            _interpolate(lower, upper, self._holder_start, parents, fraction, trial)
+            fitting_fraction = np.where(check_fit(trial, parents), fraction, fitting_fraction)
+        _interpolate(lower, upper, self._holder_start, parents, fitting_fraction, upper)
+
+    def scale_directions_to_fit(
+        self, lower: Int32Array, upper: Int32Array, parents: Int32Array, check_fit: BoundCheck
+    ) -> Iterator[None]:
+        """Like `scale_to_fit`, but keep the whole of a direction if it fits."""
+        for direction in range(_DIRECTION_COUNT):
+            yield
+            trial = lower.copy()
+            trial[direction::_DIRECTION_COUNT] = upper[direction::_DIRECTION_COUNT]
+            lower = self.select_fitting(trial, lower, parents, check_fit)
+        yield from self.scale_to_fit(lower, upper, parents, check_fit)
+
+    def reduce_to_fit(
+        self, lower: Int32Array, upper: Int32Array, horizon: Horizon, check_fit: FitCheck
+    ) -> Int32Array:
+        """Return the result of `scale_directions_to_fit` for all parents, without yielding."""
+        reduced, check_horizon = upper.copy(), partial(check_fit, horizon)
+        list(self.scale_directions_to_fit(lower, reduced, self.parents, check_horizon))
+        return reduced
+
+    def select_fitting(
+        self, trial: Int32Array, fallback: Int32Array, parents: Int32Array, check_fit: BoundCheck
+    ) -> Int32Array:
+        """Return `trial` for those of `parents` that it fits, and `fallback` elsewhere."""
+        return np.where(self.mark_holders(parents[check_fit(trial, parents)]), trial, fallback)
+
+
+@kernel
+def _interpolate(
+    lower: Int32Array,
+    upper: Int32Array,
+    holder_start: Int32Array,
+    parents: Int32Array,
+    fraction: Float64Array,
+    result: Int32Array,
+) -> None:
+    """result = lower + floor(fraction * (upper - lower)), for the holders of `parents`."""
+    for index in range(len(parents)):
+        for row in range(len(lower)):
+            for holder in get_span(holder_start, parents[index]):
+                span = upper[row, holder] - lower[row, holder]
+                result[row, holder] = lower[row, holder] + int(fraction[index] * span)

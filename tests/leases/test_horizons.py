@@ -1,0 +1,166 @@
+"""Defaults and slow leases, for two holders with a budget per horizon on their sum."""
+
+import numpy as np
+
+from cellvpp.leases.horizons import Horizon
+from cellvpp.leases.image import NO_CEILING, encode_change
+from cellvpp.leases.ledger import Requests, finish_round
+from tests.leases.test_ledger import create_ledger, get_limits, release
+
+LATER_S = 1e6
+
+
+def to_limits(*values):
+    return np.array([values], np.int32)
+
+
+def create_check(default=20, slow=60, fast=100):
+    budgets = (default, slow, fast)
+    return lambda horizon, limits, parents: np.full(len(parents), limits.sum() <= budgets[horizon])
+
+
+def issue_direct(ledger, now_s, desired=(0, 0), is_requesting=(True, True), **budgets):
+    requests = {Horizon.FAST: Requests(to_limits(*desired), np.array(is_requesting))}
+    return ledger.issue_round(requests, create_check(**budgets), now_s)
+
+
+def issue_mixed(ledger, now_s, desired, **budgets):
+    """Holder 0 is polled, and holder 1 is direct."""
+    desired, is_polled = to_limits(*desired), np.array([True, False])
+    requests = {
+        Horizon.SLOW: Requests(desired, is_polled),
+        Horizon.FAST: Requests(desired, ~is_polled),
+    }
+    return ledger.issue_round(requests, create_check(**budgets), now_s)
+
+
+def start_moving_default():
+    ledger = create_ledger()
+    ledger.target_defaults = to_limits(4, 16)
+    return ledger, issue_direct(ledger, 0.0)
+
+
+def test_default_rises_only_after_its_neighbour_has_acknowledged_a_lower_one():
+    ledger, lowered = start_moving_default()
+    assert issue_direct(ledger, LATER_S).image.defaults.tolist() == [[4, 10]]
+    release(ledger, lowered, [True, False])
+    assert issue_direct(ledger, LATER_S).image.defaults.tolist() == [[4, 16]]
+
+
+def test_lease_from_before_a_lower_default_does_not_acknowledge_it():
+    ledger = create_ledger()
+    earlier = issue_direct(ledger, 0.0)
+    ledger.target_defaults = to_limits(4, 10)
+    issue_direct(ledger, 4.0)
+    release(ledger, earlier, [True, True])
+    assert ledger.default_charges.tolist() == [[10, 10]]
+
+
+def test_lease_id_that_this_head_has_not_issued_releases_nothing():
+    ledger, lowered = start_moving_default()
+    for offset in (1, 1 << 32, -1 << 32):
+        ledger.release(np.full(2, lowered.lease_id.pack() + offset))
+    assert ledger.default_charges.tolist() == [[10, 10]]
+
+
+def test_new_head_charges_an_unacknowledged_default_without_expiry():
+    ledger = create_ledger(epoch=2, defaults=[[4, 16]])
+    ledger.inherit(start_moving_default()[1].image, 0.0)
+    assert issue_direct(ledger, LATER_S).image.default_charges.tolist() == [[10, 10]]
+
+
+def test_confirmed_disconnection_releases_an_old_default():
+    ledger, _ = start_moving_default()
+    ledger.confirm_disconnection(np.array([0], np.int32))
+    assert issue_direct(ledger, 4.0).image.default_charges.tolist() == [[4, 16]]
+
+
+def test_reported_default_is_charged_until_a_round_that_starts_later_is_acknowledged():
+    ledger = create_ledger()
+    requests = {Horizon.FAST: Requests(to_limits(0, 0), np.ones(2, bool))}
+    steps = ledger.issue_round_in_steps(requests, create_check(), 0.0)
+    next(steps)
+    ledger.charge_reported_defaults(to_limits(40), first_holder=1)
+    release(ledger, finish_round(steps), [True, True])
+
+    later = issue_direct(ledger, 4.0, desired=(90, 0))
+
+    assert get_limits(later) == [60, 10]
+    release(ledger, later, [True, True])
+    assert ledger.default_charges.tolist() == [[10, 10]]
+
+
+def test_default_does_not_rise_without_a_lease_or_under_a_ceiling():
+    ledger = create_ledger(defaults=[[2, 2]])
+    ledger.target_defaults, ledger.ceilings = to_limits(10, 10), to_limits(NO_CEILING, 9)
+    assert issue_direct(ledger, 0.0, is_requesting=(False, True)).image.defaults.max() == 2
+    ledger.ceilings = to_limits(NO_CEILING, 10)
+    assert issue_direct(ledger, 4.0).image.defaults.min() == 10
+
+
+def test_reachable_homes_give_way_to_the_default_of_an_unreachable_one():
+    target, is_reachable = to_limits(4, 16), np.array([False, True])
+    reduced = create_ledger().reduce_defaults_to_fit(target, is_reachable, create_check(default=14))
+    assert reduced.tolist() == [[4, 4]]
+
+
+def test_default_grant_is_released_only_when_every_horizon_fits():
+    ledger = create_ledger()
+    issue_direct(ledger, 0.0, desired=(50, 50))
+    assert not issue_direct(ledger, 4.0, fast=60).fits.any()
+    assert issue_direct(ledger, 8.0, default=19).fits[:, 0].tolist() == [False, True, True]
+
+
+def test_slow_lease_fits_the_slow_grant_and_is_charged_for_its_own_lifetime():
+    ledger = create_ledger()
+    assert get_limits(issue_mixed(ledger, 0.0, (90, 50))) == [50, 50]
+    assert ledger.compute_charges(599.0).tolist() == [[50, 10]]
+    assert ledger.charges_fit(create_check(), 599.0)
+    assert not ledger.charges_fit(create_check(slow=59), 599.0)
+    assert ledger.compute_charges(601.0).tolist() == [[10, 10]]
+
+
+def test_slow_lease_grows_only_into_what_fast_leases_have_released():
+    ledger = create_ledger()
+    issue_mixed(ledger, 0.0, (10, 90))
+    shrunk = issue_mixed(ledger, 4.0, (50, 50))
+    assert get_limits(shrunk) == [10, 50]
+    release(ledger, shrunk, [False, True])
+    assert get_limits(issue_mixed(ledger, 8.0, (50, 50))) == [50, 50]
+
+
+def test_fast_round_fits_a_reduced_grant_beside_the_slow_charges():
+    ledger = create_ledger()
+    issue_mixed(ledger, 0.0, (50, 50))
+    assert get_limits(issue_mixed(ledger, 4.0, (10, 50), fast=70)) == [10, 20]
+
+
+def test_new_head_charges_slow_leases_for_a_full_slow_lifetime():
+    ledger = create_ledger(epoch=2)
+    ledger.inherit(issue_mixed(create_ledger(), 0.0, (50, 50)).image, 1000.0)
+    assert ledger.compute_charges(1599.0).tolist() == [[50, 10]]
+    assert issue_direct(ledger, 1601.0).image.slow_charges is None
+
+
+def test_lasting_charges_are_logged_once():
+    ledger, _ = start_moving_default()
+    issue_mixed(ledger, 4.0, (50, 50))
+    images = [issue_mixed(ledger, now_s, (20, 50)).image for now_s in (20.0, 24.0)]
+    settled = issue_direct(create_ledger(), 0.0).image
+    assert encode_change(*images) == encode_change(settled, settled)
+
+
+def test_slow_export_charge_does_not_block_import():
+    ledger = create_ledger(defaults=[[10, 10], [10, 10]])
+    for desired in ([[90, 10], [10, 10]], [[10, 90], [10, 90]]):
+        desired, is_polled = np.array(desired, np.int32), np.array([True, False])
+        requests = {
+            Horizon.SLOW: Requests(desired, is_polled),
+            Horizon.FAST: Requests(desired, ~is_polled),
+        }
+        ledger.issue_round(
+            requests,
+            lambda _, limits, parents: np.full(len(parents), limits.sum(1).max() <= 100),
+            0,
+        )
+    assert ledger.limits.tolist() == [[10, 10], [10, 90]]

@@ -1,0 +1,41 @@
+"""The slots of `LiveLeases` against a list of every round."""
+
+import numpy as np
+import pytest
+
+from cellvpp.leases.live_leases import SLOT_COUNT, LiveLeases
+
+SHAPE = (2, 50)
+
+
+def compute_charges(live, shape=SHAPE):
+    return live.raise_charges(np.zeros(shape, np.int32))
+
+
+@pytest.mark.parametrize("lifetime_s", [SLOT_COUNT, 40])
+def test_charges_cover_every_live_lease_and_are_exact_while_the_slots_suffice(lifetime_s):
+    rng, live = np.random.default_rng(1), LiveLeases(SHAPE)
+    rounds, held = {}, np.zeros(SHAPE[1], np.int32)
+    for sequence in range(1, 200):
+        live.expire_rounds(now_s=sequence)
+        rounds.pop(sequence - lifetime_s, None)
+        limits = rng.integers(0, 100, SHAPE, np.int32) + np.int32(20 * (-sequence % 30))
+        is_leased = rng.random(SHAPE[1]) < 0.8
+        live.add_round(sequence, limits, is_leased, expiry_s=sequence + lifetime_s)
+        rounds[sequence] = limits * is_leased
+        released = sequence - rng.integers(0, 200, SHAPE[1], np.int32)
+        live.release(released, 0)
+        held = np.maximum(held, released)
+
+        expected = np.max([leased * (index >= held) for index, leased in rounds.items()], axis=0)
+
+        assert (compute_charges(live) >= expected).all()
+        assert lifetime_s > SLOT_COUNT or (compute_charges(live) == expected).all()
+
+
+def test_merged_slots_at_most_double_the_delay_of_a_release():
+    live, delay = LiveLeases((1, 1)), 20
+    for sequence in range(1, 200):
+        live.add_round(sequence, np.array([[1000 - sequence]], np.int32), np.ones(1, bool))
+        live.release(np.array([sequence - delay], np.int32), 0)
+        assert compute_charges(live, (1, 1)) <= 1000 - (sequence - 2 * delay)
