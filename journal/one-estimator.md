@@ -61,6 +61,15 @@ The first weather model moved only solar power. When a cloud cleared, it gave a 
 true -0.05: the homes with wide limits were those with batteries, which took up the new power. It now models
 self-consumption.
 
+The live check then found a shard that returned between a plan and its actuation: an overshoot of 28 MW on
+the city, correctly reported. Shares now carry the fallback that the plan assumed, and the cells revise to it.
+
+## Cost
+
+Process time of one dispatch to the city in virtual time, the median of 15, which includes the new validation
+of frames: 3.7 ms in 0.2.0 and 4.3 ms now; with 3% of homes offline, 4.9 and 7.6 ms. It was 12.1 ms while
+the tally allocated arrays per cell and counted references. A shard's offers take 2.8 ms instead of 1.0.
+
 ## Late answers
 
 An answer that misses the cutoff looks like a home that has just gone offline. The gateway's behaviour

@@ -53,7 +53,7 @@ def check_delivered_power(record: Record) -> Results:
 
 
 def check_shortfall_is_explicit(record: Record) -> Results:
-    """P4: the setpoints in force, older ones included, miss the target by no more than reported."""
+    """P4: the setpoints in force, older ones included, plus the fallback are in its range."""
     acknowledgements, expiries_s = record.group_frames("Acknowledgement"), _get_expiries_s(record)
     home_count = len(record.default_limits_w["export"])
     answered_s = {
@@ -66,7 +66,7 @@ def check_shortfall_is_explicit(record: Record) -> Results:
         issued_s = record.get_issue_time_s(report)
         if answered_s.get(sequence, float("inf")) > issued_s + 4:
             continue  # no desk received it within its interval
-        in_force_mw = 1e-6 * sum(
+        in_force_mw = report["fallback_mw"] + 1e-6 * sum(
             _find_change_in_force_w(frames, expiries_s, sequence, answered_s[sequence])
             for frames in acknowledgements.values()
         )
@@ -104,7 +104,9 @@ def check_setpoints_fit_target(record: Record) -> Results:
         if target_mw := report["target_mw"]:
             shards_w = totals_w[report["sequence"]].values()
             total_w = sum(map(max, shards_w)) if target_mw > 0 else -sum(map(min, shards_w))
-            opposing_mw = max(-np.sign(target_mw) * report["fallback_mw"], 0)
+            # The plan's fallback is in `unconfirmed_mw`. `fallback_mw` is that at the actuation.
+            fallbacks_mw = np.array([0, report["fallback_mw"], report["unconfirmed_mw"]])
+            opposing_mw = (-np.sign(target_mw) * fallbacks_mw).max()
             yield (
                 total_w / 1e6 <= abs(target_mw) + opposing_mw + ROUNDING_MW,
                 f"dispatch {report['sequence']}: {total_w} W of setpoints for {target_mw} MW",

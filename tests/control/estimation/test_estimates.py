@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.protocol.messages import Summary
 from cellvpp.protocol.requests import GetReport
@@ -162,3 +163,18 @@ def test_fallback_follows_a_cloud_that_arrives_after_the_lapse(event):
     after = cluster.post_target(0)
     assert before.fallback_mw < 2 * after.fallback_mw < 0
     assert measure_change_mw(cluster) == pytest.approx(0, abs=0.1 * -before.fallback_mw)
+
+
+def test_cells_hold_homes_whose_return_the_plan_did_not_know_of():
+    cluster = start_cluster([CutCells(at_s=0, duration_s=20, cells=3)])
+    cluster.run_for(20)
+    cluster.network.drop_rules.append(
+        lambda packet: (
+            isinstance(packet.message, Summary) and packet.message.group == DISPATCHER_GROUP
+        )
+    )
+    cluster.run_for(2.9)
+    report = cluster.post_target(-2.0)
+    cluster.run_for(0.1)
+    assert report.unconfirmed_mw < report.fallback_mw - 0.1
+    assert measure_change_mw(cluster) == pytest.approx(-2.0, abs=0.03)

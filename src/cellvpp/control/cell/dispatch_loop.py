@@ -116,6 +116,8 @@ class DispatchLoop:
         is_slow = waited_s > _SLOW_LINK_FRACTION * self._context.timing.report_cutoff_s
         self._tally_answers(active, gateway, frame.confirmed_w, is_slow or not frame.is_final)
         self._send_outcome(active)
+        if not active.awaited_gateways and self._offering.estimator.share_correction_w.any():
+            self.revise_setpoints()
 
     def is_reading_due(self, sequence: int) -> bool:
         """An early reading would end the collection before the other gateways' readings arrive."""
@@ -180,6 +182,7 @@ class DispatchLoop:
         sent = SentSetpoints(
             offering.setpoints_w,
             offered_w,
+            offering.setpoints_w is not offered_w,
             offering.is_offering,
             shares.addressed,
             deadlines.expiry_s,

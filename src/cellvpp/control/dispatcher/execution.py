@@ -12,7 +12,6 @@ import numpy as np
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.share_link import Deadlines
-from cellvpp.market.shortfall import PlanTerms, compute_doubt_fraction
 from cellvpp.protocol.entries import Plan
 from cellvpp.protocol.messages import ESTIMATE, OUTCOME_COLUMN_COUNT, UNCONFIRMED, Outcome
 
@@ -37,10 +36,6 @@ class Execution:
         self._is_due = False
         self._is_in_grace = False
         self._all_feeders = np.ones(len(plan.share_w), np.bool_)
-        self._terms = PlanTerms(
-            compute_doubt_fraction(plan.target_w, plan.totals),
-            plan.request.net_export_mw is not None,
-        )
         self.plan = plan
         self.share_w = plan.share_w.astype(np.int64)
         self.power_w = np.zeros((len(plan.share_w), OUTCOME_COLUMN_COUNT), np.int64)
@@ -71,7 +66,7 @@ class Execution:
                 self._all_feeders[feeders],
                 self.share_w[feeders],
                 self.plan.allowance_w,
-                self._terms,
+                self._market.create_terms(self.plan, shard),
             )
 
     def handle_outcome(self, outcome: Outcome) -> None:

@@ -10,7 +10,7 @@ from cellvpp.control.share_link import ShareLink
 from cellvpp.market import offers as column
 from cellvpp.market.clearing import clear_offers, compute_allowance_w
 from cellvpp.market.offers import BAND_NAMES, DOWN, UP
-from cellvpp.market.shortfall import compute_offset_w
+from cellvpp.market.shortfall import PlanTerms, compute_doubt_fraction, compute_offset_w
 from cellvpp.model.topology import Shard
 from cellvpp.protocol.entries import Plan
 from cellvpp.protocol.forecast import EXPIRED, FALLBACK, HIGH, LOW
@@ -33,6 +33,7 @@ class Market:
         self._feeder_bounds = np.array([0, len(self.cell_counts)], np.int32)
         self._health = HealthTable(len(self.cell_counts), timing)
         self.offers = OfferTable(self.cell_counts, home_counts.astype(np.int64), timing)
+        self._newest_fallback = 0, np.zeros(0, np.int64)  # a plan's sequence, and (feeders,)
         self.links = [ShareLink(context, shard.feeder_group) for shard in topology.shards]
         self.feeders = [slice(shard.feeders.start, shard.feeders.stop) for shard in topology.shards]
 
@@ -55,7 +56,9 @@ class Market:
         """Clear the target, less the offset for unreachable homes, against the valid offers."""
         available_w, feeder_totals = self.offers.get_offers(self._context.now_s)
         totals = self._sum_totals(feeder_totals)
-        estimate_w = self.offers.estimate_for_plan(self._context.now_s).sum(axis=0)
+        feeder_estimate_w = self.offers.estimate_for_plan(self._context.now_s)
+        estimate_w = feeder_estimate_w.sum(axis=0)
+        self._newest_fallback = sequence, feeder_estimate_w[:, FALLBACK]
         totals[column.BASELINE_W] += estimate_w[EXPIRED]
         totals[column.FALLBACK_W] = estimate_w[FALLBACK]
         totals[column.UNREACHABLE_LOW_W] = estimate_w[LOW]
@@ -69,10 +72,13 @@ class Market:
         allowance_w = compute_allowance_w(int(change_w[0] - share_w.sum()), self._device_count)
         return Plan(sequence, request, target_w, share_w.astype(np.int32), totals, allowance_w)
 
-    def compute_mean_lapse_change_w(self) -> float:
-        """Return how the export of an average leased home would change on its default limits."""
-        totals = self.offers.get_offers(self._context.now_s).totals.sum(axis=0)
-        return int(totals[column.LAPSE_CHANGE_W]) / max(int(totals[column.LEASED_HOME_COUNT]), 1)
+    def create_terms(self, plan: Plan, shard: int) -> PlanTerms:
+        sequence, fallback_w = self._newest_fallback
+        return PlanTerms(
+            compute_doubt_fraction(plan.target_w, plan.totals),
+            plan.request.net_export_mw is not None,
+            int(fallback_w[self.feeders[shard]].sum()) if sequence == plan.sequence else None,
+        )
 
     def describe_capacity(self) -> Capacity:
         offers = self.offers.get_offers(self._context.now_s)

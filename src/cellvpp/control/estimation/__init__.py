@@ -1,7 +1,6 @@
 """What the plant is doing: an expected change from the baseline, and its range.
 
-    model             the one rule for a holder that is unreachable
-    homes             applies it to a shard's homes, in the cell head
+    homes             applies the rule of `protocol.forecast` to a shard's homes, in the cell head
     children          applies it to cells or feeders whose own head is unreachable
     acknowledgements  the estimate for one dispatch, from the homes' answers
     weather           what unreachable homes take from their neighbours

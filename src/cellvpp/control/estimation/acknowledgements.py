@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from cellvpp.arrays import KIND_COUNT, BoolArray, Int16Array, Int32Array, Int64Array
-from cellvpp.compiler import inline_kernel, kernel
+from cellvpp.compiler import borrowing_kernel, inline_kernel
 from cellvpp.market.devices import DeviceTable
 from cellvpp.market.offers import DOWN, UP
 from cellvpp.protocol import messages
@@ -31,6 +31,7 @@ class SentSetpoints(NamedTuple):
 
     setpoints_w: Int16Array  # (devices,)
     offered_w: Int16Array  # (devices,) the setpoints without their allowance
+    has_allowance: bool
     is_offering: BoolArray  # (homes,)
     is_addressed: BoolArray  # (cells,)
     expiry_s: float
@@ -44,7 +45,7 @@ class Allowances(NamedTuple):
     rated_w: Int16Array  # the largest change that its devices' ratings allow
 
 
-@kernel
+@borrowing_kernel
 def tally_acknowledgement(
     table: DeviceTable,
     holders: Holders,
@@ -55,12 +56,15 @@ def tally_acknowledgement(
     is_waiting: bool,
     power_w: Int64Array,
     has_failed: Int64Array,
+    work_w: Int32Array,
 ) -> None:
     """Set each cell's outcome and whether no home answered, and record the missing answers.
 
     The arguments from `first_cell` on cover one gateway's cells, and the others the shard.
+    `work_w` is scratch space of shape (2, homes of the largest cell).
     """
     first_home = table.home_start[first_cell]
+    offered_w, requested_w = work_w[0], work_w[1 if sent.has_allowance else 0]
     for row in range(len(power_w)):
         cell = first_cell + row
         start, stop = table.home_start[cell], table.home_start[cell + 1]
@@ -75,13 +79,14 @@ def tally_acknowledgement(
         outcome_w[messages.UNCONFIRMED] = estimate_w[FALLBACK] = 0
         if not missing_count and offering_count == stop - start:
             continue
-        offered_w = _sum_by_home(table, cell, sent.offered_w)
-        requested_w = _sum_by_home(table, cell, sent.setpoints_w)
-        for home in range(start, stop):
-            index = home - start
-            is_missing = answers_w[index] == NO_ANSWER
-            if not is_missing and sent.is_offering[home]:
+        _sum_by_home(table, cell, sent.offered_w, offered_w)
+        if sent.has_allowance:
+            _sum_by_home(table, cell, sent.setpoints_w, requested_w)
+        is_offering = sent.is_offering[start:stop]
+        for index in range(len(answers_w)):
+            if (answers_w[index] != NO_ANSWER) & is_offering[index]:
                 continue
+            home, is_missing = start + index, answers_w[index] == NO_ANSWER
             if not is_missing:
                 _record_answer(holders, allowances, home, 0, sent.expiry_s)  # it is in `total_w`
             elif sent.is_addressed[cell]:
@@ -102,7 +107,7 @@ def tally_acknowledgement(
             estimate_w[FALLBACK] += fallback_w
 
 
-@kernel
+@borrowing_kernel
 def record_answers(
     holders: Holders,
     allowances: Allowances,
@@ -118,12 +123,16 @@ def record_answers(
             holders.confirmed_lease_expiry_s[home] = holders.sent_lease_expiry_s[home]
 
 
-@kernel
-def record_allowances(table: DeviceTable, allowances: Allowances, setpoints_w: Int16Array) -> None:
+@borrowing_kernel
+def record_allowances(
+    table: DeviceTable, allowances: Allowances, setpoints_w: Int16Array, work_w: Int32Array
+) -> None:
     """An answer omits the allowance, which the home still uses if capacity appears."""
     for cell in range(len(table.home_start) - 1):
-        for index, requested_w in enumerate(_sum_by_home(table, cell, setpoints_w)):
-            _widen_allowance(allowances, table.home_start[cell] + index, requested_w)
+        _sum_by_home(table, cell, setpoints_w, work_w)
+        start = table.home_start[cell]
+        for index in range(table.home_start[cell + 1] - start):
+            _widen_allowance(allowances, start + index, work_w[index])
 
 
 @inline_kernel
@@ -173,11 +182,10 @@ def _sum_answers(answers_w: Int16Array, is_offering: BoolArray) -> tuple[int, in
     return total_w - missing_count * NO_ANSWER, missing_count, offering_count
 
 
-@kernel
-def _sum_by_home(table: DeviceTable, cell: int, device_w: Int16Array) -> Int32Array:
+@inline_kernel
+def _sum_by_home(table: DeviceTable, cell: int, device_w: Int16Array, sums_w: Int32Array) -> None:
     first_home = table.home_start[cell]
-    sums_w = np.zeros(table.home_start[cell + 1] - first_home, np.int32)
+    sums_w[: table.home_start[cell + 1] - first_home] = 0
     start, stop = table.band_start[cell * KIND_COUNT], table.band_start[(cell + 1) * KIND_COUNT]
     for device in range(np.uint32(start), np.uint32(stop)):
         sums_w[np.uint32(table.home[device] - first_home)] += device_w[device]
-    return sums_w

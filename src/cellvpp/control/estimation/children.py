@@ -12,7 +12,7 @@ from cellvpp.arrays import BoolArray, Float64Array, Int64Array
 from cellvpp.control.estimation.digest import MATERIAL_BASELINE_CHANGE
 from cellvpp.market import offers as column
 from cellvpp.market.offers import DOWN, UP, Offers, create_offers
-from cellvpp.protocol import forecast as model
+from cellvpp.protocol import forecast
 from cellvpp.protocol.entries import UnreachableChildren
 from cellvpp.protocol.forecast import EXPECTED, EXPIRED, FALLBACK, HIGH, LOW
 from cellvpp.protocol.messages import Summary
@@ -29,12 +29,12 @@ class OfferTable:
         self._cell_counts, self._home_counts, self._timing = cell_counts, home_counts, timing
         self._offers = create_offers(child_count)
         self._forecast_w = np.zeros(
-            (child_count, model.FORECAST_STEP_COUNT, model.ESTIMATE_COLUMN_COUNT), np.int64
+            (child_count, forecast.FORECAST_STEP_COUNT, forecast.ESTIMATE_COLUMN_COUNT), np.int64
         )
         self._rows = np.arange(child_count)
         self._received_s = np.full(child_count, -np.inf)
         self._valid_until_s = np.full(child_count, -np.inf)
-        self._holders = model.create_holders(child_count)
+        self._holders = forecast.create_holders(child_count)
 
     def update_offers(self, children: slice, summary: Summary, now_s: float) -> None:
         """Store `summary`. The `children` that it does not speak for become unreachable."""
@@ -107,10 +107,12 @@ class OfferTable:
 
     def estimate_for_plan(self, now_s: float, step: int = 0) -> Int64Array:
         """Return each child's estimate of its unreachable homes, `step` forecast steps from now."""
-        steps = model.find_forecast_steps(self._timing, now_s - self._received_s) + step
-        estimate_w = self._forecast_w[self._rows, np.minimum(steps, model.FORECAST_STEP_COUNT - 1)]
+        steps = forecast.find_forecast_steps(self._timing, now_s - self._received_s) + step
+        estimate_w = self._forecast_w[
+            self._rows, np.minimum(steps, forecast.FORECAST_STEP_COUNT - 1)
+        ]
         if len(children := np.flatnonzero(~self.find_reachable(now_s))):
-            horizon = model.create_plan_horizon(self._timing, now_s, step)
+            horizon = forecast.create_plan_horizon(self._timing, now_s, step)
             estimate_w[children] = self._estimate_children(children, horizon)
             estimate_w[children[self._find_expired_baselines(children, now_s)]] = 0
         return estimate_w
@@ -118,12 +120,12 @@ class OfferTable:
     def compute_forecast(self, now_s: float) -> Int64Array:
         if (self._received_s == now_s).all():
             return self._forecast_w
-        steps = range(model.FORECAST_STEP_COUNT)
+        steps = range(forecast.FORECAST_STEP_COUNT)
         return np.stack([self.estimate_for_plan(now_s, step) for step in steps], axis=1)
 
     def estimate_for_report(self, children: Int64Array, started_s: float) -> Int64Array:
         """Return the estimates of `children` that gave no outcome of a dispatch."""
-        horizon = model.create_report_horizon(self._timing, started_s)
+        horizon = forecast.create_report_horizon(self._timing, started_s)
         return self._estimate_children(children, horizon)
 
     def describe_unreachable(self, now_s: float) -> UnreachableChildren | None:
@@ -182,10 +184,12 @@ class OfferTable:
         holders.confirmed_lease_expiry_s[children] = received_s + timing.envelope_lease_s
         holders.sent_lease_expiry_s[children] = received_s + timing.grant_lease_s
 
-    def _estimate_children(self, children: Int64Array, horizon: model.Horizon) -> Int64Array:
+    def _estimate_children(self, children: Int64Array, horizon: forecast.Horizon) -> Int64Array:
         """The fallback in a child's last offer stays certain for `baseline_memory_s`."""
         count = len(children)
-        estimate_w = model.sum_estimates(self._holders, children, np.arange(count), count, horizon)
+        estimate_w = forecast.sum_estimates(
+            self._holders, children, np.arange(count), count, horizon
+        )
         is_recent = self._received_s[children] + horizon.baseline_memory_s > horizon.start_s
         fallback_w = self._offers.totals[children, column.FALLBACK_W]
         estimate_w[:, [EXPECTED, LOW, HIGH, FALLBACK]] += (fallback_w * is_recent)[:, None]
@@ -200,7 +204,7 @@ class OfferTable:
         is_baseline_expired = self._find_expired_baselines(children, now_s)
         estimate = np.zeros_like(totals)
         estimate[:, _BASELINE_COLUMNS] = totals[:, _BASELINE_COLUMNS]
-        horizon = model.create_plan_horizon(self._timing, now_s, 0)
+        horizon = forecast.create_plan_horizon(self._timing, now_s, 0)
         fallback_w = self._estimate_children(children, horizon)[:, FALLBACK]
         estimate[:, column.LAPSE_CHANGE_W] += totals[:, column.FALLBACK_W] - fallback_w
         estimate[:, column.FALLBACK_W] = fallback_w

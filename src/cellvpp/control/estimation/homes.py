@@ -13,6 +13,7 @@ from cellvpp.arrays import (
     Int32Array,
     Int64Array,
 )
+from cellvpp.compiler import borrowing_kernel
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.estimation.acknowledgements import (
     Allowances,
@@ -33,9 +34,10 @@ from cellvpp.market import offers as column
 from cellvpp.market.devices import DeviceRanges
 from cellvpp.market.flexibility import Flexibility, HomeLimits
 from cellvpp.market.shortfall import PlanTerms
-from cellvpp.protocol import forecast as model
+from cellvpp.protocol import forecast
 from cellvpp.protocol.entries import HomeDigest
 from cellvpp.protocol.timing import Timing
+from cellvpp.vectorisation import get_span
 
 
 class RoundState(NamedTuple):
@@ -59,7 +61,8 @@ class HomeEstimator:
         up_w = 2 * ratings.battery_w + ratings.ev_charger_w
         rated_w = np.minimum([up_w, up_w + ratings.solar_w], MAX_HOME_POWER_W).astype(np.int16)
         self._allowances = Allowances(np.zeros_like(rated_w), rated_w)
-        self._holders = model.create_holders(home_count)
+        self._work_w = np.empty((2, self._home_counts.max()), np.int32)
+        self._holders = forecast.create_holders(home_count)
         self._lapse_model = LapseModel(self._table, ratings.solar_w)
         self._default_export_w = NeighbourMean(cell_count)
         self._is_reachable: BoolArray = np.zeros(home_count, np.bool_)
@@ -67,9 +70,10 @@ class HomeEstimator:
         # By first home, with their expiry. They are stored later, off the critical path.
         self._pending_answers: dict[int, tuple[Int16Array, float]] = {}
         self._pending_setpoints_w: Int16Array | None = None  # if they have an allowance
-        self._dispatch_horizon: model.Horizon | None = None
+        self._dispatch_horizon: forecast.Horizon | None = None
         self._terms = PlanTerms()
-        self._started_s = self._updated_s = now_s
+        self._returned_fallback_w = np.zeros(cell_count, np.int64)  # in the newest round with any
+        self._started_s = self._updated_s = self._returned_s = now_s
         self._inherited_digest = self._logged_digest = self._digest = state.digest
         if state.digest:
             mean_w = state.digest.default_export_w / np.maximum(self._home_counts, 1)
@@ -85,8 +89,14 @@ class HomeEstimator:
         """Update the forecast, and add the unreachable homes to the cells' offer `totals`."""
         self._store_answers()
         self._updated_s, is_reachable = now_s, state.limits.is_offering
+        returned = np.flatnonzero(is_reachable & ~self._is_reachable)
+        if now_s > self._returned_s + self._timing.offer_validity_s:
+            self._returned_fallback_w[:] = 0
+        if len(returned):
+            self._returned_s = now_s
+            horizon = forecast.create_plan_horizon(self._timing, now_s, 0)
+            self._returned_fallback_w = self._sum_estimates(returned, horizon)[:, forecast.FALLBACK]
         if self._dispatch_horizon:
-            returned = np.flatnonzero(is_reachable & ~self._is_reachable)
             self.share_correction_w += self._sum_offsets(returned, self._dispatch_horizon)
             if self._terms.is_absolute:
                 self.share_correction_w -= self._sum_baseline_changes(state, self._dispatch_horizon)
@@ -101,14 +111,19 @@ class HomeEstimator:
         self.forecast_w = self._compute_forecast(recent)
         self._add_baselines(homes, recent, totals)
 
-    def start_dispatch(self, terms: PlanTerms, now_s: float) -> model.Horizon:
+    def start_dispatch(self, terms: PlanTerms, now_s: float) -> forecast.Horizon:
         """Return the horizon of a new dispatch. The same lapses are certain as in its plan."""
         self._store_answers()
         self.clear_share_correction()
         self._terms = terms
-        step = int(model.find_forecast_steps(self._timing, np.array(now_s - self._updated_s)))
-        self._dispatch_horizon = model.create_plan_horizon(self._timing, self._updated_s, step)
-        horizon = model.create_report_horizon(self._timing, now_s)
+        step = int(forecast.find_forecast_steps(self._timing, np.array(now_s - self._updated_s)))
+        self._dispatch_horizon = forecast.create_plan_horizon(self._timing, self._updated_s, step)
+        if terms.fallback_w is not None and (returned_w := self._returned_fallback_w.sum()):
+            # The plan may be older than the round in which those homes returned.
+            missing_w = terms.fallback_w - self.forecast_w[:, step, forecast.FALLBACK].sum()
+            fraction = min(max(missing_w / returned_w, 0), 1)
+            self.share_correction_w[:] = fraction * self._returned_fallback_w
+        horizon = forecast.create_report_horizon(self._timing, now_s)
         return horizon._replace(start_s=self._dispatch_horizon.start_s)
 
     def clear_share_correction(self) -> None:
@@ -124,12 +139,14 @@ class HomeEstimator:
     ) -> None:
         """Set the rows `cells` of `outcome`, which is (power_w, failed_cell_count)."""
         self._pending_answers[int(self._table.home_start[cells.start])] = confirmed_w, sent.expiry_s
-        if sent.setpoints_w is not sent.offered_w:
+        if sent.has_allowance:
             self._pending_setpoints_w = sent.setpoints_w
         power_w, failed_cell_count = outcome
         state = self._table, self._holders, self._allowances
         answers = cells.start, confirmed_w, is_waiting
-        tally_acknowledgement(*state, sent, *answers, power_w[cells], failed_cell_count[cells])
+        tally_acknowledgement(
+            *state, sent, *answers, power_w[cells], failed_cell_count[cells], self._work_w
+        )
 
     def pop_changed_digest(self) -> HomeDigest | None:
         """Return the newest digest if it must be logged."""
@@ -143,22 +160,16 @@ class HomeEstimator:
             first_home, answers = self._pending_answers.popitem()
             record_answers(self._holders, self._allowances, first_home, *answers)
         if self._pending_setpoints_w is not None:
-            record_allowances(self._table, self._allowances, self._pending_setpoints_w)
+            record_allowances(
+                self._table, self._allowances, self._pending_setpoints_w, self._work_w[0]
+            )
             self._pending_setpoints_w = None
 
     def _record_leases(self, state: RoundState) -> None:
-        holders, is_reachable = self._holders, state.limits.is_offering
+        is_reachable = state.limits.is_offering
         inherited_s = self._started_s + self._timing.envelope_lease_s
         cell_expiry_s = np.where(state.lease_expiry_s > -np.inf, state.lease_expiry_s, inherited_s)
-        sent_s = np.repeat(cell_expiry_s, self._home_counts)
-        for destination, source in (
-            (holders.confirmed_lease_expiry_s, np.minimum(holders.sent_lease_expiry_s, sent_s)),
-            (holders.sent_lease_expiry_s, sent_s),
-            (holders.lapse_change_w, state.flexibility.lapse_change_w),
-        ):
-            np.copyto(destination, source, where=is_reachable)
-        expiry_s = holders.sent_lease_expiry_s
-        np.minimum(expiry_s, self._updated_s, out=expiry_s, where=state.is_lapsed & ~is_reachable)
+        _store_leases(self._holders, self._table.home_start, state, cell_expiry_s, self._updated_s)
         self._is_reachable = is_reachable
         self._was_ever_reachable |= is_reachable
 
@@ -196,27 +207,30 @@ class HomeEstimator:
         self._digest = create_digest(
             holders, homes, default_export_w, leased_change_w + change_w, self._updated_s, memory_s
         )
-        fallback_w = self.forecast_w[:, 0, model.FALLBACK]
+        fallback_w = self.forecast_w[:, 0, forecast.FALLBACK]
         totals[:, column.BASELINE_W] -= change_w
         totals[:, column.LAPSE_CHANGE_W] += change_w - fallback_w
         totals[:, column.FALLBACK_W] = fallback_w
 
     def _compute_forecast(self, homes: Int64Array) -> Int64Array:
         cells, cell_count = self._find_cells(homes), len(self._home_counts)
-        return model.compute_forecast(
+        return forecast.compute_forecast(
             self._holders, homes, cells, cell_count, self._timing, self._updated_s
         )
 
-    def _sum_offsets(self, homes: Int64Array, horizon: model.Horizon) -> Int64Array:
+    def _sum_estimates(self, homes: Int64Array, horizon: forecast.Horizon) -> Int64Array:
         cells, cell_count = self._find_cells(homes), len(self._home_counts)
-        estimate_w = model.sum_estimates(self._holders, homes, cells, cell_count, horizon)
-        far_end_w = estimate_w[:, model.HIGH if self._terms.doubt_fraction > 0 else model.LOW]
-        fallback_w = estimate_w[:, model.FALLBACK]
+        return forecast.sum_estimates(self._holders, homes, cells, cell_count, horizon)
+
+    def _sum_offsets(self, homes: Int64Array, horizon: forecast.Horizon) -> Int64Array:
+        estimate_w = self._sum_estimates(homes, horizon)
+        far_end_w = estimate_w[:, forecast.HIGH if self._terms.doubt_fraction > 0 else forecast.LOW]
+        fallback_w = estimate_w[:, forecast.FALLBACK]
         return (fallback_w + abs(self._terms.doubt_fraction) * (far_end_w - fallback_w)).astype(
             np.int64
         )
 
-    def _sum_baseline_changes(self, state: RoundState, horizon: model.Horizon) -> Int64Array:
+    def _sum_baseline_changes(self, state: RoundState, horizon: forecast.Horizon) -> Int64Array:
         """Return how far each cell's reachable baselines have moved from their defaults."""
         holders, homes = self._holders, np.flatnonzero(state.limits.is_offering)
         expiry_s = holders.sent_lease_expiry_s + horizon.baseline_memory_s
@@ -230,3 +244,23 @@ class HomeEstimator:
 
     def _find_cells(self, homes: Int64Array) -> Int64Array:
         return np.searchsorted(self._table.home_start, homes, side="right") - 1
+
+
+@borrowing_kernel
+def _store_leases(
+    holders: forecast.Holders,
+    home_start: Int32Array,
+    state: RoundState,
+    cell_expiry_s: Float64Array,
+    now_s: float,
+) -> None:
+    """An offering home has confirmed its previous lease, and has been sent its cell's newest."""
+    for cell in range(len(cell_expiry_s)):
+        for home in get_span(home_start, cell):
+            previous_s = holders.sent_lease_expiry_s[home]
+            if state.limits.is_offering[home]:
+                holders.confirmed_lease_expiry_s[home] = min(previous_s, cell_expiry_s[cell])
+                holders.sent_lease_expiry_s[home] = cell_expiry_s[cell]
+                holders.lapse_change_w[home] = state.flexibility.lapse_change_w[home]
+            elif state.is_lapsed[home]:
+                holders.sent_lease_expiry_s[home] = min(previous_s, now_s)
