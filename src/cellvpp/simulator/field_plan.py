@@ -6,6 +6,7 @@ import msgspec
 
 from cellvpp.deployment.cluster_directory import ClusterDirectory, write_file_atomically
 from cellvpp.simulator.field_events import FieldEvent
+from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.scenario import Scenario
 
 _FILE_NAME: Final = "field-plan.json"
@@ -17,6 +18,7 @@ class FieldPlan(msgspec.Struct, frozen=True, kw_only=True):
     origin_s: float | None = None  # the first dispatch on the audit clock; fleets wait for it
     seed: int = 0
     start_time_s: float = 12 * 3600.0
+    field: FieldSettings = FieldSettings()
     events: list[FieldEvent] = msgspec.field(default_factory=list)
     interval_s: float = 4.0
     duration_s: float | None = None
@@ -35,6 +37,7 @@ def create_field_plan(scenario: Scenario, origin_s: float | None = None) -> Fiel
         origin_s=origin_s,
         seed=scenario.seed,
         start_time_s=scenario.start_time_s,
+        field=scenario.field,
         events=scenario.field_events,
         interval_s=scenario.desk.interval_s,
         duration_s=scenario.duration_s,

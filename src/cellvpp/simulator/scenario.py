@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Annotated, Final, Literal, TypeGuard
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
 from cellvpp.api.schemas import TargetMw
 from cellvpp.deployment.cluster_file import ClusterSpec, Table
@@ -20,6 +20,7 @@ from cellvpp.grid.tables import read_table
 from cellvpp.model.topology import DEFAULT_CELLS_PER_GROUP
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import CutCells, FieldEvent, Seconds, check_event
+from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.node_events import NodeEvent, NodeFault, check_node_event
 
 BUNDLED_DIRECTORY: Final = Path(__file__).with_name("scenarios")
@@ -88,6 +89,7 @@ class Scenario(Table, frozen=True):
     start_time: Annotated[str, msgspec.Meta(pattern=r"^([01]?\d|2[0-3])(:[0-5]\d){1,2}$")] = "12:00"
     duration_s: Annotated[float, msgspec.Meta(gt=0, le=MAX_DURATION_S)] = 60.0
     grid: GridSpec = GridSpec()
+    field: FieldSettings = FieldSettings()
     planning: Planning = Planning()
     timing: Timing = Timing()
     cluster: ClusterTable = ClusterTable()
@@ -96,6 +98,9 @@ class Scenario(Table, frozen=True):
     sampled_feeders: tuple[int, ...] = ()  # whose homes the fleet records in full
     feeder_sample_stride: Annotated[int, msgspec.Meta(ge=1)] = 1  # in intervals
     trace: bool = False  # record every home at every physics step
+
+    def __post_init__(self) -> None:
+        force_setattr(self, "timing", self.field.extend_timing(self.timing))
 
     @property
     def start_time_s(self) -> float:
@@ -163,6 +168,14 @@ def load_scenario(name_or_path: str | Path) -> Scenario:
         raise InputError(f"{path} is empty: a scenario needs at least one key")
 
     grid, desk, timing = scenario.grid, scenario.desk, scenario.timing
+    settle_s = timing.margins.settle_s
+    if (
+        stated_s := table.get("timing", {}).get("margins", {}).get("settle_s", settle_s)
+    ) < settle_s:
+        raise InputError(
+            f"{path}: settle_s = {stated_s:g}, but devices of the {scenario.field.model} field "
+            f"take up to {settle_s:g} s"
+        )
     if "seed" not in table.get("grid", {}):
         grid = replace(grid, seed=scenario.seed)
     if grid.network is not None:

@@ -8,6 +8,7 @@ from cellvpp.grid.source import GridSource
 from cellvpp.model.topology import GatewayRange, Shard
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import FieldEvent
+from cellvpp.simulator.field_settings import IDEAL_FIELD, FieldSettings
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -20,6 +21,7 @@ class FleetSettings:
     seed: int
     gateways: Sequence[GatewayRange] = ()  # each within one shard; by default, one per shard
     start_time_s: float = 12 * 3600.0  # local solar time of the first dispatch
+    field: FieldSettings = IDEAL_FIELD
     events: Sequence[FieldEvent] = ()
     interval_s: float = 4.0  # between the desk's scheduled posts
     duration_s: float | None = None  # if set, the last interval also records the cell summaries

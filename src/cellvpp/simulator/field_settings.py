@@ -1,0 +1,81 @@
+"""The scenario's `[field]` table, and the values that each field model stands for."""
+
+import math
+from typing import Annotated, Final, Literal, NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from cellvpp.control.timing import Timing
+from cellvpp.simulator.field_events import Fraction
+
+Span = tuple[float, float]  # each home or device draws a fixed value uniformly from it
+
+
+class FieldModel(NamedTuple):
+    """The defaults are the ideal field. An error is uniform within plus or minus its value."""
+
+    # Of batteries, EV chargers and solar: half is dead time, and half the lag's time constant.
+    response_s: tuple[Span, Span, Span] = ((0.0, 0.0), (0.0, 0.0), (0.0, 0.0))
+    has_ev_current_steps: bool = False
+    link_delay_s: Span = (0.0, 0.0)  # in each direction
+    unresponsive_fraction: float = 0.0
+    offline_fraction: float = 0.0
+    mean_offline_s: float = 600.0
+    meter_gain_error: float = 0.0
+    availability_error: float = 0.0  # of a curtailed inverter's available power
+    voltage_error_pu: float = 0.0
+    settle_s: float | None = None  # to be inside a lower limit; None: `Timing.margins.settle_s`
+    simulates_morning: bool = False  # for the batteries' initial energy
+
+    def count_initially_offline(self, home_count: int) -> int:
+        """Return how many of the grid's first `home_count` homes are offline at the start."""
+        return int(self.offline_fraction * home_count)
+
+
+FIELD_MODELS: Final = {
+    "ideal": FieldModel(),
+    "realistic": FieldModel(
+        response_s=((0.5, 2.0), (3.0, 10.0), (2.0, 15.0)),
+        has_ev_current_steps=True,
+        link_delay_s=(0.1, 2.0),
+        unresponsive_fraction=0.1,
+        offline_fraction=0.03,
+        meter_gain_error=0.02,
+        availability_error=0.05,
+        voltage_error_pu=0.002,
+        settle_s=15.0,
+        simulates_morning=True,
+    ),
+}
+
+
+class FieldSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Only fleets read these. Every key but `model` overrides the model."""
+
+    model: Literal["ideal", "realistic"] = "ideal"
+    unresponsive_fraction: Fraction | None = None
+    response_time_factor: Annotated[float, msgspec.Meta(ge=0, le=10)] = 1.0
+    battery_state_of_charge: Fraction | None = None  # of the capacity, but at least the reserve
+
+    def create_model(self) -> FieldModel:
+        model, factor = FIELD_MODELS[self.model], self.response_time_factor
+        battery_s, ev_s, solar_s = ((low * factor, high * factor) for low, high in model.response_s)
+        if self.unresponsive_fraction is not None:
+            model = model._replace(unresponsive_fraction=self.unresponsive_fraction)
+        return model._replace(response_s=(battery_s, ev_s, solar_s))
+
+    def extend_timing(self, timing: Timing) -> Timing:
+        """Raise `settle_s` to the model's, and lengthen the grant lease by as much."""
+        settle_s, margins = FIELD_MODELS[self.model].settle_s, timing.margins
+        if settle_s is None or settle_s <= margins.settle_s:
+            return timing
+        extra_s = math.ceil((settle_s - margins.settle_s) * margins.rate_ratio)
+        return replace(
+            timing,
+            grant_lease_s=timing.grant_lease_s + extra_s,
+            margins=replace(margins, settle_s=settle_s),
+        )
+
+
+IDEAL_FIELD: Final = FieldSettings()
