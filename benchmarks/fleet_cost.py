@@ -1,9 +1,10 @@
 """Measures the CPU and memory of the fleet, its physics and its audit, with no control system.
 
     python -m benchmarks.fleet_cost [--preset ruvela] [--physics-step-s 0.5] [--lossy] [--profile]
+                                    [--field realistic] [--dispatches 4]
 
 Time is virtual. In each 4 s interval every shard is polled, gets changed envelopes of which some
-grow, and gets setpoints.
+grow, and gets setpoints `--dispatches` times, each with a meter reading.
 """
 
 import argparse
@@ -22,6 +23,7 @@ from cellvpp.model.topology import Shard, choose_shard_count, split_into_shards
 from cellvpp.protocol.gateway_frames import Envelopes, Poll, Setpoints
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import FieldLink
+from cellvpp.simulator.field_settings import FIELD_MODELS, FieldSettings
 from cellvpp.simulator.fleet.fleet import Fleet
 from cellvpp.simulator.fleet.settings import FleetSettings
 
@@ -29,7 +31,8 @@ INTERVAL_S = 4.0
 
 
 class Workload:
-    def __init__(self, settings: FleetSettings) -> None:
+    def __init__(self, settings: FleetSettings, dispatch_count: int) -> None:
+        self.dispatch_count = dispatch_count
         self.shards = settings.shards
         self.fleet = Fleet(settings, 0.0)
         self.fleet.start_scenario(0.0)
@@ -38,20 +41,24 @@ class Workload:
 
     def run_interval(self, sequence: int) -> None:
         start_s = self.now_s
-        token, lease_id = Token(1, start_s), LeaseId(1, sequence)
         for shard in self.shards:
             self.fleet.receive(0, Poll(shard.cells.start, len(shard.cells)), self.now_s)
-        self.run_until(start_s + 0.1)
+        self.run_until(start_s + 1)
+        token, lease_id = Token(1, self.now_s), LeaseId(1, sequence)
         for shard in self.shards:
             self.fleet.receive(0, self.create_envelopes(shard, token, lease_id), self.now_s)
-        self.run_until(start_s + 2)
+        for index in range(self.dispatch_count):
+            self.run_until(start_s + 1.15 + 0.95 * index * INTERVAL_S / self.dispatch_count)
+            self.send_setpoints(token, LeaseId(1, sequence * self.dispatch_count + index))
+        self.run_until(start_s + INTERVAL_S)
+
+    def send_setpoints(self, token: Token, lease_id: LeaseId) -> None:
         frames = [self.create_setpoints(shard, token, lease_id) for shard in self.shards]
         started_s = time.perf_counter()
         for frame in frames:
             self.fleet.receive(0, frame, self.now_s)
             self.fleet.advance(self.now_s)
         self.acknowledgement_times_s.append(time.perf_counter() - started_s)
-        self.run_until(start_s + INTERVAL_S)
 
     def run_until(self, end_s: float) -> None:
         while self.now_s < end_s:
@@ -83,6 +90,8 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=11)
     parser.add_argument("--intervals", type=int, default=5)
     parser.add_argument("--physics-step-s", type=float, default=0.5)
+    parser.add_argument("--field", choices=FIELD_MODELS, default="ideal")
+    parser.add_argument("--dispatches", type=int, default=1, help="in each interval")
     parser.add_argument("--lossy", action="store_true", help="3%% of homes offline, 2%% loss")
     parser.add_argument("--profile", action="store_true", help="list the costliest functions")
     options = parser.parse_args()
@@ -90,18 +99,20 @@ def main() -> None:
     source = open_grid(GridSpec(preset=options.preset, seed=options.seed, size_skew=1.0))
     shards = split_into_shards(source.layout, choose_shard_count(source.layout, node_count=3))
     home_count, device_count = source.layout.home_start[-1], source.layout.device_counts.sum()
-    started_s = time.perf_counter()
+    field, started_s = FieldSettings(options.field), time.perf_counter()
     workload = Workload(
         FleetSettings(
             boot_id=1,
             grid_source=source,
             shards=shards,
             planning=Planning(),
-            timing=Timing(),
+            timing=field.extend_timing(Timing()),
+            field=field,
             seed=options.seed,
             events=[FieldLink(at_s=0, loss=0.02, offline=0.03)] if options.lossy else [],
             physics_step_s=options.physics_step_s,
-        )
+        ),
+        options.dispatches,
     )
     print(f"start-up: {time.perf_counter() - started_s:.1f} s")
     workload.run_interval(1)

@@ -33,7 +33,7 @@ def observe_setpoints(checker, duration_s, is_accepted):
 )
 def test_one_expired_home_is_counted_while_the_other_is_live(shorten_lease, expected_counts):
     default_w, actual_w = np.zeros((2, 2), np.int16), np.full((3, 2), 100, np.int16)
-    powers = HomePowers(np.zeros(2, np.int16), *np.zeros((3, 3, 2), np.int16), actual_w)
+    powers = HomePowers(np.zeros(2, np.int16), *np.zeros((3, 3, 2), np.int16), actual_w, default_w)
     state = ControllerState(BOTH_HOMES, default_w, *np.full((3, 2, 2), 500, np.int16), actual_w)
     checker = LeaseChecker(default_w, Timing())
     observe_envelopes(checker, 12.0, BOTH_HOMES)

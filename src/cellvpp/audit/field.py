@@ -38,10 +38,11 @@ class FieldAudit:
         powers: HomePowers,
         state: ControllerState,
         recorder: Recorder,
+        decay_s: float,
     ) -> None:
         self._grid, self._limits, self._recorder = grid, limits, recorder
         self._powers, self._state = powers, state
-        self.leases = LeaseChecker(state.default_w, timing)
+        self.leases = LeaseChecker(state.default_w, timing, decay_s)
         self._corners = Corners(grid, limits)
         compute_load_only_pu = self._corners.compute_load_only_extremes_pu
         self._steps = NetworkChecker(grid, limits, compute_load_only_pu)
@@ -115,8 +116,8 @@ class FieldAudit:
         held_w, self._unchecked_held_w = self._unchecked_held_w, None
         return None if held_w is None else self._check_corners(held_w)
 
-    def record_lapses(self, has_lapsed: BoolArray) -> None:
-        forced_count = int(np.count_nonzero(has_lapsed & self._is_impaired))
+    def record_lapses(self, has_lapsed: BoolArray, was_offline: BoolArray | bool) -> None:
+        forced_count = int(np.count_nonzero(has_lapsed & (self._is_impaired | was_offline)))
         unforced_count = int(np.count_nonzero(has_lapsed)) - forced_count
         header = self._recorder.create_header()
         self._recorder.append(records.Lapses(*header, forced_count, unforced_count))

@@ -11,16 +11,19 @@ import numpy as np
 from cellvpp.arrays import (
     EXPORT,
     IMPORT,
+    MAX_HOME_POWER_W,
     BoolArray,
+    Float32Array,
     Float64Array,
     Int16Array,
     Int32Array,
     Int64Array,
 )
-from cellvpp.audit.true_state import ControllerState, HomePowers, sum_devices
+from cellvpp.audit.true_state import APPLIED, ControllerState, HomePowers, clamp_total, sum_devices
 from cellvpp.compiler import inline_kernel, kernel
-from cellvpp.protocol.gateway_frames import Envelopes, Setpoints
-from cellvpp.protocol.timing import Timing
+from cellvpp.control.gateway_protocol import Envelopes, Setpoints
+from cellvpp.control.timing import Timing
+from cellvpp.leases.terms import LeaseId
 from cellvpp.vectorisation import get_span, narrow_int32
 
 
@@ -30,14 +33,23 @@ class _Permissions(NamedTuple):
     default_w: Int16Array  # (2, homes)
     limits_w: Int16Array  # (2, homes)
     deadline_s: Float64Array
-    replaced_w: Int16Array  # (2, homes) what was permitted when `limits_w` arrived
-    replaced_at_s: Float64Array
     setpoint_deadline_s: Float64Array
     settle_s: float
 
 
+class _ReplacedLimits(NamedTuple):
+    """The limits that one round replaced. Each stays permitted while its home may settle."""
+
+    origin_s: float
+    limits_w: Int16Array  # (2, homes)
+    settled_after_s: Float32Array  # counted from `origin_s`
+
+
 class LeaseChecker:
-    def __init__(self, default_w: Int16Array, timing: Timing) -> None:
+    def __init__(self, default_w: Int16Array, timing: Timing, decay_s: float = 0.0) -> None:
+        """Devices may take `decay_s` to return to their baseline once their setpoints end."""
+        self._decay_s = decay_s
+        self._replaced: dict[LeaseId, tuple[float, _ReplacedLimits]] = {}  # with their last use
         home_count = default_w.shape[1]
         self._slowest_rate = 1 - timing.margins.clock_drift
         self._sequences = np.zeros(home_count, np.int64)
@@ -46,8 +58,6 @@ class LeaseChecker:
             default_w=default_w,
             limits_w=default_w.copy(),
             deadline_s=np.full(home_count, -np.inf),
-            replaced_w=default_w.copy(),
-            replaced_at_s=np.full(home_count, -np.inf),
             setpoint_deadline_s=np.full(home_count, -np.inf),
             settle_s=float(timing.margins.settle_s),
         )
@@ -57,7 +67,17 @@ class LeaseChecker:
     ) -> None:
         deadline_s = frame.token.time_s + frame.duration_s.astype(np.float64) / self._slowest_rate
         limits_w = (frame.export_limit_w, frame.import_limit_w)
-        _record_envelopes(self._permissions, is_accepted, limits_w, deadline_s, home_start, now_s)
+        if frame.lease_id in self._replaced:
+            _, replaced = self._replaced[frame.lease_id]
+        else:
+            replaced = _ReplacedLimits(
+                now_s,
+                np.zeros_like(self._permissions.limits_w),
+                np.zeros(len(is_accepted), np.float32),
+            )
+        self._replaced[frame.lease_id] = now_s + self._permissions.settle_s, replaced
+        _record_replaced(self._permissions, is_accepted, replaced, now_s)
+        _record_envelopes(self._permissions, is_accepted, limits_w, deadline_s, home_start)
         self._envelopes_live_until_s = self._permissions.deadline_s.min()
 
     def observe_setpoints(self, frame: Setpoints, is_accepted: BoolArray) -> int:
@@ -76,7 +96,8 @@ class LeaseChecker:
         self._sequences[homes] = 0
         self._envelopes_live_until_s = self._setpoints_live_until_s = -np.inf
         self._permissions.deadline_s[homes] = -np.inf
-        self._permissions.replaced_at_s[homes] = -np.inf
+        for _, replaced in self._replaced.values():
+            replaced.limits_w[:, homes] = 0
         self._permissions.setpoint_deadline_s[homes] = -np.inf
 
     def check_homes(
@@ -87,27 +108,35 @@ class LeaseChecker:
         expired_count = dispatched_count = 0
         if not (now_s <= self._envelopes_live_until_s and now_s <= self._setpoints_live_until_s):
             expired_count = _count_expired(permissions, state.is_leased, now_s)
-            dispatched_count = _count_dispatched(permissions, powers, state, now_s)
+            dispatched_count = _count_dispatched(permissions, powers, state, now_s, self._decay_s)
         return {
             "hold an expired lease": expired_count,
-            "exceed their envelope": _count_outside(permissions, powers, now_s),
+            "exceed their envelope": self._count_outside(powers, now_s),
             "follow an expired setpoint": dispatched_count,
         }
 
+    def _count_outside(self, powers: HomePowers, now_s: float) -> int:
+        """Count the homes beyond their default and every limit that they held within `settle_s`."""
+        self._replaced = {key: item for key, item in self._replaced.items() if item[0] >= now_s}
+        unpermitted_w = _find_unpermitted_w(self._permissions, powers, now_s)
+        for _, replaced in reversed(self._replaced.values()):
+            _clear_permitted(replaced, now_s, unpermitted_w)
+        return int(np.count_nonzero(unpermitted_w[EXPORT] | unpermitted_w[IMPORT]))
 
-@inline_kernel
-def _get_permitted_w(permissions: _Permissions, direction: int, home: int, now_s: float) -> int:
-    settled_s = now_s - permissions.settle_s
-    default_w = permissions.default_w[direction, home]
-    limit_w = permissions.limits_w[direction, home]
-    replaced_w = permissions.replaced_w[direction, home]
-    return narrow_int32(
-        max(
-            default_w,
-            limit_w if settled_s <= permissions.deadline_s[home] else default_w,
-            replaced_w if settled_s <= permissions.replaced_at_s[home] else default_w,
-        )
-    )
+
+@kernel
+def _record_replaced(
+    permissions: _Permissions, is_accepted: BoolArray, replaced: _ReplacedLimits, now_s: float
+) -> None:
+    for direction in range(2):
+        for home in range(len(is_accepted)):
+            new_w, old_w = permissions.limits_w[direction, home], replaced.limits_w[direction, home]
+            replaced.limits_w[direction, home] = new_w if is_accepted[home] else old_w
+    offset_s = permissions.settle_s - replaced.origin_s
+    for home in range(len(is_accepted)):
+        new_s = np.float32(min(permissions.deadline_s[home], now_s) + offset_s)
+        old_s = replaced.settled_after_s[home]
+        replaced.settled_after_s[home] = new_s if is_accepted[home] else old_s
 
 
 @kernel
@@ -117,20 +146,16 @@ def _record_envelopes(
     limits_w: tuple[Int16Array, Int16Array],
     deadline_s: Float64Array,
     home_start: Int32Array,
-    now_s: float,
 ) -> None:
     for direction in range(2):
-        new_w = limits_w[direction]
+        row_w = limits_w[direction]
         for home in range(len(is_accepted)):
-            permitted_w = _get_permitted_w(permissions, direction, home, now_s)
-            if is_accepted[home]:
-                permissions.replaced_w[direction, home] = permitted_w
-                permissions.limits_w[direction, home] = new_w[home]
+            new_w, old_w = row_w[home], permissions.limits_w[direction, home]
+            permissions.limits_w[direction, home] = new_w if is_accepted[home] else old_w
     for cell in range(len(deadline_s)):
         cell_deadline_s = deadline_s[cell]
         for index in get_span(home_start, cell):
             if is_accepted[index]:
-                permissions.replaced_at_s[index] = now_s
                 permissions.deadline_s[index] = cell_deadline_s
 
 
@@ -160,26 +185,55 @@ def _count_expired(permissions: _Permissions, is_leased: BoolArray, now_s: float
 
 
 @kernel
-def _count_outside(permissions: _Permissions, powers: HomePowers, now_s: float) -> int:
-    count = 0
+def _find_unpermitted_w(permissions: _Permissions, powers: HomePowers, now_s: float) -> Int16Array:
+    """Return the export and import, (2, homes), or 0 where the default or newest limit allows."""
+    unpermitted_w = np.empty_like(permissions.limits_w)
+    settled_s = now_s - permissions.settle_s
     for home in range(len(powers.load_w)):
         total_w = sum_devices(powers.actual_w, home)
-        export_w, import_w = narrow_int32(total_w - powers.load_w[home]), narrow_int32(-total_w)
-        exceeds_export = export_w > _get_permitted_w(permissions, EXPORT, home, now_s)
-        count += exceeds_export | (import_w > _get_permitted_w(permissions, IMPORT, home, now_s))
-    return count
+        is_live = settled_s <= permissions.deadline_s[home]
+        export_w = total_w - powers.load_w[home]
+        unpermitted_w[EXPORT, home] = _keep_excess_w(permissions, EXPORT, home, is_live, export_w)
+        unpermitted_w[IMPORT, home] = _keep_excess_w(permissions, IMPORT, home, is_live, -total_w)
+    return unpermitted_w
+
+
+@inline_kernel
+def _keep_excess_w(
+    permissions: _Permissions, direction: int, home: int, is_live: bool, power_w: int
+) -> int:
+    limit_w = narrow_int32(permissions.limits_w[direction, home] * is_live)
+    is_excess = narrow_int32(power_w) > max(permissions.default_w[direction, home], limit_w)
+    return narrow_int32(min(narrow_int32(power_w), narrow_int32(MAX_HOME_POWER_W + 1)) * is_excess)
+
+
+@kernel
+def _clear_permitted(replaced: _ReplacedLimits, now_s: float, unpermitted_w: Int16Array) -> None:
+    elapsed_s = np.float32(now_s - replaced.origin_s)
+    for direction in range(2):
+        for home in range(len(replaced.settled_after_s)):
+            power_w = unpermitted_w[direction, home]
+            has_settled = elapsed_s > replaced.settled_after_s[home]
+            is_excess = has_settled | (power_w > replaced.limits_w[direction, home])
+            unpermitted_w[direction, home] = power_w * is_excess
 
 
 @kernel
 def _count_dispatched(
-    permissions: _Permissions, powers: HomePowers, state: ControllerState, now_s: float
+    permissions: _Permissions,
+    powers: HomePowers,
+    state: ControllerState,
+    now_s: float,
+    decay_s: float,
 ) -> int:
-    """Count the homes that differ from their baseline without a live lease and setpoint."""
+    """Count the homes that command expired setpoints, or are off their baseline `decay_s` later."""
     count = 0
     for home in range(len(powers.load_w)):
-        lowest_w = narrow_int32(-state.applied_w[IMPORT, home])
-        highest_w = narrow_int32(state.applied_w[EXPORT, home] + powers.load_w[home])
-        baseline_w = min(max(sum_devices(powers.preferred_w, home), lowest_w), highest_w)
-        deadline_s = min(permissions.deadline_s[home], permissions.setpoint_deadline_s[home])
-        count += (now_s > deadline_s) & (sum_devices(powers.actual_w, home) != baseline_w)
+        baseline_w = clamp_total(powers.preferred_w, state.applied_w, powers.load_w, home)
+        baseline_w += powers.rounding_w[APPLIED, home]
+        is_off_baseline = sum_devices(powers.actual_w, home) != baseline_w
+        setpoint_w = state.setpoint_w
+        is_commanding = (setpoint_w[0, home] | setpoint_w[1, home] | setpoint_w[2, home]) != 0
+        expired_s = now_s - min(permissions.deadline_s[home], permissions.setpoint_deadline_s[home])
+        count += ((expired_s > 0) & is_commanding) | ((expired_s > decay_s) & is_off_baseline)
     return count

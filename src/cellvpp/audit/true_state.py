@@ -1,10 +1,14 @@
 """The state of a shard's homes. The simulator updates it in place, and the audit reads it."""
 
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
-from cellvpp.arrays import BoolArray, Int16Array
+from cellvpp.arrays import EXPORT, IMPORT, BoolArray, Int16Array
 from cellvpp.compiler import inline_kernel
 from cellvpp.vectorisation import narrow_int32
+
+# Rows of `HomePowers.rounding_w`: the limits of `ControllerState` that the baseline is inside.
+APPLIED: Final = 0
+REMEMBERED: Final = 1
 
 
 class HomePowers(NamedTuple):
@@ -15,6 +19,7 @@ class HomePowers(NamedTuple):
     minimum_w: Int16Array
     maximum_w: Int16Array
     actual_w: Int16Array
+    rounding_w: Int16Array  # (2, homes) what an EV charger's current steps add to the baseline
 
 
 class ControllerState(NamedTuple):
@@ -31,3 +36,17 @@ class ControllerState(NamedTuple):
 @inline_kernel
 def sum_devices(power_w: Int16Array, home: int) -> int:
     return narrow_int32(power_w[0, home] + power_w[1, home] + power_w[2, home])
+
+
+@inline_kernel
+def clamp_total(power_w: Int16Array, limits_w: Int16Array, load_w: Int16Array, home: int) -> int:
+    """Return the sum of device powers nearest to that of `power_w` that `limits_w` allow."""
+    total_w = max(sum_devices(power_w, home), narrow_int32(-limits_w[IMPORT, home]))
+    return min(total_w, narrow_int32(limits_w[EXPORT, home] + load_w[home]))
+
+
+@inline_kernel
+def compute_baseline_w(powers: HomePowers, state: ControllerState, home: int) -> int:
+    """Return the sum of device powers that the home would have without a dispatch."""
+    total_w = clamp_total(powers.preferred_w, state.remembered_w, powers.load_w, home)
+    return narrow_int32(total_w + powers.rounding_w[REMEMBERED, home])

@@ -92,7 +92,7 @@ async def _play_desk(
     async with Client(config) as client:
         try:
             await wait_until_ready(
-                client, origin_s - time.time() - 1 if origin_s else READY_TIMEOUT_S
+                client, scenario.field, origin_s - time.time() - 1 if origin_s else READY_TIMEOUT_S
             )
         except RunError as error:
             await client.get_status()  # an unreachable cluster is an error; a degraded one is not

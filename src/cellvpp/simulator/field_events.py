@@ -84,7 +84,7 @@ class FieldLink(Event, frozen=True, kw_only=True, tag="field_link"):
     cells: Count | None = None
     loss: Fraction = 0.0  # of the messages in each direction
     duplicate: Fraction = 0.0
-    delay_s: Annotated[float, msgspec.Meta(ge=0, le=600)] = 0.0  # maximum, in each direction
+    delay_s: Annotated[float, msgspec.Meta(ge=0, le=600)] = 0.0  # the slowest home's, each way
     offline: Fraction = 0.0  # of the homes, for the whole event
 
 
@@ -101,8 +101,37 @@ class RebootDevices(Event, frozen=True, kw_only=True, tag="reboot_devices"):
         return self.at_s + (self.duration_s or 0.0)
 
 
+class UnresponsiveDevices(Event, frozen=True, kw_only=True, tag="unresponsive_devices"):
+    """A further `fraction` of all devices acknowledges setpoints and does not follow them."""
+
+    fraction: Fraction
+
+
+class MeterFault(Event, frozen=True, kw_only=True, tag="meter_fault"):
+    """Falsifies the meter readings of consecutive cells, as a gateway has; by default of all."""
+
+    cells: Count | None = None
+    factor: Annotated[float, msgspec.Meta(ge=-10, le=10)] | None = None  # None: they freeze
+
+
+class VoltageReadingFault(Event, frozen=True, kw_only=True, tag="voltage_reading_fault"):
+    """Falsifies the voltage that one home reports."""
+
+    home: Annotated[int, msgspec.Meta(ge=0)]
+    voltage_pu: Annotated[float, msgspec.Meta(ge=0, le=2)] | None = None  # None: it freezes
+
+
 FieldEvent = (
-    CloudEdge | EvSurge | DerateFeeders | SourceVoltage | CutCells | FieldLink | RebootDevices
+    CloudEdge
+    | EvSurge
+    | DerateFeeders
+    | SourceVoltage
+    | CutCells
+    | FieldLink
+    | RebootDevices
+    | UnresponsiveDevices
+    | MeterFault
+    | VoltageReadingFault
 )
 
 
@@ -122,6 +151,11 @@ def check_event(event: FieldEvent, layout: Layout) -> None:
                 f"{event.kind} event at_s = {event.at_s:g} has {field} = {count}, "
                 f"but the grid has only {total}"
             )
+    if isinstance(event, VoltageReadingFault) and event.home >= layout.home_start[-1]:
+        raise InputError(
+            f"{event.kind} event at_s = {event.at_s:g} has home = {event.home}, "
+            f"but homes are 0 to {layout.home_start[-1] - 1}"
+        )
 
 
 def create_generator(event: FieldEvent, seed: int) -> np.random.Generator:
@@ -139,6 +173,14 @@ def select_cells(event: CutCells | FieldLink, layout: Layout, seed: int) -> Int3
     """Return the global indices of the affected cells, in increasing order."""
     cell_count = len(layout.home_start) - 1
     return _select_indices(event, seed, cell_count, event.cells or cell_count)
+
+
+def select_cell_range(event: MeterFault, layout: Layout, seed: int) -> Int32Array:
+    """Return the global indices of the affected cells, which are consecutive."""
+    total = len(layout.home_start) - 1
+    count = event.cells or total
+    first = int(create_generator(event, seed).integers(total - count + 1))
+    return np.arange(first, first + count, dtype=np.int32)
 
 
 def select_devices(event: RebootDevices, layout: Layout, seed: int) -> Int32Array:

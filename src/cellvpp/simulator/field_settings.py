@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from cellvpp.control.timing import Timing
 from cellvpp.simulator.field_events import Fraction
 
+FieldModelName = Literal["ideal", "realistic"]
 Span = tuple[float, float]  # each home or device draws a fixed value uniformly from it
 
 
@@ -53,7 +54,7 @@ FIELD_MODELS: Final = {
 class FieldSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Only fleets read these. Every key but `model` overrides the model."""
 
-    model: Literal["ideal", "realistic"] = "ideal"
+    model: FieldModelName = "ideal"
     unresponsive_fraction: Fraction | None = None
     response_time_factor: Annotated[float, msgspec.Meta(ge=0, le=10)] = 1.0
     battery_state_of_charge: Fraction | None = None  # of the capacity, but at least the reserve
@@ -64,6 +65,9 @@ class FieldSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         if self.unresponsive_fraction is not None:
             model = model._replace(unresponsive_fraction=self.unresponsive_fraction)
         return model._replace(response_s=(battery_s, ev_s, solar_s))
+
+    def count_initially_online(self, home_count: int) -> int:
+        return home_count - self.create_model().count_initially_offline(home_count)
 
     def extend_timing(self, timing: Timing) -> Timing:
         """Raise `settle_s` to the model's, and lengthen the grant lease by as much."""

@@ -22,7 +22,9 @@ CHARGING = [(0, -7000, 0), (0, -7000, 0), (0, -2000, 0)]
     ],
 )
 def test_device_powers(devices_w, limits_w, setpoint_w, expected_w):
-    powers = HomePowers(np.int16([500]), *np.int16([*devices_w, (0, 0, 0)])[:, :, None])
+    powers = HomePowers(
+        np.int16([500]), *np.int16([*devices_w, (0, 0, 0)])[:, :, None], np.zeros((2, 1), np.int16)
+    )
     limits = [np.int16(limits_w)[:, None]] * 4
     state = ControllerState(np.ones(1, bool), *limits, np.int16(setpoint_w)[:, None])
 

@@ -121,7 +121,7 @@ def test_late_gateway_merges_the_overdue_ticks_of_an_exchange():
         head.run_for(0.2)
 
     expected = punctual.list_frames(Acknowledgement)
-    assert len(expected) > 5
+    assert [item.is_final for item in expected] == [False, False, False, True]
     (merged,) = late.list_frames(Acknowledgement)
     assert merged.is_final
     assert np.array_equal(merged.confirmed_w, expected[-1].confirmed_w)

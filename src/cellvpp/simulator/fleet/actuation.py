@@ -1,6 +1,6 @@
-"""How a home's controller turns its envelope and setpoints into device powers."""
+"""How a home's controller turns its envelope and setpoints into commands for its devices."""
 
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 
@@ -9,10 +9,8 @@ from cellvpp.arrays import (
     IMPORT,
     KIND_COUNT,
     MAX_HOME_POWER_W,
-    BoolArray,
     Float32Array,
     Int16Array,
-    Int32Array,
 )
 from cellvpp.audit.true_state import ControllerState, HomePowers, sum_devices
 from cellvpp.compiler import inline_kernel, kernel
@@ -24,8 +22,17 @@ _DOWN: Final = 0
 _UP: Final = 1
 
 
+class Baseline(NamedTuple):
+    """One home's undispatched device powers, and what bounds a change from them."""
+
+    power_w: DevicePowers
+    minimum_w: DevicePowers
+    maximum_w: DevicePowers
+    envelope: tuple[int, int, int]  # the load, the export limit and the import limit
+
+
 @inline_kernel
-def _get_devices(power_w: Int16Array, home: int) -> DevicePowers:
+def get_devices(power_w: Int16Array, home: int) -> DevicePowers:
     return power_w[0, home], power_w[1, home], power_w[2, home]
 
 
@@ -35,48 +42,72 @@ def _clip_total(power_w: Int16Array, load_w: Int16Array, limits_w: Int16Array, h
     return clip_to_envelope(total_w, load_w[home], limits_w[EXPORT, home], limits_w[IMPORT, home])
 
 
-@kernel
-def actuate_devices(powers: HomePowers, state: ControllerState) -> None:
-    """Set `powers.actual_w` to the baseline plus the setpoints, inside the applied limits.
+@inline_kernel
+def narrow_devices(power_w: DevicePowers) -> DevicePowers:
+    return narrow_int32(power_w[0]), narrow_int32(power_w[1]), narrow_int32(power_w[2])
+
+
+@inline_kernel
+def compute_baseline(powers: HomePowers, limits_w: Int16Array, home: int) -> Baseline:
+    envelope = (powers.load_w[home], limits_w[EXPORT, home], limits_w[IMPORT, home])
+    minimum_w = get_devices(powers.minimum_w, home)
+    battery_w, ev_charger_w, solar_w = get_devices(powers.maximum_w, home)
+    # The import limit overrides the charging that a vehicle needs for its departure.
+    excess_w = narrow_int32(-sum_devices(powers.maximum_w, home) - envelope[2])
+    ev_charger_w = max(narrow_int32(ev_charger_w + excess_w), ev_charger_w)
+    maximum_w = narrow_devices((battery_w, ev_charger_w, solar_w))
+    preferred_total_w = sum_devices(powers.preferred_w, home)
+    power_w = shift_in_merit_order(
+        clip_to_envelope(preferred_total_w, *envelope) - preferred_total_w,
+        get_devices(powers.preferred_w, home),
+        minimum_w,
+        maximum_w,
+    )
+    return Baseline(narrow_devices(power_w), narrow_devices(minimum_w), maximum_w, envelope)
+
+
+@inline_kernel
+def add_changes(baseline: Baseline, change_w: DevicePowers) -> DevicePowers:
+    """Return the baseline plus the part of each change that its device can take."""
+    power_w, minimum_w, maximum_w, _ = baseline
+    return (
+        narrow_int32(power_w[0] + clip_change(change_w[0], power_w[0], minimum_w[0], maximum_w[0])),
+        narrow_int32(power_w[1] + clip_change(change_w[1], power_w[1], minimum_w[1], maximum_w[1])),
+        narrow_int32(power_w[2] + clip_change(change_w[2], power_w[2], minimum_w[2], maximum_w[2])),
+    )
+
+
+@inline_kernel
+def shift_towards(baseline: Baseline, power_w: DevicePowers, total_w: int) -> DevicePowers:
+    """Move `power_w` in merit order to the sum nearest to `total_w` that the envelope allows."""
+    change_w = clip_to_envelope(total_w, *baseline.envelope) - sum_powers(power_w)
+    return narrow_devices(
+        shift_in_merit_order(change_w, power_w, baseline.minimum_w, baseline.maximum_w)
+    )
+
+
+@inline_kernel
+def sum_powers(power_w: DevicePowers) -> int:
+    return narrow_int32(power_w[0] + power_w[1] + power_w[2])
+
+
+@inline_kernel
+def compute_command(baseline: Baseline, setpoint_w: DevicePowers) -> DevicePowers:
+    """Return the baseline plus the setpoints, inside the envelope.
 
     What a saturated device cannot take passes to the others in merit order.
     """
-    for home in range(len(powers.load_w)):
-        envelope = (
-            powers.load_w[home],
-            state.applied_w[EXPORT, home],
-            state.applied_w[IMPORT, home],
-        )
-        minimum_w = _get_devices(powers.minimum_w, home)
-        battery_w, ev_charger_w, solar_w = _get_devices(powers.maximum_w, home)
-        # The import limit overrides the charging that a vehicle needs for its departure.
-        excess_w = narrow_int32(-sum_devices(powers.maximum_w, home) - envelope[2])
-        ev_charger_w = max(narrow_int32(ev_charger_w + excess_w), ev_charger_w)
-        maximum_w = (battery_w, ev_charger_w, solar_w)
+    total_w = sum_powers(baseline.power_w) + sum_powers(setpoint_w)
+    return shift_towards(baseline, add_changes(baseline, setpoint_w), total_w)
 
-        preferred_total_w = sum_devices(powers.preferred_w, home)
-        baseline_total_w = clip_to_envelope(preferred_total_w, *envelope)
-        battery_w, ev_charger_w, solar_w = shift_in_merit_order(
-            baseline_total_w - preferred_total_w,
-            _get_devices(powers.preferred_w, home),
-            minimum_w,
-            maximum_w,
-        )
-        setpoint_w = _get_devices(state.setpoint_w, home)
-        battery_w += clip_change(setpoint_w[0], battery_w, minimum_w[0], maximum_w[0])
-        ev_charger_w += clip_change(setpoint_w[1], ev_charger_w, minimum_w[1], maximum_w[1])
-        solar_w += clip_change(setpoint_w[2], solar_w, minimum_w[2], maximum_w[2])
-        total_w = clip_to_envelope(
-            baseline_total_w + sum_devices(state.setpoint_w, home), *envelope
-        )
-        powers.actual_w[0, home], powers.actual_w[1, home], powers.actual_w[2, home] = (
-            shift_in_merit_order(
-                total_w - (battery_w + ev_charger_w + solar_w),
-                (battery_w, ev_charger_w, solar_w),
-                minimum_w,
-                maximum_w,
-            )
-        )
+
+@kernel
+def actuate_devices(powers: HomePowers, state: ControllerState) -> None:
+    """Set `powers.actual_w` for devices that follow their commands at once and exactly."""
+    for home in range(len(powers.load_w)):
+        baseline = compute_baseline(powers, state.applied_w, home)
+        command_w = compute_command(baseline, get_devices(state.setpoint_w, home))
+        powers.actual_w[0, home], powers.actual_w[1, home], powers.actual_w[2, home] = command_w
 
 
 @kernel
@@ -116,21 +147,3 @@ def compute_injections(powers: HomePowers, reactive_ratio: np.float32) -> Float3
         injections[0, home] = np.int32(sum_devices(powers.actual_w, home) - powers.load_w[home])
         injections[1, home] = -reactive_ratio * np.float32(powers.load_w[home])
     return injections
-
-
-@kernel
-def read_meters(
-    powers: HomePowers, state: ControllerState, home_start: Int32Array, is_reachable: BoolArray
-) -> Int32Array:
-    """Return the reachable homes' change from baseline, net export and count, as (3, cells)."""
-    sums_w = np.empty((3, len(home_start) - 1), np.int32)
-    for cell in range(len(home_start) - 1):
-        change_w = net_export_w = home_count = 0
-        for home in get_span(home_start, cell):
-            total_w = sum_devices(powers.actual_w, home)
-            baseline_w = _clip_total(powers.preferred_w, powers.load_w, state.remembered_w, home)
-            change_w += (total_w - baseline_w) * is_reachable[home]
-            net_export_w += (total_w - powers.load_w[home]) * is_reachable[home]
-            home_count += is_reachable[home]
-        sums_w[0, cell], sums_w[1, cell], sums_w[2, cell] = change_w, net_export_w, home_count
-    return sums_w

@@ -71,13 +71,16 @@ def step_batteries(
 
 
 @kernel
-def sum_energy_by_cell(batteries: Batteries, home_start: Int32Array) -> Int32Array:
-    """Return the energy above the reserves and the unused capacity, of shape (2, cells)."""
+def sum_energy_by_cell(
+    batteries: Batteries, gain: Float32Array, home_start: Int32Array
+) -> Int32Array:
+    """Sum the energy above the reserve and the unused capacity, times `gain`, as (2, cells)."""
     sums_wh = np.zeros((2, len(home_start) - 1), np.int32)
     cell = 0
     for battery in range(len(batteries.home)):
         while batteries.home[battery] >= home_start[cell + 1]:
             cell += 1
-        sums_wh[0, cell] += int(batteries.energy_wh[battery] - batteries.reserve_wh[battery])
-        sums_wh[1, cell] += int(batteries.capacity_wh[battery] - batteries.energy_wh[battery])
+        energy_wh = batteries.energy_wh[battery]
+        sums_wh[0, cell] += int(gain[battery] * (energy_wh - batteries.reserve_wh[battery]))
+        sums_wh[1, cell] += int(gain[battery] * (batteries.capacity_wh[battery] - energy_wh))
     return sums_wh

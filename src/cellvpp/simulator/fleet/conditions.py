@@ -17,10 +17,13 @@ from cellvpp.simulator.field_events import (
     EvSurge,
     FieldEvent,
     FieldLink,
+    MeterFault,
     RebootDevices,
     SourceVoltage,
+    UnresponsiveDevices,
+    VoltageReadingFault,
 )
-from cellvpp.simulator.fleet.link import Impairments
+from cellvpp.simulator.fleet.arrivals import Impairments
 from cellvpp.simulator.fleet.settings import FleetSettings
 
 # The share of `ramp_s` in which a cloud's edge passes over one cell.
@@ -28,7 +31,7 @@ _EDGE_WIDTH: Final = 1 / 3
 
 
 def select_targets(event: FieldEvent, layout: Layout, seed: int) -> NDArray[np.integer]:
-    """Return the global indices of the cells, feeders or devices that `event` affects."""
+    """Return the global indices of the cells, feeders, homes or devices that `event` affects."""
     match event:
         case CloudEdge() | EvSurge():
             return field_events.select_area(event, layout, seed)
@@ -38,6 +41,12 @@ def select_targets(event: FieldEvent, layout: Layout, seed: int) -> NDArray[np.i
             return field_events.select_cells(event, layout, seed)
         case RebootDevices():
             return field_events.select_devices(event, layout, seed)
+        case MeterFault():
+            return field_events.select_cell_range(event, layout, seed)
+        case VoltageReadingFault():
+            return np.array([event.home])
+        case UnresponsiveDevices():  # each shard draws its own
+            return np.zeros(0, np.int32)
 
 
 class Conditions:
@@ -56,6 +65,9 @@ class Conditions:
         self._derates: list[DerateFeeders] = []
         self._lossy_cells: list[tuple[FieldLink, Int32Array]] = []
         self._cut_off_homes: list[tuple[FieldEvent, Int32Array]] = []
+        self._device_failures: list[UnresponsiveDevices] = []
+        self._meter_faults: list[tuple[MeterFault, Int32Array]] = []
+        self._voltage_faults: list[VoltageReadingFault] = []
 
     def add_event(self, event: FieldEvent, indices: NDArray[np.integer]) -> None:
         """Add `event`, with the `indices` that `select_targets` returns for it."""
@@ -82,6 +94,12 @@ class Conditions:
                 first = self._settings.grid_source.layout.device_counts[: shard.cells.start].sum()
                 rebooted, _ = _localise_indices(indices, range(first, first + shard.device_count))
                 self._cut_off_homes.append((event, np.unique(self._device_home[rebooted])))
+            case UnresponsiveDevices():
+                self._device_failures.append(event)
+            case MeterFault() if len(cells):
+                self._meter_faults.append((event, cells))
+            case VoltageReadingFault() if event.home in shard.homes:
+                self._voltage_faults.append(event)
 
     def compute_irradiance(self, time_s: float) -> Float32Array:
         irradiance = np.ones(len(self._shard.cells), np.float32)
@@ -111,6 +129,27 @@ class Conditions:
             self._derates, settings.grid_source.layout, settings.seed, time_s
         )[feeders.start : feeders.stop]
 
+    def compute_failed_fraction(self, time_s: float) -> float:
+        return sum(event.fraction for event in self._device_failures if event.is_active(time_s))
+
+    def compute_meter_faults(self, time_s: float) -> tuple[Float32Array, BoolArray]:
+        """Return the factor of each cell's meter readings, and whether they are frozen."""
+        factor = np.ones(len(self._shard.cells), np.float32)
+        is_frozen = np.zeros(len(factor), np.bool_)
+        for event, cells in self._meter_faults:
+            if event.factor is None:
+                is_frozen[cells] |= event.is_active(time_s)
+            elif event.is_active(time_s):
+                factor[cells] *= event.factor
+        return factor, is_frozen
+
+    def find_voltage_faults(self, time_s: float) -> dict[int, float | None]:
+        return {
+            event.home - self._shard.homes.start: event.voltage_pu
+            for event in self._voltage_faults
+            if event.is_active(time_s)
+        }
+
     def compute_impairments(self, time_s: float) -> Impairments | None:
         """Return None if every home's link is perfect."""
         is_offline = np.zeros(len(self._shard.homes), np.bool_)
@@ -123,9 +162,16 @@ class Conditions:
                 loss[cells] += (1 - loss[cells]) * link.loss
                 duplicate[cells] += (1 - duplicate[cells]) * link.duplicate
                 max_delay_s[cells] += link.delay_s
-        if is_offline.any() or rates.any():
-            return Impairments(self._home_start, is_offline, loss, duplicate, max_delay_s)
-        return None
+        impairments = Impairments(self._home_start, is_offline, loss, duplicate)
+        shortest_s, longest_s = self._settings.field.create_model().link_delay_s
+        if not (longest_s or max_delay_s.any()):
+            return impairments if is_offline.any() or rates.any() else None
+        # A new generator with the same seed gives each home the same delay at every call.
+        generator = np.random.default_rng([self._settings.seed, self._shard.cells.start, 4])
+        model_share, event_share = generator.random((2, len(is_offline)), np.float32)
+        delay_s = event_share * np.repeat(max_delay_s, np.diff(self._home_start))
+        delay_s += shortest_s + model_share * (longest_s - shortest_s)
+        return impairments._replace(delay_s=delay_s, max_delay_s=float(delay_s.max()))
 
     def find_cut_off_homes(self, time_s: float) -> BoolArray:
         """Mark the homes that are out of their head's reach, or were within the last lease."""

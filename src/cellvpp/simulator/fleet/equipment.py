@@ -1,5 +1,7 @@
 """The loads, devices and network of one shard."""
 
+from typing import Final
+
 import numpy as np
 
 from cellvpp.arrays import (
@@ -9,7 +11,6 @@ from cellvpp.arrays import (
     SOLAR,
     Float32Array,
     Int16Array,
-    Int32Array,
 )
 from cellvpp.audit.power_flow import PowerFlow
 from cellvpp.audit.records import DeviceTotals
@@ -17,11 +18,15 @@ from cellvpp.audit.true_state import HomePowers
 from cellvpp.compiler import kernel
 from cellvpp.grid.model import Grid
 from cellvpp.market.devices import DeviceTable, build_device_table
-from cellvpp.simulator.fleet.batteries import create_batteries, step_batteries, sum_energy_by_cell
+from cellvpp.simulator.field_settings import FieldSettings
+from cellvpp.simulator.fleet.batteries import TAPER_S, create_batteries, step_batteries
+from cellvpp.simulator.fleet.daily import DAY_S, HOUR_S
 from cellvpp.simulator.fleet.load import Loads
 from cellvpp.simulator.fleet.solar import SolarSystems
 from cellvpp.simulator.fleet.vehicles import create_vehicles, step_vehicles
 from cellvpp.vectorisation import get_span
+
+_DAWN_S: Final = 6 * HOUR_S
 
 
 class Equipment:
@@ -30,42 +35,52 @@ class Equipment:
         grid: Grid,
         position_km: Float32Array,
         solar_time_s: float,
+        field: FieldSettings,
         generator: np.random.Generator,
     ) -> None:
         homes, home_start = grid.homes, grid.lv.connection_start
         self.table = build_device_table(
             home_start, homes.battery_w, homes.ev_charger_w, homes.solar_w
         )
-        self.powers = HomePowers(
-            np.zeros(grid.home_count, np.int16),
-            *np.zeros((4, KIND_COUNT, grid.home_count), np.int16),
+        preferred_w, minimum_w, maximum_w, actual_w = np.zeros(
+            (4, KIND_COUNT, grid.home_count), np.int16
         )
+        load_w, rounding_w = np.zeros_like(actual_w[0]), np.zeros((2, grid.home_count), np.int16)
+        self.powers = HomePowers(load_w, preferred_w, minimum_w, maximum_w, actual_w, rounding_w)
         self.solar_time_s = float(solar_time_s)
         self.network = PowerFlow(grid)
         self._loads = Loads(grid.home_count, generator)
         self._solar = SolarSystems(homes.solar_w, home_start, position_km, generator)
         self._vehicles = create_vehicles(homes.ev_charger_w, home_start, solar_time_s, generator)
         # Last, because the number of values that it draws depends on `solar_time_s`.
-        self._batteries = create_batteries(homes, solar_time_s, generator)
+        self.batteries = create_batteries(homes, solar_time_s, generator)
         self._departure_count = self._undercharged_count = 0
+        model, batteries = field.create_model(), self.batteries
+        self._has_ev_current_steps = model.has_ev_current_steps
+        if field.battery_state_of_charge is not None:
+            energy_wh = field.battery_state_of_charge * batteries.capacity_wh
+            batteries.energy_wh[:] = np.maximum(energy_wh, batteries.reserve_wh)
+        elif model.simulates_morning:
+            dawn_s = solar_time_s - (solar_time_s - _DAWN_S) % DAY_S
+            self.batteries = create_batteries(homes, dawn_s, generator)
+            self._simulate_batteries(dawn_s)
 
     def advance_to(
         self, solar_time_s: float, irradiance: Float32Array, surge_fraction: Float32Array
     ) -> None:
         """Integrate the actual powers up to `solar_time_s`, and update all the other powers."""
         elapsed_s, self.solar_time_s = solar_time_s - self.solar_time_s, solar_time_s
-        powers = self.powers
-        self._loads.compute_power(solar_time_s, powers.load_w)
-        self._solar.compute_power(solar_time_s, irradiance, powers.maximum_w[SOLAR])
-        powers.preferred_w[SOLAR] = powers.maximum_w[SOLAR]
-        step_batteries(self._batteries, powers, solar_time_s, elapsed_s)
-        counts = step_vehicles(self._vehicles, powers, surge_fraction, solar_time_s, elapsed_s)
+        self._step_batteries(solar_time_s, irradiance, elapsed_s)
+        counts = step_vehicles(
+            self._vehicles,
+            self.powers,
+            surge_fraction,
+            solar_time_s,
+            elapsed_s,
+            self._has_ev_current_steps,
+        )
         self._departure_count += counts[0]
         self._undercharged_count += counts[1]
-
-    def sum_battery_energy_wh(self) -> Int32Array:
-        """Return the stored and the storable energy, of shape (2, cells)."""
-        return sum_energy_by_cell(self._batteries, self.table.home_start)
 
     def sum_devices(self) -> DeviceTotals:
         powers, vehicles = self.powers, self._vehicles
@@ -75,13 +90,31 @@ class Equipment:
             solar_w=_sum_power_w(powers.actual_w[SOLAR]),
             battery_w=_sum_power_w(powers.actual_w[BATTERY]),
             ev_charger_w=_sum_power_w(powers.actual_w[EV_CHARGER]),
-            battery_energy_wh=float(self._batteries.energy_wh.sum()),
-            battery_capacity_wh=float(self._batteries.capacity_wh.sum()),
+            battery_energy_wh=float(self.batteries.energy_wh.sum()),
+            battery_capacity_wh=float(self.batteries.capacity_wh.sum()),
             ev_connected_count=int(np.count_nonzero(vehicles.is_scheduled | vehicles.is_surging)),
             ev_required_wh=float(np.maximum(vehicles.required_wh, 0).sum()),
             ev_departure_count=self._departure_count,
             ev_undercharged_count=self._undercharged_count,
         )
+
+    def _step_batteries(
+        self, solar_time_s: float, irradiance: Float32Array, elapsed_s: float
+    ) -> None:
+        """Update load and solar, and then the batteries that balance them."""
+        powers = self.powers
+        self._loads.compute_power(solar_time_s, powers.load_w)
+        self._solar.compute_power(solar_time_s, irradiance, powers.maximum_w[SOLAR])
+        powers.preferred_w[SOLAR] = powers.maximum_w[SOLAR]
+        step_batteries(self.batteries, powers, solar_time_s, elapsed_s)
+
+    def _simulate_batteries(self, start_s: float) -> None:
+        """Run self-consumption from `start_s` to the present, with no event or dispatch."""
+        irradiance = np.ones(len(self.table.home_start) - 1, np.float32)
+        previous_s = start_s
+        for time_s in [*np.arange(start_s, self.solar_time_s, TAPER_S).tolist(), self.solar_time_s]:
+            self._step_batteries(time_s, irradiance, time_s - previous_s)
+            self.powers.actual_w[BATTERY], previous_s = self.powers.preferred_w[BATTERY], time_s
 
 
 @kernel

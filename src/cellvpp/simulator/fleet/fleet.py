@@ -19,7 +19,7 @@ from cellvpp.simulator.fleet.conditions import select_targets
 from cellvpp.simulator.fleet.scheduler import ScenarioScheduler
 from cellvpp.simulator.fleet.settings import FleetSettings
 from cellvpp.simulator.fleet.shard import ShardSimulation
-from cellvpp.simulator.fleet.warm_up import compile_kernels
+from cellvpp.simulator.fleet.warm_up import compile_model_kernels
 
 
 class FleetOutput(msgspec.Struct, frozen=True, gc=False):
@@ -33,7 +33,7 @@ class Fleet:
     """Call `advance` after every other method, and again at `FleetOutput.wake_at_s`."""
 
     def __init__(self, settings: FleetSettings, now_s: float) -> None:
-        compile_kernels(settings.grid_source.phase_count)
+        compile_model_kernels(settings.grid_source.phase_count, settings.field.model)
         self._scheduler = scheduler = ScenarioScheduler(float(now_s))
         self._frames: list[tuple[int, FieldFrame]] = []
         self._records: list[FieldRecord] = []

@@ -7,12 +7,13 @@ from functools import partial
 import numpy as np
 from msgspec.structs import replace
 
+from cellvpp.arrays import Int32Array
 from cellvpp.control.cell.telemetry_store import Gateway, locate_gateway
-from cellvpp.model.topology import GatewayRange, Shard
-from cellvpp.protocol.gateway_frames import NO_LEASE, FieldFrame, HeadFrame, iterate_arrays
+from cellvpp.control.gateway_protocol import NO_LEASE, FieldFrame, HeadFrame, iterate_arrays
+from cellvpp.control.topology import GatewayRange, Shard
+from cellvpp.simulator.fleet.arrivals import Impairments
 from cellvpp.simulator.fleet.gateway import ShardGateway
 from cellvpp.simulator.fleet.homes import SimulatedHomes
-from cellvpp.simulator.fleet.link import Impairments
 from cellvpp.simulator.fleet.scheduler import ScenarioScheduler
 from cellvpp.simulator.fleet.settings import FleetSettings
 
@@ -62,11 +63,16 @@ class GatewayGroup:
 
     def set_impairments(self, impairments: Impairments | None) -> None:
         for first_cell, member in self._members.items():
-            member.impairments = self._exclude_other_homes(impairments, self.parts[first_cell])
+            member.link.impairments = self._exclude_other_homes(impairments, self.parts[first_cell])
 
-    def send_change_notices(self) -> None:
+    def deliver_due(self) -> None:
         for member in self._members.values():
-            member.send_change_notice()
+            member.link.deliver_due()
+
+    def send_change_notices(self, counts: Int32Array) -> None:
+        for first_cell, member in self._members.items():
+            if counts[self.parts[first_cell].cells].any():
+                member.send_change_notice(counts)
 
     def _exclude_other_homes(
         self, impairments: Impairments | None, part: Gateway

@@ -24,7 +24,6 @@ from cellvpp.leases.terms import LeaseId
 from cellvpp.protocol.gateway_frames import (
     LAPSED,
     LEASED,
-    OFFLINE,
     REVISION_COUNT,
     SETTLED,
     Envelopes,
@@ -54,7 +53,9 @@ class HomeLeases:
         timing: Timing,
         now_s: float,
         generator: np.random.Generator,
+        settle_delay_s: Float32Array | None,
     ) -> None:
+        """Without `settle_delay_s`, each home draws a delay of up to `settle_s`."""
         count: int = default_w.shape[1]
         self.state = ControllerState(
             is_leased=np.zeros(count, np.bool_),
@@ -73,16 +74,24 @@ class HomeLeases:
             np.full(count, -np.inf),
         )
         self._envelopes, self._setpoints = create_holders(count), create_holders(count)
-        self._settling = Settling(self.state, timing.margins.settle_s, generator)
+        if settle_delay_s is None:
+            settle_delay_s = generator.random(count, np.float32) * np.float32(
+                timing.margins.settle_s
+            )
+        self._settling = Settling(self.state, settle_delay_s)
         self._last_boot_s = now_s
         self._oldest_token_s = -np.inf  # among the leased homes
         # Lower bounds on the next change of each kind, so that most updates cost nothing.
         self.next_lapse_s = self._next_forget_s = self._next_setpoint_expiry_s = np.inf
         self._is_settling = False
+        self._settled_s = -np.inf
 
-    def record_tokens(self, has_answered: BoolArray, token_s: float) -> None:
+    def record_tokens(
+        self, has_answered: BoolArray, polled_s: float, delay_s: Float32Array | None
+    ) -> None:
+        """Each home took its token when the poll reached it, `delay_s` after `polled_s`."""
         tokens_s = self._clocks.token_s
-        _record_tokens(tokens_s, has_answered, token_s)
+        _record_tokens(tokens_s, has_answered, polled_s, delay_s)
         self._oldest_token_s = _find_oldest_token_s(tokens_s, self.state.is_leased)
 
     def reboot_homes(self, homes: Int32Array, now_s: float) -> None:
@@ -149,12 +158,12 @@ class HomeLeases:
             self._expire_setpoints(now_s)
         if now_s >= self._next_forget_s:
             self._forget_envelopes(now_s)
-        if self._is_settling:
+        if self._is_settling and (now_s > self._settled_s or has_lapsed is not None):
             self._settle_devices(now_s)
         return has_lapsed
 
-    def compute_status(self, has_answered: BoolArray, lease_id: LeaseId) -> UInt8Array:
-        return _compute_status(self.state, self._envelopes, has_answered, lease_id.pack())
+    def compute_status(self, lease_id: LeaseId) -> UInt8Array:
+        return _compute_status(self.state, self._envelopes, lease_id.pack())
 
     def _offer_lease(
         self,
@@ -181,6 +190,7 @@ class HomeLeases:
         self._next_forget_s = _find_earliest_s(expiry_s, now_s - memory_s) + memory_s
 
     def _settle_devices(self, now_s: float) -> None:
+        self._settled_s = now_s
         self._is_settling = self._settling.apply_limits(self._envelopes.expiry_s, now_s)
         # A home would settle without a dispatch too, so its baseline follows the applied limits.
         _copy_accepted(self.state.applied_w, self.state.is_leased, self.state.remembered_w)
@@ -231,8 +241,11 @@ def _find_earliest_s(times_s: Float64Array, after_s: float) -> float:
 
 
 @kernel
-def _record_tokens(tokens_s: Float64Array, has_answered: BoolArray, token_s: float) -> None:
+def _record_tokens(
+    tokens_s: Float64Array, has_answered: BoolArray, polled_s: float, delay_s: Float32Array | None
+) -> None:
     for home in range(len(tokens_s)):
+        token_s = polled_s if delay_s is None else polled_s + delay_s[home]
         if has_answered[home] & (token_s > tokens_s[home]):
             tokens_s[home] = token_s
 
@@ -247,12 +260,9 @@ def _find_oldest_token_s(tokens_s: Float64Array, is_leased: BoolArray) -> float:
 
 
 @kernel
-def _compute_status(
-    state: ControllerState, holders: Holders, has_answered: BoolArray, lease_id: int
-) -> UInt8Array:
-    statuses = np.empty(len(has_answered), np.uint8)
+def _compute_status(state: ControllerState, holders: Holders, lease_id: int) -> UInt8Array:
+    statuses = np.empty(len(state.is_leased), np.uint8)
     for home in range(len(statuses)):
         is_settled = (holders.lease_id[home] == lease_id) & (not is_settling(state, home))
-        status = (SETTLED if is_settled else LEASED) if state.is_leased[home] else LAPSED
-        statuses[home] = status if has_answered[home] else OFFLINE
+        statuses[home] = (SETTLED if is_settled else LEASED) if state.is_leased[home] else LAPSED
     return statuses

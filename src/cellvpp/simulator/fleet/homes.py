@@ -11,15 +11,16 @@ from cellvpp.audit.field import FieldAudit
 from cellvpp.leases.terms import LeaseId
 from cellvpp.protocol.gateway_frames import Envelopes, Setpoints
 from cellvpp.simulator.fleet.actuation import (
-    actuate_devices,
     compute_change_range,
     confirm_setpoints,
-    read_meters,
 )
+from cellvpp.simulator.fleet.actuators import Actuators
+from cellvpp.simulator.fleet.churn import OfflineChurn
 from cellvpp.simulator.fleet.equipment import Equipment, scatter_devices
 from cellvpp.simulator.fleet.home_leases import HomeLeases
-from cellvpp.simulator.fleet.link import ATTEMPT_OFFSETS_S
+from cellvpp.simulator.fleet.meters import Meters
 from cellvpp.simulator.fleet.scheduler import ScenarioScheduler
+from cellvpp.simulator.fleet.sensors import Sensors
 
 # The longest that a lapse goes unrecorded, whatever the physics step.
 _LAPSE_RESOLUTION_S: Final = 0.25
@@ -31,11 +32,16 @@ class SimulatedHomes:
     def __init__(
         self,
         equipment: Equipment,
+        actuators: Actuators,
+        sensors: Sensors,
+        churn: OfflineChurn | None,
         leases: HomeLeases,
         audit: FieldAudit,
         scheduler: ScenarioScheduler,
     ) -> None:
         self.equipment, self.leases, self.audit = equipment, leases, audit
+        self.actuators, self.sensors, self.churn = actuators, sensors, churn
+        self.meters = Meters(sensors.powers, leases.state, equipment.table.home_start)
         self._scheduler = scheduler
         self._range_w = np.zeros_like(leases.state.held_w)
         self._newest_setpoint_id = self._delivered_envelope_id = LeaseId(0, 0)
@@ -43,32 +49,35 @@ class SimulatedHomes:
         self._deferred_frame: Setpoints | None = None  # the newest that `_deferred` will store
         self._lapse_timer_s = np.inf
         self._observe_envelope_change()
+        self.schedule_worst_case_check(0.0)
 
     def expire_leases(self) -> None:
         self._run_deferred()
         has_lapsed = self.leases.expire_leases(self._scheduler.now_s)
         if has_lapsed is not None and has_lapsed.any():
-            self.audit.record_lapses(has_lapsed)
+            was_offline = self.churn.find_recently_offline() if self.churn else False
+            self.audit.record_lapses(has_lapsed, was_offline)
             self._observe_envelope_change()
 
-    def actuate_devices(self) -> None:
+    def actuate_devices(self, is_step: bool = False) -> None:
         self.expire_leases()
-        actuate_devices(self.equipment.powers, self.leases.state)
+        self._update_powers(is_step)
         self.audit.check_homes(self._scheduler.now_s)
 
     def update_change_range(self) -> None:
-        compute_change_range(self.equipment.powers, self.leases.state, self._range_w)
+        compute_change_range(self.sensors.powers, self.leases.state, self._range_w)
 
     def reboot_homes(self, homes: Int32Array) -> None:
         self.expire_leases()
         self.leases.reboot_homes(homes, self._scheduler.now_s)
+        self.actuators.reset_homes(homes)
         self.audit.leases.observe_reboot(homes)
         self._observe_envelope_change()
 
     def deliver_envelopes(self, frame: Envelopes, is_delivered: BoolArray) -> None:
         now_s, home_start = self._scheduler.now_s, self.equipment.table.home_start
         self.expire_leases()
-        if frame.lease_id != self._delivered_envelope_id:
+        if frame.lease_id > self._delivered_envelope_id:
             self._delivered_envelope_id = frame.lease_id
             self._check_worst_case()
         is_accepted = self.leases.accept_envelopes(frame, is_delivered, now_s)
@@ -91,15 +100,13 @@ class SimulatedHomes:
             confirmed_w *= self.leases.find_setpoint_holders(frame.lease_id)
         return confirmed_w
 
-    def request_meter_reading(
-        self, is_reachable: BoolArray, respond: Callable[[Int32Array], None]
-    ) -> None:
+    def request_meter_reading(self, respond: Callable[[Int32Array], None]) -> None:
         """Read the meters in the background, but before any later setpoints take effect."""
 
         def read_and_respond() -> None:
-            powers, state = self.equipment.powers, self.leases.state
-            actuate_devices(powers, state)
-            respond(read_meters(powers, state, self.equipment.table.home_start, is_reachable))
+            if not self.meters.has_delay:
+                self._update_powers(is_step=False)
+            respond(self.meters.read_sums(self._scheduler.now_s))
 
         def run_task() -> Iterator[None]:
             self._run_deferred()
@@ -107,6 +114,16 @@ class SimulatedHomes:
 
         self._deferred.append(read_and_respond)
         self._scheduler.start_task(0, run_task())
+
+    def schedule_worst_case_check(self, delay_s: float) -> None:
+        """One check after the last delivery covers a whole round of envelopes."""
+        self._scheduler.call_at(self._scheduler.now_s + delay_s, None, self._check_worst_case)
+
+    def _update_powers(self, is_step: bool) -> None:
+        powers, now_s = self.equipment.powers, self._scheduler.now_s
+        self.actuators.update_powers(powers, self.leases.state, now_s, is_step)
+        if is_step:
+            self.sensors.measure_powers(self.actuators.availability_error_w)
 
     def _run_deferred(self) -> None:
         for action in self._deferred:
@@ -122,9 +139,8 @@ class SimulatedHomes:
         scheduler = self._scheduler
         self.update_change_range()
         self.audit.observe_held_envelopes()
-        # One check after the last retry covers all the deliveries of a round.
-        scheduler.call_at(scheduler.now_s + 2 * ATTEMPT_OFFSETS_S[-1], None, self._check_worst_case)
-        if self.leases.next_lapse_s not in (self._lapse_timer_s, np.inf):
+        # With churn some lease is always about to lapse, and the physics steps record it.
+        if not self.churn and self.leases.next_lapse_s not in (self._lapse_timer_s, np.inf):
             self._lapse_timer_s = self.leases.next_lapse_s
             scheduler.call_at(self._lapse_timer_s + _LAPSE_RESOLUTION_S, None, self.expire_leases)
 

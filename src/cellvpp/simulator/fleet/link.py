@@ -1,38 +1,32 @@
-"""The lossy link between the gateway and its homes.
+"""The slow and lossy link between a gateway and its homes.
 
 The gateway sends a request to every home, and repeats it to those that have not answered. The
-outcome of every message is drawn when the exchange starts, and rounded up to a few *ticks*, at
-which the messages are delivered in bulk.
+outcome of every message is drawn when the exchange starts, and rounded up to a *tick*. Messages
+are delivered in bulk: those of homes without link delay at their tick, and the others before the
+next physics step, which is the first time at which they can have an effect.
 """
 
+import math
 from collections.abc import Callable
-from functools import lru_cache
-from typing import Final, NamedTuple
+from typing import Any, Final, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
-from cellvpp.arrays import BoolArray, Float32Array, Float64Array, Int32Array, UInt8Array
-from cellvpp.compiler import inline_kernel, kernel
+from cellvpp.arrays import BoolArray
+from cellvpp.compiler import kernel
+from cellvpp.simulator.fleet.arrivals import (
+    ANSWER,
+    ATTEMPT_OFFSETS_S,
+    NEVER,
+    Impairments,
+    draw_arrivals,
+)
 from cellvpp.simulator.fleet.scheduler import ScenarioScheduler
-from cellvpp.vectorisation import get_span
 
-ATTEMPT_OFFSETS_S: Final = (0.0, 0.004, 0.008, 0.012, 0.016, 0.032, 0.048, 0.064)
-
-_PROMPT_TICKS_S: Final = (0.0, 0.008, 0.064)
-_DELAYED_TICK_COUNT: Final = 16
-_COUNTERS_PER_HOME: Final = np.uint64(len(ATTEMPT_OFFSETS_S) + 1)
-_NEVER: Final = 255
-_DELIVERY: Final = 0
-_DUPLICATE: Final = 1
-_ANSWER: Final = 2
-
-
-class Impairments(NamedTuple):
-    home_start: Int32Array  # (cells + 1,)
-    is_offline: BoolArray  # (homes,)
-    loss: Float32Array  # (cells,) per message, as are the following
-    duplicate: Float32Array
-    max_delay_s: Float32Array
+# The longest that a message waits for its delivery, if the physics steps are slow or skipped.
+_DELIVERY_TIMEOUT_S: Final = 0.7
+_ANSWER_TIMEOUT_S: Final = 5.0  # after which a home is offline, however slow its link is
 
 
 class Exchange(NamedTuple):
@@ -45,115 +39,141 @@ class Exchange(NamedTuple):
     timeout_s: float
 
 
-def start_exchange(
-    exchange: Exchange, impairments: Impairments, scheduler: ScenarioScheduler, seed: int
-) -> None:
-    """Call `exchange.collect` at each tick, with a true flag at exactly one of them.
+class Transfer:
+    """An exchange on a perfect link, where every home answers at once."""
+
+    def __init__(self, exchange: Exchange, scheduler: ScenarioScheduler) -> None:
+        self._exchange, self._scheduler = exchange, scheduler
+        self.started_s = scheduler.now_s
+        self.delay_s: NDArray[np.float32] | None = None
+        self.is_complete = True  # `pop_answers` has nothing more to return
+
+    def start(self) -> None:
+        every_home = np.ones_like(self._exchange.is_awaited)
+        self._exchange.deliver(every_home)
+        self._exchange.collect(every_home, True)
+
+    def pop_answers(self) -> tuple[BoolArray, BoolArray]:
+        """Mark the answers that have arrived, and those that are overdue, since the last call."""
+        every_home = np.ones_like(self._exchange.is_awaited)
+        return every_home, ~every_home
+
+
+class _ImpairedTransfer(Transfer):
+    """Calls `collect` at the prompt ticks, and once with a true flag.
 
     Overdue ticks are merged. Each costs a pass over the shard, so a late process that ran them
     one by one would accumulate an unbounded backlog.
     """
-    ticks_s = _list_ticks_s(float(impairments.max_delay_s.max()))
-    ticks, has_event = _draw_ticks(impairments, ticks_s, np.uint64(seed))
-    timeout_tick = int(np.searchsorted(ticks_s, exchange.timeout_s, side="right")) - 1
-    final_tick = min(int((ticks[_ANSWER] * exchange.is_awaited).max()), timeout_tick)
-    has_event[final_tick] = True
-    due_s = scheduler.now_s + ticks_s
-    next_tick = 0
 
-    def run_due_ticks() -> None:
-        nonlocal next_tick
-        first_tick, next_tick = next_tick, int(due_s.searchsorted(scheduler.now_s, side="right"))
-        if first_tick == next_tick:
-            return
-        is_due = (first_tick <= ticks[:_ANSWER]) & (ticks[:_ANSWER] < next_tick)
-        is_delivered = is_due[_DELIVERY] | is_due[_DUPLICATE]
-        if is_delivered.any():
-            exchange.deliver(is_delivered)
-        exchange.collect(ticks[_ANSWER] < next_tick, first_tick <= final_tick < next_tick)
+    def __init__(
+        self, exchange: Exchange, scheduler: ScenarioScheduler, impairments: Impairments, seed: int
+    ) -> None:
+        super().__init__(exchange, scheduler)
+        self.delay_s, self.is_complete = impairments.delay_s, False
+        ticks_s, self._ticks, self._has_timer = draw_arrivals(impairments, seed)
+        timeout_tick = int(np.searchsorted(ticks_s, exchange.timeout_s, side="right")) - 1
+        self._final_tick = min(int((self._ticks[ANSWER] * exchange.is_awaited).max()), timeout_tick)
+        self._has_timer[self._final_tick] = True
+        # `NEVER` plus 1 wraps to 0.
+        self._delivery_tick_count = int((self._ticks[:ANSWER] + np.uint8(1)).max())
+        if ticks_s[self._delivery_tick_count - 1] < _DELIVERY_TIMEOUT_S:
+            self._has_timer[self._delivery_tick_count - 1] = True
+        self._due_s = self.started_s + ticks_s
+        self._delivered_tick_count = self._collected_tick_count = self._popped_tick_count = 0
+        self._popped_s = -math.inf
 
-    for time_s in due_s[has_event].tolist():
-        scheduler.call_at(time_s, None, run_due_ticks)
+    @property
+    def is_delivered(self) -> bool:
+        return self._delivered_tick_count >= self._delivery_tick_count
 
+    def start(self) -> None:
+        for time_s in self._due_s[self._has_timer].tolist():
+            self._scheduler.call_at(time_s, None, self._collect_answers)
 
-@lru_cache
-def _list_ticks_s(max_delay_s: float) -> Float64Array:
-    last_attempt_s = ATTEMPT_OFFSETS_S[-1]
-    delayed_s = np.geomspace(last_attempt_s, last_attempt_s + 2 * max_delay_s, _DELAYED_TICK_COUNT)
-    return np.unique(np.round([*_PROMPT_TICKS_S, *delayed_s], 6))
+    def deliver_due(self) -> None:
+        start, stop = self._delivered_tick_count, self._count_due_ticks()
+        if start < stop and not self.is_delivered:
+            self._delivered_tick_count = stop
+            is_due = (start <= self._ticks[:ANSWER]) & (self._ticks[:ANSWER] < stop)
+            if (is_delivered := is_due[0] | is_due[1]).any():
+                self._exchange.deliver(is_delivered)
 
+    def pop_answers(self) -> tuple[BoolArray, BoolArray]:
+        ticks, elapsed_s = self._ticks[ANSWER], self._scheduler.now_s - self.started_s
+        start, stop = self._popped_tick_count, self._count_due_ticks()
+        is_overdue = ticks >= stop
+        if self.delay_s is not None and elapsed_s < _ANSWER_TIMEOUT_S:
+            # The gateway knows each home's usual round trip.
+            expected_s = 2 * self.delay_s + np.float32(ATTEMPT_OFFSETS_S[-1])
+            is_overdue = (
+                (ticks == NEVER) & (self._popped_s < expected_s) & (expected_s <= elapsed_s)
+            )
+        self._popped_tick_count, self._popped_s = stop, elapsed_s
+        self.is_complete = stop == len(self._due_s)
+        return (start <= ticks) & (ticks < stop), is_overdue
 
-@inline_kernel
-def _draw_uniform(counter: np.uint64) -> tuple[float, float, float, float]:
-    """Return four numbers in [0, 1) from the SplitMix64 output for `counter`."""
-    bits = counter * np.uint64(0x9E3779B97F4A7C15)
-    bits = (bits ^ bits >> np.uint64(30)) * np.uint64(0xBF58476D1CE4E5B9)
-    bits = (bits ^ bits >> np.uint64(27)) * np.uint64(0x94D049BB133111EB)
-    signed = int(np.int64(bits ^ bits >> np.uint64(31)))
-    return (
-        (signed & 0xFFFF) * 2.0**-16,
-        (signed >> 16 & 0xFFFF) * 2.0**-16,
-        (signed >> 32 & 0xFFFF) * 2.0**-16,
-        (signed >> 48 & 0xFFFF) * 2.0**-16,
-    )
+    def _count_due_ticks(self) -> int:
+        return int(self._due_s.searchsorted(self._scheduler.now_s, side="right"))
 
-
-@inline_kernel
-def _draw_arrivals_s(
-    counter: np.uint64, loss: float, duplicate: float, max_delay_s: float
-) -> tuple[float, float, float]:
-    """Return when the first copy, the last of several copies and the first answer arrive."""
-    first_s, last_s, answer_s = np.inf, -np.inf, np.inf
-    for attempt in range(len(ATTEMPT_OFFSETS_S)):
-        sent_s = ATTEMPT_OFFSETS_S[attempt]
-        if answer_s <= sent_s:
-            break
-        request, answer, request_delay, answer_delay = _draw_uniform(counter + np.uint64(attempt))
-        if request >= loss:
-            arrival_s = sent_s + request_delay * max_delay_s
-            first_s, last_s = min(first_s, arrival_s), max(last_s, arrival_s)
-            if answer >= loss:
-                answer_s = min(answer_s, arrival_s + answer_delay * max_delay_s)
-    if duplicate > 0:
-        chance, delay, _, _ = _draw_uniform(counter + np.uint64(len(ATTEMPT_OFFSETS_S)))
-        if chance < duplicate:
-            last_s = max(last_s, first_s + ATTEMPT_OFFSETS_S[1] + delay * max_delay_s)
-    return first_s, last_s if last_s > first_s else np.inf, answer_s
+    def _collect_answers(self) -> None:
+        start, stop = self._collected_tick_count, self._count_due_ticks()
+        if start < stop:
+            self._collected_tick_count = stop
+            self.deliver_due()
+            self._exchange.collect(self._ticks[ANSWER] < stop, start <= self._final_tick < stop)
 
 
-@inline_kernel
-def _find_tick(ticks_s: Float64Array, time_s: float) -> int:
-    tick = 0
-    while tick < len(ticks_s) - 1 and ticks_s[tick] < time_s:
-        tick += 1
-    return tick
+class Link:
+    def __init__(self, scheduler: ScenarioScheduler, generator: np.random.Generator) -> None:
+        self._scheduler, self._generator = scheduler, generator
+        self.impairments: Impairments | None = None
+        self._in_flight: list[_ImpairedTransfer] = []
+        self._delivered_s = -math.inf
+
+    @property
+    def max_delay_s(self) -> float:
+        return self.impairments.max_delay_s if self.impairments else 0.0
+
+    @property
+    def max_delivery_s(self) -> float:
+        """The time within which a request is delivered to every home that it reaches."""
+        delay_s = self.max_delay_s
+        return 2 * ATTEMPT_OFFSETS_S[-1] + (delay_s + _DELIVERY_TIMEOUT_S if delay_s else 0.0)
+
+    def create_transfer(self, exchange: Exchange) -> Transfer:
+        if self.impairments is None:
+            return Transfer(exchange, self._scheduler)
+        seed = int(self._generator.integers(2**63))
+        transfer = _ImpairedTransfer(exchange, self._scheduler, self.impairments, seed)
+        if self.max_delay_s:
+            if not self._in_flight:
+                self._restart_timeout()
+            self._in_flight.append(transfer)
+        return transfer
+
+    def deliver_due(self) -> None:
+        """Deliver the delayed messages that have arrived, in the order in which they were sent."""
+        for transfer in self._in_flight:
+            transfer.deliver_due()
+        self._in_flight = [transfer for transfer in self._in_flight if not transfer.is_delivered]
+        if self._in_flight:
+            self._restart_timeout()
+
+    def _restart_timeout(self) -> None:
+        started_s = self._delivered_s = self._scheduler.now_s
+
+        def deliver_if_overdue() -> None:
+            if self._delivered_s == started_s:
+                self.deliver_due()
+
+        self._scheduler.call_at(started_s + _DELIVERY_TIMEOUT_S, None, deliver_if_overdue)
 
 
 @kernel
-def _draw_ticks(
-    impairments: Impairments, ticks_s: Float64Array, seed: np.uint64
-) -> tuple[UInt8Array, BoolArray]:
-    """Return the ticks of the three arrivals, of shape (3, homes), and a mask of those used."""
-    ticks = np.empty((3, len(impairments.is_offline)), np.uint8)
-    has_event = np.zeros(len(ticks_s), np.bool_)
-    has_event[0] = True
-    for cell in range(len(impairments.loss)):
-        loss, duplicate = impairments.loss[cell], impairments.duplicate[cell]
-        max_delay_s = impairments.max_delay_s[cell]
-        # Most first attempts succeed at once. This loop vectorises, and the next one cannot.
-        for home in get_span(impairments.home_start, cell):
-            request, answer, _, _ = _draw_uniform(seed + home * _COUNTERS_PER_HOME)
-            is_prompt = (min(request, answer) >= loss) & (max_delay_s + duplicate == 0)
-            tick = 0 if is_prompt & (not impairments.is_offline[home]) else _NEVER
-            ticks[_DELIVERY, home] = ticks[_ANSWER, home] = tick
-            ticks[_DUPLICATE, home] = _NEVER
-        for home in get_span(impairments.home_start, cell):
-            if ticks[_ANSWER, home] == _NEVER and not impairments.is_offline[home]:
-                counter = seed + home * _COUNTERS_PER_HOME
-                for row, time_s in enumerate(
-                    _draw_arrivals_s(counter, loss, duplicate, max_delay_s)
-                ):
-                    if time_s < np.inf:
-                        tick = ticks[row, home] = _find_tick(ticks_s, time_s)
-                        has_event[tick] = True
-    return ticks, has_event
+def select_answers(is_new: BoolArray, new: NDArray[Any], old: NDArray[Any]) -> NDArray[Any]:
+    """`np.where` without its branch, which a random mask mispredicts."""
+    answers = np.empty_like(old)
+    for index in range(len(is_new)):
+        answers[index] = old[index] + is_new[index] * (new[index] - old[index])
+    return answers

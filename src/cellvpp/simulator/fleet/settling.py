@@ -10,13 +10,9 @@ from cellvpp.compiler import inline_kernel, kernel
 class Settling:
     """Moves `state.applied_w` to `state.held_w`."""
 
-    def __init__(
-        self, state: ControllerState, max_delay_s: float, generator: np.random.Generator
-    ) -> None:
-        home_count = len(state.is_leased)
-        self._state = state
-        self._delay_s = generator.random(home_count, np.float32) * np.float32(max_delay_s)
-        self._settled_at_s = np.full(home_count, np.inf)
+    def __init__(self, state: ControllerState, delay_s: Float32Array) -> None:
+        self._state, self._delay_s = state, delay_s
+        self._settled_at_s = np.full(len(delay_s), np.inf)
 
     def apply_limits(self, expiry_s: Float64Array, now_s: float) -> bool:
         """Return whether any home is still settling. A lapsed home settles from its `expiry_s`."""

@@ -21,16 +21,20 @@ from cellvpp.model.topology import Shard
 from cellvpp.protocol.gateway_frames import FieldFrame
 from cellvpp.simulator.field_events import CloudEdge, EvSurge, FieldEvent, RebootDevices
 from cellvpp.simulator.fleet.actuation import compute_injections
+from cellvpp.simulator.fleet.actuators import Actuators
+from cellvpp.simulator.fleet.churn import OfflineChurn
 from cellvpp.simulator.fleet.conditions import Conditions
 from cellvpp.simulator.fleet.equipment import Equipment
 from cellvpp.simulator.fleet.gateway_group import GatewayGroup
 from cellvpp.simulator.fleet.home_leases import HomeLeases
 from cellvpp.simulator.fleet.homes import SimulatedHomes
 from cellvpp.simulator.fleet.scheduler import ScenarioScheduler
+from cellvpp.simulator.fleet.sensors import Sensors
 from cellvpp.simulator.fleet.settings import FleetSettings
 
 # Samples are staggered from 1.5 to 0.5 times this long before each scheduled post.
 _SAMPLE_LEAD_S: Final = 0.1
+_SETTLE_SHARE: Final = 0.9999  # keeps a delay below `settle_s` after rounding to float32
 
 
 class ShardSimulation:
@@ -82,13 +86,25 @@ class ShardSimulation:
 
     def _apply_transition(self, time_s: float) -> None:
         homes, conditions = self.homes, self._conditions
+        self.gateways.deliver_due()
         homes.expire_leases()
         homes.audit.set_link_faults(
             conditions.find_cut_off_homes(time_s), conditions.find_impaired_homes(time_s)
         )
         homes.audit.record_ratings(conditions.compute_rating_factor(time_s))
-        self.gateways.set_impairments(conditions.compute_impairments(time_s))
+        self._impairments = conditions.compute_impairments(time_s)
+        self._update_links()
+        homes.actuators.set_failed_fraction(conditions.compute_failed_fraction(time_s))
+        homes.meters.set_faults(*conditions.compute_meter_faults(time_s), self._scheduler.now_s)
+        homes.sensors.set_voltage_faults(conditions.find_voltage_faults(time_s))
         self._source_pu = self._setpoint_pu + conditions.compute_source_step_pu(time_s)
+
+    def _update_links(self) -> None:
+        impairments, churn = self._impairments, self.homes.churn
+        if impairments and churn:
+            impairments = impairments._replace(is_offline=impairments.is_offline | churn.is_offline)
+        self.gateways.set_impairments(impairments)
+        self.homes.meters.set_impairments(impairments)
 
     def _start_step(self) -> None:
         self._scheduler.start_task(0, self._run_step())
@@ -144,14 +160,19 @@ class ShardSimulation:
         homes.audit.curtailment.accumulate_energy(
             equipment.powers, solar_time_s - equipment.solar_time_s
         )
+        # Before the equipment advances, so that no answer is newer than the arrival of its request.
+        self.gateways.deliver_due()
+        if homes.churn:
+            homes.churn.advance_to(scheduler.get_scenario_time_s())
+            self._update_links()
         equipment.advance_to(
             solar_time_s,
             self._conditions.compute_irradiance(event_time_s),
             self._conditions.compute_surge_fraction(event_time_s),
         )
-        homes.actuate_devices()
+        homes.actuate_devices(is_step=True)
         homes.update_change_range()
-        self.gateways.send_change_notices()
+        self.gateways.send_change_notices(homes.meters.send_samples(scheduler.now_s))
 
     def _schedule_sample(self, interval: int) -> None:
         interval_s = self._settings.interval_s
@@ -186,15 +207,34 @@ def _create_homes(
 ) -> SimulatedHomes:
     generator = np.random.default_rng([settings.seed, grid.first_cell])
     position_km = settings.grid_source.layout.position_km[grid.first_cell :][: grid.cell_count]
-    equipment = Equipment(grid, position_km, settings.start_time_s, generator)
+    equipment = Equipment(grid, position_km, settings.start_time_s, settings.field, generator)
+    model, timing = settings.field.create_model(), settings.timing
+    field_generator = np.random.default_rng([settings.seed, grid.first_cell, 3])
+    actuators = Actuators(grid.homes, model, settings.physics_step_s, field_generator)
+    sensors = Sensors(equipment, model, field_generator)
+    settle_delay_s = churn = None
+    if model.settle_s is not None:
+        settle_delay_s = actuators.compute_slowest_response_s().clip(
+            max=_SETTLE_SHARE * model.settle_s
+        )
+    if model.offline_fraction:
+        homes = range(grid.first_home, grid.first_home + grid.home_count)
+        churn = OfflineChurn(homes, model, timing.envelope_lease_s, field_generator)
     default_w = build_models(grid, settings.planning)[1].default_limits_w.astype(np.int16)
     leases = HomeLeases(
-        default_w, grid.lv.connection_start, settings.timing, scheduler.now_s, generator
+        default_w, grid.lv.connection_start, timing, scheduler.now_s, generator, settle_delay_s
     )
     audit = FieldAudit(
-        grid, equipment.table, limits, settings.timing, equipment.powers, leases.state, recorder
+        grid,
+        equipment.table,
+        limits,
+        settings.timing,
+        equipment.powers,
+        leases.state,
+        recorder,
+        actuators.decay_s,
     )
-    return SimulatedHomes(equipment, leases, audit, scheduler)
+    return SimulatedHomes(equipment, actuators, sensors, churn, leases, audit, scheduler)
 
 
 def derive_source_setpoint_pu(grid: Grid, limits: NetworkLimits) -> Float32Array:

@@ -1,6 +1,7 @@
 """Loads or compiles every kernel of the fleet, so that no frame waits for the compiler."""
 
 from functools import cache
+from typing import get_args
 
 import numpy as np
 
@@ -12,14 +13,20 @@ from cellvpp.model.topology import split_into_shards
 from cellvpp.protocol.gateway_frames import Envelopes, Poll, Setpoints
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import FieldLink
+from cellvpp.simulator.field_settings import FieldModelName, FieldSettings
 from cellvpp.simulator.fleet.conditions import select_targets
 from cellvpp.simulator.fleet.scheduler import ScenarioScheduler
 from cellvpp.simulator.fleet.settings import FleetSettings
 from cellvpp.simulator.fleet.shard import ShardSimulation
 
 
-@cache
 def compile_kernels(phase_count: int) -> None:
+    for model in get_args(FieldModelName):
+        compile_model_kernels(phase_count, model)
+
+
+@cache
+def compile_model_kernels(phase_count: int, model: FieldModelName) -> None:
     """Play one interval on a grid of one cell, and discard the output."""
     source = MinimalGrid(phase_count)
     (shard,) = split_into_shards(source.layout, 1)
@@ -31,6 +38,7 @@ def compile_kernels(phase_count: int) -> None:
         planning=Planning(),
         timing=Timing(),
         seed=0,
+        field=FieldSettings(model),
     )
     scheduler = ScenarioScheduler(0.0)
     scheduler.origin_s = 0.0

@@ -46,7 +46,9 @@ class LiveCluster:
 
     async def wait_until_ready(self) -> None:
         """Raise `RunError` as soon as a process exits."""
-        readiness = asyncio.create_task(wait_until_ready(self.client, READY_TIMEOUT_S))
+        readiness = asyncio.create_task(
+            wait_until_ready(self.client, self.scenario.field, READY_TIMEOUT_S)
+        )
         try:
             while not readiness.done():
                 await asyncio.wait([readiness], timeout=POLL_INTERVAL_S)

@@ -7,6 +7,7 @@ from typing import Final, TypeVar
 from cellvpp.api.client import Client
 from cellvpp.api.errors import ApiError
 from cellvpp.runtime.audit_clock import AuditClock
+from cellvpp.simulator.field_settings import FieldSettings
 
 POLL_INTERVAL_S: Final = 0.1
 TIMER_RESOLUTION_S: Final = 0.002
@@ -36,24 +37,24 @@ async def retry_request(send: Callable[[], Awaitable[ResultT]]) -> ResultT:
         await asyncio.sleep(POLL_INTERVAL_S)
 
 
-async def wait_until_ready(client: Client, timeout_s: float) -> None:
-    """Wait until every node is up and every home holds a lease, then connect to the dispatcher."""
+async def wait_until_ready(client: Client, field: FieldSettings, timeout_s: float) -> None:
+    """Wait until all nodes are up and all online homes hold leases, then connect to the head."""
     state = "no node has answered"
     try:
         async with asyncio.timeout(timeout_s):
-            while state := await _describe_unready_state(client):
+            while state := await _describe_unready_state(client, field):
                 await asyncio.sleep(POLL_INTERVAL_S)
             await retry_request(client.connect_to_head)
     except TimeoutError:
         raise RunError(f"the cluster is not ready after {timeout_s:g} s: {state}") from None
 
 
-async def _describe_unready_state(client: Client) -> str:
+async def _describe_unready_state(client: Client, field: FieldSettings) -> str:
     status = await retry_request(client.get_status)
     for node in status.nodes:
         if node.state in ("down", "catching_up"):
             return f"node {node.id} is {node.state}"
     capacity = await retry_request(client.get_capacity)
-    if capacity.leased_home_count < capacity.home_count:
+    if capacity.leased_home_count < field.count_initially_online(capacity.home_count):
         return f"{capacity.leased_home_count:,} of {capacity.home_count:,} homes hold a lease"
     return ""

@@ -98,11 +98,14 @@ class VirtualCluster:
             raise TimeoutError(f"the condition stayed false for {timeout_s:g} virtual seconds")
 
     def wait_until_ready(self) -> None:
-        """Run until the dispatcher knows that every home holds a lease."""
+        """Run until the dispatcher knows that every online home holds a lease."""
+        online_count = self.scenario.field.count_initially_online(
+            self.topology.layout.home_start[-1]
+        )
         deadline_s = self.loop.now_s + _WAIT_TIMEOUT_S
         while self.loop.now_s < deadline_s:
             capacity = self.send_request(GetCapacity(), Capacity)
-            if isinstance(capacity, Capacity) and capacity.leased_home_count == capacity.home_count:
+            if isinstance(capacity, Capacity) and capacity.leased_home_count >= online_count:
                 return
             self.run_for(_READY_POLL_S)
         raise TimeoutError(f"the cluster was not ready in {_WAIT_TIMEOUT_S:g} virtual seconds")

@@ -1,0 +1,92 @@
+"""What the homes' controllers measure. Every value that a home sends comes from here."""
+
+import numpy as np
+
+from cellvpp.arrays import BATTERY, SOLAR, Float32Array, Int16Array, Int32Array
+from cellvpp.audit.true_state import HomePowers
+from cellvpp.compiler import kernel
+from cellvpp.simulator.field_settings import FieldModel
+from cellvpp.simulator.fleet.batteries import sum_energy_by_cell
+from cellvpp.simulator.fleet.equipment import Equipment
+
+
+class Sensors:
+    """`powers` is the measured counterpart of `Equipment.powers`, as of `measure_powers`."""
+
+    def __init__(
+        self, equipment: Equipment, model: FieldModel, generator: np.random.Generator
+    ) -> None:
+        self._equipment = equipment
+        self.powers = equipment.powers
+        gain_errors, voltage_errors = generator.uniform(-1, 1, (2, len(self.powers.load_w)))
+        gain = (1 + model.meter_gain_error * gain_errors).astype(np.float32)
+        self._battery_gain = gain[equipment.batteries.home]
+        self._gain: Float32Array | None = None
+        if model.meter_gain_error or model.availability_error:
+            self._gain = gain
+            self.powers = HomePowers(*(power_w.copy() for power_w in equipment.powers))
+        errors_mpu = np.rint(1000 * model.voltage_error_pu * voltage_errors)
+        self._voltage_error_mpu = errors_mpu.astype(np.int8)
+        self._false_voltages_mpu: dict[int, int] = {}  # by home
+
+    def measure_powers(self, availability_error_w: Int16Array) -> None:
+        if self._gain is not None:
+            equipment = self._equipment
+            _measure_powers(
+                equipment.powers,
+                equipment.batteries.home,
+                availability_error_w,
+                self._gain,
+                self.powers,
+            )
+
+    def measure_voltages_mpu(self) -> Int16Array:
+        voltages_mpu = self._equipment.network.measure_home_voltages_mpu()
+        voltages_mpu += self._voltage_error_mpu
+        for home, voltage_mpu in self._false_voltages_mpu.items():
+            voltages_mpu[home] = voltage_mpu
+        return voltages_mpu
+
+    def measure_battery_energy_wh(self) -> Int32Array:
+        """Return the stored and the storable energy, of shape (2, cells)."""
+        batteries, table = self._equipment.batteries, self._equipment.table
+        return sum_energy_by_cell(batteries, self._battery_gain, table.home_start)
+
+    def set_voltage_faults(self, readings_pu: dict[int, float | None]) -> None:
+        """Fix the readings of some homes. None keeps a home's present reading."""
+        self._false_voltages_mpu = {
+            home: self.measure_voltages_mpu()[home] if pu is None else round(1000 * pu)
+            for home, pu in readings_pu.items()
+        }
+
+
+@kernel
+def _apply_gain(true_w: Int16Array, gain: Float32Array, measured_w: Int16Array) -> None:
+    for home in range(len(gain)):
+        measured_w[home] = np.int32(np.rint(np.float32(true_w[home]) * gain[home]))
+
+
+@kernel
+def _measure_powers(
+    true: HomePowers,
+    battery_homes: Int32Array,
+    availability_error_w: Int16Array,
+    gain: Float32Array,
+    measured: HomePowers,
+) -> None:
+    """measured = gain * true, with the estimate of available solar in place of its true value."""
+    available_w = true.maximum_w[SOLAR] + availability_error_w
+    battery_w = true.preferred_w[BATTERY].copy()
+    for home in battery_homes:
+        if availability_error_w[home]:
+            deficit_w = max(true.load_w[home] - available_w[home], true.minimum_w[BATTERY, home])
+            battery_w[home] = min(deficit_w, true.maximum_w[BATTERY, home])
+    _apply_gain(true.load_w, gain, measured.load_w)
+    for kind, preferred_w in enumerate((battery_w, true.preferred_w[1], available_w)):
+        maximum_w = available_w if kind == SOLAR else true.maximum_w[kind]
+        _apply_gain(preferred_w, gain, measured.preferred_w[kind])
+        _apply_gain(true.minimum_w[kind], gain, measured.minimum_w[kind])
+        _apply_gain(maximum_w, gain, measured.maximum_w[kind])
+        _apply_gain(true.actual_w[kind], gain, measured.actual_w[kind])
+    for row in range(len(true.rounding_w)):
+        _apply_gain(true.rounding_w[row], gain, measured.rounding_w[row])

@@ -1,0 +1,114 @@
+"""Collects the homes' answers to polls, and builds the gateway's `Telemetry` from them.
+
+A home answers with what it measures when the poll reaches it. An answer that is too late for its
+own poll counts for the next one, with those older values.
+"""
+
+from collections.abc import Callable
+from typing import Any, Final, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cellvpp.arrays import BoolArray
+from cellvpp.control.gateway_protocol import ARRAY_AXES, LEASED, OFFLINE, Telemetry
+from cellvpp.leases.terms import LeaseId, Token
+from cellvpp.simulator.fleet.equipment import gather_devices
+from cellvpp.simulator.fleet.homes import SimulatedHomes
+from cellvpp.simulator.fleet.link import Exchange, Link, Transfer, select_answers
+
+_AXES: Final = ARRAY_AXES[Telemetry]
+
+_Answers = dict[str, NDArray[Any]]  # the arrays of `Telemetry`, by field name
+
+
+class _Poll(NamedTuple):
+    transfer: Transfer
+    answers: _Answers  # valid where the poll was delivered; empty if the link has no delay
+
+
+class TelemetryCollector:
+    def __init__(self, homes: SimulatedHomes, link: Link) -> None:
+        self._homes, self._link = homes, link
+        self._envelope_id = LeaseId(0, 0)
+        self._polls: list[_Poll] = []
+        self._received: _Answers = {}  # each home's newest answer, while the link has delay
+        self._is_online = np.zeros(len(homes.leases.state.is_leased), np.bool_)
+        self.is_awaited = ~self._is_online  # online in the last telemetry, if there was one
+
+    def observe_envelopes(self, lease_id: LeaseId) -> None:
+        if lease_id > self._envelope_id:
+            self._envelope_id = lease_id
+            # A home that had settled inside an older lease has not settled inside this one.
+            for answers in filter(None, (self._received, *(poll.answers for poll in self._polls))):
+                answers["status"] = np.minimum(answers["status"], LEASED)
+
+    def start_poll(self, timeout_s: float, on_finish: Callable[[], None]) -> None:
+        answers: _Answers = {}
+        has_delay = self._link.max_delay_s > 0
+        if has_delay and not self._received:
+            self._received = self._read_homes()
+
+        def read_homes(is_delivered: BoolArray) -> None:
+            if has_delay:
+                self._merge_answers(answers, self._read_homes(), is_delivered)
+
+        def collect_answers(_: BoolArray, is_final: bool) -> None:
+            if is_final:
+                on_finish()
+
+        exchange = Exchange(read_homes, collect_answers, self.is_awaited, timeout_s)
+        self._polls.append(_Poll(self._link.create_transfer(exchange), answers))
+        self._polls[-1].transfer.start()
+
+    def create_telemetry(self, first_cell: int, cell_count: int, token: Token) -> Telemetry:
+        self._link.deliver_due()
+        self._receive_answers()
+        if not self._link.max_delay_s:
+            self._received = {}
+        arrays = dict(self._received or self._read_homes())
+        offline = np.full_like(arrays["status"], OFFLINE)
+        arrays["status"] = select_answers(self._is_online, arrays["status"], offline)
+        return Telemetry(first_cell, cell_count, token, self._envelope_id, **arrays)
+
+    def _receive_answers(self) -> None:
+        has_answered, is_overdue = np.zeros((2, len(self._is_online)), np.bool_)
+        self._homes.expire_leases()
+        for transfer, answers in self._polls:
+            is_new, is_missing = transfer.pop_answers()
+            self._homes.leases.record_tokens(is_new, transfer.started_s, transfer.delay_s)
+            has_answered |= is_new
+            is_overdue |= is_missing
+            if answers and self._received:
+                self._merge_answers(self._received, answers, is_new, transfer.is_complete)
+        self._polls = [poll for poll in self._polls if not poll.transfer.is_complete]
+        self.is_awaited = self._is_online = has_answered | (self._is_online & ~is_overdue)
+
+    def _read_homes(self) -> _Answers:
+        homes = self._homes
+        homes.expire_leases()
+        powers, table = homes.sensors.powers, homes.equipment.table
+        stored_wh, storable_wh = homes.sensors.measure_battery_energy_wh()
+        return {
+            "status": homes.leases.compute_status(self._envelope_id),
+            "load_w": powers.load_w.copy(),
+            "voltage_mpu": homes.sensors.measure_voltages_mpu(),
+            "preferred_w": gather_devices(table, powers.preferred_w),
+            "minimum_w": gather_devices(table, powers.minimum_w),
+            "maximum_w": gather_devices(table, powers.maximum_w),
+            "stored_wh": stored_wh,
+            "storable_wh": storable_wh,
+        }
+
+    def _merge_answers(
+        self, target: _Answers, source: _Answers, is_new: BoolArray, has_new_sums: bool = False
+    ) -> None:
+        """Copy the homes in `is_new`. A sum per cell is as old as its slowest home's answer."""
+        table = self._homes.equipment.table
+        masks = {
+            "homes": is_new,
+            "devices": is_new.take(table.home),
+            "cells": np.full(len(table.home_start) - 1, has_new_sums),
+        }
+        for name, values in source.items():
+            target[name] = select_answers(masks[_AXES[name]], values, target.get(name, values))
