@@ -165,7 +165,9 @@ class FieldAudit:
             )
         )
 
-    def record_summary(self, get_bus_name: Callable[[int, int], str]) -> None:
+    def record_summary(
+        self, get_bus_name: Callable[[int, int], str], skipped_step_count: int
+    ) -> None:
         grid, meter = self._grid, self.curtailment
         export_corner = next(self._corners.iterate_injections(self._state.held_w))
         solution = PowerFlow(grid).try_solve_feeders(export_corner, range(grid.feeder_count))
@@ -190,6 +192,7 @@ class FieldAudit:
                 peak_loading=self._steps.peak_loading,
                 diverged_step_count=self._steps.diverged_count,
                 diverged_corner_count=self._worst_case.diverged_count,
+                skipped_step_count=skipped_step_count,
             )
         )
 

@@ -124,6 +124,7 @@ class CellSummary(ShardRecord, frozen=True):
     peak_loading: float = 0.0  # current over rating, in any physics step
     diverged_step_count: int = 0  # feeder-steps whose power flow did not converge
     diverged_corner_count: int = 0  # the same, in corners of the held envelopes
+    skipped_step_count: int = 0  # physics steps that an overloaded fleet did not run
 
 
 class FeederSample(ShardRecord, frozen=True):

@@ -57,6 +57,7 @@ class ShardSimulation:
         self._source_pu = self._setpoint_pu = derive_source_setpoint_pu(self.grid, limits)
         self._apply_transition(-math.inf)
         self._step_due_s = scheduler.now_s - shard.stagger * settings.physics_step_s
+        self._skipped_step_count = 0  # since the first dispatch
         self._start_step()
 
     def start_sampling(self) -> None:
@@ -82,7 +83,9 @@ class ShardSimulation:
             scheduler.call_at(scheduler.origin_s + event.at_s, None, reboot)
 
     def record_summary(self) -> None:
-        self.homes.audit.record_summary(self._settings.grid_source.get_bus_name)
+        self.homes.audit.record_summary(
+            self._settings.grid_source.get_bus_name, self._skipped_step_count
+        )
 
     def _apply_transition(self, time_s: float) -> None:
         homes, conditions = self.homes, self._conditions
@@ -125,6 +128,9 @@ class ShardSimulation:
             self._record_trace(row_time_s, injections, export_limit_w)
         # An overloaded process skips steps instead of queueing them.
         missed_count = math.floor((self._scheduler.now_s - self._step_due_s) / step_s)
+        self._skipped_step_count += min(
+            max(missed_count, 0), math.ceil(self._scheduler.get_scenario_time_s() / step_s)
+        )
         self._step_due_s += (missed_count + 1) * step_s
         self._scheduler.call_at(self._step_due_s, None, self._start_step)
 
