@@ -5,7 +5,7 @@ import numpy as np
 from cellvpp.arrays import EXPORT, IMPORT, BoolArray, Int16Array, Int64Array
 from cellvpp.audit.dispatches import DispatchObserver, sum_answers
 from cellvpp.audit.records import Tracking
-from cellvpp.audit.true_state import ControllerState, HomePowers, sum_devices
+from cellvpp.audit.true_state import ControllerState, HomePowers, clamp_total, compute_baseline_w, sum_devices
 from cellvpp.compiler import inline_kernel, kernel
 from cellvpp.vectorisation import narrow_int32
 
@@ -38,19 +38,13 @@ class TrackingMeter:
 
 
 @inline_kernel
-def _clamp_total(power_w: Int16Array, limits_w: Int16Array, load_w: Int16Array, home: int) -> int:
-    total_w = max(sum_devices(power_w, home), narrow_int32(-limits_w[IMPORT, home]))
-    return min(total_w, narrow_int32(limits_w[EXPORT, home] + load_w[home]))
-
-
-@inline_kernel
 def _measure_home(powers: HomePowers, state: ControllerState, home: int) -> tuple[int, int, int]:
     """Return the true, lowest and highest change from baseline."""
-    baseline_w = _clamp_total(powers.preferred_w, state.remembered_w, powers.load_w, home)
+    baseline_w = compute_baseline_w(powers, state, home)
     return (
         sum_devices(powers.actual_w, home) - baseline_w,
-        _clamp_total(powers.minimum_w, state.applied_w, powers.load_w, home) - baseline_w,
-        _clamp_total(powers.maximum_w, state.applied_w, powers.load_w, home) - baseline_w,
+        clamp_total(powers.minimum_w, state.applied_w, powers.load_w, home) - baseline_w,
+        clamp_total(powers.maximum_w, state.applied_w, powers.load_w, home) - baseline_w,
     )
 
 

@@ -4,6 +4,7 @@ import pytest
 from cellvpp.arrays import BATTERY, EV_CHARGER, EXPORT, SOLAR
 from cellvpp.audit.records import CellSummary, Lapses, Violation
 from cellvpp.control.gateway_protocol import (
+    LEASED,
     NO_ANSWER,
     OFFLINE,
     Acknowledgement,
@@ -107,7 +108,7 @@ def test_unresponsive_fraction_also_overrides_the_ideal_field():
 def test_import_limit_rounds_charging_down_to_a_current_step(import_w, expected_w):
     head = create_head(EvSurge(at_s=0, ev_chargers=120), start_time_s=0)
     grant_leases(head, import_w=import_w)
-    head.run_for(10)
+    head.run_for(15)
 
     powers = head.powers
     has_only_ev = (powers.minimum_w[EV_CHARGER] < 0) & (powers.minimum_w[BATTERY] == 0)
@@ -224,7 +225,7 @@ def test_telemetry_has_fixed_errors_and_a_curtailed_inverter_estimates_its_avail
         is_solar = head.create_setpoints((0, 0, 1)).change_w == 1
         homes = head.table.home[is_solar]
         error = telemetry.maximum_w[is_solar] / head.powers.maximum_w[SOLAR, homes] - 1
-        errors.append(np.where(telemetry.status[homes] != OFFLINE, error, np.nan))
+        errors.append(np.where(telemetry.status[homes] >= LEASED, error, np.nan))
 
     assert np.nanstd(errors[0]) == pytest.approx(0.02 / np.sqrt(3), rel=0.1)
     assert np.nanmax(abs(errors[1] - errors[0])) < 0.003
@@ -282,6 +283,7 @@ def get_state_of_charge(head):
 
 def test_batteries_start_as_a_morning_leaves_them_unless_the_scenario_sets_their_charge():
     morning = ScriptedHead(start_time_s=6 * HOUR_S, physics_step_s=60, interval_s=HOUR_S)
+    grant_leases(morning, duration_s=7 * HOUR_S)
     morning.run_for(6 * HOUR_S)
 
     expected = get_state_of_charge(morning)
