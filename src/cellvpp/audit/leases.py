@@ -21,9 +21,9 @@ from cellvpp.arrays import (
 )
 from cellvpp.audit.true_state import APPLIED, ControllerState, HomePowers, clamp_total, sum_devices
 from cellvpp.compiler import inline_kernel, kernel
-from cellvpp.control.gateway_protocol import Envelopes, Setpoints
-from cellvpp.control.timing import Timing
 from cellvpp.leases.terms import LeaseId
+from cellvpp.protocol.gateway_frames import Envelopes, Setpoints
+from cellvpp.protocol.timing import Timing
 from cellvpp.vectorisation import get_span, narrow_int32
 
 

@@ -2,12 +2,17 @@
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, BoolArray, Int16Array, Int64Array
+from cellvpp.arrays import BoolArray, Int64Array
 from cellvpp.audit.dispatches import DispatchObserver, sum_answers
 from cellvpp.audit.records import Tracking
-from cellvpp.audit.true_state import ControllerState, HomePowers, clamp_total, compute_baseline_w, sum_devices
+from cellvpp.audit.true_state import (
+    ControllerState,
+    HomePowers,
+    clamp_total,
+    compute_baseline_w,
+    sum_devices,
+)
 from cellvpp.compiler import inline_kernel, kernel
-from cellvpp.vectorisation import narrow_int32
 
 
 class TrackingMeter:

@@ -6,7 +6,7 @@ from typing import Annotated, Final, Literal, NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from cellvpp.control.timing import Timing
+from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import Fraction
 
 FieldModelName = Literal["ideal", "realistic"]

@@ -3,7 +3,7 @@ import pytest
 
 from cellvpp.arrays import BATTERY, EV_CHARGER, EXPORT, SOLAR
 from cellvpp.audit.records import CellSummary, Lapses, Violation
-from cellvpp.control.gateway_protocol import (
+from cellvpp.protocol.gateway_frames import (
     LEASED,
     NO_ANSWER,
     OFFLINE,
@@ -11,7 +11,7 @@ from cellvpp.control.gateway_protocol import (
     ChangeNotice,
     MeterReading,
 )
-from cellvpp.control.timing import Timing
+from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import (
     CloudEdge,
     CutCells,

@@ -8,7 +8,9 @@ from typing import Final
 import numpy as np
 
 from cellvpp.arrays import BoolArray, Int16Array, Int32Array
-from cellvpp.control.gateway_protocol import (
+from cellvpp.leases.terms import LeaseId, Token
+from cellvpp.model.topology import Shard
+from cellvpp.protocol.gateway_frames import (
     NO_ANSWER,
     Acknowledgement,
     ChangeNotice,
@@ -19,8 +21,6 @@ from cellvpp.control.gateway_protocol import (
     Poll,
     Setpoints,
 )
-from cellvpp.control.topology import Shard
-from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.simulator.fleet.homes import SimulatedHomes
 from cellvpp.simulator.fleet.link import Exchange, Link, select_answers
 from cellvpp.simulator.fleet.scheduler import ScenarioScheduler

@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from cellvpp.arrays import Int32Array
 from cellvpp.control.cell.telemetry_store import Gateway, locate_gateway
-from cellvpp.control.gateway_protocol import NO_LEASE, FieldFrame, HeadFrame, iterate_arrays
-from cellvpp.control.topology import GatewayRange, Shard
+from cellvpp.model.topology import GatewayRange, Shard
+from cellvpp.protocol.gateway_frames import NO_LEASE, FieldFrame, HeadFrame, iterate_arrays
 from cellvpp.simulator.fleet.arrivals import Impairments
 from cellvpp.simulator.fleet.gateway import ShardGateway
 from cellvpp.simulator.fleet.homes import SimulatedHomes

@@ -11,8 +11,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cellvpp.arrays import BoolArray
-from cellvpp.control.gateway_protocol import ARRAY_AXES, LEASED, OFFLINE, Telemetry
 from cellvpp.leases.terms import LeaseId, Token
+from cellvpp.protocol.gateway_frames import ARRAY_AXES, LEASED, OFFLINE, Telemetry
 from cellvpp.simulator.fleet.equipment import gather_devices
 from cellvpp.simulator.fleet.homes import SimulatedHomes
 from cellvpp.simulator.fleet.link import Exchange, Link, Transfer, select_answers
