@@ -82,8 +82,8 @@ class GatewayGroup:
         is_foreign = np.ones(self._whole.homes.stop, np.bool_)
         is_foreign[part.homes] = False
         if impairments is None:
-            faultless = np.zeros((3, self._whole.cell_count), np.float32)
-            return Impairments(self._home_start, is_foreign, *faultless)
+            loss, duplicate = np.zeros((2, self._whole.cell_count), np.float32)
+            return Impairments(self._home_start, is_foreign, loss, duplicate)
         return impairments._replace(is_offline=impairments.is_offline | is_foreign)
 
     def _send_part(self, part: Gateway, node_id: int, frame: FieldFrame) -> None:

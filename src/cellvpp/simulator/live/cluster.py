@@ -92,5 +92,7 @@ async def launch_cluster(
         cluster.processes.start_processes(len(config.gateways))
         await cluster.wait_until_ready()
         directory.write_client_file()
-        report_progress(f"Every home holds a lease. Console: {client_config.get_console_url()}")
+        report_progress(
+            f"Every online home holds a lease. Console: {client_config.get_console_url()}"
+        )
         yield cluster
