@@ -21,7 +21,6 @@ from cellvpp.arrays import (
 )
 from cellvpp.audit.true_state import APPLIED, ControllerState, HomePowers, clamp_total, sum_devices
 from cellvpp.compiler import inline_kernel, kernel
-from cellvpp.leases.terms import LeaseId
 from cellvpp.protocol.gateway_frames import Envelopes, Setpoints
 from cellvpp.protocol.timing import Timing
 from cellvpp.vectorisation import get_span, narrow_int32
@@ -49,7 +48,8 @@ class LeaseChecker:
     def __init__(self, default_w: Int16Array, timing: Timing, decay_s: float = 0.0) -> None:
         """Devices may take `decay_s` to return to their baseline once their setpoints end."""
         self._decay_s = decay_s
-        self._replaced: dict[LeaseId, tuple[float, _ReplacedLimits]] = {}  # with their last use
+        # By lease id, with the time by which all its homes have settled.
+        self._replaced: dict[tuple[int, int], tuple[float, _ReplacedLimits]] = {}
         home_count = default_w.shape[1]
         self._slowest_rate = 1 - timing.margins.clock_drift
         self._sequences = np.zeros(home_count, np.int64)
