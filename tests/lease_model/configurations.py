@@ -96,9 +96,9 @@ CONFIGURATIONS = {
         CELL, demands=(((3,), (1,)), ((2,), (2,)), ((1,), (3,))), grants=((4, 7),), slot_count=2
     ),
     "cell-defaults": replace(CELL_DEFAULTS, has_rounds_without_grant=True, max_round_count=2),
-    "cell-classes": CELL_CLASSES,
-    "feeder-defaults": FEEDER_DEFAULTS,
-    "feeder-classes": FEEDER_CLASSES,
+    "cell-classes": replace(CELL_CLASSES, max_round_count=2),
+    "feeder-defaults": replace(FEEDER_DEFAULTS, max_round_count=2),
+    "feeder-classes": replace(FEEDER_CLASSES, max_round_count=2),
     "cell-defaults-and-classes": replace(
         CELL_DEFAULTS,
         slow_holders=(True, False),

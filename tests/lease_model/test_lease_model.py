@@ -17,6 +17,14 @@ def test_rules_are_safe_with_two_rounds_in_flight(name):
     assert result.state_count > 500
 
 
+@pytest.mark.parametrize("name", ["cell-defaults-and-classes", "feeder-defaults-and-classes"])
+def test_horizons_are_safe_with_one_round_in_flight(name):
+    full = CONFIGURATIONS[name]
+    result = search_states(Tier(replace(full, demands=full.demands[1:], max_round_count=1)))
+    assert result.counterexample is None
+    assert result.state_count > 500
+
+
 @pytest.mark.parametrize("name", WEAKENINGS)
 def test_weakened_rule_has_a_counterexample(name):
     tier_class, configuration = WEAKENINGS[name]

@@ -185,7 +185,8 @@ class Ledger:
             longer = apply_ceilings(np.where(is_requesting, plan.limits, longer), ceilings)
             planned[horizon] = plan._replace(limits=longer)
         self._charge_round(planned, requests, now_s)
-        return Round(self.lease_id, self._create_image(ceilings), planner.find_releasable_grants())
+        image = self._create_image(charges[Horizon.FAST], ceilings)
+        return Round(self.lease_id, image, planner.find_releasable_grants())
 
     def reduce_to_fit(self, limits: Int32Array, check_fit: FitCheck) -> Int32Array:
         """Return `limits`, moved toward the defaults for each parent that they do not fit."""
@@ -257,14 +258,17 @@ class Ledger:
         if (slow := self._live.get(Horizon.SLOW)) and not slow.expire_rounds(now_s):
             del self._live[Horizon.SLOW]
 
-    def _create_image(self, ceilings: Int32Array) -> LedgerImage:
+    def _create_image(self, earlier_charges: Int32Array, ceilings: Int32Array) -> LedgerImage:
         """Each horizon logs only its own charges, so that a lasting one is logged once."""
 
         def compute_own_charges(horizon: Horizon) -> Int32Array:
             newest = np.maximum(self._newest[horizon].limits, self.defaults)
             return self._live[horizon].raise_charges(newest)
 
-        charges = compute_own_charges(Horizon.FAST)
+        if len(self._live) > 1:
+            charges = compute_own_charges(Horizon.FAST)
+        else:
+            charges = np.maximum(earlier_charges, self.limits)
         image = LedgerImage(self.limits, charges, ceilings, self.defaults, self.default_charges)
         if Horizon.SLOW not in self._live:
             return image

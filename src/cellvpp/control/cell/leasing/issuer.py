@@ -58,7 +58,7 @@ class EnvelopeIssuer:
     ) -> None:
         timing, home_start = context.timing, telemetry.table.home_start
         self._context = context
-        self._state = state
+        self._logged_image = state.ledger  # then each round's, which shares its unchanged arrays
         self._telemetry = telemetry
         self._fit_caches: dict[Horizon, FitCache] = defaultdict(lambda: FitCache(model, home_start))
         self._needs = GrantNeeds(model, home_start)
@@ -155,12 +155,13 @@ class EnvelopeIssuer:
                     frame.duration_s, request.received_s, dtype=float
                 )
             self.released_id, self.has_released = grant_id, lease_round.fits & holds_newest
-            self.is_leased = is_leased
+            self.is_leased, self._logged_image = is_leased, lease_round.image
             since_s = self._unconfirmed_since_s
             since_s[lapsed_homes] = np.minimum(since_s[lapsed_homes], context.now_s)
             on_sent()
 
-        context.commit(LeaseRound(encode_change(self._state.ledger, lease_round.image)), send_round)
+        change = encode_change(self._logged_image, lease_round.image)
+        context.commit(LeaseRound(change), send_round)
 
     def _select_homes(self, horizon: Horizon) -> BoolArray:
         """Mark the homes of a class that have asked, and whose grant leaves time for a lease."""
