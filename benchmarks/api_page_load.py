@@ -12,7 +12,6 @@ import typer
 from playwright.sync_api import sync_playwright
 
 from cellvpp.deployment.cluster_directory import ClusterDirectory
-from cellvpp.grid.source import open_grid
 from cellvpp.runtime.credentials import read_client_config
 
 WAIT_FOR_DATA_JS = """async () => {
@@ -27,7 +26,7 @@ WAIT_FOR_DATA_JS = """async () => {
 
 
 def list_routes(data_directory):
-    layout = open_grid(ClusterDirectory(data_directory).load_config().grid).layout
+    layout = ClusterDirectory(data_directory).load_index().layout
     feeder, cell = np.diff(layout.cell_start).argmax(), np.diff(layout.home_start).argmax()
     home = layout.home_start[cell]
     return ["", f"feeders/{feeder}", f"cells/{cell}", f"homes/{home}", "dispatches", "cluster"]

@@ -19,7 +19,9 @@ from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
 from cellvpp.leases.terms import LeaseId, Token
-from cellvpp.model.topology import Shard, choose_shard_count, split_into_shards
+from cellvpp.model.compiler import compile_in_memory
+from cellvpp.model.sharding import choose_shard_count
+from cellvpp.model.topology import Shard
 from cellvpp.protocol.gateway_frames import Envelopes, Poll, Setpoints
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import FieldLink
@@ -42,7 +44,7 @@ class Workload:
     def run_interval(self, sequence: int) -> None:
         start_s = self.now_s
         for shard in self.shards:
-            self.fleet.receive(0, Poll(shard.cells.start, len(shard.cells)), self.now_s)
+            self.fleet.receive(0, Poll(shard.cells[0], len(shard.cells)), self.now_s)
         self.run_until(start_s + 1)
         token, lease_id = Token(1, self.now_s), LeaseId(1, sequence)
         for shard in self.shards:
@@ -69,18 +71,16 @@ class Workload:
                 self.now_s = min(output.wake_at_s, end_s)
 
     def create_envelopes(self, shard: Shard, token: Token, lease_id: LeaseId) -> Envelopes:
-        limits_w = self.fleet.simulations[shard.cells.start].homes.leases.state.default_w.copy()
+        limits_w = self.fleet.simulations[shard.cells[0]].homes.leases.state.default_w.copy()
         limits_w[0, lease_id.sequence % 2 :: 2] += 2500
         duration_s = np.full(len(shard.cells), 12, np.float32)
-        return Envelopes(
-            shard.cells.start, len(shard.cells), token, lease_id, duration_s, *limits_w
-        )
+        return Envelopes(shard.cells[0], len(shard.cells), token, lease_id, duration_s, *limits_w)
 
     def create_setpoints(self, shard: Shard, token: Token, lease_id: LeaseId) -> Setpoints:
         addressed = np.ones(len(shard.cells), np.uint8)
         change_w = np.full(shard.device_count, -200 - lease_id.sequence % 100, np.int16)
         return Setpoints(
-            shard.cells.start, len(shard.cells), token, lease_id, 12.0, 3.5, addressed, change_w
+            shard.cells[0], len(shard.cells), token, lease_id, 12.0, 3.5, addressed, change_w
         )
 
 
@@ -97,14 +97,17 @@ def main() -> None:
     options = parser.parse_args()
 
     source = open_grid(GridSpec(preset=options.preset, seed=options.seed, size_skew=1.0))
-    shards = split_into_shards(source.layout, choose_shard_count(source.layout, node_count=3))
+    index, store = compile_in_memory(
+        source, Planning(), Timing(), choose_shard_count(source.layout, node_count=3)
+    )
     home_count, device_count = source.layout.home_start[-1], source.layout.device_counts.sum()
     field, started_s = FieldSettings(options.field), time.perf_counter()
     workload = Workload(
         FleetSettings(
             boot_id=1,
-            grid_source=source,
-            shards=shards,
+            index=index,
+            store=store,
+            shards=index.shards,
             planning=Planning(),
             timing=field.extend_timing(Timing()),
             field=field,

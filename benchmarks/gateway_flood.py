@@ -32,7 +32,7 @@ TARGET_W_PER_HOME = -2500  # exceeds the fall of the mock gateway's homes to the
 
 def create_cases(shard):
     """Return the payload of each case, and the pause in seconds after sending it."""
-    cell_range = int(shard.cells.start), len(shard.cells)
+    cell_range = shard.cells[0], len(shard.cells)
     cells, homes = np.zeros(len(shard.cells), np.int32), np.zeros(len(shard.homes), np.int16)
     devices = np.zeros(shard.device_count, np.int16)
     arrays = [homes.astype(np.uint8), homes, homes, devices, devices, devices, cells, cells]
@@ -91,9 +91,9 @@ def main(preset, path):
         ]
         cluster.wait_until_ready()
         fleets[0].kill()
-        config = cluster.operator.load_config()
-        time.sleep(config.timing.grant_lease_s)
-        shard = config.create_topology(config.open_grid().layout).shards[0]
+        model_index = cluster.operator.load_index()
+        time.sleep(model_index.timing.grant_lease_s)
+        shard = model_index.shards[0]
         for label, case in create_cases(shard).items():
             measure_payload(cluster, label, *case, target_mw)
 

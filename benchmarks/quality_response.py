@@ -56,7 +56,7 @@ class TrueState:
 
     def __init__(self, scenario):
         cluster = VirtualCluster(scenario, shard_count=1)
-        grid = cluster.settings.grid_source.build(cluster.topology.shards[0].feeders)
+        grid = cluster.fleet.machine.simulations[0].grid
         self.run = VirtualRun(cluster)
         self.first_homes = grid.lv.connection_start[:-1]
         self._homes = cluster.fleet.machine.simulations[0].homes

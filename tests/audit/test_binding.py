@@ -27,6 +27,6 @@ def test_underrated_branch_binds_only_with_thermal_limits(side, bus, thermal_lim
     corner = next(Corners(grid, limits).iterate_injections(np.full((2, 100), 2000, np.int16)))
     solution = PowerFlow(grid).solve_feeders(corner, range(1))
 
-    (element,) = find_binding_elements(grid, limits, solution, source.get_bus_name)
+    (element,) = find_binding_elements(grid, limits, solution, grid.get_bus_name)
 
     assert element.startswith(expected)

@@ -18,9 +18,11 @@ from cellvpp.audit.run_records import (
     ReplicaLog,
     RunRecords,
 )
+from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
 from cellvpp.leases.terms import LeaseId
+from cellvpp.model.compiler import compile_in_memory
 from cellvpp.model.topology import Topology
 from cellvpp.protocol.records import HeadroomRecord
 from cellvpp.protocol.timing import Timing
@@ -84,8 +86,10 @@ def create_interval_records(index):
 def run():
     desk = [create_post(index) for index in range(DISPATCH_COUNT)]
     shares = [LoggedShare(post.report.sequence, TARGET_W) for post in desk]
+    source = open_grid(GridSpec(homes=1000, cells=5, feeders=1))
+    index, _ = compile_in_memory(source, Planning(), Timing())
     return RunRecords(
-        topology=Topology(open_grid(GridSpec(homes=1000, cells=5, feeders=1)).layout, 1, []),
+        topology=Topology(index),
         timing=Timing(),
         node_count=3,
         placement=dict.fromkeys(range(3), (0, 1, 2)),

@@ -24,7 +24,7 @@ BASELINES_W = [[900, -200, -30]]
 def test_cluster_resumes_from_checkpoints_and_entries_of_format_1():
     cluster = VirtualCluster(Scenario(grid=GridSpec(homes=24, cells=4, feeders=2)))
     fingerprint = (FIXTURES / "fingerprint.txt").read_text().strip()
-    assert cluster.settings.grid_source.fingerprint == fingerprint
+    assert cluster.topology.index.source_fingerprint == fingerprint
     for node in cluster.nodes:
         node.kill()
         node.disk.durable_files = {

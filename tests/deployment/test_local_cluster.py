@@ -82,10 +82,10 @@ def test_reserved_port_refuses_connections_and_other_sockets_between_restarts(co
     ("original", "replacement", "message"),
     [
         (LOOPBACK_ADDRESS, "192.0.2.1", "tls must be true"),
-        ("format_version = 1", "format_version = 2", "format_version"),
-        ("shard_count", "shards", "unknown field `shards`"),
+        ("format_version = 2", "format_version = 3", "format_version"),
+        ("replicas", "copies", "unknown field `copies`"),
         ("id = 1", "id = 7", "must count up from 0"),
-        ("[grid]", "[grid", "line"),
+        ("[[nodes]]", "[[nodes", "line"),
     ],
 )
 def test_invalid_cluster_file_names_the_cause(directory, config, original, replacement, message):
@@ -111,5 +111,5 @@ def test_node_that_cannot_start_prints_one_error_and_changes_nothing(directory, 
         assert_node_is_refused(directory, 0, f"port {config.nodes[0].api_port}", capsys)
     directory.claim_node_directory(config, 1).rename(directory.get_node_directory(0))
     assert_node_is_refused(directory, 0, "belongs to another node", capsys)
-    directory.claim_node_directory(replace(config, grid_fingerprint="other"), 2)
-    assert_node_is_refused(directory, 2, "cluster or grid", capsys)
+    directory.claim_node_directory(replace(config, cluster_id="other"), 2)
+    assert_node_is_refused(directory, 2, "another node or cluster", capsys)

@@ -7,7 +7,6 @@ from cryptography import x509
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.endpoints import load_endpoint
 from cellvpp.deployment.provisioning import get_host_directory
-from cellvpp.grid.stored import StoredGrid
 from cellvpp.runtime.transport.handshake import NodeAddress, Peer
 from cellvpp.runtime.transport.sockets import LOOPBACK_ADDRESS, bind_socket
 from tests.grid.support import copy_example
@@ -47,12 +46,9 @@ def test_each_host_gets_only_its_own_secrets(operator):
 def test_imported_network_is_private_on_every_host(tmp_path):
     scenario = write_scenario(tmp_path, grid={"network": str(copy_example(tmp_path))})
     assert run_init(tmp_path, HOSTS, scenario) == 0
-    paths = list(tmp_path.rglob("network-*.npz"))
-    assert [path.stat().st_mode & 0o777 for path in paths] == [0o600] * 5
-    assert StoredGrid.load(paths[0]).save(tmp_path / "copy").stat().st_mode & 0o777 == 0o600
-    paths[0].chmod(0o644)  # as 0.2.0 wrote it
-    ClusterDirectory(paths[0].parent).restrict_network_files()
-    assert paths[0].stat().st_mode & 0o777 == 0o600
+    stores = list(tmp_path.rglob("model"))
+    modes = [{path.stat().st_mode & 0o777 for path in store.iterdir()} for store in stores]
+    assert modes == [{0o600}] * 5
 
 
 def test_certificates_last_two_years_and_expire_days_apart(operator):
@@ -69,7 +65,7 @@ def test_every_group_spans_all_sites(operator):
     config = get_host_directory(operator, "west").load_config()
     assert config == operator.load_config()
     assert config.urls[:2] == ["https://north:8400", "https://north:8401"]
-    assert len(config.placement) == 1 + 2 * config.shard_count
+    assert len(config.placement) == 1 + 2 * len(operator.load_index().shards)
     for replicas in config.placement:
         assert len({config.nodes[node].site for node in replicas}) == 3
 

@@ -4,6 +4,7 @@ import numpy as np
 
 from cellvpp.envelopes.models import Demand
 from cellvpp.envelopes.planning import Planning
+from cellvpp.grid.ids import create_ids
 from cellvpp.grid.model import Forest, Grid, Homes
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
@@ -51,4 +52,10 @@ def build_single_cell(parent, impedance_pu, home_bus, rating_va=1e9, phases=1):
     lv = build_forest(parent, impedance_pu, rating_va, home_bus, phases)
     rating_w = np.full(len(home_bus), 30_000, np.int32)
     homes = Homes(rating_w, 0 * rating_w, 0 * rating_w, rating_w)
-    return Grid(0, 0, 0, mv, lv, homes, np.ones(1, np.float32))
+    return Grid(
+        create_ids((1, len(mv.connection_bus), len(lv.connection_bus))),
+        mv,
+        lv,
+        homes,
+        np.ones(1, np.float32),
+    )

@@ -21,8 +21,8 @@ def test_saved_grid_builds_the_same_feeders_in_any_partition(tmp_path):
     assert_parts_equal_whole(loaded, [range(1), range(1, 2)])
     island = loaded.build(range(1, 2))
     assert (island.first_cell, island.source_voltage_pu[0]) == (2, pytest.approx(1.02))
-    assert loaded.get_home_name(island.first_home) == "lighthouse"
-    assert loaded.get_bus_name(2, island.lv.connection_bus[0]) == "island-end"
+    assert island.get_home_name(0) == "lighthouse"
+    assert island.get_bus_name(0, island.lv.connection_bus[0]) == "island-end"
 
 
 def test_other_version_and_corrupt_archive_are_refused(tmp_path):

@@ -1,8 +1,9 @@
 import pytest
 
 from cellvpp.deployment.certificates import create_authority, extract_certificate, issue_certificate
-from cellvpp.deployment.cluster_directory import ClusterDirectory, write_file_atomically
+from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.endpoints import load_tls_contexts
+from cellvpp.deployment.files import write_file_atomically
 from cellvpp.runtime.transport import transport
 from cellvpp.runtime.transport.sockets import LOOPBACK_ADDRESS, reserve_port
 

@@ -8,7 +8,7 @@ from prometheus_client import CollectorRegistry
 
 from cellvpp.api.errors import ApiError
 from cellvpp.api.schemas import SimulationEventKind
-from cellvpp.grid.source import GridSource
+from cellvpp.model.directory import NamedAxis
 from cellvpp.protocol.requests import ListReports, Refusal, Request, Response
 from cellvpp.protocol.views import ReportPage, Status
 
@@ -29,9 +29,8 @@ class NodeBackend(Backend, Protocol):
     def registry(self) -> CollectorRegistry:
         """The node's own metrics."""
 
-    @property
-    def grid_source(self) -> GridSource:
-        """The whole grid, for its names."""
+    def find_by_name(self, axis: NamedAxis, name: str) -> dict[int, str]:
+        """Return the matching names by id. This reads the disk, and may run on any thread."""
 
     def is_ready(self) -> bool:
         """Return whether the node can serve a dispatch."""

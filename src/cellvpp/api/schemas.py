@@ -104,6 +104,10 @@ class HomeList(msgspec.Struct, frozen=True):
     homes: list[NamedElement]
 
 
+class CellList(msgspec.Struct, frozen=True):
+    cells: list[NamedElement]
+
+
 class ErrorBody(msgspec.Struct, frozen=True):
     """Why a request failed. Unless `outcome_unknown` is set, it changed nothing."""
 

@@ -30,11 +30,11 @@ def find_binding_elements(
         if feeder_use[cell] > max(voltage_use[start + bus], branch_use[start + branch]):
             elements.append("feeder rating")
         elif voltage_use[start + bus] >= branch_use[start + branch]:
-            elements.append(f"voltage at {get_bus_name(grid.first_cell + cell, bus)}")
+            elements.append(f"voltage at {get_bus_name(cell, bus)}")
         elif branch == 0:
             elements.append("transformer rating")
         else:
-            elements.append(f"conductor to {get_bus_name(grid.first_cell + cell, branch)}")
+            elements.append(f"conductor to {get_bus_name(cell, branch)}")
     return elements
 
 

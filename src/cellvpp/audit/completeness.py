@@ -38,7 +38,7 @@ def _list_missing_kinds(
     intervals = {sample.interval for _, sample in records.list_shard_records(IntervalSample, shard)}
     if not intervals.issuperset(range(records.dispatch_count)):
         yield "IntervalSample records"
-    if shard.feeders.start not in published_feeders:
+    if shard.feeders[0] not in published_feeders:
         yield "published headroom records"
     if 2 * len(records.list_replica_logs(shard)) <= len(records.placement[shard.cell_group]):
         yield "the logs of a majority of replicas"

@@ -46,7 +46,7 @@ def check_headroom(records: RunRecords) -> Iterator[Finding]:
         if not history or record.lease_id > history[-1][1].lease_id:
             history.append((time_s, record))
     for shard in records.topology.shards:
-        yield from _check_shard(records, shard, publications.get(shard.feeders.start, []))
+        yield from _check_shard(records, shard, publications.get(shard.feeders[0], []))
 
 
 def _find_pending_start_s(delays: Sequence[DerateDelay], start_s: float) -> float:

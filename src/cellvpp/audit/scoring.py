@@ -51,7 +51,7 @@ def score_intervals(records: RunRecords) -> list[IntervalScore]:
     true_intervals = _combine_samples(records)
     missed_deadlines = find_missed_deadlines(records)
     lapse_counts = count_unforced_lapses(records)
-    home_count = records.topology.shards[-1].homes.stop
+    home_count = len(records.topology.index.ids.homes)
     metered_mw = {report.sequence: report.metered_mw for report in records.stored_reports or ()}
     scores = []
     for post in sorted(records.desk, key=lambda post: post.index):

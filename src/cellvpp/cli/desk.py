@@ -86,9 +86,9 @@ async def _play_desk(
     scenario: Scenario, data_directory: Path, origin_s: float | None, output: Path | None
 ) -> Path:
     config = read_client_config(data_directory)
-    cluster = ClusterDirectory(data_directory).load_config()
-    layout = cluster.open_grid().layout
-    _check_scenario(scenario, layout, cluster.timing)
+    index = ClusterDirectory(data_directory).load_index()
+    layout = index.layout
+    _check_scenario(scenario, layout, index.timing)
     async with Client(config) as client:
         try:
             await wait_until_ready(

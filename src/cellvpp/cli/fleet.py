@@ -20,5 +20,5 @@ def run_command(
 ) -> None:
     """Run one gateway with its simulated homes until SIGINT or SIGTERM."""
     directory = ClusterDirectory(host_path)
-    plan = load_field_plan(directory.load_config(), scenario_name, start_at)
+    plan = load_field_plan(directory, scenario_name, start_at)
     run_fleet(directory, choose_process_id(directory, "gateway", gateway_id), plan)

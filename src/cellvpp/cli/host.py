@@ -29,7 +29,7 @@ def run_command(
     peers = directory.list_local_peers()
     if not peers:
         raise InputError(f"{host_path} has no node and no simulated fleet to run")
-    plan = load_field_plan(directory.load_config(), scenario_name, start_at)
+    plan = load_field_plan(directory, scenario_name, start_at)
     with directory.lock("host"), Supervisor(log_directory=None) as supervisor:
         write_field_plan(directory, plan)
         configure_logging("host")

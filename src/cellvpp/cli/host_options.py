@@ -45,15 +45,15 @@ def choose_process_id(directory: ClusterDirectory, kind: PeerKind, process_id: i
 
 
 def load_field_plan(
-    config: ClusterConfig, scenario_name: str | None, start_at: str | None
+    directory: ClusterDirectory, scenario_name: str | None, start_at: str | None
 ) -> FieldPlan:
     """Return the plan of a scenario. Without one, the day starts now, at noon, with no events."""
     if scenario_name is None and start_at is None:
-        return FieldPlan(origin_s=datetime.now().timestamp(), seed=config.grid.seed)
+        return FieldPlan(origin_s=datetime.now().timestamp())
     if scenario_name is None or start_at is None:
         raise InputError("--scenario and --start-at must be given together")
     scenario = load_scenario(scenario_name)
-    layout = config.open_grid().layout
+    layout = directory.load_index().layout
     for event in scenario.field_events:
         check_event(event, layout)
     return create_field_plan(scenario, parse_start_time(start_at))

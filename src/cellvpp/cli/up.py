@@ -63,8 +63,10 @@ def run_command(
         base = replace(base, grid=replace(base.grid, skip_invalid_cells=True))
     if nodes:
         base = replace(base, cluster=replace(base.cluster, nodes=nodes))
+    keeps_grid = directory.cluster_file.exists() and not (scenario or preset or network)
+    stored = directory.load_index() if keeps_grid else None
     # Without an end, the fleet is audited for as long as it runs.
-    with plan_launch(replace(base, duration_s=math.inf), typer.echo) as plan:
+    with plan_launch(replace(base, duration_s=math.inf), typer.echo, stored=stored) as plan:
         if port and port + plan.counts.nodes > 65_536:
             raise InputError(f"--port {port} leaves no port for node {65_536 - port}")
         with suppress(KeyboardInterrupt):
@@ -78,13 +80,13 @@ def _load_stored_scenario(directory: ClusterDirectory) -> Scenario:
     if not directory.cluster_file.exists():
         return defaults
     config, field_plan = directory.load_config(), read_field_plan(directory)
+    index = directory.load_index()
     return replace(
         defaults,
         seed=field_plan.seed,
         start_time=str(timedelta(seconds=field_plan.start_time_s)),
-        grid=config.grid,
-        planning=config.planning,
-        timing=config.timing,
+        planning=index.planning,
+        timing=index.timing,
         cluster=replace(defaults.cluster, nodes=len(config.nodes), replicas=config.replicas),
     )
 

@@ -9,12 +9,15 @@ import numpy as np
 from cellvpp.consensus.storage import RecoveredState
 from cellvpp.control.host.settings import NodeInfo, NodeSettings
 from cellvpp.control.node import ControlNode
+from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.minimal import MinimalGrid
 from cellvpp.leases.ledger import Ledger, Lifetimes
 from cellvpp.leases.terms import LeaseId, Token
-from cellvpp.model.topology import GatewayRange, Shard, Topology
+from cellvpp.model.compiler import compile_in_memory
+from cellvpp.model.topology import Shard, Topology
 from cellvpp.protocol import gateway_frames as protocol
 from cellvpp.protocol.requests import GetCell, GetFeeder, PostTarget
+from cellvpp.protocol.timing import Timing
 
 _STEP_S: Final = 0.02
 _STEPS_PER_REQUEST: Final = 100
@@ -24,10 +27,10 @@ _INFEASIBLE_TARGET_MW: Final = -1.0  # it needs one more kernel than a feasible 
 
 def create_node(phase_count: int) -> ControlNode:
     """Return the only node of a one-cell cluster. This needs the kernels that build models."""
-    source = MinimalGrid(phase_count)
-    topology = Topology(source.layout, 1, [GatewayRange(0, 0, 1)])
+    index, store = compile_in_memory(MinimalGrid(phase_count), Planning(), Timing())
+    topology = Topology(index)
     placement = dict.fromkeys(range(topology.group_count), (0,))
-    settings = NodeSettings(0, 1, 0, [NodeInfo(0, "", "", "")], placement, topology, source)
+    settings = NodeSettings(0, 1, 0, [NodeInfo(0, "", "", "")], placement, topology, store)
     return ControlNode(settings, RecoveredState(), 0.0)
 
 

@@ -7,8 +7,9 @@ import asyncio
 import logging
 from typing import Final
 
-from cellvpp.deployment.cluster_directory import ClusterDirectory, write_file_atomically
+from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.cluster_file import ClusterConfig, Table, encode_toml, read_toml_file
+from cellvpp.deployment.files import write_file_atomically
 from cellvpp.errors import InputError
 from cellvpp.runtime.transport.handshake import NodeAddress, Peer
 

@@ -7,26 +7,32 @@ ca.pem                  the certificate authority's certificate
 secrets/                tokens.toml, and NAME.pem with the key and certificate of a process
 node-ID/                a node's log, and identity.toml that says whose it is
 gateway-ID.nodes.toml   the nodes that a simulated gateway knows only from announcements
-network-*.npz           an imported grid, with the homes' names
+model/                  indexes, bundles and name directories, by digest
 records/, logs/, locks/
 """
 
 import fcntl
-import os
-import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from pathlib import Path
 
 import msgspec
-from msgspec.structs import replace
 
-from cellvpp.deployment.cluster_file import ClusterConfig, Table, encode_toml, read_toml_file
+from cellvpp.deployment.cluster_file import (
+    FORMAT_VERSION,
+    ClusterConfig,
+    FileFormat,
+    Table,
+    encode_toml,
+    read_toml_file,
+)
+from cellvpp.deployment.files import write_file_atomically
+from cellvpp.deployment.model_store import DirectoryStore
 from cellvpp.errors import InputError
+from cellvpp.model.index import ModelIndex, load_index
 from cellvpp.runtime.credentials import ClientConfig
 from cellvpp.runtime.tokens import TOKENS_FILE, Tokens
 from cellvpp.runtime.transport.handshake import Peer
-from cellvpp.runtime.wal.file_system import LocalFileSystem
 
 
 class HostIdentity(Table, frozen=True):
@@ -39,19 +45,7 @@ class NodeIdentity(Table, frozen=True):
     """The owner of a node directory."""
 
     cluster_id: str
-    fingerprint: str
     node_id: int
-
-
-def write_file_atomically(path: Path, content: bytes, mode: int = 0o600) -> None:
-    """Replace `path` durably, so that a reader or a crash sees the old content or the new."""
-    path.parent.mkdir(parents=True, exist_ok=True)
-    with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as draft:
-        draft.write(content)
-        draft.flush()
-        os.fchmod(draft.fileno(), mode)
-        os.fsync(draft.fileno())
-    LocalFileSystem().rename_file(Path(draft.name), path)
 
 
 class ClusterDirectory:
@@ -66,6 +60,7 @@ class ClusterDirectory:
         self.tokens_file = path / TOKENS_FILE
         self.records = path / "records"
         self.logs = path / "logs"
+        self.store = DirectoryStore(path / "model")
 
     def get_node_directory(self, node_id: int) -> Path:
         return self.path / f"node-{node_id}"
@@ -74,27 +69,22 @@ class ClusterDirectory:
         return self.path / "secrets" / f"{name}.pem"
 
     def load_config(self) -> ClusterConfig:
-        config = read_toml_file(self.cluster_file, ClusterConfig)
-        if config.grid.network is None:
-            return config
-        grid = replace(config.grid, network=str(self.path / config.grid.network))
-        return replace(config, grid=grid)
+        version = read_toml_file(self.cluster_file, FileFormat).format_version
+        if version != FORMAT_VERSION:
+            raise InputError(
+                f"{self.cluster_file} has format_version = {version}, "
+                f"but this release reads {FORMAT_VERSION}"
+            )
+        return read_toml_file(self.cluster_file, ClusterConfig)
+
+    def load_index(self) -> ModelIndex:
+        """Return the model version that the cluster file names."""
+        return load_index(self.store, self.load_config().model_digest)
 
     def save_config(self, config: ClusterConfig) -> None:
-        """Write the cluster file. An imported network goes beside it, so both can be copied."""
-        if config.grid.network is not None:
-            network = Path(config.grid.network)
-            write_file_atomically(self.path / network.name, network.read_bytes())
-            config = replace(config, grid=replace(config.grid, network=network.name))
         write_file_atomically(
             self.cluster_file, encode_toml(config), 0o644 if config.tls else 0o600
         )
-
-    def restrict_network_files(self) -> None:
-        """Make imported grids private. Releases up to 0.2.0 wrote them with mode 0644."""
-        for path in self.path.glob("network-*.npz"):
-            with suppress(OSError):  # another user may own the file
-                path.chmod(0o600)
 
     def load_tokens(self) -> Tokens:
         return read_toml_file(self.tokens_file, Tokens)
@@ -128,12 +118,12 @@ class ClusterDirectory:
         """Return the node's directory, marked as its own. Raises `InputError` for another's."""
         directory = self.get_node_directory(node_id)
         path = directory / "identity.toml"
-        expected = NodeIdentity(config.cluster_id, config.compute_fingerprint(), node_id)
+        expected = NodeIdentity(config.cluster_id, node_id)
         if not path.exists():
             write_file_atomically(path, encode_toml(expected))
         elif (found := read_toml_file(path, NodeIdentity)) != expected:
             raise InputError(
-                f"{directory} belongs to another node, cluster or grid: it was written by {found}, "
+                f"{directory} belongs to another node or cluster: it was written by {found}, "
                 f"and this is {expected}"
             )
         return directory

@@ -11,15 +11,14 @@ import xxhash
 from cellvpp.consensus.timing import ConsensusTiming
 from cellvpp.envelopes.planning import Planning
 from cellvpp.errors import InputError
-from cellvpp.grid.model import Layout
-from cellvpp.grid.source import GridSource, open_grid
 from cellvpp.grid.spec import GridSpec
-from cellvpp.model.topology import DEFAULT_CELLS_PER_GROUP, GatewayRange, Topology
+from cellvpp.model.sharding import DEFAULT_CELLS_PER_GROUP
+from cellvpp.model.topology import GatewayRange
 from cellvpp.protocol.timing import Timing
 from cellvpp.runtime.transport.handshake import Hello, NodeAddress, Peer
 from cellvpp.runtime.transport.sockets import Port, is_loopback
 
-FORMAT_VERSION: Final = 1
+FORMAT_VERSION: Final = 2
 
 _Table = TypeVar("_Table")
 
@@ -64,20 +63,22 @@ class ClusterSpec(Table, frozen=True):
     separate_heads: bool = False
 
 
+class FileFormat(msgspec.Struct):
+    """What every release can read of a cluster file."""
+
+    format_version: int
+
+
 class ClusterConfig(Table, frozen=True, kw_only=True):
     """`placement` lists each group's first replicas. The groups themselves log later changes."""
 
-    format_version: Literal[1] = FORMAT_VERSION
+    format_version: Literal[2] = FORMAT_VERSION
     cluster_id: str
-    grid_fingerprint: str
+    model_digest: str  # of the index that the groups start from; they log later versions
     tls: bool
     revoked_nodes: tuple[int, ...] = ()  # refused despite a valid certificate
     replicas: int
-    shard_count: int
     placement: tuple[tuple[int, ...], ...]
-    grid: GridSpec
-    planning: Planning
-    timing: Timing
     consensus_timing: ConsensusTiming = ConsensusTiming()  # a rolling restart can change it
     nodes: tuple[NodeConfig, ...]
     gateways: tuple[GatewayConfig, ...]
@@ -116,10 +117,8 @@ class ClusterConfig(Table, frozen=True, kw_only=True):
         return self.gateways[peer.id].certificate_generation if peer.kind == "gateway" else 0
 
     def compute_fingerprint(self) -> str:
-        """Return a digest of the settings that cannot differ between two processes."""
-        ranges = [(gateway.first_cell, gateway.cell_count) for gateway in self.gateways]
-        settings = [self.grid_fingerprint, self.planning, self.timing, self.placement, ranges]
-        return xxhash.xxh3_64_hexdigest(msgspec.json.encode(settings))
+        """Return a digest of the first placement, in which two nodes must not differ."""
+        return xxhash.xxh3_64_hexdigest(msgspec.json.encode(self.placement))
 
     def create_hello(self, peer: Peer) -> Hello:
         """Return the handshake of `peer`. Raises `InputError` if the cluster has no such peer."""
@@ -145,18 +144,6 @@ class ClusterConfig(Table, frozen=True, kw_only=True):
         return [Peer("node", node.id) for node in self.active_nodes if node.host == host] + [
             Peer("gateway", gateway.id) for gateway in self.gateways if gateway.host == host
         ]
-
-    def open_grid(self) -> GridSource:
-        source = open_grid(self.grid)
-        if source.fingerprint != self.grid_fingerprint:
-            raise InputError(
-                f"the grid's fingerprint is {source.fingerprint}, but the cluster was created "
-                f"for {self.grid_fingerprint}; a cluster cannot change its grid"
-            )
-        return source
-
-    def create_topology(self, layout: Layout) -> Topology:
-        return Topology(layout, self.shard_count, self.gateways)
 
 
 def read_toml_file(path: Path, table_type: type[_Table]) -> _Table:

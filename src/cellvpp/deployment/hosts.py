@@ -19,10 +19,13 @@ from cellvpp.deployment.cluster_file import (
     NodeConfig,
     Table,
 )
+from cellvpp.deployment.model_store import DirectoryStore
 from cellvpp.errors import InputError
 from cellvpp.grid.source import open_grid
 from cellvpp.model.build.preparation import prepare_grid
-from cellvpp.model.topology import Shard, choose_shard_count, split_into_shards
+from cellvpp.model.index import save_index
+from cellvpp.model.sharding import choose_shard_count, split_into_shards
+from cellvpp.model.topology import Shard
 from cellvpp.runtime.transport.sockets import Port
 
 DEFAULT_PORT: Final = 7400
@@ -94,8 +97,10 @@ def list_nodes(hosts: Sequence[Host], first_id: int = 0) -> tuple[NodeConfig, ..
     )
 
 
-def create_cluster_config(spec: ClusterSpec, hosts: Sequence[Host], tls: bool) -> ClusterConfig:
-    """Shard the grid of `spec`, which must be prepared, and place its groups on `hosts`."""
+def create_cluster_config(
+    spec: ClusterSpec, hosts: Sequence[Host], tls: bool, store: DirectoryStore
+) -> ClusterConfig:
+    """Compile the prepared grid of `spec` into `store`, and place its groups on `hosts`."""
     nodes = list_nodes(hosts)
     if len(nodes) < spec.replicas:
         raise InputError(f"replicas = {spec.replicas} exceeds the node count of {len(nodes)}")
@@ -105,19 +110,30 @@ def create_cluster_config(spec: ClusterSpec, hosts: Sequence[Host], tls: bool) -
     )
     shards = split_into_shards(source.layout, shard_count)
     placement = place_groups(shards, nodes, spec.replicas, spec.separate_heads)
-    return ClusterConfig(
+    config = ClusterConfig(
         cluster_id=secrets.token_hex(16),
-        grid_fingerprint=source.fingerprint,
+        model_digest="",
         tls=tls,
         replicas=spec.replicas,
-        shard_count=shard_count,
         placement=tuple(placement[group] for group in sorted(placement)),
-        grid=spec.grid,
-        planning=spec.planning,
-        timing=spec.timing,
         nodes=nodes,
         gateways=_list_gateways(hosts, shards),
     )
+    # Imported here because Numba loads slowly, and `grow` and `rekey` compile nothing.
+    from cellvpp.model.compiler import compile_model
+    from cellvpp.model.parallel import choose_job_mapper
+
+    index = compile_model(
+        source,
+        spec.planning,
+        spec.timing,
+        shard_count,
+        config.gateways,
+        store,
+        is_simulated=not config.gateways[0].is_external,
+        map_jobs=choose_job_mapper(source.layout, source.phase_count),
+    )
+    return replace(config, model_digest=save_index(store, index))
 
 
 def _list_gateways(hosts: Sequence[Host], shards: Sequence[Shard]) -> tuple[GatewayConfig, ...]:
@@ -130,9 +146,9 @@ def _list_gateways(hosts: Sequence[Host], shards: Sequence[Shard]) -> tuple[Gate
         raise InputError("the hosts must have either `fleets` or `gateways`, but not both")
     for index, host_name in enumerate(fleet_hosts):
         first, stop = (len(shards) * each // len(fleet_hosts) for each in (index, index + 1))
-        cells = range(shards[first].cells.start, shards[stop - 1].cells.stop)
+        cells = range(shards[first].cells[0], shards[stop - 1].cells[-1] + 1)
         ranges.append((cells.start, len(cells), host_name))
-    _check_coverage(ranges, shards[-1].cells.stop)
+    _check_coverage(ranges, shards[-1].cells[-1] + 1)
     return tuple(
         GatewayConfig(gateway_id, *fields, is_external=not fleet_hosts)
         for gateway_id, fields in enumerate(ranges)

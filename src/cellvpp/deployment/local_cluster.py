@@ -20,10 +20,12 @@ def prepare_local_cluster(
     fleet_count: int,
     site_count: int = 1,
     api_port: int | None = None,
+    keeps_grid: bool = False,
 ) -> Iterator[ClusterConfig]:
     """Create or resume a cluster, and hold its directory and ports until the context exits.
 
-    The nodes' API ports count up from `api_port`. By default the kernel chooses them.
+    The nodes' API ports count up from `api_port`. By default the kernel chooses them. With
+    `keeps_grid`, a cluster resumes whatever `spec.grid` is.
     """
     with ExitStack() as resources:
 
@@ -44,14 +46,14 @@ def prepare_local_cluster(
             if directory.cluster_file.exists():
                 resources.enter_context(directory.lock())
                 config = directory.load_config()
-                _check_resumable(directory, config, spec, node_count, api_port)
+                _check_resumable(directory, config, spec, node_count, api_port, keeps_grid)
                 for node in config.nodes:
                     reserve(node.api_port)
                     reserve(node.port)
             else:
                 hosts = [create_host(index) for index in range(node_count)]
-                config = create_cluster_config(spec, hosts, tls=False)
                 resources.enter_context(directory.lock())
+                config = create_cluster_config(spec, hosts, tls=False, store=directory.store)
                 directory.save_tokens(generate_tokens())
                 directory.save_config(config)
         yield directory.load_config()
@@ -63,12 +65,14 @@ def _check_resumable(
     spec: ClusterSpec,
     node_count: int,
     api_port: int | None,
+    keeps_grid: bool,
 ) -> None:
-    stored_port = config.nodes[0].api_port
+    stored_port, index = config.nodes[0].api_port, directory.load_index()
+    fingerprint = index.source_fingerprint if keeps_grid else open_grid(spec.grid).fingerprint
     for setting, stored, requested in (
-        ("grid", config.grid_fingerprint, open_grid(spec.grid).fingerprint),
-        ("planning table", config.planning, spec.planning),
-        ("timing table", config.timing, spec.timing),
+        ("grid", index.source_fingerprint, fingerprint),
+        ("planning table", index.planning, spec.planning),
+        ("timing table", index.timing, spec.timing),
         ("replica count", config.replicas, spec.replicas),
         ("node count", len(config.nodes), node_count),
         ("port", stored_port, api_port or stored_port),

@@ -4,7 +4,9 @@ The operator's directory holds the certificate authority's key. Below it, `hosts
 directory to copy to each host, with only the secrets of that host's processes.
 """
 
-from collections.abc import Iterable, Sequence
+import shutil
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from datetime import timedelta
 
 from msgspec.structs import replace
@@ -19,9 +21,9 @@ from cellvpp.deployment.certificates import (
 from cellvpp.deployment.cluster_directory import (
     ClusterDirectory,
     HostIdentity,
-    write_file_atomically,
 )
 from cellvpp.deployment.cluster_file import ClusterConfig, ClusterSpec, encode_toml
+from cellvpp.deployment.files import write_file_atomically
 from cellvpp.deployment.hosts import Host, create_cluster_config, import_network, list_nodes
 from cellvpp.errors import InputError
 from cellvpp.runtime.tokens import generate_tokens, rotate_tokens
@@ -45,8 +47,8 @@ def initialise_cluster(
         raise InputError(f"{operator.path} exists and is not an empty directory")
     if any(host.gateways for host in hosts):  # real homes need a load bound that was not guessed
         spec = replace(spec, grid=replace(spec.grid, reduce_load_bound=False))
-    with import_network(spec) as spec:
-        config = create_cluster_config(spec, hosts, tls=True)
+    with import_network(spec) as spec, _remove_on_failure(operator):
+        config = create_cluster_config(spec, hosts, tls=True, store=operator.store)
         with operator.lock():
             operator.path.chmod(0o700)
             operator.save_config(config)
@@ -56,6 +58,18 @@ def initialise_cluster(
             write_file_atomically(operator.ca_file, extract_certificate(authority), 0o644)
             _write_host_directories(operator, authority, list_host_names(config))
     return operator.load_config()
+
+
+@contextmanager
+def _remove_on_failure(operator: ClusterDirectory) -> Iterator[None]:
+    """Leave `operator` absent or empty, as it was, so that the command can be repeated."""
+    created = operator.store.path if operator.path.exists() else operator.path
+    try:
+        yield
+    except BaseException:
+        if not operator.cluster_file.exists():
+            shutil.rmtree(created, ignore_errors=True)
+        raise
 
 
 def add_hosts(operator: ClusterDirectory, hosts: Sequence[Host]) -> ClusterConfig:
@@ -122,7 +136,7 @@ def _write_host_directories(
     operator: ClusterDirectory, authority: bytes, rekeyed_host_names: Iterable[str]
 ) -> None:
     """Update the cluster file of every host, and the secrets of `rekeyed_host_names`."""
-    config = operator.load_config()
+    config, index = operator.load_config(), operator.load_index()
     tokens = operator.load_tokens()
     # Expired tokens are withheld, so that a host with a slow wall clock cannot accept them.
     tokens = replace(tokens, previous=tokens.list_unexpired())
@@ -139,12 +153,14 @@ def _write_host_directories(
             if peer.kind == "node":
                 directory.save_tokens(tokens)
     for host_name in list_host_names(config):
-        get_host_directory(operator, host_name).save_config(config)
+        directory = get_host_directory(operator, host_name)
+        directory.store.link_files(operator.store, [config.model_digest, *index.list_digests()])
+        directory.save_config(config)
     for gateway in config.gateways:
         if gateway.is_external:
             # Imported here because Numba loads slowly, and simulated fleets need no manifest.
             from cellvpp.deployment.manifest import encode_manifest
 
             path = get_host_directory(operator, gateway.host).path / f"gateway-{gateway.id}.json"
-            write_file_atomically(path, encode_manifest(config, gateway))
+            write_file_atomically(path, encode_manifest(config, gateway, operator.store))
     operator.write_client_file()

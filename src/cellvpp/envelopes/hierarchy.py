@@ -20,6 +20,7 @@ from cellvpp.envelopes.binding import describe_binding_constraints
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.grants import BAND, Demand
 from cellvpp.envelopes.withholding import NO_WITHHOLDING, Withholding
+from cellvpp.grid.model import NO_CAP
 
 _FAIR_PRIORITIES: Final = (8.0, 1.0, 1 / 8)
 _TOTAL_PRIORITIES: Final = (2.0, 1.0, 0.2)
@@ -39,9 +40,14 @@ class CellModel:
     """Keeps a cell's LV network within limits for any terminal voltage in its granted band."""
 
     def __init__(
-        self, arrays: CellArrays, planning: Planning, withholding: Withholding = NO_WITHHOLDING
+        self,
+        arrays: CellArrays,
+        planning: Planning,
+        withholding: Withholding = NO_WITHHOLDING,
+        cap_w: Int32Array | None = None,
     ) -> None:
         self.arrays, self.withholding = arrays, withholding
+        self.cap_w = None if cap_w is None or cap_w.min() == NO_CAP else cap_w
         self.method = _CELL_METHODS[planning.policy]
         self.default_limits_w = arrays.default_limits_w
         self.default_grants = arrays.default_grants
@@ -87,6 +93,7 @@ class CellModel:
         ceilings_w: Mapping[str, Int32Array] | None = None,
     ) -> list[str]:
         """Name what keeps each home of `cell` under its request. `ceilings_w` is keyed by cause."""
+        caps_w = {} if self.cap_w is None else {"the connection's contractual cap": self.cap_w}
         return describe_binding_constraints(
             self.arrays,
             self.withholding,
@@ -95,10 +102,12 @@ class CellModel:
             grants,
             cell,
             get_bus_name,
-            ceilings_w or {},
+            {**(ceilings_w or {}), **caps_w},
         )
 
     def _mask_demand(self, demand: Demand) -> Demand:
+        if self.cap_w is not None:
+            demand = Demand(*(np.minimum(power_w, self.cap_w) for power_w in demand))
         if not self.withholding.violations:
             return demand
         return Demand(*(power_w * self.withholding.is_allowed for power_w in demand))

@@ -123,7 +123,7 @@ def _list_envelopes(
     is_balanced = lv.resistance_pu.shape[1] == 1
     envelopes = []
     for cell in range(source.grid.cell_count):
-        get_bus_name = partial(source.get_bus_name, cell)
+        get_bus_name = partial(source.grid.get_bus_name, cell)
         constraints = cell_model.find_binding_constraints(
             demand, limits_w, grants, cell, get_bus_name
         )
@@ -131,7 +131,7 @@ def _list_envelopes(
             phases = list_phases(ALL_PHASES if is_balanced else lv.connection_phases[home])
             export_limit_kw, import_limit_kw, default_export_kw, default_import_kw = limits_kw[home]
             envelope = Envelope(
-                connection_point=source.get_home_name(home),
+                connection_point=source.grid.get_home_name(home),
                 export_limit_kw=export_limit_kw,
                 import_limit_kw=import_limit_kw,
                 default_export_kw=default_export_kw,

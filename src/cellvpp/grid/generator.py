@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from cellvpp.arrays import BATTERY, EV_CHARGER, SOLAR, Float64Array, Int32Array
 from cellvpp.compiler import kernel
 from cellvpp.grid.design_rules import LV_DESIGN, MV_DESIGN, SOURCE_VOLTAGE_PU, TreeDesign
+from cellvpp.grid.ids import create_ids
 from cellvpp.grid.model import Forest, Grid, Homes, Layout, accumulate_starts
 
 RandomState = NDArray[np.uint64]  # shape (1,)
@@ -59,9 +60,10 @@ def generate_grid(seed: int, layout: Layout, feeders: range) -> Grid:
     _design_trees(lv, LV_DESIGN, single_homes, seed, _LV_STREAM, first_cell)
     device_counts = layout.device_counts[first_cell:end_cell]
     return Grid(
-        first_feeder=int(feeders.start),
-        first_cell=first_cell,
-        first_home=int(home_start[0]),
+        ids=create_ids(
+            (len(feeders), end_cell - first_cell, len(lv.connection_bus)),
+            (feeders.start, first_cell, home_start[0]),
+        ),
         mv=mv,
         lv=lv,
         homes=draw_devices(seed, first_cell, lv.connection_start, device_counts),

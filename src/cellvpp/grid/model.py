@@ -1,7 +1,7 @@
 """The network as flat arrays.
 
-Feeders, cells and homes are numbered so that a feeder's cells, and a cell's homes, are
-contiguous. A `Grid` holds a contiguous range of feeders, with indices local to that range.
+A feeder's cells, and a cell's homes, have contiguous positions. A `Grid` holds whole feeders, and
+every index in it is such a position. Its `ids` give the stable id at each position.
 """
 
 from typing import Final, NamedTuple
@@ -9,7 +9,15 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike
 
-from cellvpp.arrays import Float32Array, Int32Array, UInt8Array
+from cellvpp.arrays import BoolArray, Float32Array, Int32Array, UInt8Array
+from cellvpp.grid.ids import Axis, GridIds
+from cellvpp.grid.names import (
+    NameArray,
+    Names,
+    fill_default_names,
+    get_default_prefix,
+    get_stored_name,
+)
 
 # Rows of `Forest.fixed_power`.
 FIXED_LOAD_W: Final = 0
@@ -19,6 +27,13 @@ FIXED_GENERATION_VAR: Final = 3
 FIXED_ROW_COUNT: Final = 4
 
 UNRATED_VA: Final = 1e9  # the rating of a branch that has none
+
+# Values of `Contracts`.
+NO_CAP: Final = np.iinfo(np.int32).max
+NO_GATEWAY: Final = -1
+DIRECT_CLASS: Final = 0
+POLLED_CLASS: Final = 1
+LEASE_CLASS_NAMES: Final = ("direct", "polled")
 
 
 def accumulate_starts(counts: ArrayLike) -> Int32Array:
@@ -69,6 +84,24 @@ class Homes(NamedTuple):
     ev_charger_w: Int32Array
 
 
+class Contracts(NamedTuple):
+    """The terms of each home's connection."""
+
+    cap_w: Int32Array  # (2, homes) the largest export and import limit, or `NO_CAP`
+    is_opted_out: BoolArray  # (homes,) gets envelopes, but no setpoints
+    lease_class: UInt8Array  # (homes,)
+    gateway: Int32Array  # (homes,) an id, or `NO_GATEWAY` for the gateway of the home's cell
+
+
+def create_default_contracts(home_count: int) -> Contracts:
+    return Contracts(
+        np.full((2, home_count), NO_CAP, np.int32),
+        np.zeros(home_count, np.bool_),
+        np.full(home_count, DIRECT_CLASS, np.uint8),
+        np.full(home_count, NO_GATEWAY, np.int32),
+    )
+
+
 class Layout(NamedTuple):
     """The sizes of the whole grid: small enough for every process to hold."""
 
@@ -79,15 +112,27 @@ class Layout(NamedTuple):
 
 
 class Grid(NamedTuple):
-    """A contiguous range of feeders with everything below them."""
+    """Whole feeders with everything below them."""
 
-    first_feeder: int
-    first_cell: int
-    first_home: int
+    ids: GridIds
     mv: Forest
     lv: Forest
     homes: Homes
     source_voltage_pu: Float32Array  # (feeders,) the setpoint of each feeder's source
+    names: Names = Names()
+    contracts: Contracts | None = None  # None if every home has the default terms
+
+    @property
+    def first_feeder(self) -> int:
+        return self.ids.feeders[0]
+
+    @property
+    def first_cell(self) -> int:
+        return self.ids.cells[0]
+
+    @property
+    def first_home(self) -> int:
+        return self.ids.homes[0]
 
     @property
     def feeder_count(self) -> int:
@@ -100,3 +145,42 @@ class Grid(NamedTuple):
     @property
     def home_count(self) -> int:
         return len(self.lv.connection_bus)
+
+    def get_contracts(self) -> Contracts:
+        return self.contracts or create_default_contracts(self.home_count)
+
+    def get_feeder_name(self, feeder: int) -> str:
+        return self._get_name("feeders", feeder)
+
+    def get_cell_name(self, cell: int) -> str:
+        return self._get_name("cells", cell)
+
+    def get_home_name(self, home: int) -> str:
+        return self._get_name("homes", home)
+
+    def get_bus_name(self, cell: int, bus: int) -> str:
+        """Name an LV bus, counted from the first of `cell`."""
+        name = get_stored_name(self.names.lv_buses, self.lv.bus_start[cell] + bus)
+        return name or f"{self.get_cell_name(cell)}/bus-{bus}"
+
+    def get_mv_bus_name(self, feeder: int, bus: int) -> str:
+        name = get_stored_name(self.names.mv_buses, self.mv.bus_start[feeder] + bus)
+        return name or f"{self.get_feeder_name(feeder)}/bus-{bus}"
+
+    def get_branch_name(self, cell: int, bus: int) -> str:
+        """Name the branch that supplies an LV bus."""
+        name = get_stored_name(self.names.lv_branches, self.lv.bus_start[cell] + bus)
+        return name or f"the branch to {self.get_bus_name(cell, bus)}"
+
+    def get_mv_branch_name(self, feeder: int, bus: int) -> str:
+        name = get_stored_name(self.names.mv_branches, self.mv.bus_start[feeder] + bus)
+        return name or f"the branch to {self.get_mv_bus_name(feeder, bus)}"
+
+    def list_names(self, axis: Axis, positions: slice = slice(None)) -> NameArray:
+        ids = getattr(self.ids, axis)
+        selected_ids = ids.select_ids(np.arange(*positions.indices(len(ids))))
+        return fill_default_names(getattr(self.names, axis)[positions], axis, selected_ids)
+
+    def _get_name(self, axis: Axis, position: int) -> str:
+        name = get_stored_name(getattr(self.names, axis), position)
+        return name or f"{get_default_prefix(axis)}{getattr(self.ids, axis)[position]}"

@@ -1,6 +1,5 @@
 """One way to open a grid, generated or imported, and to build any range of its feeders."""
 
-import re
 from pathlib import Path
 from typing import Final, Protocol
 
@@ -17,20 +16,16 @@ GENERATOR_VERSION: Final = 1
 
 
 class GridSource(Protocol):
-    """The whole grid. `home` and `cell` are global indices; `bus` counts from the cell's first."""
+    """A whole grid before it is compiled. Its ids are its positions."""
 
     layout: Layout
-    fingerprint: str  # equal for equal grids
     phase_count: int
 
+    @property
+    def fingerprint(self) -> str:
+        """Equal for equal grids."""
+
     def build(self, feeders: range) -> Grid: ...
-
-    def get_home_name(self, home: int) -> str: ...
-
-    def find_homes(self, name: str) -> list[int]:
-        """Return the homes whose whole name is `name`, ignoring case."""
-
-    def get_bus_name(self, cell: int, bus: int) -> str: ...
 
 
 class GeneratedGrid:
@@ -50,16 +45,6 @@ class GeneratedGrid:
         from cellvpp.grid.generator import generate_grid
 
         return generate_grid(self._seed, self.layout, feeders)
-
-    def get_home_name(self, home: int) -> str:
-        return f"home-{home}"
-
-    def find_homes(self, name: str) -> list[int]:
-        match = re.fullmatch("home-(0|[1-9][0-9]{0,9})", name.casefold())
-        return [int(match[1])] if match and int(match[1]) < self.layout.home_start[-1] else []
-
-    def get_bus_name(self, cell: int, bus: int) -> str:
-        return f"cell-{cell}/bus-{bus}"
 
 
 def open_grid(spec: GridSpec) -> GridSource:

@@ -4,7 +4,8 @@ from typing import Any, Final
 
 import msgspec
 
-from cellvpp.deployment.cluster_directory import ClusterDirectory, write_file_atomically
+from cellvpp.deployment.cluster_directory import ClusterDirectory
+from cellvpp.deployment.files import write_file_atomically
 from cellvpp.simulator.field_events import FieldEvent
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.scenario import Scenario

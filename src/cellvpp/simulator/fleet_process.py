@@ -101,19 +101,20 @@ class FleetRuntime(Driver):
         self._records.close()
 
 
-def _create_settings(config: ClusterConfig, gateway_id: int, plan: FieldPlan) -> FleetSettings:
+def _create_settings(
+    directory: ClusterDirectory, config: ClusterConfig, gateway_id: int, plan: FieldPlan
+) -> FleetSettings:
     gateway = config.gateways[gateway_id]
     if gateway.is_external:
         raise InputError(f"gateway {gateway_id} is external, so no simulated fleet can run it")
-    source = config.open_grid()
-    cells = range(gateway.first_cell, gateway.first_cell + gateway.cell_count)
-    shards = config.create_topology(source.layout).shards
+    index = directory.load_index()
     return FleetSettings(
         boot_id=secrets.randbits(63),
-        grid_source=source,
-        shards=[shard for shard in shards if shard.cells.start in cells],
-        planning=config.planning,
-        timing=config.timing,
+        index=index,
+        store=directory.store,
+        shards=[shard for shard in index.shards if gateway_id in shard.gateway_ids],
+        planning=index.planning,
+        timing=index.timing,
         **plan.get_fleet_settings(),
     )
 
@@ -123,7 +124,7 @@ def run_fleet(directory: ClusterDirectory, gateway_id: int, plan: FieldPlan | No
     config = directory.load_config()
     local = Peer("gateway", gateway_id)
     endpoint = load_endpoint(directory, config, local)
-    settings = _create_settings(config, gateway_id, plan or read_field_plan(directory))
+    settings = _create_settings(directory, config, gateway_id, plan or read_field_plan(directory))
 
     async def serve_fleet(fleet: Fleet) -> None:
         announced_nodes = AnnouncedNodes(directory, config, local)
@@ -140,7 +141,6 @@ def run_fleet(directory: ClusterDirectory, gateway_id: int, plan: FieldPlan | No
     with directory.lock(local.name):
         if plan is not None:
             write_field_plan(directory, plan)
-        directory.restrict_network_files()
         configure_logging(local.name)
         uvloop.run(serve_fleet(Fleet(settings, read_monotonic_s())))
 

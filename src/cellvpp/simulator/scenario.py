@@ -17,7 +17,7 @@ from cellvpp.errors import InputError
 from cellvpp.grid.model import Layout
 from cellvpp.grid.spec import GridSpec
 from cellvpp.grid.tables import read_table
-from cellvpp.model.topology import DEFAULT_CELLS_PER_GROUP
+from cellvpp.model.sharding import DEFAULT_CELLS_PER_GROUP
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import CutCells, FieldEvent, Seconds, check_event
 from cellvpp.simulator.field_settings import FieldSettings

@@ -109,7 +109,7 @@ def summarise_run(
         start_time=scenario.start_time,
         duration_s=scenario.duration_s,
         interval_s=records.interval_s,
-        home_count=shards[-1].homes.stop,
+        home_count=len(records.topology.index.ids.homes),
         device_count=sum(shard.device_count for shard in shards),
         node_count=records.node_count,
         dispatch_count=records.dispatch_count,

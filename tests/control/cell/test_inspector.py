@@ -21,6 +21,6 @@ def test_cell_inside_a_shard_agrees_with_its_homes_and_has_only_its_own_alarms()
     assert replace(home, lease=None) == replace(expected, lease=None)
 
     (head,) = cluster.list_heads(shard.cell_group)
-    head.telemetry.voltage_mpu[home.id - shard.homes.start] = 1200
+    head.telemetry.voltage_mpu[shard.homes.index(home.id)] = 1200
     alarms = [cluster.send_request(GetCell(index), CellView).alarms for index in shard.cells[:2]]
     assert alarms == [[], ["voltage is above the limit"]]

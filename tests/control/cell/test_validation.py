@@ -87,7 +87,7 @@ def start_single_home(directory, **ratings):
     imported = import_cluster_grid(directory, GridSpec(network=str(directory)), Planning())
     grid = imported.source.build(range(1))
     homes = grid.homes._replace(**{name: np.int32([value]) for name, value in ratings.items()})
-    path = StoredGrid(grid._replace(homes=homes), imported.source.names).save(directory)
+    path = StoredGrid(grid._replace(homes=homes)).save(directory)
     return start_cluster(GridSpec(network=str(path)), gateway_count=1)
 
 
@@ -256,7 +256,7 @@ def test_random_values_cost_only_their_gateway(seed):
         assert isinstance(cluster.post_target(float(target_mw)), Report)
         cluster.run_for(4)
     check_other_gateways_are_served(cluster)
-    ratings = cluster.settings.grid_source.build(range(1)).homes
+    ratings = cluster.fleet.machine.simulations[0].grid.homes
     rated_w = np.array([ratings.solar_w, ratings.ev_charger_w]) + ratings.battery_w
     largest_w = np.maximum(rated_w, get_homes(cluster).leases.state.default_w)
     limits_w = np.array(

@@ -1,3 +1,4 @@
+import msgspec
 import pytest
 
 from cellvpp.control.cluster.connectivity import Connectivity
@@ -82,7 +83,7 @@ def test_cell_head_leaves_a_node_that_cannot_reach_its_gateway():
 def test_cell_head_moves_to_the_replica_that_reaches_the_most_cells(gateways_down_for_all):
     cluster = start_cluster()
     gateways = [GatewayRange(cell, cell, 1) for cell in range(9)]
-    topology = Topology(cluster.topology.layout, len(cluster.topology.shards), gateways)
+    topology = Topology(msgspec.structs.replace(cluster.topology.index, gateways=gateways))
     group = topology.shards[0].cell_group
     isolated_node = cluster.find_head_node(group)
     for node_id, node in enumerate(cluster.nodes):

@@ -9,7 +9,7 @@ from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
 from cellvpp.leases.terms import LeaseId
-from cellvpp.model.topology import split_into_shards
+from cellvpp.model.compiler import compile_in_memory
 from cellvpp.protocol.gateway_frames import (
     Acknowledgement,
     Envelopes,
@@ -33,15 +33,17 @@ class ScriptedHead:
     """Every frame and record passes through the codec. `time_s` is scenario time."""
 
     def __init__(self, *events, grid=SMALL_GRID, **overrides):
-        source = open_grid(grid)
-        (self.shard,) = split_into_shards(source.layout, 1)
         defaults = {"planning": Planning(), "timing": Timing(), "seed": 5}
+        options = defaults | overrides
+        index, store = compile_in_memory(open_grid(grid), options["planning"], options["timing"])
+        (self.shard,) = index.shards
         self.settings = FleetSettings(
             boot_id=77,
-            grid_source=source,
+            index=index,
+            store=store,
             shards=[self.shard],
             events=events,
-            **defaults | overrides,
+            **options,
         )
         self.fleet = Fleet(self.settings, ORIGIN_S)
         self.fleet.start_scenario(ORIGIN_S)

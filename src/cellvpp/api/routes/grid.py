@@ -8,7 +8,16 @@ from starlette.responses import Response
 
 from cellvpp.api.backend import fetch_view_json
 from cellvpp.api.endpoint import Call, Endpoint, create_json_response, forward_read, forward_request
-from cellvpp.api.schemas import Derate, HomeList, IdParameters, Input, NamedElement, NameParameters
+from cellvpp.api.schemas import (
+    CellList,
+    Derate,
+    HomeList,
+    IdParameters,
+    Input,
+    NamedElement,
+    NameParameters,
+)
+from cellvpp.model.directory import NamedAxis
 from cellvpp.protocol import requests, views
 
 
@@ -43,11 +52,18 @@ async def get_cell(call: Call[IdParameters, None]) -> Response:
 
 async def find_homes(call: Call[NameParameters, None]) -> Response:
     """Return the homes whose whole name is `name`, ignoring case."""
-    source = call.services.backend.grid_source
-    # The first search of an imported grid indexes every name, which must not delay a dispatch.
-    ids = await asyncio.to_thread(source.find_homes, call.parameters.name)
-    homes = [NamedElement(home_id, source.get_home_name(home_id)) for home_id in ids]
-    return create_json_response(HomeList(homes))
+    return create_json_response(HomeList(await _find_elements(call, "homes")))
+
+
+async def find_cells(call: Call[NameParameters, None]) -> Response:
+    """Return the cells whose whole name is `name`, ignoring case."""
+    return create_json_response(CellList(await _find_elements(call, "cells")))
+
+
+async def _find_elements(call: Call[NameParameters, None], axis: NamedAxis) -> list[NamedElement]:
+    # The first search verifies the whole name directory, which must not delay a dispatch.
+    found = await asyncio.to_thread(call.services.backend.find_by_name, axis, call.parameters.name)
+    return [NamedElement(element_id, name) for element_id, name in found.items()]
 
 
 async def get_home(call: Call[IdParameters, None]) -> Response:
@@ -60,6 +76,7 @@ ENDPOINTS: Final = (
     Endpoint("GET", "/v1/feeders", list_feeders, views.FeederTable),
     Endpoint("GET", "/v1/feeders/{id}", get_feeder, views.FeederView),
     Endpoint("POST", "/v1/feeders/{id}/derate", derate_feeder, views.FeederView, "operate"),
+    Endpoint("GET", "/v1/cells", find_cells, CellList),
     Endpoint("GET", "/v1/cells/{id}", get_cell, views.CellView),
     Endpoint("GET", "/v1/homes", find_homes, HomeList),
     Endpoint("GET", "/v1/homes/{id}", get_home, views.HomeView),

@@ -38,7 +38,7 @@ class AlarmTable:
 
     def __init__(self, context: HeadContext, model: ShardModel) -> None:
         self._context = context
-        self.shard = model.shard
+        self.shard, self.grid = model.shard, model.grid
         self._home_start = model.devices.home_start
         self._gateway_alarms: dict[tuple[int, str], _GatewayAlarm] = {}
         self._value_alarms: dict[tuple[int, str], _ValueAlarm] = {}
@@ -94,7 +94,7 @@ class AlarmTable:
                     yield f"its gateway {text}"
                 else:
                     home_id = self.shard.homes[alarm.indices[row]]
-                    name = self._context.settings.grid_source.get_home_name(home_id)
+                    name = self.grid.get_home_name(alarm.indices[row])
                     yield f"home {home_id} ({name}) {text}"
 
     def _compute_expiry_s(self) -> float:

@@ -34,7 +34,7 @@ class CellHead:
         self.state = state
         self.model = model
         self.telemetry = TelemetryStore(
-            model.devices, shard.cells.start, context.topology.list_gateways(shard)
+            model.devices, shard.cells[0], context.topology.list_gateways(shard)
         )
         self.envelopes = EnvelopeLoop(
             context, state, model, self.telemetry, lambda: self.dispatch.revise_setpoints()
@@ -51,7 +51,7 @@ class CellHead:
         )
         alarms, ledger = self.envelopes.alarms, self.envelopes.issuer.ledger
         self._validator = FrameValidator(
-            model.register, self.telemetry, alarms, lambda: ledger.lease_id
+            model.valid_ranges, self.telemetry, alarms, lambda: ledger.lease_id
         )
         self._poller = Poller(context, self.telemetry, alarms, self.envelopes.refresh.request)
         self._poller.start(shard.stagger)
@@ -79,9 +79,9 @@ class CellHead:
     def handle_call(self, call: Call, respond: Respond) -> None:
         match call.request:
             case GetCell(cell):
-                respond(self._inspector.describe_cell(cell - self.model.shard.cells.start))
+                respond(self._inspector.describe_cell(self.model.shard.cells.index(cell)))
             case GetHome(home):
-                respond(self._inspector.describe_home(home - self.model.shard.homes.start))
+                respond(self._inspector.describe_home(self.model.shard.homes.index(home)))
 
     def handle_new_parent(self) -> None:
         self.envelopes.resend_summary()

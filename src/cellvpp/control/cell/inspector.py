@@ -75,6 +75,7 @@ class CellInspector:
         model, telemetry, issuer = self._model, self._telemetry, self._issuer
         settings = self._context.settings
         ids = model.shard.homes[homes]
+        names = model.grid.list_names("homes", homes).tolist()
         cell_id, feeder_id = model.shard.cells[cell], self._find_feeder_id(cell)
         lease = self._describe_lease(issuer.ledger.lease_id, issuer.expiry_s[cell])
         is_leased = [False] * len(ids)
@@ -92,7 +93,7 @@ class CellInspector:
         return [
             HomeView(
                 id=home_id,
-                name=settings.grid_source.get_home_name(home_id),
+                name=names[index].decode(),
                 cell=cell_id,
                 feeder=feeder_id,
                 is_online=is_online[index],
@@ -115,7 +116,7 @@ class CellInspector:
             self._issuer.ledger.limits,
             self._issuer.grants.get_grants(self._context.now_s),
             cell,
-            partial(self._context.settings.grid_source.get_bus_name, self._model.shard.cells[cell]),
+            partial(self._model.grid.get_bus_name, cell),
             {"a measured voltage near its limit": self._envelopes.backstop.ceilings_w},
         )
         first_home = int(self._telemetry.table.home_start[cell])

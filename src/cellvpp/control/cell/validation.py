@@ -24,7 +24,7 @@ from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore, check_
 from cellvpp.errors import ProtocolError
 from cellvpp.leases.terms import LeaseId
 from cellvpp.market.devices import DeviceRanges
-from cellvpp.model.register import ABSOLUTE_TOLERANCE, MAX_LOAD_W, Register, ValidRange
+from cellvpp.model.valid_ranges import ABSOLUTE_TOLERANCE, MAX_LOAD_W, ValidRange, ValidRanges
 from cellvpp.protocol.gateway_frames import (
     ARRAY_AXES,
     LEASED,
@@ -51,7 +51,7 @@ class FrameValidator:
 
     def __init__(
         self,
-        register: Register,
+        register: ValidRanges,
         telemetry: TelemetryStore,
         alarms: AlarmTable,
         get_lease_id: Callable[[], LeaseId],

@@ -35,7 +35,7 @@ class Market:
         self.offers = OfferTable(self.cell_counts, home_counts.astype(np.int64), timing)
         self._newest_fallback = 0, np.zeros(0, np.int64)  # a plan's sequence, and (feeders,)
         self.links = [ShareLink(context, shard.feeder_group) for shard in topology.shards]
-        self.feeders = [slice(shard.feeders.start, shard.feeders.stop) for shard in topology.shards]
+        self.feeders = [topology.index.get_positions(shard, "feeders") for shard in topology.shards]
 
     def store_summary(self, summary: Summary) -> None:
         if self.links[summary.shard].accept_summary(summary):

@@ -38,6 +38,7 @@ def build_report(
     counted_w = power_w[DELIVERED] + estimate_w[FALLBACK]
     deviation = compute_deviation(plan.target_w, counted_w, estimate_w[EXPECTED])
     causes_w = _find_causes(context, market, execution, offers, deviation.shortfall_w)
+    affected_feeders = context.topology.index.ids.feeders.select_ids(unavailable_count.nonzero()[0])
     return Report(
         sequence=plan.sequence,
         request_id=request.request_id,
@@ -57,7 +58,7 @@ def build_report(
             **{cause: convert_to_mega(part_w) for cause, part_w in causes_w.items()}
         ),
         unavailable_cell_count=int(unavailable_count.sum()),
-        affected_feeders=np.flatnonzero(unavailable_count).tolist(),
+        affected_feeders=sorted(affected_feeders.tolist()),
         baseline_mw=convert_to_mega(plan.totals[column.BASELINE_W]),
         latency_ms=round(1000 * (context.now_s - posted_s), 2),
         confirmed_mw=convert_to_mega(power_w[CONFIRMED]),

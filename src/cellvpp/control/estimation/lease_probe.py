@@ -30,7 +30,8 @@ class LeaseProbe:
             return
         previous_s, previous_id = self._answers.get(key, (0.0, frame.lease_id))
         self._answers[key] = self._polled_s.pop(key), frame.lease_id
-        now_s, feeders = self._context.now_s, slice(shard.feeders.start, shard.feeders.stop)
+        now_s = self._context.now_s
+        feeders = self._context.topology.index.get_positions(shard, "feeders")
         lapsed_count, leased_count = (frame.status == LAPSED).sum(), (frame.status >= LEASED).sum()
         # Until the last known grant has expired, a renewal may end with it.
         grant_expiry_s = self._get_summary_time_s(shard) + self._context.timing.grant_lease_s

@@ -100,7 +100,7 @@ class GrantLoop:
         def send_round() -> None:
             # Grants may have expired during a slow commit, so the charges are read again.
             record = HeadroomRecord(
-                shard.feeders.start,
+                shard.feeders[0],
                 lease_id,
                 self.sum_budgets(self.ledger.compute_charges(context.now_s)).T,
                 self._state.rating_factor.copy(),

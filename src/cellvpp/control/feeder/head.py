@@ -52,12 +52,12 @@ class FeederHead:
                 self._forward_metering(message)
 
     def handle_call(self, call: Call, respond: Respond) -> None:
-        first_feeder = self.model.shard.feeders.start
+        feeders = self.model.shard.feeders
         match call.request:
             case GetFeeder(feeder_id):
-                respond(self._describe_feeder(feeder_id - first_feeder))
+                respond(self._describe_feeder(feeders.index(feeder_id)))
             case DerateFeeder(feeder_id, factor, rating_version):
-                entry = Derate(feeder_id - first_feeder, factor, rating_version)
+                entry = Derate(feeders.index(feeder_id), factor, rating_version)
                 self.context.commit(entry, lambda: respond(self._answer_derate(entry)))
 
     def handle_new_parent(self) -> None:

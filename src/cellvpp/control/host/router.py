@@ -120,8 +120,9 @@ def _find_group(topology: Topology, request: Request) -> int | Refusal:
             return DISPATCHER_GROUP
     if shard := topology.find_shard(axis, index):
         return shard.feeder_group if axis == "feeders" else shard.cell_group
-    name, last_index = axis.removesuffix("s"), getattr(topology.shards[-1], axis).stop - 1
-    return Refusal("not_found", f"there is no {name} {index}: ids run from 0 to {last_index}")
+    name, next_id = axis.removesuffix("s"), getattr(topology.index.next_ids, axis)
+    cause = "it was removed" if 0 <= index < next_id else f"ids run from 0 to {next_id - 1}"
+    return Refusal("not_found", f"there is no {name} {index}: {cause}")
 
 
 def _describe_timeout(call: _PendingCall) -> Refusal:

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from cellvpp.consensus.timing import ConsensusTiming
 from cellvpp.envelopes.planning import Planning
-from cellvpp.grid.source import GridSource
+from cellvpp.model.store import ModelStore
 from cellvpp.model.topology import Topology
 from cellvpp.protocol.timing import Timing
 
@@ -31,7 +31,7 @@ class NodeSettings:
     nodes: Sequence[NodeInfo]
     placement: Mapping[int, Sequence[int]]
     topology: Topology
-    grid_source: GridSource
+    store: ModelStore
     planning: Planning = field(default_factory=Planning)
     timing: Timing = field(default_factory=Timing)
     consensus_timing: ConsensusTiming = field(default_factory=ConsensusTiming)

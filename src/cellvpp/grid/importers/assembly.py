@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cellvpp.arrays import ComplexArray, Float64Array, Int32Array
+from cellvpp.grid.ids import create_ids
 from cellvpp.grid.importers.connections import Connections
 from cellvpp.grid.importers.network import (
     ALL_PHASES,
@@ -22,8 +23,16 @@ from cellvpp.grid.importers.network import (
     compute_sequence_impedances,
 )
 from cellvpp.grid.importers.radial import RadialNetwork
-from cellvpp.grid.model import UNRATED_VA, Forest, Grid, accumulate_starts
-from cellvpp.grid.stored import Names, StoredGrid
+from cellvpp.grid.model import (
+    UNRATED_VA,
+    Contracts,
+    Forest,
+    Grid,
+    accumulate_starts,
+    create_default_contracts,
+)
+from cellvpp.grid.names import Names, encode_names
+from cellvpp.grid.stored import StoredGrid
 
 IndexArray = NDArray[np.intp]
 
@@ -76,18 +85,44 @@ def assemble_grid(
         connection_phases=[load.phases for load in connections.loads],
     )
     grid = Grid(
-        first_feeder=0,
-        first_cell=0,
-        first_home=0,
+        ids=create_ids((len(sources), len(cell_roots), len(home_cell))),
         mv=_build_forest(table, mv, network.phase_count),
         lv=_build_forest(table, lv, network.phase_count),
         homes=connections.homes,
         source_voltage_pu=np.array([network.sources[i].voltage_pu for i in sources], np.float32),
+        names=_collect_names(radial, connections, mv_buses, lv_buses)._replace(
+            cells=encode_names([radial.buses[root].branch.name for root in cell_roots]),
+            feeders=encode_names([network.sources[source].name for source in sources]),
+        ),
+        contracts=_tabulate_contracts(network, connections),
     )
-    source_names = [bus.name for bus in radial.buses if bus.parent < 0]
-    bus_names = np.array([bus.name for bus in radial.buses] + source_names)
-    home_names = np.array([load.name for load in connections.loads])
-    return StoredGrid(grid, Names(home_names, bus_names[lv_buses], bus_names[mv_buses]))
+    return StoredGrid(grid)
+
+
+def _collect_names(
+    radial: RadialNetwork, connections: Connections, mv_buses: IndexArray, lv_buses: IndexArray
+) -> Names:
+    buses = radial.buses + [bus for bus in radial.buses if bus.parent < 0]
+    bus_names = encode_names([bus.name for bus in buses])
+    branch_names = encode_names([bus.branch.name for bus in buses])
+    return Names(
+        homes=encode_names([load.name for load in connections.loads]),
+        lv_buses=bus_names[lv_buses],
+        mv_buses=bus_names[mv_buses],
+        lv_branches=branch_names[lv_buses],
+        mv_branches=branch_names[mv_buses],
+    )
+
+
+def _tabulate_contracts(network: Network, connections: Connections) -> Contracts | None:
+    if not network.contracts:
+        return None
+    contracts = create_default_contracts(len(connections.loads))
+    for home, load in enumerate(connections.loads):
+        if contract := network.contracts.get(load.name):
+            for column, value in zip(contracts, contract, strict=True):
+                column[..., home] = np.asarray(value)
+    return contracts
 
 
 def _tabulate_buses(

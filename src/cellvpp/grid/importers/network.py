@@ -8,6 +8,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from cellvpp.arrays import PHASORS, ComplexArray, Float64Array
+from cellvpp.grid.model import DIRECT_CLASS, NO_CAP, NO_GATEWAY
 
 ALL_PHASES: Final = 0b111
 
@@ -101,6 +102,15 @@ class Device(NamedTuple):
     voltage_response: VoltageResponse | None = None  # unless a home controls it
 
 
+class Contract(NamedTuple):
+    """One home's row of `Contracts`."""
+
+    cap_w: tuple[int, ...] = (NO_CAP, NO_CAP)
+    is_opted_out: bool = False
+    lease_class: int = DIRECT_CLASS
+    gateway: int = NO_GATEWAY
+
+
 class Defect(NamedTuple):
     """A reason to refuse the network, or to skip the cells that contain `buses`."""
 
@@ -158,6 +168,7 @@ class Network:
     fixed_loads: list[Load] = field(default_factory=list)  # never connection points
     shunts: list[Shunt] = field(default_factory=list)
     devices: list[Device] = field(default_factory=list)
+    contracts: dict[str, Contract] = field(default_factory=dict)  # by the name of a load
     defects: list[Defect] = field(default_factory=list)
     assumptions: Findings = field(default_factory=Findings)  # values that the file leaves open
     warnings: Findings = field(default_factory=Findings)  # elements that get no envelope

@@ -46,7 +46,8 @@ def build_models(
     With a `climb_count` of 0, three-phase margins cover uncontrolled power only.
     """
     arrays, withholding = assemble_arrays(grid, planning, climb_count, may_withhold=True)
-    installed_w = compute_installed_w(grid.homes) * withholding.is_allowed
+    cap_w = grid.get_contracts().cap_w
+    installed_w = np.minimum(compute_installed_w(grid.homes), cap_w) * withholding.is_allowed
     defaults_w = compute_defaults(planning, *arrays, installed_w)
     (feeder_arrays, cell_arrays), checks = _reserve_defaults(grid, planning, arrays, defaults_w)
     if checks:
@@ -54,7 +55,9 @@ def build_models(
     # Compile the kernels of `find_binding_constraints` now, not on a running node's event loop.
     compute_extremes(cell_arrays.network, 0, defaults_w, np.ones(2))
     compute_sensitivity_row(cell_arrays.network, 0, 0)
-    return FeederModel(feeder_arrays, planning), CellModel(cell_arrays, planning, withholding)
+    return FeederModel(feeder_arrays, planning), CellModel(
+        cell_arrays, planning, withholding, cap_w
+    )
 
 
 def _reserve_defaults(

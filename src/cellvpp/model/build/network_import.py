@@ -78,7 +78,7 @@ def import_cluster_grid(path: Path, spec: GridSpec, planning: Planning) -> Impor
     imported = import_network(network, planning, options)
     grid = add_drawn_devices(imported.source.grid, penetrations, spec.seed)
     notes = imported.notes + list_withholding_notes(imported.withholding, imported.source, planning)
-    return imported._replace(source=StoredGrid(grid, imported.source.names), notes=notes)
+    return imported._replace(source=StoredGrid(grid), notes=notes)
 
 
 def import_network(
@@ -180,4 +180,6 @@ class _Importer:
             raise build_refusal(heading, findings, *hints) from error
         for statement, names in findings.names_by_statement.items():
             self._network.warnings.add(f"skipped, {statement}", *names)
-        self._skipped_roots |= {self.radial.get_bus(source.get_bus_name(cell, 0)) for cell in cells}
+        self._skipped_roots |= {
+            self.radial.get_bus(source.grid.get_bus_name(cell, 0)) for cell in cells
+        }

@@ -17,9 +17,10 @@ from cellvpp.control.warm_up import compile_kernels
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.cluster_file import ClusterConfig
 from cellvpp.deployment.endpoints import load_endpoint
+from cellvpp.model.topology import Topology
 from cellvpp.runtime.clock import Clock, read_monotonic_s
 from cellvpp.runtime.process.logs import configure_logging
-from cellvpp.runtime.process.model_builder import ModelBuilder
+from cellvpp.runtime.process.model_loader import ModelLoader
 from cellvpp.runtime.process.node_runtime import NodeRuntime
 from cellvpp.runtime.process.tuning import tune_interpreter
 from cellvpp.runtime.records import RecordWriter
@@ -63,7 +64,7 @@ async def _serve_node(
     local = Peer("node", node_id)
     endpoint = load_endpoint(directory, config, local)
     tokens = directory.load_tokens()
-    settings = _create_settings(config, node_id)
+    settings = _create_settings(directory, config, node_id)
     node_config = config.nodes[node_id]
     configure_logging(local.name)
     address = await find_listen_address(node_config.bind_address or node_config.address)
@@ -73,13 +74,12 @@ async def _serve_node(
         bind_socket(address, node_config.api_port) as api_socket,
     ):
         store = LogStore(directory.claim_node_directory(config, node_id), environment.file_system)
-        directory.restrict_network_files()
-        compile_kernels(settings.grid_source.phase_count)
+        compile_kernels(settings.topology.index.phase_count)
         recovered = store.recover()
         store.preallocate_segments()
         if recovered.damaged_bytes:
             _logger.warning("log is damaged", extra={"damaged_bytes": recovered.damaged_bytes})
-        poll_model = ModelBuilder(settings).poll_model
+        poll_model = ModelLoader(settings).poll_model
         runtime = NodeRuntime(
             ControlNode(settings, recovered, environment.clock(), environment.roles, poll_model),
             endpoint._replace(listener=peer_socket),
@@ -104,8 +104,10 @@ async def _serve_node(
             runtime.close()
 
 
-def _create_settings(config: ClusterConfig, node_id: int) -> NodeSettings:
-    source = config.open_grid()
+def _create_settings(
+    directory: ClusterDirectory, config: ClusterConfig, node_id: int
+) -> NodeSettings:
+    index = directory.load_index()
     return NodeSettings(
         node_id=node_id,
         boot_id=secrets.randbits(63),
@@ -115,9 +117,9 @@ def _create_settings(config: ClusterConfig, node_id: int) -> NodeSettings:
             for each in config.active_nodes
         ],
         placement=dict(enumerate(config.placement)),
-        topology=config.create_topology(source.layout),
-        grid_source=source,
-        planning=config.planning,
-        timing=config.timing,
+        topology=Topology(index),
+        store=directory.store,
+        planning=index.planning,
+        timing=index.timing,
         consensus_timing=config.consensus_timing,
     )

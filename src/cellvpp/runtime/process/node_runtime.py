@@ -9,6 +9,7 @@ from typing import Any, Final
 from cellvpp.consensus.storage import WriteBatch
 from cellvpp.control.host.settings import NodeInfo
 from cellvpp.control.node import ControlNode, Output
+from cellvpp.model.directory import NamedAxis, NameSearch
 from cellvpp.protocol.gateway_frames import FieldFrame
 from cellvpp.protocol.messages import NodeMessage, is_bulk
 from cellvpp.protocol.requests import Refusal, Request, Response, WriteRequest
@@ -51,7 +52,7 @@ class NodeRuntime(Driver):
             {"node": is_bulk, "gateway": is_bulk_frame},
         )
         self.metrics = NodeMetrics(self.transport, self.get_status)
-        self.grid_source = node.settings.grid_source
+        self._name_search = NameSearch(node.settings.store)
         self.registry = self.metrics.registry
         self._log_writer = LogWriter(write_batch, self._confirm_durable, self.stop_with_error)
         self._records = records
@@ -83,6 +84,9 @@ class NodeRuntime(Driver):
 
     def get_status(self) -> Status:
         return self.node.get_status()
+
+    def find_by_name(self, axis: NamedAxis, name: str) -> dict[int, str]:
+        return self._name_search.find_by_name(self.node.settings.topology.index, axis, name)
 
     def is_ready(self) -> bool:
         """Return whether every replica here has caught up and a dispatch can be forwarded."""

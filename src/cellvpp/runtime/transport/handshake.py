@@ -73,7 +73,7 @@ def decode_hello(payload: memoryview, local: Hello) -> Hello:
     for field, cause in (
         ("version", "the processes run incompatible releases"),
         ("cluster_id", "the processes belong to different clusters"),
-        ("fingerprint", "the cluster files differ in grid, planning, timing, shards or gateways"),
+        ("fingerprint", "the cluster files differ in placement"),
     ):
         if (received := getattr(remote, field)) != getattr(local, field):
             # The peer gets this message. Without TLS, `cluster_id` is the only credential.

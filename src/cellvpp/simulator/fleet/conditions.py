@@ -57,8 +57,9 @@ class Conditions:
         devices: DeviceTable,
     ) -> None:
         self._settings, self._shard, self._home_start = settings, shard, devices.home_start
+        self._feeders = settings.index.get_positions(shard, "feeders")
         self._device_home = devices.home
-        self._generator = np.random.default_rng([settings.seed, shard.cells.start, 1])
+        self._generator = np.random.default_rng([settings.seed, shard.cells[0], 1])
         self._clouds: list[tuple[CloudEdge, Int32Array, Float32Array]] = []
         self._surges: list[tuple[EvSurge, Int32Array]] = []
         self._source_steps: list[tuple[SourceVoltage, Int32Array]] = []
@@ -72,7 +73,8 @@ class Conditions:
     def add_event(self, event: FieldEvent, indices: NDArray[np.integer]) -> None:
         """Add `event`, with the `indices` that `select_targets` returns for it."""
         shard = self._shard
-        cells, ranks = _localise_indices(indices, shard.cells)
+        positions = self._settings.index.get_positions(shard, "cells")
+        cells, ranks = _localise_indices(indices, positions)
         match event:
             case CloudEdge() if len(cells):
                 self._clouds.append((event, cells, ranks * (1 - _EDGE_WIDTH) * event.ramp_s))
@@ -81,7 +83,7 @@ class Conditions:
             case DerateFeeders():
                 self._derates.append(event)
             case SourceVoltage():
-                self._source_steps.append((event, _localise_indices(indices, shard.feeders)[0]))
+                self._source_steps.append((event, _localise_indices(indices, self._feeders)[0]))
             case CutCells() if len(cells):
                 self._cut_off_homes.append((event, self._list_homes(cells)))
             case FieldLink() if len(cells):
@@ -91,8 +93,8 @@ class Conditions:
                     (event, homes[self._generator.random(len(homes)) < event.offline])
                 )
             case RebootDevices():
-                first = self._settings.grid_source.layout.device_counts[: shard.cells.start].sum()
-                rebooted, _ = _localise_indices(indices, range(first, first + shard.device_count))
+                first = self._settings.index.layout.device_counts[: positions.start].sum()
+                rebooted, _ = _localise_indices(indices, slice(first, first + shard.device_count))
                 self._cut_off_homes.append((event, np.unique(self._device_home[rebooted])))
             case UnresponsiveDevices():
                 self._device_failures.append(event)
@@ -124,10 +126,10 @@ class Conditions:
         return step_pu
 
     def compute_rating_factor(self, time_s: float) -> Float32Array:
-        settings, feeders = self._settings, self._shard.feeders
+        settings = self._settings
         return field_events.compute_rating_factors(
-            self._derates, settings.grid_source.layout, settings.seed, time_s
-        )[feeders.start : feeders.stop]
+            self._derates, settings.index.layout, settings.seed, time_s
+        )[self._feeders]
 
     def compute_failed_fraction(self, time_s: float) -> float:
         return sum(event.fraction for event in self._device_failures if event.is_active(time_s))
@@ -145,7 +147,7 @@ class Conditions:
 
     def find_voltage_faults(self, time_s: float) -> dict[int, float | None]:
         return {
-            event.home - self._shard.homes.start: event.voltage_pu
+            self._shard.homes.index(event.home): event.voltage_pu
             for event in self._voltage_faults
             if event.is_active(time_s)
         }
@@ -167,7 +169,7 @@ class Conditions:
         if not (longest_s or max_delay_s.any()):
             return impairments if is_offline.any() or rates.any() else None
         # A new generator with the same seed gives each home the same delay at every call.
-        generator = np.random.default_rng([self._settings.seed, self._shard.cells.start, 4])
+        generator = np.random.default_rng([self._settings.seed, self._shard.cells[0], 4])
         model_share, event_share = generator.random((2, len(is_offline)), np.float32)
         delay_s = event_share * np.repeat(max_delay_s, np.diff(self._home_start))
         delay_s += shortest_s + model_share * (longest_s - shortest_s)
@@ -200,7 +202,7 @@ class Conditions:
         return np.flatnonzero(np.repeat(is_selected, np.diff(self._home_start))).astype(np.int32)
 
 
-def _localise_indices(indices: NDArray[np.integer], span: range) -> tuple[Int32Array, Float32Array]:
+def _localise_indices(indices: NDArray[np.integer], span: slice) -> tuple[Int32Array, Float32Array]:
     """Return the indices in `span`, counted from its start, and their positions from 0 to 1."""
     positions = np.flatnonzero((indices >= span.start) & (indices < span.stop))
     ranks = (positions / len(indices)).astype(np.float32)

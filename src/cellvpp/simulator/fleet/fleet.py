@@ -33,7 +33,7 @@ class Fleet:
     """Call `advance` after every other method, and again at `FleetOutput.wake_at_s`."""
 
     def __init__(self, settings: FleetSettings, now_s: float) -> None:
-        compile_model_kernels(settings.grid_source.phase_count, settings.field.model)
+        compile_model_kernels(settings.index.phase_count, settings.field.model)
         self._scheduler = scheduler = ScenarioScheduler(float(now_s))
         self._frames: list[tuple[int, FieldFrame]] = []
         self._records: list[FieldRecord] = []
@@ -41,7 +41,7 @@ class Fleet:
         self.simulations: dict[int, ShardSimulation] = {}  # by first cell
         for shard in settings.shards:
             recorder = Recorder(shard.id, scheduler.get_scenario_time_s, self._records.append)
-            self.simulations[shard.cells.start] = ShardSimulation(
+            self.simulations[shard.cells[0]] = ShardSimulation(
                 settings, shard, scheduler, recorder, self._send_frame
             )
             scheduler.finish_tasks()
@@ -61,7 +61,7 @@ class Fleet:
 
     def add_event(self, event: FieldEvent) -> None:
         """Play one more event. Call this after `start_scenario`."""
-        indices = select_targets(event, self._settings.grid_source.layout, self._settings.seed)
+        indices = select_targets(event, self._settings.index.layout, self._settings.seed)
         for simulation in self.simulations.values():
             simulation.add_event(event, indices)
 

@@ -55,9 +55,9 @@ class ShardGateway:
     ) -> None:
         self._own_homes = own_homes
         self._settings, self._homes, self._scheduler, self._send = settings, homes, scheduler, send
-        self._cells = (int(shard.cells.start), len(shard.cells))
+        self._cells = (shard.cells[0], len(shard.cells))
         self._home_start = homes.equipment.table.home_start
-        self.link = Link(scheduler, np.random.default_rng([settings.seed, shard.cells.start, 2]))
+        self.link = Link(scheduler, np.random.default_rng([settings.seed, shard.cells[0], 2]))
         self._telemetry = TelemetryCollector(homes, self.link)
         self._every_home = np.ones(len(shard.homes), np.bool_)
         self._polling_node: int | None = None

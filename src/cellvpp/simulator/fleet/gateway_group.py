@@ -29,7 +29,7 @@ class GatewayGroup:
         scheduler: ScenarioScheduler,
         send: Callable[[int, FieldFrame], None],
     ) -> None:
-        table, first_cell = homes.equipment.table, int(shard.cells.start)
+        table, first_cell = homes.equipment.table, shard.cells[0]
         whole = GatewayRange(0, first_cell, len(shard.cells))
         ranges = [part for part in settings.gateways if part.first_cell in shard.cells] or [whole]
         self._home_start, self._send = table.home_start, send

@@ -4,7 +4,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from cellvpp.envelopes.planning import Planning
-from cellvpp.grid.source import GridSource
+from cellvpp.model.index import ModelIndex
+from cellvpp.model.store import ModelStore
 from cellvpp.model.topology import GatewayRange, Shard
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import FieldEvent
@@ -14,7 +15,8 @@ from cellvpp.simulator.field_settings import IDEAL_FIELD, FieldSettings
 @dataclass(frozen=True, kw_only=True)
 class FleetSettings:
     boot_id: int  # new at each start
-    grid_source: GridSource
+    index: ModelIndex
+    store: ModelStore
     shards: Sequence[Shard]
     planning: Planning
     timing: Timing

@@ -16,7 +16,7 @@ from cellvpp.audit.records import HomeNames, TraceStep
 from cellvpp.audit.voltage import NetworkLimits
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.model import Grid
-from cellvpp.model.build.assembly import build_models
+from cellvpp.model.bundle import Bundle, load_bundle
 from cellvpp.model.topology import Shard
 from cellvpp.protocol.gateway_frames import FieldFrame
 from cellvpp.simulator.field_events import CloudEdge, EvSurge, FieldEvent, RebootDevices
@@ -48,9 +48,10 @@ class ShardSimulation:
     ) -> None:
         self._settings, self.shard, self._scheduler = settings, shard, scheduler
         self._recorder = recorder
-        self.grid = settings.grid_source.build(shard.feeders)
+        bundle = load_bundle(settings.store, shard.bundle_digest)
+        self.grid = bundle.grid
         limits = derive_network_limits(self.grid, settings.planning)
-        self.homes = _create_homes(settings, self.grid, limits, scheduler, recorder)
+        self.homes = _create_homes(settings, shard, bundle, limits, scheduler, recorder)
         self.gateways = GatewayGroup(settings, shard, self.homes, scheduler, send)
         self._conditions = Conditions(settings, shard, self.homes.equipment.table)
         self._slices = split_into_slices(self.grid)
@@ -63,7 +64,7 @@ class ShardSimulation:
     def start_sampling(self) -> None:
         self._schedule_sample(0)
         if self._settings.trace:
-            names = [self._settings.grid_source.get_home_name(home) for home in self.shard.homes]
+            names = np.strings.decode(self.grid.list_names("homes")).tolist()
             self._recorder.append(HomeNames(*self._recorder.create_header(), names))
 
     def add_event(self, event: FieldEvent, indices: NDArray[np.integer]) -> None:
@@ -83,9 +84,7 @@ class ShardSimulation:
             scheduler.call_at(scheduler.origin_s + event.at_s, None, reboot)
 
     def record_summary(self) -> None:
-        self.homes.audit.record_summary(
-            self._settings.grid_source.get_bus_name, self._skipped_step_count
-        )
+        self.homes.audit.record_summary(self.grid.get_bus_name, self._skipped_step_count)
 
     def _apply_transition(self, time_s: float) -> None:
         homes, conditions = self.homes, self._conditions
@@ -193,7 +192,7 @@ class ShardSimulation:
         if (interval + 1) % settings.feeder_sample_stride == 0:
             for feeder in settings.sampled_feeders:
                 if feeder in self.shard.feeders:
-                    homes.audit.record_feeder(feeder - self.shard.feeders.start, self._source_pu)
+                    homes.audit.record_feeder(self.shard.feeders.index(feeder), self._source_pu)
         if (
             settings.duration_s is None
             or (interval + 1) * settings.interval_s < settings.duration_s
@@ -206,13 +205,15 @@ class ShardSimulation:
 
 def _create_homes(
     settings: FleetSettings,
-    grid: Grid,
+    shard: Shard,
+    bundle: Bundle,
     limits: NetworkLimits,
     scheduler: ScenarioScheduler,
     recorder: Recorder,
 ) -> SimulatedHomes:
+    grid = bundle.grid
     generator = np.random.default_rng([settings.seed, grid.first_cell])
-    position_km = settings.grid_source.layout.position_km[grid.first_cell :][: grid.cell_count]
+    position_km = settings.index.layout.position_km[settings.index.get_positions(shard, "cells")]
     equipment = Equipment(grid, position_km, settings.start_time_s, settings.field, generator)
     model, timing = settings.field.create_model(), settings.timing
     field_generator = np.random.default_rng([settings.seed, grid.first_cell, 3])
@@ -226,7 +227,7 @@ def _create_homes(
     if model.offline_fraction:
         homes = range(grid.first_home, grid.first_home + grid.home_count)
         churn = OfflineChurn(homes, model, timing.envelope_lease_s, field_generator)
-    default_w = build_models(grid, settings.planning)[1].default_limits_w.astype(np.int16)
+    default_w = bundle.cell_arrays.default_limits_w.astype(np.int16)
     leases = HomeLeases(
         default_w, grid.lv.connection_start, timing, scheduler.now_s, generator, settle_delay_s
     )

@@ -9,7 +9,7 @@ from cellvpp.audit.recorder import Recorder
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.minimal import MinimalGrid
 from cellvpp.leases.terms import LeaseId, Token
-from cellvpp.model.topology import split_into_shards
+from cellvpp.model.compiler import compile_in_memory
 from cellvpp.protocol.gateway_frames import Envelopes, Poll, Setpoints
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import FieldLink
@@ -28,12 +28,13 @@ def compile_kernels(phase_count: int) -> None:
 @cache
 def compile_model_kernels(phase_count: int, model: FieldModelName) -> None:
     """Play one interval on a grid of one cell, and discard the output."""
-    source = MinimalGrid(phase_count)
-    (shard,) = split_into_shards(source.layout, 1)
+    index, store = compile_in_memory(MinimalGrid(phase_count), Planning(), Timing())
+    (shard,) = index.shards
     event = FieldLink(at_s=0, duplicate=1)
     settings = FleetSettings(
         boot_id=1,
-        grid_source=source,
+        index=index,
+        store=store,
         shards=[shard],
         planning=Planning(),
         timing=Timing(),
@@ -45,7 +46,7 @@ def compile_model_kernels(phase_count: int, model: FieldModelName) -> None:
     recorder = Recorder(shard.id, scheduler.get_scenario_time_s, lambda _: None)
     simulation = ShardSimulation(settings, shard, scheduler, recorder, lambda *_: None)
     simulation.start_sampling()
-    simulation.add_event(event, select_targets(event, source.layout, settings.seed))
+    simulation.add_event(event, select_targets(event, index.layout, settings.seed))
     scheduler.finish_tasks()
     lease = (0, 1, Token(settings.boot_id, 0.0), LeaseId(1, 1))
     limit_w, change_w = np.zeros(len(shard.homes), np.int16), np.zeros(shard.device_count, np.int16)

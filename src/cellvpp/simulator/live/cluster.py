@@ -70,7 +70,9 @@ async def launch_cluster(
     async with AsyncExitStack() as resources:
         spec = scenario.create_cluster_spec()
         config = resources.enter_context(
-            prepare_local_cluster(directory, spec, *counts, scenario.cluster.sites, plan.api_port)
+            prepare_local_cluster(
+                directory, spec, *counts, scenario.cluster.sites, plan.api_port, plan.keeps_grid
+            )
         )
         directory.client_file.unlink(missing_ok=True)
         resources.callback(directory.client_file.unlink, missing_ok=True)

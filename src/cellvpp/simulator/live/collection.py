@@ -13,6 +13,7 @@ from cellvpp.audit.run_records import DerateDelay, DeskRecord, NodeOutage, Repli
 from cellvpp.deployment.cluster_directory import ClusterDirectory, NodeIdentity
 from cellvpp.deployment.cluster_file import ClusterConfig, read_toml_file
 from cellvpp.errors import InputError
+from cellvpp.model.topology import Topology
 from cellvpp.protocol.records import HeadroomRecord
 from cellvpp.runtime.records import RecordReader, list_record_names
 from cellvpp.runtime.wal.store import LogStore
@@ -28,7 +29,8 @@ def collect_records(
     scenario: Scenario, directories: Sequence[Path], clock_error_s: float = 0.0
 ) -> RunRecords:
     """Search `directories` recursively, and return the records of the desk's last run."""
-    config = _find_config(directories)
+    cluster = _find_cluster(directories)
+    config, index = cluster.load_config(), cluster.load_index()
     entries = defaultdict[type, list[Any]](list)
     for _, entry in _read_records(directories, DESK_RECORD_NAME, DeskEntry):
         if isinstance(entry, RunStart):
@@ -39,8 +41,8 @@ def collect_records(
     origin_s = entries[RunStart][0].origin_s
     outages = {(outage.node, outage.start_s): outage for outage in entries[NodeOutage]}
     return RunRecords(
-        topology=config.create_topology(config.open_grid().layout),
-        timing=config.timing,
+        topology=Topology(index),
+        timing=index.timing,
         node_count=len(config.nodes),
         placement=dict(enumerate(config.placement)),
         origin_s=origin_s,
@@ -65,7 +67,7 @@ def is_simulated_run(directories: Sequence[Path]) -> bool:
 
 async def wait_for_summaries(directory: ClusterDirectory, timeout_s: float) -> None:
     """Wait for every shard's last record. After a timeout, the audit reports it as missing."""
-    pending_shards = set(range(directory.load_config().shard_count))
+    pending_shards = set(range(len(directory.load_index().shards)))
     readers = _open_readers([directory.path], GATEWAY_PREFIX, FieldRecord)
     with suppress(TimeoutError):
         async with asyncio.timeout(timeout_s):
@@ -81,15 +83,15 @@ def _find_files(directories: Sequence[Path], pattern: str) -> list[Path]:
     )
 
 
-def _find_config(directories: Sequence[Path]) -> ClusterConfig:
+def _find_cluster(directories: Sequence[Path]) -> ClusterDirectory:
     paths = _find_files(directories, "cluster.toml")
-    configs = [ClusterDirectory(path.parent).load_config() for path in paths]
-    if (cluster_count := len({config.cluster_id for config in configs})) != 1:
+    clusters = [ClusterDirectory(path.parent) for path in paths]
+    if (cluster_count := len({cluster.load_config().cluster_id for cluster in clusters})) != 1:
         raise InputError(
             f"expected the cluster.toml of one cluster below {', '.join(map(str, directories))}, "
             f"but found {cluster_count} clusters"
         )
-    return max(configs, key=lambda config: len(config.nodes))
+    return max(clusters, key=lambda cluster: len(cluster.load_config().nodes))
 
 
 def _open_readers(directories: Sequence[Path], prefix: str, record_type: Any) -> list[RecordReader]:

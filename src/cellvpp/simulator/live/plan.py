@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from cellvpp.grid.model import Layout
 from cellvpp.grid.source import open_grid
 from cellvpp.model.build.preparation import check_preset_planning, prepare_grid
+from cellvpp.model.index import ModelIndex
 from cellvpp.simulator.fleet.settings import FleetSettings
 from cellvpp.simulator.live.sizing import (
     ProcessCounts,
@@ -29,6 +30,7 @@ class LaunchPlan(NamedTuple):
     counts: ProcessCounts
     flaw: str | None = None
     api_port: int | None = None
+    keeps_grid: bool = False  # the grid is the data directory's, and not the scenario's
 
 
 @contextmanager
@@ -36,23 +38,29 @@ def plan_launch(
     scenario: Scenario,
     report_progress: Callable[[str], None],
     physics_step_s: float = FleetSettings.physics_step_s,
+    stored: ModelIndex | None = None,
 ) -> Iterator[LaunchPlan]:
-    """Raise `InputError` if `scenario` cannot run here. The plan is valid inside the context."""
+    """Raise `InputError` if `scenario` cannot run here. The plan is valid inside the context.
+
+    A `stored` model replaces the scenario's grid.
+    """
     machine = measure_machine()
-    if scenario.grid.network is None:
-        check_memory(scenario.grid.resolve_counts().homes, 1 + scenario.cluster.replicas, machine)
+    if stored or scenario.grid.network is None:
+        homes = len(stored.ids.homes) if stored else scenario.grid.resolve_counts().homes
+        check_memory(homes, 1 + scenario.cluster.replicas, machine)
     with tempfile.TemporaryDirectory() as directory:
         grid, planning = prepare_grid(
             scenario.grid, scenario.planning, Path(directory), report_progress
         )
-        source = open_grid(grid)
+        source = stored or open_grid(grid)
         layout = source.layout
         home_count = int(layout.home_start[-1])
         if scenario.trace:
             check_trace_size(home_count, scenario.duration_s, physics_step_s)
         counts = choose_process_counts(scenario.cluster, home_count, machine)
         scenario.check_events(layout, counts.nodes)
-        check_preset_planning(grid, planning)
+        if not stored:
+            check_preset_planning(grid, planning)
         report_progress(f"{scenario.name}: {_describe_layout(layout)}")
         if scenario.desk.lets_targets_lapse(scenario.timing):
             report_progress(
@@ -60,7 +68,11 @@ def plan_launch(
                 f"after timing.target_validity_s = {scenario.timing.target_validity_s:g}"
             )
         yield LaunchPlan(
-            replace(scenario, grid=grid, planning=planning), layout, source.phase_count, counts
+            replace(scenario, grid=grid, planning=planning),
+            layout,
+            source.phase_count,
+            counts,
+            keeps_grid=bool(stored),
         )
 
 

@@ -13,7 +13,6 @@ from datetime import UTC, datetime, timedelta
 from typing import Final, TypeVar
 
 import msgspec
-import numpy as np
 
 from cellvpp.consensus.timing import ConsensusTiming
 from cellvpp.control.cluster.placement import place_groups
@@ -21,7 +20,9 @@ from cellvpp.control.host.replica import Head, ReplicatedState
 from cellvpp.control.host.settings import NodeInfo, NodeSettings
 from cellvpp.control.node import PRODUCTION_ROLES, Roles
 from cellvpp.grid.source import open_grid
-from cellvpp.model.topology import GatewayRange, Topology, choose_shard_count
+from cellvpp.model.compiler import compile_in_memory
+from cellvpp.model.sharding import choose_shard_count
+from cellvpp.model.topology import Topology
 from cellvpp.protocol.requests import GetCapacity, PostTarget, Refusal, Request, Response
 from cellvpp.protocol.views import Capacity, Report, Status, View
 from cellvpp.simulator.clock import DriftingClock
@@ -74,7 +75,8 @@ class VirtualCluster:
         ]
         fleet_settings = FleetSettings(
             boot_id=1,
-            grid_source=self.settings.grid_source,
+            index=self.topology.index,
+            store=self.settings.store,
             shards=self.topology.shards,
             gateways=list(itertools.chain(*map(self.topology.list_gateways, self.topology.shards))),
             planning=scenario.planning,
@@ -214,15 +216,13 @@ def _create_settings(
         NodeInfo(index, f"site-{index * table.sites // node_count}", f"host-{index}", url="")
         for index in range(node_count)
     ]
-    gateway_cells = np.array_split(np.arange(len(source.layout.device_counts)), gateway_count)
-    topology = Topology(
-        source.layout,
-        shard_count or choose_shard_count(source.layout, node_count, table.cells_per_group),
-        [
-            GatewayRange(index, int(cells[0]), len(cells))
-            for index, cells in enumerate(gateway_cells)
-        ],
+    shard_count = shard_count or choose_shard_count(
+        source.layout, node_count, table.cells_per_group
     )
+    model_index, store = compile_in_memory(
+        source, scenario.planning, scenario.timing, shard_count, gateway_count
+    )
+    topology = Topology(model_index)
     return NodeSettings(
         node_id=0,
         boot_id=0,
@@ -230,7 +230,7 @@ def _create_settings(
         nodes=nodes,
         placement=place_groups(topology.shards, nodes, table.replicas, table.separate_heads),
         topology=topology,
-        grid_source=source,
+        store=store,
         planning=scenario.planning,
         timing=scenario.timing,
         consensus_timing=consensus_timing,

@@ -14,7 +14,7 @@ from cellvpp.consensus.timing import ConsensusTiming
 from cellvpp.control.node import PRODUCTION_ROLES
 from cellvpp.grid.source import open_grid
 from cellvpp.model.build.preparation import check_preset_planning, prepare_grid
-from cellvpp.model.topology import choose_shard_count
+from cellvpp.model.sharding import choose_shard_count
 from cellvpp.protocol.requests import ListReports
 from cellvpp.protocol.views import Report, ReportPage
 from cellvpp.simulator.flaws import FLAWS

@@ -11,6 +11,7 @@ from cellvpp.audit.power_flow import ConvergenceError, PowerFlow
 from cellvpp.audit.voltage import VoltageChecker
 from cellvpp.audit.worst_case import Corners
 from cellvpp.errors import SafetyError
+from cellvpp.model.bundle import load_grid
 from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.protocol.records import HeadroomRecord
 from cellvpp.simulator.fleet.shard import derive_network_limits
@@ -24,7 +25,7 @@ class HeadroomChecker:
 
     def __init__(self, cluster: VirtualCluster, live: LiveEnvelopes) -> None:
         self._live = live
-        self._grid = grid = cluster.settings.grid_source.build(live.shard.feeders)
+        self._grid = grid = load_grid(cluster.settings.store, live.shard.bundle_digest)
         self._limits = derive_network_limits(grid, cluster.scenario.planning)
         self._corners = Corners(grid, self._limits)
         self._first_homes = grid.lv.connection_start[grid.mv.connection_start[:-1]]
@@ -52,7 +53,7 @@ class HeadroomChecker:
         )
         excess_w = live_w - (self._published.headroom_w if self._published else default_w)
         if excess_w.max() > 0:
-            feeder = self._grid.first_feeder + excess_w.max(axis=0).argmax()
+            feeder = self._grid.ids.feeders[excess_w.max(axis=0).argmax()]
             raise SafetyError(
                 f"P2: live envelopes exceed the headroom of feeder {feeder} by {excess_w.max()} W"
             )

@@ -28,10 +28,10 @@ class LiveEnvelopes:
 
     def __init__(self, cluster: VirtualCluster, shard: Shard) -> None:
         self.shard = shard
-        self.homes = cluster.fleet.machine.simulations[shard.cells.start].homes
+        self.homes = cluster.fleet.machine.simulations[shard.cells[0]].homes
         self._loop = cluster.loop
         self._margins = cluster.scenario.timing.margins
-        self._home_start = cluster.topology.layout.home_start - shard.homes.start
+        self._home_start = cluster.topology.layout.home_start - shard.homes[0]
         self._rounds: list[_SentRound] = []
         self._settled_ids = np.zeros(len(shard.homes), np.int64)
         cluster.network.add_observer(Envelopes, self._add_round)

@@ -15,7 +15,7 @@ class LogChecker:
 
     def __init__(self, cluster: VirtualCluster, shard: Shard) -> None:
         self._cluster = cluster
-        self._group, self._first_cell = shard.cell_group, shard.cells.start
+        self._group, self._first_cell = shard.cell_group, shard.cells[0]
         self._accepted: list[tuple[int, int]] = []  # the longest history that a replica applied
         self._checked_shares: dict[int, object] = {}  # by node
         self._durable_sequence = 0

@@ -62,7 +62,7 @@ class CoverageCounter:
     def _count_round(self, packet: Packet) -> None:
         cluster, counters, frame = self._cluster, self._counters, packet.message
         for shard in cluster.topology.shards:
-            if shard.cells.start == frame.first_cell:
+            if shard.cells[0] == frame.first_cell:
                 group, epoch = shard.cell_group, frame.lease_id.epoch
                 self._epochs[group] = max(epoch, self._epochs.get(group, 0))
                 counters["envelopes sent after a newer head's"] += epoch < self._epochs[group]

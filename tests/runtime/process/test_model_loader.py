@@ -9,11 +9,11 @@ from cellvpp.consensus.storage import RecoveredState
 from cellvpp.control import shard_model
 from cellvpp.control.host.settings import NodeInfo
 from cellvpp.control.node import ControlNode
-from cellvpp.control.shard_model import build_shard_model
+from cellvpp.control.shard_model import load_shard_model
 from cellvpp.control.warm_up import create_node
 from cellvpp.errors import ProtocolError
-from cellvpp.runtime.process import model_builder
-from cellvpp.runtime.process.model_builder import ModelBuilder
+from cellvpp.runtime.process import model_loader
+from cellvpp.runtime.process.model_loader import ModelLoader
 from tests.support import TIMEOUT_S, block_until
 
 DISPATCHER_GROUP, FEEDER_GROUP, CELL_GROUP, UNKNOWN_GROUP = range(4)
@@ -23,10 +23,8 @@ TICK_TIMES_S = itertools.count(0.0)
 @pytest.fixture
 def added_node(monkeypatch):
     settings = replace(create_node(1).settings, node_id=1, nodes=[NodeInfo(1, "", "", "")])
-    monkeypatch.delattr(shard_model, "build_shard_model")  # so that a build on this thread fails
-    return ControlNode(
-        settings, RecoveredState(), 0.0, poll_model=ModelBuilder(settings).poll_model
-    )
+    monkeypatch.delattr(shard_model, "load_shard_model")  # so that a load on this thread fails
+    return ControlNode(settings, RecoveredState(), 0.0, poll_model=ModelLoader(settings).poll_model)
 
 
 def send_probe(node, group):
@@ -37,15 +35,15 @@ def send_probe(node, group):
     return group in node.role_replicas
 
 
-def test_replica_is_created_only_after_its_model_is_built_once(added_node, monkeypatch):
-    may_finish, built_shards = threading.Event(), []
+def test_replica_is_created_only_after_its_model_is_loaded_once(added_node, monkeypatch):
+    may_finish, loaded_shards = threading.Event(), []
 
-    def build_slowly(shard, *arguments):
+    def load_slowly(index, shard_id, store):
         may_finish.wait(TIMEOUT_S)
-        built_shards.append(shard.id)
-        return build_shard_model(shard, *arguments)
+        loaded_shards.append(shard_id)
+        return load_shard_model(index, shard_id, store)
 
-    monkeypatch.setattr(model_builder, "build_shard_model", build_slowly)
+    monkeypatch.setattr(model_loader, "load_shard_model", load_slowly)
     assert not any(send_probe(added_node, group) for group in (FEEDER_GROUP, CELL_GROUP))
     assert send_probe(added_node, DISPATCHER_GROUP)
     with pytest.raises(ProtocolError, match="no group"):
@@ -53,10 +51,10 @@ def test_replica_is_created_only_after_its_model_is_built_once(added_node, monke
     may_finish.set()
     block_until(lambda: send_probe(added_node, CELL_GROUP))
     assert send_probe(added_node, FEEDER_GROUP)
-    assert built_shards == [0]
+    assert loaded_shards == [0]
 
 
-def test_error_of_a_build_is_raised_on_the_polling_thread(added_node, monkeypatch):
-    monkeypatch.setattr(model_builder, "build_shard_model", lambda *_: 1 / 0)
+def test_error_of_a_load_is_raised_on_the_polling_thread(added_node, monkeypatch):
+    monkeypatch.setattr(model_loader, "load_shard_model", lambda *_: 1 / 0)
     with pytest.raises(ZeroDivisionError):
         block_until(lambda: send_probe(added_node, CELL_GROUP))

@@ -1,0 +1,53 @@
+"""The model files of a data directory."""
+
+import mmap
+import re
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Final
+
+from cellvpp.deployment.files import write_file_atomically
+from cellvpp.model.store import MissingObjectError, compute_digest
+from cellvpp.runtime.wal.file_system import LocalFileSystem
+
+_DIGEST: Final = re.compile("[0-9a-f]{64}")
+
+
+class DirectoryStore:
+    """A `ModelStore` whose files have mode 0600, because they name the homes."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+
+    def __contains__(self, digest: str) -> bool:
+        return self.get_path(digest).exists()
+
+    def get_path(self, digest: str) -> Path:
+        if not _DIGEST.fullmatch(digest):
+            raise MissingObjectError(f"{digest!r} is not the digest of a model file")
+        return self.path / digest
+
+    def put(self, content: bytes) -> str:
+        digest = compute_digest(content)
+        write_file_atomically(self.get_path(digest), content)
+        return digest
+
+    def read(self, digest: str) -> memoryview:
+        """Map the file copy-on-write, so that the processes of a host share its pages."""
+        path = self.get_path(digest)
+        try:
+            with path.open("rb") as file:
+                content = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY))
+        except (OSError, ValueError) as error:  # an empty file cannot be mapped
+            raise MissingObjectError(f"cannot read model file {path}: {error}") from error
+        if compute_digest(content) != digest:
+            raise MissingObjectError(f"model file {path} is damaged; copy it from another host")
+        return content
+
+    def link_files(self, source: "DirectoryStore", digests: Iterable[str]) -> None:
+        """Add files of `source`, which must be on the same file system."""
+        self.path.mkdir(parents=True, exist_ok=True)
+        for digest in digests:
+            if digest not in self:
+                self.get_path(digest).hardlink_to(source.get_path(digest))
+        LocalFileSystem().sync_directory(self.path)

@@ -1,0 +1,118 @@
+"""The index of one model version: what every process of a cluster holds about the whole grid."""
+
+import math
+from bisect import bisect_right
+from functools import cached_property
+from itertools import accumulate
+from typing import Final, NamedTuple
+
+import msgspec
+
+from cellvpp.envelopes.planning import Planning
+from cellvpp.grid.ids import AXES, Axis, GridIds, IdList
+from cellvpp.grid.model import Layout
+from cellvpp.model.store import ModelStore, load_record, save_record
+from cellvpp.protocol.timing import Timing
+
+# Raise this when a change makes the same grid compile to other coefficients.
+COMPILER_VERSION: Final = 1
+FIRST_VERSION: Final = 1
+
+_GOLDEN_RATIO: Final = (1 + math.sqrt(5)) / 2
+
+
+class GatewayRange(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A gateway, and the ids of the cells whose homes it serves unless the register says not."""
+
+    id: int
+    first_cell: int
+    cell_count: int
+
+
+class Shard(NamedTuple):
+    """Whole feeders that share a bundle and two Raft groups."""
+
+    id: int
+    feeders: IdList
+    cells: IdList
+    homes: IdList
+    device_count: int
+    gateway_ids: tuple[int, ...] = ()
+    bundle_digest: str = ""
+    input_digest: str = ""  # of everything that the bundle was compiled from
+
+    @property
+    def feeder_group(self) -> int:
+        return 2 * self.id + 1
+
+    @property
+    def cell_group(self) -> int:
+        return 2 * self.id + 2
+
+    @property
+    def stagger(self) -> float:
+        """The phase of periodic work, from 0 to 1. Any number of shards spreads evenly."""
+        return self.id * _GOLDEN_RATIO % 1
+
+
+class NextIds(NamedTuple):
+    """The lowest ids that no version has used."""
+
+    feeders: int
+    cells: int
+    homes: int
+
+
+class ModelIndex(msgspec.Struct, dict=True, eq=False, kw_only=True):
+    """`layout` and `feeder_names` have the elements of all shards, in the order of the shards."""
+
+    version: int
+    compiler_version: int
+    source_fingerprint: str  # of the `GridSource` that was last compiled
+    planning: Planning
+    timing: Timing
+    phase_count: int
+    shards: tuple[Shard, ...]
+    gateways: tuple[GatewayRange, ...]
+    is_simulated: bool  # the gateways are simulated fleets, which serve whole shards
+    layout: Layout
+    feeder_names: tuple[str, ...]
+    next_ids: NextIds
+    directory_digest: str  # of the `NameDirectory`
+
+    @cached_property
+    def ids(self) -> GridIds:
+        """The id at each position of `layout`."""
+        by_axis = ([getattr(shard, axis) for shard in self.shards] for axis in AXES)
+        return GridIds(*map(IdList.concatenate, by_axis))
+
+    def get_positions(self, shard: Shard, axis: Axis) -> slice:
+        """Return where `layout` has the feeders, cells or homes of `shard`."""
+        return slice(*self._shard_start[axis][shard.id : shard.id + 2])
+
+    def find_shard(self, axis: Axis, element_id: int) -> Shard | None:
+        """Return the shard that holds a feeder, cell or home, if it exists."""
+        try:
+            position = getattr(self.ids, axis).index(element_id)
+        except ValueError:
+            return None
+        return self.shards[bisect_right(self._shard_start[axis], position) - 1]
+
+    def list_digests(self) -> list[str]:
+        """Return the files that this index refers to."""
+        return [self.directory_digest, *(shard.bundle_digest for shard in self.shards)]
+
+    @cached_property
+    def _shard_start(self) -> dict[Axis, list[int]]:
+        return {
+            axis: [0, *accumulate(len(getattr(shard, axis)) for shard in self.shards)]
+            for axis in AXES
+        }
+
+
+def save_index(store: ModelStore, index: ModelIndex) -> str:
+    return save_record(store, index)
+
+
+def load_index(store: ModelStore, digest: str) -> ModelIndex:
+    return load_record(store, digest, ModelIndex)

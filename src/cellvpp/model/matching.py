@@ -1,0 +1,83 @@
+"""Gives the elements of a changed grid the ids and shards that they had in the previous version."""
+
+import numpy as np
+
+from cellvpp.arrays import Int32Array
+from cellvpp.errors import InputError
+from cellvpp.grid.ids import ABSENT, AXES, Axis, GridIds, IdList
+from cellvpp.grid.model import Forest, Grid
+from cellvpp.model.index import ModelIndex, NextIds
+
+
+def match_ids(grid: Grid, previous: Grid, next_ids: NextIds) -> tuple[GridIds, NextIds]:
+    """Return the ids of `grid`, and the ids that are free afterwards.
+
+    Elements are matched by name. A cell or feeder with a new name is taken to be renamed if one of
+    its homes or cells comes from a cell or feeder whose name is gone.
+    """
+    homes = _match_names(grid, previous, "homes")
+    cells = _match_names(grid, previous, "cells")
+    _match_renamed_trees(cells, homes, grid.lv, previous.lv)
+    feeders = _match_names(grid, previous, "feeders")
+    _match_renamed_trees(feeders, cells, grid.mv, previous.mv)
+    id_lists, free_ids = [], []
+    for axis, positions, next_id in zip(AXES, (feeders, cells, homes), next_ids, strict=True):
+        ids, is_new = np.asarray(getattr(previous.ids, axis))[positions], positions == ABSENT
+        free_ids.append(next_id + int(is_new.sum()))
+        ids[is_new] = np.arange(next_id, free_ids[-1])
+        id_lists.append(IdList.from_array(ids))
+    return GridIds(*id_lists), NextIds(*free_ids)
+
+
+def assign_feeders(grid: Grid, previous: ModelIndex) -> list[Int32Array]:
+    """Return each shard's feeders as positions in `grid`. A new one joins the smallest shard."""
+    shard_of = np.full(grid.feeder_count, ABSENT)
+    for shard in previous.shards:
+        positions = grid.ids.feeders.find_positions(shard.feeders)
+        shard_of[positions[positions != ABSENT]] = shard.id
+    home_counts = np.diff(grid.lv.connection_start[grid.mv.connection_start])
+    is_new = shard_of == ABSENT
+    totals = np.bincount(shard_of[~is_new], home_counts[~is_new], len(previous.shards))
+    for feeder in np.flatnonzero(is_new):
+        shard_of[feeder] = totals.argmin()
+        totals[shard_of[feeder]] += home_counts[feeder]
+    if not totals.all():
+        shard = previous.shards[totals.argmin()]
+        names = previous.feeder_names[previous.get_positions(shard, "feeders")]
+        raise InputError(
+            f"shard {shard.id} would have no feeder; keep one of its feeders, such as {names[0]}"
+        )
+    by_id = np.argsort(grid.ids.feeders).astype(np.int32)
+    return [by_id[shard_of[by_id] == shard.id] for shard in previous.shards]
+
+
+def _match_names(grid: Grid, previous: Grid, axis: Axis) -> Int32Array:
+    """Return the position in `previous` of each element of `grid`, or `ABSENT`."""
+    names, previous_names = grid.list_names(axis), previous.list_names(axis)
+    if np.array_equal(names, previous_names):
+        return np.arange(len(names), dtype=np.int32)
+    distinct, codes = np.unique(np.concatenate([names, previous_names]), return_inverse=True)
+    codes, previous_codes = np.split(codes, [len(names)])
+    for counts in (np.bincount(codes), np.bincount(previous_codes)):
+        if counts.max() > 1:
+            raise InputError(
+                f"{counts.max()} {axis} are named {distinct[counts.argmax()].decode()}, "
+                "so they cannot be matched between model versions"
+            )
+    positions = np.full(len(distinct), ABSENT, np.int32)
+    positions[previous_codes] = np.arange(len(previous_codes))
+    return positions[codes]
+
+
+def _match_renamed_trees(
+    trees: Int32Array, connections: Int32Array, forest: Forest, previous: Forest
+) -> None:
+    """Complete `trees` from `connections`. Both hold positions in `previous`, or `ABSENT`."""
+    is_gone = np.ones(len(previous.voltage_ratio), np.bool_)
+    is_gone[trees[trees != ABSENT]] = False
+    for tree in np.flatnonzero(trees == ABSENT):
+        children = connections[slice(*forest.connection_start[tree : tree + 2])]
+        origins = previous.connection_start.searchsorted(children[children != ABSENT], "right") - 1
+        if len(origins := origins[is_gone[origins]]):
+            trees[tree] = np.bincount(origins).argmax()
+            is_gone[trees[tree]] = False

@@ -1,0 +1,49 @@
+"""Divides the feeders of a first model version into shards."""
+
+import math
+from itertools import pairwise
+from typing import Final
+
+import numpy as np
+
+from cellvpp.grid.ids import IdList
+from cellvpp.grid.model import Layout
+from cellvpp.model.index import Shard
+
+DEFAULT_CELLS_PER_GROUP: Final = 1250
+MAX_MEAN_SHARD_HOMES: Final = 500_000  # keeps a telemetry frame well below the transport's limit
+
+
+def choose_shard_count(
+    layout: Layout, node_count: int, cells_per_group: int = DEFAULT_CELLS_PER_GROUP
+) -> int:
+    """Return a multiple of `node_count`, so that heads balance, but at most one per feeder."""
+    shards_per_node = max(
+        round(len(layout.device_counts) / cells_per_group / node_count),
+        math.ceil(layout.home_start[-1] / MAX_MEAN_SHARD_HOMES / node_count),
+    )
+    return min(shards_per_node * node_count, len(layout.cell_start) - 1)
+
+
+def split_into_shards(layout: Layout, shard_count: int) -> list[Shard]:
+    """Return non-empty ranges of feeders with about equal home counts, and no bundles yet."""
+    first_homes = layout.home_start[layout.cell_start]
+    feeder_count = len(first_homes) - 1
+    bounds = [0]
+    for remaining in range(shard_count, 1, -1):
+        first_home = first_homes[bounds[-1]]
+        ideal = first_home + (first_homes[-1] - first_home) / remaining
+        nearest = int(np.abs(first_homes - ideal).argmin())
+        bounds.append(min(max(nearest, bounds[-1] + 1), feeder_count - remaining + 1))
+    shards = []
+    for shard_id, feeders in enumerate(pairwise([*bounds, feeder_count])):
+        cells, homes = layout.cell_start.take(feeders), first_homes.take(feeders)
+        shard = Shard(
+            shard_id,
+            IdList.from_range(*feeders),
+            IdList.from_range(*cells),
+            IdList.from_range(*homes),
+            device_count=int(layout.device_counts[slice(*cells)].sum()),
+        )
+        shards.append(shard)
+    return shards
