@@ -32,7 +32,8 @@ def encode_container(record: object) -> bytes:
             body.extend(value.ravel().view(np.uint8).data)
             return msgspec.msgpack.Ext(_ARRAY_CODE, msgspec.msgpack.encode(location))
         if fields := _get_field_types(value.__class__):
-            return {name: encode_value(getattr(value, name)) for name in fields}
+            items = ((name, getattr(value, name)) for name in fields)
+            return {name: encode_value(item) for name, item in items if item is not msgspec.UNSET}
         if isinstance(value, tuple):
             return list(map(encode_value, value))
         return value.item() if isinstance(value, np.generic) else value
@@ -64,7 +65,7 @@ def _decode_value(value: Any, annotation: Any) -> Any:
     if value is None or isinstance(value, np.ndarray):
         return value
     origin, arguments = get_origin(annotation), get_args(annotation)
-    if origin is UnionType and arguments[1:] == (NoneType,):
+    if origin is UnionType and arguments[1:] in ((NoneType,), (msgspec.UnsetType,)):
         return _decode_value(value, arguments[0])
     if origin is tuple and arguments[1:] == (...,):
         return tuple(_decode_value(item, arguments[0]) for item in value)

@@ -14,6 +14,7 @@ from cellvpp.arrays import BATTERY, EV_CHARGER, SOLAR
 from cellvpp.grid.importers.network import (
     ALL_PHASES,
     Branch,
+    Contract,
     Defect,
     Device,
     Load,
@@ -22,12 +23,27 @@ from cellvpp.grid.importers.network import (
     build_phase_mask,
     build_phase_matrix,
 )
+from cellvpp.grid.model import DIRECT_CLASS, LEASE_CLASS_NAMES, NO_CAP, NO_GATEWAY
 from cellvpp.grid.tables import read_table
 
 _PHASE_BY_LABEL: Final = {"a": 0, "b": 1, "c": 2, "1": 0, "2": 1, "3": 2}
 # An unknown column is refused if it may hold the values of an optional column that is absent.
 _ELECTRICAL_UNITS: Final = ("_kw", "_kva", "_kvar", "_mw", "_mva", "_mvar", "_ohm", "_a", "_ka")
 _MISSPELLING_SIMILARITY: Final = 0.7
+# Most tables lack these columns, so a unit alone does not suggest one of them.
+_CONTRACT_COLUMNS: Final = {
+    "export_limit_kw",
+    "import_limit_kw",
+    "opt_out",
+    "lease_class",
+    "gateway",
+}
+_CONTRACT_SIMILARITY: Final = 0.6
+_FLAG_BY_LABEL: Final = {
+    **dict.fromkeys(("yes", "y", "true", "1", "1.0"), True),
+    **dict.fromkeys(("no", "n", "false", "0", "0.0"), False),
+}
+_MAX_CONTRACT_VALUE: Final = 1_000_000  # of a cap in kW, or of a gateway's id
 
 
 class _NamedRow(msgspec.Struct):
@@ -63,6 +79,11 @@ class _HomeRow(_NamedRow):
     battery_kw: float = 0.0
     battery_kwh: float = 0.0
     ev_charger_kw: float = 0.0
+    export_limit_kw: float | None = None
+    import_limit_kw: float | None = None
+    opt_out: str = "no"
+    lease_class: str = LEASE_CLASS_NAMES[DIRECT_CLASS]
+    gateway: float | None = None
 
 
 _Row = TypeVar("_Row", bound=_NamedRow)
@@ -77,6 +98,7 @@ def read_network(path: Path) -> Network:
         _add_bus(network, bus)
     for home in _read_rows(network, directory / "homes.csv", _HomeRow):
         _add_home(network, home)
+        _add_contract(network, home)
     if any(load.phases != ALL_PHASES for load in network.loads):
         network.phase_count = 3
     for branch in _read_rows(network, directory / "branches.csv", _BranchRow):
@@ -109,10 +131,11 @@ def _read_rows(network: Network, path: Path, row_type: type[_Row]) -> list[_Row]
     table = read_table(path, row_type)
     if table.ignored_columns:
         network.warnings.add(f"unknown columns of {path.name} are ignored", *table.ignored_columns)
-    absent = [name for name in row_type.__struct_fields__ if name not in table.columns]
+    absent = set(row_type.__struct_fields__) - set(table.columns)
     for column in table.ignored_columns:
         cutoff = 0.0 if column.endswith(_ELECTRICAL_UNITS) else _MISSPELLING_SIMILARITY
-        for name in get_close_matches(column, absent, 1, cutoff):
+        matches = get_close_matches(column, absent & _CONTRACT_COLUMNS, 1, _CONTRACT_SIMILARITY)
+        for name in matches or get_close_matches(column, absent - _CONTRACT_COLUMNS, 1, cutoff):
             cause = f"unknown column of {path.name}; rename it, or else delete it"
             network.defects.append(Defect(cause, f"{column} (the table has no {name})", ()))
     names = set()
@@ -156,6 +179,31 @@ def _add_home(network: Network, home: _HomeRow) -> None:
         if power_kw:
             name, size = f"{column} of {home.name}", (1000 * power_kw, 1000 * energy_kwh)
             network.devices.append(Device(name, home.bus, kind, *size, phases, home.name))
+
+
+def _add_contract(network: Network, home: _HomeRow) -> None:
+    opt_out, lease_class = home.opt_out.lower(), home.lease_class.lower()
+    caps_kw, gateway = (home.export_limit_kw, home.import_limit_kw), home.gateway or 0
+    limits = f"from 0 to {_MAX_CONTRACT_VALUE:,}"
+    for column, is_valid, expected in (
+        ("export_limit_kw", 0 <= (home.export_limit_kw or 0) <= _MAX_CONTRACT_VALUE, limits),
+        ("import_limit_kw", 0 <= (home.import_limit_kw or 0) <= _MAX_CONTRACT_VALUE, limits),
+        ("opt_out", opt_out in _FLAG_BY_LABEL, "yes or no"),
+        ("lease_class", lease_class in LEASE_CLASS_NAMES, " or ".join(LEASE_CLASS_NAMES)),
+        ("gateway", 0 <= gateway <= _MAX_CONTRACT_VALUE and not gateway % 1, "a gateway's id"),
+    ):
+        if not is_valid:
+            element = f"{home.name} ({getattr(home, column)})"
+            network.defects.append(Defect(f"{column} must be {expected}", element, ()))
+            return
+    contract = Contract(
+        cap_w=tuple(NO_CAP if cap_kw is None else round(1000 * cap_kw) for cap_kw in caps_kw),
+        is_opted_out=_FLAG_BY_LABEL[opt_out],
+        lease_class=LEASE_CLASS_NAMES.index(lease_class),
+        gateway=NO_GATEWAY if home.gateway is None else int(home.gateway),
+    )
+    if contract != Contract():
+        network.contracts[home.name] = contract
 
 
 def _add_branch(network: Network, row: _BranchRow, ends: list[_BusRow]) -> None:

@@ -10,7 +10,7 @@ from cellvpp.audit.power_flow import PowerFlow
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
 from cellvpp.leases.terms import LeaseMargins
-from cellvpp.model.build.assembly import build_models
+from cellvpp.model.compiler import compile_in_memory
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
@@ -19,7 +19,7 @@ CELL_GROUP = 2
 GRID = GridSpec(homes=120, cells=3, feeders=1, ev_chargers=60)
 SLOW_TIMING = Timing(grant_lease_s=34, margins=LeaseMargins(settle_s=15))
 
-_MODELS = {}
+compile_cached_model = cache(compile_in_memory)  # calibrating three phases takes seconds
 
 
 class TrueNetwork(PowerFlow):
@@ -73,13 +73,6 @@ def open_source(spec, phase_count):
     return source
 
 
-def build_cached_models(grid, planning):
-    """Calibrating three phases takes seconds. The cache keeps `grid` alive, so its id is unique."""
-    if id(grid) not in _MODELS:
-        _MODELS[id(grid)] = grid, build_models(grid, planning)
-    return _MODELS[id(grid)][1]
-
-
 class Plant:
     """One shard with converged envelopes."""
 
@@ -88,8 +81,7 @@ class Plant:
         self.grid = source.build(range(1))
         with (
             patch("cellvpp.simulator.virtual.cluster.open_grid", return_value=source),
-            patch("cellvpp.simulator.fleet.shard.build_models", build_cached_models),
-            patch("cellvpp.control.shard_model.build_models", build_cached_models),
+            patch("cellvpp.simulator.virtual.cluster.compile_in_memory", compile_cached_model),
         ):
             self.cluster = VirtualCluster(Scenario(grid=grid, **scenario_options))
             self.cluster.wait_until_ready()

@@ -1,0 +1,28 @@
+import pytest
+
+from cellvpp.deployment.model_store import DirectoryStore
+from cellvpp.model.store import MissingObjectError
+
+
+def test_write_to_a_view_reaches_neither_the_file_nor_another_view(tmp_path):
+    store = DirectoryStore(tmp_path)
+    digest = store.put(b"bundle")
+    first, second = store.read(digest), store.read(digest)
+    first[0] = 0
+    assert second == store.read(digest) == b"bundle"
+
+
+@pytest.mark.parametrize("content", [b"", b"bund", b"bungle"])
+def test_damaged_file_is_refused_until_it_is_stored_again(tmp_path, content):
+    store = DirectoryStore(tmp_path)
+    digest = store.put(b"bundle")
+    store.get_path(digest).write_bytes(content)
+    with pytest.raises(MissingObjectError, match=digest):
+        store.read(digest)
+    assert store.read(store.put(b"bundle")) == b"bundle"
+
+
+@pytest.mark.parametrize("digest", ["0" * 64, "cluster.toml"])
+def test_unknown_digest_is_refused(tmp_path, digest):
+    with pytest.raises(MissingObjectError, match=digest):
+        DirectoryStore(tmp_path).read(digest)
