@@ -12,6 +12,8 @@ from cellvpp.simulator.field_events import Fraction
 FieldModelName = Literal["ideal", "realistic"]
 Span = tuple[float, float]  # each home or device draws a fixed value uniformly from it
 
+_GRANT_SLACK_S: Final = 3.0  # beyond the shortest valid grant lease, as in the default timing
+
 
 class FieldModel(NamedTuple):
     """The defaults are the ideal field. An error is uniform within plus or minus its value."""
@@ -70,16 +72,14 @@ class FieldSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return home_count - self.create_model().count_initially_offline(home_count)
 
     def extend_timing(self, timing: Timing) -> Timing:
-        """Raise `settle_s` to the model's, and lengthen the grant lease by as much."""
+        """Raise `settle_s` to the model's, and the grant lease to cover it."""
         settle_s, margins = FIELD_MODELS[self.model].settle_s, timing.margins
         if settle_s is None or settle_s <= margins.settle_s:
             return timing
-        extra_s = math.ceil((settle_s - margins.settle_s) * margins.rate_ratio)
-        return replace(
-            timing,
-            grant_lease_s=timing.grant_lease_s + extra_s,
-            margins=replace(margins, settle_s=settle_s),
-        )
+        margins = replace(margins, settle_s=settle_s)
+        minimum_s = margins.compute_expiry_s(timing.renewal_s, timing.envelope_lease_s)
+        grant_lease_s = max(timing.grant_lease_s, math.ceil(minimum_s) + _GRANT_SLACK_S)
+        return replace(timing, grant_lease_s=grant_lease_s, margins=margins)
 
 
 IDEAL_FIELD: Final = FieldSettings()

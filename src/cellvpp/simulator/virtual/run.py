@@ -26,7 +26,7 @@ from cellvpp.simulator.virtual.fault_player import FaultPlayer
 
 # A longer scenario is a study: see `_create_cluster`, and `journal/virtual-day.md` for the gains.
 MAX_DETAILED_DURATION_S: Final = 3600.0
-_MAX_STUDY_STEP_S: Final = 4.0
+_MAX_STUDY_STEP_S: Final = {"ideal": 4.0, "realistic": FleetSettings.physics_step_s}
 _READ_ATTEMPT_COUNT: Final = 15
 
 
@@ -102,10 +102,10 @@ def run_virtual(
 
 
 def choose_physics_step_s(scenario: Scenario) -> float:
-    """A study steps the physics once per interval."""
+    """A study steps the physics once per interval, unless its devices lag."""
     if scenario.duration_s <= MAX_DETAILED_DURATION_S:
         return FleetSettings.physics_step_s
-    return min(scenario.desk.interval_s, _MAX_STUDY_STEP_S)
+    return min(scenario.desk.interval_s, _MAX_STUDY_STEP_S[scenario.field.model])
 
 
 def _create_cluster(scenario: Scenario, flaw: str | None) -> VirtualCluster:
