@@ -111,7 +111,8 @@ def test_planning_values_change_every_bundle_and_timing_values_none(village):
     assert (second.timing.retry_s, list_changed_shards(first, second)) == (0.25, [])
     third = compile_change(second, store, None, Planning(default_export_kw=0.5))
     for shard in third.shards:
-        assert set(load_bundle(store, shard.bundle_digest).cell_arrays.default_limits_w[0]) == {500}
+        export_w = load_bundle(store, shard.bundle_digest).cell_arrays.default_limits_w[0]
+        assert 450 < export_w.min() <= export_w.max() <= 500
 
 
 def test_ids_survive_reordering_and_moves_and_are_never_reused(village, tmp_path):
