@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from benchmarks.reference.ac_corners import find_extremes
 from benchmarks.reference.ac_solvers import PandapowerSolver, open_solver
 from benchmarks.workloads.public_networks import OPENDSS_PATHS, SOURCE_VOLTAGES_PU, export_network
-from cellvpp.arrays import MAX_HOME_POWER_W
+from cellvpp.arrays import MAX_HOUSEHOLD_POWER_W
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.build.assembly import build_models
@@ -40,7 +40,7 @@ def draw_admitted_box(grid, models, rng):
     weights = is_used * rng.random(shape) ** rng.uniform(0, 2)
 
     def scale_box(scale_w):
-        return (scale_w * weights).clip(0, MAX_HOME_POWER_W).astype(np.int32)
+        return (scale_w * weights).clip(0, MAX_HOUSEHOLD_POWER_W).astype(np.int32)
 
     scale_w = 0
     for step_w in 2 ** np.arange(17)[::-1]:

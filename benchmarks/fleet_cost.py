@@ -44,7 +44,7 @@ class Workload:
     def run_interval(self, sequence: int) -> None:
         start_s = self.now_s
         for shard in self.shards:
-            self.fleet.receive(0, Poll(shard.cells[0], len(shard.cells)), self.now_s)
+            self.fleet.receive(0, Poll(0, shard.id, 1), self.now_s)
         self.run_until(start_s + 1)
         token, lease_id = Token(1, self.now_s), LeaseId(1, sequence)
         for shard in self.shards:
@@ -71,17 +71,15 @@ class Workload:
                 self.now_s = min(output.wake_at_s, end_s)
 
     def create_envelopes(self, shard: Shard, token: Token, lease_id: LeaseId) -> Envelopes:
-        limits_w = self.fleet.simulations[shard.cells[0]].homes.leases.state.default_w.copy()
+        limits_w = self.fleet.simulations[shard.id].homes.leases.state.default_w.copy()
         limits_w[0, lease_id.sequence % 2 :: 2] += 2500
         duration_s = np.full(len(shard.cells), 12, np.float32)
-        return Envelopes(shard.cells[0], len(shard.cells), token, lease_id, duration_s, *limits_w)
+        return Envelopes(0, shard.id, 1, token, lease_id, duration_s, *limits_w)
 
     def create_setpoints(self, shard: Shard, token: Token, lease_id: LeaseId) -> Setpoints:
         addressed = np.ones(len(shard.cells), np.uint8)
-        change_w = np.full(shard.device_count, -200 - lease_id.sequence % 100, np.int16)
-        return Setpoints(
-            shard.cells[0], len(shard.cells), token, lease_id, 12.0, 3.5, addressed, change_w
-        )
+        change_w = np.full(shard.device_count, -200 - lease_id.sequence % 100, np.int32)
+        return Setpoints(0, shard.id, 1, token, lease_id, 12.0, 3.5, addressed, change_w)
 
 
 def main() -> None:

@@ -32,15 +32,15 @@ TARGET_W_PER_HOME = -2500  # exceeds the fall of the mock gateway's homes to the
 
 def create_cases(shard):
     """Return the payload of each case, and the pause in seconds after sending it."""
-    cell_range = shard.cells[0], len(shard.cells)
-    cells, homes = np.zeros(len(shard.cells), np.int32), np.zeros(len(shard.homes), np.int16)
-    devices = np.zeros(shard.device_count, np.int16)
-    arrays = [homes.astype(np.uint8), homes, homes, devices, devices, devices, cells, cells]
-    telemetry = encode_frames([Telemetry(*cell_range, Token(1, 0.0), LeaseId(0, 0), *arrays)])
+    header = 0, shard.id, 1
+    cells, homes = np.zeros(len(shard.cells), np.int32), np.zeros(len(shard.homes), np.int32)
+    devices = np.zeros(shard.device_count, np.int32)
+    arrays = [homes.astype(np.uint8), *[homes] * 6, devices, devices, devices, cells, cells]
+    telemetry = encode_frames([Telemetry(*header, Token(1, 0.0), LeaseId(0, 0), *arrays)])
     return {
         "2 keepalives a second": (KEEPALIVE_FRAME, 0.5),
         "keepalives": (KEEPALIVE_FRAME * 10_000, 0),
-        "change notices": (encode_frames([ChangeNotice(*cell_range, cells)] * 100), 0),
+        "change notices": (encode_frames([ChangeNotice(*header, cells)] * 100), 0),
         "2 telemetry frames a second": (telemetry, 0.5),
         "telemetry": (telemetry, 0),
     }

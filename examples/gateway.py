@@ -1,4 +1,4 @@
-"""A gateway for one cell, written from docs/gateway-protocol.md. It does not import cellvpp.
+"""A small gateway, written from docs/gateway-protocol.md. It does not import cellvpp.
 
     python examples/gateway.py HOST_DIRECTORY/gateway-0.json
 
@@ -8,6 +8,7 @@ replace `Home.read_devices` and `Home.write_devices`.
 
 import asyncio
 import contextlib
+import io
 import json
 import logging
 import os
@@ -16,20 +17,24 @@ import ssl
 import struct
 import sys
 import time
+from collections import defaultdict
 from dataclasses import dataclass
+from functools import partial
+from itertools import islice
 from pathlib import Path
 
 import msgspec
 
 KINDS = ("battery", "ev_charger", "solar")  # in merit order
-UINT8, INT16, INT32, FLOAT32 = 2, 3, 4, 6
-FORMATS = {UINT8: "B", INT16: "h", INT32: "i", FLOAT32: "f"}
-OFFLINE, LAPSED, LEASED, SETTLED = 0, 1, 2, 3
-NO_LEASE = -1
-NO_ANSWER = -32_768
-MAX_INT16 = 32_767
+UINT8, INT32, FLOAT32, NARROW_INT32 = 2, 4, 6, 8
+FORMATS = {UINT8: "B", INT32: "i", FLOAT32: "f", NARROW_INT32: "h"}
+UNKNOWN = {INT32: -(2**31), NARROW_INT32: -(2**15)}
+MAX_INT32 = 2**31 - 1
+OFFLINE, LAPSED, LEASED = 0, 1, 2
+POLLED_CLASS = 1
+ANY_VERSION = 0
 BASELINE_MEMORY_S = 300.0
-MAX_FRAME_BYTES = 16 << 20
+MAX_FRAME_BYTES = 32 << 20
 SILENCE_TIMEOUT_S = 3.0
 KEEPALIVE_INTERVAL_S = 0.5
 REDIAL_DELAY_S = 0.2
@@ -50,18 +55,19 @@ def encode_array(code, values):
 
 
 def encode_readings(values):
-    """Saturate, so that one home's reading cannot prevent the frame. None means no answer."""
+    """Saturate, so that one home's reading cannot prevent the frame. None means unknown."""
     return encode_array(
-        INT16,
+        INT32,
         [
-            NO_ANSWER if value is None else round(clamp_value(value, -MAX_INT16, MAX_INT16))
+            UNKNOWN[INT32] if value is None else round(clamp_value(value, -MAX_INT32, MAX_INT32))
             for value in values
         ],
     )
 
 
 def decode_array(code, payload):
-    return [value for (value,) in struct.iter_unpack(f"<{FORMATS[code]}", payload)]
+    values = struct.iter_unpack(f"<{FORMATS[code]}", payload)
+    return [None if value == UNKNOWN.get(code) else value for (value,) in values]
 
 
 @dataclass
@@ -70,14 +76,21 @@ class Lease:
 
     id: tuple = (0, 0)
     revision: int = 0
+    shard: int | None = None
+    model_version: int = 0
     expiry_s: float = 0.0
     value: object = None
 
     def accept_newer(self, frame, duration_s, value):
         order = tuple(frame["lease_id"]), frame.get("revision", 0)
-        if order > (self.id, self.revision):
+        is_newer = order > (self.id, self.revision)
+        if frame["shard"] != self.shard:
+            is_newer = frame["model_version"] > self.model_version
+        if is_newer:
             (self.id, self.revision), self.value = order, value
+            self.shard, self.model_version = frame["shard"], frame["model_version"]
             self.expiry_s = frame["token"][1] + duration_s
+        return is_newer
 
     def get_live_value(self):
         # Expiring one control step early ensures that no device acts on an expired lease.
@@ -85,13 +98,12 @@ class Lease:
 
 
 class Home:
-    def __init__(self, entry):
-        self.ratings_w = {kind: entry[f"{kind}_w"] for kind in KINDS}
-        self.default_limits_w = entry["default_export_limit_w"], entry["default_import_limit_w"]
+    def __init__(self, name, ratings_w, default_limits_w=(0, 0)):
+        self.name, self.ratings_w, self.default_limits_w = name, ratings_w, tuple(default_limits_w)
         self.envelope, self.setpoints = Lease(), Lease()
         self.load_w = self.voltage_mpu = self.stored_wh = self.storable_wh = 0
-        self.preferred_w, self.minimum_w, self.maximum_w = (
-            dict.fromkeys(KINDS, 0) for _ in range(3)
+        self.preferred_w, self.minimum_w, self.maximum_w, self.measured_w = (
+            dict.fromkeys(KINDS, 0) for _ in range(4)
         )
         self.control_devices()
 
@@ -111,12 +123,16 @@ class Home:
         self.maximum_w = {"battery": battery_w, "ev_charger": 0, "solar": available_w}
 
     def write_devices(self, powers_w):
-        """Model devices that follow at once. With real ones, `total_w` must be measured.
+        """Model devices that follow at once. With real ones, measure `measured_w`.
 
         Return the power that each device has accepted, or None if the devices do not say.
         """
-        self.total_w = sum(powers_w.values())
+        self.measured_w = powers_w
         return powers_w
+
+    @property
+    def total_w(self):
+        return sum(self.measured_w.values())
 
     def control_devices(self):
         """An `OSError` from the devices takes only this home offline."""
@@ -128,13 +144,15 @@ class Home:
     def get_confirmed_w(self, lease_id):
         return self.change_w if self.setpoints.id == lease_id or not self.is_online else 0
 
-    def get_status(self, newest_lease_id):
+    def get_status(self):
         if not self.is_online:
             return OFFLINE
-        if self.envelope.get_live_value() is None:
-            return LAPSED
-        is_inside = self.bounds_w[0] <= self.total_w <= self.bounds_w[1]
-        return SETTLED if is_inside and self.envelope.id == newest_lease_id else LEASED
+        return LEASED if self.envelope.get_live_value() else LAPSED
+
+    def get_settled_id(self, shard):
+        is_held = self.get_status() == LEASED and self.envelope.shard == shard
+        is_settled = is_held and self.bounds_w[0] <= self.total_w <= self.bounds_w[1]
+        return self.envelope.id if is_settled else (0, 0)
 
     def measure_change_w(self):
         """Return the change from the baseline, which keeps a lapsed envelope for a while."""
@@ -150,7 +168,7 @@ class Home:
     def _apply_leases(self):
         """Set the devices from the live leases or the default, and return the accepted change."""
         limits_w = self.envelope.get_live_value()
-        if limits_w is None:
+        if limits_w is None or self.setpoints.shard != self.envelope.shard:
             self.setpoints.value = None
         export_limit_w, import_limit_w = limits_w or self.default_limits_w
         self.read_devices()
@@ -175,88 +193,194 @@ class Home:
         powers_w[kind] = clamp_value(power_w, self.minimum_w[kind], self.maximum_w[kind])
 
 
-class Cell:
-    """Answers the head's frames. `reply(type, **fields)` sends to the node that asked."""
+class HomeStore:
+    """The homes by id. Their ratings and defaults are on disk, for a start without a node."""
 
-    def __init__(self, home_entries):
-        self.homes = [Home(entry) for entry in home_entries]
-        self._devices = [
-            (home, kind) for kind in KINDS for home in self.homes if home.ratings_w[kind]
+    def __init__(self, path):
+        self._path = path
+        entries = json.loads(path.read_text()) if path.exists() else []
+        self.homes = {home_id: Home(*fields) for home_id, *fields in entries}
+
+    def register_home(self, home_id, name, ratings_w):
+        if home_id not in self.homes:
+            self.homes[home_id] = Home(name, ratings_w)
+        home = self.homes[home_id]
+        home.name, home.ratings_w = name, ratings_w
+        return home
+
+    def save_homes(self):
+        """Exit on a failure, because a home must never report a default that is not stored."""
+        entries = [
+            (home_id, home.name, home.ratings_w, home.default_limits_w)
+            for home_id, home in self.homes.items()
         ]
+        try:
+            write_atomically(self._path, json.dumps(entries))
+        except OSError as error:
+            sys.exit(f"cannot write {self._path}: {error}")
+
+
+class Register:
+    """The order of one shard's cells, homes and devices in one model version."""
+
+    def __init__(self, frame, store):
+        names = io.BytesIO(frame["names"])
+        self.homes = [
+            store.register_home(
+                home_id,
+                names.read(frame["name_lengths"][index]).decode(),
+                {kind: frame[f"{kind}_w"][index] for kind in KINDS},
+            )
+            for index, home_id in enumerate(frame["home_ids"])
+        ]
+        self.lease_classes = frame["lease_class"]
+        remaining_homes = iter(self.homes)
+        self.cells = [list(islice(remaining_homes, count)) for count in frame["home_counts"]]
+        self.cell_indices = [index for index, cell in enumerate(self.cells) for _ in cell]
+        self.devices = [
+            (home, kind)
+            for cell in self.cells
+            for kind in KINDS
+            for home in cell
+            if home.ratings_w[kind]
+        ]
+
+    def sum_by_cell(self, get_value):
+        return encode_readings(
+            sum(get_value(home) for home in cell if home.is_online) for cell in self.cells
+        )
+
+
+class Shard:
+    """Answers one shard's frames. `send(type, **fields)` writes to the node that asked."""
+
+    def __init__(self, store):
+        self._store = store
+        self._registers = {}  # by model version
+        self._polled_version = None
         self._boot_id = secrets.randbits(63)
         self._newest_lease_id = (0, 0)
         self._newest_sequence = 0
-        self._pending_reading = None  # the time that it is due, and its `reply`
+        self._pending_reading = None  # the time that it is due, and the call that sends it
+        self._periodic_reading = None  # its period, and the call that sends it
+        self._periodic_sent_s = 0.0
 
-    def handle_frame(self, frame, reply):
+    def handle_frame(self, frame, send):
+        version = frame["model_version"] or self._polled_version
+        reply = partial(send, gateway=frame["gateway"], shard=frame["shard"], model_version=version)
+        register = self._registers.get(version)
         match frame:
-            case {"type": "Poll"}:
-                self._send_telemetry(reply)
-            case {"type": "Envelopes", "token": [self._boot_id, _]}:
-                self._accept_envelopes(frame)
-            case {"type": "Setpoints", "token": [self._boot_id, _], "addressed": [1]}:
-                self._accept_setpoints(frame, reply)
+            case {"type": "HomeRegister"}:
+                self._add_register(frame)
+            case {"type": "Poll"} if register:
+                self._answer_poll(frame, register, reply)
+            case {"type": "Poll"} if version:
+                reply("RegisterRequest")
+            case {"type": "Envelopes", "token": [self._boot_id, _]} if register:
+                self._accept_envelopes(frame, register)
+            case {"type": "Setpoints", "token": [self._boot_id, _]} if register:
+                self._accept_setpoints(frame, register, reply)
 
-    def control_homes(self):
-        for home in self.homes:
-            home.control_devices()
-        if self._pending_reading and read_clock_s() >= self._pending_reading[0]:
-            self._send_meter_reading()
+    def send_due_readings(self):
+        now_s = read_clock_s()
+        if self._pending_reading and now_s >= self._pending_reading[0]:
+            self._send_pending_reading()
+        if self._periodic_reading and now_s >= self._periodic_sent_s + self._periodic_reading[0]:
+            self._periodic_sent_s = now_s
+            self._periodic_reading[1]()
 
-    def _send_telemetry(self, reply):
-        homes, devices = self.homes, self._devices
+    def _add_register(self, frame):
+        for version in self._registers.keys() - {self._polled_version}:
+            del self._registers[version]
+        self._registers[frame["model_version"]] = Register(frame, self._store)
+        self._store.save_homes()
+
+    def _answer_poll(self, frame, register, reply):
+        if frame["model_version"] != ANY_VERSION:
+            self._polled_version, period_s = frame["model_version"], frame.get("meter_period_s")
+            send_reading = partial(send_meter_reading, register, reply, None)
+            self._periodic_reading = (period_s, send_reading) if period_s else None
+        homes, devices = register.homes, register.devices
+        settled_ids = [home.get_settled_id(frame["shard"]) for home in homes]
+        readings = {
+            "settled_epoch": [epoch for epoch, _ in settled_ids],
+            "settled_sequence": [sequence for _, sequence in settled_ids],
+            "default_export_w": [home.default_limits_w[0] for home in homes],
+            "default_import_w": [home.default_limits_w[1] for home in homes],
+            "load_w": [home.load_w for home in homes],
+            "voltage_mpu": [home.voltage_mpu for home in homes],
+            "preferred_w": [home.preferred_w[kind] for home, kind in devices],
+            "minimum_w": [home.minimum_w[kind] for home, kind in devices],
+            "maximum_w": [home.maximum_w[kind] for home, kind in devices],
+        }
+        if frame.get("needs_device_readings"):
+            readings["measured_w"] = [home.measured_w[kind] for home, kind in devices]
+        if frame.get("needs_home_readings"):
+            readings["net_export_w"] = [home.total_w - home.load_w for home in homes]
         reply(
             "Telemetry",
             token=[self._boot_id, read_clock_s()],
             lease_id=self._newest_lease_id,
-            status=encode_array(UINT8, [home.get_status(self._newest_lease_id) for home in homes]),
-            load_w=encode_readings([home.load_w for home in homes]),
-            voltage_mpu=encode_readings([home.voltage_mpu for home in homes]),
-            preferred_w=encode_readings([home.preferred_w[kind] for home, kind in devices]),
-            minimum_w=encode_readings([home.minimum_w[kind] for home, kind in devices]),
-            maximum_w=encode_readings([home.maximum_w[kind] for home, kind in devices]),
-            stored_wh=encode_array(INT32, [sum(home.stored_wh for home in homes)]),
-            storable_wh=encode_array(INT32, [sum(home.storable_wh for home in homes)]),
+            status=encode_array(UINT8, [home.get_status() for home in homes]),
+            stored_wh=register.sum_by_cell(lambda home: home.stored_wh),
+            storable_wh=register.sum_by_cell(lambda home: home.storable_wh),
+            **{name: encode_readings(values) for name, values in readings.items()},
         )
 
-    def _accept_envelopes(self, frame):
+    def _accept_envelopes(self, frame, register):
         self._newest_lease_id = max(self._newest_lease_id, tuple(frame["lease_id"]))
-        rows = zip(self.homes, frame["export_limit_w"], frame["import_limit_w"], strict=True)
-        for home, *limits_w in rows:
-            if limits_w[0] != NO_LEASE:
-                home.envelope.accept_newer(frame, frame["duration_s"][0], limits_w)
-        self.control_homes()
+        for index, home in enumerate(register.homes):
+            limits_w = frame["export_limit_w"][index], frame["import_limit_w"][index]
+            if limits_w[0] is None:
+                continue
+            is_polled = register.lease_classes[index] == POLLED_CLASS
+            durations_s = frame["polled_duration_s" if is_polled else "duration_s"]
+            duration_s = durations_s[register.cell_indices[index]]
+            if (
+                home.envelope.accept_newer(frame, duration_s, limits_w)
+                and "default_export_w" in frame
+            ):
+                defaults_w = frame["default_export_w"][index], frame["default_import_w"][index]
+                home.default_limits_w = home.default_limits_w if None in defaults_w else defaults_w
+        if "default_export_w" in frame:
+            self._store.save_homes()
+        for home in register.homes:
+            home.control_devices()
 
-    def _accept_setpoints(self, frame, reply):
+    def _accept_setpoints(self, frame, register, reply):
         lease_id = tuple(frame["lease_id"])
         if lease_id[1] > self._newest_sequence:
             if self._pending_reading:
-                self._send_meter_reading()
+                self._send_pending_reading()
             self._newest_sequence = lease_id[1]
-            self._pending_reading = read_clock_s() + frame["meter_after_s"], reply
-        changes_w = {home: {} for home in self.homes}
-        for (home, kind), change_w in zip(self._devices, frame["change_w"], strict=True):
+            send_reading = partial(send_meter_reading, register, reply, lease_id[1])
+            self._pending_reading = read_clock_s() + frame["meter_after_s"], send_reading
+        changes_w = {home: {} for home in register.homes}
+        for (home, kind), change_w in zip(register.devices, frame["change_w"], strict=True):
             changes_w[home][kind] = change_w
         confirmed_w = []
-        for home in self.homes:
-            if home.envelope.get_live_value():
+        for home, cell in zip(register.homes, register.cell_indices, strict=True):
+            if frame["addressed"][cell] and home.envelope.get_live_value():
                 home.setpoints.accept_newer(frame, frame["duration_s"], changes_w[home])
             home.control_devices()
-            confirmed_w.append(home.get_confirmed_w(lease_id))
+            has_answer = frame["addressed"][cell] or home.setpoints.id == lease_id
+            confirmed_w.append(home.get_confirmed_w(lease_id) if has_answer else None)
         confirmed = encode_readings(confirmed_w)
         reply("Acknowledgement", lease_id=lease_id, is_final=True, confirmed_w=confirmed)
 
-    def _send_meter_reading(self):
-        (_, reply), self._pending_reading = self._pending_reading, None
-        homes = [home for home in self.homes if home.is_online]
-        net_export_w = sum(home.total_w - home.load_w for home in homes)
-        reply(
-            "MeterReading",
-            sequence=self._newest_sequence,
-            change_w=encode_array(INT32, [sum(home.measure_change_w() for home in homes)]),
-            net_export_w=encode_array(INT32, [net_export_w]),
-            home_count=encode_array(INT32, [len(homes)]),
-        )
+    def _send_pending_reading(self):
+        (_, send_reading), self._pending_reading = self._pending_reading, None
+        send_reading()
+
+
+def send_meter_reading(register, reply, sequence):
+    reply(
+        "MeterReading",
+        sequence=sequence,
+        change_w=register.sum_by_cell(Home.measure_change_w),
+        net_export_w=register.sum_by_cell(lambda home: home.total_w - home.load_w),
+        home_count=register.sum_by_cell(lambda _: 1),
+    )
 
 
 class Gateway:
@@ -264,9 +388,8 @@ class Gateway:
 
     def __init__(self, manifest_path):
         self._manifest = manifest = json.loads(manifest_path.read_text())
-        if manifest["cell_count"] != 1:
-            sys.exit(f"{manifest_path} has cell_count = {manifest['cell_count']}, expected 1")
-        self._cell = Cell(manifest["homes"])
+        self._store = HomeStore(manifest_path.with_suffix(".homes"))
+        self._shards = defaultdict(partial(Shard, self._store))
         self._nodes = {}  # by id
         self._nodes_path = manifest_path.with_suffix(".nodes")
         self._tasks = asyncio.TaskGroup()
@@ -280,7 +403,10 @@ class Gateway:
                 self._add_node(node)
             while True:
                 await asyncio.sleep(CONTROL_INTERVAL_S)
-                self._cell.control_homes()
+                for home in self._store.homes.values():
+                    home.control_devices()
+                for shard in self._shards.values():
+                    shard.send_due_readings()
 
     def _list_initial_nodes(self):
         """Include the nodes announced before a restart: those of the manifest may be retired."""
@@ -321,32 +447,31 @@ class Gateway:
 
     async def _serve_node(self, reader, writer):
         manifest = self._manifest
-
-        def reply(frame_type, **fields):
-            write_frame(
-                writer, frame_type, first_cell=manifest["first_cell"], cell_count=1, **fields
-            )
-
-        cluster = {key: manifest[key] for key in ("cluster_id", "fingerprint")}
         identity = {"kind": "gateway", "id": manifest["gateway_id"]}
-        write_frame(writer, "Hello", version=1, lane="urgent", **cluster, **identity)
+        write_frame(
+            writer, "Hello", version=2, lane="urgent", cluster_id=manifest["cluster_id"], **identity
+        )
         while True:
             match frame := await read_frame(reader):
                 case {"type": "Rejection", "reason": reason}:
                     raise ConnectionError(reason)
                 case {"type": "NodeAddress"}:
                     self.handle_announcement(frame)
-                case _:
-                    self._cell.handle_frame(frame, reply)
+                case {"shard": shard}:
+                    self._shards[shard].handle_frame(frame, partial(write_frame, writer))
 
 
 def write_atomically(path, text):
     temporary_path = path.with_suffix(".tmp")
+    temporary_path.touch(0o600)
     with temporary_path.open("w") as file:
         file.write(text)
         file.flush()
         os.fsync(file.fileno())
     temporary_path.replace(path)
+    directory = os.open(path.parent, os.O_RDONLY)
+    os.fsync(directory)
+    os.close(directory)
 
 
 async def read_frame(reader):

@@ -12,7 +12,6 @@ from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import msgspec
-import numpy as np
 
 PROXY_ADDRESS = "127.0.0.1"
 NODE_ADDRESS = "127.0.0.2"
@@ -20,15 +19,6 @@ NODES = (0, 1, 2)
 GATEWAYS = (0, 1)
 EXECUTABLE = Path(sys.executable).with_name("cellvpp")
 SCENARIO_DELAY = timedelta(seconds=15)
-
-
-class ManifestHome(msgspec.Struct, gc=False):
-    default_export_limit_w: int
-    default_import_limit_w: int
-
-
-class Manifest(msgspec.Struct):
-    homes: list[ManifestHome]
 
 
 class Deployment:
@@ -46,7 +36,6 @@ class Deployment:
         tokens_file = directory / "cluster/secrets/tokens.toml"
         self.tokens = msgspec.toml.decode(tokens_file.read_bytes())
         self.urls = [f"http://{NODE_ADDRESS}:{node['api_port']}" for node in self.config["nodes"]]
-        self.default_limits_w = self._read_default_limits()
         self._start_at = datetime.now(UTC) + SCENARIO_DELAY
 
     def start_process(self, command: str, index: int) -> None:
@@ -99,15 +88,3 @@ class Deployment:
                 node["api_port"] = api_socket.getsockname()[1]
         cluster_file.write_bytes(msgspec.toml.encode(config))
         return config
-
-    def _read_default_limits(self) -> dict[str, np.ndarray]:
-        """Return the defaults that an external gateway for the whole grid is provisioned with."""
-        cell_count = sum(gateway["cell_count"] for gateway in self.config["gateways"])
-        self._run_init("external", {"gateways": [{"first_cell": 0, "cell_count": cell_count}]})
-        manifest_file = self._directory / "external/hosts/local/gateway-0.json"
-        homes = msgspec.json.decode(manifest_file.read_bytes(), type=Manifest).homes
-        shutil.rmtree(self._directory / "external")
-        return {
-            "export": np.array([home.default_export_limit_w for home in homes], np.int16),
-            "import": np.array([home.default_import_limit_w for home in homes], np.int16),
-        }

@@ -27,7 +27,7 @@ def check_lease_terms(record: Record) -> Results:
         has_token = token_times.get(get_token_key(frame), np.inf) < frame.sent_s
         yield (
             has_token and frame["duration_s"].max() <= ENVELOPE_LEASE_S,
-            f"lease {frame['lease_id']} of cell {frame['first_cell']}",
+            f"lease {frame['lease_id']} of shard {frame['shard']}",
         )
 
 
@@ -36,18 +36,17 @@ def check_homes_obey_expiry(record: Record) -> Results:
     setpoints, acknowledgements = map(record.group_frames, ("Setpoints", "Acknowledgement"))
     polls = record.group_frames("Poll")
     for shard in iterate_shards(record):
-        cell = shard.grid.first_cell
-        for frame in shard.telemetry + acknowledgements[cell]:
+        for frame in shard.telemetry + acknowledgements[shard.id]:
             if frame["type"] == "Telemetry":
-                is_acting, requests = frame["status"] >= LEASED, polls[cell]
+                is_acting, requests = frame["status"] == LEASED, polls[shard.id]
             else:
                 is_acting = np.unpackbits(frame["acting_bits"], count=shard.grid.home_count) > 0
                 requests = [
-                    each for each in setpoints[cell] if each["lease_id"] == frame["lease_id"]
+                    each for each in setpoints[shard.id] if each["lease_id"] == frame["lease_id"]
                 ]
             asked_s = max(each.delivered_s for each in requests if each.delivered_s < frame.sent_s)
             count = (is_acting & ~shard.find_leased_homes(frame.sent_s, asked_s)).sum()
-            yield count == 0, f"{count} homes from cell {cell} at {frame.sent_s:.2f} s"
+            yield count == 0, f"{count} homes of shard {shard.id} at {frame.sent_s:.2f} s"
 
 
 def check_voltages(record: Record) -> Results:
@@ -59,8 +58,7 @@ def check_voltages(record: Record) -> Results:
             lowest_pu = solve_voltages(shard.grid, -import_w - LOAD_VA, -SOURCE_TOLERANCE_PU).min()
             yield (
                 VOLTAGE_LIMITS_PU[0] <= lowest_pu and highest_pu <= VOLTAGE_LIMITS_PU[1],
-                f"{lowest_pu:.4f} to {highest_pu:.4f} pu from cell {shard.grid.first_cell} "
-                f"at {time_s:.2f} s",
+                f"{lowest_pu:.4f} to {highest_pu:.4f} pu in shard {shard.id} at {time_s:.2f} s",
             )
 
 

@@ -10,7 +10,7 @@ MAX_UNMETERED_FRACTION = 0.05
 
 def check_net_export_estimate(record: Record) -> Results:
     """`metered_net_export_mw` is null, or adds a bounded estimate for at most 5% of the homes."""
-    readings, home_count = group_readings(record), len(record.default_limits_w["export"])
+    readings, home_count = group_readings(record), record.count_elements("status")
     for report in record.history:
         if report["metered_net_export_mw"] is not None:
             frames = readings[report["sequence"]].values()
@@ -41,10 +41,10 @@ def check_baseline_estimate(record: Record) -> Results:
 
 
 def group_readings(record: Record) -> dict[int, dict[int, Frame]]:
-    """Return each shard's first `MeterReading`, by sequence and first cell."""
+    """Return each shard's first `MeterReading`, by sequence and shard."""
     readings = defaultdict(dict)
     for frame in record.list_frames("MeterReading"):
-        readings[frame["sequence"]].setdefault(frame["first_cell"], frame)
+        readings[frame["sequence"]].setdefault(frame["shard"], frame)
     return readings
 
 

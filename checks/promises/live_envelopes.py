@@ -8,7 +8,7 @@ import numpy as np
 from cellvpp.grid.model import Grid
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
-from checks.promises.promise import CLOCK_DRIFT, SETTLE_S, SETTLED
+from checks.promises.promise import CLOCK_DRIFT, SETTLE_S
 from checks.promises.record import Frame, Record, get_token_key
 
 DIRECTIONS = ("export", "import")
@@ -17,12 +17,11 @@ DIRECTIONS = ("export", "import")
 class ShardEnvelopes:
     """An envelope is live from when a node sends it, delivered or not, until release or expiry."""
 
-    def __init__(self, record: Record, grid: Grid) -> None:
-        self.grid = grid
-        self.rounds = record.group_frames("Envelopes")[grid.first_cell]
-        self.telemetry = record.group_frames("Telemetry")[grid.first_cell]
-        homes = slice(grid.first_home, grid.first_home + grid.home_count)
-        self.defaults_w = np.stack([record.default_limits_w[name][homes] for name in DIRECTIONS])
+    def __init__(self, record: Record, shard_id: int, grid: Grid) -> None:
+        self.id, self.grid = shard_id, grid
+        self.rounds = record.group_frames("Envelopes")[shard_id]
+        self.telemetry = record.group_frames("Telemetry")[shard_id]
+        self.defaults_w = np.stack([self.telemetry[0][f"default_{name}_w"] for name in DIRECTIONS])
         self._home_counts = np.diff(grid.lv.connection_start)
         token_times = record.get_token_times()
         self._cell_expiries_s = [
@@ -40,7 +39,9 @@ class ShardEnvelopes:
             )
             for telemetry in self.telemetry[max(first - 1, 0) : last]:
                 if telemetry["lease_id"] > frame["lease_id"]:
-                    is_live &= telemetry["status"] != SETTLED
+                    epoch, sequence = frame["lease_id"]
+                    is_later = telemetry["settled_sequence"] > sequence
+                    is_live &= telemetry["settled_epoch"] + is_later <= epoch
             for row, name in zip(limits_w, DIRECTIONS, strict=True):
                 np.maximum(row, frame[f"{name}_limit_w"] * is_live, out=row)
         return limits_w
@@ -66,7 +67,9 @@ class ShardEnvelopes:
 
 def iterate_shards(record: Record) -> Iterator[ShardEnvelopes]:
     source = open_grid(GridSpec(**record.grid_table))
-    for first_cell, frames in record.group_frames("Envelopes").items():
-        cell_bounds = [first_cell, first_cell + frames[0]["cell_count"]]
-        feeders = range(*source.layout.cell_start.searchsorted(cell_bounds))
-        yield ShardEnvelopes(record, source.build(feeders))
+    first_cell = 0
+    for shard_id, frames in sorted(record.group_frames("Envelopes").items()):
+        end_cell = first_cell + len(frames[0]["duration_s"])
+        feeders = range(*source.layout.cell_start.searchsorted([first_cell, end_cell]))
+        yield ShardEnvelopes(record, shard_id, source.build(feeders))
+        first_cell = end_cell

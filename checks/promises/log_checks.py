@@ -48,7 +48,7 @@ def check_one_head_per_epoch(record: Record) -> Results:
     """P3: all leases of one epoch come from one node."""
     heads: dict[tuple[int, int], int] = {}
     for frame in record.list_frames("Envelopes") + record.list_frames("Setpoints"):
-        key = frame["first_cell"], frame["lease_id"][0]
+        key = frame["shard"], frame["lease_id"][0]
         yield heads.setdefault(key, frame.node) == frame.node, f"cell and epoch {key}"
 
 

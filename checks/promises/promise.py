@@ -10,7 +10,7 @@ SETTLE_S = 1.0
 CLOCK_DRIFT = 0.01
 INTERVAL_S = 4.0
 ROUNDING_MW = 1e-5
-LEASED, SETTLED = 2, 3  # values of `Telemetry.status`
+LEASED = 2  # a value of `Telemetry.status`
 
 # A check yields one result per case: whether the promise held, and a description of the case.
 Results = Iterator[tuple[bool, str]]

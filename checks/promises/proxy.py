@@ -7,12 +7,11 @@ import time
 import msgspec
 import numpy as np
 
-from checks.promises.record import Frame, decode_array
+from checks.promises.record import UNKNOWN, Frame, decode_array
 
 Peer = tuple[str, int]  # kind and id
 Link = tuple[Peer, Peer]  # source and destination
 
-NO_ANSWER = -32768
 STREAM_BUFFER_BYTES = 1 << 22
 
 
@@ -35,7 +34,7 @@ def decode_fields(payload: bytes) -> dict:
             fields["total_w"] = int(fields.pop("change_w").sum())
         case "Acknowledgement":
             confirmed_w = fields.pop("confirmed_w")
-            confirmed_w[confirmed_w == NO_ANSWER] = 0
+            confirmed_w[confirmed_w == UNKNOWN] = 0
             fields["total_w"] = int(confirmed_w.sum())
             fields["acting_bits"] = np.packbits(confirmed_w != 0)
     return fields

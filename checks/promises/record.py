@@ -6,7 +6,8 @@ from typing import Any
 import msgspec
 import numpy as np
 
-ELEMENT_TYPES = {2: np.dtype("u1"), 3: np.dtype("<i2"), 4: np.dtype("<i4"), 6: np.dtype("<f4")}
+ELEMENT_TYPES = {2: np.dtype("u1"), 4: np.dtype("<i4"), 6: np.dtype("<f4")}
+NARROW_TYPE, NARROW_UNKNOWN, UNKNOWN = 8, -(2**15), -(2**31)
 
 
 class Exchange(msgspec.Struct):
@@ -52,7 +53,6 @@ class Record(msgspec.Struct):
 
     grid_table: dict[str, Any]
     wall_clock_offset_s: float
-    default_limits_w: dict[str, Any]
     exchanges: list[Exchange] = []
     frames: list[Frame] = []
     phases: list[Phase] = []
@@ -60,14 +60,18 @@ class Record(msgspec.Struct):
     crashed_processes: list[str] = []
 
     def group_frames(self, frame_type: str) -> dict[int, list[Frame]]:
-        """Return the frames of `frame_type` by first cell, in the order that they were sent."""
+        """Return the frames of `frame_type` by shard, in the order that they were sent."""
         groups: dict[int, list[Frame]] = {}
         for frame in self.list_frames(frame_type):
-            groups.setdefault(frame["first_cell"], []).append(frame)
+            groups.setdefault(frame["shard"], []).append(frame)
         return groups
 
     def list_frames(self, frame_type: str) -> list[Frame]:
         return [frame for frame in self.frames if frame["type"] == frame_type]
+
+    def count_elements(self, field: str) -> int:
+        """Return the length of a `Telemetry` array, summed over the shards."""
+        return sum(len(frames[0][field]) for frames in self.group_frames("Telemetry").values())
 
     def list_posts(self) -> list[Exchange]:
         """Return the desks' attempts to post a target."""
@@ -85,16 +89,19 @@ class Record(msgspec.Struct):
         return datetime.fromisoformat(report["issued_at"]).timestamp() - self.wall_clock_offset_s
 
     def get_token_times(self) -> dict[tuple, float]:
-        """Return when each (first cell, boot id, token time) left its gateway."""
+        """Return when each (shard, boot id, token time) left its gateway."""
         frames = self.list_frames("Telemetry")
         return {get_token_key(frame): frame.sent_s for frame in reversed(frames)}
 
 
 def get_token_key(frame: Frame) -> tuple:
-    return frame["first_cell"], *frame["token"]
+    return frame["shard"], *frame["token"]
 
 
 def decode_array(code: int, data: memoryview) -> np.ndarray:
+    if code == NARROW_TYPE:
+        narrow = np.frombuffer(data, "<i2")
+        return np.where(narrow == NARROW_UNKNOWN, np.int32(UNKNOWN), narrow)
     return np.frombuffer(data, ELEMENT_TYPES[code]).copy()
 
 

@@ -40,7 +40,7 @@ async def record_run(deployment: Deployment, record: Record, seed: int) -> None:
             counts = {
                 "feeders": len((await desk.send_request("/v1/feeders")).response["is_fresh"]),
                 "cells": sum(gateway["cell_count"] for gateway in deployment.config["gateways"]),
-                "homes": len(record.default_limits_w["export"]),
+                "homes": record.count_elements("status"),
             }
             await play_faults_under_load(player, desk, counts)
             await read_final_state(desk, record, counts)

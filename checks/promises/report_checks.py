@@ -39,7 +39,7 @@ def check_delivered_power(record: Record) -> Results:
     """P4: `confirmed_mw` counts only what homes confirmed."""
     confirmed_w = defaultdict(lambda: defaultdict(lambda: [0]))
     for frame in record.list_frames("Acknowledgement"):
-        confirmed_w[frame["lease_id"][1]][frame["first_cell"]].append(frame["total_w"])
+        confirmed_w[frame["lease_id"][1]][frame["shard"]].append(frame["total_w"])
     for report in record.history:
         shards_w, reported_w = (
             confirmed_w[report["sequence"]].values(),
@@ -55,7 +55,7 @@ def check_delivered_power(record: Record) -> Results:
 def check_shortfall_is_explicit(record: Record) -> Results:
     """P4: the setpoints in force, older ones included, plus the fallback are in its range."""
     acknowledgements, expiries_s = record.group_frames("Acknowledgement"), _get_expiries_s(record)
-    home_count = len(record.default_limits_w["export"])
+    home_count = record.count_elements("status")
     answered_s = {
         post.response["sequence"]: post.finished_s
         for post in reversed(record.list_posts())
@@ -83,7 +83,7 @@ def check_shortfall_is_explicit(record: Record) -> Results:
 
 def check_metered_power(record: Record) -> Results:
     """`metered_mw` and `metered_home_fraction` are the sums of the same shards' readings."""
-    readings, home_count = group_readings(record), len(record.default_limits_w["export"])
+    readings, home_count = group_readings(record), record.count_elements("status")
     for report in record.history:
         metered_mw, fraction = report["metered_mw"], report["metered_home_fraction"]
         if metered_mw is not None:
@@ -99,7 +99,7 @@ def check_setpoints_fit_target(record: Record) -> Results:
     """P4: setpoints and their revisions never pass a target by more than an opposing fallback."""
     totals_w = defaultdict(lambda: defaultdict(list))
     for frame in record.list_frames("Setpoints"):
-        totals_w[frame["lease_id"][1]][frame["first_cell"]].append(frame["total_w"])
+        totals_w[frame["lease_id"][1]][frame["shard"]].append(frame["total_w"])
     for report in record.history:
         if target_mw := report["target_mw"]:
             shards_w = totals_w[report["sequence"]].values()
@@ -154,11 +154,11 @@ def _compute_deviation_mw(report: dict) -> tuple[float, float]:
 
 
 def _get_expiries_s(record: Record) -> dict[tuple[int, int, int], float]:
-    """Return the latest expiry on the slowest clock, by first cell, epoch and sequence."""
+    """Return the latest expiry on the slowest clock, by shard, epoch and sequence."""
     token_times = record.get_token_times()
     expiries_s = [
         (
-            (frame["first_cell"], *frame["lease_id"]),
+            (frame["shard"], *frame["lease_id"]),
             token_times[get_token_key(frame)] + frame["duration_s"] / (1 - CLOCK_DRIFT),
         )
         for frame in record.list_frames("Setpoints")
@@ -172,5 +172,5 @@ def _find_change_in_force_w(
     """Return a shard's newest confirmed change for a dispatch up to `sequence`, if unexpired."""
     for frame in sorted(acknowledgements, key=lambda each: each["lease_id"][1])[::-1]:
         if frame.sent_s <= time_s and frame["lease_id"][1] <= sequence:
-            return frame["total_w"] * (expiries_s[frame["first_cell"], *frame["lease_id"]] > time_s)
+            return frame["total_w"] * (expiries_s[frame["shard"], *frame["lease_id"]] > time_s)
     return 0

@@ -34,7 +34,7 @@ FIELDS_BY_PATH_PREFIX = {
 
 def check_reports_continue(record: Record) -> Results:
     """A fault of one node costs at most one interval of reports that reach most of the cells."""
-    cell_count = sum(each[0]["cell_count"] for each in record.group_frames("Poll").values())
+    cell_count = record.count_elements("stored_wh")
     answered_s = {
         post.response["sequence"]: post.finished_s
         for post in reversed(record.list_posts())

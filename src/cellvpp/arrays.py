@@ -7,12 +7,15 @@ from numpy.typing import NDArray
 
 BoolArray = NDArray[np.bool_]
 UInt8Array = NDArray[np.uint8]
-Int16Array = NDArray[np.int16]
 Int32Array = NDArray[np.int32]
 Int64Array = NDArray[np.int64]
 Float32Array = NDArray[np.float32]
 Float64Array = NDArray[np.float64]
 ComplexArray = NDArray[np.complex128]
+
+Selection = slice | Int64Array  # ascending indices; a slice selects without a copy
+
+UNKNOWN: Final = -(2**31)  # an int32 element that has no value
 
 # Unit phasors of phases 0, 1 and 2.
 PHASORS: Final = np.exp(-2j * np.pi / 3 * np.arange(3))
@@ -28,5 +31,7 @@ EV_CHARGER: Final = 1
 SOLAR: Final = 2
 KIND_COUNT: Final = 3
 
-# The largest envelope, device power or change of one home, so that each fits an int16.
-MAX_HOME_POWER_W: Final = 32_000
+# The largest envelope or change of one home: a 500 kW connection, from full import to full export.
+MAX_HOME_POWER_W: Final = 1_000_000
+# The largest default or allowance. Only a home whose ratings exceed it can get a larger envelope.
+MAX_HOUSEHOLD_POWER_W: Final = 32_000

@@ -2,6 +2,8 @@
 
 A one-dimensional array is an extension value: the type code selects the element type and the
 payload is little-endian. An array of more dimensions is the pair `[shape, flattened array]`.
+
+An int32 array has a *narrow* form too, with int16 elements, of which the lowest is `UNKNOWN`.
 """
 
 from functools import cache
@@ -11,11 +13,15 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from cellvpp.arrays import UNKNOWN
+
 _DTYPE_BY_CODE: Final[dict[int, np.dtype[Any]]] = {
     code: np.dtype(name)
     for code, name in enumerate(["?", "u1", "<i2", "<i4", "<i8", "<f4", "<f8"], start=1)
 }
 _CODE_BY_DTYPE: Final = {dtype: code for code, dtype in _DTYPE_BY_CODE.items()}
+_NARROW_CODE: Final = 8
+_NARROW_UNKNOWN: Final = -(2**15)
 
 
 def _encode_array(array: NDArray[Any]) -> object:
@@ -23,7 +29,27 @@ def _encode_array(array: NDArray[Any]) -> object:
     return payload if array.ndim == 1 else (array.shape, payload)
 
 
+def _encode_narrow_array(array: NDArray[Any]) -> object:
+    if array.dtype != np.int32 or array.ndim != 1 or array.max(initial=0) >= -_NARROW_UNKNOWN:
+        return _encode_array(array)
+    if array.min(initial=0) <= _NARROW_UNKNOWN:
+        if ((array <= _NARROW_UNKNOWN) & (array != UNKNOWN)).any():
+            return _encode_array(array)
+        array = array.clip(_NARROW_UNKNOWN, -_NARROW_UNKNOWN)
+    return msgspec.msgpack.Ext(_NARROW_CODE, array.astype("<i2").view(np.uint8).data)
+
+
+def _decode_narrow_array(payload: memoryview) -> NDArray[np.int32]:
+    narrow = np.frombuffer(payload, "<i2")
+    array = narrow.astype(np.int32)
+    if array.min(initial=0) == _NARROW_UNKNOWN:
+        array[array == _NARROW_UNKNOWN] = UNKNOWN
+    return array
+
+
 def _decode_extension(code: int, payload: memoryview) -> NDArray[Any]:
+    if code == _NARROW_CODE and not len(payload) % 2:
+        return _decode_narrow_array(payload)
     dtype = _DTYPE_BY_CODE.get(code)
     if dtype is None or len(payload) % dtype.itemsize:
         raise msgspec.DecodeError(f"invalid array: type code {code}, {len(payload)} bytes")
@@ -54,3 +80,4 @@ def create_decoder(struct_type: Any) -> msgspec.msgpack.Decoder[Any]:
 
 
 ENCODER: Final = msgspec.msgpack.Encoder(enc_hook=_encode_array)
+NARROWING_ENCODER: Final = msgspec.msgpack.Encoder(enc_hook=_encode_narrow_array)

@@ -24,7 +24,7 @@ def test_underrated_branch_binds_only_with_thermal_limits(side, bus, thermal_lim
     grid = source.build(range(1))
     getattr(grid, side).rating_va[bus] = 1000
     limits = derive_network_limits(grid, Planning(thermal_limits=thermal_limits))
-    corner = next(Corners(grid, limits).iterate_injections(np.full((2, 100), 2000, np.int16)))
+    corner = next(Corners(grid, limits).iterate_injections(np.full((2, 100), 2000, np.int32)))
     solution = PowerFlow(grid).solve_feeders(corner, range(1))
 
     (element,) = find_binding_elements(grid, limits, solution, grid.get_bus_name)

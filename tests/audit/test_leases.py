@@ -8,17 +8,17 @@ from cellvpp.protocol.gateway_frames import Envelopes, Setpoints
 from cellvpp.protocol.timing import Timing
 
 HOME_START = np.array([0, 2], np.int32)
-HEADER = (0, 1, Token(1, 0.0), LeaseId(1, 1))
+HEADER = (0, 0, 1, Token(1, 0.0), LeaseId(1, 1))
 BOTH_HOMES, FIRST_HOME = np.array([[True, True], [True, False]])
 
 
 def observe_envelopes(checker, duration_s, is_accepted):
-    frame = Envelopes(*HEADER, np.full(1, duration_s, np.float32), *np.full((2, 2), 500, np.int16))
+    frame = Envelopes(*HEADER, np.full(1, duration_s, np.float32), *np.full((2, 2), 500, np.int32))
     checker.observe_envelopes(frame, is_accepted, HOME_START, 0.0)
 
 
 def observe_setpoints(checker, duration_s, is_accepted):
-    frame = Setpoints(*HEADER, duration_s, 1.0, np.ones(1, np.uint8), np.full(2, 100, np.int16))
+    frame = Setpoints(*HEADER, duration_s, 1.0, np.ones(1, np.uint8), np.full(2, 100, np.int32))
     checker.observe_setpoints(frame, is_accepted)
 
 
@@ -32,9 +32,9 @@ def observe_setpoints(checker, duration_s, is_accepted):
     ],
 )
 def test_one_expired_home_is_counted_while_the_other_is_live(shorten_lease, expected_counts):
-    default_w, actual_w = np.zeros((2, 2), np.int16), np.full((3, 2), 100, np.int16)
-    powers = HomePowers(np.zeros(2, np.int16), *np.zeros((3, 3, 2), np.int16), actual_w, default_w)
-    state = ControllerState(BOTH_HOMES, default_w, *np.full((3, 2, 2), 500, np.int16), actual_w)
+    default_w, actual_w = np.zeros((2, 2), np.int32), np.full((3, 2), 100, np.int32)
+    powers = HomePowers(np.zeros(2, np.int32), *np.zeros((3, 3, 2), np.int32), actual_w, default_w)
+    state = ControllerState(BOTH_HOMES, default_w, *np.full((3, 2, 2), 500, np.int32), actual_w)
     checker = LeaseChecker(default_w, Timing())
     observe_envelopes(checker, 12.0, BOTH_HOMES)
     observe_setpoints(checker, 12.0, BOTH_HOMES)

@@ -72,7 +72,7 @@ def test_overvoltage_from_import_on_another_phase_is_relievable():
     state = solve_cell(grid, [-10_000, 0, 0], source_pu=1.095)
 
     for load_w, expected in ((0, [0, 1]), (10_000, [0, 0])):
-        checker = ExcursionChecker(grid, limits, np.int16([load_w, 0, 0]))
+        checker = ExcursionChecker(grid, limits, np.int32([load_w, 0, 0]))
         assert [checker.check_feeders(*state, range(1), at_s)[0] for at_s in (0, 31)] == expected
 
 

@@ -17,7 +17,7 @@ def test_mixed_corners_are_worse_than_all_export_and_bound_random_points():
     generator = np.random.default_rng(3)
     balanced = open_grid(GridSpec(homes=90, cells=1, feeders=1)).build(range(1))
     grid = convert_to_three_phase(balanced, np.resize(np.uint8([1, 2, 4]), 90))
-    limits, held_w = derive_network_limits(grid, Planning()), np.full((2, 90), 2000, np.int16)
+    limits, held_w = derive_network_limits(grid, Planning()), np.full((2, 90), 2000, np.int32)
 
     def solve_extremes(injections):
         return PowerFlow(grid).solve_feeders(injections, range(1)).extremes_pu
@@ -40,7 +40,7 @@ def test_import_corner_draws_exactly_the_load_bound_of_each_cell_and_of_the_feed
     grid, planning = open_grid(GridSpec(homes=600, cells=3, feeders=1)).build(range(1)), Planning()
     corners = Corners(grid, derive_network_limits(grid, planning))
 
-    _, corner = corners.iterate_injections(np.zeros((2, 600), np.int16))
+    _, corner = corners.iterate_injections(np.zeros((2, 600), np.int32))
 
     for load_w in np.split(-corner.active_w, grid.lv.connection_start[1:-1]):
         bounds_w = planning.compute_load_bound_w(1 + np.arange(len(load_w)))
@@ -56,7 +56,7 @@ def test_undervoltage_from_load_alone_is_excused_only_if_no_envelope_worsens_it(
     checker, counts = VoltageChecker(grid, limits, corners.compute_load_only_extremes_pu), []
 
     for limit_w in (0, 20):
-        _, corner = corners.iterate_injections(np.full((2, 90), limit_w, np.int16))
+        _, corner = corners.iterate_injections(np.full((2, 90), limit_w, np.int32))
         solution = PowerFlow(grid, TOLERANCE_PU).solve_feeders(corner, range(1))
         counts.append(checker.check_feeders(solution, range(1), corner.source_pu)[0])
 
@@ -69,7 +69,7 @@ def test_undervoltage_from_load_alone_excuses_no_other_bus_of_its_cell():
     corners = Corners(grid, limits)
     checker = VoltageChecker(grid, limits, corners.compute_load_only_extremes_pu)
 
-    _, corner = corners.iterate_injections(np.int16([[0, 0], [0, 12_000]]))
+    _, corner = corners.iterate_injections(np.int32([[0, 0], [0, 12_000]]))
     solution = PowerFlow(grid, TOLERANCE_PU).solve_feeders(corner, range(1))
 
     _, weak_pu, importing_pu = np.abs(solution.lv.voltage_pu)

@@ -17,7 +17,7 @@ def test_views_agree_with_the_frames_that_homes_received():
     frames = record_messages(cluster, Envelopes)
     cluster.run_for(4)
     cluster.post_target(-3.0)
-    frame = [frame for frame in frames if frame.first_cell == 0][-1]
+    frame = [frame for frame in frames if frame.shard == 0][-1]
     cell = cluster.send_request(GetCell(0), CellView)
     limits_w = [home.envelope.export_limit_w for home in cell.homes]
     assert limits_w == frame.export_limit_w[: len(limits_w)].tolist()
@@ -48,13 +48,13 @@ def test_derate_is_pending_until_the_live_grants_fit():
 def test_flood_of_changes_at_most_doubles_the_polls():
     cluster = start_cluster()
     shard = cluster.topology.shards[0]
-    notice = ChangeNotice(0, len(shard.cells), np.full(len(shard.cells), 200, np.int32))
+    notice = ChangeNotice(0, 0, 1, np.full(len(shard.cells), 200, np.int32))
     packet = Packet(GATEWAY, cluster.find_head_node(shard.cell_group), notice)
     polls = record_messages(cluster, Poll)
     for _ in range(800):
         cluster.network.deliver_packet(packet)
         cluster.run_for(0.01)
-    assert sum(poll.first_cell == 0 for poll in polls) == 4
+    assert sum(poll.shard == 0 for poll in polls) == 4
 
 
 def test_repeated_polls_of_slow_homes_share_one_exchange():
@@ -68,16 +68,16 @@ def test_repeated_polls_of_slow_homes_share_one_exchange():
 @pytest.mark.parametrize(
     ("gateway_id", "changes", "expected"),
     [
-        (0, {"first_cell": 9}, "no cell 9"),
-        (0, {"cell_count": 9}, "no range of 9 cells"),
-        (1, {}, "gateway 1 has no range"),
+        (0, {"shard": 9}, "no shard 9"),
+        (1, {}, "gateway 1 sent a frame of gateway 0"),
+        (1, {"gateway": 1}, "gateway 1 has no home in shard"),
     ],
 )
 def test_telemetry_for_foreign_cells_is_refused(gateway_id, changes, expected):
     cluster = start_cluster()
     frames = record_messages(cluster, Telemetry)
     cluster.wait_until(lambda: frames)
-    shard = cluster.topology.find_shard("cells", frames[0].first_cell)
+    shard = cluster.topology.shards[frames[0].shard]
     process = cluster.nodes[cluster.find_head_node(shard.cell_group)].process
     frame = replace(frames[0], **changes)
     with pytest.raises(ProtocolError, match=expected):

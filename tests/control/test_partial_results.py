@@ -21,7 +21,7 @@ from tests.simulator.virtual.clusters import record_messages
 
 def drop_frames_of_first_shard(cluster, frame_type):
     cluster.network.drop_rules.append(
-        lambda packet: isinstance(packet.message, frame_type) and packet.message.first_cell == 0
+        lambda packet: isinstance(packet.message, frame_type) and packet.message.shard == 0
     )
 
 
@@ -56,7 +56,7 @@ def test_metered_power_states_the_fraction_of_homes_that_it_covers(frame_type):
     drop_frames_of_first_shard(cluster, frame_type)
     readings = record_messages(cluster, MeterReading)
     report = read_metered_report(cluster, cluster.post_target(-0.5))
-    expected_w = sum(int(reading.change_w.sum()) for reading in readings if reading.first_cell)
+    expected_w = sum(int(reading.change_w.sum()) for reading in readings if reading.shard)
     assert -0.45 < report.metered_mw == expected_w / 1e6 < 0
     expected_fraction = 1 - len(cluster.topology.shards[0].homes) / 1800
     assert report.metered_home_fraction == pytest.approx(expected_fraction, abs=1e-6)

@@ -4,24 +4,59 @@ import subprocess
 import sys
 from unittest.mock import Mock
 
+import msgspec
 import numpy as np
 import pytest
 
 from cellvpp.deployment.provisioning import get_host_directory
-from cellvpp.protocol.gateway_frames import NO_ANSWER, OFFLINE, ChangeNotice
+from cellvpp.protocol.gateway_frames import LEASED, OFFLINE, ChangeNotice
 from cellvpp.runtime.transport.framing import encode_frames
 from examples import gateway
 from tests.runtime.live_cluster import LiveCluster
 from tests.support import block_until, run_async
 
 TARGET_MW = -0.01
-SOLAR_HOME = {
-    "battery_w": 0,
-    "ev_charger_w": 0,
-    "solar_w": 10_000,
-    "default_export_limit_w": 1500,
-    "default_import_limit_w": 0,
-}
+
+
+class ScriptedHead:
+    """Sends decoded frames to the example, for homes with 10 kW of solar in one cell."""
+
+    def __init__(self, directory, home_ids):
+        self.store, self.replies = gateway.HomeStore(directory / "homes"), {}
+        self._shard, self.version = gateway.Shard(self.store), 0
+        self.change_model(home_ids)
+
+    def send_frame(self, frame_type, **fields):
+        header = {"type": frame_type, "gateway": 0, "shard": 0, "model_version": self.version}
+        self._shard.handle_frame(header | fields, self._record_reply)
+
+    def change_model(self, home_ids):
+        self.version, count = self.version + 1, len(home_ids)
+        self.send_frame("Poll")
+        assert self.replies["type"] == "RegisterRequest"
+        self.send_frame(
+            "HomeRegister",
+            home_ids=home_ids,
+            home_counts=[count],
+            names=b"a" * count,
+            name_lengths=[1] * count,
+            solar_w=[10_000] * count,
+            **{name: [0] * count for name in ("lease_class", "battery_w", "ev_charger_w")},
+        )
+        self.send_frame("Poll")
+
+    def send_envelopes(self, lease_id, export_limit_w, **fields):
+        limits_w = {"export_limit_w": export_limit_w, "import_limit_w": [0] * len(export_limit_w)}
+        lease = {"token": self.replies["token"], "lease_id": lease_id, "duration_s": [12.0]}
+        self.send_frame("Envelopes", **lease | limits_w | fields)
+        return self.list_exports_w()
+
+    def list_exports_w(self):
+        return [home.total_w - home.load_w for home in self.store.homes.values()]
+
+    def _record_reply(self, frame_type, **fields):
+        payload = msgspec.msgpack.encode({"type": frame_type, **fields})
+        self.replies |= msgspec.msgpack.decode(payload, ext_hook=gateway.decode_array)
 
 
 def test_two_gateways_of_one_shard_deliver_a_dispatch_and_speak_only_for_their_cells(tmp_path):
@@ -32,7 +67,7 @@ def test_two_gateways_of_one_shard_deliver_a_dispatch_and_speak_only_for_their_c
         cluster.initialise_cluster({"grid": {"homes": 80, "cells": 2, "feeders": 1}}, hosts)
         cluster.start_hosts(*"abc")
         for manifest in get_host_directory(cluster.operator, "field").path.glob("gateway-*.json"):
-            assert manifest.stat().st_mode & 0o077 == 0  # it names the homes
+            assert manifest.stat().st_mode & 0o077 == 0
             command = [sys.executable, gateway.__file__, manifest]
             cluster.callback(cluster.enter_context(subprocess.Popen(command)).kill)
         cluster.wait_until_ready()
@@ -47,31 +82,44 @@ def test_two_gateways_of_one_shard_deliver_a_dispatch_and_speak_only_for_their_c
         assert get_metered_mw() == pytest.approx(TARGET_MW, rel=0.02)
 
         head = cluster.call_api(lambda client: client.get_cell(1)).head
-        cluster.send_until_closed(head, encode_frames([ChangeNotice(1, 1, np.ones(1, np.int32))]))
+        cluster.send_until_closed(
+            head, encode_frames([ChangeNotice(1, 0, 1, np.ones(1, np.int32))])
+        )
         block_until(lambda: "ProtocolError" in cluster.read_log("abc"[head]))
 
 
-def test_home_refuses_old_leases_and_falls_to_its_default_at_expiry(monkeypatch):
-    times_s, replies = [100.0], []
+def test_home_refuses_old_leases_and_falls_to_its_stored_default(tmp_path, monkeypatch):
+    times_s = [100.0]
     monkeypatch.setattr(gateway, "read_clock_s", lambda: times_s[-1])
-    cell = gateway.Cell([SOLAR_HOME])
-    cell.handle_frame({"type": "Poll"}, lambda _, **fields: replies.append(fields))
-    [home], token = cell.homes, replies[0]["token"]
-
-    def offer_envelope(token, lease_id, export_limit_w):
-        limits = {"export_limit_w": [export_limit_w], "import_limit_w": [0], "duration_s": [12.0]}
-        cell.handle_frame(
-            {"type": "Envelopes", "token": token, "lease_id": lease_id} | limits, None
-        )
-        return home.total_w - home.load_w
-
+    head = ScriptedHead(tmp_path, [7])
+    boot_id, token_s = head.replies["token"]
     times_s.append(110.0)
-    assert offer_envelope([token[0] + 1, token[1]], [9, 9], 6000) == 1500
-    assert offer_envelope(token, [2, 1], 4000) == 4000
-    assert offer_envelope(token, [1, 7], 6000) == 4000
+    assert head.send_envelopes([9, 9], [6000], token=[boot_id + 1, token_s]) == [0]
+    defaults_w = {"default_export_w": [1500], "default_import_w": [0]}
+    assert head.send_envelopes([2, 1], [4000], **defaults_w) == [4000]
+    assert head.send_envelopes([1, 7], [6000], **defaults_w | {"default_export_w": [9]}) == [4000]
     times_s.append(112.0)
-    cell.control_homes()
-    assert home.total_w - home.load_w == 1500
+    head.store.homes[7].control_devices()
+    assert head.list_exports_w() == [1500]
+    restarted = ScriptedHead(tmp_path, [7])
+    assert restarted.list_exports_w() == restarted.replies["default_export_w"] == [1500]
+
+
+def test_home_keeps_its_lease_in_a_new_model_version(tmp_path):
+    head = ScriptedHead(tmp_path, [7])
+    head.send_envelopes([2, 5], [4000])
+    head.change_model([9, 7])
+    assert (head.replies["model_version"], head.replies["settled_sequence"]) == (2, [0, 5])
+    assert head.list_exports_w() == [4000, 0]
+
+
+def test_home_moves_only_to_the_shard_of_a_newer_model_version(tmp_path):
+    head = ScriptedHead(tmp_path, [7])
+    head.send_envelopes([5, 5], [4000])
+    assert head.send_envelopes([6, 1], [3000], shard=1) == [4000]
+    head.change_model([7])
+    assert head.send_envelopes([1, 1], [2000], shard=1) == [2000]
+    assert head.send_envelopes([5, 6], [4000], model_version=1) == [2000]
 
 
 def raise_timeout(_powers_w):
@@ -81,28 +129,23 @@ def raise_timeout(_powers_w):
 @pytest.mark.parametrize(
     ("write_devices", "expected_w", "expected_status"),
     [
-        pytest.param(lambda _: None, 0, gateway.SETTLED, id="not-moved-yet"),
-        pytest.param(lambda _: {"solar": 7000}, -1000, gateway.SETTLED, id="accepted-in-part"),
-        pytest.param(raise_timeout, NO_ANSWER, OFFLINE, id="unreachable"),
+        pytest.param(lambda _: None, 0, LEASED, id="not-moved-yet"),
+        pytest.param(lambda _: {"solar": 7000}, -1000, LEASED, id="accepted-in-part"),
+        pytest.param(raise_timeout, None, OFFLINE, id="unreachable"),
     ],
 )
-def test_home_confirms_what_its_devices_accepted(write_devices, expected_w, expected_status):
-    cell, replies = gateway.Cell([SOLAR_HOME] * 2), {}
-
-    def send_frame(**frame):
-        cell.handle_frame(frame, lambda _, **fields: replies.update(fields))
-
-    send_frame(type="Poll")
-    lease = {"token": replies["token"], "lease_id": [1, 1]}
-    limits_w = {"export_limit_w": [10_000] * 2, "import_limit_w": [0] * 2}
-    send_frame(type="Envelopes", duration_s=[60.0], **lease, **limits_w)
-    cell.homes[0].write_devices = write_devices
-    timing = {"duration_s": 60.0, "meter_after_s": 60.0}
-    send_frame(type="Setpoints", addressed=[1], change_w=[-3000] * 2, **lease, **timing)
-    send_frame(type="Poll")
-    assert replies["confirmed_w"] == gateway.encode_array(gateway.INT16, [expected_w, -3000])
-    expected_statuses = [expected_status, gateway.SETTLED]
-    assert replies["status"] == gateway.encode_array(gateway.UINT8, expected_statuses)
+def test_home_confirms_what_its_devices_accepted(
+    tmp_path, write_devices, expected_w, expected_status
+):
+    head = ScriptedHead(tmp_path, [0, 1])
+    head.send_envelopes([1, 1], [10_000] * 2, duration_s=[60.0])
+    head.store.homes[0].write_devices = write_devices
+    lease = {"token": head.replies["token"], "lease_id": [1, 1], "duration_s": 60.0}
+    head.send_frame("Setpoints", addressed=[1], change_w=[-3000] * 2, meter_after_s=60.0, **lease)
+    head.send_frame("Poll")
+    assert head.replies["confirmed_w"] == [expected_w, -3000]
+    assert head.replies["status"] == [expected_status, LEASED]
+    assert head.replies["settled_sequence"] == [expected_status == LEASED, 1]
 
 
 @run_async

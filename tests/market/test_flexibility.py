@@ -9,14 +9,15 @@ def compute_offer(export_limit_w, import_limit_w, is_offering=True):
     """A home with 1 kW of load, an idle 3 kW battery, an EV at 2 kW and 8 kW of solar."""
     rating_w = np.ones(1, np.int32)
     table = build_device_table(np.array([0, 1], np.int32), rating_w, rating_w, rating_w)
-    ranges_w = np.array([[0, -2000, 8000], [-3000, -7000, 0], [3000, -1000, 8000]], np.int16)
+    ranges_w = np.array([[0, -2000, 8000], [-3000, -7000, 0], [3000, -1000, 8000]], np.int32)
     limits_w = np.array([[export_limit_w], [import_limit_w]], np.int32)
     homes = HomeLimits(
         np.array([is_offering]),
-        np.array([1000], np.int16),
+        np.array([1000], np.int32),
         limits_w,
         np.array([[1500], [1500]], np.int32),
         dispatch_limits_w=limits_w,
+        is_dispatchable=np.array([True]),
     )
     offers = create_offers(1)
     compute_flexibility(table, DeviceRanges(*ranges_w), homes, create_flexibility(table), offers)

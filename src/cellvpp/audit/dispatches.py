@@ -2,11 +2,12 @@
 
 import numpy as np
 
-from cellvpp.arrays import KIND_COUNT, BoolArray, Int16Array
+from cellvpp.arrays import KIND_COUNT, BoolArray, Int32Array, Selection
 from cellvpp.audit.recorder import Recorder
 from cellvpp.audit.records import Confirmation
 from cellvpp.compiler import kernel
 from cellvpp.market.devices import DeviceTable
+from cellvpp.model.gateway_scope import find_shard_indices
 from cellvpp.protocol.gateway_frames import NO_ANSWER, Setpoints
 
 
@@ -16,12 +17,14 @@ class DispatchObserver:
         self._is_cell_impaired = np.zeros(len(devices.home_start) - 1, np.bool_)
         self._is_addressed = np.zeros_like(self._is_cell_impaired)
         self.sequence = 0  # the highest seen
-        self.confirmed_w = np.zeros(devices.home_start[-1], np.int16)  # for `sequence`
+        self.confirmed_w = np.zeros(devices.home_start[-1], np.int32)  # for `sequence`
 
     def set_impaired_homes(self, is_impaired: BoolArray) -> None:
         self._is_cell_impaired = np.logical_and.reduceat(is_impaired, self._devices.home_start[:-1])
 
-    def record_confirmation(self, frame: Setpoints, confirmed_w: Int16Array, homes: slice) -> None:
+    def record_confirmation(
+        self, frame: Setpoints, confirmed_w: Int32Array, homes: Selection
+    ) -> None:
         """The arrays cover the shard, and `homes` are those of the gateway that acknowledges."""
         epoch, sequence = frame.lease_id
         is_addressed, requested_w = frame.addressed != 0, frame.change_w
@@ -41,7 +44,7 @@ class DispatchObserver:
                 sequence=sequence,
                 requested_w=sum_answers(requested_w),
                 confirmed_w=sum_answers(confirmed_w[homes]),
-                first_home=homes.start,
+                first_home=int(find_shard_indices(homes, np.zeros(1, np.int64))[0]),
                 unaddressed_cell_count=int(
                     np.count_nonzero(~(is_addressed | self._is_cell_impaired))
                 ),
@@ -50,7 +53,7 @@ class DispatchObserver:
 
 
 @kernel
-def sum_answers(confirmed_w: Int16Array) -> int:
+def sum_answers(confirmed_w: Int32Array) -> int:
     total_w = 0
     for home in range(len(confirmed_w)):
         total_w += confirmed_w[home] * (confirmed_w[home] != NO_ANSWER)

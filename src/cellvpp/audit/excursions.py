@@ -10,7 +10,7 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float32Array, Int16Array
+from cellvpp.arrays import BoolArray, Float32Array, Int32Array
 from cellvpp.audit.power_flow import Injections, PowerFlow, Solution
 from cellvpp.audit.voltage import TOLERANCE_PU, NetworkLimits
 from cellvpp.grid.model import Grid
@@ -21,7 +21,7 @@ _PROBE_INTERVAL_S: Final = 2.0  # a probe costs up to eight power flows
 
 
 class ExcursionChecker:
-    def __init__(self, grid: Grid, limits: NetworkLimits, load_w: Int16Array) -> None:
+    def __init__(self, grid: Grid, limits: NetworkLimits, load_w: Int32Array) -> None:
         self._grid, self._limits, self._load_w = grid, limits, load_w
         self.longest_s = 0.0
         self._is_beyond, self._is_relievable, self._is_reported = np.zeros(

@@ -6,7 +6,7 @@ from functools import partial
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float32Array, Int16Array, Int32Array, Int64Array
+from cellvpp.arrays import BoolArray, Float32Array, Int32Array, Int64Array
 from cellvpp.audit import records
 from cellvpp.audit.binding import find_binding_elements
 from cellvpp.audit.curtailment import CurtailmentMeter
@@ -61,7 +61,7 @@ class FieldAudit:
         self._slices = split_into_slices(grid)
         self._previous_held_w = np.full_like(state.held_w, -1)
         self._held_sums_w = np.full((2, grid.feeder_count), -1)
-        self._unchecked_held_w: Int16Array | None = None
+        self._unchecked_held_w: Int32Array | None = None
 
     def set_link_faults(self, is_cut_off: BoolArray, is_impaired: BoolArray) -> None:
         """Say which homes the scenario has cut off, and whose links it has impaired at all."""
@@ -196,7 +196,7 @@ class FieldAudit:
             )
         )
 
-    def _check_corners(self, held_w: Int16Array) -> Iterator[None]:
+    def _check_corners(self, held_w: Int32Array) -> Iterator[None]:
         for index, corner in enumerate(self._corners.iterate_injections(held_w)):
             power_flow = self._corner_flows[index]
             for feeders in self._slices:
@@ -217,7 +217,7 @@ class FieldAudit:
 
 
 @kernel
-def _sum_by_feeder(limits_w: Int16Array, home_start: Int32Array) -> Int64Array:
+def _sum_by_feeder(limits_w: Int32Array, home_start: Int32Array) -> Int64Array:
     sums_w = np.empty((2, len(home_start) - 1), np.int64)
     for direction in range(2):
         for feeder in range(len(home_start) - 1):

@@ -15,7 +15,6 @@ from cellvpp.arrays import (
     BoolArray,
     Float32Array,
     Float64Array,
-    Int16Array,
     Int32Array,
     Int64Array,
 )
@@ -29,8 +28,8 @@ from cellvpp.vectorisation import get_span, narrow_int32
 class _Permissions(NamedTuple):
     """What each home may do. Deadlines are in true time, for the slowest permitted clock."""
 
-    default_w: Int16Array  # (2, homes)
-    limits_w: Int16Array  # (2, homes)
+    default_w: Int32Array  # (2, homes)
+    limits_w: Int32Array  # (2, homes)
     deadline_s: Float64Array
     setpoint_deadline_s: Float64Array
     settle_s: float
@@ -40,22 +39,22 @@ class _ReplacedLimits(NamedTuple):
     """The limits that one round replaced. Each stays permitted while its home may settle."""
 
     origin_s: float
-    limits_w: Int16Array  # (2, homes)
+    limits_w: Int32Array  # (2, homes)
     settled_after_s: Float32Array  # counted from `origin_s`
 
 
 class LeaseChecker:
-    def __init__(self, default_w: Int16Array, timing: Timing, decay_s: float = 0.0) -> None:
+    def __init__(self, default_w: Int32Array, timing: Timing, decay_s: float = 0.0) -> None:
         """Devices may take `decay_s` to return to their baseline once their setpoints end."""
         self._decay_s = decay_s
         # By lease id, with the time by which all its homes have settled.
-        self._replaced: dict[tuple[int, int], tuple[float, _ReplacedLimits]] = {}
+        self._replaced: dict[object, tuple[float, _ReplacedLimits]] = {}
         home_count = default_w.shape[1]
         self._slowest_rate = 1 - timing.margins.clock_drift
         self._sequences = np.zeros(home_count, np.int64)
         self._envelopes_live_until_s = self._setpoints_live_until_s = -np.inf  # at every home
         self._permissions = _Permissions(
-            default_w=default_w,
+            default_w=default_w.copy(),
             limits_w=default_w.copy(),
             deadline_s=np.full(home_count, -np.inf),
             setpoint_deadline_s=np.full(home_count, -np.inf),
@@ -77,6 +76,7 @@ class LeaseChecker:
             )
         self._replaced[frame.lease_id] = now_s + self._permissions.settle_s, replaced
         _record_replaced(self._permissions, is_accepted, replaced, now_s)
+        self._record_defaults(frame, is_accepted, now_s)
         _record_envelopes(self._permissions, is_accepted, limits_w, deadline_s, home_start)
         self._envelopes_live_until_s = self._permissions.deadline_s.min()
 
@@ -115,6 +115,19 @@ class LeaseChecker:
             "follow an expired setpoint": dispatched_count,
         }
 
+    def _record_defaults(self, frame: Envelopes, is_accepted: BoolArray, now_s: float) -> None:
+        """A default that the frame replaces stays permitted while its home may settle."""
+        default_w, settle_s = self._permissions.default_w, self._permissions.settle_s
+        for direction, new_w in enumerate((frame.default_export_w, frame.default_import_w)):
+            if new_w is None:
+                continue
+            is_replaced = is_accepted & (new_w >= 0)
+            if (is_replaced & (new_w < default_w[direction])).any():
+                settled_after_s = np.full(len(new_w), settle_s, np.float32)
+                replaced = _ReplacedLimits(now_s, default_w * is_replaced, settled_after_s)
+                self._replaced[object()] = now_s + settle_s, replaced
+            np.copyto(default_w[direction], new_w, where=is_replaced)
+
     def _count_outside(self, powers: HomePowers, now_s: float) -> int:
         """Count the homes beyond their default and every limit that they held within `settle_s`."""
         self._replaced = {key: item for key, item in self._replaced.items() if item[0] >= now_s}
@@ -143,7 +156,7 @@ def _record_replaced(
 def _record_envelopes(
     permissions: _Permissions,
     is_accepted: BoolArray,
-    limits_w: tuple[Int16Array, Int16Array],
+    limits_w: tuple[Int32Array, Int32Array],
     deadline_s: Float64Array,
     home_start: Int32Array,
 ) -> None:
@@ -185,7 +198,7 @@ def _count_expired(permissions: _Permissions, is_leased: BoolArray, now_s: float
 
 
 @kernel
-def _find_unpermitted_w(permissions: _Permissions, powers: HomePowers, now_s: float) -> Int16Array:
+def _find_unpermitted_w(permissions: _Permissions, powers: HomePowers, now_s: float) -> Int32Array:
     """Return the export and import, (2, homes), or 0 where the default or newest limit allows."""
     unpermitted_w = np.empty_like(permissions.limits_w)
     settled_s = now_s - permissions.settle_s
@@ -208,7 +221,7 @@ def _keep_excess_w(
 
 
 @kernel
-def _clear_permitted(replaced: _ReplacedLimits, now_s: float, unpermitted_w: Int16Array) -> None:
+def _clear_permitted(replaced: _ReplacedLimits, now_s: float, unpermitted_w: Int32Array) -> None:
     elapsed_s = np.float32(now_s - replaced.origin_s)
     for direction in range(2):
         for home in range(len(replaced.settled_after_s)):

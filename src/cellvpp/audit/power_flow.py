@@ -11,7 +11,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float32Array, Int16Array
+from cellvpp.arrays import BoolArray, Float32Array, Int32Array
 from cellvpp.audit.imbalance import (
     NegativeSequence,
     add_negative_sequence_currents,
@@ -122,7 +122,7 @@ class PowerFlow:
         """Return each home's voltage: the mean over its phases."""
         return _measure_voltages_pu(self._grid.lv, self._phasors, self._lv_voltage_pu)
 
-    def measure_home_voltages_mpu(self) -> Int16Array:
+    def measure_home_voltages_mpu(self) -> Int32Array:
         return _convert_to_mpu(self.measure_home_voltages_pu())
 
     def _reset_voltages(self, feeder: int) -> None:
@@ -219,8 +219,8 @@ def _measure_voltages_pu(lv: Forest, phasors: Phasors, voltage_pu: ComplexArray)
 
 
 @kernel
-def _convert_to_mpu(voltages_pu: Float32Array) -> Int16Array:
-    voltages_mpu = np.empty(len(voltages_pu), np.int16)
+def _convert_to_mpu(voltages_pu: Float32Array) -> Int32Array:
+    voltages_mpu = np.empty(len(voltages_pu), np.int32)
     for index in range(len(voltages_pu)):
         voltages_mpu[index] = min(1000 * voltages_pu[index] + 0.5, 32_000)
     return voltages_mpu

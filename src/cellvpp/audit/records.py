@@ -8,7 +8,7 @@ from typing import Final, Literal
 
 import msgspec
 
-from cellvpp.arrays import BoolArray, Float32Array, Float64Array, Int16Array, Int32Array, Int64Array
+from cellvpp.arrays import BoolArray, Float32Array, Float64Array, Int32Array, Int64Array
 
 CURTAILMENT_BIN_COUNT: Final = 10
 
@@ -132,12 +132,12 @@ class FeederSample(ShardRecord, frozen=True):
 
     feeder: int
     is_leased: BoolArray  # (homes,)
-    limits_w: Int16Array  # (2, homes) the envelope held, or the default
-    load_w: Int16Array  # (homes,)
-    preferred_w: Int16Array  # (KIND_COUNT, homes), as are the following; 0 for an absent device
-    minimum_w: Int16Array
-    maximum_w: Int16Array
-    power_w: Int16Array
+    limits_w: Int32Array  # (2, homes) the envelope held, or the default
+    load_w: Int32Array  # (homes,)
+    preferred_w: Int32Array  # (KIND_COUNT, homes), as are the following; 0 for an absent device
+    minimum_w: Int32Array
+    maximum_w: Int32Array
+    power_w: Int32Array
     source_voltage_pu: float
 
 
@@ -151,11 +151,11 @@ class TraceStep(ShardRecord, frozen=True):
     """One physics step of a traced run. Arrays have shape (homes,)."""
 
     row_time_s: float  # the step's time, rounded up to a multiple of the physics step
-    load_w: Int16Array
-    solar_available_w: Int16Array
+    load_w: Int32Array
+    solar_available_w: Int32Array
     net_export_w: Float32Array
     net_export_var: Float32Array
-    export_limit_w: Int16Array
+    export_limit_w: Int32Array
     voltage_pu: Float32Array
 
 

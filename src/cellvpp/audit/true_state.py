@@ -2,7 +2,7 @@
 
 from typing import Final, NamedTuple
 
-from cellvpp.arrays import EXPORT, IMPORT, BoolArray, Int16Array
+from cellvpp.arrays import EXPORT, IMPORT, BoolArray, Int32Array
 from cellvpp.compiler import inline_kernel
 from cellvpp.vectorisation import narrow_int32
 
@@ -14,32 +14,32 @@ REMEMBERED: Final = 1
 class HomePowers(NamedTuple):
     """Per-device arrays have shape (KIND_COUNT, homes), with 0 for an absent device."""
 
-    load_w: Int16Array  # (homes,) uncontrolled
-    preferred_w: Int16Array
-    minimum_w: Int16Array
-    maximum_w: Int16Array
-    actual_w: Int16Array
-    rounding_w: Int16Array  # (2, homes) what an EV charger's current steps add to the baseline
+    load_w: Int32Array  # (homes,) uncontrolled
+    preferred_w: Int32Array
+    minimum_w: Int32Array
+    maximum_w: Int32Array
+    actual_w: Int32Array
+    rounding_w: Int32Array  # (2, homes) what an EV charger's current steps add to the baseline
 
 
 class ControllerState(NamedTuple):
     """What each home's controller acts on. Limits have shape (2, homes)."""
 
     is_leased: BoolArray  # (homes,)
-    default_w: Int16Array
-    held_w: Int16Array  # the envelope while the lease is live, otherwise the default
-    applied_w: Int16Array  # above `held_w` while the devices settle
-    remembered_w: Int16Array  # the baseline's envelope: `applied_w`, kept for a while after a lapse
-    setpoint_w: Int16Array  # (KIND_COUNT, homes)
+    default_w: Int32Array
+    held_w: Int32Array  # the envelope while the lease is live, otherwise the default
+    applied_w: Int32Array  # above `held_w` while the devices settle
+    remembered_w: Int32Array  # the baseline's envelope: `applied_w`, kept for a while after a lapse
+    setpoint_w: Int32Array  # (KIND_COUNT, homes)
 
 
 @inline_kernel
-def sum_devices(power_w: Int16Array, home: int) -> int:
+def sum_devices(power_w: Int32Array, home: int) -> int:
     return narrow_int32(power_w[0, home] + power_w[1, home] + power_w[2, home])
 
 
 @inline_kernel
-def clamp_total(power_w: Int16Array, limits_w: Int16Array, load_w: Int16Array, home: int) -> int:
+def clamp_total(power_w: Int32Array, limits_w: Int32Array, load_w: Int32Array, home: int) -> int:
     """Return the sum of device powers nearest to that of `power_w` that `limits_w` allow."""
     total_w = max(sum_devices(power_w, home), narrow_int32(-limits_w[IMPORT, home]))
     return min(total_w, narrow_int32(limits_w[EXPORT, home] + load_w[home]))

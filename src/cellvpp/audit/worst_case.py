@@ -15,7 +15,7 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, Float32Array, Int16Array, Int64Array
+from cellvpp.arrays import EXPORT, IMPORT, Float32Array, Int32Array, Int64Array
 from cellvpp.audit.power_flow import MAXIMUM, MINIMUM, Injections, PowerFlow, Solution
 from cellvpp.audit.voltage import TOLERANCE_PU, NetworkLimits
 from cellvpp.grid.model import Grid
@@ -49,7 +49,7 @@ class Corners:
         """Solve corner `index` of zero envelopes."""
         return self._solve_corner(next(islice(self._iterate_load_only(), index, None)), feeders)
 
-    def iterate_injections(self, held_w: Int16Array) -> Iterator[Injections]:
+    def iterate_injections(self, held_w: Int32Array) -> Iterator[Injections]:
         """Yield each corner of `held_w`, of shape (2, homes), starting with the uniform ones."""
         limits, lv = self._limits, self._grid.lv
         high = (limits.source_band_pu[MAXIMUM], (0.0, 1.0))
@@ -73,7 +73,7 @@ class Corners:
             yield Injections(active_w, reactive_var, *low)
 
     def _iterate_load_only(self) -> Iterator[Injections]:
-        return self.iterate_injections(np.zeros((2, self._grid.home_count), np.int16))
+        return self.iterate_injections(np.zeros((2, self._grid.home_count), np.int32))
 
     def _solve_corner(self, corner: Injections, feeders: range | None = None) -> Solution:
         power_flow = PowerFlow(self._grid, TOLERANCE_PU)

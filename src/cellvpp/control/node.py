@@ -142,11 +142,14 @@ class ControlNode:
                 self.replicas.receive(sender, message, now_s)
 
     def receive_from_gateway(self, gateway_id: int, frame: FieldFrame, now_s: float) -> None:
-        """Raises `ProtocolError` for a frame that is malformed or covers another's cells."""
+        """Raises `ProtocolError` for a frame that names another gateway or an unknown shard."""
         self._scheduler.now_s = now_s
-        shard = self.settings.topology.find_shard("cells", frame.first_cell)
-        if shard is None:
-            raise ProtocolError(f"there is no cell {frame.first_cell}")
+        shards = self.settings.topology.shards
+        if frame.gateway != gateway_id:
+            raise ProtocolError(f"gateway {gateway_id} sent a frame of gateway {frame.gateway}")
+        if not 0 <= frame.shard < len(shards):
+            raise ProtocolError(f"there is no shard {frame.shard}")
+        shard = shards[frame.shard]
         head = self.get_head(shard.cell_group)
         if isinstance(head, CellHead):
             head.handle_frame(gateway_id, frame)

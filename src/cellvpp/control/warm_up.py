@@ -65,22 +65,26 @@ def compile_kernels(phase_count: int) -> None:
 def _answer_frame(
     frame: protocol.HeadFrame, shard: Shard, now_s: float
 ) -> protocol.FieldFrame | None:
-    home_count = len(shard.homes)
+    home_count, header = len(shard.homes), (frame.gateway, frame.shard, frame.model_version)
+    zeros = np.zeros(home_count, np.int32)
     if isinstance(frame, protocol.Setpoints):
-        return protocol.Acknowledgement(0, 1, frame.lease_id, True, np.zeros(home_count, np.int16))
+        return protocol.Acknowledgement(*header, frame.lease_id, True, zeros)
     if isinstance(frame, protocol.Envelopes):
         return None
     return protocol.Telemetry(
-        first_cell=0,
-        cell_count=1,
+        *header,
         token=Token(1, now_s),
         lease_id=LeaseId(0, 0),
         status=np.full(home_count, protocol.LEASED, np.uint8),
-        load_w=np.zeros(home_count, np.int16),
-        voltage_mpu=np.full(home_count, 1000 if now_s < _OVERVOLTAGE_FROM_S else 1100, np.int16),
-        preferred_w=np.full(shard.device_count, 5000, np.int16),
-        minimum_w=np.zeros(shard.device_count, np.int16),
-        maximum_w=np.full(shard.device_count, 5000, np.int16),
+        settled_epoch=zeros,
+        settled_sequence=zeros,
+        default_export_w=zeros,
+        default_import_w=zeros,
+        load_w=zeros,
+        voltage_mpu=np.full(home_count, 1000 if now_s < _OVERVOLTAGE_FROM_S else 1100, np.int32),
+        preferred_w=np.full(shard.device_count, 5000, np.int32),
+        minimum_w=np.zeros(shard.device_count, np.int32),
+        maximum_w=np.full(shard.device_count, 5000, np.int32),
         stored_wh=np.zeros(1, np.int32),
         storable_wh=np.zeros(1, np.int32),
     )

@@ -25,6 +25,7 @@ from cellvpp.deployment.cluster_directory import (
 from cellvpp.deployment.cluster_file import ClusterConfig, ClusterSpec, encode_toml
 from cellvpp.deployment.files import write_file_atomically
 from cellvpp.deployment.hosts import Host, create_cluster_config, import_network, list_nodes
+from cellvpp.deployment.manifest import encode_manifest
 from cellvpp.errors import InputError
 from cellvpp.runtime.tokens import generate_tokens, rotate_tokens
 
@@ -158,9 +159,6 @@ def _write_host_directories(
         directory.save_config(config)
     for gateway in config.gateways:
         if gateway.is_external:
-            # Imported here because Numba loads slowly, and simulated fleets need no manifest.
-            from cellvpp.deployment.manifest import encode_manifest
-
             path = get_host_directory(operator, gateway.host).path / f"gateway-{gateway.id}.json"
-            write_file_atomically(path, encode_manifest(config, gateway, operator.store))
+            write_file_atomically(path, encode_manifest(config, gateway))
     operator.write_client_file()

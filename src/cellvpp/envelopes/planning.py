@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 from numpy.typing import ArrayLike
 
-from cellvpp.arrays import MAX_HOME_POWER_W, Float64Array
+from cellvpp.arrays import MAX_HOUSEHOLD_POWER_W, Float64Array
 from cellvpp.errors import InputError
 
 Policy = Literal["proportional", "equal", "max-total"]
@@ -20,8 +20,8 @@ _RANGES = {
     "load_kw": (0.0, 1000.0),
     "load_diversity_kw": (0.0, 1000.0),
     "power_factor": (0.5, 1.0),
-    "default_export_kw": (0.0, MAX_HOME_POWER_W / 1000),
-    "default_import_kw": (0.0, MAX_HOME_POWER_W / 1000),
+    "default_export_kw": (0.0, MAX_HOUSEHOLD_POWER_W / 1000),
+    "default_import_kw": (0.0, MAX_HOUSEHOLD_POWER_W / 1000),
 }
 
 

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from cellvpp.arrays import KIND_COUNT, MAX_HOME_POWER_W, Int32Array, Int64Array
+from cellvpp.arrays import KIND_COUNT, MAX_HOUSEHOLD_POWER_W, Int32Array, Int64Array
 from cellvpp.compiler import kernel
 from cellvpp.market.offers import DOWN, UP
 
@@ -37,4 +37,6 @@ def clear_offers(
 
 def compute_allowance_w(uncleared_w: int, device_count: int) -> int:
     """Return each device's equal part of `uncleared_w`, rounded towards zero."""
-    return min(max(int(uncleared_w / max(device_count, 1)), -MAX_HOME_POWER_W), MAX_HOME_POWER_W)
+    return min(
+        max(int(uncleared_w / max(device_count, 1)), -MAX_HOUSEHOLD_POWER_W), MAX_HOUSEHOLD_POWER_W
+    )

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import KIND_COUNT, Int16Array, Int32Array
+from cellvpp.arrays import KIND_COUNT, Int32Array
 from cellvpp.compiler import kernel
 
 
@@ -19,9 +19,9 @@ class DeviceTable(NamedTuple):
 class DeviceRanges(NamedTuple):
     """What each device would do and could do, were there no envelope. Shapes are (devices,)."""
 
-    preferred_w: Int16Array
-    minimum_w: Int16Array
-    maximum_w: Int16Array
+    preferred_w: Int32Array
+    minimum_w: Int32Array
+    maximum_w: Int32Array
 
 
 @kernel

@@ -10,7 +10,6 @@ from cellvpp.arrays import (
     KIND_COUNT,
     MAX_HOME_POWER_W,
     BoolArray,
-    Int16Array,
     Int32Array,
 )
 from cellvpp.compiler import kernel
@@ -24,16 +23,17 @@ class HomeLimits(NamedTuple):
     """The homes' side of the offer computation."""
 
     is_offering: BoolArray  # (homes,) reachable and leased
-    load_w: Int16Array  # (homes,)
+    load_w: Int32Array  # (homes,)
     limits_w: Int32Array  # (2, homes)
     default_limits_w: Int32Array  # (2, homes)
     dispatch_limits_w: Int32Array  # (2, homes) that no dispatch passes; at most `limits_w`
+    is_dispatchable: BoolArray  # (homes,) takes setpoints
 
 
 class Flexibility(NamedTuple):
     """Per-device and per-home results. A home's values mean nothing unless it offers."""
 
-    device_w: Int16Array  # (2, devices) magnitudes, up and down from the baseline
+    device_w: Int32Array  # (2, devices) magnitudes, up and down from the baseline
     baseline_w: Int32Array  # (homes,) net export
     lapse_change_w: Int32Array  # (homes,) the change in export if its lease lapsed
     surplus_w: Int32Array  # (homes,) preferred net export, less the default export limit
@@ -42,7 +42,7 @@ class Flexibility(NamedTuple):
 def create_flexibility(table: DeviceTable) -> Flexibility:
     home_count = table.home_start[-1]
     return Flexibility(
-        np.zeros((2, len(table.home)), np.int16), *np.zeros((3, home_count), np.int32)
+        np.zeros((2, len(table.home)), np.int32), *np.zeros((3, home_count), np.int32)
     )
 
 
@@ -106,7 +106,8 @@ def _compute_baselines(
         down_w = min(max(narrow_int32(power_w + down_limit_w[home]), min_room_w), max_room_w)
         is_offering = homes.is_offering[home]
         shift_w[home] += power_w * is_offering
-        up_room_w[home], down_room_w[home] = up_w * is_offering, down_w * is_offering
+        has_room = is_offering & homes.is_dispatchable[home]
+        up_room_w[home], down_room_w[home] = up_w * has_room, down_w * has_room
         result.baseline_w[home] = power_w - load_w
         result.lapse_change_w[home] = lapsed_w - power_w
         result.surplus_w[home] = preferred_w - load_w - default_export_w[home]

@@ -6,7 +6,6 @@ from cellvpp.arrays import (
     KIND_COUNT,
     MAX_HOME_POWER_W,
     BoolArray,
-    Int16Array,
     Int32Array,
     Int64Array,
 )
@@ -17,15 +16,15 @@ from cellvpp.market.offers import DOWN, UP
 
 @kernel
 def compute_setpoints(
-    share_w: Int64Array, available_w: Int64Array, band_start: Int32Array, flexibility_w: Int16Array
-) -> Int16Array:
+    share_w: Int64Array, available_w: Int64Array, band_start: Int32Array, flexibility_w: Int32Array
+) -> Int32Array:
     """Divide each cell's share among its devices: cheapest band first, pro rata in a band.
 
     `share_w` has shape (cells,) and `flexibility_w` (2, devices). `available_w`, of shape
     (cells, 2, KIND_COUNT), holds the sums of `flexibility_w`. A cell's setpoints sum exactly to
     its share, or to everything on offer if that is less.
     """
-    change_w = np.zeros(flexibility_w.shape[1], np.int16)
+    change_w = np.zeros(flexibility_w.shape[1], np.int32)
     for cell in range(len(share_w)):
         direction, sign = (UP, 1) if share_w[cell] > 0 else (DOWN, -1)
         remaining_w = abs(share_w[cell])
@@ -53,8 +52,8 @@ def compute_remainder_w(share_w: Int64Array, available_w: Int64Array) -> Int64Ar
 
 @kernel
 def spread_remainder(
-    remainder_w: Int64Array, setpoints_w: Int16Array, table: DeviceTable, is_offering: BoolArray
-) -> Int16Array:
+    remainder_w: Int64Array, setpoints_w: Int32Array, table: DeviceTable, is_offering: BoolArray
+) -> Int32Array:
     """Add an equal part of its cell's remainder to the setpoint of each offering home's devices.
 
     Homes clamp the result, so they use capacity that appears later, and never exceed the share.
@@ -74,13 +73,13 @@ def spread_remainder(
 
 @kernel
 def _divide_pro_rata(
-    taken_w: int, offered_w: int, sign: int, flexibility_w: Int16Array, change_w: Int16Array
+    taken_w: int, offered_w: int, sign: int, flexibility_w: Int32Array, change_w: Int32Array
 ) -> None:
     """Round each part down in fixed point, which vectorises, then hand out the watts left over."""
     fraction = np.int32((taken_w << 16) // offered_w)
     assigned_w = 0
     for device in range(len(change_w)):
-        part_w = np.int32(flexibility_w[device] * fraction) >> 16
+        part_w = np.int32(flexibility_w[device] * fraction >> 16)
         change_w[device] = sign * part_w
         assigned_w += int(part_w)
     start = 0

@@ -90,8 +90,11 @@ def _assign_gateways(grid: Grid, job: ShardJob) -> Int32Array:
             offsets = cell_ids - gateway.first_cell
             by_cell[(offsets >= 0) & (offsets < gateway.cell_count)] = gateway.id
     by_home = by_cell.repeat(np.diff(grid.lv.connection_start))
-    if grid.contracts and not job.is_simulated:
-        by_home = np.where(grid.contracts.gateway == NO_GATEWAY, by_home, grid.contracts.gateway)
+    if grid.contracts:
+        # A shard's simulated homes are in one process, so only its gateways can serve them.
+        stated = grid.contracts.gateway
+        is_used = np.isin(stated, by_cell) if job.is_simulated else stated != NO_GATEWAY
+        by_home = np.where(is_used, stated, by_home)
     gateway_ids = [gateway.id for gateway in job.gateways]
     for home in np.flatnonzero(~np.isin(by_home, gateway_ids))[:1].tolist():
         problem = "no gateway" if by_home[home] == NO_GATEWAY else f"gateway = {by_home[home]}"

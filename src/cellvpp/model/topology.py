@@ -5,6 +5,8 @@ Each shard has two groups: one for its feeders and one for its cells. Group 0 is
 
 from typing import Final, Literal
 
+import numpy as np
+
 from cellvpp.model.index import GatewayRange, ModelIndex, Shard
 
 __all__ = ["DISPATCHER_GROUP", "GatewayRange", "Role", "Shard", "Topology", "get_role"]
@@ -38,12 +40,13 @@ class Topology:
             return [shard.feeder_group for shard in self.shards]
         return [self.get_shard(group).cell_group] if get_role(group) == "feeder" else []
 
-    def list_gateways(self, shard: Shard) -> list[GatewayRange]:
-        """Return the part of each gateway's range that lies in `shard`."""
-        parts = []
+    def count_gateway_cells(self, shard: Shard) -> dict[int, int]:
+        """Return how many of the shard's cells each of its gateways' ranges has, but at least 1."""
+        cell_ids, counts = np.asarray(shard.cells), dict.fromkeys(shard.gateway_ids, 1)
         for gateway in self.gateways:
-            start = max(gateway.first_cell, shard.cells[0])
-            stop = min(gateway.first_cell + gateway.cell_count, shard.cells[-1] + 1)
-            if start < stop:
-                parts.append(GatewayRange(gateway.id, start, stop - start))
-        return parts
+            if gateway.id in counts:
+                offsets = cell_ids - gateway.first_cell
+                counts[gateway.id] = max(
+                    int(((offsets >= 0) & (offsets < gateway.cell_count)).sum()), 1
+                )
+        return counts

@@ -1,72 +1,129 @@
 """The frames between a cell's head and a gateway. `docs/gateway-protocol.md` is the reference.
 
     head                      gateway
-    Poll        ------------>
-                <------------ Telemetry         the homes' lease request, with a token
-    Envelopes   ------------>                   echoes that token
-    Setpoints   ------------>                   echoes the newest token
-                <------------ Acknowledgement   one or more, cumulative
-                <------------ MeterReading      at the end of the interval
-                <------------ ChangeNotice      at any time
+    Poll         ------------>
+                 <------------ RegisterRequest   only if it lacks the poll's model version
+    HomeRegister ------------>
+                 <------------ Telemetry         the homes' lease request, with a token
+    Envelopes    ------------>                   echoes that token
+    Setpoints    ------------>                   echoes the newest token
+                 <------------ Acknowledgement   one or more, cumulative
+                 <------------ MeterReading      at the end of the interval, and periodically
+                 <------------ ChangeNotice      at any time
 
 A gateway connects to every node and answers the node that asked, so it needs no head discovery.
-Each frame covers a contiguous range of cells: those of one gateway in one shard. Per-home arrays
-are in home order, and per-device arrays in the order of `cellvpp.market.devices`. Power is in
-watts and export is positive.
+Each frame covers the homes of one gateway in one shard, their devices, and the cells that contain
+them, all in the shard's order. Power is in watts and export is positive.
 """
 
-from collections.abc import Iterator
-from typing import Any, Final, Literal
+from collections.abc import Iterator, Mapping
+from typing import Annotated, Any, Final, Literal, get_args, get_type_hints
 
 import msgspec
+import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import Float32Array, Int16Array, Int32Array, UInt8Array
+from cellvpp.arrays import UNKNOWN, Float32Array, Int32Array, Int64Array, UInt8Array
+from cellvpp.errors import ProtocolError
 from cellvpp.leases.terms import LeaseId, Token
 
 # Values of `Telemetry.status`.
 OFFLINE: Final = 0  # did not answer; its other values are ignored
 LAPSED: Final = 1  # holds no lease and follows its default
 LEASED: Final = 2  # holds a lease
-SETTLED: Final = 3  # holds `Telemetry.lease_id`, has settled inside it, and releases older leases
 
-NO_LEASE: Final = -1  # in `Envelopes.export_limit_w`: the frame has nothing for this home
+# Bits of `Telemetry.capabilities`.
+VOLTAGE_RESPONSE: Final = 1  # follows the voltage thresholds of its envelope
+REACTIVE_CONTROL: Final = 2  # follows `Envelopes.reactive_export_var`
+
+NO_LEASE: Final = UNKNOWN  # in `Envelopes.export_limit_w`: the frame has nothing for this home
+NO_ANSWER: Final = UNKNOWN  # in `Acknowledgement.confirmed_w`
 REVISION_COUNT: Final = 16
-NO_ANSWER: Final = -32_768  # in `Acknowledgement.confirmed_w`
+ANY_VERSION: Final = 0  # in `Poll.model_version`: the one in which the gateway last sent telemetry
+
+# A band is one device kind in one cell. Its index is `cell * KIND_COUNT + kind`.
+Axis = Literal["cells", "bands", "homes", "devices"]
+
+PerCell = Annotated[Int32Array, "cells"]
+PerHome = Annotated[Int32Array, "homes"]
+PerDevice = Annotated[Int32Array, "devices"]
+OptionalPerBand = Annotated[Int32Array | None, "bands"]
+OptionalPerHome = Annotated[Int32Array | None, "homes"]
+OptionalPerDevice = Annotated[Int32Array | None, "devices"]
 
 
-class GatewayFrame(msgspec.Struct, frozen=True, tag=True):
-    """The range of cells that a frame covers."""
+class GatewayFrame(msgspec.Struct, frozen=True, tag=True, omit_defaults=True):
+    """Names the register that gives the frame's array positions their meaning."""
 
-    first_cell: int
-    cell_count: int
+    gateway: int
+    shard: int
+    model_version: int
+
+
+class RegisterRequest(GatewayFrame, frozen=True):
+    """Answers a `Poll` whose model version the gateway lacks."""
+
+
+class HomeRegister(GatewayFrame, frozen=True):
+    """A gateway's homes. A home keeps its leases from one version to the next, by its id."""
+
+    settle_s: float  # for direct homes
+    cell_ids: PerCell
+    home_counts: PerCell
+    home_ids: PerHome
+    names: bytes  # UTF-8, concatenated
+    name_lengths: PerHome  # in bytes
+    lease_class: Annotated[UInt8Array, "homes"]
+    battery_w: PerHome  # 0 if there is no such device
+    battery_wh: PerHome
+    ev_charger_w: PerHome
+    solar_w: PerHome
 
 
 class Poll(GatewayFrame, frozen=True):
-    """Asks for `Telemetry`."""
+    """Asks for `Telemetry`, and says which of its optional arrays the head will use."""
+
+    needs_device_readings: bool = False  # `measured_w`, `battery_energy_wh`, `reading_age_ms`
+    needs_home_readings: bool = False  # `net_export_*`, `capabilities`, `reading_age_ms`
+    meter_period_s: float = 0.0  # of periodic `MeterReading`; 0 for none
 
 
 class Telemetry(GatewayFrame, frozen=True):
-    """The homes' state and their request for a lease.
+    """The homes' state and their request for a lease. Any int32 value may be `UNKNOWN`.
 
     `token` stands for the tokens of the homes that answered, none of which is newer than it.
-    Device powers ignore both the envelope and the dispatch.
+    The preferred power and the range ignore both the envelope and the dispatch.
     """
 
     token: Token
     lease_id: LeaseId  # of the newest `Envelopes` that the gateway has; (0, 0) if none
-    status: UInt8Array  # (homes,)
-    load_w: Int16Array  # (homes,) uncontrolled load, not negative
-    voltage_mpu: Int16Array  # (homes,) in 0.001 pu
-    preferred_w: Int16Array  # (devices,) self-consumption, normal charging, all available solar
-    minimum_w: Int16Array  # (devices,) the lowest power on offer
-    maximum_w: Int16Array  # (devices,) the highest power on offer
-    stored_wh: Int32Array  # (cells,) battery energy above the owners' reserves
-    storable_wh: Int32Array  # (cells,) energy that the batteries can still take
+    status: Annotated[UInt8Array, "homes"]
+    # The newest lease that the home has settled inside, which releases older ones; (0, 0) if none.
+    settled_epoch: PerHome
+    settled_sequence: PerHome
+    default_export_w: PerHome  # as the home has stored it
+    default_import_w: PerHome
+    load_w: PerHome  # uncontrolled load, not negative
+    voltage_mpu: PerHome  # in 0.001 pu
+    preferred_w: PerDevice  # self-consumption, normal charging, all available solar
+    minimum_w: PerDevice  # the lowest power on offer
+    maximum_w: PerDevice  # the highest power on offer
+    stored_wh: PerCell  # battery energy above the owners' reserves
+    storable_wh: PerCell  # energy that the batteries can still take
+    reading_age_ms: OptionalPerHome = None  # of all the home's measurements, at `token.time_s`
+    measured_w: OptionalPerDevice = None
+    battery_energy_wh: OptionalPerDevice = None  # above the owner's reserve; 0 for other kinds
+    net_export_w: OptionalPerHome = None  # measured at the connection
+    net_export_var: OptionalPerHome = None
+    capabilities: Annotated[UInt8Array | None, "homes"] = None
+
+    def pack_settled_ids(self) -> Int64Array:
+        """Return each home's settled lease id, as `LeaseId.pack` does."""
+        return self.settled_epoch.astype(np.int64) << 32 | self.settled_sequence
 
 
 class Envelopes(GatewayFrame, frozen=True):
-    """A lease for each home that asked.
+    """A lease for each home that asked. In an optional array, `UNKNOWN` means no such term.
 
     A home keeps the sum of its device powers between `-import_limit_w` and `export_limit_w` plus
     its uncontrolled load.
@@ -74,9 +131,22 @@ class Envelopes(GatewayFrame, frozen=True):
 
     token: Token
     lease_id: LeaseId
-    duration_s: Float32Array  # (cells,)
-    export_limit_w: Int16Array  # (homes,)
-    import_limit_w: Int16Array  # (homes,)
+    duration_s: Annotated[Float32Array, "cells"]  # for direct homes
+    export_limit_w: PerHome
+    import_limit_w: PerHome
+    polled_duration_s: Annotated[Float32Array | None, "cells"] = None
+    # Their version is `lease_id`. A home stores them before it reports that lease as settled.
+    default_export_w: OptionalPerHome = None
+    default_import_w: OptionalPerHome = None
+    # A polled home's part of a dispatch, as magnitudes. It takes no `Setpoints`.
+    generation_cap_w: OptionalPerHome = None
+    load_cap_w: OptionalPerHome = None
+    # A limit falls linearly to zero as the home's own voltage goes from `reduce` to `stop`.
+    export_reduce_mpu: OptionalPerHome = None
+    export_stop_mpu: OptionalPerHome = None
+    import_reduce_mpu: OptionalPerHome = None
+    import_stop_mpu: OptionalPerHome = None
+    reactive_export_var: OptionalPerHome = None
 
 
 class Setpoints(GatewayFrame, frozen=True):
@@ -86,8 +156,8 @@ class Setpoints(GatewayFrame, frozen=True):
     lease_id: LeaseId
     duration_s: float
     meter_after_s: float
-    addressed: UInt8Array  # (cells,) 0 where the frame has nothing for the cell
-    change_w: Int16Array  # (devices,)
+    addressed: Annotated[UInt8Array, "cells"]  # 0 where the frame has nothing for the cell
+    change_w: PerDevice
     revision: int = 0  # orders frames of one `lease_id`; below `REVISION_COUNT`
 
 
@@ -96,41 +166,37 @@ class Acknowledgement(GatewayFrame, frozen=True):
 
     lease_id: LeaseId
     is_final: bool  # every home has answered, or the gateway has stopped retrying
-    confirmed_w: Int16Array  # (homes,)
+    confirmed_w: PerHome
 
 
 class MeterReading(GatewayFrame, frozen=True):
-    """Sums over the reachable homes, `meter_after_s` after a dispatch or when it was replaced."""
+    """Sums over the newest readings of the reachable homes."""
 
-    sequence: int
-    change_w: Int32Array  # (cells,) net export minus baseline
-    net_export_w: Int32Array  # (cells,)
-    home_count: Int32Array | None = None  # (cells,) by default, those online in the telemetry
+    sequence: int | None  # of the dispatch that it concludes; None if it is periodic
+    change_w: PerCell  # net export minus baseline
+    net_export_w: PerCell
+    home_count: PerCell
+    mean_age_ms: Annotated[Int32Array | None, "cells"] = None
+    kind_power_w: OptionalPerBand = None
+    kind_change_w: OptionalPerBand = None
 
 
 class ChangeNotice(GatewayFrame, frozen=True):
     """Says that available solar power or EV demand has moved since the previous notice."""
 
-    changed_home_count: Int32Array  # (cells,)
+    changed_home_count: PerCell
 
 
-HeadFrame = Poll | Envelopes | Setpoints
-FieldFrame = Telemetry | Acknowledgement | MeterReading | ChangeNotice
-
-Axis = Literal["cells", "homes", "devices"]
+HeadFrame = Poll | HomeRegister | Envelopes | Setpoints
+FieldFrame = RegisterRequest | Telemetry | Acknowledgement | MeterReading | ChangeNotice
 
 ARRAY_AXES: Final[dict[type[GatewayFrame], dict[str, Axis]]] = {
-    Poll: {},
-    Telemetry: {
-        **dict.fromkeys(("status", "load_w", "voltage_mpu"), "homes"),
-        **dict.fromkeys(("preferred_w", "minimum_w", "maximum_w"), "devices"),
-        **dict.fromkeys(("stored_wh", "storable_wh"), "cells"),
-    },
-    Envelopes: {"duration_s": "cells", "export_limit_w": "homes", "import_limit_w": "homes"},
-    Setpoints: {"addressed": "cells", "change_w": "devices"},
-    Acknowledgement: {"confirmed_w": "homes"},
-    MeterReading: dict.fromkeys(("change_w", "net_export_w", "home_count"), "cells"),
-    ChangeNotice: {"changed_home_count": "cells"},
+    frame_type: {
+        name: annotation.__metadata__[0]
+        for name, annotation in get_type_hints(frame_type, include_extras=True).items()
+        if hasattr(annotation, "__metadata__")
+    }
+    for frame_type in get_args(HeadFrame | FieldFrame)
 }
 
 
@@ -139,3 +205,12 @@ def iterate_arrays(frame: GatewayFrame) -> Iterator[tuple[str, Axis, NDArray[Any
     for name, axis in ARRAY_AXES[type(frame)].items():
         if (values := getattr(frame, name)) is not None:
             yield name, axis, values
+
+
+def check_lengths(frame: GatewayFrame, lengths: Mapping[str, int]) -> None:
+    """Raise `ProtocolError` unless each array has the length of its axis."""
+    for name, axis, values in iterate_arrays(frame):
+        if values.shape != (lengths[axis],):
+            raise ProtocolError(
+                f"{name} has shape {values.shape}, but {lengths[axis]} {axis} are registered"
+            )

@@ -64,8 +64,8 @@ class EagerCellHead(CellHead):
             self._queue.add_task(self._recompute_cells(frame))
 
     def _recompute_cells(self, notice: ChangeNotice) -> Task:
-        envelopes, first_cell = self.envelopes, notice.first_cell - self.model.shard.cells[0]
-        cells = np.arange(first_cell, first_cell + notice.cell_count, dtype=np.int32)
+        envelopes, gateway = self.envelopes, self.telemetry.gateways[notice.gateway]
+        cells = np.arange(len(self.model.shard.cells), dtype=np.int32)[gateway.cells]
         for cell in np.repeat(cells, notice.changed_home_count)[:, None]:
             grants = envelopes.issuer.grants.get_grants(self.context.now_s)
             envelopes.planner.plan_cells(cell, grants)

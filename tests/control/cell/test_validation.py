@@ -4,15 +4,13 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from cellvpp.arrays import MAX_HOME_POWER_W
+from cellvpp.arrays import UNKNOWN
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.spec import GridSpec
 from cellvpp.grid.stored import StoredGrid
 from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.model.build.network_import import import_cluster_grid
 from cellvpp.protocol.gateway_frames import (
-    NO_LEASE,
-    SETTLED,
     Acknowledgement,
     ChangeNotice,
     Envelopes,
@@ -25,6 +23,7 @@ from cellvpp.protocol.gateway_frames import (
 from cellvpp.protocol.requests import GetCapacity, GetCell, GetHome, GetReport, ListFeeders
 from cellvpp.protocol.views import Capacity, CellView, FeederTable, HomeView, Report
 from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.virtual.checkers.promises import watch_promises
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.network import GATEWAY, LATENCY_S, Packet
 from tests.simulator.virtual.clusters import CELL_GROUP, GRID, hold_packets, record_messages
@@ -32,8 +31,10 @@ from tests.simulator.virtual.clusters import CELL_GROUP, GRID, hold_packets, rec
 TARGET_MW = -0.02
 
 
-def start_cluster(grid=GRID, gateway_count=3):
+def start_cluster(grid=GRID, gateway_count=3, is_watched=False):
     cluster = VirtualCluster(Scenario(grid=grid), gateway_count=gateway_count)
+    if is_watched:
+        watch_promises(cluster)
     cluster.wait_until_ready()
     cluster.run_for(10)
     cluster.start_scenario()
@@ -44,7 +45,7 @@ def alter_frames(cluster, frame_type, alter_frame):
     """Replace each frame of `frame_type` from gateway 0, until the drop rules are cleared."""
 
     def replace_if_matching(packet):
-        if is_match := isinstance(packet.message, frame_type) and packet.message.first_cell == 0:
+        if is_match := isinstance(packet.message, frame_type) and packet.message.gateway == 0:
             altered = replace(packet, message=alter_frame(packet.message))
             cluster.loop.call_later(LATENCY_S, cluster.network.deliver_packet, altered)
         return is_match
@@ -91,7 +92,7 @@ def start_single_home(directory, **ratings):
     return start_cluster(GridSpec(network=str(path)), gateway_count=1)
 
 
-@pytest.mark.parametrize(("rating_w", "expected_w"), [(7400, 18_900), (22_000, MAX_HOME_POWER_W)])
+@pytest.mark.parametrize(("rating_w", "expected_w"), [(7400, 18_900), (22_000, 33_500)])
 def test_limit_of_a_home_whose_devices_exceed_int16_does_not_wrap(tmp_path, rating_w, expected_w):
     cluster = start_single_home(
         tmp_path, battery_w=11_500, battery_wh=27_000, ev_charger_w=rating_w
@@ -126,11 +127,12 @@ def test_home_is_granted_no_more_than_its_registered_rating(tmp_path, power_w, h
         ("voltage_mpu", 0, "home 0", 1),
         ("voltage_mpu", 2300, "home 0", 1),
         ("load_w", -32_768, "home 0", 0),
+        ("default_export_w", -1, "home 0", 0),
         ("preferred_w", 32_767, "home", 0),
         ("minimum_w", -32_768, "home", 0),
         ("maximum_w", 32_767, "home", 0),
         ("stored_wh", 2**31 - 1, "its gateway", 0),
-        ("storable_wh", -(2**31), "its gateway", 0),
+        ("storable_wh", 1 - 2**31, "its gateway", 0),
     ],
 )
 def test_invalid_telemetry_value_is_named_and_contained(name, value, subject, expected_lapse_count):
@@ -148,7 +150,7 @@ def test_invalid_telemetry_value_is_named_and_contained(name, value, subject, ex
 @pytest.mark.parametrize(
     ("changes", "expected"),
     [
-        ({"preferred_w": np.zeros(99, np.int16)}, "preferred_w has shape (99,), but"),
+        ({"preferred_w": np.zeros(99, np.int32)}, "preferred_w has shape (99,), but"),
         ({"stored_wh": np.zeros((1, 1), np.int32)}, "stored_wh has shape (1, 1), but"),
         ({"token": Token(1, float("nan"))}, "token has time_s = nan"),
         ({"token": Token(1, float("inf"))}, "token has time_s = inf"),
@@ -171,7 +173,7 @@ def test_unusable_telemetry_costs_only_its_gateway(changes, expected):
 def test_gateway_that_keeps_reconnecting_neither_stops_nor_multiplies_rounds(is_answering):
     cluster = start_cluster()
     if not is_answering:
-        hold_packets(cluster, lambda packet: packet.message == Poll(0, 1))
+        hold_packets(cluster, lambda packet: packet.message == Poll(0, 0, 1))
     process = cluster.nodes[cluster.find_head_node(CELL_GROUP)].process
     frames = record_messages(cluster, Envelopes)
     for is_connected in [False, True] * 100:
@@ -181,18 +183,25 @@ def test_gateway_that_keeps_reconnecting_neither_stops_nor_multiplies_rounds(is_
     assert 5 <= len({frame.lease_id for frame in frames}) <= 15
 
 
-def test_lease_id_that_was_never_issued_releases_nothing():
+@pytest.mark.parametrize(
+    ("changes", "expected"),
+    [
+        ({"lease_id": LeaseId(1, 10**6)}, "gateway 0 reports lease_id = "),
+        ({}, "cell 0: home 0 (home-0) reports that it has settled in lease [1, 1000000]"),
+    ],
+)
+def test_lease_id_that_was_never_issued_releases_nothing(changes, expected):
     cluster = start_cluster()
     charged_w = cluster.send_request(GetCell(0), CellView).export_charged_w
 
     def claim_release(frame):
-        idle = set_values(frame, slice(None), status=SETTLED, preferred_w=0, maximum_w=0)
-        return replace(idle, lease_id=LeaseId(frame.lease_id.epoch, 10**6))
+        idle = set_values(frame, slice(None), settled_sequence=10**6, preferred_w=0, maximum_w=0)
+        return replace(idle, **changes)
 
     alter_frames(cluster, Telemetry, claim_release)
     cluster.run_for(8)
     assert cluster.send_request(GetCell(0), CellView).export_charged_w >= charged_w
-    assert list_alarms(cluster)[0].startswith("gateway 0 reports lease_id = ")
+    assert list_alarms(cluster)[0].startswith(expected)
 
 
 def test_confirmation_beyond_the_ratings_is_not_delivered():
@@ -211,7 +220,7 @@ def test_meter_reading_beyond_the_ratings_is_not_reported(name):
     sequence = cluster.post_target(TARGET_MW).sequence
     cluster.run_for(9)
     report = cluster.send_request(GetReport(sequence), Report)
-    expected_w = sum(reading.change_w.sum() for reading in readings if reading.first_cell)
+    expected_w = sum(reading.change_w.sum() for reading in readings if reading.gateway)
     assert report.metered_mw == pytest.approx(expected_w / 1e6, abs=1e-5)
     assert abs(report.metered_net_export_mw or 0) < 1
     assert list_alarms(cluster)[0].startswith(f"cell 0: its gateway reports {name} = {10**9}")
@@ -221,7 +230,7 @@ def test_early_meter_reading_does_not_displace_those_of_other_gateways():
     cluster = start_cluster()
     sequence = cluster.post_target(TARGET_MW).sequence
     readings = record_messages(cluster, MeterReading)
-    early = MeterReading(0, 1, sequence, *np.zeros((2, 1), np.int32))
+    early = MeterReading(0, 0, 1, sequence, *np.zeros((3, 1), np.int32))
     cluster.network.deliver_packet(Packet(GATEWAY, cluster.find_head_node(CELL_GROUP), early))
     cluster.run_for(9)
     expected_mw = sum(reading.change_w.sum() for reading in readings) / 1e6
@@ -232,11 +241,11 @@ def test_early_meter_reading_does_not_displace_those_of_other_gateways():
 def test_change_notices_count_each_home_at_most_once():
     cluster = start_cluster(GridSpec(homes=100, cells=10, feeders=1), gateway_count=10)
     polls = record_messages(cluster, Poll)
-    notice = ChangeNotice(0, 1, np.array([10**9], np.int32))
+    notice = ChangeNotice(0, 0, 1, np.array([10**9], np.int32))
     for _ in range(80):
         cluster.network.deliver_packet(Packet(GATEWAY, cluster.find_head_node(CELL_GROUP), notice))
         cluster.run_for(0.1)
-    assert polls.count(Poll(1, 1)) == 2
+    assert polls.count(Poll(1, 0, 1)) == 2
 
 
 @pytest.mark.parametrize("seed", range(5))
@@ -260,9 +269,11 @@ def test_random_values_cost_only_their_gateway(seed):
     rated_w = np.array([ratings.solar_w, ratings.ev_charger_w]) + ratings.battery_w
     largest_w = np.maximum(rated_w, get_homes(cluster).leases.state.default_w)
     limits_w = np.array(
-        [(frame.export_limit_w, frame.import_limit_w) for frame in frames if frame.first_cell == 0]
+        [(frame.export_limit_w, frame.import_limit_w) for frame in frames if frame.gateway == 0]
     )
-    assert (limits_w >= NO_LEASE).all() and (limits_w <= largest_w[:, : limits_w.shape[2]]).all()
+    assert (limits_w[limits_w != UNKNOWN] >= 0).all() and (
+        limits_w <= largest_w[:, : limits_w.shape[2]]
+    ).all()
 
 
 def test_homes_that_refuse_their_leases_count_as_lapsed_and_offer_nothing():

@@ -132,9 +132,7 @@ def test_no_lapse_is_offset_while_an_unreachable_shard_renews_its_leases():
     for delay_s in (20, 6, *[0.9] * 9):
         assert measure_dispatch_after(delay_s) == pytest.approx(-2.0, abs=LOAD_NOISE_MW)
     cluster.network.drop_rules.append(
-        lambda packet: (
-            isinstance(packet.message, Envelopes) and packet.message.first_cell in shard.cells
-        )
+        lambda packet: isinstance(packet.message, Envelopes) and packet.message.shard == shard.id
     )
     true_mw = [measure_dispatch_after(2) for _ in range(8)]
     assert true_mw[-1] == pytest.approx(-2.0, abs=LOAD_NOISE_MW)

@@ -29,7 +29,7 @@ def test_prepared_grid_is_reproducible_and_needs_no_original(tmp_path):
 
 
 def test_penetration_replaces_only_its_own_kind(tmp_path):
-    network = copy_example(tmp_path, homes=["barn,mill-0,ABC,30"])
+    network = copy_example(tmp_path, homes=["barn,mill-0,ABC,998"])
     from_file = open_grid(prepare_network(network)[0]).layout.device_counts.sum(axis=0)
 
     source = open_grid(prepare_network(network, battery_penetration=1.0, ev_penetration=0.0)[0])

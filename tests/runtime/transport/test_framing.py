@@ -7,6 +7,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from cellvpp.arrays import UNKNOWN
 from cellvpp.codec import ENCODER, create_decoder
 from cellvpp.errors import ProtocolError
 from cellvpp.leases.terms import LeaseId
@@ -22,8 +23,8 @@ from cellvpp.runtime.transport.handshake import Hello
 
 FUZZ_DECODER = create_decoder(FieldFrame | Hello)
 FUZZ_CORPUS = [
-    Acknowledgement(3, 2, LeaseId(1, 70_000), True, np.arange(12, dtype=np.int16)),
-    MeterReading(0, 2, 9, np.ones((2, 2), np.int32), np.ones(2, np.int32)),
+    Acknowledgement(3, 2, 1, LeaseId(1, 70_000), True, np.arange(12, dtype=np.int32)),
+    MeterReading(0, 2, 1, 9, np.ones((2, 2), np.int32), *np.ones((2, 2), np.int32)),
     Hello(cluster_id="cluster", fingerprint="é", kind="gateway", id=1),
 ]
 
@@ -104,7 +105,19 @@ def test_mutated_streams_raise_only_protocol_errors():
     ids=lambda value: value[:6].hex(),
 )
 def test_malformed_array_field_is_a_protocol_error(value):
-    frame = {"type": "ChangeNotice", "first_cell": 0, "cell_count": 1}
+    frame = {"type": "ChangeNotice", "gateway": 0, "shard": 0, "model_version": 1}
     payload = ENCODER.encode(frame | {"changed_home_count": msgspec.Raw(value)})
     with pytest.raises(ProtocolError):
         decode_payload(FUZZ_DECODER, payload)
+
+
+@pytest.mark.parametrize(
+    ("value", "element_bytes"),
+    [(32_767, 2), (-32_767, 2), (UNKNOWN, 2), (32_768, 4), (-32_768, 4), (-1_000_000, 4)],
+)
+def test_gateway_array_is_narrowed_only_if_every_value_fits(value, element_bytes):
+    values = np.int32([value, UNKNOWN] * 500)
+    payload = encode_frames([Acknowledgement(0, 0, 1, LeaseId(1, 1), True, values)])[4:]
+    assert len(payload) // len(values) == element_bytes
+    decoded = create_decoder(Acknowledgement).decode(payload).confirmed_w
+    assert decoded.dtype == np.int32 and np.array_equal(decoded, values)

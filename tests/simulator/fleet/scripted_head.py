@@ -50,7 +50,7 @@ class ScriptedHead:
         self.homes = self.fleet.simulations[0].homes
         self.state, self.powers = self.homes.leases.state, self.homes.equipment.powers
         self.table = self.homes.equipment.table
-        self.cells = (0, len(self.shard.cells))
+        self.header, self.cell_count = (0, 0, 1), len(self.shard.cells)
         self.now_s = ORIGIN_S
         self.frames, self.records = [], []
         self.token = None
@@ -89,7 +89,7 @@ class ScriptedHead:
         return [record for record in self.records if isinstance(record, record_type)]
 
     def poll_homes(self, wait_s=0.1):
-        self.send_frame(Poll(*self.cells), wait_s=wait_s)
+        self.send_frame(Poll(*self.header), wait_s=wait_s)
         telemetry = self.list_frames(Telemetry)[-1]
         self.token = telemetry.token
         return telemetry
@@ -98,11 +98,11 @@ class ScriptedHead:
         """Return a round in which every export limit is `extra_w` above the default."""
         self._round += 1
         return Envelopes(
-            *self.cells,
+            *self.header,
             self.token,
             lease_id or LeaseId(1, self._round),
-            np.full(self.cells[1], duration_s, np.float32),
-            self.state.default_w[0] + np.int16(extra_w),
+            np.full(self.cell_count, duration_s, np.float32),
+            self.state.default_w[0] + np.int32(extra_w),
             self.state.default_w[1].copy(),
         )
 
@@ -113,16 +113,16 @@ class ScriptedHead:
     def create_setpoints(self, change_by_kind_w, duration_s=12.0, lease_id=None):
         self._sequence += 1
         kinds = np.repeat(
-            np.arange(self.cells[1] * KIND_COUNT) % KIND_COUNT, np.diff(self.table.band_start)
+            np.arange(self.cell_count * KIND_COUNT) % KIND_COUNT, np.diff(self.table.band_start)
         )
         return Setpoints(
-            *self.cells,
+            *self.header,
             self.token,
             lease_id or LeaseId(1, self._sequence),
             duration_s=duration_s,
             meter_after_s=3.0,
-            addressed=np.ones(self.cells[1], np.uint8),
-            change_w=np.array(change_by_kind_w, np.int16)[kinds],
+            addressed=np.ones(self.cell_count, np.uint8),
+            change_w=np.array(change_by_kind_w, np.int32)[kinds],
         )
 
     def send_setpoints(self, frame):

@@ -23,10 +23,10 @@ CHARGING = [(0, -7000, 0), (0, -7000, 0), (0, -2000, 0)]
 )
 def test_device_powers(devices_w, limits_w, setpoint_w, expected_w):
     powers = HomePowers(
-        np.int16([500]), *np.int16([*devices_w, (0, 0, 0)])[:, :, None], np.zeros((2, 1), np.int16)
+        np.int32([500]), *np.int32([*devices_w, (0, 0, 0)])[:, :, None], np.zeros((2, 1), np.int32)
     )
-    limits = [np.int16(limits_w)[:, None]] * 4
-    state = ControllerState(np.ones(1, bool), *limits, np.int16(setpoint_w)[:, None])
+    limits = [np.int32(limits_w)[:, None]] * 4
+    state = ControllerState(np.ones(1, bool), *limits, np.int32(setpoint_w)[:, None])
 
     actuate_devices(powers, state)
 

@@ -24,7 +24,7 @@ def create_unconstrained_head(start_time_s):
 
 
 def test_load_is_spiky_and_diverse_with_the_measured_mean():
-    loads, load_w = Loads(2000, np.random.default_rng(1)), np.zeros((720, 2000), np.int16)
+    loads, load_w = Loads(2000, np.random.default_rng(1)), np.zeros((720, 2000), np.int32)
     for step, row_w in enumerate(load_w):
         loads.compute_power(step * 120, row_w)
 

@@ -170,8 +170,8 @@ def test_early_acknowledgement_equals_the_one_after_the_bookkeeping(monkeypatch,
 
 def test_change_notices_go_to_the_node_that_polled_last():
     head = ScriptedHead(CloudEdge(at_s=2, solar_systems=1, ramp_s=3))
-    head.send_frame(Poll(*head.cells), node_id=1)
-    head.send_frame(Poll(*head.cells), node_id=2, wait_s=6)
+    head.send_frame(Poll(*head.header), node_id=1)
+    head.send_frame(Poll(*head.header), node_id=2, wait_s=6)
 
     notices = [item for item in head.frames if isinstance(item[2], ChangeNotice)]
     assert {node_id for _, node_id, _ in notices} == {2}
@@ -181,9 +181,9 @@ def test_change_notices_go_to_the_node_that_polled_last():
 @pytest.mark.parametrize(
     ("field", "value"),
     [
-        ("first_cell", 1),
-        ("cell_count", 5),
-        ("change_w", np.zeros(3, np.int16)),
+        ("shard", 1),
+        ("gateway", 5),
+        ("change_w", np.zeros(3, np.int32)),
         ("duration_s", float("nan")),
     ],
 )

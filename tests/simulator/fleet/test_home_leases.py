@@ -3,7 +3,7 @@ import numpy as np
 
 from cellvpp.audit.records import IntervalSample, Violation
 from cellvpp.leases.terms import LeaseId
-from cellvpp.protocol.gateway_frames import LAPSED, LEASED, NO_LEASE, SETTLED, MeterReading
+from cellvpp.protocol.gateway_frames import LAPSED, NO_LEASE, MeterReading
 from cellvpp.simulator.field_events import CutCells, RebootDevices
 from tests.simulator.fleet.scripted_head import ScriptedHead
 
@@ -42,7 +42,7 @@ def test_homes_ignore_lower_ids_foreign_tokens_and_absent_leases():
     head.send_frame(head.create_envelopes(extra_w=300, lease_id=LeaseId(2, 5)))
     head.send_frame(msgspec.structs.replace(newer, token=head.token._replace(boot_id=1)))
     head.send_frame(
-        msgspec.structs.replace(newer, export_limit_w=np.full(1200, NO_LEASE, np.int16))
+        msgspec.structs.replace(newer, export_limit_w=np.full(1200, NO_LEASE, np.int32))
     )
 
     assert np.array_equal(head.state.held_w, expected_w)
@@ -51,13 +51,32 @@ def test_homes_ignore_lower_ids_foreign_tokens_and_absent_leases():
 def test_home_releases_a_larger_lease_only_after_it_has_settled():
     head = ScriptedHead()
     head.renew_leases(extra_w=300)
-    assert (head.poll_homes().status == SETTLED).all()
+    assert (head.poll_homes().settled_sequence == 1).all()
 
     head.send_frame(head.create_envelopes(), wait_s=0.5)
-    halfway = head.poll_homes(wait_s=0.5).status
+    halfway = head.poll_homes(wait_s=0.5).settled_sequence
 
-    assert set(halfway) == {LEASED, SETTLED}
-    assert (head.poll_homes().status == SETTLED).all()
+    assert set(halfway) == {1, 2}
+    assert (head.poll_homes().settled_sequence == 2).all()
+    assert head.list_records(Violation) == []
+
+
+def test_home_keeps_the_defaults_of_its_newest_lease_through_a_lapse_and_a_reboot():
+    head = ScriptedHead()
+    head.poll_homes()
+    older, newer = (
+        msgspec.structs.replace(
+            head.create_envelopes(), default_export_w=np.full(1200, default_w, np.int32)
+        )
+        for default_w in (900, 700)
+    )
+    head.send_frame(newer)
+    head.send_frame(older, wait_s=15)
+    head.homes.reboot_homes(np.arange(600, dtype=np.int32))
+
+    telemetry = head.poll_homes()
+    assert set(telemetry.status) == {LAPSED}
+    assert set(telemetry.default_export_w) == set(head.state.applied_w[0]) == {700}
     assert head.list_records(Violation) == []
 
 

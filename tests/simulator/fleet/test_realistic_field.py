@@ -69,7 +69,7 @@ def test_step_response_is_half_dead_time_and_half_first_order_lag(span_s):
     for step in range(-4, 60):
         for offset_s in (0.25, 0.6):  # a physics step, and a sample between two steps
             time_s = step / 2 + offset_s
-            change_w = np.full(2000, 1000 * (time_s > 0), np.int16)
+            change_w = np.full(2000, 1000 * (time_s > 0), np.int32)
             response.follow_commands(change_w, time_s, is_step=offset_s == 0.25)
 
             expected_w = -1000 * np.expm1(-np.maximum(time_s - half_s, 0) / half_s)

@@ -6,14 +6,14 @@ from typing import Any, Literal, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import BoolArray
+from cellvpp.arrays import BoolArray, Selection
 from cellvpp.control.cell.telemetry_store import Gateway
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
 
 
 class _GatewayAlarm(NamedTuple):
-    cells: slice
+    cells: Selection
     text: str
     expiry_s: float
 
@@ -78,10 +78,10 @@ class AlarmTable:
         return has_alarm
 
     def describe_gateway_alarms(self, cell: int | None = None) -> Iterator[str]:
-        """Yield the alarms of every gateway, or only of the gateway of `cell`."""
+        """Yield the alarms of every gateway, or only of the gateways of `cell`."""
         self._discard_expired()
         for cells, text, _ in self._gateway_alarms.values():
-            if cell is None or cells.start <= cell < cells.stop:
+            if cell is None or cell in np.arange(len(self.shard.cells))[cells]:
                 yield text
 
     def describe_cell_alarms(self, cell: int) -> Iterator[str]:

@@ -9,13 +9,13 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Int16Array, Int64Array
+from cellvpp.arrays import BoolArray, Int32Array, Int64Array
 from cellvpp.control.cell.gateway_monitor import GatewayMonitor
 from cellvpp.control.cell.offering import CellOffering
 from cellvpp.control.cell.revision import compute_clipped_w, plan_revision
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
-from cellvpp.control.estimation.acknowledgements import SentSetpoints
+from cellvpp.control.estimation.acknowledgements import SentSetpoints, Tally
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.share_link import Deadlines, read_deadlines
 from cellvpp.leases.terms import LeaseId
@@ -47,12 +47,10 @@ class ActiveDispatch:
     started_s: float
     deadlines: Deadlines
     sent: SentSetpoints
-    power_w: Int64Array  # (cells, OUTCOME_COLUMN_COUNT)
-    has_failed: Int64Array  # (cells,) 1 while no home has answered
+    tallies: dict[int, Tally]  # by gateway
     clipped_w: Int64Array  # (cells,) confirmed power that newer offers no longer allow
     awaited_gateways: set[int]
     acknowledgements: dict[int, Acknowledgement]
-    untallied_gateways: set[int]
     is_revised: BoolArray | bool = False  # (homes,) those that a revision gave setpoints
     revision: int = 0
 
@@ -141,9 +139,7 @@ class DispatchLoop:
             # The backstop counts `setpoints_w` as in force.
             self._offering.setpoints_w = np.zeros_like(self._offering.setpoints_w)
             return
-        confirmed_w = np.full(len(telemetry.status), NO_ANSWER, np.int16)
-        for gateway_id, frame in active.acknowledgements.items():
-            confirmed_w[telemetry.gateways[gateway_id].homes] = frame.confirmed_w
+        confirmed_w = self.collect_answers(active)
         if self._context.now_s < active.deadlines.start_s:
             self._report_clipped_power(active, confirmed_w)
         if active.awaited_gateways or active.revision + 1 == REVISION_COUNT:
@@ -158,15 +154,21 @@ class DispatchLoop:
             self._offering.setpoints_w = revision.setpoints_w
             self._send_frames(active, revision.addressed, active.acknowledgements)
 
+    def collect_answers(self, active: ActiveDispatch) -> Int32Array:
+        """Return the change that each home of the shard has confirmed, or `NO_ANSWER`."""
+        confirmed_w = np.full(len(self._telemetry.status), NO_ANSWER, np.int32)
+        for gateway_id, frame in active.acknowledgements.items():
+            confirmed_w[self._telemetry.gateways[gateway_id].homes] = frame.confirmed_w
+        return confirmed_w
+
     def _tally_answers(
-        self, active: ActiveDispatch, gateway: Gateway, confirmed_w: Int16Array, is_waiting: bool
+        self, active: ActiveDispatch, gateway: Gateway, confirmed_w: Int32Array, is_waiting: bool
     ) -> None:
-        active.untallied_gateways.discard(gateway.id)
-        self._offering.estimator.tally_answers(
-            active.sent, gateway.cells, confirmed_w, is_waiting, (active.power_w, active.has_failed)
+        active.tallies[gateway.id] = self._offering.estimator.tally_answers(
+            active.sent, gateway, confirmed_w, is_waiting
         )
 
-    def _report_clipped_power(self, active: ActiveDispatch, confirmed_w: Int16Array) -> None:
+    def _report_clipped_power(self, active: ActiveDispatch, confirmed_w: Int32Array) -> None:
         """Update the outcome, because the report may still be waiting for another shard."""
         clipped_w = compute_clipped_w(self._telemetry.table, self._offering, confirmed_w)
         if (clipped_w != active.clipped_w).any():
@@ -176,7 +178,6 @@ class DispatchLoop:
     def _actuate_shares(self, shares: AcceptedShares, deadlines: Deadlines) -> None:
         if self._context.now_s > deadlines.start_s:
             return
-        share_w = shares.share_w.astype(np.int64)
         offering, now_s = self._offering, self._context.now_s
         offered_w = offering.replace_setpoints(shares.share_w)
         sent = SentSetpoints(
@@ -188,24 +189,20 @@ class DispatchLoop:
             deadlines.expiry_s,
             offering.estimator.start_dispatch(shares.terms, now_s),
         )
-        power_w = np.zeros((len(share_w), OUTCOME_COLUMN_COUNT), np.int64)
-        power_w[:, ACCEPTED] = share_w
         self.active = ActiveDispatch(
             shares,
             LeaseId(self._context.epoch, shares.sequence),
             now_s,
             deadlines,
             sent,
-            power_w,
-            has_failed=np.ones_like(share_w),
-            clipped_w=np.zeros_like(share_w),
+            tallies={},
+            clipped_w=np.zeros_like(shares.share_w, np.int64),
             awaited_gateways={
                 gateway.id
                 for gateway, _ in self._telemetry.list_requests()
                 if gateway.is_responsive
             },
             acknowledgements={},
-            untallied_gateways=set(self._telemetry.gateways),
         )
         self._send_setpoints(self.active)
         if not self.active.awaited_gateways:
@@ -228,8 +225,7 @@ class DispatchLoop:
         for gateway, request in self._telemetry.list_requests():
             if gateway.id in gateway_ids:
                 frame = Setpoints(
-                    gateway.first_cell,
-                    gateway.cell_count,
+                    *gateway.header,
                     request.token,
                     active.lease_id,
                     timing.margins.compute_duration_s(request, active.deadlines.expiry_s),
@@ -241,11 +237,15 @@ class DispatchLoop:
                 self._context.send_to_gateway(gateway.id, frame)
 
     def _send_outcome(self, active: ActiveDispatch) -> None:
-        for gateway_id in sorted(active.untallied_gateways):
-            gateway = self._telemetry.gateways[gateway_id]
-            no_answers_w = np.full(gateway.homes.stop - gateway.homes.start, NO_ANSWER, np.int16)
-            self._tally_answers(active, gateway, no_answers_w, is_waiting=False)
-        power_w = active.power_w.copy()
+        power_w = np.zeros((len(self._all_cells), OUTCOME_COLUMN_COUNT), np.int64)
+        has_failed = self._telemetry.home_counts > 0
+        for gateway in self._telemetry.gateways.values():
+            if gateway.id not in active.tallies:
+                no_answers_w = np.full(len(gateway.home_indices), NO_ANSWER, np.int32)
+                self._tally_answers(active, gateway, no_answers_w, is_waiting=False)
+            power_w[gateway.cells] += active.tallies[gateway.id].power_w
+            has_failed[gateway.cells] &= active.tallies[gateway.id].has_failed
+        power_w[:, ACCEPTED] = active.shares.share_w
         if active.clipped_w.any():
             power_w[:, DELIVERED] -= active.clipped_w
             power_w[:, ESTIMATE][:, [EXPECTED, LOW, HIGH]] -= active.clipped_w[:, None]
@@ -257,6 +257,6 @@ class DispatchLoop:
                 not active.awaited_gateways,
                 self._all_cells,
                 power_w,
-                active.has_failed.copy(),
+                has_failed.astype(np.int64),
             )
         )

@@ -56,7 +56,9 @@ class EnvelopeLoop:
             model, telemetry, context.settings.planning, context.timing, self.issuer.ledger.ceilings
         )
         self.estimator = HomeEstimator(model, context.timing, state, context.now_s)
-        self.offering = CellOffering(telemetry, model.cells.default_limits_w, self.estimator)
+        self.offering = CellOffering(
+            telemetry, model.cells.default_limits_w, model.register, self.estimator
+        )
         self.refresh = Repeater(context, self._run_refresh)
 
     def handle_grants(self, message: Grants) -> None:
@@ -114,9 +116,9 @@ class EnvelopeLoop:
     def _publish_offers(self) -> Task:
         issuer, now_s = self.issuer, self._context.now_s
         if issuer.is_leased is None:
-            is_offering = self._telemetry.status >= LEASED
+            is_offering = self._telemetry.status == LEASED
         else:
-            is_unexpired = self._telemetry.expand_to_homes(issuer.expiry_s > now_s)
+            is_unexpired = issuer.expiry_s > now_s
             is_offering = issuer.is_leased & is_unexpired & ~issuer.is_refusing
         self.offering.set_ceilings(issuer.ledger.ceilings)
         self.offering.update(issuer.ledger.limits, is_offering, issuer.expiry_s, now_s)

@@ -7,18 +7,22 @@ from cellvpp.control.cell.envelope_loop import EnvelopeLoop
 from cellvpp.control.cell.gateway_monitor import GatewayMonitor
 from cellvpp.control.cell.inspector import CellInspector
 from cellvpp.control.cell.polling import Poller
+from cellvpp.control.cell.register_sender import RegisterSender
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.control.cell.validation import FrameValidator
 from cellvpp.control.estimation.meters import MeterCollector
 from cellvpp.control.host.context import HeadContext, Respond
 from cellvpp.control.shard_model import ShardModel
+from cellvpp.errors import ProtocolError
+from cellvpp.model.gateway_scope import locate_gateways
 from cellvpp.protocol.gateway_frames import (
     LAPSED,
     Acknowledgement,
     ChangeNotice,
     FieldFrame,
     MeterReading,
+    RegisterRequest,
     Telemetry,
 )
 from cellvpp.protocol.messages import Call, Grants, Metering, RoleMessage, Shares
@@ -33,9 +37,11 @@ class CellHead:
         self.context = context
         self.state = state
         self.model = model
-        self.telemetry = TelemetryStore(
-            model.devices, shard.cells[0], context.topology.list_gateways(shard)
+        gateways = locate_gateways(
+            Gateway, shard.id, model.version, model.devices, model.register.gateway
         )
+        self.telemetry = TelemetryStore(model.devices, gateways)
+        self._register_sender = RegisterSender(context, model)
         self.envelopes = EnvelopeLoop(
             context, state, model, self.telemetry, lambda: self.dispatch.revise_setpoints()
         )
@@ -64,7 +70,11 @@ class CellHead:
                 self.envelopes.handle_grants(message)
 
     def handle_frame(self, gateway_id: int, frame: FieldFrame) -> None:
-        gateway = self.telemetry.find_gateway(gateway_id, frame)
+        if frame.model_version != self.model.version:
+            return  # it answers a head of another version, and this head's next poll replaces it
+        gateway = self.telemetry.gateways.get(gateway_id)
+        if gateway is None:
+            raise ProtocolError(f"gateway {gateway_id} has no home in shard {frame.shard}")
         if valid_frame := self._validator.validate_frame(gateway, frame):
             self._handle_valid_frame(gateway, valid_frame)
 
@@ -93,8 +103,12 @@ class CellHead:
                 self.dispatch.handle_acknowledgement(gateway, frame)
             case Telemetry():
                 self._handle_telemetry(gateway, frame)
-            case MeterReading() if self.dispatch.is_reading_due(frame.sequence):
-                self._meters.add(frame.sequence, gateway.id, frame)
+            case RegisterRequest():
+                self._register_sender.send_register(gateway)
+            case MeterReading(sequence=None):
+                gateway.periodic_reading = frame, self.context.now_s
+            case MeterReading(sequence=int(sequence)) if self.dispatch.is_reading_due(sequence):
+                self._meters.add(sequence, gateway.id, frame)
             case ChangeNotice():
                 self._poller.record_changes(gateway, int(frame.changed_home_count.sum()))
 
@@ -102,7 +116,7 @@ class CellHead:
         issuer = self.envelopes.issuer
         self.telemetry.store(gateway, frame, self.context.now_s)
         issuer.record_telemetry(gateway, frame)
-        refusing_homes = gateway.homes.start + np.flatnonzero(issuer.is_refusing[gateway.homes])
+        refusing_homes = gateway.home_indices[issuer.is_refusing[gateway.homes]]
         self.envelopes.alarms.set_alarm(
             gateway, "home", refusing_homes, "holds no lease, although it was sent one"
         )
@@ -122,8 +136,8 @@ class CellHead:
         for gateway_id, reading in readings.items():
             cells = self.telemetry.gateways[gateway_id].cells
             present[cells] = True
-            power_w[cells] = np.column_stack(
-                [reading.change_w, reading.net_export_w, np.asarray(reading.home_count)]
+            power_w[cells] += np.column_stack(
+                [reading.change_w, reading.net_export_w, reading.home_count]
             )
         self.context.send_to_head(
             Metering(shard.feeder_group, shard.id, sequence, present, power_w)

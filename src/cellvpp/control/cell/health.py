@@ -6,7 +6,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float32Array, Int16Array, Int32Array, Int64Array, UInt8Array
+from cellvpp.arrays import UNKNOWN, BoolArray, Float32Array, Int32Array, Int64Array, UInt8Array
 from cellvpp.compiler import kernel
 from cellvpp.control.cell.alarms import AlarmTable
 from cellvpp.control.cell.load_bound import find_excess_load
@@ -81,7 +81,7 @@ def summarise_health(
 
 @kernel
 def compute_voltage_extremes_pu(
-    home_start: Int32Array, status: UInt8Array, voltage_mpu: Int16Array
+    home_start: Int32Array, status: UInt8Array, voltage_mpu: Int32Array
 ) -> Float32Array:
     """Return each cell's lowest and highest voltage, over the homes that are online."""
     cell_count = len(home_start) - 1
@@ -89,9 +89,10 @@ def compute_voltage_extremes_pu(
     for cell in range(cell_count):
         lowest, highest = 32_767, 0
         for home in range(np.uint32(home_start[cell]), np.uint32(home_start[cell + 1])):
-            is_online, voltage = status[home] != OFFLINE, voltage_mpu[home]
-            lowest = min(lowest, voltage if is_online else 32_767)
-            highest = max(highest, voltage * is_online)
+            voltage = voltage_mpu[home]
+            is_known = (status[home] != OFFLINE) & (voltage != UNKNOWN)
+            lowest = min(lowest, voltage if is_known else 32_767)
+            highest = max(highest, voltage * is_known)
         scale = _VOLTAGE_RESOLUTION_PU if highest else np.nan
         extremes_pu[cell, 0], extremes_pu[cell, 1] = lowest * scale, highest * scale
     return extremes_pu

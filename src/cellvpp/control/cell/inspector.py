@@ -4,7 +4,7 @@ from functools import partial
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, KIND_COUNT, Float64Array, Int32Array
+from cellvpp.arrays import EXPORT, IMPORT, KIND_COUNT, UNKNOWN, Float64Array, Int32Array
 from cellvpp.control.cell.dispatch_loop import ActiveDispatch, DispatchLoop
 from cellvpp.control.cell.envelope_loop import EnvelopeLoop
 from cellvpp.control.cell.health import assess_cells
@@ -77,12 +77,18 @@ class CellInspector:
         ids = model.shard.homes[homes]
         names = model.grid.list_names("homes", homes).tolist()
         cell_id, feeder_id = model.shard.cells[cell], self._find_feeder_id(cell)
-        lease = self._describe_lease(issuer.ledger.lease_id, issuer.expiry_s[cell])
+        expiries_s = issuer.expiry_s[homes].tolist()
+        leases = {
+            expiry_s: self._describe_lease(issuer.ledger.lease_id, expiry_s)
+            for expiry_s in set(expiries_s)
+        }
         is_leased = [False] * len(ids)
-        if lease and issuer.is_leased is not None:
-            is_leased = (issuer.is_leased[homes] & (telemetry.status[homes] >= LEASED)).tolist()
+        if issuer.is_leased is not None:
+            is_live = issuer.is_leased[homes] & (issuer.expiry_s[homes] > self._context.now_s)
+            is_leased = (is_live & (telemetry.status[homes] == LEASED)).tolist()
         is_online = (telemetry.status[homes] != OFFLINE).tolist()
         voltage_pu = (telemetry.voltage_mpu[homes] / 1000).tolist()
+        has_voltage = (telemetry.voltage_mpu[homes] != UNKNOWN).tolist()
         load_w = telemetry.load_w[homes].tolist()
         path_ohm = _sum_path_resistance(model.grid.lv, cell, settings.planning.nominal_voltage_v)
         resistance_ohm = path_ohm[model.grid.lv.connection_bus[homes]].round(5).tolist()
@@ -97,12 +103,12 @@ class CellInspector:
                 cell=cell_id,
                 feeder=feeder_id,
                 is_online=is_online[index],
-                voltage_pu=voltage_pu[index] if is_online[index] else None,
+                voltage_pu=voltage_pu[index] if is_online[index] and has_voltage[index] else None,
                 path_resistance_ohm=resistance_ohm[index],
                 load_w=load_w[index],
                 envelope=envelopes[index] if is_leased[index] else defaults[index],
                 default=defaults[index],
-                lease=lease if is_leased[index] else None,
+                lease=leases[expiries_s[index]] if is_leased[index] else None,
                 binding_constraint=constraints[index],
                 setpoints_w=setpoints_w[index],
                 confirmed_w=None if confirmed_w[index] == NO_ANSWER else confirmed_w[index],
@@ -141,14 +147,9 @@ class CellInspector:
 
     def _list_confirmed_w(self, homes: slice) -> list[int]:
         """Return the change that each home has acknowledged, or `NO_ANSWER`."""
-        confirmed_w = [NO_ANSWER] * (homes.stop - homes.start)
-        active = self._get_active_dispatch()
-        for gateway_id, frame in active.acknowledgements.items() if active else ():
-            served = self._telemetry.gateways[gateway_id].homes  # always whole cells
-            if served.start <= homes.start < served.stop:
-                in_frame = slice(homes.start - served.start, homes.stop - served.start)
-                confirmed_w = frame.confirmed_w[in_frame].tolist()
-        return confirmed_w
+        if active := self._get_active_dispatch():
+            return list(self._dispatch.collect_answers(active)[homes].tolist())
+        return [NO_ANSWER] * int(homes.stop - homes.start)
 
     def _find_feeder_id(self, cell: int) -> int:
         feeder = np.searchsorted(self._model.grid.mv.connection_start, cell, side="right") - 1

@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Int16Array, UInt8Array
+from cellvpp.arrays import BoolArray, Int32Array, UInt8Array
 from cellvpp.compiler import kernel
 from cellvpp.envelopes.safety.network import Network
 from cellvpp.protocol.gateway_frames import OFFLINE
@@ -16,7 +16,7 @@ def find_excess_load(
     network: Network,
     cell_range: tuple[int, int],
     status: UInt8Array,
-    load_w: Int16Array,
+    load_w: Int32Array,
     bound_kw: tuple[float, float],
 ) -> BoolArray:
     """Mark the cells where the online homes below a branch, on any set of phases, are over.
@@ -27,7 +27,7 @@ def find_excess_load(
     is_over = np.zeros(cell_range[1] - cell_range[0], np.bool_)
     for index, cell in enumerate(range(*cell_range)):
         branches = network.branches[network.bus_start[cell] : network.bus_start[cell + 1]]
-        below_w = np.zeros((len(branches) + 1, set_count), np.int32)
+        below_w = np.zeros((len(branches) + 1, set_count), np.int64)
         below_count = np.zeros_like(below_w)
         for home in get_span(network.connection_start, cell):
             slot = np.uint32(network.connection_bus[home]), network.connection_set[home]

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float64Array, Int16Array, Int32Array, Int64Array
+from cellvpp.arrays import BoolArray, Float64Array, Int32Array, Int64Array
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.estimation.homes import HomeEstimator, RoundState
 from cellvpp.leases.image import NO_CEILING
@@ -10,6 +10,7 @@ from cellvpp.market import offers as column
 from cellvpp.market.flexibility import HomeLimits, compute_flexibility, create_flexibility
 from cellvpp.market.offers import create_offers
 from cellvpp.market.setpoints import compute_remainder_w, compute_setpoints, spread_remainder
+from cellvpp.model.register import Register
 from cellvpp.protocol.gateway_frames import LAPSED
 
 
@@ -17,8 +18,13 @@ class CellOffering:
     """`offers` always holds the sums of `flexibility`, and is replaced rather than changed."""
 
     def __init__(
-        self, telemetry: TelemetryStore, default_limits_w: Int32Array, estimator: HomeEstimator
+        self,
+        telemetry: TelemetryStore,
+        default_limits_w: Int32Array,
+        register: Register,
+        estimator: HomeEstimator,
     ) -> None:
+        self._is_dispatchable = ~(register.is_polled | register.is_opted_out)
         self._telemetry = telemetry
         self._default_limits_w = default_limits_w
         self.is_offering: BoolArray = np.zeros(len(telemetry.status), np.bool_)
@@ -27,8 +33,8 @@ class CellOffering:
         self.estimator = estimator
         self._mean_offer_w = np.zeros((2, len(telemetry.home_counts)))  # per home, up and down
         self.offers = create_offers(len(telemetry.home_counts))
-        self.setpoints_w: Int16Array = np.zeros(len(telemetry.table.home), np.int16)  # the newest
-        self._prepared: tuple[Int32Array, Int16Array, Int16Array] | None = None
+        self.setpoints_w: Int32Array = np.zeros(len(telemetry.table.home), np.int32)  # the newest
+        self._prepared: tuple[Int32Array, Int32Array, Int32Array] | None = None
 
     def set_ceilings(self, ceilings_w: Int32Array) -> None:
         """Bound the dispatch from the next `update` on, also below zero, where no lease can."""
@@ -46,7 +52,12 @@ class CellOffering:
         self.offers, self._prepared = create_offers(len(telemetry.home_counts)), None
         dispatch_limits_w = np.minimum(limits_w, self.ceilings_w)
         homes = HomeLimits(
-            is_offering, telemetry.load_w, limits_w, self._default_limits_w, dispatch_limits_w
+            is_offering,
+            telemetry.load_w,
+            limits_w,
+            self._default_limits_w,
+            dispatch_limits_w,
+            self._is_dispatchable,
         )
         compute_flexibility(telemetry.table, telemetry.powers, homes, self.flexibility, self.offers)
         totals = self.offers.totals
@@ -65,18 +76,18 @@ class CellOffering:
         if not is_offering.all():
             self._estimate_lost_offers()
 
-    def prepare_setpoints(self, share_w: Int32Array) -> tuple[Int16Array, Int16Array]:
+    def prepare_setpoints(self, share_w: Int32Array) -> tuple[Int32Array, Int32Array]:
         """Return `divide_shares(share_w)`, which is cached until the offers change."""
         if self._prepared is None or self._prepared[0] is not share_w:
             self._prepared = share_w, *self.divide_shares(share_w.astype(np.int64))
         return self._prepared[1:]
 
-    def replace_setpoints(self, share_w: Int32Array) -> Int16Array:
+    def replace_setpoints(self, share_w: Int32Array) -> Int32Array:
         """Set `setpoints_w` for a new dispatch, and return the part of them that is on offer."""
         self.setpoints_w, offered_w = self.prepare_setpoints(share_w)
         return offered_w
 
-    def divide_shares(self, share_w: Int64Array) -> tuple[Int16Array, Int16Array]:
+    def divide_shares(self, share_w: Int64Array) -> tuple[Int32Array, Int32Array]:
         """Return the devices' setpoints for `share_w`, and the part of them that is on offer."""
         table, available_w = self._telemetry.table, self.offers.available_w
         offered_w = compute_setpoints(
@@ -87,7 +98,9 @@ class CellOffering:
             return offered_w, offered_w
         # A home clamps the remainder only to its lease, which may be above its ceiling.
         is_uncapped = self.is_offering & (self.ceilings_w.min(axis=0) == NO_CEILING)
-        return spread_remainder(remainder_w, offered_w, table, is_uncapped), offered_w
+        return spread_remainder(
+            remainder_w, offered_w, table, is_uncapped & self._is_dispatchable
+        ), offered_w
 
     def _estimate_lost_offers(self) -> None:
         """Unreachable homes would offer about as much as their neighbours do."""

@@ -30,6 +30,9 @@ class Poller:
         self._telemetry = telemetry
         self._alarms = alarms
         self._on_telemetry = on_telemetry
+        # The fields of each `Poll`:
+        self.needs_device_readings = self.needs_home_readings = False
+        self.meter_period_s = 0.0
         self._unanswered: dict[int, Gateway] = {}
         self._is_overdue = False
         self._poll_count = 0
@@ -68,9 +71,7 @@ class Poller:
 
     def record_changes(self, gateway: Gateway, home_count: int) -> None:
         home_count += self._changed_home_counts.get(gateway.id, 0)
-        self._changed_home_counts[gateway.id] = min(
-            home_count, gateway.homes.stop - gateway.homes.start
-        )
+        self._changed_home_counts[gateway.id] = min(home_count, len(gateway.home_indices))
 
     def _start_period(self) -> None:
         self._context.call_after_pause(self._start_poll)
@@ -98,7 +99,8 @@ class Poller:
         )
 
     def _send_poll(self, gateway: Gateway) -> None:
-        self._context.send_to_gateway(gateway.id, Poll(gateway.first_cell, gateway.cell_count))
+        options = self.needs_device_readings, self.needs_home_readings, self.meter_period_s
+        self._context.send_to_gateway(gateway.id, Poll(*gateway.header, *options))
 
     def _retry_poll(self, poll_number: int, attempt_number: int) -> None:
         if poll_number != self._poll_count:

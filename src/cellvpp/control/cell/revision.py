@@ -4,7 +4,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import KIND_COUNT, BoolArray, Int16Array, Int32Array, Int64Array
+from cellvpp.arrays import KIND_COUNT, BoolArray, Int32Array, Int64Array
 from cellvpp.compiler import kernel
 from cellvpp.control.cell.offering import CellOffering
 from cellvpp.market.devices import DeviceTable
@@ -19,7 +19,7 @@ MATERIAL_RECOVERY: Final = 0.005
 
 class Revision(NamedTuple):
     addressed: BoolArray  # (cells,)
-    setpoints_w: Int16Array  # (devices,) unchanged where not addressed
+    setpoints_w: Int32Array  # (devices,) unchanged where not addressed
 
 
 def plan_revision(
@@ -52,7 +52,7 @@ def plan_revision(
 
 
 def compute_clipped_w(
-    table: DeviceTable, offering: CellOffering, confirmed_w: Int16Array
+    table: DeviceTable, offering: CellOffering, confirmed_w: Int32Array
 ) -> Int64Array:
     """Return each cell's confirmed power beyond its offer, which no revision can restore."""
     total_w = _sum_confirmed(table.home_start, offering.is_offering, confirmed_w)
@@ -61,7 +61,7 @@ def compute_clipped_w(
 
 @kernel
 def _sum_confirmed(
-    home_start: Int32Array, is_offering: BoolArray, confirmed_w: Int16Array
+    home_start: Int32Array, is_offering: BoolArray, confirmed_w: Int32Array
 ) -> Int64Array:
     sums_w = np.empty(len(home_start) - 1, np.int64)
     for cell in range(len(sums_w)):
@@ -74,7 +74,7 @@ def _sum_confirmed(
 
 @kernel
 def _sum_shares(
-    table: DeviceTable, is_counted: BoolArray, setpoints_w: Int16Array, flexibility_w: Int16Array
+    table: DeviceTable, is_counted: BoolArray, setpoints_w: Int32Array, flexibility_w: Int32Array
 ) -> Int64Array:
     """Return the counted homes' requested and still achieved power, of shape (2, cells)."""
     sums_w = np.zeros((2, len(table.home_start) - 1), np.int64)

@@ -1,81 +1,84 @@
 """The newest telemetry of a shard's homes, and the gateways that it comes through."""
 
 from dataclasses import dataclass
+from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import KIND_COUNT, BoolArray, Int32Array
-from cellvpp.errors import ProtocolError
+from cellvpp.arrays import EXPORT, IMPORT, UNKNOWN, BoolArray, Int32Array
 from cellvpp.leases.terms import LeaseRequest
 from cellvpp.market.devices import DeviceRanges, DeviceTable
-from cellvpp.model.topology import GatewayRange
-from cellvpp.protocol.gateway_frames import OFFLINE, GatewayFrame, Telemetry, iterate_arrays
+from cellvpp.model.gateway_scope import GatewayScope
+from cellvpp.protocol.gateway_frames import ARRAY_AXES, OFFLINE, MeterReading, Telemetry
+
+_ABSENT_VALUES: Final = {
+    "reading_age_ms": UNKNOWN,
+    "measured_w": UNKNOWN,
+    "battery_energy_wh": UNKNOWN,
+    "net_export_w": UNKNOWN,
+    "net_export_var": UNKNOWN,
+    "capabilities": 0,
+}
 
 
-@dataclass
-class Gateway:
-    """One gateway's part of the shard. The slices are local to the shard."""
+@dataclass(eq=False)
+class Gateway(GatewayScope):
+    """A gateway as one head knows it."""
 
-    id: int
-    first_cell: int
-    cell_count: int
-    cells: slice
-    homes: slice
-    devices: slice
     request: LeaseRequest | None = None  # None while its telemetry is missing or out of date
     is_responsive: bool = True  # see `GatewayMonitor`
-
-
-def check_lengths(frame: GatewayFrame, gateway: Gateway) -> None:
-    """Raise `ProtocolError` unless each array has one value per cell, home or device."""
-    for name, axis, values in iterate_arrays(frame):
-        rows = getattr(gateway, axis)
-        if values.shape != (rows.stop - rows.start,):
-            raise ProtocolError(
-                f"{name} has shape {values.shape}, "
-                f"but {rows.stop - rows.start} {axis} are registered"
-            )
+    stored_wh: Int32Array | int = 0  # its part of its cells' totals
+    storable_wh: Int32Array | int = 0
+    periodic_reading: tuple[MeterReading, float] | None = None  # the newest, and its arrival time
 
 
 class TelemetryStore:
-    """One slot per home and device: newer telemetry overwrites older. Frames must be validated."""
+    """One slot per home and device: newer telemetry overwrites older. Frames must be validated.
 
-    def __init__(self, table: DeviceTable, first_cell: int, ranges: list[GatewayRange]) -> None:
+    Only `voltage_mpu` and the optional readings can be `UNKNOWN`.
+    """
+
+    def __init__(self, table: DeviceTable, gateways: dict[int, Gateway]) -> None:
         self.table = table
-        self.gateways = {part.id: locate_gateway(part, table, first_cell) for part in ranges}
+        self.gateways = gateways
         self.home_counts = np.diff(table.home_start)
-        home_count = table.home_start[-1]
+        home_count, device_count = table.home_start[-1], len(table.home)
         self.status = np.full(home_count, OFFLINE, np.uint8)
-        self.load_w = np.zeros(home_count, np.int16)
-        self.voltage_mpu = np.zeros(home_count, np.int16)
-        self.powers = DeviceRanges(*np.zeros((3, len(table.home)), np.int16))
+        self.settled_id = np.zeros(home_count, np.int64)  # packed; 0 if none
+        self.is_settled = np.zeros(home_count, np.bool_)  # inside its gateway's newest round
+        self.default_w = np.zeros((2, home_count), np.int32)  # as the home has stored it
+        self.load_w = np.zeros(home_count, np.int32)
+        self.voltage_mpu = np.zeros(home_count, np.int32)
+        self.powers = DeviceRanges(*np.zeros((3, device_count), np.int32))
         self.stored_wh = np.zeros(len(self.home_counts), np.int32)
         self.storable_wh = np.zeros(len(self.home_counts), np.int32)
-
-    def find_gateway(self, gateway_id: int, frame: GatewayFrame) -> Gateway:
-        """Return the sender of `frame`, which must cover exactly its cells in this shard."""
-        gateway = self.gateways.get(gateway_id)
-        cells = frame.first_cell, frame.cell_count
-        if gateway is None or cells != (gateway.first_cell, gateway.cell_count):
-            raise ProtocolError(
-                f"gateway {gateway_id} has no range of {frame.cell_count} cells "
-                f"from cell {frame.first_cell}"
-            )
-        return gateway
+        self.reading_age_ms, self.net_export_w, self.net_export_var = np.full(
+            (3, home_count), UNKNOWN, np.int32
+        )
+        self.measured_w, self.battery_energy_wh = np.full((2, device_count), UNKNOWN, np.int32)
+        self.capabilities = np.zeros(home_count, np.uint8)
+        self._present_readings: set[tuple[int, str]] = set()  # (gateway id, field name)
 
     def store(self, gateway: Gateway, frame: Telemetry, now_s: float) -> None:
         previous = gateway.request.token if gateway.request else None
         if previous and previous.boot_id == frame.token.boot_id and previous > frame.token:
             return
         gateway.request = LeaseRequest(frame.token, now_s)
-        self.status[gateway.homes] = frame.status
-        self.load_w[gateway.homes] = frame.load_w
-        self.voltage_mpu[gateway.homes] = frame.voltage_mpu
+        homes, settled_id = gateway.homes, frame.pack_settled_ids()
+        self.status[homes] = frame.status
+        self.settled_id[homes] = settled_id
+        self.is_settled[homes] = settled_id >= max(frame.lease_id.pack(), 1)
+        self.default_w[EXPORT, homes] = frame.default_export_w
+        self.default_w[IMPORT, homes] = frame.default_import_w
+        self.load_w[homes] = frame.load_w
+        self.voltage_mpu[homes] = frame.voltage_mpu
         self.powers.preferred_w[gateway.devices] = frame.preferred_w
         self.powers.minimum_w[gateway.devices] = frame.minimum_w
         self.powers.maximum_w[gateway.devices] = frame.maximum_w
-        self.stored_wh[gateway.cells] = frame.stored_wh
-        self.storable_wh[gateway.cells] = frame.storable_wh
+        self.stored_wh[gateway.cells] += frame.stored_wh - gateway.stored_wh
+        self.storable_wh[gateway.cells] += frame.storable_wh - gateway.storable_wh
+        gateway.stored_wh, gateway.storable_wh = frame.stored_wh, frame.storable_wh
+        self._store_optional_readings(gateway, frame)
 
     def discard_older(self, oldest_s: float) -> None:
         """Treat the homes whose telemetry arrived before `oldest_s` as offline."""
@@ -88,9 +91,6 @@ class TelemetryStore:
         """Return the gateways that are in contact, each with its newest token."""
         return [(gateway, gateway.request) for gateway in self.gateways.values() if gateway.request]
 
-    def count_online_homes(self) -> Int32Array:
-        return self.count_homes(self.status != OFFLINE)
-
     def count_homes(self, is_counted: BoolArray) -> Int32Array:
         """Return each cell's number of marked homes."""
         homes = np.flatnonzero(is_counted)
@@ -99,15 +99,12 @@ class TelemetryStore:
     def expand_to_homes(self, cell_flags: BoolArray) -> BoolArray:
         return np.repeat(cell_flags, self.home_counts)
 
-
-def locate_gateway(part: GatewayRange, table: DeviceTable, shard_first_cell: int) -> Gateway:
-    start = part.first_cell - shard_first_cell
-    stop = start + part.cell_count
-    return Gateway(
-        part.id,
-        part.first_cell,
-        part.cell_count,
-        cells=slice(start, stop),
-        homes=slice(*table.home_start[[start, stop]].tolist()),
-        devices=slice(*table.band_start[[start * KIND_COUNT, stop * KIND_COUNT]].tolist()),
-    )
+    def _store_optional_readings(self, gateway: Gateway, frame: Telemetry) -> None:
+        for name, absent_value in _ABSENT_VALUES.items():
+            rows, key = getattr(gateway, ARRAY_AXES[Telemetry][name]), (gateway.id, name)
+            if (values := getattr(frame, name)) is not None:
+                getattr(self, name)[rows] = values
+                self._present_readings.add(key)
+            elif key in self._present_readings:
+                getattr(self, name)[rows] = absent_value
+                self._present_readings.remove(key)

@@ -3,46 +3,58 @@
 A fault raises an alarm, and affects only the gateway, cell or home that it belongs to:
 
     a wrong array length, token or lease id     the frame is dropped
-    a lease id that was never issued            no home of the frame releases a lease
+    a lease id that was never issued            the home releases no lease
     an unknown status, an implausible voltage   the home counts as offline
     a power or an energy beyond its rating      it is clipped to the rating
+    an optional reading beyond its rating       it is unknown
     a confirmation beyond the home's ratings    the home has not answered
     a meter reading beyond the cell's ratings   the cell has no reading
+
+An `UNKNOWN` value is no fault. Where the head needs a value, it gets one that offers nothing.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any, Final
 
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from cellvpp.arrays import BoolArray
+from cellvpp.arrays import KIND_COUNT, MAX_HOME_POWER_W, UNKNOWN, BoolArray, Int32Array
 from cellvpp.control.cell.alarms import AlarmTable
-from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore, check_lengths
+from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.errors import ProtocolError
 from cellvpp.leases.terms import LeaseId
 from cellvpp.market.devices import DeviceRanges
+from cellvpp.model.gateway_scope import find_shard_indices
 from cellvpp.model.valid_ranges import ABSOLUTE_TOLERANCE, MAX_LOAD_W, ValidRange, ValidRanges
 from cellvpp.protocol.gateway_frames import (
     ARRAY_AXES,
     LEASED,
-    NO_ANSWER,
     OFFLINE,
-    SETTLED,
+    REACTIVE_CONTROL,
+    VOLTAGE_RESPONSE,
     Acknowledgement,
     ChangeNotice,
     FieldFrame,
     MeterReading,
+    RegisterRequest,
     Telemetry,
+    check_lengths,
 )
 
-_STATUS: Final = ValidRange(*np.array([[OFFLINE], [SETTLED]] * 2, np.uint8))
-_VOLTAGE_MPU: Final = ValidRange(*np.array([[500], [1500]] * 2, np.int16))
-_LOAD_W: Final = ValidRange(
-    *np.array([[0], [MAX_LOAD_W], [-ABSOLUTE_TOLERANCE], [MAX_LOAD_W]], np.int16)
-)
+
+def _create_fixed_range(minimum: int, maximum: int, low_tolerance: int = 0) -> ValidRange:
+    return ValidRange(*np.array([minimum, maximum, minimum - low_tolerance, maximum], np.int32))
+
+
+_STATUS: Final = _create_fixed_range(OFFLINE, LEASED)
+_VOLTAGE_MPU: Final = _create_fixed_range(500, 1500)
+_LOAD_W: Final = _create_fixed_range(0, MAX_LOAD_W, ABSOLUTE_TOLERANCE)
+_DEFAULT_W: Final = _create_fixed_range(0, MAX_HOME_POWER_W)
+_REACTIVE_VAR: Final = _create_fixed_range(-MAX_LOAD_W, MAX_LOAD_W)
+_AGE_MS: Final = _create_fixed_range(0, 86_400_000)
 _MAX_LEASE_ID: Final = LeaseId.unpack(np.iinfo(np.int64).max)
 
 
@@ -51,12 +63,12 @@ class FrameValidator:
 
     def __init__(
         self,
-        register: ValidRanges,
+        ranges: ValidRanges,
         telemetry: TelemetryStore,
         alarms: AlarmTable,
         get_lease_id: Callable[[], LeaseId],
     ) -> None:
-        self._register = register
+        self._ranges = ranges
         self._telemetry = telemetry
         self._alarms = alarms
         self._get_lease_id = get_lease_id
@@ -77,8 +89,10 @@ class FrameValidator:
                 return self._validate_telemetry(gateway, frame)
             case MeterReading():
                 return self._validate_meter_reading(gateway, frame)
+            case RegisterRequest():
+                return frame
             case ChangeNotice():
-                valid = self._register.cell_home_count.select_rows(gateway.cells)
+                valid = self._ranges.cell_home_count.select_rows(gateway.cells)
                 counts = self._clip_values(gateway, frame, "changed_home_count", valid)
                 return replace(frame, changed_home_count=counts)
 
@@ -86,28 +100,73 @@ class FrameValidator:
         status = frame.status.copy()
         for name, valid in (("status", _STATUS), ("voltage_mpu", _VOLTAGE_MPU)):
             status[self._report_faults(gateway, frame, name, valid, status != OFFLINE)] = OFFLINE
-        if frame.lease_id > (newest_id := self._get_lease_id()):
-            np.minimum(status, LEASED, out=status)
-            self._alarms.set_gateway_alarm(
-                gateway,
-                "lease_id",
-                f"reports lease_id = {list(frame.lease_id)}, but the newest is {list(newest_id)}",
-            )
         is_online = status != OFFLINE
-        energy_wh = self._register.cell_energy_wh.select_rows(gateway.cells)
+        energy_wh = self._ranges.cell_energy_wh.select_rows(gateway.cells)
         return replace(
             frame,
             status=status,
+            **self._validate_releases(gateway, frame, is_online),
+            **self._validate_readings(gateway, frame, is_online),
+            **{
+                name: self._clip_values(gateway, frame, name, _DEFAULT_W, is_online) * is_online
+                for name in ("default_export_w", "default_import_w")
+            },
             load_w=self._clip_values(gateway, frame, "load_w", _LOAD_W, is_online),
             stored_wh=self._clip_values(gateway, frame, "stored_wh", energy_wh),
             storable_wh=self._clip_values(gateway, frame, "storable_wh", energy_wh),
             **self._validate_powers(gateway, frame, is_online)._asdict(),
         )
 
+    def _validate_releases(
+        self, gateway: Gateway, frame: Telemetry, is_online: BoolArray
+    ) -> dict[str, Any]:
+        newest_id, settled_ids = self._get_lease_id(), frame.pack_settled_ids()
+        # As unsigned, the id of a negative epoch or sequence exceeds every issued one.
+        is_issued = settled_ids.view(np.uint64) <= newest_id.pack()
+        epoch, sequence = frame.settled_epoch, frame.settled_sequence
+        if frame.lease_id > newest_id:
+            is_issued[:] = False
+            self._alarms.set_gateway_alarm(
+                gateway,
+                "lease_id",
+                f"reports lease_id = {list(frame.lease_id)}, but the newest is {list(newest_id)}",
+            )
+        elif len(faults := np.flatnonzero(is_online > is_issued)):
+            self._alarms.set_alarm(
+                gateway,
+                "home",
+                gateway.home_indices[faults],
+                "reports that it has settled in lease [{}, {}], which was never issued",
+                [epoch[faults], sequence[faults]],
+            )
+        is_valid = is_issued & is_online
+        if is_valid.all():
+            return {}
+        return {"settled_epoch": epoch * is_valid, "settled_sequence": sequence * is_valid}
+
+    def _validate_readings(
+        self, gateway: Gateway, frame: Telemetry, is_online: BoolArray
+    ) -> dict[str, Any]:
+        ranges = {
+            "reading_age_ms": _AGE_MS,
+            "measured_w": self._ranges.device_w,
+            "battery_energy_wh": self._ranges.device_energy_wh,
+            "net_export_w": self._ranges.home_net_export_w,
+            "net_export_var": _REACTIVE_VAR,
+        }
+        readings: dict[str, Any] = {
+            name: self._discard_faults(gateway, frame, name, valid, is_online)
+            for name, valid in _select_ranges(gateway, frame, ranges)
+        }
+        if frame.capabilities is not None:
+            readings["capabilities"] = frame.capabilities & (VOLTAGE_RESPONSE | REACTIVE_CONTROL)
+        return readings
+
     def _validate_powers(
         self, gateway: Gateway, frame: Telemetry, is_online: BoolArray
     ) -> DeviceRanges:
-        rated_w = self._register.device_w.select_rows(gateway.devices)
+        frame = _replace_unknown_powers(frame)
+        rated_w = self._ranges.device_w.select_rows(gateway.devices)
         offered_w = ValidRange(frame.minimum_w, frame.maximum_w, frame.minimum_w, frame.maximum_w)
         self._report_faults(gateway, frame, "preferred_w", offered_w, is_online)
         preferred_w = _clip_to_range(frame.preferred_w, rated_w)
@@ -120,28 +179,42 @@ class FrameValidator:
     def _validate_acknowledgement(
         self, gateway: Gateway, frame: Acknowledgement
     ) -> Acknowledgement:
-        valid = self._register.home_change_w.select_rows(gateway.homes)
-        has_answered = frame.confirmed_w != NO_ANSWER
-        faults = self._report_faults(gateway, frame, "confirmed_w", valid, has_answered)
-        if not len(faults):
-            return frame
-        confirmed_w = frame.confirmed_w.copy()
-        confirmed_w[faults] = NO_ANSWER
-        return replace(frame, confirmed_w=confirmed_w)
+        valid = self._ranges.home_change_w.select_rows(gateway.homes)
+        return replace(
+            frame, confirmed_w=self._discard_faults(gateway, frame, "confirmed_w", valid)
+        )
 
     def _validate_meter_reading(self, gateway: Gateway, frame: MeterReading) -> MeterReading:
-        if frame.home_count is None:
-            frame = replace(frame, home_count=self._telemetry.count_online_homes()[gateway.cells])
-        ranges = {
-            "change_w": self._register.cell_change_w,
-            "net_export_w": self._register.cell_net_export_w,
-            "home_count": self._register.cell_home_count,
+        required = {
+            "change_w": self._ranges.cell_change_w,
+            "net_export_w": self._ranges.cell_net_export_w,
+            "home_count": self._ranges.cell_home_count,
         }
-        is_valid = np.ones(gateway.cell_count, np.bool_)
-        for name, valid in ranges.items():
-            faults = self._report_faults(gateway, frame, name, valid.select_rows(gateway.cells))
-            is_valid[faults] = False
-        return replace(frame, **{name: getattr(frame, name) * is_valid for name in ranges})
+        optional = {
+            "mean_age_ms": _AGE_MS,
+            "kind_power_w": self._ranges.band_power_w,
+            "kind_change_w": self._ranges.band_change_w,
+        }
+        sums = {
+            name: self._discard_faults(gateway, frame, name, valid)
+            for name, valid in _select_ranges(gateway, frame, required | optional)
+        }
+        has_reading = np.all([sums[name] != UNKNOWN for name in required], axis=0)
+        return replace(frame, **sums | {name: sums[name] * has_reading for name in required})
+
+    def _discard_faults(
+        self,
+        gateway: Gateway,
+        frame: FieldFrame,
+        name: str,
+        valid: ValidRange,
+        is_reporting: BoolArray | None = None,
+    ) -> Int32Array:
+        values: Int32Array = getattr(frame, name)
+        if len(faults := self._report_faults(gateway, frame, name, valid, is_reporting)):
+            values = values.copy()
+            values[faults] = UNKNOWN
+        return values
 
     def _clip_values(
         self,
@@ -168,22 +241,48 @@ class FrameValidator:
         """
         values, axis = getattr(frame, name), ARRAY_AXES[type(frame)][name]
         faults = np.flatnonzero((values < valid.low_threshold) | (values > valid.high_threshold))
-        owners = faults + getattr(gateway, axis).start
+        faults = faults.compress(values[faults] != UNKNOWN)
+        if not len(faults):
+            return faults
+        owners = find_shard_indices(getattr(gateway, axis), faults)
         if axis == "devices":
-            owners = self._telemetry.table.home[owners]
+            owners = self._telemetry.table.home[owners].astype(np.int64)
+        elif axis == "bands":
+            owners = owners // KIND_COUNT
         if is_reporting is not None:
-            is_counted = is_reporting[owners - gateway.homes.start]
+            is_counted = is_reporting[gateway.home_indices.searchsorted(owners)]
             faults, owners = faults[is_counted], owners[is_counted]
         if len(faults):
             columns = np.broadcast_arrays(values, valid.minimum, valid.maximum)
             self._alarms.set_alarm(
                 gateway,
-                "cell" if axis == "cells" else "home",
+                "cell" if axis in ("cells", "bands") else "home",
                 owners,
                 f"reports {name} = {{}}, outside {{}} to {{}}",
                 [column[faults] for column in columns],
             )
         return faults
+
+
+def _select_ranges(
+    gateway: Gateway, frame: FieldFrame, ranges: dict[str, ValidRange]
+) -> Iterator[tuple[str, ValidRange]]:
+    """Yield the gateway's rows of the range of each field that `frame` has."""
+    for name, valid in ranges.items():
+        if getattr(frame, name) is not None:
+            rows = getattr(gateway, ARRAY_AXES[type(frame)][name])
+            yield name, valid.select_rows(rows) if valid.minimum.ndim else valid
+
+
+def _replace_unknown_powers(frame: Telemetry) -> Telemetry:
+    """An unknown end of a range becomes the preferred power. Without that, all three are 0."""
+    powers_w = {name: getattr(frame, name) for name in DeviceRanges._fields}
+    if all(power_w.min(initial=0) > UNKNOWN for power_w in powers_w.values()):
+        return frame
+    is_known = frame.preferred_w != UNKNOWN
+    for name, power_w in powers_w.items():
+        powers_w[name] = np.where(power_w == UNKNOWN, frame.preferred_w, power_w) * is_known
+    return replace(frame, **powers_w)
 
 
 def _clip_to_range(values: NDArray[Any], valid: ValidRange) -> NDArray[Any]:
@@ -192,7 +291,7 @@ def _clip_to_range(values: NDArray[Any], valid: ValidRange) -> NDArray[Any]:
 
 
 def _check_structure(gateway: Gateway, frame: FieldFrame) -> None:
-    check_lengths(frame, gateway)
+    check_lengths(frame, gateway.lengths)
     if isinstance(frame, Telemetry | Acknowledgement):
         epoch, sequence = frame.lease_id
         if not (0 <= epoch <= _MAX_LEASE_ID.epoch and 0 <= sequence <= _MAX_LEASE_ID.sequence):

@@ -67,7 +67,7 @@ class Connectivity:
         self._topology = topology
         self._replicas = replicas
         self._overload = overload
-        self._gateways = [topology.list_gateways(shard) for shard in topology.shards]
+        self._cell_counts = [topology.count_gateway_cells(shard) for shard in topology.shards]
         self._next_review_s = float("-inf")
 
     def record_connection(self, gateway_id: int, is_connected: bool, now_s: float) -> None:
@@ -102,5 +102,6 @@ class Connectivity:
         if get_role(group) != "cell":
             return 0
         return sum(
-            part.cell_count * link_costs.get(part.id, 0) for part in self._gateways[shard.id]
+            cell_count * link_costs.get(gateway_id, 0)
+            for gateway_id, cell_count in self._cell_counts[shard.id].items()
         )

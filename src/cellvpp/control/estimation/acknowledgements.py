@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import KIND_COUNT, BoolArray, Int16Array, Int32Array, Int64Array
+from cellvpp.arrays import KIND_COUNT, BoolArray, Int32Array, Int64Array
 from cellvpp.compiler import borrowing_kernel, inline_kernel
 from cellvpp.market.devices import DeviceTable
 from cellvpp.market.offers import DOWN, UP
@@ -29,8 +29,8 @@ from cellvpp.protocol.gateway_frames import NO_ANSWER
 class SentSetpoints(NamedTuple):
     """What a dispatch asked of a shard's homes."""
 
-    setpoints_w: Int16Array  # (devices,)
-    offered_w: Int16Array  # (devices,) the setpoints without their allowance
+    setpoints_w: Int32Array  # (devices,)
+    offered_w: Int32Array  # (devices,) the setpoints without their allowance
     has_allowance: bool
     is_offering: BoolArray  # (homes,)
     is_addressed: BoolArray  # (cells,)
@@ -41,8 +41,22 @@ class SentSetpoints(NamedTuple):
 class Allowances(NamedTuple):
     """Magnitudes of shape (2, homes), up and down. They widen a report's range, but no plan's."""
 
-    possible_w: Int16Array  # the largest setpoints, with allowance, that a home may hold
-    rated_w: Int16Array  # the largest change that its devices' ratings allow
+    possible_w: Int32Array  # the largest setpoints, with allowance, that a home may hold
+    rated_w: Int32Array  # the largest change that its devices' ratings allow
+
+
+class Answers(NamedTuple):
+    """One gateway's acknowledgement."""
+
+    confirmed_w: Int32Array  # (gateway's homes,)
+    home_indices: Int64Array  # (gateway's homes,) in the shard
+
+
+class Tally(NamedTuple):
+    """One gateway's part of the outcome of each of its cells."""
+
+    power_w: Int64Array  # (cells, OUTCOME_COLUMN_COUNT)
+    has_failed: BoolArray  # (cells,) none of its homes has answered
 
 
 @borrowing_kernel
@@ -51,27 +65,25 @@ def tally_acknowledgement(
     holders: Holders,
     allowances: Allowances,
     sent: SentSetpoints,
-    first_cell: int,
-    confirmed_w: Int16Array,
+    answers: Answers,
+    home_start: Int32Array,
+    is_offering: BoolArray,
     is_waiting: bool,
-    power_w: Int64Array,
-    has_failed: Int64Array,
+    tally: Tally,
     work_w: Int32Array,
 ) -> None:
-    """Set each cell's outcome and whether no home answered, and record the missing answers.
+    """Fill `tally`, and record the missing answers.
 
-    The arguments from `first_cell` on cover one gateway's cells, and the others the shard.
+    The arguments from `answers` on cover one gateway's homes and cells, and the others the shard.
     `work_w` is scratch space of shape (2, homes of the largest cell).
     """
-    first_home = table.home_start[first_cell]
+    power_w, has_failed = tally
+    cell = 0
     offered_w, requested_w = work_w[0], work_w[1 if sent.has_allowance else 0]
     for row in range(len(power_w)):
-        cell = first_cell + row
-        start, stop = table.home_start[cell], table.home_start[cell + 1]
-        answers_w = confirmed_w[start - first_home : stop - first_home]
-        total_w, missing_count, offering_count = _sum_answers(
-            answers_w, sent.is_offering[start:stop]
-        )
+        start, stop = home_start[row], home_start[row + 1]
+        answers_w, has_offer = answers.confirmed_w[start:stop], is_offering[start:stop]
+        total_w, missing_count, offering_count = _sum_answers(answers_w, has_offer)
         has_failed[row] = 0 < missing_count == stop - start
         outcome_w, estimate_w = power_w[row], power_w[row, messages.FIRST_ESTIMATE_COLUMN :]
         outcome_w[messages.CONFIRMED] = outcome_w[messages.DELIVERED] = total_w
@@ -79,14 +91,17 @@ def tally_acknowledgement(
         outcome_w[messages.UNCONFIRMED] = estimate_w[FALLBACK] = 0
         if not missing_count and offering_count == stop - start:
             continue
+        while table.home_start[cell + 1] <= answers.home_indices[start]:
+            cell += 1
         _sum_by_home(table, cell, sent.offered_w, offered_w)
         if sent.has_allowance:
             _sum_by_home(table, cell, sent.setpoints_w, requested_w)
-        is_offering = sent.is_offering[start:stop]
-        for index in range(len(answers_w)):
-            if (answers_w[index] != NO_ANSWER) & is_offering[index]:
+        for position in range(len(answers_w)):
+            is_missing = answers_w[position] == NO_ANSWER
+            if has_offer[position] > is_missing:
                 continue
-            home, is_missing = start + index, answers_w[index] == NO_ANSWER
+            home = answers.home_indices[start + position]
+            index = home - table.home_start[cell]
             if not is_missing:
                 _record_answer(holders, allowances, home, 0, sent.expiry_s)  # it is in `total_w`
             elif sent.is_addressed[cell]:
@@ -109,23 +124,20 @@ def tally_acknowledgement(
 
 @borrowing_kernel
 def record_answers(
-    holders: Holders,
-    allowances: Allowances,
-    first_home: int,
-    confirmed_w: Int16Array,
-    expiry_s: float,
+    holders: Holders, allowances: Allowances, answers: Answers, expiry_s: float
 ) -> None:
     """Store each answer. Frames arrive in order, so it also confirms the lease sent before it."""
+    confirmed_w, home_indices = answers
     for index in range(len(confirmed_w)):
         if confirmed_w[index] != NO_ANSWER:
-            home = first_home + index
+            home = home_indices[index]
             _record_answer(holders, allowances, home, confirmed_w[index], expiry_s)
             holders.confirmed_lease_expiry_s[home] = holders.sent_lease_expiry_s[home]
 
 
 @borrowing_kernel
 def record_allowances(
-    table: DeviceTable, allowances: Allowances, setpoints_w: Int16Array, work_w: Int32Array
+    table: DeviceTable, allowances: Allowances, setpoints_w: Int32Array, work_w: Int32Array
 ) -> None:
     """An answer omits the allowance, which the home still uses if capacity appears."""
     for cell in range(len(table.home_start) - 1):
@@ -172,7 +184,7 @@ def _widen_allowance(allowances: Allowances, home: int, requested_w: int) -> Non
 
 
 @inline_kernel
-def _sum_answers(answers_w: Int16Array, is_offering: BoolArray) -> tuple[int, int, int]:
+def _sum_answers(answers_w: Int32Array, is_offering: BoolArray) -> tuple[int, int, int]:
     """Return the sum of the answers, the count of homes without one, and the count that offer."""
     total_w = missing_count = offering_count = 0
     for home in range(len(answers_w)):
@@ -183,7 +195,7 @@ def _sum_answers(answers_w: Int16Array, is_offering: BoolArray) -> tuple[int, in
 
 
 @inline_kernel
-def _sum_by_home(table: DeviceTable, cell: int, device_w: Int16Array, sums_w: Int32Array) -> None:
+def _sum_by_home(table: DeviceTable, cell: int, device_w: Int32Array, sums_w: Int32Array) -> None:
     first_home = table.home_start[cell]
     sums_w[: table.home_start[cell + 1] - first_home] = 0
     start, stop = table.band_start[cell * KIND_COUNT], table.band_start[(cell + 1) * KIND_COUNT]

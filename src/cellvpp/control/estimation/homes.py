@@ -9,7 +9,6 @@ from cellvpp.arrays import (
     MAX_HOME_POWER_W,
     BoolArray,
     Float64Array,
-    Int16Array,
     Int32Array,
     Int64Array,
 )
@@ -17,7 +16,9 @@ from cellvpp.compiler import borrowing_kernel
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.estimation.acknowledgements import (
     Allowances,
+    Answers,
     SentSetpoints,
+    Tally,
     record_allowances,
     record_answers,
     tally_acknowledgement,
@@ -34,10 +35,11 @@ from cellvpp.market import offers as column
 from cellvpp.market.devices import DeviceRanges
 from cellvpp.market.flexibility import Flexibility, HomeLimits
 from cellvpp.market.shortfall import PlanTerms
+from cellvpp.model.gateway_scope import GatewayScope
 from cellvpp.protocol import forecast
 from cellvpp.protocol.entries import HomeDigest
+from cellvpp.protocol.messages import OUTCOME_COLUMN_COUNT
 from cellvpp.protocol.timing import Timing
-from cellvpp.vectorisation import get_span
 
 
 class RoundState(NamedTuple):
@@ -46,7 +48,7 @@ class RoundState(NamedTuple):
     limits: HomeLimits
     flexibility: Flexibility
     powers: DeviceRanges
-    lease_expiry_s: Float64Array  # (cells,) -inf before this head's first lease
+    lease_expiry_s: Float64Array  # (homes,) -inf before this head's first lease
     is_lapsed: BoolArray  # (homes,) by its own telemetry
 
 
@@ -59,7 +61,7 @@ class HomeEstimator:
         home_count, cell_count = len(ratings.solar_w), len(self._home_counts)
         self._solar_w = ratings.solar_w
         up_w = 2 * ratings.battery_w + ratings.ev_charger_w
-        rated_w = np.minimum([up_w, up_w + ratings.solar_w], MAX_HOME_POWER_W).astype(np.int16)
+        rated_w = np.minimum([up_w, up_w + ratings.solar_w], MAX_HOME_POWER_W).astype(np.int32)
         self._allowances = Allowances(np.zeros_like(rated_w), rated_w)
         self._work_w = np.empty((2, self._home_counts.max()), np.int32)
         self._holders = forecast.create_holders(home_count)
@@ -67,9 +69,9 @@ class HomeEstimator:
         self._default_export_w = NeighbourMean(cell_count)
         self._is_reachable: BoolArray = np.zeros(home_count, np.bool_)
         self._was_ever_reachable = np.zeros(home_count, np.bool_)
-        # By first home, with their expiry. They are stored later, off the critical path.
-        self._pending_answers: dict[int, tuple[Int16Array, float]] = {}
-        self._pending_setpoints_w: Int16Array | None = None  # if they have an allowance
+        # By gateway, with their expiry. They are stored later, off the critical path.
+        self._pending_answers: dict[int | None, tuple[Answers, float]] = {}
+        self._pending_setpoints_w: Int32Array | None = None  # if they have an allowance
         self._dispatch_horizon: forecast.Horizon | None = None
         self._terms = PlanTerms()
         self._returned_fallback_w = np.zeros(cell_count, np.int64)  # in the newest round with any
@@ -130,23 +132,19 @@ class HomeEstimator:
         self.share_correction_w[:] = 0
 
     def tally_answers(
-        self,
-        sent: SentSetpoints,
-        cells: slice,
-        confirmed_w: Int16Array,
-        is_waiting: bool,
-        outcome: tuple[Int64Array, Int64Array],
-    ) -> None:
-        """Set the rows `cells` of `outcome`, which is (power_w, failed_cell_count)."""
-        self._pending_answers[int(self._table.home_start[cells.start])] = confirmed_w, sent.expiry_s
+        self, sent: SentSetpoints, gateway: GatewayScope, confirmed_w: Int32Array, is_waiting: bool
+    ) -> Tally:
+        answers, cell_count = Answers(confirmed_w, gateway.home_indices), gateway.lengths["cells"]
+        self._pending_answers[gateway.id] = answers, sent.expiry_s
         if sent.has_allowance:
             self._pending_setpoints_w = sent.setpoints_w
-        power_w, failed_cell_count = outcome
-        state = self._table, self._holders, self._allowances
-        answers = cells.start, confirmed_w, is_waiting
-        tally_acknowledgement(
-            *state, sent, *answers, power_w[cells], failed_cell_count[cells], self._work_w
+        tally = Tally(
+            np.zeros((cell_count, OUTCOME_COLUMN_COUNT), np.int64), np.empty(cell_count, np.bool_)
         )
+        state = self._table, self._holders, self._allowances
+        homes = gateway.home_start, sent.is_offering[gateway.homes]
+        tally_acknowledgement(*state, sent, answers, *homes, is_waiting, tally, self._work_w)
+        return tally
 
     def pop_changed_digest(self) -> HomeDigest | None:
         """Return the newest digest if it must be logged."""
@@ -157,8 +155,8 @@ class HomeEstimator:
 
     def _store_answers(self) -> None:
         while self._pending_answers:
-            first_home, answers = self._pending_answers.popitem()
-            record_answers(self._holders, self._allowances, first_home, *answers)
+            _, answers = self._pending_answers.popitem()
+            record_answers(self._holders, self._allowances, *answers)
         if self._pending_setpoints_w is not None:
             record_allowances(
                 self._table, self._allowances, self._pending_setpoints_w, self._work_w[0]
@@ -168,15 +166,16 @@ class HomeEstimator:
     def _record_leases(self, state: RoundState) -> None:
         is_reachable = state.limits.is_offering
         inherited_s = self._started_s + self._timing.envelope_lease_s
-        cell_expiry_s = np.where(state.lease_expiry_s > -np.inf, state.lease_expiry_s, inherited_s)
-        _store_leases(self._holders, self._table.home_start, state, cell_expiry_s, self._updated_s)
+        expiry_s = np.where(state.lease_expiry_s > -np.inf, state.lease_expiry_s, inherited_s)
+        _store_leases(self._holders, state, expiry_s, self._updated_s)
         self._is_reachable = is_reachable
         self._was_ever_reachable |= is_reachable
 
     def _inherit_setpoints(self, mean_setpoint_w: Int32Array) -> None:
         """Assume that the previous head's last dispatch has just started."""
-        setpoint_w = np.repeat(mean_setpoint_w, self._home_counts).astype(np.int16)
-        self._pending_answers[0] = setpoint_w, self._started_s + self._timing.target_validity_s
+        setpoint_w = np.repeat(mean_setpoint_w, self._home_counts).astype(np.int32)
+        answers = Answers(setpoint_w, np.arange(len(setpoint_w)))
+        self._pending_answers[None] = answers, self._started_s + self._timing.target_validity_s
 
     def _inherit_leases(self, digest: HomeDigest) -> None:
         """Continue the previous head's estimate. The time since it logged it counts as zero."""
@@ -249,18 +248,16 @@ class HomeEstimator:
 @borrowing_kernel
 def _store_leases(
     holders: forecast.Holders,
-    home_start: Int32Array,
     state: RoundState,
-    cell_expiry_s: Float64Array,
+    expiry_s: Float64Array,
     now_s: float,
 ) -> None:
-    """An offering home has confirmed its previous lease, and has been sent its cell's newest."""
-    for cell in range(len(cell_expiry_s)):
-        for home in get_span(home_start, cell):
-            previous_s = holders.sent_lease_expiry_s[home]
-            if state.limits.is_offering[home]:
-                holders.confirmed_lease_expiry_s[home] = min(previous_s, cell_expiry_s[cell])
-                holders.sent_lease_expiry_s[home] = cell_expiry_s[cell]
-                holders.lapse_change_w[home] = state.flexibility.lapse_change_w[home]
-            elif state.is_lapsed[home]:
-                holders.sent_lease_expiry_s[home] = min(previous_s, now_s)
+    """An offering home has confirmed its previous lease, and has been sent the newest."""
+    for home in range(len(expiry_s)):
+        previous_s = holders.sent_lease_expiry_s[home]
+        if state.limits.is_offering[home]:
+            holders.confirmed_lease_expiry_s[home] = min(previous_s, expiry_s[home])
+            holders.sent_lease_expiry_s[home] = expiry_s[home]
+            holders.lapse_change_w[home] = state.flexibility.lapse_change_w[home]
+        elif state.is_lapsed[home]:
+            holders.sent_lease_expiry_s[home] = min(previous_s, now_s)

@@ -8,7 +8,7 @@ from cellvpp.control.host.context import HeadContext
 from cellvpp.control.share_link import ShareLink
 from cellvpp.leases.terms import LeaseId
 from cellvpp.model.topology import Shard
-from cellvpp.protocol.gateway_frames import LAPSED, LEASED, Poll, Telemetry
+from cellvpp.protocol.gateway_frames import ANY_VERSION, LAPSED, LEASED, Poll, Telemetry
 
 
 class LeaseProbe:
@@ -32,7 +32,7 @@ class LeaseProbe:
         self._answers[key] = self._polled_s.pop(key), frame.lease_id
         now_s = self._context.now_s
         feeders = self._context.topology.index.get_positions(shard, "feeders")
-        lapsed_count, leased_count = (frame.status == LAPSED).sum(), (frame.status >= LEASED).sum()
+        lapsed_count, leased_count = (frame.status == LAPSED).sum(), (frame.status == LEASED).sum()
         # Until the last known grant has expired, a renewal may end with it.
         grant_expiry_s = self._get_summary_time_s(shard) + self._context.timing.grant_lease_s
         if frame.lease_id > previous_id and leased_count > lapsed_count and now_s > grant_expiry_s:
@@ -48,9 +48,7 @@ class LeaseProbe:
         context = self._context
         for shard in context.topology.shards:
             if context.now_s > self._get_summary_time_s(shard) + context.timing.envelope_lease_s:
-                for gateway in context.topology.list_gateways(shard):
-                    self._polled_s.setdefault((shard.id, gateway.id), context.now_s)
-                    context.send_to_gateway(
-                        gateway.id, Poll(gateway.first_cell, gateway.cell_count)
-                    )
+                for gateway_id in shard.gateway_ids:
+                    self._polled_s.setdefault((shard.id, gateway_id), context.now_s)
+                    context.send_to_gateway(gateway_id, Poll(gateway_id, shard.id, ANY_VERSION))
         context.call_later(context.timing.renewal_s / 2, self._poll_unreachable_shards)

@@ -11,7 +11,6 @@ from cellvpp.arrays import (
     SOLAR,
     BoolArray,
     Float64Array,
-    Int16Array,
     Int32Array,
     Int64Array,
 )
@@ -114,7 +113,7 @@ class LapseModel:
 
 @kernel
 def _sum_solar_power(
-    table: DeviceTable, preferred_w: Int16Array, rating_w: Int32Array, is_reachable: BoolArray
+    table: DeviceTable, preferred_w: Int32Array, rating_w: Int32Array, is_reachable: BoolArray
 ) -> Int64Array:
     """Return the reachable homes' available and rated solar power, of shape (2, cells)."""
     sums_w = np.empty((2, len(table.home_start) - 1), np.int64)

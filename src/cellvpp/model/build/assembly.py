@@ -4,7 +4,14 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, GRANT_ROW_COUNT, IMPORT, Float64Array, Int32Array
+from cellvpp.arrays import (
+    EXPORT,
+    GRANT_ROW_COUNT,
+    IMPORT,
+    MAX_HOUSEHOLD_POWER_W,
+    Float64Array,
+    Int32Array,
+)
 from cellvpp.envelopes.allocation.cells import CellArrays
 from cellvpp.envelopes.allocation.feeders import FeederArrays
 from cellvpp.envelopes.allocation.problem import create_scratch
@@ -129,7 +136,14 @@ def _build_arrays(
     if grid.lv.resistance_pu.shape[1] > 1:
         model = CellModel(cell_arrays, planning, withholding)
         for cell, cell_pu in enumerate(terminal_pu.T):
-            Calibration(grid.lv, planning, model, cell, cell_pu).fit_margins(climb_count)
+            homes, ratings = slice(*grid.lv.connection_start[cell : cell + 2]), grid.homes
+            rated_w = ratings.battery_w[homes] + np.maximum(
+                ratings.solar_w[homes], ratings.ev_charger_w[homes]
+            )
+            limit_w = int(rated_w.max(initial=MAX_HOUSEHOLD_POWER_W))
+            Calibration(grid.lv, planning, model, cell, cell_pu, max_limit_w=limit_w).fit_margins(
+                climb_count
+            )
     mv = _build_mv_network(grid, planning, lv, source_pu, terminal_pu * ratio)
     if relaxed:
         mv.branches[_RELAXED_FIELDS] = relaxed[0].network.branches[_RELAXED_FIELDS]

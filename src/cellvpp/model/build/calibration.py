@@ -11,7 +11,7 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import IMPORT, MAX_HOME_POWER_W, BoolArray, Float64Array, Int32Array
+from cellvpp.arrays import IMPORT, MAX_HOUSEHOLD_POWER_W, BoolArray, Float64Array, Int32Array
 from cellvpp.envelopes.ac.corners import Corner, CornerSearch, Target, find_largest_target
 from cellvpp.envelopes.hierarchy import CellModel
 from cellvpp.envelopes.planning import Planning
@@ -44,7 +44,10 @@ class Calibration:
         cell: int,
         terminal_pu: Float64Array,
         seed: int = 0,
+        max_limit_w: int = MAX_HOUSEHOLD_POWER_W,
     ) -> None:
+        """No home of the cell may get a limit above `max_limit_w`."""
+        self._max_limit_w = max_limit_w
         self._forest, self._planning, self._model, self._cell = forest, planning, model, cell
         self._network = network = model.arrays.network
         self._linear_network = network._replace(unbalance_margin=0 * network.unbalance_margin)
@@ -145,10 +148,10 @@ class Calibration:
         action = rng.integers(4)
         if action < 2:
             mutated_w *= rng.uniform(0.5, 1.0) * ~is_selected
-            mutated_w[action, is_selected] = MAX_HOME_POWER_W / is_selected.sum() ** rng.random()
+            mutated_w[action, is_selected] = self._max_limit_w / is_selected.sum() ** rng.random()
         else:
             mutated_w[:, is_selected == (action == 2)] *= (0.0, 0.5, 2.0)[rng.integers(3)]
-        return mutated_w.clip(0, MAX_HOME_POWER_W * self._is_allowed)
+        return mutated_w.clip(0, self._max_limit_w * self._is_allowed)
 
     def _draw_group(self) -> BoolArray:
         """Select the homes of a random subtree, usually only those of one phase set."""

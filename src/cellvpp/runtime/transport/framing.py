@@ -9,10 +9,11 @@ from typing import Any, Final
 
 import msgspec
 
-from cellvpp.codec import ENCODER
+from cellvpp.codec import ENCODER, NARROWING_ENCODER
 from cellvpp.errors import ProtocolError
+from cellvpp.protocol.gateway_frames import GatewayFrame
 
-MAX_FRAME_BYTES: Final = 16 << 20
+MAX_FRAME_BYTES: Final = 32 << 20
 HEADER: Final = struct.Struct(">I")
 KEEPALIVE_FRAME: Final = HEADER.pack(0)
 
@@ -26,7 +27,8 @@ def encode_frames(messages: Iterable[object]) -> bytearray:
     for message in messages:
         start = len(frames)
         frames += KEEPALIVE_FRAME
-        ENCODER.encode_into(message, frames, -1)
+        encoder = NARROWING_ENCODER if isinstance(message, GatewayFrame) else ENCODER
+        encoder.encode_into(message, frames, -1)
         HEADER.pack_into(frames, start, len(frames) - start - HEADER.size)
     return frames
 

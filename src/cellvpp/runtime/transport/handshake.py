@@ -9,7 +9,7 @@ from cellvpp.errors import ProtocolError
 from cellvpp.runtime.transport.framing import decode_payload
 from cellvpp.runtime.transport.sockets import Port
 
-WIRE_VERSION: Final = 1
+WIRE_VERSION: Final = 2
 MAX_HELLO_BYTES: Final = 4096
 
 PeerKind = Literal["node", "gateway"]
@@ -41,10 +41,10 @@ class Hello(msgspec.Struct, frozen=True, tag=True, kw_only=True):
 
     version: int = WIRE_VERSION
     cluster_id: str
-    fingerprint: str
     kind: PeerKind
     id: int
     lane: Lane = "urgent"
+    fingerprint: str = ""
     site: str = ""
     host: str = ""
     url: str = ""
@@ -70,11 +70,15 @@ def decode_hello(payload: memoryview, local: Hello) -> Hello:
     remote: Hello | Rejection = decode_payload(_DECODER, payload)
     if isinstance(remote, Rejection):
         raise ProtocolError(f"rejected by the peer: {remote.reason}")
-    for field, cause in (
-        ("version", "the processes run incompatible releases"),
-        ("cluster_id", "the processes belong to different clusters"),
-        ("fingerprint", "the cluster files differ in placement"),
-    ):
+    if remote.version != local.version:
+        raise ProtocolError(
+            f"{remote.peer.name} uses wire version {remote.version}, but {local.peer.name} uses "
+            f"{local.version}: upgrade the older of the two as CHANGELOG.md describes"
+        )
+    causes = {"cluster_id": "the processes belong to different clusters"}
+    if remote.kind == local.kind == "node":
+        causes["fingerprint"] = "the cluster files differ in placement"
+    for field, cause in causes.items():
         if (received := getattr(remote, field)) != getattr(local, field):
             # The peer gets this message. Without TLS, `cluster_id` is the only credential.
             raise ProtocolError(f"unexpected {field} {received!r}: {cause}")

@@ -18,7 +18,13 @@ from typing import Any, Final, Protocol, get_args
 
 from cellvpp.codec import create_decoder
 from cellvpp.errors import ProtocolError
-from cellvpp.protocol.gateway_frames import ChangeNotice, Envelopes, GatewayFrame, Telemetry
+from cellvpp.protocol.gateway_frames import (
+    ChangeNotice,
+    Envelopes,
+    GatewayFrame,
+    HomeRegister,
+    Telemetry,
+)
 from cellvpp.runtime.transport.acceptor import accept_connections
 from cellvpp.runtime.transport.connection import (
     LIVENESS_CHECK_INTERVAL_S,
@@ -46,7 +52,7 @@ _logger = logging.getLogger(__name__)
 
 
 def is_bulk_frame(frame: GatewayFrame | NodeAddress) -> bool:
-    return isinstance(frame, Telemetry | ChangeNotice | Envelopes)
+    return isinstance(frame, Telemetry | ChangeNotice | Envelopes | HomeRegister)
 
 
 class Receiver(Protocol):

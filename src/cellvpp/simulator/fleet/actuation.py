@@ -10,7 +10,7 @@ from cellvpp.arrays import (
     KIND_COUNT,
     MAX_HOME_POWER_W,
     Float32Array,
-    Int16Array,
+    Int32Array,
 )
 from cellvpp.audit.true_state import ControllerState, HomePowers, sum_devices
 from cellvpp.compiler import inline_kernel, kernel
@@ -32,12 +32,12 @@ class Baseline(NamedTuple):
 
 
 @inline_kernel
-def get_devices(power_w: Int16Array, home: int) -> DevicePowers:
+def get_devices(power_w: Int32Array, home: int) -> DevicePowers:
     return power_w[0, home], power_w[1, home], power_w[2, home]
 
 
 @inline_kernel
-def _clip_total(power_w: Int16Array, load_w: Int16Array, limits_w: Int16Array, home: int) -> int:
+def _clip_total(power_w: Int32Array, load_w: Int32Array, limits_w: Int32Array, home: int) -> int:
     total_w = sum_devices(power_w, home)
     return clip_to_envelope(total_w, load_w[home], limits_w[EXPORT, home], limits_w[IMPORT, home])
 
@@ -48,7 +48,7 @@ def narrow_devices(power_w: DevicePowers) -> DevicePowers:
 
 
 @inline_kernel
-def compute_baseline(powers: HomePowers, limits_w: Int16Array, home: int) -> Baseline:
+def compute_baseline(powers: HomePowers, limits_w: Int32Array, home: int) -> Baseline:
     envelope = (powers.load_w[home], limits_w[EXPORT, home], limits_w[IMPORT, home])
     minimum_w = get_devices(powers.minimum_w, home)
     battery_w, ev_charger_w, solar_w = get_devices(powers.maximum_w, home)
@@ -111,7 +111,7 @@ def actuate_devices(powers: HomePowers, state: ControllerState) -> None:
 
 
 @kernel
-def compute_change_range(powers: HomePowers, state: ControllerState, range_w: Int16Array) -> None:
+def compute_change_range(powers: HomePowers, state: ControllerState, range_w: Int32Array) -> None:
     """Set the lowest and highest change, of shape (2, homes), that setpoints can achieve."""
     for home in range(len(powers.load_w)):
         baseline_w = _clip_total(powers.preferred_w, powers.load_w, state.held_w, home)
@@ -123,9 +123,9 @@ def compute_change_range(powers: HomePowers, state: ControllerState, range_w: In
 
 
 @kernel
-def confirm_setpoints(table: DeviceTable, change_w: Int16Array, range_w: Int16Array) -> Int16Array:
+def confirm_setpoints(table: DeviceTable, change_w: Int32Array, range_w: Int32Array) -> Int32Array:
     """Return the change, of shape (homes,), that `change_w`, of shape (devices,), achieves."""
-    confirmed_w = np.empty(range_w.shape[1], np.int16)
+    confirmed_w = np.empty(range_w.shape[1], np.int32)
     total_w = np.zeros((table.home_start[1:] - table.home_start[:-1]).max(), np.int32)
     device_start = table.band_start[::KIND_COUNT].copy()
     for cell in range(len(device_start) - 1):

@@ -1,14 +1,11 @@
 """What the devices really do with their controller's commands."""
 
-from typing import Final
-
 import numpy as np
 
 from cellvpp.arrays import (
     EV_CHARGER,
     SOLAR,
     Float32Array,
-    Int16Array,
     Int32Array,
 )
 from cellvpp.audit.true_state import APPLIED, REMEMBERED, ControllerState, HomePowers
@@ -30,8 +27,6 @@ from cellvpp.simulator.fleet.response import DeviceResponse, compute_decay_s
 from cellvpp.simulator.fleet.vehicles import CURRENT_STEP_W, round_down_charging
 from cellvpp.vectorisation import narrow_int32
 
-_MAX_CHANGE_W: Final = 32_767
-
 
 class Actuators:
     """Sets `powers.actual_w` for one shard."""
@@ -48,7 +43,7 @@ class Actuators:
         errors = model.availability_error * generator.uniform(-1, 1, len(homes.solar_w))
         self._availability_error = errors.astype(np.float32)
         # What each controller believes to be available, minus what is.
-        self.availability_error_w = np.zeros(len(errors), np.int16)
+        self.availability_error_w = np.zeros(len(errors), np.int32)
         self.decay_s = compute_decay_s(max(high_s for _, high_s in model.response_s), step_s)
         self._rank_seed = int(generator.integers(2**63))
         self._is_exact, self._failed_fraction = False, np.nan
@@ -98,13 +93,13 @@ class Actuators:
 
 
 @kernel
-def _compute_changes(powers: HomePowers, state: ControllerState) -> Int16Array:
+def _compute_changes(powers: HomePowers, state: ControllerState) -> Int32Array:
     """Return each device's command minus its baseline, of shape (KIND_COUNT, homes)."""
     change_w = np.empty_like(powers.actual_w)
     for home in range(len(powers.load_w)):
         baseline = compute_baseline(powers, state.applied_w, home)
         command_w = compute_command(baseline, get_devices(state.setpoint_w, home))
-        change_w[0, home] = _clip_magnitude(command_w[0] - baseline.power_w[0], _MAX_CHANGE_W)
+        change_w[0, home] = command_w[0] - baseline.power_w[0]
         change_w[1, home] = command_w[1] - baseline.power_w[1]
         change_w[2, home] = command_w[2] - baseline.power_w[2]
     return change_w
@@ -136,10 +131,10 @@ def _enforce_envelope(baseline: Baseline, power_w: DevicePowers, has_steps: bool
 def _apply_changes(
     powers: HomePowers,
     state: ControllerState,
-    change_w: Int16Array,
+    change_w: Int32Array,
     availability_error: Float32Array,
     has_steps: bool,
-) -> tuple[Int16Array, Int16Array]:
+) -> tuple[Int32Array, Int32Array]:
     """Return the device powers, (KIND_COUNT, homes), and the availability errors, (homes,).
 
     A controller curtails from its estimate of the available power, so the estimate's error is also
@@ -162,7 +157,7 @@ def _apply_changes(
 
 
 @inline_kernel
-def _compute_rounding_w(powers: HomePowers, limits_w: Int16Array, home: int) -> int:
+def _compute_rounding_w(powers: HomePowers, limits_w: Int32Array, home: int) -> int:
     if powers.minimum_w[EV_CHARGER, home] == 0:
         return 0
     baseline = compute_baseline(powers, limits_w, home)

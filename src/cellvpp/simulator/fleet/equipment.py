@@ -10,7 +10,7 @@ from cellvpp.arrays import (
     KIND_COUNT,
     SOLAR,
     Float32Array,
-    Int16Array,
+    Int32Array,
 )
 from cellvpp.audit.power_flow import PowerFlow
 from cellvpp.audit.records import DeviceTotals
@@ -43,9 +43,9 @@ class Equipment:
             home_start, homes.battery_w, homes.ev_charger_w, homes.solar_w
         )
         preferred_w, minimum_w, maximum_w, actual_w = np.zeros(
-            (4, KIND_COUNT, grid.home_count), np.int16
+            (4, KIND_COUNT, grid.home_count), np.int32
         )
-        load_w, rounding_w = np.zeros_like(actual_w[0]), np.zeros((2, grid.home_count), np.int16)
+        load_w, rounding_w = np.zeros_like(actual_w[0]), np.zeros((2, grid.home_count), np.int32)
         self.powers = HomePowers(load_w, preferred_w, minimum_w, maximum_w, actual_w, rounding_w)
         self.solar_time_s = float(solar_time_s)
         self.network = PowerFlow(grid)
@@ -118,7 +118,7 @@ class Equipment:
 
 
 @kernel
-def _sum_power_w(power_w: Int16Array) -> int:
+def _sum_power_w(power_w: Int32Array) -> int:
     """NumPy would first convert the array to int64."""
     total_w = 0
     for home in range(len(power_w)):
@@ -127,9 +127,9 @@ def _sum_power_w(power_w: Int16Array) -> int:
 
 
 @kernel
-def gather_devices(table: DeviceTable, by_home_w: Int16Array) -> Int16Array:
+def gather_devices(table: DeviceTable, by_home_w: Int32Array) -> Int32Array:
     """Convert shape (KIND_COUNT, homes) to the protocol's order, of shape (devices,)."""
-    by_device_w = np.empty(len(table.home), np.int16)
+    by_device_w = np.empty(len(table.home), np.int32)
     for band in range(len(table.band_start) - 1):
         row_w = by_home_w[band % KIND_COUNT]
         for device in get_span(table.band_start, band):
@@ -138,9 +138,9 @@ def gather_devices(table: DeviceTable, by_home_w: Int16Array) -> Int16Array:
 
 
 @kernel
-def scatter_devices(table: DeviceTable, by_device_w: Int16Array) -> Int16Array:
+def scatter_devices(table: DeviceTable, by_device_w: Int32Array) -> Int32Array:
     """Convert the protocol's order to shape (KIND_COUNT, homes)."""
-    by_home_w = np.zeros((KIND_COUNT, table.home_start[-1]), np.int16)
+    by_home_w = np.zeros((KIND_COUNT, table.home_start[-1]), np.int32)
     for band in range(len(table.band_start) - 1):
         row_w = by_home_w[band % KIND_COUNT]
         for device in get_span(table.band_start, band):

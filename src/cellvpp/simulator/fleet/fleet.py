@@ -6,7 +6,6 @@ import msgspec
 
 from cellvpp.audit.recorder import Recorder
 from cellvpp.audit.records import FieldRecord
-from cellvpp.control.cell.telemetry_store import check_lengths
 from cellvpp.errors import ProtocolError
 from cellvpp.protocol.gateway_frames import (
     REVISION_COUNT,
@@ -38,18 +37,13 @@ class Fleet:
         self._frames: list[tuple[int, FieldFrame]] = []
         self._records: list[FieldRecord] = []
         self._settings = settings
-        self.simulations: dict[int, ShardSimulation] = {}  # by first cell
+        self.simulations: dict[int, ShardSimulation] = {}  # by shard id
         for shard in settings.shards:
             recorder = Recorder(shard.id, scheduler.get_scenario_time_s, self._records.append)
-            self.simulations[shard.cells[0]] = ShardSimulation(
+            self.simulations[shard.id] = ShardSimulation(
                 settings, shard, scheduler, recorder, self._send_frame
             )
             scheduler.finish_tasks()
-        self._gateways_by_first_cell = {
-            first_cell: simulation.gateways
-            for simulation in self.simulations.values()
-            for first_cell in simulation.gateways.parts
-        }
 
     def start_scenario(self, origin_s: float) -> None:
         """Start the time of day, the events and the samples at local time `origin_s`."""
@@ -67,17 +61,13 @@ class Fleet:
 
     def receive(self, node_id: int, frame: HeadFrame, now_s: float) -> None:
         """Raise `ProtocolError` unless `frame` is well-formed and covers one of our shards."""
-        gateways = self._gateways_by_first_cell.get(frame.first_cell)
-        if gateways is None or frame.cell_count != gateways.parts[frame.first_cell].cell_count:
-            raise ProtocolError(
-                f"first_cell = {frame.first_cell} and cell_count = {frame.cell_count} "
-                "match no shard of this gateway"
-            )
-        check_lengths(frame, gateways.parts[frame.first_cell])
+        simulation = self.simulations.get(frame.shard)
+        if simulation is None or frame.gateway not in simulation.gateways.scopes:
+            raise ProtocolError(f"gateway {frame.gateway} has no home in shard {frame.shard}")
         if isinstance(frame, Setpoints):
             _check_setpoints(frame)
         self._scheduler.advance_to(now_s)
-        gateways.receive_frame(node_id, frame)
+        simulation.gateways.receive_frame(node_id, frame)
 
     def run_background(self, now_s: float) -> None:
         """Run one slice of physics or auditing."""

@@ -7,10 +7,12 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Int16Array, Int32Array
+from cellvpp.arrays import BoolArray, Int32Array
 from cellvpp.leases.terms import LeaseId, Token
+from cellvpp.model.gateway_scope import GatewayScope
 from cellvpp.model.topology import Shard
 from cellvpp.protocol.gateway_frames import (
+    ANY_VERSION,
     NO_ANSWER,
     Acknowledgement,
     ChangeNotice,
@@ -23,11 +25,13 @@ from cellvpp.protocol.gateway_frames import (
 )
 from cellvpp.simulator.fleet.homes import SimulatedHomes
 from cellvpp.simulator.fleet.link import Exchange, Link, select_answers
+from cellvpp.simulator.fleet.meters import Meters
 from cellvpp.simulator.fleet.scheduler import ScenarioScheduler
 from cellvpp.simulator.fleet.settings import FleetSettings
 from cellvpp.simulator.fleet.telemetry import TelemetryCollector
 
 _ACKNOWLEDGEMENT_POINT: Final = 0.9  # of `report_cutoff_s`, when the gateway stops waiting
+_MIN_METER_PERIOD_S: Final = 0.1
 
 
 @dataclass
@@ -35,7 +39,7 @@ class _Dispatch:
     node_id: int
     frame: Setpoints
     is_addressed: BoolArray  # (homes,)
-    confirmed_w: Int16Array | None = None  # (homes,) valid where a copy was delivered
+    confirmed_w: Int32Array | None = None  # (homes,) valid where a copy was delivered
     is_finished: bool = False
 
     def is_delivering(self, node_id: int, frame: Setpoints) -> bool:
@@ -51,14 +55,16 @@ class ShardGateway:
         homes: SimulatedHomes,
         scheduler: ScenarioScheduler,
         send: Callable[[int, FieldFrame], None],
-        own_homes: slice,
+        scope: GatewayScope,
     ) -> None:
-        self._own_homes = own_homes
+        self._scope = scope
         self._settings, self._homes, self._scheduler, self._send = settings, homes, scheduler, send
-        self._cells = (shard.cells[0], len(shard.cells))
         self._home_start = homes.equipment.table.home_start
         self.link = Link(scheduler, np.random.default_rng([settings.seed, shard.cells[0], 2]))
-        self._telemetry = TelemetryCollector(homes, self.link)
+        self._telemetry = TelemetryCollector(homes, self.link, scope.homes)
+        self.meters = Meters(homes.sensors.powers, homes.leases.state, self._home_start)
+        self._meter_period_s, self._has_meter_timer = 0.0, False
+        self._head_node: int | None = None  # that sent the newest poll of a named version
         self._every_home = np.ones(len(shard.homes), np.bool_)
         self._polling_node: int | None = None
         # A repeat joins the exchange in progress, or each retry would slow a slow gateway further.
@@ -70,15 +76,17 @@ class ShardGateway:
     def receive_frame(self, node_id: int, frame: HeadFrame) -> None:
         match frame:
             case Poll():
-                self._receive_poll(node_id)
+                self._receive_poll(node_id, frame)
             case Envelopes() if frame.token.boot_id == self._settings.boot_id:
                 self._receive_envelopes(frame)
             case Setpoints():
                 self._receive_setpoints(node_id, frame)
 
-    def send_change_notice(self, counts: Int32Array) -> None:
-        if self._polling_node is not None:
-            self._send(self._polling_node, ChangeNotice(*self._cells, counts))
+    def send_samples(self) -> None:
+        """Run one physics step of the meters."""
+        counts = self.meters.send_samples(self._scheduler.now_s)
+        if self._head_node is not None and counts.any():
+            self._send(self._head_node, ChangeNotice(*self._scope.header, counts))
 
     def _receive_envelopes(self, frame: Envelopes) -> None:
         self._telemetry.observe_envelopes(frame.lease_id)
@@ -86,7 +94,12 @@ class ShardGateway:
         self.link.create_transfer(Exchange(deliver, lambda *_: None, self._every_home, 0.0)).start()
         self._homes.schedule_worst_case_check(self.link.max_delivery_s)
 
-    def _receive_poll(self, node_id: int) -> None:
+    def _receive_poll(self, node_id: int, frame: Poll) -> None:
+        if frame.model_version != ANY_VERSION:
+            self._head_node, self._meter_period_s = node_id, frame.meter_period_s
+            self._telemetry.select_readings(frame)
+            self.meters.has_kind_sums = frame.meter_period_s > 0
+            self._schedule_periodic_reading()
         if self._is_polling and node_id == self._polling_node:
             return
         self._polling_node, self._is_polling = node_id, True
@@ -97,7 +110,7 @@ class ShardGateway:
     def _send_telemetry(self, node_id: int) -> None:
         self._is_polling = False
         token = Token(self._settings.boot_id, self._scheduler.now_s)
-        self._send(node_id, self._telemetry.create_telemetry(*self._cells, token))
+        self._send(node_id, self._telemetry.create_telemetry(self._scope.header, token))
 
     def _receive_setpoints(self, node_id: int, frame: Setpoints) -> None:
         if self._dispatch and self._dispatch.is_delivering(node_id, frame):
@@ -134,7 +147,7 @@ class ShardGateway:
             return
         frame, confirmed_w, dispatch.is_finished = dispatch.frame, dispatch.confirmed_w, is_final
         if confirmed_w is None:
-            confirmed_w = np.zeros(len(has_answered), np.int16)
+            confirmed_w = np.zeros(len(has_answered), np.int32)
         has_answered = has_answered & dispatch.is_addressed
         previous = self._acknowledgement
         if not has_answered.all():
@@ -144,11 +157,13 @@ class ShardGateway:
             else:
                 earlier_w = np.full_like(confirmed_w, NO_ANSWER)
             confirmed_w = select_answers(has_answered, confirmed_w, earlier_w)
-        acknowledgement = Acknowledgement(*self._cells, frame.lease_id, is_final, confirmed_w)
+        acknowledgement = Acknowledgement(
+            *self._scope.header, frame.lease_id, is_final, confirmed_w
+        )
         if not previous or previous.lease_id <= frame.lease_id:
             self._acknowledgement = acknowledgement
         self._send(dispatch.node_id, acknowledgement)
-        self._homes.audit.dispatches.record_confirmation(frame, confirmed_w, self._own_homes)
+        self._homes.audit.dispatches.record_confirmation(frame, confirmed_w, self._scope.homes)
 
     def _schedule_meter_reading(self, dispatch: _Dispatch) -> None:
         previous, lease_id = self._unmetered, dispatch.frame.lease_id
@@ -164,8 +179,22 @@ class ShardGateway:
         if not self._unmetered or self._unmetered.frame.lease_id != lease_id:
             return
         node_id, self._unmetered = self._unmetered.node_id, None
+        self._read_meters(node_id, lease_id.sequence)
+
+    def _schedule_periodic_reading(self) -> None:
+        def send_reading() -> None:
+            self._has_meter_timer = False
+            if self._meter_period_s > 0 and self._head_node is not None:
+                self._read_meters(self._head_node, None)
+                self._schedule_periodic_reading()
+
+        if self._meter_period_s > 0 and not self._has_meter_timer:
+            self._has_meter_timer = True
+            period_s = max(self._meter_period_s, _MIN_METER_PERIOD_S)
+            self._scheduler.call_at(self._scheduler.now_s + period_s, None, send_reading)
+
+    def _read_meters(self, node_id: int, sequence: int | None) -> None:
         self._homes.request_meter_reading(
-            lambda sums_w: self._send(
-                node_id, MeterReading(*self._cells, lease_id.sequence, *sums_w)
-            ),
+            self.meters,
+            lambda sums: self._send(node_id, MeterReading(*self._scope.header, sequence, *sums)),
         )

@@ -7,10 +7,21 @@ from functools import partial
 import numpy as np
 from msgspec.structs import replace
 
-from cellvpp.arrays import Int32Array
-from cellvpp.control.cell.telemetry_store import Gateway, locate_gateway
-from cellvpp.model.topology import GatewayRange, Shard
-from cellvpp.protocol.gateway_frames import NO_LEASE, FieldFrame, HeadFrame, iterate_arrays
+from cellvpp.arrays import UNKNOWN, BoolArray, Float32Array
+from cellvpp.errors import ProtocolError
+from cellvpp.model.gateway_scope import GatewayScope, locate_gateways
+from cellvpp.model.register import Register
+from cellvpp.model.topology import Shard
+from cellvpp.protocol.gateway_frames import (
+    ANY_VERSION,
+    FieldFrame,
+    HeadFrame,
+    HomeRegister,
+    Poll,
+    RegisterRequest,
+    check_lengths,
+    iterate_arrays,
+)
 from cellvpp.simulator.fleet.arrivals import Impairments
 from cellvpp.simulator.fleet.gateway import ShardGateway
 from cellvpp.simulator.fleet.homes import SimulatedHomes
@@ -25,71 +36,87 @@ class GatewayGroup:
         self,
         settings: FleetSettings,
         shard: Shard,
+        register: Register,
         homes: SimulatedHomes,
         scheduler: ScenarioScheduler,
         send: Callable[[int, FieldFrame], None],
     ) -> None:
-        table, first_cell = homes.equipment.table, shard.cells[0]
-        whole = GatewayRange(0, first_cell, len(shard.cells))
-        ranges = [part for part in settings.gateways if part.first_cell in shard.cells] or [whole]
+        table = homes.equipment.table
         self._home_start, self._send = table.home_start, send
-        self._whole = locate_gateway(whole, table, first_cell)
-        self.parts = {part.first_cell: locate_gateway(part, table, first_cell) for part in ranges}
-        self._members = {
-            part.first_cell: ShardGateway(
-                dataclasses.replace(settings, boot_id=settings.boot_id + part.id),
+        self._home_ids = shard.homes
+        cell_count = len(shard.cells)
+        self._lengths = {"cells": cell_count, "homes": len(shard.homes), "devices": len(table.home)}
+        self.scopes = locate_gateways(
+            GatewayScope, shard.id, settings.index.version, table, register.gateway
+        )
+        self.members = {
+            scope.id: ShardGateway(
+                dataclasses.replace(settings, boot_id=settings.boot_id + scope.id),
                 shard,
                 homes,
                 scheduler,
-                partial(self._send_part, part),
-                part.homes,
+                partial(self._send_part, scope),
+                scope,
             )
-            for part in self.parts.values()
+            for scope in self.scopes.values()
         }
 
     def receive_frame(self, node_id: int, frame: HeadFrame) -> None:
-        part = self.parts[frame.first_cell]
-        if len(self.parts) > 1:
-            arrays = {}
-            for name, axis, values in iterate_arrays(frame):
-                padding = NO_LEASE if name == "export_limit_w" else 0
-                arrays[name] = np.full(getattr(self._whole, axis).stop, padding, values.dtype)
-                arrays[name][getattr(part, axis)] = values
-            whole = self._whole
-            frame = replace(
-                frame, first_cell=whole.first_cell, cell_count=whole.cell_count, **arrays
-            )
-        self._members[part.first_cell].receive_frame(node_id, frame)
+        """Raise `ProtocolError` if `frame` does not fit the simulated homes."""
+        scope = self.scopes[frame.gateway]
+        header = frame.gateway, frame.shard, frame.model_version
+        if isinstance(frame, HomeRegister):
+            if not np.array_equal(frame.home_ids, np.asarray(self._home_ids)[scope.homes]):
+                raise ProtocolError(f"model version {frame.model_version} has other homes")
+            scope.header = header
+        elif header == scope.header or frame.model_version == ANY_VERSION:
+            check_lengths(frame, scope.lengths)
+            self.members[scope.id].receive_frame(node_id, self._expand_frame(scope, frame))
+        elif isinstance(frame, Poll):
+            self._send(node_id, RegisterRequest(*header))
 
     def set_impairments(self, impairments: Impairments | None) -> None:
-        for first_cell, member in self._members.items():
-            member.link.impairments = self._exclude_other_homes(impairments, self.parts[first_cell])
+        for gateway_id, member in self.members.items():
+            member.link.impairments = self._exclude_other_homes(
+                impairments, self.scopes[gateway_id]
+            )
+            member.meters.set_impairments(member.link.impairments)
+
+    def set_meter_faults(self, factor: Float32Array, is_frozen: BoolArray, now_s: float) -> None:
+        for member in self.members.values():
+            member.meters.set_faults(factor, is_frozen, now_s)
 
     def deliver_due(self) -> None:
-        for member in self._members.values():
+        for member in self.members.values():
             member.link.deliver_due()
 
-    def send_change_notices(self, counts: Int32Array) -> None:
-        for first_cell, member in self._members.items():
-            if counts[self.parts[first_cell].cells].any():
-                member.send_change_notice(counts)
+    def send_samples(self) -> None:
+        for member in self.members.values():
+            member.send_samples()
+
+    def _expand_frame(self, scope: GatewayScope, frame: HeadFrame) -> HeadFrame:
+        if scope.lengths.items() >= self._lengths.items():
+            return frame
+        arrays = {}
+        for name, axis, values in iterate_arrays(frame):
+            arrays[name] = np.full(self._lengths[axis], UNKNOWN * (axis == "homes"), values.dtype)
+            arrays[name][getattr(scope, axis)] = values
+        return replace(frame, **arrays)
 
     def _exclude_other_homes(
-        self, impairments: Impairments | None, part: Gateway
+        self, impairments: Impairments | None, scope: GatewayScope
     ) -> Impairments | None:
-        if len(self.parts) == 1:
+        if len(self.scopes) == 1:
             return impairments
-        is_foreign = np.ones(self._whole.homes.stop, np.bool_)
-        is_foreign[part.homes] = False
+        is_foreign = np.ones(self._lengths["homes"], np.bool_)
+        is_foreign[scope.homes] = False
         if impairments is None:
-            loss, duplicate = np.zeros((2, self._whole.cell_count), np.float32)
+            loss, duplicate = np.zeros((2, self._lengths["cells"]), np.float32)
             return Impairments(self._home_start, is_foreign, loss, duplicate)
         return impairments._replace(is_offline=impairments.is_offline | is_foreign)
 
-    def _send_part(self, part: Gateway, node_id: int, frame: FieldFrame) -> None:
-        if len(self.parts) > 1:
-            arrays = {
-                name: values[getattr(part, axis)] for name, axis, values in iterate_arrays(frame)
-            }
-            frame = replace(frame, first_cell=part.first_cell, cell_count=part.cell_count, **arrays)
-        self._send(node_id, frame)
+    def _send_part(self, scope: GatewayScope, node_id: int, frame: FieldFrame) -> None:
+        arrays = {
+            name: values[getattr(scope, axis)] for name, axis, values in iterate_arrays(frame)
+        }
+        self._send(node_id, replace(frame, **arrays))

@@ -13,8 +13,8 @@ from cellvpp.arrays import (
     BoolArray,
     Float32Array,
     Float64Array,
-    Int16Array,
     Int32Array,
+    Int64Array,
     UInt8Array,
 )
 from cellvpp.audit.true_state import ControllerState
@@ -25,7 +25,6 @@ from cellvpp.protocol.gateway_frames import (
     LAPSED,
     LEASED,
     REVISION_COUNT,
-    SETTLED,
     Envelopes,
     Setpoints,
 )
@@ -48,7 +47,7 @@ class _Clocks(NamedTuple):
 class HomeLeases:
     def __init__(
         self,
-        default_w: Int16Array,
+        default_w: Int32Array,
         home_start: Int32Array,
         timing: Timing,
         now_s: float,
@@ -63,7 +62,7 @@ class HomeLeases:
             held_w=default_w.copy(),
             applied_w=default_w.copy(),
             remembered_w=default_w.copy(),
-            setpoint_w=np.zeros((KIND_COUNT, count), np.int16),
+            setpoint_w=np.zeros((KIND_COUNT, count), np.int32),
         )
         self._timing = timing
         rates = 1 + _DRIFT_SHARE * timing.margins.clock_drift * generator.uniform(-1, 1, count)
@@ -79,6 +78,7 @@ class HomeLeases:
                 timing.margins.settle_s
             )
         self._settling = Settling(self.state, settle_delay_s)
+        self._settled_ids = np.zeros(count, np.int64)
         self._last_boot_s = now_s
         self._oldest_token_s = -np.inf  # among the leased homes
         # Lower bounds on the next change of each kind, so that most updates cost nothing.
@@ -100,7 +100,7 @@ class HomeLeases:
         for holders in (self._envelopes, self._setpoints):
             holders.lease_id[homes] = 0
             holders.expiry_s[homes] = np.minimum(holders.expiry_s[homes], now_s)
-        state.is_leased[homes] = False
+        state.is_leased[homes] = self._settled_ids[homes] = False
         state.held_w[:, homes] = state.applied_w[:, homes] = state.default_w[:, homes]
         state.setpoint_w[:, homes] = 0
         self._next_forget_s = min(self._next_forget_s, now_s + self._timing.baseline_memory_s)
@@ -108,10 +108,16 @@ class HomeLeases:
     def accept_envelopes(
         self, frame: Envelopes, is_delivered: BoolArray, now_s: float
     ) -> BoolArray:
+        self.report_leases()  # records the lease that this one replaces
         is_offered = is_delivered & (frame.export_limit_w >= 0) & (frame.import_limit_w >= 0)
         is_accepted = self._offer_lease(self._envelopes, frame, frame.duration_s, is_offered, now_s)
         limits_w = np.array((frame.export_limit_w, frame.import_limit_w))
         _copy_accepted(limits_w, is_accepted, self.state.held_w)
+        for row_w, new_w in zip(
+            self.state.default_w, (frame.default_export_w, frame.default_import_w), strict=True
+        ):
+            if new_w is not None:
+                np.copyto(row_w, new_w, where=is_accepted & (new_w >= 0))
         if (is_accepted > self.state.is_leased).any():
             self.state.is_leased[:] |= is_accepted
             self._oldest_token_s = _find_oldest_token_s(self._clocks.token_s, self.state.is_leased)
@@ -126,10 +132,10 @@ class HomeLeases:
         return token_s >= self._last_boot_s and now_s < token_s + shortest_s
 
     def accept_setpoints(
-        self, frame: Setpoints, setpoint_w: Int16Array, is_delivered: BoolArray, now_s: float
+        self, frame: Setpoints, setpoint_w: Int32Array, is_delivered: BoolArray, now_s: float
     ) -> BoolArray:
         # Rounded down, so that the conversion to float32 never extends the lease.
-        duration_s = np.full(frame.cell_count, np.nextafter(np.float32(frame.duration_s), 0))
+        duration_s = np.full(len(frame.addressed), np.nextafter(np.float32(frame.duration_s), 0))
         is_offered = is_delivered & self.state.is_leased
         is_accepted = self._offer_lease(self._setpoints, frame, duration_s, is_offered, now_s)
         _copy_accepted(setpoint_w, is_accepted, self.state.setpoint_w)
@@ -162,8 +168,9 @@ class HomeLeases:
             self._settle_devices(now_s)
         return has_lapsed
 
-    def compute_status(self, lease_id: LeaseId) -> UInt8Array:
-        return _compute_status(self.state, self._envelopes, lease_id.pack())
+    def report_leases(self) -> tuple[UInt8Array, Int32Array, Int32Array]:
+        """Return each home's status, and the epoch and sequence of its newest settled lease."""
+        return _report_leases(self.state, self._envelopes, self._settled_ids)
 
     def _offer_lease(
         self,
@@ -221,7 +228,7 @@ def _offer_lease(
 
 
 @kernel
-def _copy_accepted(source_w: Int16Array, is_accepted: BoolArray, target_w: Int16Array) -> None:
+def _copy_accepted(source_w: Int32Array, is_accepted: BoolArray, target_w: Int32Array) -> None:
     for row in range(len(source_w)):
         for home in range(len(is_accepted)):
             new_w, old_w = source_w[row, home], target_w[row, home]
@@ -260,9 +267,14 @@ def _find_oldest_token_s(tokens_s: Float64Array, is_leased: BoolArray) -> float:
 
 
 @kernel
-def _compute_status(state: ControllerState, holders: Holders, lease_id: int) -> UInt8Array:
-    statuses = np.empty(len(state.is_leased), np.uint8)
+def _report_leases(
+    state: ControllerState, holders: Holders, settled_ids: Int64Array
+) -> tuple[UInt8Array, Int32Array, Int32Array]:
+    statuses = np.empty(len(settled_ids), np.uint8)
+    epochs, sequences = np.empty(len(statuses), np.int32), np.empty(len(statuses), np.int32)
     for home in range(len(statuses)):
-        is_settled = (holders.lease_id[home] == lease_id) & (not is_settling(state, home))
-        statuses[home] = (SETTLED if is_settled else LEASED) if state.is_leased[home] else LAPSED
-    return statuses
+        is_settled = state.is_leased[home] & (not is_settling(state, home))
+        settled_ids[home] = settled_id = max(holders.lease_id[home] * is_settled, settled_ids[home])
+        statuses[home] = LEASED if state.is_leased[home] else LAPSED
+        epochs[home], sequences[home] = settled_id >> 32, settled_id & 0x7FFF_FFFF
+    return statuses, epochs, sequences

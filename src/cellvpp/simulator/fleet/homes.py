@@ -6,7 +6,7 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Int16Array, Int32Array
+from cellvpp.arrays import BoolArray, Int32Array
 from cellvpp.audit.field import FieldAudit
 from cellvpp.leases.terms import LeaseId
 from cellvpp.protocol.gateway_frames import Envelopes, Setpoints
@@ -41,7 +41,6 @@ class SimulatedHomes:
     ) -> None:
         self.equipment, self.leases, self.audit = equipment, leases, audit
         self.actuators, self.sensors, self.churn = actuators, sensors, churn
-        self.meters = Meters(sensors.powers, leases.state, equipment.table.home_start)
         self._scheduler = scheduler
         self._range_w = np.zeros_like(leases.state.held_w)
         self._newest_setpoint_id = self._delivered_envelope_id = LeaseId(0, 0)
@@ -84,7 +83,7 @@ class SimulatedHomes:
         self.audit.leases.observe_envelopes(frame, is_accepted, home_start, now_s)
         self._observe_envelope_change()
 
-    def deliver_setpoints(self, frame: Setpoints, is_delivered: BoolArray) -> Int16Array:
+    def deliver_setpoints(self, frame: Setpoints, is_delivered: BoolArray) -> Int32Array:
         """Return the change that each home in `is_delivered` confirms."""
         now_s = self._scheduler.now_s
         if now_s >= self.leases.next_lapse_s:
@@ -100,13 +99,15 @@ class SimulatedHomes:
             confirmed_w *= self.leases.find_setpoint_holders(frame.lease_id)
         return confirmed_w
 
-    def request_meter_reading(self, respond: Callable[[Int32Array], None]) -> None:
+    def request_meter_reading(
+        self, meters: Meters, respond: Callable[[list[Int32Array]], None]
+    ) -> None:
         """Read the meters in the background, but before any later setpoints take effect."""
 
         def read_and_respond() -> None:
-            if not self.meters.has_delay:
+            if not meters.has_delay:
                 self._update_powers(is_step=False)
-            respond(self.meters.read_sums(self._scheduler.now_s))
+            respond(meters.read_arrays(self._scheduler.now_s))
 
         def run_task() -> Iterator[None]:
             self._run_deferred()
@@ -123,7 +124,7 @@ class SimulatedHomes:
         powers, now_s = self.equipment.powers, self._scheduler.now_s
         self.actuators.update_powers(powers, self.leases.state, now_s, is_step)
         if is_step:
-            self.sensors.measure_powers(self.actuators.availability_error_w)
+            self.sensors.measure_powers(self.actuators.availability_error_w, now_s)
 
     def _run_deferred(self) -> None:
         for action in self._deferred:

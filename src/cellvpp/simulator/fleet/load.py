@@ -10,7 +10,7 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import Float32Array, Int16Array
+from cellvpp.arrays import Float32Array, Int32Array
 from cellvpp.compiler import inline_kernel, kernel
 from cellvpp.simulator.fleet.daily import interpolate_daily
 
@@ -39,7 +39,7 @@ class Loads:
         sizes = generator.lognormal(0, 0.38, home_count)
         self._sizes = np.minimum(sizes, _MAX_SIZE).astype(np.float32)
 
-    def compute_power(self, solar_time_s: float, load_w: Int16Array) -> None:
+    def compute_power(self, solar_time_s: float, load_w: Int32Array) -> None:
         activity = np.float32(interpolate_daily(_ACTIVITY_BY_HOUR, solar_time_s))
         _compute_load(self._seeds, self._sizes, int(solar_time_s), activity, load_w)
 
@@ -70,7 +70,7 @@ def _compute_load(
     sizes: Float32Array,
     time_s: int,
     activity: np.float32,
-    load_w: Int16Array,
+    load_w: Int32Array,
 ) -> None:
     """load = size * (standby + appliances), for arrays of shape (homes,)."""
     for home in range(len(load_w)):

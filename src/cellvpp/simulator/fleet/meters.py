@@ -4,9 +4,16 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import EV_CHARGER, SOLAR, BoolArray, Float32Array, Int16Array, Int32Array
-from cellvpp.audit.true_state import ControllerState, HomePowers, compute_baseline_w, sum_devices
+from cellvpp.arrays import EV_CHARGER, KIND_COUNT, SOLAR, BoolArray, Float32Array, Int32Array
+from cellvpp.audit.true_state import (
+    REMEMBERED,
+    ControllerState,
+    HomePowers,
+    compute_baseline_w,
+    sum_devices,
+)
 from cellvpp.compiler import kernel
+from cellvpp.simulator.fleet.actuation import compute_baseline
 from cellvpp.simulator.fleet.arrivals import Impairments
 from cellvpp.simulator.fleet.uplink import Uplink
 
@@ -17,6 +24,10 @@ _CHANGE: Final = 0
 _NET_EXPORT: Final = 1
 _HOME_COUNT: Final = 2
 _ROW_COUNT: Final = 3
+# Further rows of the sums:
+_MEAN_AGE: Final = 3
+_KIND_POWER: Final = slice(4, 4 + KIND_COUNT)
+_KIND_CHANGE: Final = slice(4 + KIND_COUNT, 4 + 2 * KIND_COUNT)
 
 
 class Meters:
@@ -27,12 +38,14 @@ class Meters:
     ) -> None:
         self._measured, self._state = measured, state
         self._readings, self._changes = Uplink(home_start, _ROW_COUNT), Uplink(home_start, 1)
+        self._kind_readings = Uplink(home_start, 2 * KIND_COUNT)
+        self.has_kind_sums = False
         self._is_reachable = np.ones(home_start[-1], np.bool_)
         self._delay_s: Float32Array | None = None
-        self._noticed_w = np.zeros(home_start[-1], np.int16)
+        self._noticed_w = np.zeros(home_start[-1], np.int32)
         self._factor = np.ones(len(home_start) - 1, np.float32)
         self._is_frozen = np.zeros(len(self._factor), np.bool_)
-        self._frozen_sums = np.zeros((_ROW_COUNT, len(self._factor)), np.int32)
+        self._frozen_sums = np.zeros((_KIND_CHANGE.stop, len(self._factor)), np.int32)
 
     @property
     def has_delay(self) -> bool:
@@ -44,12 +57,13 @@ class Meters:
         delay_s = self._delay_s = impairments.delay_s if impairments else None
         if delay_s is not previous_s and np.any(delay_s != previous_s):
             self._readings.set_delays(delay_s)
+            self._kind_readings.set_delays(delay_s)
             self._changes.set_delays(delay_s)
 
     def set_faults(self, factor: Float32Array, is_frozen: BoolArray, now_s: float) -> None:
         """Multiply each cell's powers by `factor`, or repeat its present reading."""
         if is_frozen.any():
-            self._frozen_sums = self.read_sums(now_s)
+            self._frozen_sums = self._read_sums(now_s)
         self._factor, self._is_frozen = factor, is_frozen
 
     def send_samples(self, now_s: float) -> Int32Array:
@@ -61,17 +75,43 @@ class Meters:
         counts: Int32Array = self._changes.pop_arrivals(now_s)[0]
         return counts
 
-    def read_sums(self, now_s: float) -> Int32Array:
-        """Return the change from baseline, the net export and the home count, as (3, cells)."""
+    def read_arrays(self, now_s: float) -> list[Int32Array]:
+        """Return the arrays of a `MeterReading`, in the order of its fields."""
+        sums = self._read_sums(now_s)
+        kind_rows = (_KIND_POWER, _KIND_CHANGE) if self.has_kind_sums else ()
+        return [*sums[: _MEAN_AGE + 1], *(sums[rows].T.ravel() for rows in kind_rows)]
+
+    def _read_sums(self, now_s: float) -> Int32Array:
         if not self.has_delay:
             self._send_readings(now_s)
-        sums = self._readings.sum_newest(now_s)
-        sums[:_HOME_COUNT] = np.rint(sums[:_HOME_COUNT] * self._factor)
-        return np.where(self._is_frozen, self._frozen_sums, sums)
+        totals, age_s = (
+            self._readings.sum_newest(now_s),
+            self._readings.sum_ages_s(_HOME_COUNT, now_s),
+        )
+        sums = np.vstack([totals, age_s, self._kind_readings.sum_newest(now_s)]) * self._factor
+        sums[_HOME_COUNT] = totals[_HOME_COUNT]
+        sums[_MEAN_AGE] = 1000 * age_s / totals[_HOME_COUNT].clip(1)
+        return np.where(self._is_frozen, self._frozen_sums, np.rint(sums).astype(np.int32))
 
     def _send_readings(self, now_s: float) -> None:
         readings = _read_meters(self._measured, self._state)
         self._readings.send_sample(readings, self._is_reachable, now_s)
+        if self.has_kind_sums:
+            readings = _read_devices(self._measured, self._state)
+            self._kind_readings.send_sample(readings, self._is_reachable, now_s)
+
+
+@kernel
+def _read_devices(measured: HomePowers, state: ControllerState) -> Int32Array:
+    """Return each kind's power, and then its change, in shape (2 * KIND_COUNT, homes)."""
+    readings = np.empty((2 * KIND_COUNT, len(measured.load_w)), np.int32)
+    for home in range(len(measured.load_w)):
+        baseline_w = compute_baseline(measured, state.remembered_w, home).power_w
+        for kind in range(KIND_COUNT):
+            readings[kind, home] = measured.actual_w[kind, home]
+            readings[KIND_COUNT + kind, home] = measured.actual_w[kind, home] - baseline_w[kind]
+        readings[KIND_COUNT + EV_CHARGER, home] -= measured.rounding_w[REMEMBERED, home]
+    return readings
 
 
 @kernel
@@ -87,7 +127,7 @@ def _read_meters(measured: HomePowers, state: ControllerState) -> Int32Array:
 
 @kernel
 def _find_changes(
-    measured: HomePowers, is_reachable: BoolArray, noticed_w: Int16Array
+    measured: HomePowers, is_reachable: BoolArray, noticed_w: Int32Array
 ) -> Int32Array:
     """Return 1, in shape (1, homes), where solar plus EV demand has moved from `noticed_w`."""
     changes = np.empty((1, len(noticed_w)), np.int32)

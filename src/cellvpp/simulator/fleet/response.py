@@ -10,7 +10,7 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import BoolArray, Float32Array, Int16Array, Int32Array, UInt8Array
+from cellvpp.arrays import BoolArray, Float32Array, Int32Array, UInt8Array
 from cellvpp.compiler import kernel
 from cellvpp.simulator.field_settings import Span
 
@@ -51,7 +51,7 @@ class DeviceResponse:
         self._response_s = np.linspace(*span_s, _SPEED_COUNT)
         self._has_lag = span_s[1] > 0
         row_count = math.ceil(span_s[1] / 2 / step_s) + 3 if self._has_lag else 0
-        self._commands_w = np.zeros((row_count, len(home)), np.int16)
+        self._commands_w = np.zeros((row_count, len(home)), np.int32)
         self._times_s: list[float] = []  # of the rows, oldest first
         self._sample_count = 0
         self._time_s = -math.inf
@@ -63,7 +63,7 @@ class DeviceResponse:
         is_reset = np.isin(self.devices.home, homes)
         self._commands_w[:, is_reset] = self.devices.change_w[is_reset] = 0
 
-    def follow_commands(self, change_w: Int16Array, now_s: float, is_step: bool) -> None:
+    def follow_commands(self, change_w: Int32Array, now_s: float, is_step: bool) -> None:
         """Replace the commanded `change_w`, of shape (homes,), with what the devices achieve."""
         devices, row_count = self.devices, len(self._commands_w)
         if not self._has_lag:
@@ -99,14 +99,14 @@ def compute_decay_s(longest_response_s: float, step_s: float) -> float:
 
 
 @kernel
-def _sample_commands(devices: _Devices, change_w: Int16Array, row_w: Int16Array) -> None:
+def _sample_commands(devices: _Devices, change_w: Int32Array, row_w: Int32Array) -> None:
     for device in range(len(row_w)):
         row_w[device] = change_w[np.uint32(devices.home[device])] * devices.is_responsive[device]
 
 
 @kernel
 def _apply_lag(
-    devices: _Devices, commands_w: Int16Array, taps: _Taps, change_w: Int16Array
+    devices: _Devices, commands_w: Int32Array, taps: _Taps, change_w: Int32Array
 ) -> None:
     """change += gain * (command(now - dead time) - change). `commands_w` is (rows, devices)."""
     for device in range(len(devices.home)):

@@ -2,10 +2,11 @@
 
 import numpy as np
 
-from cellvpp.arrays import BATTERY, SOLAR, Float32Array, Int16Array, Int32Array
+from cellvpp.arrays import BATTERY, SOLAR, BoolArray, Float32Array, Int32Array
 from cellvpp.audit.true_state import HomePowers
 from cellvpp.compiler import kernel
 from cellvpp.simulator.field_settings import FieldModel
+from cellvpp.simulator.fleet.actuation import compute_injections
 from cellvpp.simulator.fleet.batteries import sum_energy_by_cell
 from cellvpp.simulator.fleet.equipment import Equipment
 
@@ -14,9 +15,14 @@ class Sensors:
     """`powers` is the measured counterpart of `Equipment.powers`, as of `measure_powers`."""
 
     def __init__(
-        self, equipment: Equipment, model: FieldModel, generator: np.random.Generator
+        self,
+        equipment: Equipment,
+        model: FieldModel,
+        reactive_ratio: float,
+        generator: np.random.Generator,
     ) -> None:
-        self._equipment = equipment
+        self._equipment, self._reactive_ratio = equipment, np.float32(reactive_ratio)
+        self.measured_s = 0.0
         self.powers = equipment.powers
         gain_errors, voltage_errors = generator.uniform(-1, 1, (2, len(self.powers.load_w)))
         gain = (1 + model.meter_gain_error * gain_errors).astype(np.float32)
@@ -29,7 +35,8 @@ class Sensors:
         self._voltage_error_mpu = errors_mpu.astype(np.int8)
         self._false_voltages_mpu: dict[int, int] = {}  # by home
 
-    def measure_powers(self, availability_error_w: Int16Array) -> None:
+    def measure_powers(self, availability_error_w: Int32Array, now_s: float) -> None:
+        self.measured_s = now_s
         if self._gain is not None:
             equipment = self._equipment
             _measure_powers(
@@ -40,17 +47,30 @@ class Sensors:
                 self.powers,
             )
 
-    def measure_voltages_mpu(self) -> Int16Array:
+    def measure_voltages_mpu(self) -> Int32Array:
         voltages_mpu = self._equipment.network.measure_home_voltages_mpu()
         voltages_mpu += self._voltage_error_mpu
         for home, voltage_mpu in self._false_voltages_mpu.items():
             voltages_mpu[home] = voltage_mpu
         return voltages_mpu
 
-    def measure_battery_energy_wh(self) -> Int32Array:
-        """Return the stored and the storable energy, of shape (2, cells)."""
+    def measure_battery_energy_wh(self, is_counted: BoolArray) -> Int32Array:
+        """Return the stored and the storable energy of the marked homes, of shape (2, cells)."""
         batteries, table = self._equipment.batteries, self._equipment.table
-        return sum_energy_by_cell(batteries, self._battery_gain, table.home_start)
+        return sum_energy_by_cell(
+            batteries, self._battery_gain * is_counted[batteries.home], table.home_start
+        )
+
+    def measure_usable_energy_wh(self) -> Int32Array:
+        """Return each device's energy above the owner's reserve, of shape (KIND_COUNT, homes)."""
+        batteries, usable_wh = self._equipment.batteries, np.zeros_like(self.powers.actual_w)
+        true_wh = (batteries.energy_wh - batteries.reserve_wh).clip(0)
+        usable_wh[BATTERY, batteries.home] = self._battery_gain * true_wh
+        return usable_wh
+
+    def measure_net_export(self) -> Int32Array:
+        """Return each home's net active and reactive export, of shape (2, homes)."""
+        return compute_injections(self.powers, self._reactive_ratio).astype(np.int32)
 
     def set_voltage_faults(self, readings_pu: dict[int, float | None]) -> None:
         """Fix the readings of some homes. None keeps a home's present reading."""
@@ -61,7 +81,7 @@ class Sensors:
 
 
 @kernel
-def _apply_gain(true_w: Int16Array, gain: Float32Array, measured_w: Int16Array) -> None:
+def _apply_gain(true_w: Int32Array, gain: Float32Array, measured_w: Int32Array) -> None:
     for home in range(len(gain)):
         measured_w[home] = np.int32(np.rint(np.float32(true_w[home]) * gain[home]))
 
@@ -70,7 +90,7 @@ def _apply_gain(true_w: Int16Array, gain: Float32Array, measured_w: Int16Array) 
 def _measure_powers(
     true: HomePowers,
     battery_homes: Int32Array,
-    availability_error_w: Int16Array,
+    availability_error_w: Int32Array,
     gain: Float32Array,
     measured: HomePowers,
 ) -> None:

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from cellvpp.envelopes.planning import Planning
 from cellvpp.model.index import ModelIndex
 from cellvpp.model.store import ModelStore
-from cellvpp.model.topology import GatewayRange, Shard
+from cellvpp.model.topology import Shard
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import FieldEvent
 from cellvpp.simulator.field_settings import IDEAL_FIELD, FieldSettings
@@ -21,7 +21,6 @@ class FleetSettings:
     planning: Planning
     timing: Timing
     seed: int
-    gateways: Sequence[GatewayRange] = ()  # each within one shard; by default, one per shard
     start_time_s: float = 12 * 3600.0  # local solar time of the first dispatch
     field: FieldSettings = IDEAL_FIELD
     events: Sequence[FieldEvent] = ()

@@ -8,7 +8,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import EXPORT, SOLAR, Float32Array, Int16Array
+from cellvpp.arrays import EXPORT, SOLAR, Float32Array, Int32Array
 from cellvpp.audit.field import FieldAudit
 from cellvpp.audit.power_flow import Injections, split_into_slices
 from cellvpp.audit.recorder import Recorder
@@ -17,6 +17,7 @@ from cellvpp.audit.voltage import NetworkLimits
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.model import Grid
 from cellvpp.model.bundle import Bundle, load_bundle
+from cellvpp.model.register import get_register
 from cellvpp.model.topology import Shard
 from cellvpp.protocol.gateway_frames import FieldFrame
 from cellvpp.simulator.field_events import CloudEdge, EvSurge, FieldEvent, RebootDevices
@@ -52,7 +53,9 @@ class ShardSimulation:
         self.grid = bundle.grid
         limits = derive_network_limits(self.grid, settings.planning)
         self.homes = _create_homes(settings, shard, bundle, limits, scheduler, recorder)
-        self.gateways = GatewayGroup(settings, shard, self.homes, scheduler, send)
+        self.gateways = GatewayGroup(
+            settings, shard, get_register(self.grid), self.homes, scheduler, send
+        )
         self._conditions = Conditions(settings, shard, self.homes.equipment.table)
         self._slices = split_into_slices(self.grid)
         self._source_pu = self._setpoint_pu = derive_source_setpoint_pu(self.grid, limits)
@@ -97,7 +100,9 @@ class ShardSimulation:
         self._impairments = conditions.compute_impairments(time_s)
         self._update_links()
         homes.actuators.set_failed_fraction(conditions.compute_failed_fraction(time_s))
-        homes.meters.set_faults(*conditions.compute_meter_faults(time_s), self._scheduler.now_s)
+        self.gateways.set_meter_faults(
+            *conditions.compute_meter_faults(time_s), self._scheduler.now_s
+        )
         homes.sensors.set_voltage_faults(conditions.find_voltage_faults(time_s))
         self._source_pu = self._setpoint_pu + conditions.compute_source_step_pu(time_s)
 
@@ -106,7 +111,6 @@ class ShardSimulation:
         if impairments and churn:
             impairments = impairments._replace(is_offline=impairments.is_offline | churn.is_offline)
         self.gateways.set_impairments(impairments)
-        self.homes.meters.set_impairments(impairments)
 
     def _start_step(self) -> None:
         self._scheduler.start_task(0, self._run_step())
@@ -142,7 +146,7 @@ class ShardSimulation:
         return None
 
     def _record_trace(
-        self, row_time_s: float, injections: Injections, export_limit_w: Int16Array
+        self, row_time_s: float, injections: Injections, export_limit_w: Int32Array
     ) -> None:
         equipment = self.homes.equipment
         self._recorder.append(
@@ -177,7 +181,7 @@ class ShardSimulation:
         )
         homes.actuate_devices(is_step=True)
         homes.update_change_range()
-        self.gateways.send_change_notices(homes.meters.send_samples(scheduler.now_s))
+        self.gateways.send_samples()
 
     def _schedule_sample(self, interval: int) -> None:
         interval_s = self._settings.interval_s
@@ -218,7 +222,7 @@ def _create_homes(
     model, timing = settings.field.create_model(), settings.timing
     field_generator = np.random.default_rng([settings.seed, grid.first_cell, 3])
     actuators = Actuators(grid.homes, model, settings.physics_step_s, field_generator)
-    sensors = Sensors(equipment, model, field_generator)
+    sensors = Sensors(equipment, model, settings.planning.reactive_ratio, field_generator)
     settle_delay_s = churn = None
     if model.settle_s is not None:
         settle_delay_s = actuators.compute_slowest_response_s().clip(
@@ -227,7 +231,7 @@ def _create_homes(
     if model.offline_fraction:
         homes = range(grid.first_home, grid.first_home + grid.home_count)
         churn = OfflineChurn(homes, model, timing.envelope_lease_s, field_generator)
-    default_w = bundle.cell_arrays.default_limits_w.astype(np.int16)
+    default_w = bundle.cell_arrays.default_limits_w.astype(np.int32)
     leases = HomeLeases(
         default_w, grid.lv.connection_start, timing, scheduler.now_s, generator, settle_delay_s
     )

@@ -5,7 +5,7 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import Float32Array, Int16Array, Int32Array
+from cellvpp.arrays import Float32Array, Int32Array
 from cellvpp.compiler import kernel
 from cellvpp.simulator.fleet.daily import DAY_S
 from cellvpp.vectorisation import get_span
@@ -33,13 +33,13 @@ class SolarSystems:
         generator: np.random.Generator,
     ) -> None:
         azimuth = generator.normal(0, math.radians(40), len(rating_w))  # east of the equator
-        self._rating_w = rating_w.astype(np.int16)
+        self._rating_w = rating_w.astype(np.int32)
         self._eastward = np.sin(azimuth).astype(np.float32)
         self._home_start = home_start
         self._wave_phase = _WAVE_VECTORS @ position_km.T
 
     def compute_power(
-        self, solar_time_s: float, irradiance: Float32Array, available_w: Int16Array
+        self, solar_time_s: float, irradiance: Float32Array, available_w: Int32Array
     ) -> None:
         """`irradiance`, of shape (cells,), is the fraction that the scenario's clouds transmit."""
         sun = _compute_sun_direction(solar_time_s)
@@ -69,12 +69,12 @@ def _compute_sun_direction(solar_time_s: float) -> tuple[float, float, float]:
 
 @kernel
 def _compute_available(
-    rating_w: Int16Array,
+    rating_w: Int32Array,
     eastward: Float32Array,
     home_start: Int32Array,
     sun: tuple[float, float, float],
     intensity: Float32Array,
-    available_w: Int16Array,
+    available_w: Int32Array,
 ) -> None:
     """available = rating * intensity[cell] * (diffuse + (1 - diffuse) * max(0, sun . normal))."""
     east = np.float32((1 - _DIFFUSE_SHARE) * sun[0] * math.sin(_ROOF_TILT))

@@ -10,14 +10,15 @@ from typing import Any, Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import BoolArray
+from cellvpp.arrays import BoolArray, Selection
 from cellvpp.leases.terms import LeaseId, Token
-from cellvpp.protocol.gateway_frames import ARRAY_AXES, LEASED, OFFLINE, Telemetry
+from cellvpp.protocol.gateway_frames import ARRAY_AXES, OFFLINE, Poll, Telemetry
 from cellvpp.simulator.fleet.equipment import gather_devices
 from cellvpp.simulator.fleet.homes import SimulatedHomes
 from cellvpp.simulator.fleet.link import Exchange, Link, Transfer, select_answers
 
-_AXES: Final = ARRAY_AXES[Telemetry]
+_READ_TIME: Final = "read_s"  # becomes `reading_age_ms`
+_AXES: Final = {**ARRAY_AXES[Telemetry], _READ_TIME: "homes"}
 
 _Answers = dict[str, NDArray[Any]]  # the arrays of `Telemetry`, by field name
 
@@ -28,7 +29,10 @@ class _Poll(NamedTuple):
 
 
 class TelemetryCollector:
-    def __init__(self, homes: SimulatedHomes, link: Link) -> None:
+    def __init__(self, homes: SimulatedHomes, link: Link, own_homes: Selection) -> None:
+        self._is_own = np.zeros(len(homes.leases.state.is_leased), np.bool_)
+        self._is_own[own_homes] = True
+        self._needs_device_readings = self._needs_home_readings = False
         self._homes, self._link = homes, link
         self._envelope_id = LeaseId(0, 0)
         self._polls: list[_Poll] = []
@@ -37,11 +41,11 @@ class TelemetryCollector:
         self.is_awaited = ~self._is_online  # online in the last telemetry, if there was one
 
     def observe_envelopes(self, lease_id: LeaseId) -> None:
-        if lease_id > self._envelope_id:
-            self._envelope_id = lease_id
-            # A home that had settled inside an older lease has not settled inside this one.
-            for answers in filter(None, (self._received, *(poll.answers for poll in self._polls))):
-                answers["status"] = np.minimum(answers["status"], LEASED)
+        self._envelope_id = max(lease_id, self._envelope_id)
+
+    def select_readings(self, poll: Poll) -> None:
+        needs = poll.needs_device_readings, poll.needs_home_readings
+        self._needs_device_readings, self._needs_home_readings = needs
 
     def start_poll(self, timeout_s: float, on_finish: Callable[[], None]) -> None:
         answers: _Answers = {}
@@ -61,7 +65,7 @@ class TelemetryCollector:
         self._polls.append(_Poll(self._link.create_transfer(exchange), answers))
         self._polls[-1].transfer.start()
 
-    def create_telemetry(self, first_cell: int, cell_count: int, token: Token) -> Telemetry:
+    def create_telemetry(self, header: tuple[int, int, int], token: Token) -> Telemetry:
         self._link.deliver_due()
         self._receive_answers()
         if not self._link.max_delay_s:
@@ -69,7 +73,10 @@ class TelemetryCollector:
         arrays = dict(self._received or self._read_homes())
         offline = np.full_like(arrays["status"], OFFLINE)
         arrays["status"] = select_answers(self._is_online, arrays["status"], offline)
-        return Telemetry(first_cell, cell_count, token, self._envelope_id, **arrays)
+        if (read_s := arrays.pop(_READ_TIME, None)) is not None:
+            arrays["reading_age_ms"] = np.rint(1000 * (token.time_s - read_s)).astype(np.int32)
+        gateway, shard, model_version = header
+        return Telemetry(gateway, shard, model_version, token, self._envelope_id, **arrays)
 
     def _receive_answers(self) -> None:
         has_answered, is_overdue = np.zeros((2, len(self._is_online)), np.bool_)
@@ -88,9 +95,15 @@ class TelemetryCollector:
         homes = self._homes
         homes.expire_leases()
         powers, table = homes.sensors.powers, homes.equipment.table
-        stored_wh, storable_wh = homes.sensors.measure_battery_energy_wh()
-        return {
-            "status": homes.leases.compute_status(self._envelope_id),
+        stored_wh, storable_wh = homes.sensors.measure_battery_energy_wh(self._is_own)
+        status, settled_epoch, settled_sequence = homes.leases.report_leases()
+        default_export_w, default_import_w = homes.leases.state.default_w.copy()
+        answers: _Answers = {
+            "status": status,
+            "settled_epoch": settled_epoch,
+            "settled_sequence": settled_sequence,
+            "default_export_w": default_export_w,
+            "default_import_w": default_import_w,
             "load_w": powers.load_w.copy(),
             "voltage_mpu": homes.sensors.measure_voltages_mpu(),
             "preferred_w": gather_devices(table, powers.preferred_w),
@@ -99,6 +112,17 @@ class TelemetryCollector:
             "stored_wh": stored_wh,
             "storable_wh": storable_wh,
         }
+        if self._needs_device_readings:
+            answers["measured_w"] = gather_devices(table, powers.actual_w)
+            answers["battery_energy_wh"] = gather_devices(
+                table, homes.sensors.measure_usable_energy_wh()
+            )
+        if self._needs_home_readings:
+            answers["net_export_w"], answers["net_export_var"] = homes.sensors.measure_net_export()
+            answers["capabilities"] = np.zeros_like(status)
+        if self._needs_device_readings or self._needs_home_readings:
+            answers[_READ_TIME] = np.full(len(status), homes.sensors.measured_s)
+        return answers
 
     def _merge_answers(
         self, target: _Answers, source: _Answers, is_new: BoolArray, has_new_sums: bool = False

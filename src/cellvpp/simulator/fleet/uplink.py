@@ -6,11 +6,12 @@ had time to arrive, so the history costs no memory per home.
 
 import math
 from collections import deque
+from collections.abc import Iterator
 from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float32Array, Int32Array, UInt8Array
+from cellvpp.arrays import BoolArray, Float32Array, Float64Array, Int32Array, UInt8Array
 from cellvpp.compiler import kernel
 from cellvpp.vectorisation import get_span
 
@@ -49,12 +50,13 @@ class Uplink:
 
     def sum_newest(self, now_s: float) -> Int32Array:
         """Sum each home's newest sample that has arrived."""
-        total, start = np.zeros(self._shape, np.int32), 0
-        for sent_s, sums in self._samples:
-            stop = _count_arrived_buckets(now_s - sent_s)
-            total += sums[start:stop].sum(axis=0, dtype=np.int32)
-            start = stop
-        return total
+        sums = (sums for _, sums in self._iterate_newest(now_s))
+        return sum(sums, np.zeros(self._shape, np.int32))
+
+    def sum_ages_s(self, count_row: int, now_s: float) -> Float64Array:
+        """Sum the ages of those samples. Each home sends 1 in `count_row`."""
+        ages_s = (age_s * sums[count_row] for age_s, sums in self._iterate_newest(now_s))
+        return sum(ages_s, np.zeros(self._shape[1]))
 
     def pop_arrivals(self, now_s: float) -> Int32Array:
         """Sum every sample that has arrived since the previous call."""
@@ -65,6 +67,13 @@ class Uplink:
             total += sums[start:stop].sum(axis=0, dtype=np.int32)
         self._popped_s = now_s
         return total
+
+    def _iterate_newest(self, now_s: float) -> Iterator[tuple[float, Int32Array]]:
+        start = 0
+        for sent_s, sums in self._samples:
+            stop = _count_arrived_buckets(now_s - sent_s)
+            yield now_s - sent_s, sums[start:stop].sum(axis=0, dtype=np.int32)
+            start = stop
 
 
 def _count_arrived_buckets(age_s: float) -> int:

@@ -48,10 +48,11 @@ def compile_model_kernels(phase_count: int, model: FieldModelName) -> None:
     simulation.start_sampling()
     simulation.add_event(event, select_targets(event, index.layout, settings.seed))
     scheduler.finish_tasks()
-    lease = (0, 1, Token(settings.boot_id, 0.0), LeaseId(1, 1))
-    limit_w, change_w = np.zeros(len(shard.homes), np.int16), np.zeros(shard.device_count, np.int16)
+    header = simulation.gateways.scopes[0].header
+    lease = (*header, Token(settings.boot_id, 0.0), LeaseId(1, 1))
+    limit_w, change_w = np.zeros(len(shard.homes), np.int32), np.zeros(shard.device_count, np.int32)
     for frame in (
-        Poll(0, 1),
+        Poll(*header, True, True, meter_period_s=1.0),
         Envelopes(*lease, np.ones(1, np.float32), limit_w, limit_w),
         Setpoints(*lease, 1.0, 1.0, np.ones(1, np.uint8), change_w),
     ):

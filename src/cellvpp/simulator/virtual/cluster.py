@@ -78,7 +78,6 @@ class VirtualCluster:
             index=self.topology.index,
             store=self.settings.store,
             shards=self.topology.shards,
-            gateways=list(itertools.chain(*map(self.topology.list_gateways, self.topology.shards))),
             planning=scenario.planning,
             timing=scenario.timing,
             physics_step_s=physics_step_s,

@@ -122,9 +122,8 @@ class NodeProcess(Process[ControlNode]):
 
     def receive_packet(self, packet: Packet) -> None:
         if packet.source == GATEWAY:
-            gateways, frame = self.machine.settings.topology.gateways, packet.message
-            sender = max(part.id for part in gateways if part.first_cell <= frame.first_cell)
-            self.run_step(self.machine.receive_from_gateway, sender, frame)
+            frame = packet.message
+            self.run_step(self.machine.receive_from_gateway, frame.gateway, frame)
         else:
             self.run_step(self.machine.receive_from_node, packet.source, packet.message)
 

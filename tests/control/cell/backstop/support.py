@@ -28,7 +28,7 @@ class TrueNetwork(PowerFlow):
     def __init__(self, grid):
         super().__init__(grid, change_pu=1e-4)
         self.source_step_pu = 0.0
-        self.reading_error_mpu = np.zeros(grid.home_count, np.int16)
+        self.reading_error_mpu = np.zeros(grid.home_count, np.int32)
         self.false_readings_mpu = {}  # by home
         self.extremes_pu = []  # (lowest, highest) per step
         self.net_export_w = []  # (homes,) per step

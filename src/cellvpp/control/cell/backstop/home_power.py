@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, KIND_COUNT, Float64Array, Int16Array, Int32Array
+from cellvpp.arrays import EXPORT, IMPORT, KIND_COUNT, Float64Array, Int32Array
 from cellvpp.control.cell.backstop.response import TreeSelection
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.protocol.gateway_frames import OFFLINE
@@ -43,7 +43,7 @@ class HomePower(NamedTuple):
 
 
 def sum_home_power(
-    telemetry: TelemetryStore, setpoints_w: Int16Array, cells: TreeSelection
+    telemetry: TelemetryStore, setpoints_w: Int32Array, cells: TreeSelection
 ) -> HomePower:
     table, homes = telemetry.table, cells.connections
     devices = slice(*table.band_start[::KIND_COUNT][[cells.trees[0], cells.trees[-1] + 1]])

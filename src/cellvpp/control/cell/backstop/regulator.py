@@ -10,7 +10,7 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float64Array, Int16Array, Int32Array, Int64Array
+from cellvpp.arrays import UNKNOWN, BoolArray, Float64Array, Int32Array, Int64Array
 from cellvpp.control.cell.backstop.adjustment import Adjustment, HomeState
 from cellvpp.control.cell.backstop.control_law import DEADBAND_PU, DIRECTION_SIGN, TARGET_MARGIN_PU
 from cellvpp.control.cell.backstop.home_power import sum_home_power
@@ -21,7 +21,7 @@ from cellvpp.control.host.scheduler import Task
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.envelopes.planning import Planning
 from cellvpp.leases.image import NO_CEILING
-from cellvpp.protocol.gateway_frames import OFFLINE, SETTLED
+from cellvpp.protocol.gateway_frames import OFFLINE
 from cellvpp.protocol.timing import Timing
 
 HOLD_S: Final = 60.0
@@ -68,7 +68,7 @@ class VoltageBackstop:
         return np.where(is_sustained, self.ceilings_w.clip(0), NO_CEILING)
 
     def update_ceilings(
-        self, desired_w: Int32Array, leased_w: Int32Array, setpoints_w: Int16Array
+        self, desired_w: Int32Array, leased_w: Int32Array, setpoints_w: Int32Array
     ) -> Task:
         """Act once on each new telemetry. The limits and setpoints are those of the shard."""
         telemetry = self._telemetry
@@ -136,8 +136,9 @@ class VoltageBackstop:
         return np.where(np.isnan(headroom_pu), np.inf, headroom_pu)
 
     def _measure_headroom_pu(self, homes: Int64Array) -> Float64Array:
-        is_online = self._telemetry.status[homes] != OFFLINE
-        voltage_pu = np.where(is_online, self._telemetry.voltage_mpu[homes] / 1000, np.nan)
+        voltage_mpu = self._telemetry.voltage_mpu[homes]
+        is_known = (self._telemetry.status[homes] != OFFLINE) & (voltage_mpu != UNKNOWN)
+        voltage_pu = np.where(is_known, voltage_mpu / 1000, np.nan)
         return self._compute_headroom_pu(voltage_pu)
 
     def _record_readings(self, is_selected: BoolArray, elapsed_s: Float64Array) -> None:
@@ -146,7 +147,7 @@ class VoltageBackstop:
         homes = np.flatnonzero(telemetry.expand_to_homes(is_selected))
         # The decay ends the credit for a home that never follows its limit.
         decay = np.exp(-elapsed_s / max(self._timing.margins.settle_s, 1e-3))[is_selected]
-        is_settling = telemetry.status[homes] != SETTLED
+        is_settling = ~telemetry.is_settled[homes]
         self._pending_w[:, homes] *= decay.repeat(telemetry.home_counts[is_selected]) * is_settling
 
         headroom_pu = self._measure_headroom_pu(homes).min(axis=0).astype(np.float32)

@@ -10,7 +10,6 @@ import numpy as np
 from cellvpp.arrays import (
     EXPORT,
     IMPORT,
-    MAX_HOME_POWER_W,
     BoolArray,
     Float32Array,
     Float64Array,
@@ -33,7 +32,6 @@ from cellvpp.protocol.gateway_frames import (
     LAPSED,
     NO_LEASE,
     OFFLINE,
-    SETTLED,
     Envelopes,
     Telemetry,
 )
@@ -78,7 +76,7 @@ class EnvelopeIssuer:
         self.released_id = LeaseId(0, 0)
         self.has_released: BoolArray = np.zeros(self.grants.expiry_s.shape, np.bool_)
         self.is_leased: BoolArray | None = None  # (homes,)
-        self.expiry_s = np.full(len(telemetry.home_counts), -np.inf)
+        self.expiry_s = np.full(len(telemetry.status), -np.inf)
         # Homes that still report no lease, half a renewal period after they were sent one.
         self.is_refusing: BoolArray = np.zeros(len(telemetry.status), np.bool_)
         self._unconfirmed_since_s = np.full(len(telemetry.status), np.inf)
@@ -86,7 +84,7 @@ class EnvelopeIssuer:
     def record_telemetry(self, gateway: Gateway, frame: Telemetry) -> None:
         """Apply the releases in `frame`, which has been stored, and update `is_refusing`."""
         context, homes = self._context, gateway.homes
-        self.ledger.release(frame.lease_id.pack() * (frame.status == SETTLED), homes.start)
+        self.ledger.release(self._telemetry.settled_id[gateway.home_span], gateway.home_span.start)
         since_s = self._unconfirmed_since_s[homes]
         since_s[self._telemetry.status[homes] != LAPSED] = np.inf
         self.is_refusing[homes] = since_s < context.now_s - context.timing.renewal_s / 2
@@ -151,9 +149,8 @@ class EnvelopeIssuer:
         def send_round() -> None:
             for gateway, request, frame in frames:
                 context.send_to_gateway(gateway.id, frame)
-                self.expiry_s[gateway.cells] = np.add(
-                    frame.duration_s, request.received_s, dtype=float
-                )
+                expiry_s = np.add(frame.duration_s, request.received_s, dtype=float)
+                self.expiry_s[gateway.homes] = expiry_s.repeat(np.diff(gateway.home_start))
             self.released_id, self.has_released = grant_id, lease_round.fits & holds_newest
             self.is_leased, self._logged_image = is_leased, lease_round.image
             since_s = self._unconfirmed_since_s
@@ -191,14 +188,10 @@ class EnvelopeIssuer:
         longest_s = timing.margins.compute_settled_duration_s(
             request, grant_expiry_s[Horizon.FAST, gateway.cells]
         )
-        # An inherited limit or a default may exceed what the frame can carry.
-        limits_w = (
-            lease_round.image.limits[:, gateway.homes].clip(max=MAX_HOME_POWER_W).astype(np.int16)
-        )
+        limits_w = lease_round.image.limits[:, gateway.homes].copy()
         limits_w[EXPORT, ~is_leased[gateway.homes]] = NO_LEASE
         return Envelopes(
-            gateway.first_cell,
-            gateway.cell_count,
+            *gateway.header,
             request.token,
             lease_round.lease_id,
             longest_s.clip(0, timing.envelope_lease_s).astype(np.float32),

@@ -30,7 +30,7 @@ class HeadroomChecker:
         self._corners = Corners(grid, self._limits)
         self._first_homes = grid.lv.connection_start[grid.mv.connection_start[:-1]]
         self._published: HeadroomRecord | None = None
-        self._safe_limits_w = np.full((2, grid.home_count), -1, np.int16)
+        self._safe_limits_w = np.full((2, grid.home_count), -1, np.int32)
         cluster.environment.step_observers.append(self._observe_step)
         cluster.network.add_observer(Envelopes, self._observe_round)
 
@@ -42,7 +42,7 @@ class HeadroomChecker:
                 self._check_sums()
 
     def _observe_round(self, packet: Packet) -> None:
-        if packet.message.first_cell in self._live.shard.cells:
+        if packet.message.shard == self._live.shard.id:
             self._check_sums()
             self._check_voltages()
 

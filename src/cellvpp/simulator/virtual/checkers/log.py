@@ -15,7 +15,7 @@ class LogChecker:
 
     def __init__(self, cluster: VirtualCluster, shard: Shard) -> None:
         self._cluster = cluster
-        self._group, self._first_cell = shard.cell_group, shard.cells[0]
+        self._group, self._shard_id = shard.cell_group, shard.id
         self._accepted: list[tuple[int, int]] = []  # the longest history that a replica applied
         self._checked_shares: dict[int, object] = {}  # by node
         self._durable_sequence = 0
@@ -38,7 +38,7 @@ class LogChecker:
 
     def _check_disks(self, packet: Packet) -> None:
         cluster, sequence = self._cluster, packet.message.lease_id.sequence
-        if packet.message.first_cell != self._first_cell or sequence <= self._durable_sequence:
+        if packet.message.shard != self._shard_id or sequence <= self._durable_sequence:
             return
         copy_count = sum(self._could_have_logged(node, sequence) for node in cluster.nodes)
         if copy_count <= cluster.scenario.cluster.replicas // 2:

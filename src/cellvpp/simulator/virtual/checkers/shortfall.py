@@ -1,6 +1,7 @@
 """P4: no setpoint outlives its target, and every answer to a target is the same, true report."""
 
 from collections import defaultdict
+from collections.abc import Hashable
 
 from cellvpp.audit.false_report import find_false_claims
 from cellvpp.audit.lost_dispatch import remove_metering
@@ -23,8 +24,8 @@ class ShortfallChecker:
         self._posted_at_s: dict[str, float] = {}  # when a node last took the request
         self._request_ids: dict[int, str] = {}  # by sequence
         self._reports: dict[str, Report] = {}
-        self._confirmed_w: dict[int, list[tuple[int, int]]] = defaultdict(list)  # by sequence
-        self._requested_w: dict[int, list[tuple[int, int]]] = defaultdict(list)
+        self._confirmed_w: dict[int, list[tuple[Hashable, int]]] = defaultdict(list)  # by sequence
+        self._requested_w: dict[int, list[tuple[Hashable, int]]] = defaultdict(list)
         cluster.environment.request_observers.append(self._record_request)
         cluster.environment.step_observers.append(self._record_plan)
         cluster.network.add_observer(Setpoints, self._check_expiry)
@@ -57,12 +58,12 @@ class ShortfallChecker:
     def _record_confirmation(self, packet: Packet) -> None:
         frame: Acknowledgement = packet.message
         total_w = int(frame.confirmed_w[frame.confirmed_w != NO_ANSWER].sum())
-        self._confirmed_w[frame.lease_id.sequence].append((frame.first_cell, total_w))
+        self._confirmed_w[frame.lease_id.sequence].append(((frame.shard, frame.gateway), total_w))
 
     def _record_setpoints(self, packet: Packet) -> None:
         frame: Setpoints = packet.message
         total_w = int(frame.change_w.sum())
-        self._requested_w[frame.lease_id.sequence].append((frame.first_cell, total_w))
+        self._requested_w[frame.lease_id.sequence].append(((frame.shard, frame.gateway), total_w))
 
     def _check_expiry(self, packet: Packet) -> None:
         frame: Setpoints = packet.message

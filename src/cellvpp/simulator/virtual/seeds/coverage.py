@@ -61,13 +61,10 @@ class CoverageCounter:
 
     def _count_round(self, packet: Packet) -> None:
         cluster, counters, frame = self._cluster, self._counters, packet.message
-        for shard in cluster.topology.shards:
-            if shard.cells[0] == frame.first_cell:
-                group, epoch = shard.cell_group, frame.lease_id.epoch
-                self._epochs[group] = max(epoch, self._epochs.get(group, 0))
-                counters["envelopes sent after a newer head's"] += epoch < self._epochs[group]
-                has_two_heads = len(cluster.list_heads(group)) > 1
-                counters["envelopes sent while a group has two heads"] += has_two_heads
+        group, epoch = cluster.topology.shards[frame.shard].cell_group, frame.lease_id.epoch
+        self._epochs[group] = max(epoch, self._epochs.get(group, 0))
+        counters["envelopes sent after a newer head's"] += epoch < self._epochs[group]
+        counters["envelopes sent while a group has two heads"] += len(cluster.list_heads(group)) > 1
         is_short = frame.duration_s < cluster.scenario.timing.envelope_lease_s
         counters["lease shortened by its grant"] += bool((is_short & (frame.duration_s > 0)).any())
 

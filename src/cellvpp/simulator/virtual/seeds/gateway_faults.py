@@ -47,7 +47,7 @@ class GatewayFaultInjector:
         def replace_telemetry(packet: Packet) -> bool:
             frame = packet.message
             if is_match := isinstance(frame, Telemetry) and _belongs_to(packet, gateway):
-                frame = replace(frame, preferred_w=np.append(frame.preferred_w, np.int16(0)))
+                frame = replace(frame, preferred_w=np.append(frame.preferred_w, np.int32(0)))
                 corrupted = replace(packet, message=frame)
                 cluster.loop.call_later(LATENCY_S, cluster.network.deliver_packet, corrupted)
             return is_match
@@ -79,7 +79,4 @@ class GatewayFaultInjector:
 
 def _belongs_to(packet: Packet, gateway: GatewayRange) -> bool:
     frame = packet.message
-    return (
-        isinstance(frame, GatewayFrame)
-        and 0 <= frame.first_cell - gateway.first_cell < gateway.cell_count
-    )
+    return isinstance(frame, GatewayFrame) and frame.gateway == gateway.id
