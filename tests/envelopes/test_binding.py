@@ -16,12 +16,12 @@ def test_each_home_is_told_its_own_constraint():
     feeder_model, cell_model = build_models(grid, create_planning())
     demand = create_demand(grid, [[10_000, 10_000, 10_000], [10_000, 0, 0]])
     limits_w, grants = allocate_hierarchy(feeder_model, cell_model, demand)
-    assert cell_model.find_binding_constraints(demand, limits_w, grants, 0, "bus {}".format) == [
-        "export: maximum voltage at bus 1; import: minimum voltage at bus 1",
-        "export: rating of the branch to bus 2",
+    assert cell_model.find_binding_constraints(demand, limits_w, grants, 0, grid) == [
+        "export: maximum voltage at cell-0/bus-1; import: minimum voltage at cell-0/bus-1",
+        "export: rating of the branch to cell-0/bus-2",
         "request",
     ]
     grants[EXPORT] = 9000
     cell_model.allocate(demand, grants, list_indices(1), limits_w)
-    names = cell_model.find_binding_constraints(demand, limits_w, grants, 0, str)
+    names = cell_model.find_binding_constraints(demand, limits_w, grants, 0, grid)
     assert names[2] == "export: the feeder's budget for the cell"

@@ -1,6 +1,6 @@
 """Names the constraint that keeps each home under its request."""
 
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from functools import cache
 from typing import Final
 
@@ -13,6 +13,7 @@ from cellvpp.envelopes.safety.grants import BAND, Demand, get_voltage_band_pu
 from cellvpp.envelopes.safety.network import PHASE_SHARE, get_branches
 from cellvpp.envelopes.safety.paths import compute_sensitivity_row, trace_path
 from cellvpp.envelopes.withholding import Withholding
+from cellvpp.grid.model import Grid
 
 _DIRECTION_NAMES: Final = ("export", "import")
 _VOLTAGE_NAMES: Final = ("maximum voltage", "minimum voltage")
@@ -30,7 +31,7 @@ def describe_binding_constraints(
     limits_w: Int32Array,
     grants: Int32Array,
     cell: int,
-    get_bus_name: Callable[[int], str],
+    grid: Grid,
     ceilings_w: Mapping[str, Int32Array],
 ) -> list[str]:
     """Name, for each curtailed direction of each home, the first limit that growth would reach."""
@@ -40,7 +41,7 @@ def describe_binding_constraints(
     budget_rate = np.ones(is_curtailed.shape) / np.maximum(slack_w, 1.0)[:, None]
     candidates = [("the feeder's budget for the cell", budget_rate)]
     if is_curtailed.any():
-        candidates += _list_candidates(arrays, limits_w, grants, cell, get_bus_name)
+        candidates += _list_candidates(arrays, limits_w, grants, cell, grid)
     binding = np.argmax([rate for _, rate in candidates], axis=0)
     violations, cause = withholding.select_homes(homes)
     binding = np.where(cause < 0, binding, len(candidates) + cause)
@@ -65,7 +66,7 @@ def _list_candidates(
     limits_w: Int32Array,
     grants: Int32Array,
     cell: int,
-    get_bus_name: Callable[[int], str],
+    grid: Grid,
 ) -> Iterator[_Candidate]:
     network = arrays.network
     branches = get_branches(network, cell)
@@ -79,13 +80,13 @@ def _list_candidates(
         signs = np.array([[2.0], [-2.0]]) * (1 if direction == EXPORT else -1)
         for bus, phase, slack in _list_most_used(usage):
             sensitivity = signs * compute_sensitivity_row(network, cell, bus)[phase].real
-            name = f"{_VOLTAGE_NAMES[direction]} at {get_bus_name(bus)}{suffixes[phase]}"
+            name = f"{_VOLTAGE_NAMES[direction]} at {grid.get_bus_name(cell, bus)}{suffixes[phase]}"
             yield name, sensitivity / (slack * headroom[direction])
         for bus, phase, slack in _list_most_used(loading[direction]):
             path, junctions = trace_path(branches["parent"].astype(np.int32), bus)
             is_below = junctions[network.connection_bus[homes]] == len(path) - 1
             share = is_below * PHASE_SHARE[network.connection_set[homes], phase]
-            name = f"rating of the branch to {get_bus_name(bus)}{suffixes[phase]}"
+            name = f"rating of {grid.describe_branch(cell, bus)}{suffixes[phase]}"
             yield name, np.outer(np.eye(2)[direction], share) / (slack * branches["rating_va"][bus])
 
 

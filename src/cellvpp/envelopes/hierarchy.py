@@ -4,7 +4,7 @@
 Equal arguments give equal results. A model has scratch space, so it serves one thread at a time.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from typing import Final
 
 import numpy as np
@@ -20,7 +20,7 @@ from cellvpp.envelopes.binding import describe_binding_constraints
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.grants import BAND, Demand
 from cellvpp.envelopes.withholding import NO_WITHHOLDING, Withholding
-from cellvpp.grid.model import NO_CAP
+from cellvpp.grid.model import NO_CAP, Grid
 
 _FAIR_PRIORITIES: Final = (8.0, 1.0, 1 / 8)
 _TOTAL_PRIORITIES: Final = (2.0, 1.0, 0.2)
@@ -89,7 +89,7 @@ class CellModel:
         limits_w: Int32Array,
         grants: Int32Array,
         cell: int,
-        get_bus_name: Callable[[int], str],
+        grid: Grid,
         ceilings_w: Mapping[str, Int32Array] | None = None,
     ) -> list[str]:
         """Name what keeps each home of `cell` under its request. `ceilings_w` is keyed by cause."""
@@ -101,7 +101,7 @@ class CellModel:
             limits_w,
             grants,
             cell,
-            get_bus_name,
+            grid,
             {**(ceilings_w or {}), **caps_w},
         )
 

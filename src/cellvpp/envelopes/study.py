@@ -2,7 +2,6 @@
 
 from collections.abc import Iterable
 from dataclasses import dataclass
-from functools import partial
 from itertools import compress
 from pathlib import Path
 from typing import Final, NamedTuple
@@ -123,9 +122,8 @@ def _list_envelopes(
     is_balanced = lv.resistance_pu.shape[1] == 1
     envelopes = []
     for cell in range(source.grid.cell_count):
-        get_bus_name = partial(source.grid.get_bus_name, cell)
         constraints = cell_model.find_binding_constraints(
-            demand, limits_w, grants, cell, get_bus_name
+            demand, limits_w, grants, cell, source.grid
         )
         for home, constraint in enumerate(constraints, start=lv.connection_start[cell]):
             phases = list_phases(ALL_PHASES if is_balanced else lv.connection_phases[home])
@@ -138,7 +136,7 @@ def _list_envelopes(
                 default_import_kw=default_import_kw,
                 binding_constraint=constraint,
                 cell=cell,
-                bus=get_bus_name(lv.connection_bus[home]),
+                bus=source.grid.get_bus_name(cell, lv.connection_bus[home]),
                 phases="".join("ABC"[phase] for phase in phases),
                 warning="too large for a home" if is_too_large[home] else "",
             )

@@ -14,6 +14,7 @@ from cellvpp.grid.ids import Axis, GridIds
 from cellvpp.grid.names import (
     NameArray,
     Names,
+    append_name,
     fill_default_names,
     get_default_prefix,
     get_stored_name,
@@ -167,14 +168,19 @@ class Grid(NamedTuple):
         name = get_stored_name(self.names.mv_buses, self.mv.bus_start[feeder] + bus)
         return name or f"{self.get_feeder_name(feeder)}/bus-{bus}"
 
-    def get_branch_name(self, cell: int, bus: int) -> str:
-        """Name the branch that supplies an LV bus."""
+    def describe_branch(self, cell: int, bus: int) -> str:
+        """Identify the branch that supplies an LV bus."""
         name = get_stored_name(self.names.lv_branches, self.lv.bus_start[cell] + bus)
-        return name or f"the branch to {self.get_bus_name(cell, bus)}"
+        return append_name(f"the branch to {self.get_bus_name(cell, bus)}", name)
 
-    def get_mv_branch_name(self, feeder: int, bus: int) -> str:
+    def describe_mv_branch(self, feeder: int, bus: int) -> str:
         name = get_stored_name(self.names.mv_branches, self.mv.bus_start[feeder] + bus)
-        return name or f"the branch to {self.get_mv_bus_name(feeder, bus)}"
+        return append_name(f"the branch to {self.get_mv_bus_name(feeder, bus)}", name)
+
+    def describe_element(self, axis: Axis, position: int | np.integer) -> str:
+        """Identify a feeder, cell or home in a message, as in `cell 4 (mill)`."""
+        label = f"{axis.removesuffix('s')} {getattr(self.ids, axis)[position]}"
+        return append_name(label, get_stored_name(getattr(self.names, axis), int(position)))
 
     def list_names(self, axis: Axis, positions: slice = slice(None)) -> NameArray:
         ids = getattr(self.ids, axis)

@@ -33,6 +33,10 @@ def get_stored_name(names: NameArray, position: int) -> str:
     return str(names[position].decode()) if len(names) else ""
 
 
+def append_name(label: str, name: str) -> str:
+    return f"{label} ({name})" if name else label
+
+
 def get_default_prefix(axis: Axis) -> str:
     """Return what precedes the id in a default name."""
     return f"{axis.removesuffix('s')}-"

@@ -80,8 +80,10 @@ class Capacity(View, frozen=True):
 
 
 class FeederTable(View, frozen=True):
-    """Every feeder's newest figures, as columns indexed by feeder."""
+    """Every feeder's newest figures, as columns in the order of the feeders' ids."""
 
+    id: list[int]
+    name: list[str]
     is_fresh: list[bool]
     baseline_mw: list[float]
     net_export_mw: list[float]  # with the dispatch in force
@@ -119,6 +121,7 @@ class FeederCellView(View, frozen=True):
     """A cell as its feeder sees it."""
 
     id: int
+    name: str
     home_count: int
     lapsed_home_count: int
     is_reachable: bool
@@ -132,6 +135,7 @@ class FeederView(View, frozen=True):
     """A feeder. The pending headroom is set while live grants exceed a reduced rating."""
 
     id: int
+    name: str
     head: int
     epoch: int
     rating_factor: float
@@ -152,13 +156,32 @@ class EnvelopeView(View, frozen=True):
     import_limit_w: int
 
 
+class RegisterView(View, frozen=True):
+    """A home's devices and the terms of its connection. A rating of 0 means no such device."""
+
+    solar_w: int
+    battery_w: int
+    battery_wh: int
+    ev_charger_w: int
+    export_cap_w: int | None
+    import_cap_w: int | None
+    is_opted_out: bool
+    lease_class: str
+    gateway: int
+
+
 class HomeView(View, frozen=True):
     """A home as its cell's head knows it."""
 
     id: int
     name: str
     cell: int
+    cell_name: str
     feeder: int
+    feeder_name: str
+    bus: str
+    phases: str
+    register: RegisterView
     is_online: bool
     voltage_pu: float | None
     path_resistance_ohm: float  # from the cell's terminal: the x axis of a voltage profile
@@ -175,7 +198,9 @@ class CellView(View, frozen=True):
     """A cell. Without a lease, `grant` is its default grant."""
 
     id: int
+    name: str
     feeder: int
+    feeder_name: str
     head: int
     epoch: int
     grant: GrantView

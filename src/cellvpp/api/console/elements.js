@@ -1,5 +1,7 @@
 // Builds DOM elements. Strings always become text nodes, so users' names are never markup.
 
+import { formatLabel } from "./format.js";
+
 const ROWS_PER_BATCH = 250; // laying out all rows of a 5,000-home cell takes 2 s
 
 export function createElement(tag, properties, ...children) {
@@ -12,6 +14,10 @@ export const createText = (className, text) => createElement("span", { className
 
 export function createLink(kind, id, text = `${kind} ${id}`) {
   return createElement("a", { href: `#/${kind.toLowerCase()}s/${id}` }, text);
+}
+
+export function createNamedLink(kind, id, name) {
+  return createLink(kind, id, formatLabel(kind, id, name));
 }
 
 export function createHeading(title, subtitle = "") {

@@ -30,3 +30,8 @@ export function formatVoltageRange({ voltage_min_pu, voltage_max_pu }) {
   if (voltage_min_pu == null) return MISSING;
   return `${voltage_min_pu.toFixed(3)} to ${formatVoltage(voltage_max_pu)}`;
 }
+
+// A default name, such as cell-4, only repeats the id.
+export function formatLabel(kind, id, name) {
+  return name === `${kind.toLowerCase()}-${id}` ? `${kind} ${id}` : `${kind} ${id} (${name})`;
+}

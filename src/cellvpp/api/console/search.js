@@ -6,9 +6,9 @@ import { createElement } from "./elements.js";
 async function findMatches(api, collection, text) {
   const labelsById = new Map();
   if (/^\d+$/.test(text)) labelsById.set(String(BigInt(text)), `id ${text}`);
-  if (collection === "homes") {
-    const { homes } = await api.get(`/v1/homes?${new URLSearchParams({ name: text })}`);
-    for (const { id, name } of homes) labelsById.set(String(id), `${name} (id ${id})`);
+  if (collection !== "feeders") {
+    const found = await api.get(`/v1/${collection}?${new URLSearchParams({ name: text })}`);
+    for (const { id, name } of found[collection]) labelsById.set(String(id), `${name} (id ${id})`);
   }
   return labelsById;
 }
@@ -32,9 +32,9 @@ export function connectSearchForm(form, output, api) {
       showResult();
       location.hash = links[0].hash;
     } else if (links.length > 1) {
-      showResult(`"${text}" matches ${links.length} homes:`, ...links);
-    } else if (collection === "homes") {
-      showResult(`No home is named "${text}". Enter a whole name, or an id.`);
+      showResult(`"${text}" matches ${links.length} ${collection}:`, ...links);
+    } else if (collection !== "feeders") {
+      showResult(`No ${collection.slice(0, -1)} is named "${text}". Enter a whole name, or an id.`);
     } else {
       showResult(`"${text}" is not an id. Enter a whole number.`);
     }

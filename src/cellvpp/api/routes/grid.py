@@ -27,7 +27,7 @@ async def get_capacity(call: Call[Input, None]) -> Response:
 
 
 async def list_feeders(call: Call[Input, None]) -> Response:
-    """Return every feeder's headroom and voltage range, as columns indexed by feeder."""
+    """Return every feeder's headroom and voltage range, as columns in the order of their ids."""
     return await forward_read(call, requests.ListFeeders())
 
 

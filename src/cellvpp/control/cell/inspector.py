@@ -1,13 +1,12 @@
 """Describes a cell or a home to users. Indices are local to the shard unless they are ids."""
 
-from functools import partial
-
 import numpy as np
 
 from cellvpp.arrays import EXPORT, IMPORT, KIND_COUNT, UNKNOWN, Float64Array, Int32Array
 from cellvpp.control.cell.dispatch_loop import ActiveDispatch, DispatchLoop
 from cellvpp.control.cell.envelope_loop import EnvelopeLoop
 from cellvpp.control.cell.health import assess_cells
+from cellvpp.control.cell.register_views import describe_register, list_bus_names, list_phase_labels
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.formatting import describe_grant
 from cellvpp.control.host.context import HeadContext
@@ -47,9 +46,12 @@ class CellInspector:
             self._telemetry, ledger.limits, self._model.cells, context.settings.planning, cell
         ).alarms
         grant_id = LeaseId.unpack(int(grants.holders.lease_id[cell]))
+        grid, feeder = self._model.grid, self._find_feeder(cell)
         return CellView(
             id=self._model.shard.cells[cell],
-            feeder=self._find_feeder_id(cell),
+            name=grid.get_cell_name(cell),
+            feeder=grid.ids.feeders[feeder],
+            feeder_name=grid.get_feeder_name(feeder),
             head=context.settings.node_id,
             epoch=context.epoch,
             grant=describe_grant(grants.get_grants(context.now_s), cell),
@@ -76,7 +78,11 @@ class CellInspector:
         settings = self._context.settings
         ids = model.shard.homes[homes]
         names = model.grid.list_names("homes", homes).tolist()
-        cell_id, feeder_id = model.shard.cells[cell], self._find_feeder_id(cell)
+        grid, feeder = model.grid, self._find_feeder(cell)
+        cell_id, cell_name = grid.ids.cells[cell], grid.get_cell_name(cell)
+        feeder_id, feeder_name = grid.ids.feeders[feeder], grid.get_feeder_name(feeder)
+        buses, phases = list_bus_names(grid, cell, homes), list_phase_labels(grid.lv, homes)
+        registers = describe_register(model.register, homes)
         expiries_s = issuer.expiry_s[homes].tolist()
         leases = {
             expiry_s: self._describe_lease(issuer.ledger.lease_id, expiry_s)
@@ -101,7 +107,12 @@ class CellInspector:
                 id=home_id,
                 name=names[index].decode(),
                 cell=cell_id,
+                cell_name=cell_name,
                 feeder=feeder_id,
+                feeder_name=feeder_name,
+                bus=buses[index],
+                phases=phases[index],
+                register=registers[index],
                 is_online=is_online[index],
                 voltage_pu=voltage_pu[index] if is_online[index] and has_voltage[index] else None,
                 path_resistance_ohm=resistance_ohm[index],
@@ -122,7 +133,7 @@ class CellInspector:
             self._issuer.ledger.limits,
             self._issuer.grants.get_grants(self._context.now_s),
             cell,
-            partial(self._model.grid.get_bus_name, cell),
+            self._model.grid,
             {"a measured voltage near its limit": self._envelopes.backstop.ceilings_w},
         )
         first_home = int(self._telemetry.table.home_start[cell])
@@ -151,9 +162,9 @@ class CellInspector:
             return list(self._dispatch.collect_answers(active)[homes].tolist())
         return [NO_ANSWER] * int(homes.stop - homes.start)
 
-    def _find_feeder_id(self, cell: int) -> int:
+    def _find_feeder(self, cell: int) -> int:
         feeder = np.searchsorted(self._model.grid.mv.connection_start, cell, side="right") - 1
-        return self._model.shard.feeders[feeder]
+        return int(feeder)
 
     def _describe_lease(self, lease_id: LeaseId, expiry_s: float) -> LeaseView | None:
         remaining_s = float(expiry_s - self._context.now_s)

@@ -121,19 +121,23 @@ class Market:
             (health.leased_w / 1e6).round(3),
         )
         voltage_pu = health.voltage_pu.astype(np.float64).round(3)  # JSON encodes NaN as null
+        index = self._context.topology.index
+        order = np.argsort(index.ids.feeders)
         return FeederTable(
-            is_fresh=self.offers.find_reachable(now_s).tolist(),
-            baseline_mw=(baseline_w / 1e6).round(3).tolist(),
-            net_export_mw=(net_export_w / 1e6).round(3).tolist(),
-            export_headroom_mw=headroom_mw[:, EXPORT].tolist(),
-            import_headroom_mw=headroom_mw[:, IMPORT].tolist(),
-            export_leased_mw=leased_mw[:, EXPORT].tolist(),
-            import_leased_mw=leased_mw[:, IMPORT].tolist(),
-            voltage_min_pu=voltage_pu[:, 0].tolist(),
-            voltage_max_pu=voltage_pu[:, 1].tolist(),
-            unavailable_cell_count=totals[:, column.UNAVAILABLE_CELL_COUNT].tolist(),
-            lapsed_home_count=health.lapsed_home_count.tolist(),
-            alarm_cell_count=health.alarm_cell_count.tolist(),
+            id=sorted(index.ids.feeders),
+            name=[index.feeder_names[position] for position in order],
+            is_fresh=self.offers.find_reachable(now_s)[order].tolist(),
+            baseline_mw=(baseline_w / 1e6).round(3)[order].tolist(),
+            net_export_mw=(net_export_w / 1e6).round(3)[order].tolist(),
+            export_headroom_mw=headroom_mw[:, EXPORT][order].tolist(),
+            import_headroom_mw=headroom_mw[:, IMPORT][order].tolist(),
+            export_leased_mw=leased_mw[:, EXPORT][order].tolist(),
+            import_leased_mw=leased_mw[:, IMPORT][order].tolist(),
+            voltage_min_pu=voltage_pu[:, 0][order].tolist(),
+            voltage_max_pu=voltage_pu[:, 1][order].tolist(),
+            unavailable_cell_count=totals[:, column.UNAVAILABLE_CELL_COUNT][order].tolist(),
+            lapsed_home_count=health.lapsed_home_count[order].tolist(),
+            alarm_cell_count=health.alarm_cell_count[order].tolist(),
             alarms=health.alarms,
             voltage_limits_pu=(planning.voltage_min_pu, planning.voltage_max_pu),
         )

@@ -44,6 +44,7 @@ class FeederInspector:
         home_counts = np.diff(model.grid.lv.connection_start)
         return FeederView(
             id=model.shard.feeders[feeder],
+            name=model.grid.get_feeder_name(feeder),
             head=context.settings.node_id,
             epoch=context.epoch,
             rating_factor=round(float(state.rating_factor[feeder]), 6),
@@ -57,6 +58,7 @@ class FeederInspector:
             cells=[
                 FeederCellView(
                     id=model.shard.cells[cell],
+                    name=model.grid.get_cell_name(cell),
                     home_count=int(home_counts[cell]),
                     lapsed_home_count=int(health.lapsed_home_count[cell]),
                     has_alarm=bool(health.alarm_cell_count[cell]),

@@ -1,8 +1,21 @@
 // One cell: its grant, its voltage profile, and each home's envelope.
 
 import { createChart } from "../charts.js";
-import { createCard, createElement, createHeading, createLink, createTable } from "../elements.js";
-import { formatCount, formatVoltage, formatVoltageRange, formatWattsAsKw } from "../format.js";
+import {
+  createCard,
+  createElement,
+  createHeading,
+  createLink,
+  createNamedLink,
+  createTable,
+} from "../elements.js";
+import {
+  formatCount,
+  formatLabel,
+  formatVoltage,
+  formatVoltageRange,
+  formatWattsAsKw,
+} from "../format.js";
 import {
   LIMIT_SERIES,
   createLimitColumns,
@@ -42,7 +55,10 @@ export function createCellView() {
   const alarms = createElement("p", { className: "warning" });
   const chartHeading = createHeading("Voltage profile", "by resistance from the cell's terminal");
   return createResourceView({
-    getBreadcrumb: (cell) => [createLink("Feeder", cell.feeder), `Cell ${cell.id}`],
+    getBreadcrumb: (cell) => [
+      createNamedLink("Feeder", cell.feeder, cell.feeder_name),
+      formatLabel("Cell", cell.id, cell.name),
+    ],
     tiles: {
       "Export budget": (cell) => describeBudget(cell, "export"),
       "Import budget": (cell) => describeBudget(cell, "import"),

@@ -1,8 +1,8 @@
 // One feeder: its headroom, and each cell's grant and voltage range.
 
 import { createChart } from "../charts.js";
-import { createCard, createHeading, createLink, createTable } from "../elements.js";
-import { formatMw, formatVoltageRange, formatWattsAsKw } from "../format.js";
+import { createCard, createHeading, createNamedLink, createTable } from "../elements.js";
+import { formatLabel, formatMw, formatVoltageRange, formatWattsAsKw } from "../format.js";
 import {
   LIMIT_SERIES,
   createLimitColumns,
@@ -31,7 +31,7 @@ export function createFeederView() {
     xUnit: "",
   });
   const table = createTable({
-    Cell: (cell) => createLink("Cell", cell.id),
+    Cell: (cell) => createNamedLink("Cell", cell.id, cell.name),
     Link: (cell) => createLinkState(cell.is_reachable),
     Homes: (cell) => cell.home_count,
     "Export budget": (cell) => formatWattsAsKw(cell.grant.export_budget_w),
@@ -40,7 +40,7 @@ export function createFeederView() {
     "Voltage at homes": formatVoltageRange,
   });
   return createResourceView({
-    getBreadcrumb: (feeder) => [`Feeder ${feeder.id}`],
+    getBreadcrumb: (feeder) => [formatLabel("Feeder", feeder.id, feeder.name)],
     tiles: {
       "Export headroom": (feeder) => describeHeadroom(feeder, "export"),
       "Import headroom": (feeder) => describeHeadroom(feeder, "import"),
@@ -54,7 +54,8 @@ export function createFeederView() {
       createCard("", createHeading("Voltage profile", "by cell"), chart.element),
       createCard("", createHeading("Cells and their grants"), table.element),
     ],
-    renderCards(store, { cells }) {
+    renderCards(store, feeder) {
+      const cells = feeder.cells.toSorted((left, right) => left.id - right.id);
       const fields = ["id", "voltage_max_pu", "voltage_min_pu"];
       const columns = fields.map((field) => cells.map((cell) => cell[field]));
       chart.setData([...columns, ...createLimitColumns(store, cells)]);

@@ -1,7 +1,7 @@
 // Every feeder as one square, coloured by headroom use in one map and by voltage in the other.
 
 import { createElement, createLink, createText } from "../elements.js";
-import { formatMw, formatVoltageRange } from "../format.js";
+import { formatLabel, formatMw, formatVoltageRange } from "../format.js";
 
 const USE_THRESHOLDS = [0.25, 0.5, 0.75];
 const USE_LEGEND = {
@@ -23,26 +23,26 @@ const MARGIN_LEGEND = {
   stale: "no data",
 };
 
-function describeHeadroomUse(feeders, id) {
-  const netExportMw = feeders.net_export_mw[id];
+function describeHeadroomUse(feeders, row) {
+  const netExportMw = feeders.net_export_mw[row];
   const direction = netExportMw >= 0 ? "export" : "import";
-  const headroomMw = feeders[`${direction}_headroom_mw`][id];
+  const headroomMw = feeders[`${direction}_headroom_mw`][row];
   const use = Math.abs(netExportMw) / headroomMw;
   const level = USE_THRESHOLDS.filter((threshold) => use >= threshold).length;
   return {
-    level: feeders.unavailable_cell_count[id] ? "alarm" : level,
+    level: feeders.unavailable_cell_count[row] ? "alarm" : level,
     text: `${direction} ${formatMw(Math.abs(netExportMw))}, headroom ${formatMw(headroomMw)}`,
   };
 }
 
-function describeVoltageMargin(feeders, id) {
-  const [minimumPu, maximumPu] = [feeders.voltage_min_pu[id], feeders.voltage_max_pu[id]];
+function describeVoltageMargin(feeders, row) {
+  const [minimumPu, maximumPu] = [feeders.voltage_min_pu[row], feeders.voltage_max_pu[row]];
   if (minimumPu === null) return { level: "stale", text: "no telemetry" };
   const text = formatVoltageRange({ voltage_min_pu: minimumPu, voltage_max_pu: maximumPu });
   const [lowerLimitPu, upperLimitPu] = feeders.voltage_limits_pu;
   const marginPu = Math.min(minimumPu - lowerLimitPu, upperLimitPu - maximumPu);
   if (marginPu < 0) return { level: "violation", text };
-  if (feeders.alarm_cell_count[id]) return { level: "alarm", text };
+  if (feeders.alarm_cell_count[row]) return { level: "alarm", text };
   return { level: MARGIN_THRESHOLDS_PU.filter((threshold) => marginPu <= threshold).length, text };
 }
 
@@ -55,12 +55,16 @@ function createMap(title, legend, describeFeeder) {
     render(feeders) {
       const columnCount = Math.max(9, Math.ceil(1.5 * Math.sqrt(feeders.is_fresh.length)));
       squares.style.gridTemplateColumns = `repeat(${columnCount}, 1fr)`;
+      if (squares.dataset.ids !== `${feeders.id}`) squares.replaceChildren();
+      squares.dataset.ids = feeders.id;
       const links = [...squares.children];
-      feeders.is_fresh.forEach((isFresh, id) => {
-        const link = links[id] ?? squares.appendChild(createLink("Feeder", id, ""));
-        const { level, text } = describeFeeder(feeders, id);
+      feeders.is_fresh.forEach((isFresh, row) => {
+        const id = feeders.id[row];
+        const link = links[row] ?? squares.appendChild(createLink("Feeder", id, ""));
+        const { level, text } = describeFeeder(feeders, row);
         link.className = `level-${isFresh ? level : "stale"}`;
-        link.title = `Feeder ${id}: ${isFresh ? text : "stale"}`;
+        const label = formatLabel("Feeder", id, feeders.name[row]);
+        link.title = `${label}: ${isFresh ? text : "stale"}`;
       });
     },
   };

@@ -1,6 +1,6 @@
 // One home: its envelope, lease, binding constraint and setpoints.
 
-import { createCard, createHeading, createLink, createTable } from "../elements.js";
+import { createCard, createHeading, createNamedLink, createTable } from "../elements.js";
 import { formatDeviceKind, formatVoltage, formatWattsAsKw } from "../format.js";
 import {
   createLinkState,
@@ -22,10 +22,10 @@ export function createHomeView() {
     "Change in export": ([, powerW]) => formatWattsAsKw(powerW),
   });
   return createResourceView({
-    getBreadcrumb: ({ feeder, cell, name }) => [
-      createLink("Feeder", feeder),
-      createLink("Cell", cell),
-      name,
+    getBreadcrumb: (home) => [
+      createNamedLink("Feeder", home.feeder, home.feeder_name),
+      createNamedLink("Cell", home.cell, home.cell_name),
+      home.name,
     ],
     tiles: {
       "Export limit": (home) => describeLimit(home, "export"),
@@ -40,6 +40,7 @@ export function createHomeView() {
     renderCards(_, home) {
       state.setItems([
         ["Binding constraint", describeConstraint(home)],
+        ["Bus and phases", `${home.bus}, ${home.phases}`],
         ["Link", createLinkState(home.is_online)],
         ["Uncontrolled load", formatWattsAsKw(home.load_w)],
         ["Confirmed change", formatWattsAsKw(home.confirmed_w)],
