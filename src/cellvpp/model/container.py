@@ -28,7 +28,8 @@ def encode_container(record: object) -> bytes:
     def encode_value(value: Any) -> Any:
         if isinstance(value, np.ndarray):
             body.extend(bytes(-len(body) % _ALIGNMENT))
-            location = np.lib.format.dtype_to_descr(value.dtype), value.shape, len(body)
+            description = np.lib.format.dtype_to_descr(value.dtype)
+            location = description, value.dtype.isalignedstruct, value.shape, len(body)
             body.extend(value.ravel().view(np.uint8).data)
             return msgspec.msgpack.Ext(_ARRAY_CODE, msgspec.msgpack.encode(location))
         if fields := _get_field_types(value.__class__):
@@ -52,8 +53,10 @@ def decode_container(content: memoryview, record_type: type[_Record]) -> _Record
     body = content[header_end + -header_end % _ALIGNMENT :]
 
     def decode_array(_code: int, location: memoryview) -> NDArray[Any]:
-        description, shape, offset = msgspec.msgpack.decode(location)
+        description, is_aligned, shape, offset = msgspec.msgpack.decode(location)
         dtype = np.lib.format.descr_to_dtype(description)
+        if is_aligned:  # the description omits this flag, which is part of Numba's record type
+            dtype = np.dtype([(name, dtype[name]) for name in dtype.names or ()], align=True)
         return np.frombuffer(body, dtype, int(np.prod(shape)), offset).reshape(shape)
 
     header = msgspec.msgpack.decode(content[_PREAMBLE.size : header_end], ext_hook=decode_array)
