@@ -19,6 +19,7 @@ from cellvpp.runtime.process.supervisor import Supervisor
 from cellvpp.runtime.transport.framing import encode_frames
 from cellvpp.runtime.transport.handshake import Peer
 from cellvpp.runtime.transport.sockets import LOOPBACK_ADDRESS, reserve_port
+from cellvpp.simulator.field_settings import IDEAL_FIELD
 from cellvpp.simulator.live.waiting import wait_until_ready
 from tests.support import START_TIMEOUT_S, TIMEOUT_S, run_cli
 
@@ -73,7 +74,7 @@ class LiveCluster(contextlib.ExitStack):
         return self.call_api(Client.get_status)
 
     def wait_until_ready(self):
-        self.call_api(lambda client: wait_until_ready(client, START_TIMEOUT_S))
+        self.call_api(lambda client: wait_until_ready(client, IDEAL_FIELD, START_TIMEOUT_S))
 
     @contextlib.contextmanager
     def connect_as_gateway(self, node_id, frame=b""):

@@ -78,6 +78,10 @@ class LeaseChecker:
         _record_replaced(self._permissions, is_accepted, replaced, now_s)
         self._record_defaults(frame, is_accepted, now_s)
         _record_envelopes(self._permissions, is_accepted, limits_w, deadline_s, home_start)
+        for cap_w in (frame.generation_cap_w, frame.load_cap_w):
+            if cap_w is not None:
+                deadlines_s = self._permissions.setpoint_deadline_s, self._permissions.deadline_s
+                np.copyto(*deadlines_s, where=is_accepted & (cap_w >= 0))
         self._envelopes_live_until_s = self._permissions.deadline_s.min()
 
     def observe_setpoints(self, frame: Setpoints, is_accepted: BoolArray) -> int:

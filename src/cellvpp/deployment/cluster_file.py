@@ -60,6 +60,7 @@ class ClusterSpec(Table, frozen=True):
     replicas: int = 3
     shard_count: int | None = None
     cells_per_group: int = DEFAULT_CELLS_PER_GROUP
+    polled_fraction: float = 0.0  # of the homes without a battery
     separate_heads: bool = False
 
 

@@ -68,7 +68,11 @@ def _check_resumable(
     keeps_grid: bool,
 ) -> None:
     stored_port, index = config.nodes[0].api_port, directory.load_index()
-    fingerprint = index.source_fingerprint if keeps_grid else open_grid(spec.grid).fingerprint
+    fingerprint = (
+        index.source_fingerprint
+        if keeps_grid
+        else open_grid(spec.grid, spec.polled_fraction).fingerprint
+    )
     for setting, stored, requested in (
         ("grid", index.source_fingerprint, fingerprint),
         ("planning table", index.planning, spec.planning),

@@ -4,10 +4,11 @@ from pathlib import Path
 from typing import Final, Protocol
 
 import msgspec
+import numpy as np
 import xxhash
 
 from cellvpp.grid.layout import generate_layout
-from cellvpp.grid.model import Grid, Layout
+from cellvpp.grid.model import POLLED_CLASS, Grid, Layout
 from cellvpp.grid.spec import GridSpec
 from cellvpp.grid.stored import StoredGrid
 
@@ -47,6 +48,24 @@ class GeneratedGrid:
         return generate_grid(self._seed, self.layout, feeders)
 
 
-def open_grid(spec: GridSpec) -> GridSource:
+class PolledGrid:
+    """A grid in which `fraction` of the homes without a battery are in the polled lease class."""
+
+    def __init__(self, source: GridSource, fraction: float) -> None:
+        self._source, self._fraction = source, fraction
+        self.layout, self.phase_count = source.layout, source.phase_count
+        self.fingerprint = xxhash.xxh3_64_hexdigest(f"{source.fingerprint} {fraction}".encode())
+
+    def build(self, feeders: range) -> Grid:
+        grid = self._source.build(feeders)
+        draws = np.random.Generator(np.random.PCG64(0).advance(int(grid.ids.homes[0])))
+        is_polled = (draws.random(grid.home_count) < self._fraction) & (grid.homes.battery_w == 0)
+        contracts = grid.get_contracts()
+        lease_class = np.where(is_polled, np.uint8(POLLED_CLASS), contracts.lease_class)
+        return grid._replace(contracts=contracts._replace(lease_class=lease_class))
+
+
+def open_grid(spec: GridSpec, polled_fraction: float = 0.0) -> GridSource:
     """Open a preset, or a network that `prepare_grid` has imported."""
-    return GeneratedGrid(spec) if spec.network is None else StoredGrid.load(Path(spec.network))
+    source = GeneratedGrid(spec) if spec.network is None else StoredGrid.load(Path(spec.network))
+    return PolledGrid(source, polled_fraction) if polled_fraction else source

@@ -6,6 +6,7 @@ from typing import Annotated, Final, Literal, NamedTuple
 import msgspec
 from msgspec.structs import replace
 
+from cellvpp.leases.terms import LeaseClass
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import Fraction
 
@@ -59,6 +60,8 @@ class FieldSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     model: FieldModelName = "ideal"
     unresponsive_fraction: Fraction | None = None
     response_time_factor: Annotated[float, msgspec.Meta(ge=0, le=10)] = 1.0
+    polled_fraction: Fraction = 0.0  # of the homes without a battery
+    poll_interval_s: Annotated[float, msgspec.Meta(ge=60, le=1800)] = 300.0
     battery_state_of_charge: Fraction | None = None  # of the capacity, but at least the reserve
 
     def create_model(self) -> FieldModel:
@@ -73,6 +76,11 @@ class FieldSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def extend_timing(self, timing: Timing) -> Timing:
         """Raise `settle_s` to the model's, and the grant lease to cover it."""
+        if self.polled_fraction and not timing.polled:
+            default = LeaseClass()
+            scale = self.poll_interval_s / default.renewal_s
+            polled = LeaseClass(*(scale * value_s for value_s in msgspec.structs.astuple(default)))
+            timing = replace(timing, polled=polled)
         settle_s, margins = FIELD_MODELS[self.model].settle_s, timing.margins
         if settle_s is None or settle_s <= margins.settle_s:
             return timing

@@ -135,6 +135,7 @@ class Scenario(Table, frozen=True):
             self.timing,
             self.cluster.replicas,
             cells_per_group=self.cluster.cells_per_group,
+            polled_fraction=self.field.polled_fraction,
             separate_heads=self.cluster.separate_heads,
         )
 

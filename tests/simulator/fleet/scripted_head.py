@@ -19,6 +19,7 @@ from cellvpp.protocol.gateway_frames import (
     Telemetry,
 )
 from cellvpp.protocol.timing import Timing
+from cellvpp.simulator.field_settings import IDEAL_FIELD
 from cellvpp.simulator.fleet.fleet import Fleet
 from cellvpp.simulator.fleet.settings import FleetSettings
 
@@ -35,7 +36,11 @@ class ScriptedHead:
     def __init__(self, *events, grid=SMALL_GRID, **overrides):
         defaults = {"planning": Planning(), "timing": Timing(), "seed": 5}
         options = defaults | overrides
-        index, store = compile_in_memory(open_grid(grid), options["planning"], options["timing"])
+        index, store = compile_in_memory(
+            open_grid(grid, overrides.get("field", IDEAL_FIELD).polled_fraction),
+            options["planning"],
+            options["timing"],
+        )
         (self.shard,) = index.shards
         self.settings = FleetSettings(
             boot_id=77,

@@ -6,6 +6,7 @@ from functools import partial
 from typing import Final
 
 import numpy as np
+from msgspec.structs import replace
 
 from cellvpp.arrays import BoolArray, Int32Array
 from cellvpp.leases.terms import LeaseId, Token
@@ -32,6 +33,9 @@ from cellvpp.simulator.fleet.telemetry import TelemetryCollector
 
 _ACKNOWLEDGEMENT_POINT: Final = 0.9  # of `report_cutoff_s`, when the gateway stops waiting
 _MIN_METER_PERIOD_S: Final = 0.1
+_POLLED_BATCH_S: Final = (
+    4.0  # polls are rounded up to this, because each batch is a pass over the shard
+)
 
 
 @dataclass
@@ -62,7 +66,9 @@ class ShardGateway:
         self._home_start = homes.equipment.table.home_start
         self.link = Link(scheduler, np.random.default_rng([settings.seed, shard.cells[0], 2]))
         self._telemetry = TelemetryCollector(homes, self.link, scope.homes)
-        self.meters = Meters(homes.sensors.powers, homes.leases.state, self._home_start)
+        self.meters = Meters(
+            homes.sensors.powers, homes.leases.state, self._home_start, homes.polled.is_direct
+        )
         self._meter_period_s, self._has_meter_timer = 0.0, False
         self._head_node: int | None = None  # that sent the newest poll of a named version
         self._every_home = np.ones(len(shard.homes), np.bool_)
@@ -72,6 +78,9 @@ class ShardGateway:
         self._dispatch: _Dispatch | None = None
         self._unmetered: _Dispatch | None = None
         self._acknowledgement: Acknowledgement | None = None  # of the highest lease id
+        self._polled_envelopes: Envelopes | None = None  # what a polled home would fetch
+        if len(homes.polled.indices):
+            scheduler.call_at(scheduler.now_s, None, self._serve_polled_homes)
 
     def receive_frame(self, node_id: int, frame: HeadFrame) -> None:
         match frame:
@@ -90,9 +99,29 @@ class ShardGateway:
 
     def _receive_envelopes(self, frame: Envelopes) -> None:
         self._telemetry.observe_envelopes(frame.lease_id)
-        deliver = partial(self._homes.deliver_envelopes, frame)
+        newest = self._polled_envelopes
+        if frame.polled_duration_s is not None and not (
+            newest and newest.lease_id > frame.lease_id
+        ):
+            self._polled_envelopes = replace(frame, duration_s=frame.polled_duration_s)
+
+        def deliver(is_delivered: BoolArray) -> None:
+            self._homes.deliver_envelopes(frame, is_delivered & self._homes.polled.is_direct)
+
         self.link.create_transfer(Exchange(deliver, lambda *_: None, self._every_home, 0.0)).start()
         self._homes.schedule_worst_case_check(self.link.max_delivery_s)
+
+    def _serve_polled_homes(self) -> None:
+        """Let the homes that are due fetch their lease, and take their reports."""
+        homes, impairments, now_s = self._homes, self.link.impairments, self._scheduler.now_s
+        is_due = homes.polled.pop_due_homes(self._telemetry.is_own, now_s)
+        is_served = is_due & ~impairments.is_offline if impairments else is_due
+        if self._polled_envelopes:
+            homes.deliver_envelopes(self._polled_envelopes, is_served)
+            homes.schedule_worst_case_check(0.0)
+        self._telemetry.record_reports(is_due, is_served)
+        self.meters.record_reports(is_due, is_served, now_s)
+        self._scheduler.call_at(now_s + _POLLED_BATCH_S, None, self._serve_polled_homes)
 
     def _receive_poll(self, node_id: int, frame: Poll) -> None:
         if frame.model_version != ANY_VERSION:
@@ -125,7 +154,7 @@ class ShardGateway:
         exchange = Exchange(
             partial(self._deliver_setpoints, dispatch),
             partial(self._send_acknowledgement, dispatch),
-            self._telemetry.is_awaited & is_addressed,
+            self._telemetry.is_awaited & is_addressed & self._homes.polled.is_direct,
             _ACKNOWLEDGEMENT_POINT * self._settings.timing.report_cutoff_s,
         )
         self.link.create_transfer(exchange).start()
@@ -148,7 +177,7 @@ class ShardGateway:
         frame, confirmed_w, dispatch.is_finished = dispatch.frame, dispatch.confirmed_w, is_final
         if confirmed_w is None:
             confirmed_w = np.zeros(len(has_answered), np.int32)
-        has_answered = has_answered & dispatch.is_addressed
+        has_answered = (has_answered | self._telemetry.has_report) & dispatch.is_addressed
         previous = self._acknowledgement
         if not has_answered.all():
             # A revised frame has its own exchange, but acknowledgements are cumulative.

@@ -19,6 +19,7 @@ from cellvpp.simulator.fleet.churn import OfflineChurn
 from cellvpp.simulator.fleet.equipment import Equipment, scatter_devices
 from cellvpp.simulator.fleet.home_leases import HomeLeases
 from cellvpp.simulator.fleet.meters import Meters
+from cellvpp.simulator.fleet.polled_homes import PolledHomes
 from cellvpp.simulator.fleet.scheduler import ScenarioScheduler
 from cellvpp.simulator.fleet.sensors import Sensors
 
@@ -36,11 +37,13 @@ class SimulatedHomes:
         sensors: Sensors,
         churn: OfflineChurn | None,
         leases: HomeLeases,
+        polled: PolledHomes,
         audit: FieldAudit,
         scheduler: ScenarioScheduler,
     ) -> None:
         self.equipment, self.leases, self.audit = equipment, leases, audit
         self.actuators, self.sensors, self.churn = actuators, sensors, churn
+        self.polled = polled
         self._scheduler = scheduler
         self._range_w = np.zeros_like(leases.state.held_w)
         self._newest_setpoint_id = self._delivered_envelope_id = LeaseId(0, 0)
@@ -65,6 +68,8 @@ class SimulatedHomes:
 
     def update_change_range(self) -> None:
         compute_change_range(self.sensors.powers, self.leases.state, self._range_w)
+        if len(self.polled.indices):
+            self._range_w *= self.polled.is_direct
 
     def reboot_homes(self, homes: Int32Array) -> None:
         self.expire_leases()
@@ -80,6 +85,7 @@ class SimulatedHomes:
             self._delivered_envelope_id = frame.lease_id
             self._check_worst_case()
         is_accepted = self.leases.accept_envelopes(frame, is_delivered, now_s)
+        self.polled.record_leases(frame, is_accepted)
         self.audit.leases.observe_envelopes(frame, is_accepted, home_start, now_s)
         self._observe_envelope_change()
 
@@ -122,6 +128,7 @@ class SimulatedHomes:
 
     def _update_powers(self, is_step: bool) -> None:
         powers, now_s = self.equipment.powers, self._scheduler.now_s
+        self.polled.apply_caps(powers, self.leases.state)
         self.actuators.update_powers(powers, self.leases.state, now_s, is_step)
         if is_step:
             self.sensors.measure_powers(self.actuators.availability_error_w, now_s)
@@ -133,7 +140,9 @@ class SimulatedHomes:
 
     def _store_setpoints(self, frame: Setpoints, is_delivered: BoolArray, time_s: float) -> None:
         setpoint_w = scatter_devices(self.equipment.table, frame.change_w)
-        is_accepted = self.leases.accept_setpoints(frame, setpoint_w, is_delivered, time_s)
+        is_accepted = self.leases.accept_setpoints(
+            frame, setpoint_w, is_delivered & self.polled.is_direct, time_s
+        )
         self.audit.check_setpoint_order(frame, is_accepted)
 
     def _observe_envelope_change(self) -> None:

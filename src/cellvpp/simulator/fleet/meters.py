@@ -34,13 +34,23 @@ class Meters:
     """Homes send a reading at every physics step. Without link delay, they are read on demand."""
 
     def __init__(
-        self, measured: HomePowers, state: ControllerState, home_start: Int32Array
+        self,
+        measured: HomePowers,
+        state: ControllerState,
+        home_start: Int32Array,
+        is_direct: BoolArray,
     ) -> None:
+        self._is_direct = is_direct
+        self._polled_homes = np.flatnonzero(~is_direct)
+        self._polled_start = self._polled_homes.searchsorted(home_start)
+        # The polled homes' last reports and their sums. Row `_MEAN_AGE` has the time of the report.
+        self._reports = np.zeros((_KIND_CHANGE.stop, len(self._polled_homes)))
+        self._report_sums = np.zeros((_KIND_CHANGE.stop, len(home_start) - 1))
         self._measured, self._state = measured, state
         self._readings, self._changes = Uplink(home_start, _ROW_COUNT), Uplink(home_start, 1)
         self._kind_readings = Uplink(home_start, 2 * KIND_COUNT)
         self.has_kind_sums = False
-        self._is_reachable = np.ones(home_start[-1], np.bool_)
+        self._is_reachable = is_direct.copy()
         self._delay_s: Float32Array | None = None
         self._noticed_w = np.zeros(home_start[-1], np.int32)
         self._factor = np.ones(len(home_start) - 1, np.float32)
@@ -52,7 +62,7 @@ class Meters:
         return self._delay_s is not None
 
     def set_impairments(self, impairments: Impairments | None) -> None:
-        self._is_reachable[:] = ~impairments.is_offline if impairments else True
+        self._is_reachable[:] = self._is_direct & (~impairments.is_offline if impairments else True)
         previous_s = self._delay_s
         delay_s = self._delay_s = impairments.delay_s if impairments else None
         if delay_s is not previous_s and np.any(delay_s != previous_s):
@@ -75,6 +85,18 @@ class Meters:
         counts: Int32Array = self._changes.pop_arrivals(now_s)[0]
         return counts
 
+    def record_reports(self, is_due: BoolArray, is_served: BoolArray, now_s: float) -> None:
+        """Replace the reports of the polled homes that are due. One that is not served has none."""
+        columns = np.flatnonzero(is_due[self._polled_homes])
+        homes = self._polled_homes[columns]
+        totals, kinds = (
+            read(self._measured, self._state)[:, homes] for read in (_read_meters, _read_devices)
+        )
+        reports = np.vstack([totals, np.full(len(homes), now_s), kinds]) * is_served[homes]
+        cells = self._polled_start.searchsorted(columns, side="right") - 1
+        np.add.at(self._report_sums.T, cells, (reports - self._reports[:, columns]).T)
+        self._reports[:, columns] = reports
+
     def read_arrays(self, now_s: float) -> list[Int32Array]:
         """Return the arrays of a `MeterReading`, in the order of its fields."""
         sums = self._read_sums(now_s)
@@ -84,13 +106,12 @@ class Meters:
     def _read_sums(self, now_s: float) -> Int32Array:
         if not self.has_delay:
             self._send_readings(now_s)
-        totals, age_s = (
-            self._readings.sum_newest(now_s),
-            self._readings.sum_ages_s(_HOME_COUNT, now_s),
-        )
-        sums = np.vstack([totals, age_s, self._kind_readings.sum_newest(now_s)]) * self._factor
-        sums[_HOME_COUNT] = totals[_HOME_COUNT]
-        sums[_MEAN_AGE] = 1000 * age_s / totals[_HOME_COUNT].clip(1)
+        totals, kinds = self._readings.sum_newest(now_s), self._kind_readings.sum_newest(now_s)
+        time_s = now_s * totals[_HOME_COUNT] - self._readings.sum_ages_s(_HOME_COUNT, now_s)
+        true_sums = np.vstack([totals, time_s, kinds]) + self._report_sums
+        sums, counts = true_sums * self._factor, true_sums[_HOME_COUNT]
+        sums[_HOME_COUNT] = counts
+        sums[_MEAN_AGE] = 1000 * (now_s * counts - true_sums[_MEAN_AGE]) / counts.clip(1)
         return np.where(self._is_frozen, self._frozen_sums, np.rint(sums).astype(np.int32))
 
     def _send_readings(self, now_s: float) -> None:

@@ -29,6 +29,7 @@ from cellvpp.simulator.fleet.equipment import Equipment
 from cellvpp.simulator.fleet.gateway_group import GatewayGroup
 from cellvpp.simulator.fleet.home_leases import HomeLeases
 from cellvpp.simulator.fleet.homes import SimulatedHomes
+from cellvpp.simulator.fleet.polled_homes import PolledHomes
 from cellvpp.simulator.fleet.scheduler import ScenarioScheduler
 from cellvpp.simulator.fleet.sensors import Sensors
 from cellvpp.simulator.fleet.settings import FleetSettings
@@ -245,7 +246,10 @@ def _create_homes(
         recorder,
         actuators.decay_s,
     )
-    return SimulatedHomes(equipment, actuators, sensors, churn, leases, audit, scheduler)
+    polled = PolledHomes(
+        get_register(grid).is_polled, settings.field.poll_interval_s, field_generator
+    )
+    return SimulatedHomes(equipment, actuators, sensors, churn, leases, polled, audit, scheduler)
 
 
 def derive_source_setpoint_pu(grid: Grid, limits: NetworkLimits) -> Float32Array:

@@ -30,13 +30,15 @@ class _Poll(NamedTuple):
 
 class TelemetryCollector:
     def __init__(self, homes: SimulatedHomes, link: Link, own_homes: Selection) -> None:
-        self._is_own = np.zeros(len(homes.leases.state.is_leased), np.bool_)
-        self._is_own[own_homes] = True
+        self.is_own = np.zeros(len(homes.leases.state.is_leased), np.bool_)
+        self.is_own[own_homes] = True
         self._needs_device_readings = self._needs_home_readings = False
         self._homes, self._link = homes, link
         self._envelope_id = LeaseId(0, 0)
         self._polls: list[_Poll] = []
         self._received: _Answers = {}  # each home's newest answer, while the link has delay
+        self._reports: _Answers = {}  # of the polled homes
+        self.has_report = np.zeros_like(self.is_own)  # it did not miss its last poll
         self._is_online = np.zeros(len(homes.leases.state.is_leased), np.bool_)
         self.is_awaited = ~self._is_online  # online in the last telemetry, if there was one
 
@@ -65,14 +67,25 @@ class TelemetryCollector:
         self._polls.append(_Poll(self._link.create_transfer(exchange), answers))
         self._polls[-1].transfer.start()
 
+    def record_reports(self, is_due: BoolArray, is_served: BoolArray) -> None:
+        self.has_report = np.where(is_due, is_served, self.has_report)
+        self._merge_answers(self._reports, self._read_homes(), is_served)
+
     def create_telemetry(self, header: tuple[int, int, int], token: Token) -> Telemetry:
         self._link.deliver_due()
         self._receive_answers()
         if not self._link.max_delay_s:
             self._received = {}
         arrays = dict(self._received or self._read_homes())
+        is_online, polled = self._is_online, self._homes.polled
+        if len(polled.indices):
+            reports = {name: self._reports[name] for name in self._reports.keys() & arrays}
+            self._merge_answers(arrays, reports, polled.is_polled)
+            is_online = self.has_report | (is_online & polled.is_direct)
+            # The gateway turns its own token into the end time that such a home is given.
+            self._homes.leases.record_tokens(polled.is_polled & self.is_own, token.time_s, None)
         offline = np.full_like(arrays["status"], OFFLINE)
-        arrays["status"] = select_answers(self._is_online, arrays["status"], offline)
+        arrays["status"] = select_answers(is_online, arrays["status"], offline)
         if (read_s := arrays.pop(_READ_TIME, None)) is not None:
             arrays["reading_age_ms"] = np.rint(1000 * (token.time_s - read_s)).astype(np.int32)
         gateway, shard, model_version = header
@@ -95,7 +108,7 @@ class TelemetryCollector:
         homes = self._homes
         homes.expire_leases()
         powers, table = homes.sensors.powers, homes.equipment.table
-        stored_wh, storable_wh = homes.sensors.measure_battery_energy_wh(self._is_own)
+        stored_wh, storable_wh = homes.sensors.measure_battery_energy_wh(self.is_own)
         status, settled_epoch, settled_sequence = homes.leases.report_leases()
         default_export_w, default_import_w = homes.leases.state.default_w.copy()
         answers: _Answers = {
