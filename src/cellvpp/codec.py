@@ -13,15 +13,12 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import UNKNOWN
-
 _DTYPE_BY_CODE: Final[dict[int, np.dtype[Any]]] = {
     code: np.dtype(name)
     for code, name in enumerate(["?", "u1", "<i2", "<i4", "<i8", "<f4", "<f8"], start=1)
 }
 _CODE_BY_DTYPE: Final = {dtype: code for code, dtype in _DTYPE_BY_CODE.items()}
 _NARROW_CODE: Final = 8
-_NARROW_UNKNOWN: Final = -(2**15)
 
 
 def _encode_array(array: NDArray[Any]) -> object:
@@ -30,26 +27,18 @@ def _encode_array(array: NDArray[Any]) -> object:
 
 
 def _encode_narrow_array(array: NDArray[Any]) -> object:
-    if array.dtype != np.int32 or array.ndim != 1 or array.max(initial=0) >= -_NARROW_UNKNOWN:
-        return _encode_array(array)
-    if array.min(initial=0) <= _NARROW_UNKNOWN:
-        if ((array <= _NARROW_UNKNOWN) & (array != UNKNOWN)).any():
-            return _encode_array(array)
-        array = array.clip(_NARROW_UNKNOWN, -_NARROW_UNKNOWN)
-    return msgspec.msgpack.Ext(_NARROW_CODE, array.astype("<i2").view(np.uint8).data)
+    from cellvpp.narrowing import encode_narrow  # Numba loads slowly, and few commands need it
 
-
-def _decode_narrow_array(payload: memoryview) -> NDArray[np.int32]:
-    narrow = np.frombuffer(payload, "<i2")
-    array = narrow.astype(np.int32)
-    if array.min(initial=0) == _NARROW_UNKNOWN:
-        array[array == _NARROW_UNKNOWN] = UNKNOWN
-    return array
+    if array.dtype == np.int32 and array.ndim == 1 and (payload := encode_narrow(array)):
+        return msgspec.msgpack.Ext(_NARROW_CODE, payload)
+    return _encode_array(array)
 
 
 def _decode_extension(code: int, payload: memoryview) -> NDArray[Any]:
     if code == _NARROW_CODE and not len(payload) % 2:
-        return _decode_narrow_array(payload)
+        from cellvpp.narrowing import decode_narrow
+
+        return decode_narrow(payload)
     dtype = _DTYPE_BY_CODE.get(code)
     if dtype is None or len(payload) % dtype.itemsize:
         raise msgspec.DecodeError(f"invalid array: type code {code}, {len(payload)} bytes")

@@ -15,6 +15,7 @@ from cellvpp.leases.ledger import Ledger, Lifetimes
 from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.model.compiler import compile_in_memory
 from cellvpp.model.topology import Shard, Topology
+from cellvpp.narrowing import compile_narrowing_kernels
 from cellvpp.protocol import gateway_frames as protocol
 from cellvpp.protocol.requests import GetCell, GetFeeder, PostTarget
 from cellvpp.protocol.timing import Timing
@@ -37,6 +38,7 @@ def create_node(phase_count: int) -> ControlNode:
 @cache
 def compile_kernels(phase_count: int) -> None:
     """Lease, dispatch and describe one cell, and discard the output."""
+    compile_narrowing_kernels()
     node, now_s = create_node(phase_count), 0.0
     (shard,) = node.settings.topology.shards
     # One of the two is still open when new offers arrive, which needs another kernel.

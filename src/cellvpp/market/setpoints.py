@@ -76,10 +76,10 @@ def _divide_pro_rata(
     taken_w: int, offered_w: int, sign: int, flexibility_w: Int32Array, change_w: Int32Array
 ) -> None:
     """Round each part down in fixed point, which vectorises, then hand out the watts left over."""
-    fraction = np.int32((taken_w << 16) // offered_w)
+    fraction = np.uint32((taken_w << 16) // offered_w)
     assigned_w = 0
     for device in range(len(change_w)):
-        part_w = np.int32(flexibility_w[device] * fraction >> 16)
+        part_w = np.int32(np.uint32(flexibility_w[device]) * fraction >> np.uint8(16))
         change_w[device] = sign * part_w
         assigned_w += int(part_w)
     start = 0

@@ -22,6 +22,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from cellvpp.arrays import KIND_COUNT, MAX_HOME_POWER_W, UNKNOWN, BoolArray, Int32Array
+from cellvpp.compiler import kernel
 from cellvpp.control.cell.alarms import AlarmTable
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.errors import ProtocolError
@@ -43,6 +44,7 @@ from cellvpp.protocol.gateway_frames import (
     Telemetry,
     check_lengths,
 )
+from cellvpp.vectorisation import narrow_int32
 
 
 def _create_fixed_range(minimum: int, maximum: int, low_tolerance: int = 0) -> ValidRange:
@@ -180,6 +182,8 @@ class FrameValidator:
         self, gateway: Gateway, frame: Acknowledgement
     ) -> Acknowledgement:
         valid = self._ranges.home_change_w.select_rows(gateway.homes)
+        if not _count_larger(frame.confirmed_w, valid.high_threshold):
+            return frame
         return replace(
             frame, confirmed_w=self._discard_faults(gateway, frame, "confirmed_w", valid)
         )
@@ -224,6 +228,8 @@ class FrameValidator:
         valid: ValidRange,
         is_reporting: BoolArray | None = None,
     ) -> NDArray[Any]:
+        if _is_inside(values := getattr(frame, name), valid.minimum, valid.maximum):
+            return np.asarray(values)
         self._report_faults(gateway, frame, name, valid, is_reporting)
         return _clip_to_range(getattr(frame, name), valid)
 
@@ -240,6 +246,8 @@ class FrameValidator:
         `is_reporting` marks those of the gateway's homes whose values count.
         """
         values, axis = getattr(frame, name), ARRAY_AXES[type(frame)][name]
+        if _is_inside(values, valid.low_threshold, valid.high_threshold):
+            return np.zeros(0, np.intp)
         faults = np.flatnonzero((values < valid.low_threshold) | (values > valid.high_threshold))
         faults = faults.compress(values[faults] != UNKNOWN)
         if not len(faults):
@@ -283,6 +291,22 @@ def _replace_unknown_powers(frame: Telemetry) -> Telemetry:
     for name, power_w in powers_w.items():
         powers_w[name] = np.where(power_w == UNKNOWN, frame.preferred_w, power_w) * is_known
     return replace(frame, **powers_w)
+
+
+@kernel
+def _count_larger(values: Int32Array, bounds: Int32Array) -> int:
+    """Count the known values whose magnitude exceeds their bound. Dispatch waits for this pass."""
+    count = 0
+    for index in range(len(values)):
+        value, bound = values[index], bounds[index]
+        count += (value > bound) | ((value < narrow_int32(-bound)) & (value != UNKNOWN))
+    return count
+
+
+def _is_inside(values: NDArray[Any], lowest: NDArray[Any], highest: NDArray[Any]) -> bool:
+    if lowest.ndim:
+        return not ((values < lowest).any() or (values > highest).any())
+    return bool(lowest <= values.min() and values.max() <= highest)
 
 
 def _clip_to_range(values: NDArray[Any], valid: ValidRange) -> NDArray[Any]:

@@ -10,6 +10,7 @@ from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.minimal import MinimalGrid
 from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.model.compiler import compile_in_memory
+from cellvpp.narrowing import compile_narrowing_kernels
 from cellvpp.protocol.gateway_frames import Envelopes, Poll, Setpoints
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import FieldLink
@@ -30,6 +31,7 @@ def compile_model_kernels(phase_count: int, model: FieldModelName) -> None:
     """Play one interval on a grid of one cell, and discard the output."""
     index, store = compile_in_memory(MinimalGrid(phase_count), Planning(), Timing())
     (shard,) = index.shards
+    compile_narrowing_kernels()
     event = FieldLink(at_s=0, duplicate=1)
     settings = FleetSettings(
         boot_id=1,
