@@ -83,7 +83,7 @@ class FieldAudit:
 
         def solve_load_only() -> Solution:
             load_only = injections._replace(
-                active_w=injections.active_w.clip(-self._powers.load_w, 0)
+                active_w=injections.active_w.clip(-self._powers.load_w, 0, dtype=np.float32)
             )
             return PowerFlow(self._grid).try_solve_feeders(load_only, feeders)
 

@@ -53,11 +53,11 @@ def test_polled_home_follows_its_caps_until_its_longer_lease_expires(head):
     head.run_for(125)
     assert np.array_equal(head.poll_homes().status == LEASED, is_polled)
     assert head.powers.actual_w[SOLAR, is_polled].max() == 300
-    assert not head.powers.actual_w[EV_CHARGER, is_polled].any()
+    assert (head.powers.actual_w >= head.powers.maximum_w)[EV_CHARGER, is_polled].all()
     head.run_for(10)
     assert not head.state.is_leased.any()
     assert head.powers.actual_w[SOLAR, is_polled].max() > 1000
-    assert head.powers.actual_w[EV_CHARGER, is_polled].any()
+    assert (head.powers.actual_w < head.powers.maximum_w)[EV_CHARGER, is_polled].any()
     assert head.list_records(Violation) == []
 
 

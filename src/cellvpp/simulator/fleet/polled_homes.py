@@ -58,9 +58,10 @@ def _apply_caps(
         solar_w = ev_charger_w = 0
         generation_cap_w, load_cap_w = caps_w[0, index], caps_w[1, index]
         if state.is_leased[home] and max(generation_cap_w, load_cap_w) >= 0:
-            baseline_w = compute_baseline(powers, state.applied_w, home).power_w
+            baseline_w, _, maximum_w, _ = compute_baseline(powers, state.applied_w, home)
             if load_cap_w >= 0:
-                ev_charger_w = max(-load_cap_w - baseline_w[EV_CHARGER], 0)
+                capped_w = min(-load_cap_w, maximum_w[EV_CHARGER])
+                ev_charger_w = max(capped_w - baseline_w[EV_CHARGER], 0)
             export_w = sum_powers(baseline_w) + ev_charger_w - powers.load_w[home]
             solar_w = min(state.applied_w[EXPORT, home] - export_w, 0)
             if generation_cap_w >= 0:
