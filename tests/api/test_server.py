@@ -39,6 +39,7 @@ async def test_routes_forward_their_parameters():
         ("/v1/feeders/1/derate", '{"factor": 0.5, "rating_version": 2}'): (
             requests.DerateFeeder(1, 0.5, 2)
         ),
+        ("/v1/homes/3/disconnection", "{}"): requests.ConfirmDisconnection(3),
         ("/v1/nodes/2/drain", '{"is_drained": false}'): requests.DrainNode(2, False),
         ("/v1/recovery", '{"lost_nodes": [1]}'): requests.RecoverGroups([1]),
     }

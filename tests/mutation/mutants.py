@@ -137,7 +137,7 @@ MUTANTS = {
     "rule-8-envelope-outlives-its-grant": Mutant(
         "control.cell.leasing.issuer",
         "longest_s.clip(0, ",
-        "longest_s.clip(timing.envelope_lease_s, ",
+        "longest_s.clip(terms.lease_s, ",
         CLUSTER_TESTS + "test_rule_8_envelopes_end_with_the_last_grant_of_a_cut_cell",
     ),
     "rule-8-no-drift-margin": Mutant(

@@ -185,6 +185,10 @@ class Client:
         body = _validate_input(schemas.Derate, factor=float(factor), rating_version=version)
         return await self._post(f"/v1/feeders/{feeder_id}/derate", body, views.FeederView)
 
+    async def confirm_disconnection(self, home_id: int) -> views.HomeView:
+        path = f"/v1/homes/{home_id}/disconnection"
+        return await self._post(path, schemas.Input(), views.HomeView)
+
     async def drain_node(self, node_id: int) -> views.Status:
         return await self._post(f"/v1/nodes/{node_id}/drain", schemas.Drain(True), views.Status)
 

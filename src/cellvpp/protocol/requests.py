@@ -75,6 +75,12 @@ class GetHome(BaseRequest, frozen=True):
     id: int
 
 
+class ConfirmDisconnection(BaseRequest, frozen=True):
+    """Releases the defaults that an offline home has not replaced. Answered by a `HomeView`."""
+
+    id: int
+
+
 class DrainNode(BaseRequest, frozen=True):
     """Moves a node's heads and replicas away, or lets them return. Answered by a `Status`."""
 
@@ -88,7 +94,8 @@ class RecoverGroups(BaseRequest, frozen=True):
     lost_nodes: list[int]
 
 
-WriteRequest = PostTarget | DerateFeeder | DrainNode  # may take effect without an answer
+# These may take effect without an answer.
+WriteRequest = PostTarget | DerateFeeder | DrainNode | ConfirmDisconnection
 # A derate starts with `GetFeeder`, which therefore does not queue behind these.
 BackgroundRead = ListFeeders | GetCell | GetHome
 OperatorRequest = DrainNode | RecoverGroups
@@ -102,6 +109,7 @@ HeadRequest = (
     | DerateFeeder
     | GetCell
     | GetHome
+    | ConfirmDisconnection
 )
 Request = HeadRequest | OperatorRequest
 

@@ -187,7 +187,7 @@ class HomeView(View, frozen=True):
     path_resistance_ohm: float  # from the cell's terminal: the x axis of a voltage profile
     load_w: int
     envelope: EnvelopeView
-    default: EnvelopeView
+    default: EnvelopeView  # the largest that it may have stored
     lease: LeaseView | None
     binding_constraint: str
     setpoints_w: dict[str, int]  # by device kind: the change from its baseline

@@ -71,6 +71,11 @@ async def get_home(call: Call[IdParameters, None]) -> Response:
     return await forward_read(call, requests.GetHome(call.parameters.id))
 
 
+async def confirm_disconnection(call: Call[IdParameters, Input]) -> Response:
+    """Confirm that an offline home is off the network, which releases its earlier defaults."""
+    return await forward_request(call, requests.ConfirmDisconnection(call.parameters.id))
+
+
 ENDPOINTS: Final = (
     Endpoint("GET", "/v1/capacity", get_capacity, views.Capacity),
     Endpoint("GET", "/v1/feeders", list_feeders, views.FeederTable),
@@ -80,4 +85,7 @@ ENDPOINTS: Final = (
     Endpoint("GET", "/v1/cells/{id}", get_cell, views.CellView),
     Endpoint("GET", "/v1/homes", find_homes, HomeList),
     Endpoint("GET", "/v1/homes/{id}", get_home, views.HomeView),
+    Endpoint(
+        "POST", "/v1/homes/{id}/disconnection", confirm_disconnection, views.HomeView, "operate"
+    ),
 )

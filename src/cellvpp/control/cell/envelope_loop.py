@@ -49,8 +49,9 @@ class EnvelopeLoop:
         self._summary_sent_s = -math.inf
         self._granted_token_s = -math.inf
         self.alarms = AlarmTable(context, model)
-        is_polled = np.zeros(len(telemetry.status), np.bool_)
-        self.issuer = EnvelopeIssuer(context, state, model.cells, telemetry, is_polled)
+        self.issuer = EnvelopeIssuer(
+            context, state, model.cells, telemetry, model.register.is_polled
+        )
         self.planner = EnvelopePlanner(model.cells, telemetry, self.issuer.ledger.limits)
         self.backstop = VoltageBackstop(
             model, telemetry, context.settings.planning, context.timing, self.issuer.ledger.ceilings
@@ -106,7 +107,9 @@ class EnvelopeLoop:
             yield from self.backstop.update_ceilings(
                 self.planner.desired_w, ledger.limits, self.offering.setpoints_w
             )
-            self.issuer.set_ceilings(self.backstop.ceilings_w, None)
+            self.issuer.set_ceilings(
+                self.backstop.ceilings_w, self.backstop.get_sustained_ceilings_w()
+            )
             yield from self.issuer.start_round(
                 self.planner.desired_w, lambda: context.start_task(self._publish_offers())
             )
@@ -121,6 +124,7 @@ class EnvelopeLoop:
             is_unexpired = issuer.expiry_s > now_s
             is_offering = issuer.is_leased & is_unexpired & ~issuer.is_refusing
         self.offering.set_ceilings(issuer.ledger.ceilings)
+        self.offering.set_defaults(issuer.ledger.default_charges)
         self.offering.update(issuer.ledger.limits, is_offering, issuer.expiry_s, now_s)
         self._send_summary()
         if digest := self.estimator.pop_changed_digest():

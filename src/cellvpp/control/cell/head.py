@@ -18,6 +18,7 @@ from cellvpp.errors import ProtocolError
 from cellvpp.model.gateway_scope import locate_gateways
 from cellvpp.protocol.gateway_frames import (
     LAPSED,
+    OFFLINE,
     Acknowledgement,
     ChangeNotice,
     FieldFrame,
@@ -26,7 +27,7 @@ from cellvpp.protocol.gateway_frames import (
     Telemetry,
 )
 from cellvpp.protocol.messages import Call, Grants, Metering, RoleMessage, Shares
-from cellvpp.protocol.requests import GetCell, GetHome
+from cellvpp.protocol.requests import ConfirmDisconnection, GetCell, GetHome, Refusal
 
 
 class CellHead:
@@ -92,9 +93,21 @@ class CellHead:
                 respond(self._inspector.describe_cell(self.model.shard.cells.index(cell)))
             case GetHome(home):
                 respond(self._inspector.describe_home(self.model.shard.homes.index(home)))
+            case ConfirmDisconnection(home):
+                self._confirm_disconnection(home, respond)
 
     def handle_new_parent(self) -> None:
         self.envelopes.resend_summary()
+
+    def _confirm_disconnection(self, home_id: int, respond: Respond) -> None:
+        home = self.model.shard.homes.index(home_id)
+        if self.telemetry.status[home] != OFFLINE:
+            respond(Refusal("conflict", f"home {home_id} is online, so it is not disconnected"))
+            return
+        self.envelopes.issuer.confirm_disconnection(
+            home, lambda: respond(self._inspector.describe_home(home))
+        )
+        self.envelopes.refresh.request()
 
     def _handle_valid_frame(self, gateway: Gateway, frame: FieldFrame) -> None:
         self._monitor.record_frame(gateway)
@@ -115,7 +128,7 @@ class CellHead:
     def _handle_telemetry(self, gateway: Gateway, frame: Telemetry) -> None:
         issuer = self.envelopes.issuer
         self.telemetry.store(gateway, frame, self.context.now_s)
-        issuer.record_telemetry(gateway, frame)
+        issuer.record_telemetry(gateway)
         refusing_homes = gateway.home_indices[issuer.is_refusing[gateway.homes]]
         self.envelopes.alarms.set_alarm(
             gateway, "home", refusing_homes, "holds no lease, although it was sent one"

@@ -98,7 +98,7 @@ class CellInspector:
         load_w = telemetry.load_w[homes].tolist()
         path_ohm = _sum_path_resistance(model.grid.lv, cell, settings.planning.nominal_voltage_v)
         resistance_ohm = path_ohm[model.grid.lv.connection_bus[homes]].round(5).tolist()
-        defaults = _describe_envelopes(model.cells.default_limits_w[:, homes])
+        defaults = _describe_envelopes(issuer.ledger.default_charges[:, homes])
         envelopes = _describe_envelopes(issuer.ledger.limits[:, homes])
         constraints = self._list_constraints(cell, homes)
         setpoints_w, confirmed_w = self._list_setpoints(cell, homes), self._list_confirmed_w(homes)

@@ -40,6 +40,10 @@ class CellOffering:
         """Bound the dispatch from the next `update` on, also below zero, where no lease can."""
         self.ceilings_w = ceilings_w
 
+    def set_defaults(self, default_limits_w: Int32Array) -> None:
+        """Set the limits that homes fall back to, from the next `update` on."""
+        self._default_limits_w = default_limits_w
+
     def update(
         self, limits_w: Int32Array, is_leased: BoolArray, lease_expiry_s: Float64Array, now_s: float
     ) -> None:

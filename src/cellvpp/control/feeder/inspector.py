@@ -36,7 +36,7 @@ class FeederInspector:
             for cell_grants in (
                 charges,
                 grants.ledger.reduce_to_fit(grants.ledger.limits, grants.check_fit),
-                model.feeders.default_grants,
+                grants.ledger.default_charges,
             )
         )
         is_pending = not grants.check_fit(Horizon.FAST, charges, np.array([feeder], np.int32))[0]

@@ -12,6 +12,7 @@ from cellvpp.leases.terms import Token
 from cellvpp.model.topology import DISPATCHER_GROUP, Topology, get_role
 from cellvpp.protocol.messages import Beacon, Call, Reply
 from cellvpp.protocol.requests import (
+    ConfirmDisconnection,
     DerateFeeder,
     GetCell,
     GetFeeder,
@@ -114,7 +115,7 @@ def _find_group(topology: Topology, request: Request) -> int | Refusal:
             axis = "feeders"
         case GetCell(index):
             axis = "cells"
-        case GetHome(index):
+        case GetHome(index) | ConfirmDisconnection(index):
             axis = "homes"
         case _:
             return DISPATCHER_GROUP

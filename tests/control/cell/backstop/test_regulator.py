@@ -9,6 +9,7 @@ from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.protocol.requests import GetCell
 from cellvpp.protocol.views import CellView
 from tests.control.cell.backstop.support import CELL_GROUP, SLOW_TIMING, Plant
+from tests.control.support import restart_every_node
 from tests.simulator.virtual.clusters import record_messages
 from tests.support import run_cli
 
@@ -77,11 +78,13 @@ def test_low_reading_stops_curtailment_before_the_next_target():
     assert plant.network.net_export_w[-1].sum() >= 0.98 * baseline_w
 
 
-def test_limits_below_the_default_survive_a_failover_and_become_sustained():
+def test_limits_below_the_default_survive_a_failover_and_lower_the_stored_defaults():
     plant = Plant()
+    stored_w = plant.shard.homes.leases.state.default_w
+    original_w = stored_w.copy()
     plant.step_source_to(1.2)
     plant.run_for(8)
-    assert plant.get_backstop().get_sustained_ceilings_w().all()
+    np.testing.assert_array_equal(stored_w, original_w)
     frames = record_messages(plant.cluster, Envelopes)
     # These readings are inside the deadband, so a new head has no reason of its own to act.
     plant.network.false_readings_mpu = dict.fromkeys(range(plant.grid.home_count), 1096)
@@ -90,11 +93,16 @@ def test_limits_below_the_default_survive_a_failover_and_become_sustained():
     plant.run_for(72)
     assert len({frame.lease_id.epoch for frame in frames}) == 2
     assert max(frame.export_limit_w.max() for frame in frames) == 0
-    has_default = plant.shard.homes.leases.state.default_w[EXPORT] > 0
-    sustained_w = plant.get_backstop().get_sustained_ceilings_w()
-    assert has_default.any()
-    np.testing.assert_array_equal(sustained_w[EXPORT] == 0, has_default)
-    assert sustained_w[IMPORT].all()
+    assert original_w[EXPORT].any() and not stored_w[EXPORT].any()
+    np.testing.assert_array_equal(stored_w[IMPORT], original_w[IMPORT])
+    restart_every_node(plant.cluster)
+    plant.run_for(20)
+    assert not stored_w[EXPORT].any()
+
+    plant.network.false_readings_mpu, plant.network.source_step_pu = {}, 0
+    plant.run_for(40)
+
+    np.testing.assert_array_equal(stored_w, original_w)
 
 
 def test_feeder_relieves_a_cell_that_has_nothing_left_to_reduce():

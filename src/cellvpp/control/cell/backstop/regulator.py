@@ -25,7 +25,7 @@ from cellvpp.protocol.gateway_frames import OFFLINE
 from cellvpp.protocol.timing import Timing
 
 HOLD_S: Final = 60.0
-SUSTAINED_S: Final = 60.0  # below the default, after which the stored default should follow
+SUSTAINED_S: Final = 60.0  # below the default, after which the stored default follows
 
 _RELEASE_GAIN: Final = 0.5  # of the headroom, per time that a change takes to reach the readings
 _SUSPECT_READING_COUNT: Final = 3
@@ -62,8 +62,10 @@ class VoltageBackstop:
         # (2, homes); replaced rather than changed. Below zero, it bounds only the dispatch.
         self.ceilings_w = inherited_w
 
-    def get_sustained_ceilings_w(self) -> Int32Array:
+    def get_sustained_ceilings_w(self) -> Int32Array | None:
         """Return the ceilings that have been below the default for `SUSTAINED_S` in this epoch."""
+        if not self._has_ceilings.any():
+            return None
         is_sustained = self._below_default_for_s >= SUSTAINED_S
         return np.where(is_sustained, self.ceilings_w.clip(0), NO_CEILING)
 

@@ -1,9 +1,9 @@
 """Turns desired limits into envelope leases: rules 2, 3, 7 and 8 on the cell's side."""
 
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable
 from functools import partial
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 import numpy as np
 
@@ -33,9 +33,10 @@ from cellvpp.protocol.gateway_frames import (
     NO_LEASE,
     OFFLINE,
     Envelopes,
-    Telemetry,
 )
 from cellvpp.protocol.messages import GrantRequest
+
+_MAX_AWAITING_COUNT: Final = 1024  # earlier confirmations take effect, but get no answer
 
 
 class _HomeClass(NamedTuple):
@@ -59,6 +60,7 @@ class EnvelopeIssuer:
         self._logged_image = state.ledger  # then each round's, which shares its unchanged arrays
         self._telemetry = telemetry
         self._fit_caches: dict[Horizon, FitCache] = defaultdict(lambda: FitCache(model, home_start))
+        self._awaiting_commit: deque[Callable[[], None]] = deque(maxlen=_MAX_AWAITING_COUNT)
         self._needs = GrantNeeds(model, home_start)
         self._classes = {Horizon.FAST: _HomeClass(timing.direct, ~is_polled)}
         if timing.polled and is_polled.any():
@@ -81,12 +83,16 @@ class EnvelopeIssuer:
         self.is_refusing: BoolArray = np.zeros(len(telemetry.status), np.bool_)
         self._unconfirmed_since_s = np.full(len(telemetry.status), np.inf)
 
-    def record_telemetry(self, gateway: Gateway, frame: Telemetry) -> None:
-        """Apply the releases in `frame`, which has been stored, and update `is_refusing`."""
-        context, homes = self._context, gateway.homes
-        self.ledger.release(self._telemetry.settled_id[gateway.home_span], gateway.home_span.start)
+    def record_telemetry(self, gateway: Gateway) -> None:
+        """Apply the releases and defaults that `gateway` has reported, and update `is_refusing`."""
+        context, telemetry = self._context, self._telemetry
+        homes, span = gateway.homes, gateway.home_span
+        self.ledger.release(telemetry.settled_id[span], span.start)
+        reported_w = telemetry.default_w[:, span] * (telemetry.status[span] != OFFLINE)
+        self.ledger.charge_reported_defaults(reported_w, span.start)
         since_s = self._unconfirmed_since_s[homes]
-        since_s[self._telemetry.status[homes] != LAPSED] = np.inf
+        since_s[telemetry.status[homes] != LAPSED] = np.inf
+        self._unconfirmed_since_s[homes] = since_s  # a copy if `homes` is an index array
         self.is_refusing[homes] = since_s < context.now_s - context.timing.renewal_s / 2
 
     def compute_unconfirmed_fraction(self, gateway: Gateway) -> float:
@@ -95,12 +101,20 @@ class EnvelopeIssuer:
         return float((is_unconfirmed & ~self.is_refusing[gateway.homes]).mean())
 
     def set_ceilings(self, leases_w: Int32Array, defaults_w: Int32Array | None) -> None:
-        """Cap the leases of the following rounds, and the defaults that they send."""
-        target_w = self.target_defaults_w
-        self.ledger.ceilings = leases_w
-        self.ledger.target_defaults = (
-            target_w if defaults_w is None else np.minimum(target_w, defaults_w)
-        )
+        """Cap the leases of the following rounds, and the defaults that they send.
+
+        Homes write each new default to storage, so a capped default does not follow its cap upward.
+        """
+        ledger, target_w = self.ledger, self.target_defaults_w
+        if defaults_w is not None:
+            capped_w = np.minimum(defaults_w, ledger.defaults)
+            target_w = np.where(defaults_w < target_w, capped_w, target_w)
+        ledger.ceilings, ledger.target_defaults = leases_w, target_w
+
+    def confirm_disconnection(self, home: int, on_committed: Callable[[], None]) -> None:
+        """Release the older defaults of `home`. The next round commits that."""
+        self.ledger.confirm_disconnection(np.array([home], np.int32))
+        self._awaiting_commit.append(on_committed)
 
     def create_grant_request(
         self, curves: Float32Array | None, desired_w: Int32Array
@@ -130,12 +144,14 @@ class EnvelopeIssuer:
         grant_id, holds_newest = self.grants.newest_id, self.grants.holds_newest()
         selected = {horizon: self._select_homes(horizon) for horizon in self._classes}
         is_leased = np.logical_or.reduce(list(selected.values()))
-        lapsed_homes = np.flatnonzero(is_leased & (telemetry.status == LAPSED))
+        lapsed_homes = np.flatnonzero(selected[Horizon.FAST] & (telemetry.status == LAPSED))
         lease_round = yield from self.ledger.issue_round_in_steps(
             {horizon: Requests(desired_w, homes) for horizon, homes in selected.items()},
             check_fit,
             context.now_s,
         )
+        callbacks = [on_sent, *self._awaiting_commit]
+        self._awaiting_commit.clear()
         yield
         frames = [
             (
@@ -149,13 +165,13 @@ class EnvelopeIssuer:
         def send_round() -> None:
             for gateway, request, frame in frames:
                 context.send_to_gateway(gateway.id, frame)
-                expiry_s = np.add(frame.duration_s, request.received_s, dtype=float)
-                self.expiry_s[gateway.homes] = expiry_s.repeat(np.diff(gateway.home_start))
+                self._record_expiry(gateway, request, frame)
             self.released_id, self.has_released = grant_id, lease_round.fits & holds_newest
             self.is_leased, self._logged_image = is_leased, lease_round.image
             since_s = self._unconfirmed_since_s
             since_s[lapsed_homes] = np.minimum(since_s[lapsed_homes], context.now_s)
-            on_sent()
+            for callback in callbacks:
+                callback()
 
         change = encode_change(self._logged_image, lease_round.image)
         context.commit(LeaseRound(change), send_round)
@@ -165,7 +181,10 @@ class EnvelopeIssuer:
         context, telemetry = self._context, self._telemetry
         terms, is_member = self._classes[horizon]
         settled_s = context.now_s + context.timing.compute_margins(terms).settle_s
-        has_grant = telemetry.expand_to_homes(self.grants.is_valid_at(settled_s, horizon))
+        is_planned = self.grants.is_valid_at(context.now_s)  # the planner fills the fast grant
+        has_grant = telemetry.expand_to_homes(
+            is_planned & self.grants.is_valid_at(settled_s, horizon)
+        )
         return np.not_equal(telemetry.status, OFFLINE) & has_grant & is_member
 
     def _check_fit(
@@ -184,17 +203,42 @@ class EnvelopeIssuer:
         is_leased: BoolArray,
         grant_expiry_s: Float64Array,
     ) -> Envelopes:
-        timing = self._context.timing
-        longest_s = timing.margins.compute_settled_duration_s(
-            request, grant_expiry_s[Horizon.FAST, gateway.cells]
-        )
+        timing, durations_s = self._context.timing, {}
+        for horizon, (terms, _) in self._classes.items():
+            longest_s = timing.compute_margins(terms).compute_settled_duration_s(
+                request, grant_expiry_s[horizon, gateway.cells]
+            )
+            durations_s[horizon] = longest_s.clip(0, terms.lease_s).astype(np.float32)
         limits_w = lease_round.image.limits[:, gateway.homes].copy()
         limits_w[EXPORT, ~is_leased[gateway.homes]] = NO_LEASE
         return Envelopes(
             *gateway.header,
             request.token,
             lease_round.lease_id,
-            longest_s.clip(0, timing.envelope_lease_s).astype(np.float32),
+            durations_s[Horizon.FAST],
             limits_w[EXPORT],
             limits_w[IMPORT],
+            durations_s.get(Horizon.SLOW),
+            *self._select_defaults(gateway, is_leased),
         )
+
+    def _select_defaults(
+        self, gateway: Gateway, is_leased: BoolArray
+    ) -> tuple[Int32Array | None, Int32Array | None]:
+        """Return the defaults if a home may have others, because any release acknowledges them."""
+        ledger, homes = self.ledger, gateway.homes
+        defaults_w = ledger.defaults[:, homes]
+        is_outdated = self._telemetry.default_w[:, homes] != defaults_w
+        if ledger.default_charges is not ledger.defaults:
+            is_outdated |= ledger.default_charges[:, homes] != defaults_w
+        if not (is_outdated & is_leased[homes]).any():
+            return None, None
+        return defaults_w[EXPORT].copy(), defaults_w[IMPORT].copy()
+
+    def _record_expiry(self, gateway: Gateway, request: LeaseRequest, frame: Envelopes) -> None:
+        home_counts = np.diff(gateway.home_start)
+        duration_s = frame.duration_s.repeat(home_counts)
+        if frame.polled_duration_s is not None:
+            is_polled = self._classes[Horizon.SLOW].is_member[gateway.homes]
+            np.copyto(duration_s, frame.polled_duration_s.repeat(home_counts), where=is_polled)
+        self.expiry_s[gateway.homes] = np.add(duration_s, request.received_s, dtype=float)
