@@ -14,7 +14,9 @@ class Mutant(NamedTuple):
 HOLDER_TESTS = "leases/test_holder.py::"
 LEDGER_TESTS = "leases/test_ledger.py::"
 HORIZON_TESTS = "leases/test_horizons.py::"
-ISSUER_TESTS = "control/cell/test_issuer.py::"
+DEFAULT_TESTS = "control/cell/leasing/test_defaults.py::"
+CLASS_TESTS = "control/cell/leasing/test_lease_classes.py::"
+ISSUER_TESTS = "control/cell/leasing/test_issuer.py::"
 HOME_TESTS = "simulator/fleet/test_home_leases.py::"
 CLUSTER_TESTS = "simulator/virtual/test_rules.py::"
 
@@ -113,7 +115,7 @@ MUTANTS = {
     "rule-7-cell-releases-before-charges-fit": Mutant(
         "control.cell.leasing.issuer",
         "lease_round.fits & holds_newest",
-        "holds_newest",
+        "np.ones_like(lease_round.fits) & holds_newest",
         CLUSTER_TESTS + "test_rule_7_cell_keeps_its_grant_while_its_homes_hold_old_envelopes",
     ),
     "rule-7-cell-releases-before-commit": Mutant(
@@ -255,6 +257,51 @@ MUTANTS = {
         "pass",
         "leases/test_live_leases.py",
         is_in_kernel=True,
+    ),
+    "cell-trusts-the-models-default": Mutant(
+        "control.cell.leasing.issuer",
+        "self.ledger.charge_reported_defaults(reported_w, span.start)",
+        "pass",
+        DEFAULT_TESTS
+        + "test_larger_defaults_of_an_old_configuration_are_charged_and_then_replaced",
+    ),
+    "feeder-trusts-the-models-default": Mutant(
+        "control.feeder.grant_loop",
+        "self.ledger.charge_reported_defaults(request.default_grants)",
+        "pass",
+        DEFAULT_TESTS
+        + "test_larger_defaults_of_an_old_configuration_are_charged_and_then_replaced",
+    ),
+    "default-grant-fits-the-present-rating": Mutant(
+        "control.feeder.grant_loop",
+        "np.zeros_like(rating_factor)",
+        "rating_factor",
+        DEFAULT_TESTS + "test_default_moves_to_another_cell_only_after_a_confirmed_disconnection",
+    ),
+    "unacknowledged-default-is-not-sent": Mutant(
+        "control.cell.leasing.issuer",
+        "if ledger.default_charges is not ledger.defaults:",
+        "if False:",
+        DEFAULT_TESTS + "test_lowered_default_is_sent_while_a_larger_one_may_still_arrive",
+    ),
+    "slow-grant-is-charged-as-fast": Mutant(
+        "control.feeder.grant_loop",
+        "(0.0, timing.slow_grant_lease_s)",
+        "(0.0, timing.grant_lease_s)",
+        CLASS_TESTS + "test_feeder_keeps_only_the_slow_grants_of_cut_cells_until_they_expire",
+    ),
+    "no-clock-allowance": Mutant(
+        "protocol.timing",
+        " + lease_class.clock_allowance_s",
+        "",
+        CLASS_TESTS
+        + "test_new_cell_head_charges_polled_leases_with_their_settle_time_and_clock_allowance",
+    ),
+    "recovery-ignores-polled-leases": Mutant(
+        "protocol.timing",
+        "self.slow_grant_lease_s if self.polled else ",
+        "",
+        CLASS_TESTS + "test_recovery_waits_for_the_longest_lease_of_any_class",
     ),
     "late-share-is-actuated": Mutant(
         "control.share_link",

@@ -10,8 +10,10 @@ CELL_COUNT = 3
 GRID = GridSpec(homes=30, cells=CELL_COUNT, feeders=1)
 
 
-def start_cluster(*events):
-    scenario = Scenario(grid=GRID, cluster=ClusterTable(separate_heads=True), events=events)
+def start_cluster(*events, **options):
+    scenario = Scenario(
+        grid=GRID, cluster=ClusterTable(separate_heads=True), events=events, **options
+    )
     cluster = VirtualCluster(scenario)
     watch_promises(cluster)
     cluster.wait_until_ready()

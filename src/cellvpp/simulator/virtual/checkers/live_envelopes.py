@@ -2,14 +2,15 @@
 
 An envelope counts from the moment that it is sent, whether or not it arrives, because the network
 may deliver a copy at any time. It stops counting when the slowest clock has passed its expiry and
-the devices have settled, or when the home reports that it has settled on a newer one.
+the devices have settled, or when the home reports that it has settled on a newer one. A default
+counts in the same way, but has no expiry.
 """
 
 from typing import NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import Float64Array, Int32Array, Selection
+from cellvpp.arrays import BoolArray, Float32Array, Float64Array, Int32Array, Selection
 from cellvpp.model.topology import Shard
 from cellvpp.protocol.gateway_frames import NO_LEASE, OFFLINE, Envelopes, Telemetry
 from cellvpp.simulator.virtual.cluster import VirtualCluster
@@ -31,7 +32,7 @@ class LiveEnvelopes:
         simulation = cluster.fleet.machine.simulations[shard.id]
         self.homes, self._scopes = simulation.homes, simulation.gateways.scopes
         self._loop = cluster.loop
-        self._margins = cluster.scenario.timing.margins
+        self._timing = cluster.scenario.timing
         self._rounds: list[_SentRound] = []
         self._settled_ids = np.zeros(len(shard.homes), np.int64)
         cluster.network.add_observer(Envelopes, self._add_round)
@@ -39,30 +40,45 @@ class LiveEnvelopes:
 
     def compute_limits_w(self) -> Int32Array:
         """Return each home's maximum over its default and its live envelopes."""
-        now_s = self._loop.now_s
-        self._rounds = [sent for sent in self._rounds if sent.live_until_s.max() > now_s]
+        self._rounds = [sent for sent in self._rounds if self._find_live(sent).any()]
         limits_w = self.homes.leases.state.default_w.copy()
         for sent in self._rounds:
-            is_live = (sent.live_until_s > now_s) & (self._settled_ids[sent.homes] <= sent.lease_id)
+            is_live = self._find_live(sent)
             limits_w[:, sent.homes] = np.maximum(limits_w[:, sent.homes], sent.limits_w * is_live)
         return limits_w
 
+    def _find_live(self, sent: _SentRound) -> BoolArray:
+        is_unreleased = self._settled_ids[sent.homes] <= sent.lease_id
+        return is_unreleased & (sent.live_until_s > self._loop.now_s)
+
     def _add_round(self, packet: Packet) -> None:
         frame: Envelopes = packet.message
-        if frame.shard == self.shard.id:
-            scope = self._scopes[frame.gateway]
-            duration_s = frame.duration_s.astype(np.float64).repeat(np.diff(scope.home_start))
-            end_s = frame.token.time_s + duration_s / (1 - self._margins.clock_drift)
-            is_offered = (frame.export_limit_w != NO_LEASE) & (duration_s > 0)
-            limits_w = np.stack((frame.export_limit_w, frame.import_limit_w)) * is_offered
-            self._rounds.append(
-                _SentRound(
-                    frame.lease_id.pack(),
-                    scope.homes,
-                    limits_w,
-                    end_s + self._margins.settle_s,
-                )
-            )
+        if frame.shard != self.shard.id:
+            return
+        lease_id, homes = frame.lease_id.pack(), self._scopes[frame.gateway].homes
+        end_s = self._compute_end_s(frame, frame.duration_s, self._timing.margins.settle_s)
+        if (polled := self._timing.polled) and frame.polled_duration_s is not None:
+            late_s = polled.settle_s + polled.clock_allowance_s
+            polled_end_s = self._compute_end_s(frame, frame.polled_duration_s, late_s)
+            end_s = np.where(self.homes.polled.is_polled[homes], polled_end_s, end_s)
+        is_offered = frame.export_limit_w != NO_LEASE
+        limits_w = np.stack((frame.export_limit_w, frame.import_limit_w)) * is_offered
+        self._rounds.append(_SentRound(lease_id, homes, limits_w, end_s))
+        if frame.default_export_w is not None and frame.default_import_w is not None:
+            # A home stores the new default at once, but may follow the old one until it settles.
+            old_w = self.homes.leases.state.default_w[:, homes].copy()
+            new_w = np.stack((frame.default_export_w, frame.default_import_w))
+            forever_s = np.where(is_offered, np.inf, -np.inf)
+            self._rounds.append(_SentRound(lease_id - 1, homes, old_w, forever_s))
+            self._rounds.append(_SentRound(lease_id, homes, new_w, forever_s))
+
+    def _compute_end_s(
+        self, frame: Envelopes, duration_s: Float32Array, late_s: float
+    ) -> Float64Array:
+        """Return, for each home of `frame`, the last time at which it may act on such a lease."""
+        true_s = duration_s.astype(np.float64) / (1 - self._timing.margins.clock_drift)
+        end_s = np.where(duration_s > 0, frame.token.time_s + true_s + late_s, -np.inf)
+        return end_s.repeat(np.diff(self._scopes[frame.gateway].home_start))
 
     def _record_settled(self, packet: Packet) -> None:
         frame: Telemetry = packet.message

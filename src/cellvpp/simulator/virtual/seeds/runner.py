@@ -16,6 +16,7 @@ from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.network import Packet
 from cellvpp.simulator.virtual.run import VirtualRun
 from cellvpp.simulator.virtual.seeds.coverage import CoverageCounter
+from cellvpp.simulator.virtual.seeds.default_changes import schedule_default_changes
 from cellvpp.simulator.virtual.seeds.faults import FaultInjector
 from cellvpp.simulator.virtual.seeds.gateway_faults import GatewayFaultInjector
 from cellvpp.simulator.virtual.seeds.scenarios import draw_trial
@@ -51,6 +52,7 @@ def _play_trial(cluster: VirtualCluster, repair_at_s: float) -> list[str]:
     run = VirtualRun(cluster)
     injector = FaultInjector(run, repair_at_s)
     GatewayFaultInjector(cluster).schedule_faults(repair_at_s)
+    schedule_default_changes(cluster, repair_at_s)
     for desk in (run.desk, injector.second_desk):
         desk.observers.append(shortfall_checker.check_report)
     records = run.play_to_end()

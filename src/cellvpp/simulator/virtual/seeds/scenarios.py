@@ -9,6 +9,7 @@ from cellvpp.consensus.timing import ConsensusTiming
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.spec import GridCounts, GridSpec
 from cellvpp.simulator import field_events as events
+from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.scenario import ClusterTable, DeskTable, Scenario, Target
 from cellvpp.simulator.virtual.checkers.recovery import FINAL_PERIOD_S
 
@@ -49,6 +50,7 @@ def draw_trial(seed: int) -> Trial:
             replicas=3 if replicas == 3 else 5,
             separate_heads=rng.random() < 0.5,
         ),
+        field=_draw_field(random.Random(f"field {seed}")),
         desk=DeskTable(interval_s=interval_s, targets=tuple(targets)),
         events=tuple(
             _draw_field_event(rng, counts, repair_at_s)
@@ -65,6 +67,12 @@ def draw_trial(seed: int) -> Trial:
 def draw_duration_s(rng: random.Random, maximum_s: float) -> float:
     """Return a duration that is within a round trip, a renewal period or a lease, or beyond."""
     return min(rng.uniform(0, rng.choice((0.3, 4.0, 4.0, 14.0, 30.0, maximum_s))), maximum_s)
+
+
+def _draw_field(rng: random.Random) -> FieldSettings:
+    """Homes poll far more often than real ones, so that their leases also expire within a run."""
+    polled_fraction = rng.choices((0.0, 0.5, 1.0), (4, 1, 1))[0]
+    return FieldSettings(polled_fraction=polled_fraction, poll_interval_s=rng.choice((8.0, 16.0)))
 
 
 def _draw_counts(rng: random.Random) -> GridCounts:
