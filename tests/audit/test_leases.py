@@ -3,7 +3,7 @@ import pytest
 
 from cellvpp.audit.leases import LeaseChecker
 from cellvpp.audit.true_state import ControllerState, HomePowers
-from cellvpp.leases.terms import LeaseId, Token
+from cellvpp.leases.terms import LeaseId, LeaseMargins, Token
 from cellvpp.protocol.gateway_frames import Envelopes, Setpoints
 from cellvpp.protocol.timing import Timing
 
@@ -42,3 +42,19 @@ def test_one_expired_home_is_counted_while_the_other_is_live(shorten_lease, expe
     shorten_lease(checker)
 
     assert list(checker.check_homes(powers, state, 5.0).values()) == expected_counts
+
+
+@pytest.mark.parametrize("first_w", [5000, 400_000])
+def test_each_replaced_limit_is_permitted_for_exactly_the_settle_time(first_w):
+    default_w = np.zeros((2, 2), np.int32)
+    powers = HomePowers(default_w[0], *np.zeros((4, 3, 2), np.int32), default_w)
+    state = ControllerState(BOTH_HOMES, *[default_w] * 4, powers.preferred_w)
+    checker = LeaseChecker(default_w, Timing(grant_lease_s=35, margins=LeaseMargins(settle_s=15)))
+    for sequence, limit_w in enumerate((first_w, 3000, 1000, 1000)):
+        arrays = np.full(1, 99, np.float32), *np.full((2, 2), limit_w, np.int32)
+        frame = Envelopes(*HEADER[:-1], LeaseId(1, sequence), *arrays)
+        checker.observe_envelopes(frame, BOTH_HOMES, HOME_START, 4.0 * sequence)
+
+    for now_s, permitted_w in ((19, first_w), (19.01, 3000), (23, 3000), (23.01, 1000)):
+        powers.actual_w[0] = permitted_w, permitted_w + 1
+        assert checker.check_homes(powers, state, float(now_s))["exceed their envelope"] == 1

@@ -18,7 +18,14 @@ from cellvpp.arrays import (
     Int32Array,
     Int64Array,
 )
-from cellvpp.audit.true_state import APPLIED, ControllerState, HomePowers, clamp_total, sum_devices
+from cellvpp.audit.true_state import (
+    APPLIED,
+    ControllerState,
+    HomePowers,
+    clamp_total,
+    create_compact_zeros,
+    sum_devices,
+)
 from cellvpp.compiler import inline_kernel, kernel
 from cellvpp.protocol.gateway_frames import Envelopes, Setpoints
 from cellvpp.protocol.timing import Timing
@@ -46,7 +53,7 @@ class _ReplacedLimits(NamedTuple):
 class LeaseChecker:
     def __init__(self, default_w: Int32Array, timing: Timing, decay_s: float = 0.0) -> None:
         """Devices may take `decay_s` to return to their baseline once their setpoints end."""
-        self._decay_s = decay_s
+        self._decay_s, self._highest_w = decay_s, 0
         # By lease id, with the time by which all its homes have settled.
         self._replaced: dict[object, tuple[float, _ReplacedLimits]] = {}
         home_count = default_w.shape[1]
@@ -66,15 +73,17 @@ class LeaseChecker:
     ) -> None:
         deadline_s = frame.token.time_s + frame.duration_s.astype(np.float64) / self._slowest_rate
         limits_w = (frame.export_limit_w, frame.import_limit_w)
-        if frame.lease_id in self._replaced:
-            _, replaced = self._replaced[frame.lease_id]
+        held_w = self._permissions.limits_w
+        highest_w = self._highest_w = max(self._highest_w, held_w.max())
+        if (key := (frame.lease_id, highest_w > np.iinfo(np.int16).max)) in self._replaced:
+            _, replaced = self._replaced[key]
         else:
             replaced = _ReplacedLimits(
                 now_s,
-                np.zeros_like(self._permissions.limits_w),
+                create_compact_zeros(held_w.shape, highest_w),
                 np.zeros(len(is_accepted), np.float32),
             )
-        self._replaced[frame.lease_id] = now_s + self._permissions.settle_s, replaced
+        self._replaced[key] = now_s + self._permissions.settle_s, replaced
         _record_replaced(self._permissions, is_accepted, replaced, now_s)
         self._record_defaults(frame, is_accepted, now_s)
         _record_envelopes(self._permissions, is_accepted, limits_w, deadline_s, home_start)
@@ -86,15 +95,15 @@ class LeaseChecker:
 
     def observe_setpoints(self, frame: Setpoints, is_accepted: BoolArray) -> int:
         """Return the number of homes that accepted `frame` after a higher sequence."""
-        count = _record_setpoints(
+        deadline_s = frame.token.time_s + frame.duration_s / self._slowest_rate
+        self._setpoints_live_until_s = min(self._setpoints_live_until_s, deadline_s)
+        return _record_setpoints(
             self._sequences,
             self._permissions.setpoint_deadline_s,
             is_accepted,
             frame.lease_id.sequence,
-            frame.token.time_s + frame.duration_s / self._slowest_rate,
+            deadline_s,
         )
-        self._setpoints_live_until_s = self._permissions.setpoint_deadline_s.min()
-        return count
 
     def observe_reboot(self, homes: Int32Array) -> None:
         self._sequences[homes] = 0
@@ -110,6 +119,8 @@ class LeaseChecker:
         """Return the number of homes that commit each kind of fault."""
         permissions = self._permissions
         expired_count = dispatched_count = 0
+        if self._setpoints_live_until_s < now_s <= self._envelopes_live_until_s:
+            self._setpoints_live_until_s = permissions.setpoint_deadline_s.min()
         if not (now_s <= self._envelopes_live_until_s and now_s <= self._setpoints_live_until_s):
             expired_count = _count_expired(permissions, state.is_leased, now_s)
             dispatched_count = _count_dispatched(permissions, powers, state, now_s, self._decay_s)
@@ -186,10 +197,10 @@ def _record_setpoints(
 ) -> int:
     count = 0
     for home in range(len(is_accepted)):
-        if is_accepted[home]:
-            count += sequence < sequences[home]
-            sequences[home] = sequence
-            deadlines_s[home] = deadline_s
+        previous, previous_s = sequences[home], deadlines_s[home]
+        count += is_accepted[home] & (sequence < previous)
+        sequences[home] = sequence if is_accepted[home] else previous
+        deadlines_s[home] = deadline_s if is_accepted[home] else previous_s
     return count
 
 

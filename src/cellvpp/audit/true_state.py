@@ -1,6 +1,9 @@
 """The state of a shard's homes. The simulator updates it in place, and the audit reads it."""
 
-from typing import Final, NamedTuple
+from typing import Any, Final, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
 
 from cellvpp.arrays import EXPORT, IMPORT, BoolArray, Int32Array
 from cellvpp.compiler import inline_kernel
@@ -31,6 +34,11 @@ class ControllerState(NamedTuple):
     applied_w: Int32Array  # above `held_w` while the devices settle
     remembered_w: Int32Array  # the baseline's envelope: `applied_w`, kept for a while after a lapse
     setpoint_w: Int32Array  # (KIND_COUNT, homes)
+
+
+def create_compact_zeros(shape: tuple[int, ...], bound_w: float) -> NDArray[Any]:
+    """Return an array for powers up to `bound_w`. 16 bits halve the memory of most shards."""
+    return np.zeros(shape, np.int16 if bound_w <= np.iinfo(np.int16).max else np.int32)
 
 
 @inline_kernel

@@ -64,7 +64,7 @@ def request_meter_reading(head, change_by_kind_w):
 @pytest.mark.parametrize("span_s", FIELD_MODELS["realistic"].response_s)
 def test_step_response_is_half_dead_time_and_half_first_order_lag(span_s):
     response = DeviceResponse(np.ones(2000, np.int32), span_s, 0.5, np.random.default_rng(1))
-    half_s = response.get_response_times_s() / 2
+    half_s = response.get_response_times_s()[response.devices.home.argsort()] / 2
 
     for step in range(-4, 60):
         for offset_s in (0.25, 0.6):  # a physics step, and a sample between two steps
@@ -76,6 +76,16 @@ def test_step_response_is_half_dead_time_and_half_first_order_lag(span_s):
             assert not change_w[half_s > time_s + 0.25].any()
             assert (abs(change_w - expected_w) < 1 + 100 / half_s).all()  # 0.1 s of the ramp
     assert (2 * half_s.min(), 2 * half_s.max()) == span_s
+
+
+def test_large_device_reaches_its_command_within_the_resolution_of_the_ring():
+    response = DeviceResponse(np.int32([500_000]), (1, 1), 0.5, np.random.default_rng(1))
+
+    for step in range(20):
+        change_w = np.int32([-1_000_000])
+        response.follow_commands(change_w, step / 2, is_step=True)
+
+    assert change_w[0] == pytest.approx(-1_000_000, abs=16)
 
 
 def test_a_tenth_of_devices_acknowledge_and_do_not_move_but_obey_their_envelope():

@@ -9,7 +9,7 @@ from cellvpp.arrays import (
     Int32Array,
 )
 from cellvpp.audit.true_state import APPLIED, REMEMBERED, ControllerState, HomePowers
-from cellvpp.compiler import inline_kernel, kernel
+from cellvpp.compiler import borrowing_kernel, inline_kernel, kernel
 from cellvpp.grid.model import Homes
 from cellvpp.market.home import DevicePowers
 from cellvpp.simulator.field_settings import FieldModel
@@ -35,7 +35,7 @@ class Actuators:
         self, homes: Homes, model: FieldModel, step_s: float, generator: np.random.Generator
     ) -> None:
         ratings_w = (homes.battery_w, homes.ev_charger_w, homes.solar_w)
-        self._model = model
+        self._model, self._ev_homes = model, np.flatnonzero(homes.ev_charger_w).astype(np.int32)
         self._responses = [
             DeviceResponse(rating_w, span_s, step_s, generator)
             for rating_w, span_s in zip(ratings_w, model.response_s, strict=True)
@@ -89,7 +89,7 @@ class Actuators:
             powers, state, change_w, self._availability_error, has_steps
         )
         if has_steps:
-            _round_baselines(powers, state, self._responses[EV_CHARGER].devices.home)
+            _round_baselines(powers, state, self._ev_homes)
 
 
 @kernel
@@ -158,15 +158,16 @@ def _apply_changes(
 
 @inline_kernel
 def _compute_rounding_w(powers: HomePowers, limits_w: Int32Array, home: int) -> int:
-    if powers.minimum_w[EV_CHARGER, home] == 0:
-        return 0
     baseline = compute_baseline(powers, limits_w, home)
     exact_w, rounded_w = baseline.power_w, _enforce_envelope(baseline, baseline.power_w, True)
     return rounded_w[0] + rounded_w[1] + rounded_w[2] - exact_w[0] - exact_w[1] - exact_w[2]
 
 
-@kernel
+@borrowing_kernel
 def _round_baselines(powers: HomePowers, state: ControllerState, ev_homes: Int32Array) -> None:
+    powers.rounding_w.fill(0)
     for home in ev_homes:
-        powers.rounding_w[APPLIED, home] = _compute_rounding_w(powers, state.applied_w, home)
-        powers.rounding_w[REMEMBERED, home] = _compute_rounding_w(powers, state.remembered_w, home)
+        if powers.minimum_w[EV_CHARGER, home]:  # a vehicle is connected
+            powers.rounding_w[APPLIED, home] = _compute_rounding_w(powers, state.applied_w, home)
+            rounding_w = _compute_rounding_w(powers, state.remembered_w, home)
+            powers.rounding_w[REMEMBERED, home] = rounding_w

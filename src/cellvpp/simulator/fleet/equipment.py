@@ -47,6 +47,7 @@ class Equipment:
         )
         load_w, rounding_w = np.zeros_like(actual_w[0]), np.zeros((2, grid.home_count), np.int32)
         self.powers = HomePowers(load_w, preferred_w, minimum_w, maximum_w, actual_w, rounding_w)
+        self.highest_rating_w = int(np.max((homes.battery_w, homes.ev_charger_w, homes.solar_w)))
         self.solar_time_s = float(solar_time_s)
         self.network = PowerFlow(grid)
         self._loads = Loads(grid.home_count, generator)
@@ -135,14 +136,3 @@ def gather_devices(table: DeviceTable, by_home_w: Int32Array) -> Int32Array:
         for device in get_span(table.band_start, band):
             by_device_w[device] = row_w[np.uint32(table.home[device])]
     return by_device_w
-
-
-@kernel
-def scatter_devices(table: DeviceTable, by_device_w: Int32Array) -> Int32Array:
-    """Convert the protocol's order to shape (KIND_COUNT, homes)."""
-    by_home_w = np.zeros((KIND_COUNT, table.home_start[-1]), np.int32)
-    for band in range(len(table.band_start) - 1):
-        row_w = by_home_w[band % KIND_COUNT]
-        for device in get_span(table.band_start, band):
-            row_w[np.uint32(table.home[device])] = by_device_w[device]
-    return by_home_w

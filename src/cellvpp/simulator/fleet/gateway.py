@@ -1,5 +1,6 @@
 """The gateway's side of the protocol for one shard."""
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
@@ -24,6 +25,7 @@ from cellvpp.protocol.gateway_frames import (
     Poll,
     Setpoints,
 )
+from cellvpp.simulator.fleet.arrivals import ATTEMPT_OFFSETS_S
 from cellvpp.simulator.fleet.homes import SimulatedHomes
 from cellvpp.simulator.fleet.link import Exchange, Link, select_answers
 from cellvpp.simulator.fleet.meters import Meters
@@ -43,6 +45,8 @@ class _Dispatch:
     node_id: int
     frame: Setpoints
     is_addressed: BoolArray  # (homes,)
+    answerable_until_s: float  # the answer to a later delivery misses the final acknowledgement
+    delivered_s: float = -math.inf
     confirmed_w: Int32Array | None = None  # (homes,) valid where a copy was delivered
     is_finished: bool = False
 
@@ -149,22 +153,27 @@ class ShardGateway:
         is_addressed = self._every_home
         if not frame.addressed.all():
             is_addressed = np.repeat(frame.addressed != 0, np.diff(self._home_start))
-        dispatch = self._dispatch = _Dispatch(node_id, frame, is_addressed)
+        timeout_s = _ACKNOWLEDGEMENT_POINT * self._settings.timing.report_cutoff_s
+        answerable_until_s = self._scheduler.now_s + (timeout_s + ATTEMPT_OFFSETS_S[-1]) / 2
+        dispatch = self._dispatch = _Dispatch(node_id, frame, is_addressed, answerable_until_s)
         self._schedule_meter_reading(dispatch)
         exchange = Exchange(
             partial(self._deliver_setpoints, dispatch),
             partial(self._send_acknowledgement, dispatch),
             self._telemetry.is_awaited & is_addressed & self._homes.polled.is_direct,
-            _ACKNOWLEDGEMENT_POINT * self._settings.timing.report_cutoff_s,
+            timeout_s,
         )
         self.link.create_transfer(exchange).start()
 
     def _deliver_setpoints(self, dispatch: _Dispatch, is_delivered: BoolArray) -> None:
         if dispatch.frame.token.boot_id != self._settings.boot_id:
             return
-        confirmed_w = self._homes.deliver_setpoints(
-            dispatch.frame, is_delivered & dispatch.is_addressed
-        )
+        is_delivered = is_delivered & dispatch.is_addressed
+        previous_s, dispatch.delivered_s = dispatch.delivered_s, self._scheduler.now_s
+        if previous_s > dispatch.answerable_until_s:
+            self._homes.deliver_unconfirmed_setpoints(dispatch.frame, is_delivered)
+            return
+        confirmed_w = self._homes.deliver_setpoints(dispatch.frame, is_delivered)
         if dispatch.confirmed_w is not None:
             confirmed_w = select_answers(is_delivered, confirmed_w, dispatch.confirmed_w)
         dispatch.confirmed_w = confirmed_w

@@ -7,6 +7,7 @@ d / r true seconds.
 from typing import Final, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from cellvpp.arrays import (
     KIND_COUNT,
@@ -21,6 +22,7 @@ from cellvpp.audit.true_state import ControllerState
 from cellvpp.compiler import kernel
 from cellvpp.leases.holder import Holders, accept_lease, create_holders
 from cellvpp.leases.terms import LeaseId
+from cellvpp.market.devices import DeviceTable
 from cellvpp.protocol.gateway_frames import (
     LAPSED,
     LEASED,
@@ -110,7 +112,9 @@ class HomeLeases:
     ) -> BoolArray:
         self.report_leases()  # records the lease that this one replaces
         is_offered = is_delivered & (frame.export_limit_w >= 0) & (frame.import_limit_w >= 0)
-        is_accepted = self._offer_lease(self._envelopes, frame, frame.duration_s, is_offered, now_s)
+        is_accepted, _ = self._offer_lease(
+            self._envelopes, frame, frame.duration_s, is_offered, now_s
+        )
         limits_w = np.array((frame.export_limit_w, frame.import_limit_w))
         _copy_accepted(limits_w, is_accepted, self.state.held_w)
         for row_w, new_w in zip(
@@ -132,20 +136,22 @@ class HomeLeases:
         return token_s >= self._last_boot_s and now_s < token_s + shortest_s
 
     def accept_setpoints(
-        self, frame: Setpoints, setpoint_w: Int32Array, is_delivered: BoolArray, now_s: float
+        self, frame: Setpoints, table: DeviceTable, is_delivered: BoolArray, now_s: float
     ) -> BoolArray:
         # Rounded down, so that the conversion to float32 never extends the lease.
         duration_s = np.full(len(frame.addressed), np.nextafter(np.float32(frame.duration_s), 0))
         is_offered = is_delivered & self.state.is_leased
-        is_accepted = self._offer_lease(self._setpoints, frame, duration_s, is_offered, now_s)
-        _copy_accepted(setpoint_w, is_accepted, self.state.setpoint_w)
+        is_accepted, expiry_s = self._offer_lease(
+            self._setpoints, frame, duration_s, is_offered, now_s
+        )
+        _copy_setpoints(table, frame.change_w, is_accepted, self.state.setpoint_w)
+        self._next_setpoint_expiry_s = min(self._next_setpoint_expiry_s, expiry_s)
         self._expire_setpoints(now_s)
         return is_accepted
 
     def find_setpoint_holders(self, lease_id: LeaseId) -> BoolArray:
         """Mark the homes that accepted `lease_id` and have not dropped its setpoints."""
-        has_accepted: BoolArray = self._setpoints.lease_id // REVISION_COUNT == lease_id.pack()
-        return has_accepted & self.state.setpoint_w.any(axis=0)
+        return _find_holders(self._setpoints, lease_id.pack(), self.state.setpoint_w)
 
     def expire_leases(self, now_s: float) -> BoolArray | None:
         """Apply everything that is due by `now_s`. Return the homes that lapsed, if any did."""
@@ -160,8 +166,7 @@ class HomeLeases:
             _copy_accepted(state.default_w, has_lapsed, state.held_w)
             self.next_lapse_s = _find_earliest_s(self._envelopes.expiry_s, now_s)
             self._is_settling = True
-        if now_s >= self._next_setpoint_expiry_s:
-            self._expire_setpoints(now_s)
+        self._expire_setpoints(now_s)
         if now_s >= self._next_forget_s:
             self._forget_envelopes(now_s)
         if self._is_settling and (now_s > self._settled_s or has_lapsed is not None):
@@ -179,17 +184,19 @@ class HomeLeases:
         duration_s: Float32Array,
         is_offered: BoolArray,
         now_s: float,
-    ) -> BoolArray:
+    ) -> tuple[BoolArray, float]:
+        """Return the homes that accept, and the earliest of their expiry times."""
         packed_id = frame.lease_id.pack()
         if isinstance(frame, Setpoints):
             packed_id = packed_id * REVISION_COUNT + frame.revision
         lease = (packed_id, float(frame.token.time_s))
-        return _offer_lease(self._clocks, holders, lease, duration_s, is_offered, now_s)
+        homes = np.flatnonzero(is_offered).view(np.uint64)
+        return _offer_lease(self._clocks, holders, lease, duration_s, homes, now_s)
 
     def _expire_setpoints(self, now_s: float) -> None:
         if now_s >= self._next_setpoint_expiry_s:
             self.state.setpoint_w[:] *= self._setpoints.expiry_s > now_s
-        self._next_setpoint_expiry_s = _find_earliest_s(self._setpoints.expiry_s, now_s)
+            self._next_setpoint_expiry_s = _find_earliest_s(self._setpoints.expiry_s, now_s)
 
     def _forget_envelopes(self, now_s: float) -> None:
         memory_s, expiry_s = self._timing.baseline_memory_s, self._envelopes.expiry_s
@@ -209,22 +216,25 @@ def _offer_lease(
     holders: Holders,
     lease: tuple[int, float],
     duration_s: Float32Array,
-    is_offered: BoolArray,
+    homes: NDArray[np.uint64],
     now_s: float,
-) -> BoolArray:
+) -> tuple[BoolArray, float]:
     """Each home times the lease from its own token, and ignores one that has already expired."""
     lease_id, gateway_token_s = lease
-    is_accepted = np.empty(len(is_offered), np.bool_)
+    is_accepted = np.zeros(len(clocks.token_s), np.bool_)
+    earliest_s = np.inf
+    cell_start = np.searchsorted(homes, clocks.home_start)
     for cell in range(len(duration_s)):
         local_s = np.float64(duration_s[cell])
-        for home in get_span(clocks.home_start, cell):
+        for index in range(cell_start[cell], cell_start[cell + 1]):
+            home = homes[np.uint64(index)]
             token_s = min(clocks.token_s[home], gateway_token_s)
             true_s = local_s * clocks.true_s_per_local_s[home]
             is_valid = (token_s >= clocks.booted_at_s[home]) & (now_s < token_s + true_s)
-            is_accepted[home] = accept_lease(
-                holders, home, lease_id, is_offered[home] & is_valid, token_s, true_s
-            )
-    return is_accepted
+            is_accepted[home] = accept_lease(holders, home, lease_id, is_valid, token_s, true_s)
+            if is_accepted[home] and token_s + true_s < earliest_s:
+                earliest_s = token_s + true_s
+    return is_accepted, earliest_s
 
 
 @kernel
@@ -233,6 +243,29 @@ def _copy_accepted(source_w: Int32Array, is_accepted: BoolArray, target_w: Int32
         for home in range(len(is_accepted)):
             new_w, old_w = source_w[row, home], target_w[row, home]
             target_w[row, home] = new_w if is_accepted[home] else old_w
+
+
+@kernel
+def _copy_setpoints(
+    table: DeviceTable, change_w: Int32Array, is_accepted: BoolArray, setpoint_w: Int32Array
+) -> None:
+    """Copy from the protocol's device order to shape (KIND_COUNT, homes)."""
+    for band in range(len(table.band_start) - 1):
+        kind = np.uint64(band % KIND_COUNT)
+        for device in get_span(table.band_start, band):
+            home = np.uint32(table.home[device])
+            setpoint_w[kind, home] += is_accepted[home] * (
+                change_w[device] - setpoint_w[kind, home]
+            )
+
+
+@kernel
+def _find_holders(holders: Holders, lease_id: int, setpoint_w: Int32Array) -> BoolArray:
+    is_holder = np.empty(len(holders.lease_id), np.bool_)
+    for home in range(len(is_holder)):
+        has_setpoints = (setpoint_w[0, home] | setpoint_w[1, home] | setpoint_w[2, home]) != 0
+        is_holder[home] = has_setpoints & (holders.lease_id[home] // REVISION_COUNT == lease_id)
+    return is_holder
 
 
 @kernel

@@ -16,7 +16,7 @@ from cellvpp.simulator.fleet.actuation import (
 )
 from cellvpp.simulator.fleet.actuators import Actuators
 from cellvpp.simulator.fleet.churn import OfflineChurn
-from cellvpp.simulator.fleet.equipment import Equipment, scatter_devices
+from cellvpp.simulator.fleet.equipment import Equipment
 from cellvpp.simulator.fleet.home_leases import HomeLeases
 from cellvpp.simulator.fleet.meters import Meters
 from cellvpp.simulator.fleet.polled_homes import PolledHomes
@@ -67,9 +67,10 @@ class SimulatedHomes:
         self.audit.check_homes(self._scheduler.now_s)
 
     def update_change_range(self) -> None:
-        compute_change_range(self.sensors.powers, self.leases.state, self._range_w)
-        if len(self.polled.indices):
-            self._range_w *= self.polled.is_direct
+        """Compute the range ahead of the setpoints, unless slow links hide that latency."""
+        self._is_range_stale = True
+        if not self.churn:
+            self._get_range_w()
 
     def reboot_homes(self, homes: Int32Array) -> None:
         self.expire_leases()
@@ -98,12 +99,17 @@ class SimulatedHomes:
         self._newest_setpoint_id = max(self._newest_setpoint_id, frame.lease_id)
         self._deferred.append(partial(self._store_setpoints, frame, is_delivered, now_s))
         self._deferred_frame = frame
-        confirmed_w = confirm_setpoints(self.equipment.table, frame.change_w, self._range_w)
+        confirmed_w = confirm_setpoints(self.equipment.table, frame.change_w, self._get_range_w())
         # If every leased home accepts, the answer need not wait for the per-home bookkeeping.
         if not (is_newest and self.leases.will_accept_setpoints(frame, now_s)):
             self._run_deferred()
             confirmed_w *= self.leases.find_setpoint_holders(frame.lease_id)
         return confirmed_w
+
+    def deliver_unconfirmed_setpoints(self, frame: Setpoints, is_delivered: BoolArray) -> None:
+        """Deliver to homes whose answer will be too late for any acknowledgement."""
+        self.expire_leases()
+        self._store_setpoints(frame, is_delivered, self._scheduler.now_s)
 
     def request_meter_reading(
         self, meters: Meters, respond: Callable[[list[Int32Array]], None]
@@ -126,6 +132,14 @@ class SimulatedHomes:
         """One check after the last delivery covers a whole round of envelopes."""
         self._scheduler.call_at(self._scheduler.now_s + delay_s, None, self._check_worst_case)
 
+    def _get_range_w(self) -> Int32Array:
+        if self._is_range_stale:
+            self._is_range_stale = False
+            compute_change_range(self.sensors.powers, self.leases.state, self._range_w)
+            if len(self.polled.indices):
+                self._range_w *= self.polled.is_direct
+        return self._range_w
+
     def _update_powers(self, is_step: bool) -> None:
         powers, now_s = self.equipment.powers, self._scheduler.now_s
         self.polled.apply_caps(powers, self.leases.state)
@@ -139,9 +153,8 @@ class SimulatedHomes:
         self._deferred, self._deferred_frame = [], None
 
     def _store_setpoints(self, frame: Setpoints, is_delivered: BoolArray, time_s: float) -> None:
-        setpoint_w = scatter_devices(self.equipment.table, frame.change_w)
         is_accepted = self.leases.accept_setpoints(
-            frame, setpoint_w, is_delivered & self.polled.is_direct, time_s
+            frame, self.equipment.table, is_delivered & self.polled.is_direct, time_s
         )
         self.audit.check_setpoint_order(frame, is_accepted)
 

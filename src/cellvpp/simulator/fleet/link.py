@@ -120,8 +120,12 @@ class _ImpairedTransfer(Transfer):
         start, stop = self._collected_tick_count, self._count_due_ticks()
         if start < stop:
             self._collected_tick_count = stop
-            self.deliver_due()
-            self._exchange.collect(self._ticks[ANSWER] < stop, start <= self._final_tick < stop)
+            has_answered = self._ticks[ANSWER] < stop
+            is_prompt = self._scheduler.now_s < self.started_s + _DELIVERY_TIMEOUT_S
+            is_undelivered = self._ticks[0] >= self._delivered_tick_count
+            if is_prompt or self.delay_s is None or (has_answered & is_undelivered).any():
+                self.deliver_due()
+            self._exchange.collect(has_answered, start <= self._final_tick < stop)
 
 
 class Link:
@@ -175,5 +179,6 @@ def select_answers(is_new: BoolArray, new: NDArray[Any], old: NDArray[Any]) -> N
     """`np.where` without its branch, which a random mask mispredicts."""
     answers = np.empty_like(old)
     for index in range(len(is_new)):
-        answers[index] = old[index] + is_new[index] * (new[index] - old[index])
+        new_value, old_value = new[index], old[index]
+        answers[index] = new_value if is_new[index] else old_value
     return answers

@@ -3,7 +3,7 @@
 import numpy as np
 
 from cellvpp.arrays import BATTERY, SOLAR, BoolArray, Float32Array, Int32Array
-from cellvpp.audit.true_state import HomePowers
+from cellvpp.audit.true_state import HomePowers, create_compact_zeros
 from cellvpp.compiler import kernel
 from cellvpp.simulator.field_settings import FieldModel
 from cellvpp.simulator.fleet.actuation import compute_injections
@@ -30,7 +30,10 @@ class Sensors:
         self._gain: Float32Array | None = None
         if model.meter_gain_error or model.availability_error:
             self._gain = gain
-            self.powers = HomePowers(*(power_w.copy() for power_w in equipment.powers))
+            bound_w = equipment.highest_rating_w * gain.max() * (1 + model.availability_error) + 1
+            load_w, *devices_w = equipment.powers
+            arrays = (create_compact_zeros(power_w.shape, bound_w) for power_w in devices_w)
+            self.powers = HomePowers(load_w.copy(), *arrays)
         errors_mpu = np.rint(1000 * model.voltage_error_pu * voltage_errors)
         self._voltage_error_mpu = errors_mpu.astype(np.int8)
         self._false_voltages_mpu: dict[int, int] = {}  # by home
@@ -63,7 +66,10 @@ class Sensors:
 
     def measure_usable_energy_wh(self) -> Int32Array:
         """Return each device's energy above the owner's reserve, of shape (KIND_COUNT, homes)."""
-        batteries, usable_wh = self._equipment.batteries, np.zeros_like(self.powers.actual_w)
+        batteries, usable_wh = (
+            self._equipment.batteries,
+            np.zeros_like(self.powers.actual_w, np.int32),
+        )
         true_wh = (batteries.energy_wh - batteries.reserve_wh).clip(0)
         usable_wh[BATTERY, batteries.home] = self._battery_gain * true_wh
         return usable_wh
