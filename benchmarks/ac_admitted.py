@@ -6,7 +6,6 @@ the calibration, and have another seed, add the hardest boxes. All are solved in
 
 import argparse
 import sys
-from functools import partial
 from itertools import product
 
 import numpy as np
@@ -54,7 +53,7 @@ def climb_admitted_boxes(grid, planning, models, climb_count, step_count):
     search = Calibration(grid.lv, planning, models[1], 0, terminal_pu, seed=1)
     boxes_w = []
     for direction in climb_count * [0, 1]:
-        _, box_w = search.find_worst_box(partial(search.measure_factor, direction), step_count)
+        box_w = search.find_worst_box(direction, step_count).limits_w
         while not check_fit(models, box_w):
             box_w = (0.99 * box_w).astype(np.int32)
         boxes_w.append(box_w)

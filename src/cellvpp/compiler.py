@@ -31,6 +31,11 @@ def inner_kernel(function: _Function) -> _Function:
     return cast(_Function, numba.njit(**_INNER_OPTIONS)(function))
 
 
+def allocating_kernel(function: _Function) -> _Function:
+    """Compile an `inner_kernel` with reference counting, so that it may allocate arrays."""
+    return cast(_Function, numba.njit(**_INNER_OPTIONS | {"_nrt": True})(function))
+
+
 def inline_kernel(function: _Function) -> _Function:
     """Compile an `inner_kernel` that is always inlined, so that the calling loop can vectorise."""
     return cast(_Function, numba.njit(forceinline=True, **_INNER_OPTIONS)(function))

@@ -1,6 +1,7 @@
 """Three-phase cells against every vertex of their box, in a dense power flow."""
 
 from itertools import product
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -8,6 +9,7 @@ import pytest
 from benchmarks.ac_admitted import check_admitted_boxes, draw_admitted_box
 from benchmarks.workloads.public_networks import OPENDSS_PATHS, export_without_large_loads
 from cellvpp.arrays import EXPORT
+from cellvpp.envelopes.ac.corners import CornerSearch, Target
 from cellvpp.envelopes.models import allocate_hierarchy
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.extremes import compute_extremes
@@ -119,21 +121,21 @@ def test_voltage_slack_covers_a_box_that_the_calibration_misses(monkeypatch):
     monkeypatch.setattr(calibration, "_VOLTAGE_SLACK_PU", 0.0)
     without_slack = build_models(grid, planning)[1]
     terminal_pu = np.sqrt(abs(feeder_model.arrays.source_squares[:, 0]))
-    search = calibration.Calibration(grid.lv, planning, without_slack, 0, terminal_pu, seed=11)
-    factor, excesses = without_slack.arrays.network.unbalance_margin[0, EXPORT], []
+    # One exporter and 37 importers. Few hill climbs reach it.
+    box_w = np.loadtxt(Path(__file__).with_name("rare_melbourne_box.csv"), np.int32, delimiter=",")
 
-    def score_box():
-        error, peak = search.measure_error(EXPORT)
-        excesses.append(error - factor * peak**2)
-        return error / peak**2
-
-    _, box_w = search.find_worst_box(score_box, 400)
-
-    bounds = [
+    padded, unpadded = (
         compute_extremes(model.arrays.network, 0, box_w, terminal_pu).deviation[EXPORT]
         for model in (with_slack, without_slack)
-    ]
-    assert 0 < max(excesses) < np.subtract(*bounds).min()
+    )
+    no_load_pu = float(np.sqrt(planning.voltage_max_pu**2 - unpadded.max()))
+    search, deviation = CornerSearch(grid.lv, 0, planning), np.empty_like(padded)
+    for node in np.ndindex(padded.shape):
+        target = Target(EXPORT, *node)
+        deviation[node] = search.find_worst_corner(box_w, no_load_pu, target, []).deviation
+    is_near_limit = deviation > 0.9 * deviation.max()
+    assert (deviation > unpadded)[is_near_limit].any()
+    assert (deviation < padded)[is_near_limit].all()
 
 
 def test_voltage_slack_admits_a_cell_with_less_headroom_than_the_slack():

@@ -6,10 +6,18 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from cellvpp.arrays import EXPORT, IMPORT, PHASORS, ComplexArray, Float64Array, Int32Array
+from cellvpp.compiler import allocating_kernel, kernel
 from cellvpp.envelopes.ac.power_flow import AcTree, compute_gradient, solve_power_flow
 from cellvpp.envelopes.planning import Planning
-from cellvpp.envelopes.safety.network import PHASE_SHARE, compute_load_effect, spread_worst_load_w
-from cellvpp.grid.model import FIXED_ROW_COUNT, Forest
+from cellvpp.envelopes.safety.network import PHASE_SHARE
+from cellvpp.grid.model import (
+    FIXED_GENERATION_VAR,
+    FIXED_GENERATION_W,
+    FIXED_LOAD_VAR,
+    FIXED_LOAD_W,
+    FIXED_ROW_COUNT,
+    Forest,
+)
 
 # Fractions of the way to the next corner. A rise is concave, so its maximum may be inside the box.
 _STEPS: Final = (1.0, 1.0, 1.0, 1 / 2, 1 / 3, 0.0)
@@ -29,9 +37,16 @@ class Corner(NamedTuple):
     current_va: Float64Array  # (buses, P)
 
 
-def find_largest_target(values: Float64Array) -> Target:
-    """Return the index of the largest of `values`, of shape (2, buses, P)."""
-    return Target(*map(int, np.unravel_index(values.argmax(), values.shape)))
+class CornerArrays(NamedTuple):
+    """One tree with the bounds of its uncontrolled power, as the kernels take it."""
+
+    tree: AcTree
+    transposed: AcTree
+    home_bus: Int32Array
+    home_share: Float64Array  # (homes, P)
+    fixed_power: Float64Array  # (FIXED_ROW_COUNT, buses, P)
+    load_increment_w: Float64Array  # (homes,) what one more home adds to the load bound
+    reactive_ratio: float
 
 
 class CornerSearch:
@@ -40,17 +55,22 @@ class CornerSearch:
     def __init__(self, forest: Forest, tree: int, planning: Planning) -> None:
         buses = slice(*forest.bus_start[tree : tree + 2])
         homes = slice(*forest.connection_start[tree : tree + 2])
-        self._planning = planning
-        parent, phase_count = forest.parent[buses], forest.resistance_pu.shape[1]
+        parent, phase_count = forest.parent[buses].copy(), forest.resistance_pu.shape[1]
         impedance_pu = forest.resistance_pu[buses] + 1j * forest.reactance_pu[buses]
         rotated_pu = impedance_pu * np.outer(PHASORS.conj(), PHASORS)[:phase_count, :phase_count]
-        self._tree = AcTree(parent, rotated_pu)
-        self._transposed = AcTree(parent, rotated_pu.transpose(0, 2, 1).copy())
-        self._home_bus = forest.connection_bus[homes]
-        self._home_share = PHASE_SHARE[forest.connection_phases[homes] - 1, :phase_count]
-        self._fixed_power = np.zeros((FIXED_ROW_COUNT, len(parent), phase_count))
+        fixed_power = np.zeros((FIXED_ROW_COUNT, len(parent), phase_count))
         if forest.fixed_power.size:
-            self._fixed_power += forest.fixed_power[:, buses]
+            fixed_power += forest.fixed_power[:, buses]
+        home_bus = forest.connection_bus[homes].copy()
+        self.arrays = CornerArrays(
+            AcTree(parent, rotated_pu),
+            AcTree(parent, rotated_pu.transpose(0, 2, 1).copy()),
+            home_bus,
+            PHASE_SHARE[forest.connection_phases[homes] - 1, :phase_count].copy(),
+            fixed_power,
+            np.diff(planning.compute_load_bound_w(np.arange(len(home_bus) + 1))),
+            planning.reactive_ratio,
+        )
 
         # Starts at which each phase only exports or only imports. The first is full export.
         ones = np.ones((len(parent), phase_count), np.complex128)
@@ -64,49 +84,99 @@ class CornerSearch:
         Large flows move a voltage by their square, so a box can have several local worst corners.
         The search begins at no injection, and at the corner that each effect in `starts` selects.
         """
-        powers_va = [np.zeros_like(self.uniform_starts[0])]
-        powers_va += [self._select_corner(limits_w, effect) for effect in starts]
-        corners = [self._climb_gradient(limits_w, no_load_pu, target, each) for each in powers_va]
+        limits_w = np.ascontiguousarray(limits_w)
+        corners = [
+            climb_gradient(self.arrays, limits_w, no_load_pu, target, start)
+            for start in (np.zeros_like(self.uniform_starts[0]), *starts)
+        ]
         return max(corners, key=lambda corner: corner.deviation)
 
     def estimate_worst_corner(
         self, limits_w: Int32Array, no_load_pu: float, target: Target
     ) -> Corner:
         """Return the local worst corner that one climb from full export reaches."""
-        power_va = self._select_corner(limits_w, self.uniform_starts[0])
-        return self._climb_gradient(limits_w, no_load_pu, target, power_va)
+        limits_w = np.ascontiguousarray(limits_w)
+        return climb_gradient(self.arrays, limits_w, no_load_pu, target, self.uniform_starts[0])
 
-    def _climb_gradient(
-        self, limits_w: Int32Array, no_load_pu: float, target: Target, power_va: ComplexArray
-    ) -> Corner:
-        """Select each corner by the signs of the gradient at the one before."""
-        sign, node = 1.0 if target.direction == EXPORT else -1.0, target[1:]
-        voltage_pu, flow_va = np.full_like(power_va, no_load_pu), np.empty_like(power_va)
-        adjoint = np.empty_like(power_va)
-        worst = Corner(-np.inf, power_va, np.abs(voltage_pu), np.zeros(power_va.shape))
-        for step in _STEPS:
-            if not solve_power_flow(self._tree, power_va, no_load_pu, voltage_pu, flow_va):
-                return worst._replace(deviation=np.inf)
-            gradient = np.zeros_like(voltage_pu)
-            compute_gradient(self._transposed, power_va, voltage_pu, node, gradient, adjoint)
-            deviation = sign * (abs(voltage_pu[node]) ** 2 - no_load_pu**2)
-            if deviation > worst.deviation:
-                worst = Corner(deviation, sign * gradient, np.abs(voltage_pu), np.abs(flow_va))
-            change_va = self._select_corner(limits_w, sign * gradient) - power_va
-            if sign * np.vdot(change_va, gradient).real < _MIN_GAIN_PU:
-                break
-            power_va = power_va + step * change_va
-        return worst
 
-    def _select_corner(self, limits_w: Int32Array, effect: ComplexArray) -> ComplexArray:
-        """Return the injections P + jQ, (buses, P), that maximise Re(effect) P + Im(effect) Q."""
-        load_w, load_var, generation_w, generation_var = self._fixed_power
-        power_va: ComplexArray = np.where(effect.real > 0, generation_w, -load_w).astype(complex)
-        power_va += 1j * np.where(effect.imag > 0, generation_var, -load_var)
-        home_effect = (effect[self._home_bus] * self._home_share).sum(axis=1)
-        load_effect = compute_load_effect(-home_effect.real, -home_effect.imag, self._planning)
-        home_load_w = spread_worst_load_w(load_effect, np.ones(len(load_effect)), self._planning)
-        home_w = np.where(home_effect.real > 0, limits_w[EXPORT], -limits_w[IMPORT] - home_load_w)
-        home_va = home_w - 1j * self._planning.reactive_ratio * home_load_w
-        np.add.at(power_va, self._home_bus, home_va[:, None] * self._home_share)
-        return power_va
+@kernel
+def climb_gradient(
+    arrays: CornerArrays,
+    limits_w: Int32Array,
+    no_load_pu: float,
+    target: Target,
+    start: ComplexArray,
+) -> Corner:
+    """Select the first corner by the signs of `start`, and each other by the gradient before it."""
+    sign, node = 1.0 if target.direction == EXPORT else -1.0, (target.bus, target.phase)
+    power_va = _select_corner(arrays, limits_w, start)
+    voltage_pu, current_va = np.full_like(start, no_load_pu), np.zeros_like(start)
+    adjoint = np.empty_like(start)
+    worst_deviation, worst = -np.inf, (start, voltage_pu.copy(), current_va.copy())
+    for step in _STEPS:
+        if not solve_power_flow(arrays.tree, power_va, no_load_pu, voltage_pu, current_va):
+            worst_deviation = np.inf
+            break
+        effect = np.zeros_like(start)
+        compute_gradient(arrays.transposed, power_va, voltage_pu, node, effect, adjoint)
+        effect *= sign
+        deviation = sign * (abs(voltage_pu[node]) ** 2 - no_load_pu**2)
+        if deviation > worst_deviation:
+            worst_deviation, worst = deviation, (effect, voltage_pu.copy(), current_va.copy())
+        next_va, gain_pu = _select_corner(arrays, limits_w, effect), 0.0
+        for index in np.ndindex(power_va.shape):
+            change_va = next_va[index] - power_va[index]
+            gain_pu += (change_va.conjugate() * effect[index]).real
+            power_va[index] += step * change_va
+        if gain_pu < _MIN_GAIN_PU:
+            break
+    return Corner(
+        worst_deviation, worst[0], _compute_magnitudes(worst[1]), _compute_magnitudes(worst[2])
+    )
+
+
+@allocating_kernel
+def _compute_magnitudes(phasors: ComplexArray) -> Float64Array:
+    """`np.abs` without its guard against overflow, which costs as much as a power flow."""
+    magnitudes = np.empty(phasors.shape)
+    for index in np.ndindex(phasors.shape):
+        magnitudes[index] = np.sqrt(phasors[index].real ** 2 + phasors[index].imag ** 2)
+    return magnitudes
+
+
+@allocating_kernel
+def _select_corner(
+    arrays: CornerArrays, limits_w: Int32Array, effect: ComplexArray
+) -> ComplexArray:
+    """Return the injections P + jQ, (buses, P), that maximise Re(effect) P + Im(effect) Q.
+
+    The load bound is concave, so homes take its increments in order of falling effect.
+    """
+    fixed, share, power_va = arrays.fixed_power, arrays.home_share, np.empty_like(effect)
+    for bus, phase in np.ndindex(effect.shape):
+        per_w, per_var = effect[bus, phase].real, effect[bus, phase].imag
+        power_va[bus, phase] = complex(
+            (per_w > 0) * fixed[FIXED_GENERATION_W, bus, phase]
+            - (per_w < 0) * fixed[FIXED_LOAD_W, bus, phase],
+            (per_var > 0) * fixed[FIXED_GENERATION_VAR, bus, phase]
+            - (per_var < 0) * fixed[FIXED_LOAD_VAR, bus, phase],
+        )
+    per_load_va = np.empty(len(share), np.complex128)
+    load_effect = np.empty(len(share))
+    for home, bus in enumerate(arrays.home_bus):
+        home_effect = 0j
+        for phase in range(share.shape[1]):
+            home_effect += effect[bus, phase] * share[home, phase]
+        is_exporting, is_importing = home_effect.real > 0, home_effect.real < 0
+        device_w = is_exporting * limits_w[EXPORT, home] - is_importing * limits_w[IMPORT, home]
+        for phase in range(share.shape[1]):
+            power_va[bus, phase] += device_w * share[home, phase]
+        # The devices of an exporting home cancel its load, but not the load's reactive power.
+        per_load_va[home] = -complex(1.0 * is_importing, arrays.reactive_ratio)
+        load_effect[home] = (per_load_va[home].conjugate() * home_effect).real
+    loaded_homes = np.flatnonzero(load_effect > 0)
+    for rank, home in enumerate(loaded_homes[np.argsort(-load_effect[loaded_homes])]):
+        load_va = per_load_va[home] * arrays.load_increment_w[rank]
+        for phase in range(share.shape[1]):
+            power_va[arrays.home_bus[home], phase] += load_va * share[home, phase]
+    return power_va

@@ -27,12 +27,12 @@ def trace_path(parent: Int32Array, bus: int) -> tuple[NDArray[np.intp], Int32Arr
     """Return the path from the first bus to `bus`, and the index on it where each bus leaves it."""
     is_on_path = np.zeros(len(parent), np.int32)
     junctions = np.zeros(len(parent), np.int32)
-    _mark_path(parent, int(bus), is_on_path, junctions)
+    mark_path(parent, int(bus), is_on_path, junctions)
     return np.flatnonzero(is_on_path), junctions
 
 
 @kernel
-def _mark_path(parent: Int32Array, bus: int, is_on_path: Int32Array, junctions: Int32Array) -> None:
+def mark_path(parent: Int32Array, bus: int, is_on_path: Int32Array, junctions: Int32Array) -> None:
     is_on_path[0] = 1
     while bus:
         is_on_path[bus] = 1
