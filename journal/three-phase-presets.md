@@ -36,23 +36,31 @@ from the best corner so far (or, three times in ten, from a random start) instea
 plus one bisection instead of nine bisections, because a factor hardly depends on its box's scale.
 
 With 0.3 kW of load and 3 climbs of 160 steps, `build_models` fell from 0.98 to 0.05 s on CSIRO J, from
-1.65 to 0.25 s on Melbourne, and from 7.2 to 2.9 s on ENWL 14-1, which has 2,348 buses. Most factors
-agree with the old search within 15%. Three cells differ more: CSIRO V's export factor is 0.33 against
-0.71 and J's import factor 0.26 against 0.42, while M's import factor is 1.97 against 1.41.
+1.65 to 0.25 s on Melbourne, and from 7.2 to 2.9 s on ENWL 14-1, which has 2,348 buses.
 
-So I tested each setting against further climbs of 600 steps with another seed (12 a side; 3 on each
+The first version was weaker than the old search, and a test showed it. It solved the node with the
+highest bound including the margin, which is a leaf. The highest factor is at the junction above it,
+where the same rise meets a lower peak: CSIRO V's export margin came out at 0.33 instead of 0.71. With
+the node chosen by its linear bound, both searches give 0.71.
+
+One difference remains. On Melbourne, 2 of 6 long climbs of the old search reach a box with one
+exporter and 37 importers, and none of the new one's 6 did. Neither calibration covers that box. It passes
+the margin by 0.0001 pu, an eighth of the slack, and is now a fixed test case. On V, J and M, six long
+climbs of the old search found no box beyond the new margins.
+
+I then tested each setting against further climbs of 600 steps with another seed (12 a side; 3 on each
 of 15 preset cells). The table has the least distance that they left between the AC voltage and the
 bound, in 0.001 pu. The bound includes a slack of up to 0.8.
 
 | climbs x steps | ms per preset cell | presets | J | M | Q | V | Melbourne |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| 3 x 160 | 92 | 0.80 | 0.51 | 1.02 | 1.64 | 0.85 | 1.05 |
-| 2 x 100 | 49 | 0.80 | 0.50 | 0.42 | 1.64 | 0.83 | 1.03 |
-| 1 x 160 | 40 | 0.80 | 0.48 | 0.30 | 1.64 | 0.85 | 1.04 |
-| 3 x 60 | 32 | 0.80 | 0.48 | 0.34 | 1.64 | 0.83 | 1.03 |
-| 2 x 50 | 25 | 0.80 | 0.48 | 0.30 | 1.64 | 0.86 | 1.05 |
+| 3 x 160 | 111 | 0.80 | 0.51 | 0.94 | 1.64 | 0.85 | 1.02 |
+| 2 x 100 | 58 | 0.80 | 0.49 | 0.76 | 1.64 | 0.81 | 1.00 |
+| 1 x 160 | 60 | 0.80 | 0.48 | 1.05 | 1.64 | 0.83 | 1.01 |
+| 3 x 60 | 35 | 0.80 | 0.48 | 0.34 | 1.64 | 0.81 | 0.99 |
+| 2 x 50 | 28 | 0.80 | 0.48 | 0.97 | 1.64 | 0.85 | 1.00 |
 
-No setting was unsafe, and only M, with 58 homes, gained from long climbs. A climb therefore has
+No setting was unsafe, and only M, with 58 homes, varied with the climbs. A climb therefore has
 10,000 steps over the home count, from 60 to 160.
 
 Not built: sharing the highest factor among a feeder's cells. It needs fewer steps, but one odd cell

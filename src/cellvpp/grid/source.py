@@ -11,6 +11,7 @@ from cellvpp.grid.layout import generate_layout
 from cellvpp.grid.model import POLLED_CLASS, Grid, Layout
 from cellvpp.grid.spec import GridSpec
 from cellvpp.grid.stored import StoredGrid
+from cellvpp.grid.three_phase import split_into_phases
 
 # Raise this when a change makes the same spec generate another grid.
 GENERATOR_VERSION: Final = 1
@@ -34,18 +35,23 @@ class GeneratedGrid:
 
     def __init__(self, spec: GridSpec) -> None:
         self._seed = spec.seed
-        self.phase_count = 1
+        self.phase_count = spec.phases or 1
         self.layout = generate_layout(spec)
         digest = xxhash.xxh3_64(msgspec.json.encode([GENERATOR_VERSION, spec.seed]))
         for array in self.layout:
             digest.update(array.tobytes())
+        if self.phase_count == 3:
+            digest.update(b"three-phase")
         self.fingerprint = digest.hexdigest()
 
     def build(self, feeders: range) -> Grid:
         # Imported here because Numba loads slowly, and some processes need only the layout.
         from cellvpp.grid.generator import generate_grid
 
-        return generate_grid(self._seed, self.layout, feeders)
+        grid = generate_grid(self._seed, self.layout, feeders)
+        if self.phase_count == 1:
+            return grid
+        return split_into_phases(grid, self._seed, int(self.layout.cell_start[feeders.start]))
 
 
 class PolledGrid:

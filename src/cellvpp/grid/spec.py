@@ -51,6 +51,7 @@ class GridSpec(
     cells: int | None = None
     feeders: int | None = None
     size_skew: float = 0.5  # lognormal sigma of homes per cell and of cells per feeder
+    phases: int | None = None  # 3 for unbalanced circuits with single-phase homes; by default 1
 
     # An imported grid. A penetration is the fraction of homes with that kind of device, and
     # replaces the file's devices of that kind.
@@ -69,7 +70,9 @@ class GridSpec(
             self._refuse_keys(_PENETRATION_KEYS, "needs grid.network; a preset takes counts")
             self._validate_preset()
             return
-        self._refuse_keys(("preset", *GridCounts._fields), "cannot be combined with grid.network")
+        self._refuse_keys(
+            ("preset", "phases", *GridCounts._fields), "cannot be combined with grid.network"
+        )
         for key in _PENETRATION_KEYS:
             value = getattr(self, key)
             if value is not None and not 0 <= value <= 1:
@@ -105,6 +108,8 @@ class GridSpec(
     def _validate_preset(self) -> None:
         if self.preset is not None and self.preset not in PRESETS:
             raise InputError(f"unknown preset {self.preset!r}; choose from {', '.join(PRESETS)}")
+        if self.phases not in (None, 1, 3):
+            raise InputError(f"grid.phases = {self.phases} must be 1 or 3")
         if not 0 <= self.size_skew <= MAX_SIZE_SKEW:
             raise InputError(
                 f"grid.size_skew = {self.size_skew} must be between 0 and {MAX_SIZE_SKEW}"

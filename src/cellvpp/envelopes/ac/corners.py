@@ -120,13 +120,13 @@ def climb_gradient(
         effect = np.zeros_like(start)
         compute_gradient(arrays.transposed, power_va, voltage_pu, node, effect, adjoint)
         effect *= sign
-        deviation = sign * (abs(voltage_pu[node]) ** 2 - no_load_pu**2)
+        deviation = sign * (abs(complex(voltage_pu[node])) ** 2 - no_load_pu**2)
         if deviation > worst_deviation:
             worst_deviation, worst = deviation, (effect, voltage_pu.copy(), current_va.copy())
         next_va, gain_pu = _select_corner(arrays, limits_w, effect), 0.0
         for index in np.ndindex(power_va.shape):
             change_va = next_va[index] - power_va[index]
-            gain_pu += (change_va.conjugate() * effect[index]).real
+            gain_pu += complex(change_va.conjugate() * effect[index]).real
             power_va[index] += step * change_va
         if gain_pu < _MIN_GAIN_PU:
             break

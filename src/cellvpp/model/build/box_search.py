@@ -12,7 +12,7 @@ from cellvpp.arrays import EXPORT, IMPORT, BoolArray, ComplexArray, Float64Array
 from cellvpp.compiler import allocating_kernel, borrowing_kernel, inner_kernel, kernel
 from cellvpp.envelopes.ac.corners import CornerArrays, Target, climb_gradient
 from cellvpp.envelopes.safety.bounds import compute_bounds, compute_required_headroom, load_tree
-from cellvpp.envelopes.safety.network import Network, RecordArray
+from cellvpp.envelopes.safety.network import Network, Record, RecordArray
 from cellvpp.envelopes.safety.paths import mark_path
 
 LOADING: Final = 2  # the objective after those of the two directions
@@ -168,11 +168,12 @@ def _measure_loading(search: BoxSearch, limits_w: Int32Array, start: ComplexArra
     target, highest = Target(0, 0, 0), 0.0
     weights = np.empty(start.shape)
     for bus, phase in np.ndindex(start.shape):
-        branch = search.branches[bus]
+        branch: Record = search.branches[bus]
+        bounds: Record = search.network.buses[bus]
         is_waived = branch.is_rating_waived[phase, EXPORT] | branch.is_rating_waived[phase, IMPORT]
         weights[bus, phase] = 0.0 if is_waived else 1.0 / branch.rating_va
         for direction in range(2):
-            squared_flow = search.network.buses[bus].squared_flow[phase, direction]
+            squared_flow = bounds.squared_flow[phase, direction]
             if squared_flow * weights[bus, phase] ** 2 > highest:
                 target = Target(direction, bus, phase)
                 highest = squared_flow * weights[bus, phase] ** 2
