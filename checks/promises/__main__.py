@@ -20,7 +20,7 @@ def write_record(output_directory: Path, preset: str, seed: int) -> None:
     output_directory.mkdir(parents=True)
     deployment = Deployment(output_directory, preset, seed)
     wall_clock_offset_s = time.time() - time.monotonic()
-    record = Record(deployment.config["grid"], wall_clock_offset_s)
+    record = Record(deployment.grid_table, wall_clock_offset_s)
     gc.disable()  # a collection of the record would stall the proxy, and so the heartbeats
     try:
         uvloop.run(record_run(deployment, record, seed))

@@ -30,6 +30,7 @@ class Deployment:
         self._scenario_file = directory / "scenario.toml"
         scenario = msgspec.toml.decode(Path(__file__).with_name("scenario.toml").read_bytes())
         scenario["seed"], scenario["grid"]["preset"] = seed, preset
+        self.grid_table = scenario["grid"] | {"seed": seed}
         self._scenario_file.write_bytes(msgspec.toml.encode(scenario))
         self._run_init("cluster", {"fleets": len(GATEWAYS)})
         self.config = self._configure_proxy()
