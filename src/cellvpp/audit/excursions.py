@@ -84,7 +84,7 @@ class ExcursionChecker:
     def _iterate_limited_powers(self, active_w: Float32Array) -> Iterator[Float32Array]:
         """Yield the net export under each pattern of zero limits."""
         yield (without_export_w := np.minimum(active_w, 0))
-        yield (without_import_w := np.maximum(active_w, -self._load_w))
+        yield (without_import_w := np.maximum(active_w, -self._load_w, dtype=np.float32))
         if self._grid.lv.resistance_pu.shape[1] == 1:
             return
         # Export raises a home's own phase, and can lower the other two.

@@ -57,7 +57,8 @@ class Corners:
         export_w = held_w[EXPORT].astype(np.float32)
         yield Injections(export_w, np.zeros_like(export_w), *high)
 
-        import_w, import_var = -self._load_w - held_w[IMPORT], self._load_w * -limits.reactive_ratio
+        import_w = -self._load_w - held_w[IMPORT].astype(np.float32)
+        import_var = self._load_w * -limits.reactive_ratio
         yield Injections(import_w, import_var, *low)
 
         if lv.resistance_pu.shape[1] == 1:
