@@ -156,13 +156,13 @@ MUTANTS = {
     ),
     "rule-9-cell-inherits-nothing": Mutant(
         "control.cell.leasing.issuer",
-        "self.ledger.inherit(state.ledger, context.now_s)",
+        "self.ledger.inherit(state.ledger, context.now_s + state.model.old_lease_s)",
         "pass",
         CLUSTER_TESTS + "test_rule_9_new_head_keeps_charging_for_unreachable_homes[cell]",
     ),
     "rule-9-feeder-inherits-nothing": Mutant(
         "control.feeder.grant_loop",
-        "self.ledger.inherit(state.ledger, context.now_s)",
+        "self.ledger.inherit(state.ledger, context.now_s + state.model.old_lease_s)",
         "pass",
         CLUSTER_TESTS + "test_rule_9_new_head_keeps_charging_for_unreachable_homes[feeder]",
     ),

@@ -9,6 +9,7 @@ from prometheus_client import CollectorRegistry
 from cellvpp.api.errors import ApiError
 from cellvpp.api.schemas import SimulationEventKind
 from cellvpp.model.directory import NamedAxis
+from cellvpp.model.store import ModelStore
 from cellvpp.protocol.requests import ListReports, Refusal, Request, Response
 from cellvpp.protocol.views import ReportPage, Status
 
@@ -28,6 +29,10 @@ class NodeBackend(Backend, Protocol):
     @property
     def registry(self) -> CollectorRegistry:
         """The node's own metrics."""
+
+    @property
+    def model_store(self) -> ModelStore:
+        """The node's model files. It may be used on any thread."""
 
     def find_by_name(self, axis: NamedAxis, name: str) -> dict[int, str]:
         """Return the matching names by id. This reads the disk, and may run on any thread."""

@@ -17,6 +17,7 @@ from cellvpp.api.failover import HEDGE_DELAY_S, RETRY_DELAY_S, TIMEOUT_S
 from cellvpp.api.session import ClusterSession
 from cellvpp.errors import InputError
 from cellvpp.protocol import views
+from cellvpp.protocol.model_change import ChangeOptions, ModelView
 from cellvpp.runtime.credentials import ClientConfig
 
 HEAD_LOOKUP_DELAY_S: Final = 1.0  # after a report, so that the lookup falls between dispatches
@@ -198,6 +199,32 @@ class Client:
     async def recover_groups(self, lost_nodes: list[int]) -> views.Status:
         body = _validate_input(schemas.Recovery, lost_nodes=lost_nodes)
         return await self._post("/v1/recovery", body, views.Status)
+
+    async def get_model(self) -> ModelView:
+        return await self._get("/v1/model", ModelView)
+
+    async def get_model_file(self, digest: str) -> bytes:
+        return await self._session.send_in_turn(f"/v1/model/files/{digest}", None, node_count=1)
+
+    async def store_model_file(self, content: memoryview) -> None:
+        """Store a file at two nodes, so that a change survives the loss of either."""
+        await self._session.send_in_turn("/v1/model/files", content, node_count=2)
+
+    async def start_model_change(
+        self, digest: str, request_id: str, options: ChangeOptions
+    ) -> ModelView:
+        fields = {"digest": digest, "request_id": request_id, **msgspec.structs.asdict(options)}
+        body = msgspec.json.encode(_validate_input(schemas.NewChange, **fields))
+        return await self._change_model("/v1/model/changes", body)
+
+    async def confirm_model_change(self, change_id: int) -> ModelView:
+        return await self._change_model(f"/v1/model/changes/{change_id}/confirm", b"")
+
+    async def abort_model_change(self, change_id: int) -> ModelView:
+        return await self._change_model(f"/v1/model/changes/{change_id}/abort", b"")
+
+    async def _change_model(self, path: str, body: bytes) -> ModelView:
+        return msgspec.json.decode(await self._session.send_request(path, body), type=ModelView)
 
     async def _connect_to_head_later(self) -> None:
         await asyncio.sleep(HEAD_LOOKUP_DELAY_S)

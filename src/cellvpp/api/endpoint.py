@@ -16,9 +16,10 @@ from cellvpp.api.schemas import Input
 from cellvpp.protocol.requests import Request
 
 JSON_MEDIA_TYPE: Final = "application/json"
+BINARY_MEDIA_TYPE: Final = "application/octet-stream"
 
 ParametersT = TypeVar("ParametersT", bound=Input)
-BodyT = TypeVar("BodyT", bound=Input | None)
+BodyT = TypeVar("BodyT", bound=Input | bytearray | None)
 
 
 @dataclass(frozen=True)
@@ -55,7 +56,7 @@ class Endpoint:
     response: type | str  # the struct that is returned as JSON, or another media type
     permission: Permission | None = "read"  # None needs no token
 
-    def get_input_types(self) -> tuple[type[Input], type[Input] | None]:
+    def get_input_types(self) -> tuple[type[Input], type[Input] | type[bytearray] | None]:
         """Return the structs of the parameters and the body, from the handler's annotation."""
         parameters_type, body_type = get_args(self.handler.__annotations__["call"])
         return parameters_type, None if body_type is NoneType else body_type

@@ -7,7 +7,7 @@ from typing import Any
 
 import msgspec
 
-from cellvpp.api.endpoint import JSON_MEDIA_TYPE, Endpoint
+from cellvpp.api.endpoint import BINARY_MEDIA_TYPE, JSON_MEDIA_TYPE, Endpoint
 from cellvpp.api.schemas import ErrorBody
 
 JsonObject = dict[str, Any]
@@ -69,6 +69,8 @@ def _describe_operation(endpoint: Endpoint, schemas: JsonObject) -> JsonObject:
         },
     }
     if body_type:
-        body_content = _describe_content(body_type, schemas)
+        body_content = _describe_content(
+            BINARY_MEDIA_TYPE if body_type is bytearray else body_type, schemas
+        )
         operation["requestBody"] = {"required": True, "content": body_content}
     return operation

@@ -6,6 +6,8 @@ from typing import Annotated, Final, Literal
 import msgspec
 from msgspec import Meta
 
+from cellvpp.protocol.model_change import Activation
+
 MAX_TARGET_MW: Final = 1e6
 
 Index = Annotated[int, Meta(ge=0, le=2**53)]
@@ -114,3 +116,26 @@ class ErrorBody(msgspec.Struct, frozen=True):
     error: str
     message: str
     outcome_unknown: bool
+
+
+Digest = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{64}$", max_length=64)]
+
+
+class ModelFile(Input, frozen=True):
+    """Names a file by the SHA-256 of its content."""
+
+    digest: Digest
+
+
+class NewChange(Input, frozen=True):
+    """Names the index of the next version. All its files must have been stored at some node."""
+
+    digest: Digest
+    request_id: Annotated[str, msgspec.Meta(min_length=1, max_length=128)]
+    activation: Activation = "when_prepared"
+    are_removed_homes_disconnected: bool = False
+    timeout_s: Annotated[float, msgspec.Meta(ge=1, le=86_400)] | None = None
+
+
+class ChangeParameters(Input, frozen=True):
+    id: Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]

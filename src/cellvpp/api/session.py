@@ -1,5 +1,6 @@
 """The client's HTTP connections to the nodes of one cluster."""
 
+import io
 import random
 import ssl
 from collections.abc import AsyncGenerator, AsyncIterator, Iterable
@@ -17,6 +18,7 @@ from cellvpp.runtime.credentials import ClientConfig
 from cellvpp.runtime.tokens import parse_revoked_node_ids
 
 KEEP_ALIVE_TIMEOUT_S: Final = 60.0  # below the server's, so that the client closes first
+TRANSFER_TIMEOUT_S: Final = 20.0  # without progress
 STREAM_IDLE_TIMEOUT_S: Final = 2.0  # a live node writes to a stream several times a second
 
 
@@ -107,6 +109,26 @@ class ClusterSession:
         async with self._open_response(url, path, body, self._timeout_s) as response:
             return await response.read()
 
+    async def send_in_turn(self, path: str, body: memoryview | None, node_count: int) -> bytes:
+        """Send a large transfer to one node after another, until `node_count` have answered.
+
+        Fewer will do if no more can. The preferred node, usually the dispatcher's, comes last.
+        """
+        answers: list[bytes] = []
+        errors: list[ApiError] = []
+        for url in reversed(self.order_urls()):
+            try:
+                data = None if body is None else io.BytesIO(body)
+                async with self._open_response(url, path, data, TRANSFER_TIMEOUT_S) as response:
+                    answers.append(await response.read())
+            except ApiError as error:
+                errors.append(error)
+            if len(answers) == node_count:
+                break
+        if not answers:
+            raise min(errors, key=lambda error: isinstance(error, NodeConnectionError))
+        return answers[0]
+
     async def stream_lines(self, url: str, path: str) -> AsyncGenerator[bytes, None]:
         """Yield the lines of one node's response. A silent node raises `ApiError`."""
         async with self._open_response(url, path, None, STREAM_IDLE_TIMEOUT_S) as response:
@@ -115,7 +137,11 @@ class ClusterSession:
 
     @asynccontextmanager
     async def _open_response(
-        self, url: str, path: str, body: bytes | None, idle_timeout_s: float | None = None
+        self,
+        url: str,
+        path: str,
+        body: bytes | io.BytesIO | None,
+        idle_timeout_s: float | None = None,
     ) -> AsyncIterator[aiohttp.ClientResponse]:
         method = "GET" if body is None else "POST"
         timeout = aiohttp.ClientTimeout(connect=idle_timeout_s, sock_read=idle_timeout_s)

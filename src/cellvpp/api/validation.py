@@ -1,11 +1,15 @@
 """Turns the parameters and the body of an HTTP request into structs, or refuses them."""
 
+from typing import Final
+
 import msgspec
 from starlette.requests import ClientDisconnect, Request
 
 from cellvpp.api.endpoint import ParametersT
 from cellvpp.api.errors import ApiError
 from cellvpp.api.schemas import Input
+
+MAX_FILE_BYTES: Final = 1 << 30
 
 
 def parse_parameters(request: Request, parameters_type: type[Input]) -> Input:
@@ -29,7 +33,11 @@ def convert_parameters(values: dict[str, str], parameters_type: type[ParametersT
     return msgspec.structs.replace(parameters, request_id=request_id) if request_id else parameters
 
 
-async def parse_body(request: Request, body_type: type[Input], max_bytes: int) -> Input:
+async def parse_body(
+    request: Request, body_type: type[Input] | type[bytearray], max_bytes: int
+) -> Input | bytearray:
+    if issubclass(body_type, bytearray):
+        return await _read_body(request, MAX_FILE_BYTES)
     body = await _read_body(request, max_bytes)
     try:
         return msgspec.json.decode(body, type=body_type)
@@ -41,9 +49,9 @@ async def parse_body(request: Request, body_type: type[Input], max_bytes: int) -
         raise ApiError("invalid_request", f"invalid body: {error}{hint}") from error
 
 
-async def _read_body(request: Request, max_bytes: int) -> bytes:
+async def _read_body(request: Request, max_bytes: int) -> bytearray:
     _check_body_size(int(request.headers.get("content-length", 0)), max_bytes)
-    body = b""
+    body = bytearray()
     try:
         async for chunk in request.stream():
             body += chunk

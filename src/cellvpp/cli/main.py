@@ -1,7 +1,7 @@
 """The `cellvpp` command.
 
-Command NAME is the function `run_command` of the module `cellvpp.cli.NAME`. Only the invoked
-command's module is imported, so an API client or `--help` never waits for Numba to load.
+Command NAME is the function `run_command` of the module `cellvpp.cli.NAME`, or its `app` of
+subcommands. Only that module is imported, so an API client or `--help` never waits for Numba.
 """
 
 import os
@@ -21,6 +21,7 @@ COMMAND_SUMMARIES: Final = {
     "dispatch": "Post a target to a running cluster and print the report.",
     "status": "Print the nodes, groups and capacity of a running cluster.",
     "export": "Write a running cluster's reports to a CSV file.",
+    "model": "Export, compare and change the model of a running cluster.",
     "compare": "Set two runs side by side.",
     "envelopes": "Compute envelopes for one network file, with no cluster.",
     "init": "Write the cluster file, certificates and tokens for several machines.",
@@ -62,10 +63,12 @@ def create_app(invoked_command: str | None) -> typer.Typer:
         pretty_exceptions_enable=False,
     )
     for name, summary in COMMAND_SUMMARIES.items():
-        if name == invoked_command:
-            app.command(name)(import_module(f"cellvpp.cli.{name}").run_command)
-        else:
+        if name != invoked_command:
             app.command(name, help=summary)(lambda: None)
+        elif hasattr(module := import_module(f"cellvpp.cli.{name}"), "app"):
+            app.add_typer(module.app, name=name, no_args_is_help=True)
+        else:
+            app.command(name)(module.run_command)
     return app
 
 

@@ -51,7 +51,7 @@ class Elections:
         self._directory = directory
         self._random = random
         self._timing = timing
-        self._lease_expiry_s = lease_expiry_s
+        self.lease_expiry_s = lease_expiry_s
         self._timeout_ticks = max(timing.count_ticks(timing.election_timeout_s), 2)
         self._timers = {group: _Timer() for group in replicas}
         self._initial_placement = directory.targets
@@ -163,7 +163,7 @@ class Elections:
 
     def _have_old_leases_expired(self, electorate: Membership) -> bool:
         """Return whether no lease of the earlier incarnations of these nodes can be live."""
-        return min(map(self._peers.get_state_age_s, electorate.nodes)) >= self._lease_expiry_s
+        return min(map(self._peers.get_state_age_s, electorate.nodes)) >= self.lease_expiry_s
 
     def _plan_reformation(self, replica: Replica) -> Membership | None:
         """Return the present incarnations of all the group's nodes, if all are reachable."""

@@ -113,6 +113,12 @@ class ReplicaHost:
         self.replicas[group].step_down()
         self.replicas[group].observe_term(used_term)
 
+    def start_next_term(self, group: int) -> None:
+        """Stop leading `group`, and campaign to lead it again."""
+        replica = self.replicas[group]
+        replica.step_down()
+        replica.start_campaign(replica.log.membership, is_pre_vote=False)
+
     def expect_entries(self, groups: Iterable[int], now_s: float) -> None:
         """Let the entries that the leaders of `groups` are about to append share one fsync."""
         if not self._outbox.is_writing:
@@ -159,8 +165,9 @@ class ReplicaHost:
         return self._directory.serving_nodes.get(group)
 
     def list_nodes(self, group: int) -> tuple[int, ...]:
-        """Return the nodes that hold a replica of `group`, which must be hosted here."""
-        return self.replicas[group].log.membership.nodes
+        """Return the nodes that hold a replica of `group`."""
+        replica = self.replicas.get(group)
+        return (replica.log if replica else self._directory.claims[group]).membership.nodes
 
     def has_quorum(self, group: int) -> bool:
         """Return whether a quorum of `group` has been heard within the failure timeout."""
@@ -184,6 +191,9 @@ class ReplicaHost:
         if costs != self.peers.declined_groups:
             self.peers.declined_groups, self.peers.is_announcement_stale = costs, True
             self._maintenance.unsettled_groups.update(costs)
+
+    def raise_lease_expiry(self, lease_expiry_s: float) -> None:
+        self._elections.lease_expiry_s = max(self._elections.lease_expiry_s, lease_expiry_s)
 
     def set_targets(self, targets: Mapping[int, Sequence[int]]) -> None:
         """Move the groups that this node leads, step by step, to their nodes in `targets`."""

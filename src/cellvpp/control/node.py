@@ -4,6 +4,7 @@ A driver passes in whatever has arrived, each with the monotonic time read after
 then calls `advance`. It calls `advance` again by `wake_at_s`, and `run_background` when idle.
 """
 
+import dataclasses
 import random
 from collections.abc import Callable
 from functools import partial
@@ -32,18 +33,27 @@ from cellvpp.control.host.router import Router
 from cellvpp.control.host.scheduler import Scheduler
 from cellvpp.control.host.settings import NodeInfo, NodeSettings
 from cellvpp.control.host.token_refresh import schedule_token_refresh
-from cellvpp.control.shard_model import ModelPoller, ShardModel, ShardModels
+from cellvpp.control.model_change.activation import ModelActivator
+from cellvpp.control.model_change.catalog import ModelCatalog
+from cellvpp.control.model_change.transfer import FileTransfers, JobRunner, run_job_now
+from cellvpp.control.shard_model import ShardModel
 from cellvpp.errors import ProtocolError
 from cellvpp.leases.terms import LeaseRequest
-from cellvpp.model.topology import DISPATCHER_GROUP, get_role
+from cellvpp.model.index import ModelIndex
+from cellvpp.model.topology import DISPATCHER_GROUP, Topology, get_role, get_shard_id
+from cellvpp.protocol.entries import OldLeasesExpired
 from cellvpp.protocol.gateway_frames import FieldFrame, HeadFrame, Telemetry
 from cellvpp.protocol.messages import (
     Beacon,
     Call,
+    FileChunk,
+    FileRequest,
     HeadMessage,
     HeadToken,
+    ModelMessage,
     NodeMessage,
     Reply,
+    RoleMessage,
     Shares,
 )
 from cellvpp.protocol.records import HeadroomRecord
@@ -56,6 +66,8 @@ from cellvpp.protocol.requests import (
     Response,
 )
 from cellvpp.protocol.views import Status, View
+
+RoleState = DispatcherState | FeederState | CellState
 
 
 class Roles(NamedTuple):
@@ -89,11 +101,11 @@ class ControlNode:
         recovered: RecoveredState,
         now_s: float,
         roles: Roles = PRODUCTION_ROLES,
-        poll_model: ModelPoller | None = None,
+        run_job: JobRunner = run_job_now,
     ) -> None:
-        self.settings = settings
+        self.settings = settings  # with the newest model that this node knows
         self._roles = roles
-        self._models = ShardModels(settings, poll_model)
+        self._first_topology = settings.topology
         self._scheduler = Scheduler(now_s)
         self._has_deferred_local = False
         self.role_replicas: dict[int, RoleReplica] = {}
@@ -117,6 +129,17 @@ class ControlNode:
         )
         self._router = Router(settings, self._scheduler, self._outbox)
         self._reads = ReadQueue(self._scheduler, self._answer_call)
+        self._transfers = FileTransfers(settings.store, self._scheduler, self._outbox, run_job)
+        self.catalog = ModelCatalog(settings, self._scheduler, self._transfers, run_job)
+        self.activator = ModelActivator(
+            self.catalog,
+            self.replicas,
+            self.role_replicas,
+            self._scheduler,
+            self._outbox,
+            self._adopt_index,
+        )
+        self.activator.load_stored_models()
 
     def receive_from_node(self, sender: int, message: NodeMessage, now_s: float) -> None:
         self._scheduler.now_s = now_s
@@ -127,10 +150,7 @@ class ControlNode:
                 if head := self.get_head(group):
                     head.context.child_tokens[child_group] = LeaseRequest(token, now_s)
             case HeadMessage():
-                if isinstance(message, Shares):
-                    self._prepare_for_dispatch(now_s)
-                if head := self.get_head(message.group):
-                    head.handle_message(message)
+                self._deliver_to_head(message, now_s)
             case Reply():
                 self._router.handle_reply(message)
             case Beacon():
@@ -138,6 +158,10 @@ class ControlNode:
                 self.replicas.high_water.merge_sequence(message.last_sequence)
             case HeadroomRecord():
                 self._outbox.records.append(message)
+            case ModelMessage():
+                self.activator.handle_message(message)
+            case FileRequest() | FileChunk():
+                self._transfers.handle_message(sender, message)
             case _ if not self._is_awaiting_model(message):
                 self.replicas.receive(sender, message, now_s)
 
@@ -205,7 +229,8 @@ class ControlNode:
         scheduler.prevent_starvation()
         scheduler.fire_timers()
         self.cluster.operations.review_placement(now_s)
-        self._connectivity.review_groups(now_s)
+        self.activator.review_replicas()
+        self._connectivity.review_groups(now_s, self.activator.unready_groups)
         # Other nodes get their messages first, so that they work in parallel with this one.
         while outbox.local_messages and (self._has_deferred_local or not outbox.node_messages):
             self.receive_from_node(self.settings.node_id, outbox.local_messages.popleft(), now_s)
@@ -234,12 +259,20 @@ class ControlNode:
         replica = self.role_replicas.get(group)
         return replica.head if replica else None
 
+    def _deliver_to_head(self, message: RoleMessage, now_s: float) -> None:
+        if isinstance(message, Shares):
+            self._prepare_for_dispatch(now_s)
+        head = self.get_head(message.group)
+        if head and message.model_version == head.context.topology.index.version:
+            head.handle_message(message)
+
     def _is_awaiting_model(self, message: ConsensusMessage) -> bool:
         """Return whether `message` would create a replica before its model. The sender retries."""
         return (
             isinstance(message, CreatingMessage)
             and message.group not in self.role_replicas
-            and not self._models.request_model(message.group)
+            and 0 <= message.group < self.settings.topology.group_count
+            and not self.activator.poll_group(self.activator.newest, message.group)
         )
 
     def _prepare_for_dispatch(self, now_s: float) -> None:
@@ -280,36 +313,43 @@ class ControlNode:
             if head := self.get_head(child_group):
                 head.handle_new_parent()
 
+    def _adopt_index(self, index: ModelIndex) -> None:
+        self.settings = self._router.settings = _select_model(self.settings, index)
+        self._connectivity.set_topology(self.settings.topology)
+        self.replicas.raise_lease_expiry(index.timing.lease_expiry_s)
+
     def _create_replica(self, group: int) -> RoleReplica:
-        roles = self._roles
-
-        def create_context(epoch: int) -> HeadContext:
-            self._scheduler.resume_tasks()  # a dispatch may be waiting for the new head's offers
-            context = HeadContext(
-                self.settings, self._scheduler, self._outbox, self.replicas, group, epoch
-            )
-            schedule_token_refresh(context)
-            return context
-
+        state: RoleState
         if group == DISPATCHER_GROUP:
             state = DispatcherState()
-            replica = RoleReplica(
-                state, lambda epoch: self._start_dispatcher(create_context(epoch), state)
-            )
-        elif get_role(group) == "feeder":
-            model = self._models.get_model(group)
-            feeders = FeederState(model.shard)
-            replica = RoleReplica(
-                feeders, lambda epoch: roles.feeder(create_context(epoch), feeders, model)
-            )
         else:
-            model = self._models.get_model(group)
-            cells = CellState(model.shard)
-            replica = RoleReplica(
-                cells, lambda epoch: roles.cell(create_context(epoch), cells, model)
+            state_type = FeederState if get_role(group) == "feeder" else CellState
+            state = state_type(self._first_topology.get_shard(group))
+        self.role_replicas[group] = RoleReplica(state, partial(self._create_head, group, state))
+        return self.role_replicas[group]
+
+    def _create_head(self, group: int, state: RoleState, epoch: int) -> Head | None:
+        """Return None if the group's model is not the newest, or has yet to be loaded."""
+        active = state.model.active
+        index = self.catalog.poll_index(active)
+        if index is None or not self.activator.may_start_head(group, active):
+            return None
+        self._scheduler.resume_tasks()  # a dispatch may be waiting for the new head's offers
+        settings = _select_model(self.settings, index)
+        context = HeadContext(
+            settings, self._scheduler, self._outbox, self.replicas, self.catalog, group, epoch
+        )
+        schedule_token_refresh(context)
+        if old_lease_s := state.model.old_lease_s:
+            context.call_later(
+                old_lease_s, lambda: context.commit(OldLeasesExpired(), lambda: None)
             )
-        self.role_replicas[group] = replica
-        return replica
+        if isinstance(state, DispatcherState):
+            return self._start_dispatcher(context, state)
+        model = self.catalog.get_shard(active, get_shard_id(group))
+        if isinstance(state, FeederState):
+            return self._roles.feeder(context, state, model)
+        return self._roles.cell(context, state, model)
 
     def _start_dispatcher(self, context: HeadContext, state: DispatcherState) -> DispatcherHead:
         self._recovery.start_dispatcher_epoch(context, state)
@@ -318,7 +358,14 @@ class ControlNode:
     def _remove_replica(self, group: int) -> None:
         if group not in self.replicas.replicas:
             self.role_replicas.pop(group, None)
-        self._models.discard_unused(self.role_replicas.keys())
+
+
+def _select_model(settings: NodeSettings, index: ModelIndex) -> NodeSettings:
+    if index.version == settings.topology.index.version:
+        return settings
+    return dataclasses.replace(
+        settings, topology=Topology(index), planning=index.planning, timing=index.timing
+    )
 
 
 def _encode_response(result: View | Refusal) -> Response:

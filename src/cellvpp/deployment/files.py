@@ -7,7 +7,7 @@ from pathlib import Path
 from cellvpp.runtime.wal.file_system import LocalFileSystem
 
 
-def write_file_atomically(path: Path, content: bytes, mode: int = 0o600) -> None:
+def write_file_atomically(path: Path, content: bytes | bytearray, mode: int = 0o600) -> None:
     """Replace `path` durably, so that a reader or a crash sees the old content or the new."""
     path.parent.mkdir(parents=True, exist_ok=True)
     with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as draft:

@@ -27,7 +27,7 @@ class DirectoryStore:
             raise MissingObjectError(f"{digest!r} is not the digest of a model file")
         return self.path / digest
 
-    def put(self, content: bytes) -> str:
+    def put(self, content: bytes | bytearray) -> str:
         digest = compute_digest(content)
         write_file_atomically(self.get_path(digest), content)
         return digest
@@ -43,6 +43,15 @@ class DirectoryStore:
         if compute_digest(content) != digest:
             raise MissingObjectError(f"model file {path} is damaged; copy it from another host")
         return content
+
+    def read_range(self, digest: str, offset: int, length: int) -> tuple[bytes, int]:
+        path = self.get_path(digest)
+        try:
+            with path.open("rb") as file:
+                file.seek(offset)
+                return file.read(length), path.stat().st_size
+        except OSError as error:
+            raise MissingObjectError(f"cannot read model file {path}: {error}") from error
 
     def link_files(self, source: "DirectoryStore", digests: Iterable[str]) -> None:
         """Add files of `source`, which must be on the same file system."""

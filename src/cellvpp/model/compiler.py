@@ -91,7 +91,13 @@ def compile_next_version(
 
     Without a `source`, the grid stays that of the stored bundles, whichever release compiled them.
     """
-    index = replace(previous, version=previous.version + 1, planning=planning, timing=timing)
+    index = replace(
+        previous,
+        version=previous.version + 1,
+        previous_digest=previous.digest,
+        planning=planning,
+        timing=timing,
+    )
     grids: list[Grid | Callable[[], Grid]]
     if source is None:
         grids = [partial(load_grid, store, shard.bundle_digest) for shard in previous.shards]

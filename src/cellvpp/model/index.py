@@ -11,7 +11,8 @@ import msgspec
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.ids import AXES, Axis, GridIds, IdList
 from cellvpp.grid.model import Layout
-from cellvpp.model.store import ModelStore, load_record, save_record
+from cellvpp.model.container import encode_container
+from cellvpp.model.store import ModelStore, compute_digest, load_record, save_record
 from cellvpp.protocol.timing import Timing
 
 # Raise this when a change makes the same grid compile to other coefficients.
@@ -79,6 +80,12 @@ class ModelIndex(msgspec.Struct, dict=True, eq=False, kw_only=True):
     feeder_names: tuple[str, ...]
     next_ids: NextIds
     directory_digest: str  # of the `NameDirectory`
+    previous_digest: str = ""  # of the index that this one was compiled against
+
+    @cached_property
+    def digest(self) -> str:
+        """The name of this index's file."""
+        return compute_digest(encode_container(self))
 
     @cached_property
     def ids(self) -> GridIds:
@@ -115,4 +122,6 @@ def save_index(store: ModelStore, index: ModelIndex) -> str:
 
 
 def load_index(store: ModelStore, digest: str) -> ModelIndex:
-    return load_record(store, digest, ModelIndex)
+    index = load_record(store, digest, ModelIndex)
+    index.digest = digest  # another release may encode the same index differently
+    return index

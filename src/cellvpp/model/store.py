@@ -16,11 +16,14 @@ class MissingObjectError(InputError):
 class ModelStore(Protocol):
     def __contains__(self, digest: str) -> bool: ...
 
-    def put(self, content: bytes) -> str:
+    def put(self, content: bytes | bytearray) -> str:
         """Store `content` durably, and return its digest."""
 
     def read(self, digest: str) -> memoryview:
         """Return a verified, private and writable view, or raise `MissingObjectError`."""
+
+    def read_range(self, digest: str, offset: int, length: int) -> tuple[bytes, int]:
+        """Return unverified bytes of a file, and its size, or raise `MissingObjectError`."""
 
 
 class MemoryStore:
@@ -32,9 +35,9 @@ class MemoryStore:
     def __contains__(self, digest: str) -> bool:
         return digest in self.contents
 
-    def put(self, content: bytes) -> str:
+    def put(self, content: bytes | bytearray) -> str:
         digest = compute_digest(content)
-        self.contents[digest] = content
+        self.contents[digest] = bytes(content)
         return digest
 
     def read(self, digest: str) -> memoryview:
@@ -42,8 +45,12 @@ class MemoryStore:
             raise MissingObjectError(f"there is no model file {digest}")
         return memoryview(bytearray(self.contents[digest]))
 
+    def read_range(self, digest: str, offset: int, length: int) -> tuple[bytes, int]:
+        content = self.read(digest)
+        return bytes(content[offset : offset + length]), len(content)
 
-def compute_digest(content: bytes | memoryview) -> str:
+
+def compute_digest(content: bytes | bytearray | memoryview) -> str:
     return hashlib.sha256(content).hexdigest()
 
 

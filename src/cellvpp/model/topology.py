@@ -22,6 +22,10 @@ def get_role(group: int) -> Role:
     return "feeder" if group % 2 else "cell"
 
 
+def get_shard_id(group: int) -> int:
+    return (group - 1) // 2
+
+
 class Topology:
     """The groups, which are the same in every version, and their shards in that of `index`."""
 
@@ -32,7 +36,7 @@ class Topology:
         self.group_count = 1 + 2 * len(index.shards)
 
     def get_shard(self, group: int) -> Shard:
-        return self.shards[(group - 1) // 2]
+        return self.shards[get_shard_id(group)]
 
     def list_child_groups(self, group: int) -> list[int]:
         """Return the groups that send their summaries to `group`."""

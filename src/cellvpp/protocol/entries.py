@@ -5,8 +5,17 @@ from typing import Final, NamedTuple
 import msgspec
 
 from cellvpp.arrays import BoolArray, Float32Array, Float64Array, Int32Array, Int64Array
+from cellvpp.grid.ids import GridIds
 from cellvpp.market.offers import Offers
 from cellvpp.market.shortfall import PlanTerms
+from cellvpp.protocol.model_change import (
+    FIRST_MODEL,
+    BlockingHome,
+    ChangeOptions,
+    ModelId,
+    MovedHomes,
+    Stage,
+)
 from cellvpp.protocol.requests import PostTarget
 from cellvpp.protocol.views import Report
 
@@ -108,9 +117,70 @@ class EpochStart(Entry, frozen=True, tag=9):
     last_sequence: int
 
 
-CellEntry = LeaseRound | AcceptedShares | HomeDigest
-FeederEntry = LeaseRound | Derate | UnreachableCells
-DispatcherEntry = Plan | Reported | Metered | Barrier | EpochStart
+class PrepareModel(Entry, frozen=True, tag=20):
+    """From here on, the cells' rounds also fit `model`. With `arrivals`, so do their charges."""
+
+    change_id: int
+    model: ModelId
+    are_removed_homes_disconnected: bool
+    rating_factor: Float32Array  # (feeders,)
+    arrivals: MovedHomes | None = None  # the charges of the homes that change shard
+
+
+class AbortModel(Entry, frozen=True, tag=21):
+    """Ends a preparation."""
+
+    change_id: int
+
+
+class ActivateModel(Entry, frozen=True, tag=22):
+    """Reorders a group's arrays by id. It is the last entry of its term, and needs no bundle."""
+
+    model: ModelId
+    old_ids: GridIds
+    ids: GridIds
+    old_lease_s: float  # for which leases of another timing may stay live
+    arrivals: MovedHomes  # for a cell group
+    grant_ledger: bytes  # for a feeder group: its whole new image
+
+
+class OldLeasesExpired(Entry, frozen=True, tag=23):
+    """No lease of an earlier model's timing is live any more."""
+
+
+class ModelChange(Entry, frozen=True, tag=24):
+    """Replaces the dispatcher's record of the newest change."""
+
+    id: int  # a packed `LeaseId`, so it also grows after a loss of entries
+    request_id: str
+    model: ModelId
+    options: ChangeOptions
+    stage: Stage = "distributing"
+    error: str | None = None
+    blocking_home_count: int = 0
+    blocking_homes: list[BlockingHome] = []
+
+    @property
+    def is_open(self) -> bool:
+        return self.stage not in ("active", "aborted")
+
+    @property
+    def is_decided(self) -> bool:
+        return self.stage in ("activating", "active")
+
+
+class ModelState(NamedTuple):
+    """The model that a group's arrays belong to, and the change that it prepares."""
+
+    active: ModelId = FIRST_MODEL
+    pending: PrepareModel | None = None
+    old_lease_s: float = 0.0  # a new head counts its inherited charges for this much longer
+
+
+ModelEntry = PrepareModel | AbortModel | ActivateModel | OldLeasesExpired
+CellEntry = ModelEntry | LeaseRound | AcceptedShares | HomeDigest
+FeederEntry = ModelEntry | LeaseRound | Derate | UnreachableCells
+DispatcherEntry = ModelEntry | ModelChange | Plan | Reported | Metered | Barrier | EpochStart
 
 
 class CellSnapshot(msgspec.Struct, frozen=True):
@@ -120,6 +190,8 @@ class CellSnapshot(msgspec.Struct, frozen=True):
     shares: AcceptedShares | None
     history: list[tuple[int, int]]  # (sequence, total_w) of recent dispatches, in applied order
     digest: HomeDigest | None = None
+    model: ModelState = ModelState()
+    home_count: int | None = None  # None in the snapshots of 0.2.0 and earlier
 
 
 class FeederSnapshot(msgspec.Struct, frozen=True):
@@ -130,6 +202,8 @@ class FeederSnapshot(msgspec.Struct, frozen=True):
     rating_version: Int64Array
     unreachable_cells: UnreachableChildren | None = msgspec.field(default=None, name="silent_cells")
     baselines_w: Int64Array | None = None
+    model: ModelState = ModelState()
+    cell_count: int | None = None  # None in the snapshots of 0.2.0 and earlier
 
 
 class DispatcherSnapshot(msgspec.Struct, frozen=True):
@@ -145,3 +219,5 @@ class DispatcherSnapshot(msgspec.Struct, frozen=True):
         default=None, name="silent_feeders"
     )
     baselines_w: Int64Array | None = None
+    model: ModelState = ModelState()
+    change: ModelChange | None = None

@@ -23,6 +23,7 @@ from cellvpp.market.offers import Offers
 from cellvpp.market.shortfall import PlanTerms
 from cellvpp.protocol.forecast import ESTIMATE_COLUMN_COUNT
 from cellvpp.protocol.grid_health import GridHealth
+from cellvpp.protocol.model_change import BlockingHome, ModelId, MovedHomes
 from cellvpp.protocol.records import HeadroomRecord
 from cellvpp.protocol.requests import Refusal, Request
 
@@ -52,7 +53,11 @@ class GrantRequest(NamedTuple):
     slow_grants: Int32Array | None  # requested; None if the shard has no polled home
 
 
-class HeadMessage(msgspec.Struct, frozen=True, tag=True, array_like=True):
+class _VersionedMessage(msgspec.Struct, frozen=True, tag=True, array_like=True, kw_only=True):
+    model_version: int = 0  # of the sender's arrays; `HeadContext.send_to_head` sets it
+
+
+class HeadMessage(_VersionedMessage, frozen=True):
     """A message for the head of `group`."""
 
     group: int
@@ -146,14 +151,110 @@ class Beacon(msgspec.Struct, frozen=True, tag=True, array_like=True):
     last_sequence: int  # of the newest dispatch
 
 
-RoleMessage = Summary | Grants | Shares | Outcome | Metering
+class PrepareCommand(HeadMessage, frozen=True):
+    """Goes to a shard's feeder head, which fills in `rating_factor`, and on to its cell head."""
+
+    change_id: int
+    model: ModelId
+    are_removed_homes_disconnected: bool
+    departures: MovedHomes  # of all shards, as in `ShardProgress`
+    requested_defaults: MovedHomes
+    rating_factor: Float32Array
+
+
+class AbortCommand(HeadMessage, frozen=True):
+    """Answers the progress of a change that is over."""
+
+    change_id: int
+
+
+class ShardProgress(HeadMessage, frozen=True):
+    """How far a cell head has prepared a change."""
+
+    shard: int
+    change_id: int
+    is_ready: bool
+    departures: MovedHomes  # the final charges of the homes that leave the shard
+    requested_defaults: MovedHomes  # of the homes that arrive in it
+    blocking_home_count: int
+    blocking_homes: list[BlockingHome]
+
+
+class ModelLoaded(HeadMessage, frozen=True):
+    """Answers a `ModelQuery` with the groups for which a node has stored and loaded the model."""
+
+    node: int
+    model: ModelId
+    groups: list[int]
+    error: str | None
+
+
+class ModelMessage(msgspec.Struct, frozen=True, tag=True, array_like=True):
+    """A message about a model for a node, whichever heads it runs."""
+
+    model: ModelId
+
+
+class ModelQuery(ModelMessage, frozen=True):
+    """Asks a node to fetch and load a proposed model."""
+
+
+class ModelNotice(ModelMessage, frozen=True):
+    """Says that the activation of a model has been decided. So do the next two messages."""
+
+
+class GrantQuery(ModelMessage, frozen=True):
+    """Asks for `InheritedGrants`."""
+
+    cell_group: int
+
+
+class InheritedGrants(ModelMessage, frozen=True):
+    """The ledger with which a feeder group activates a model after its cell group."""
+
+    feeder_group: int
+    ledger: bytes
+
+
+class FileRequest(msgspec.Struct, frozen=True, tag=True, array_like=True):
+    """Asks for a part of a model file. Only a node that has the file answers."""
+
+    digest: str
+    offset: int
+    length: int
+
+
+class FileChunk(msgspec.Struct, frozen=True, tag=True, array_like=True):
+    """The answer to a `FileRequest`."""
+
+    digest: str
+    offset: int
+    file_size: int
+    content: bytes
+
+
+ActivationMessage = ModelQuery | ModelNotice | GrantQuery | InheritedGrants
+ChangeMessage = PrepareCommand | AbortCommand | ShardProgress | ModelLoaded
+RoleMessage = ChangeMessage | Summary | Grants | Shares | Outcome | Metering
 NodeMessage = (
-    RoleMessage | HeadToken | Call | Reply | Beacon | HeadroomRecord | consensus.ConsensusMessage
+    RoleMessage
+    | ActivationMessage
+    | FileRequest
+    | FileChunk
+    | HeadToken
+    | Call
+    | Reply
+    | Beacon
+    | HeadroomRecord
+    | consensus.ConsensusMessage
 )
 
 
 def is_bulk(message: NodeMessage) -> bool:
     """Return whether heartbeats and dispatches should overtake `message`."""
-    if isinstance(message, HeadMessage | Reply | Beacon | HeadroomRecord):
-        return isinstance(message, Summary | Grants)
+    if isinstance(
+        message,
+        HeadMessage | ModelMessage | FileRequest | FileChunk | Reply | Beacon | HeadroomRecord,
+    ):
+        return isinstance(message, Summary | Grants | FileChunk)
     return consensus.is_bulk(message)

@@ -5,6 +5,8 @@ from typing import Literal
 
 import msgspec
 
+from cellvpp.protocol.model_change import ChangeOptions
+
 
 class BaseRequest(msgspec.Struct, frozen=True, tag=True):
     """A request whose answer is a `Response`."""
@@ -94,8 +96,30 @@ class RecoverGroups(BaseRequest, frozen=True):
     lost_nodes: list[int]
 
 
+class GetModel(BaseRequest, frozen=True):
+    """Answered by a `ModelView`, as are the next two requests."""
+
+
+class ApplyModel(BaseRequest, frozen=True):
+    """Starts a change to the model whose index has `digest`."""
+
+    digest: str
+    request_id: str
+    options: ChangeOptions = ChangeOptions()
+
+
+class DecideChange(BaseRequest, frozen=True):
+    """Confirms a held change, or aborts a change."""
+
+    change_id: int
+    is_confirmed: bool
+
+
+ModelRequest = GetModel | ApplyModel | DecideChange
 # These may take effect without an answer.
-WriteRequest = PostTarget | DerateFeeder | DrainNode | ConfirmDisconnection
+WriteRequest = (
+    PostTarget | DerateFeeder | DrainNode | ConfirmDisconnection | ApplyModel | DecideChange
+)
 # A derate starts with `GetFeeder`, which therefore does not queue behind these.
 BackgroundRead = ListFeeders | GetCell | GetHome
 OperatorRequest = DrainNode | RecoverGroups
@@ -110,6 +134,7 @@ HeadRequest = (
     | GetCell
     | GetHome
     | ConfirmDisconnection
+    | ModelRequest
 )
 Request = HeadRequest | OperatorRequest
 

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.node import Roles
 from cellvpp.model.topology import DISPATCHER_GROUP, Topology
-from cellvpp.protocol.messages import Call, HeadToken, RoleMessage
+from cellvpp.protocol.messages import ChangeMessage, HeadToken, RoleMessage
 from cellvpp.simulator.field_events import CutCells, select_cells
 
 
@@ -42,11 +42,11 @@ class FeederLinkFilter:
         return context
 
     def _filter_message(
-        self, message: RoleMessage | HeadToken | Call, topology: Topology
-    ) -> RoleMessage | HeadToken | Call:
+        self, message: RoleMessage | HeadToken, topology: Topology
+    ) -> RoleMessage | HeadToken:
         if (
             not self._cuts
-            or isinstance(message, HeadToken | Call)
+            or isinstance(message, HeadToken | ChangeMessage)
             or message.group == DISPATCHER_GROUP
         ):
             return message

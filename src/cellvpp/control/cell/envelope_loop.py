@@ -23,8 +23,10 @@ from cellvpp.control.estimation.homes import HomeEstimator
 from cellvpp.control.host.coalescing_task import Repeater
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.scheduler import Task
+from cellvpp.control.model_change.preparation import ModelPreparation
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.leases.image import is_empty
+from cellvpp.leases.transition import Caps
 from cellvpp.protocol.gateway_frames import LEASED
 from cellvpp.protocol.grid_health import GridHealth
 from cellvpp.protocol.messages import Grants, Summary
@@ -60,6 +62,7 @@ class EnvelopeLoop:
         self.offering = CellOffering(
             telemetry, model.cells.default_limits_w, model.register, self.estimator
         )
+        self.preparation = ModelPreparation(context, state, model)
         self.refresh = Repeater(context, self._run_refresh)
 
     def handle_grants(self, message: Grants) -> None:
@@ -110,8 +113,11 @@ class EnvelopeLoop:
             self.issuer.set_ceilings(
                 self.backstop.ceilings_w, self.backstop.get_sustained_ceilings_w()
             )
+            ledger.target_defaults, desired_w = yield from self.preparation.cap_round(
+                Caps(ledger.target_defaults, self.planner.desired_w), self._telemetry.status
+            )
             yield from self.issuer.start_round(
-                self.planner.desired_w, lambda: context.start_task(self._publish_offers())
+                desired_w, lambda: context.start_task(self._publish_offers())
             )
         else:
             yield from self._publish_offers()

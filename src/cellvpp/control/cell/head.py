@@ -26,7 +26,15 @@ from cellvpp.protocol.gateway_frames import (
     RegisterRequest,
     Telemetry,
 )
-from cellvpp.protocol.messages import Call, Grants, Metering, RoleMessage, Shares
+from cellvpp.protocol.messages import (
+    AbortCommand,
+    Call,
+    Grants,
+    Metering,
+    PrepareCommand,
+    RoleMessage,
+    Shares,
+)
 from cellvpp.protocol.requests import ConfirmDisconnection, GetCell, GetHome, Refusal
 
 
@@ -67,6 +75,8 @@ class CellHead:
         match message:
             case Shares():
                 self.dispatch.handle_shares(message)
+            case PrepareCommand() | AbortCommand():
+                self.envelopes.preparation.handle_command(message)
             case Grants():
                 self.envelopes.handle_grants(message)
 

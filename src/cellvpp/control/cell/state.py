@@ -4,16 +4,32 @@ from collections import deque
 from typing import Final
 
 from cellvpp.codec import ENCODER, create_decoder
+from cellvpp.control.model_change.state import (
+    apply_model_entry,
+    find_old_positions,
+    remap_fields,
+    scatter_limits,
+)
 from cellvpp.errors import SafetyError
-from cellvpp.leases.image import apply_change, create_empty_image, decode_image, encode_image
+from cellvpp.leases.image import (
+    apply_change,
+    create_empty_image,
+    decode_image,
+    encode_image,
+    is_empty,
+    remap_image,
+)
 from cellvpp.model.topology import Shard
 from cellvpp.protocol.entries import (
     HISTORY_LENGTH,
     AcceptedShares,
+    ActivateModel,
     CellEntry,
     CellSnapshot,
     HomeDigest,
     LeaseRound,
+    ModelEntry,
+    ModelState,
 )
 
 _ENTRY_DECODER: Final = create_decoder(CellEntry)
@@ -24,6 +40,7 @@ class CellState:
     """What every replica of a cell group holds."""
 
     def __init__(self, shard: Shard) -> None:
+        self.model = ModelState()
         self.ledger = create_empty_image((2, len(shard.homes)))
         self.shares: AcceptedShares | None = None  # the newest
         self.digest: HomeDigest | None = None
@@ -44,15 +61,38 @@ class CellState:
                     raise SafetyError(f"dispatch {sequence} logged after {self.last_sequence}")
                 self.shares = shares
                 self.history.append((sequence, int(shares.share_w.sum())))
+            case entry if isinstance(entry, ModelEntry):
+                self.model = apply_model_entry(self.model, entry)
+                if isinstance(entry, ActivateModel):
+                    self._remap_arrays(entry)
 
     def create_snapshot(self) -> list[bytes]:
         snapshot = CellSnapshot(
-            encode_image(self.ledger), self.shares, list(self.history), digest=self.digest
+            encode_image(self.ledger),
+            self.shares,
+            list(self.history),
+            digest=self.digest,
+            model=self.model,
+            home_count=self.ledger.limits.shape[1],
         )
         return [ENCODER.encode(snapshot)]
 
     def restore_snapshot(self, parts: list[bytes]) -> None:
         snapshot: CellSnapshot = _SNAPSHOT_DECODER.decode(parts[0])
-        self.ledger = decode_image(snapshot.ledger, self.ledger.limits.shape)
+        home_count = snapshot.home_count or self.ledger.limits.shape[1]
+        self.model, self.ledger = snapshot.model, decode_image(snapshot.ledger, (2, home_count))
         self.shares, self.digest = snapshot.shares, snapshot.digest
         self.history = deque(snapshot.history, maxlen=HISTORY_LENGTH)
+
+    def _remap_arrays(self, entry: ActivateModel) -> None:
+        homes = find_old_positions(entry.old_ids.homes, entry.ids.homes)
+        cells = find_old_positions(entry.old_ids.cells, entry.ids.cells)
+        if is_empty(self.ledger):
+            self.ledger = create_empty_image((2, len(homes)))
+        else:
+            arrival_w = scatter_limits(entry.arrivals, entry.ids.homes, fill=0)
+            self.ledger = remap_image(self.ledger, homes, arrival_w)
+        if self.shares:
+            self.shares = remap_fields(self.shares, cells, "addressed", "share_w", "offered_w")
+        if self.digest:
+            self.digest = remap_fields(self.digest, cells, "default_export_w", "lapse_change_w")

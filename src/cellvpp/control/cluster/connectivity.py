@@ -64,16 +64,19 @@ class Connectivity:
         self, topology: Topology, replicas: ReplicaHost, overload: OverloadMonitor
     ) -> None:
         self._links: defaultdict[int, _GatewayLink] = defaultdict(_GatewayLink)
-        self._topology = topology
         self._replicas = replicas
         self._overload = overload
-        self._cell_counts = [topology.count_gateway_cells(shard) for shard in topology.shards]
+        self.set_topology(topology)
         self._next_review_s = float("-inf")
+
+    def set_topology(self, topology: Topology) -> None:
+        self._topology = topology
+        self._cell_counts = [topology.count_gateway_cells(shard) for shard in topology.shards]
 
     def record_connection(self, gateway_id: int, is_connected: bool, now_s: float) -> None:
         self._links[gateway_id].record_change(is_connected, now_s)
 
-    def review_groups(self, now_s: float) -> None:
+    def review_groups(self, now_s: float, groups_without_model: list[int]) -> None:
         """Update the declined groups. Call this before each `advance`."""
         if now_s >= self._next_review_s:
             self._next_review_s = now_s + REVIEW_INTERVAL_S
@@ -83,6 +86,8 @@ class Connectivity:
                 shard = self._topology.get_shard(group)
                 cost = _UNSERVED_COST * len(shard.cells)
                 costs[shard.feeder_group] = costs[shard.cell_group] = cost
+            for group in groups_without_model:
+                costs[group] = _UNSERVED_COST * (len(self._topology.index.ids.cells) + 1)
             self._replicas.decline_groups(costs)
 
     def _find_unserved_groups(self, now_s: float) -> dict[int, int]:

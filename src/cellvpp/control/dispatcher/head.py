@@ -11,12 +11,23 @@ from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.estimation.lease_probe import LeaseProbe
 from cellvpp.control.estimation.meters import MeterCollector, sum_readings
 from cellvpp.control.host.context import HeadContext, Respond
-from cellvpp.protocol.messages import Beacon, Call, Metering, Outcome, RoleMessage, Summary
+from cellvpp.control.model_change.coordinator import ChangeCoordinator
+from cellvpp.protocol.messages import (
+    Beacon,
+    Call,
+    Metering,
+    ModelLoaded,
+    Outcome,
+    RoleMessage,
+    ShardProgress,
+    Summary,
+)
 from cellvpp.protocol.requests import (
     GetCapacity,
     GetReport,
     ListFeeders,
     ListReports,
+    ModelRequest,
     PostTarget,
     Refusal,
 )
@@ -38,6 +49,7 @@ class DispatcherHead:
             offers.inherit_shares(plan.share_w.astype(np.int64), context.now_s)
         self.lease_probe = LeaseProbe(context, offers, self.market.links)
         self.sequencer = Sequencer(context, state, self.market)
+        self._changes = ChangeCoordinator(context, state, self.market)
         self._meters = MeterCollector(
             context, len(context.topology.shards), context.timing.report_cutoff_s, self._log_metered
         )
@@ -59,6 +71,10 @@ class DispatcherHead:
                     self.sequencer.start_next()
                 if is_new_head and self.market.has_heard_from_all():
                     self._resume_reads()
+            case ModelLoaded():
+                self._changes.handle_loaded(message)
+            case ShardProgress():
+                self._changes.handle_progress(message)
             case Metering():
                 self._meters.add(message.sequence, message.shard, message)
 
@@ -77,6 +93,8 @@ class DispatcherHead:
             case ListReports() as query:
                 is_found = query.request_id is None or archive.find(query.request_id) is not None
                 self._confirm_unless(is_found, lambda: respond(archive.list_page(query)))
+            case request if isinstance(request, ModelRequest):
+                self._changes.handle_request(request, respond)
 
     def handle_new_parent(self) -> None:
         """The dispatcher has no parent."""

@@ -3,15 +3,28 @@
 import math
 from typing import Final
 
+from msgspec.structs import replace
+
 from cellvpp.arrays import Int64Array
 from cellvpp.codec import ENCODER, create_decoder
 from cellvpp.control.dispatcher.client_sequences import ClientSequences
 from cellvpp.control.dispatcher.report_archive import ReportArchive
+from cellvpp.control.model_change.state import (
+    apply_model_entry,
+    find_old_positions,
+    remap_array,
+    remap_fields,
+    remap_unreachable,
+)
 from cellvpp.protocol.entries import (
+    ActivateModel,
     DispatcherEntry,
     DispatcherSnapshot,
     EpochStart,
     Metered,
+    ModelChange,
+    ModelEntry,
+    ModelState,
     Plan,
     Reported,
     UnreachableChildren,
@@ -25,6 +38,8 @@ class DispatcherState:
     """What every replica of the dispatcher holds. At most one plan is without a report."""
 
     def __init__(self) -> None:
+        self.model = ModelState()
+        self.change: ModelChange | None = None  # the newest
         self.last_sequence = 0
         self.last_epoch = 0
         self.open_plan: Plan | None = None
@@ -49,6 +64,12 @@ class DispatcherState:
             case Metered(sequence, change_mw, net_export_mw, home_fraction):
                 known_mw = None if math.isnan(net_export_mw) else net_export_mw
                 self.archive.set_metered(sequence, change_mw, known_mw, home_fraction)
+            case ModelChange() as change:
+                self.change = change
+            case entry if isinstance(entry, ModelEntry):
+                self.model = apply_model_entry(self.model, entry)
+                if isinstance(entry, ActivateModel):
+                    self._remap_arrays(entry)
 
     def create_snapshot(self) -> list[bytes]:
         client_segments = self.client_sequences.segments
@@ -61,12 +82,15 @@ class DispatcherState:
             self.reported_plan,
             self.unreachable_feeders,
             self.baselines_w,
+            model=self.model,
+            change=self.change,
         )
         return [ENCODER.encode(header), *client_segments, *self.archive.create_snapshot()]
 
     def restore_snapshot(self, parts: list[bytes]) -> None:
         header: DispatcherSnapshot = _SNAPSHOT_DECODER.decode(parts[0])
         self.last_sequence, self.last_epoch = header.last_sequence, header.last_epoch
+        self.model, self.change = header.model, header.change
         self.open_plan = header.open_plan
         self.reported_plan = header.reported_plan
         archive_start = 1 + header.client_segment_count
@@ -79,3 +103,18 @@ class DispatcherState:
         self.open_plan = plan
         if plan.request.client_sequence is not None:
             self.client_sequences.set_sequence(plan.request.client_id, plan.request.client_sequence)
+
+    def _remap_arrays(self, entry: ActivateModel) -> None:
+        old, new = entry.old_ids.feeders, entry.ids.feeders
+        feeders = find_old_positions(old, new)
+        self.open_plan = self.open_plan and remap_fields(self.open_plan, feeders, "share_w")
+        if self.reported_plan:
+            self.reported_plan = remap_fields(self.reported_plan, feeders, "share_w")
+        self.unreachable_feeders = remap_unreachable(self.unreachable_feeders, old, new)
+        if self.baselines_w is not None:
+            self.baselines_w = remap_array(self.baselines_w, feeders)
+        # Only after a loss of entries can the open change be in another stage, or be another.
+        if (change := self.change) and change.model == entry.model:
+            self.change = replace(change, stage="activating", error=None)
+        elif change and change.is_open:
+            self.change = None

@@ -42,7 +42,7 @@ class GrantLoop:
         self.ledger = Ledger(
             model.feeders.default_grants, self._cell_start, lifetimes, context.epoch
         )
-        self.ledger.inherit(state.ledger, context.now_s)
+        self.ledger.inherit(state.ledger, context.now_s + state.model.old_lease_s)
         self._planner = GrantPlanner(
             model.feeders, self._cell_start, self.ledger.limits, timing.renewal_s
         )

@@ -1,6 +1,7 @@
 """The head of a shard's feeders: routes each message, and sums the cells' offers."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from cellvpp.control.feeder.dispatch_loop import DispatchLoop
 from cellvpp.control.feeder.grant_loop import GrantLoop
@@ -16,6 +17,7 @@ from cellvpp.protocol.messages import (
     Call,
     Metering,
     Outcome,
+    PrepareCommand,
     RoleMessage,
     Shares,
     Summary,
@@ -48,6 +50,9 @@ class FeederHead:
                 self.dispatch.handle_outcome(message)
             case Summary():
                 self._handle_summary(message)
+            case PrepareCommand():
+                group, factor = self.model.shard.cell_group, self.state.rating_factor.copy()
+                self.context.send_to_head(replace(message, group=group, rating_factor=factor))
             case Metering():
                 self._forward_metering(message)
 

@@ -2,13 +2,17 @@
 
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from cellvpp.codec import ENCODER
 from cellvpp.consensus.host import ReplicaHost
 from cellvpp.control.host.outbox import Outbox
 from cellvpp.control.host.scheduler import Callback, Scheduler, Task
 from cellvpp.control.host.settings import NodeSettings
+from cellvpp.control.model_change.catalog import ModelCatalog
 from cellvpp.leases.terms import LeaseRequest, Token
 from cellvpp.protocol.entries import Entry
+from cellvpp.protocol.messages import HeadToken, RoleMessage
 from cellvpp.protocol.requests import Refusal
 from cellvpp.protocol.views import View
 
@@ -24,6 +28,7 @@ class HeadContext:
         scheduler: Scheduler,
         outbox: Outbox,
         replicas: ReplicaHost,
+        catalog: ModelCatalog,
         group: int,
         epoch: int,
     ) -> None:
@@ -34,12 +39,15 @@ class HeadContext:
         self.epoch = epoch
         self.boot_id = settings.boot_id ^ epoch  # each epoch is a new boot of the holder
         self.get_head = outbox.get_head
-        self.send_to_head = outbox.send_to_head
+        self.send_to_head: Callable[[RoleMessage | HeadToken], None] = self._send_versioned
+        self.catalog = catalog
+        self.list_nodes = replicas.list_nodes
         self.send_to_gateway = outbox.send_to_gateway
         self.broadcast = outbox.broadcast
         self.publish = outbox.publish
         self.child_tokens: dict[int, LeaseRequest] = {}  # by group, from its last `HeadToken`
         self._scheduler = scheduler
+        self._outbox = outbox
         self._replicas = replicas
         self._commit_callbacks: dict[int, Callable[[], None]] = {}
 
@@ -80,3 +88,6 @@ class HeadContext:
 
     def close(self) -> None:
         self._scheduler.cancel_group(self.group)
+
+    def _send_versioned(self, message: RoleMessage | HeadToken) -> None:
+        self._outbox.send_to_head(replace(message, model_version=self.topology.index.version))

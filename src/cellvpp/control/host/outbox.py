@@ -18,8 +18,8 @@ class Outbox:
         get_head: Callable[[int], int | None],
         list_nodes: Callable[[int], Collection[int]],
     ) -> None:
-        self._node_id = node_id
-        self._node_ids = node_ids
+        self.node_id = node_id
+        self.node_ids = node_ids
         self._list_nodes = list_nodes
         self.get_head = get_head
         self.local_messages: deque[NodeMessage] = deque()
@@ -28,7 +28,7 @@ class Outbox:
         self.records: list[HeadroomRecord] = []
 
     def send_to_node(self, node_id: int, message: NodeMessage) -> None:
-        if node_id == self._node_id:
+        if node_id == self.node_id:
             self.local_messages.append(message)
         else:
             self.node_messages[node_id].append(message)
@@ -40,7 +40,7 @@ class Outbox:
             self.send_to_node(head, message)
 
     def broadcast(self, message: NodeMessage) -> None:
-        for node_id in self._node_ids:
+        for node_id in self.node_ids:
             self.send_to_node(node_id, message)
 
     def send_to_gateway(self, gateway_id: int, frame: HeadFrame) -> None:
@@ -50,7 +50,7 @@ class Outbox:
         """Record `record` on every replica of `group`, so that it survives the loss of a disk."""
         self.records.append(record)
         for node_id in self._list_nodes(group):
-            if node_id != self._node_id:
+            if node_id != self.node_id:
                 self.node_messages[node_id].append(record)
 
     def clear(self) -> None:

@@ -4,11 +4,14 @@ from collections.abc import Callable
 from typing import Protocol
 
 from cellvpp.control.host.context import HeadContext, Respond
+from cellvpp.protocol.entries import ModelState
 from cellvpp.protocol.messages import Call, RoleMessage
 
 
 class ReplicatedState(Protocol):
     """Changes only through committed entries, so it is the same on every replica."""
+
+    model: ModelState
 
     def apply(self, data: bytes) -> None: ...
 
@@ -30,11 +33,12 @@ class Head(Protocol):
 
 
 class RoleReplica:
-    """The state machine that consensus drives."""
+    """The state machine that consensus drives. A leader has no head while it waits for a model."""
 
-    def __init__(self, state: ReplicatedState, create_head: Callable[[int], Head]) -> None:
+    def __init__(self, state: ReplicatedState, create_head: Callable[[int], Head | None]) -> None:
         self.state = state
         self.head: Head | None = None
+        self.term: int | None = None  # while this replica leads
         self._create_head = create_head
 
     def apply(self, index: int, data: bytes) -> None:
@@ -49,9 +53,19 @@ class RoleReplica:
         self.state.restore_snapshot(parts)
 
     def start_leading(self, term: int) -> None:
-        self.head = self._create_head(term)
+        self.term = term
+        self.start_head()
 
     def stop_leading(self) -> None:
+        self.term = None
+        self.stop_head()
+
+    def start_head(self) -> None:
+        """Lease ids restart with each head, so a term in which one was stopped gets no other."""
+        if self.head is None and self.term is not None:
+            self.head = self._create_head(self.term)
+
+    def stop_head(self) -> None:
         if self.head:
             self.head.context.close()
             self.head = None

@@ -38,7 +38,7 @@ class Router:
     """Answers every request exactly once, by `request_timeout_s` at the latest."""
 
     def __init__(self, settings: NodeSettings, scheduler: Scheduler, outbox: Outbox) -> None:
-        self._settings = settings
+        self.settings = settings
         self._scheduler = scheduler
         self._outbox = outbox
         self._call_numbers = itertools.count()
@@ -47,11 +47,11 @@ class Router:
         self._beacon_received_s = 0.0
 
     def submit(self, request: Request, respond: Callable[[Response], None]) -> None:
-        group = _find_group(self._settings.topology, request)
+        group = _find_group(self.settings.topology, request)
         if isinstance(group, Refusal):
             respond(group)
             return
-        call_id = self._settings.boot_id, next(self._call_numbers)
+        call_id = self.settings.boot_id, next(self._call_numbers)
         self._calls[call_id] = _PendingCall(group, request, respond, self._scheduler.now_s)
         self._send_until_answered(call_id)
 
@@ -76,7 +76,7 @@ class Router:
                 self._send_call(call_id, call)
 
     def _send_until_answered(self, call_id: tuple[int, int]) -> None:
-        call, timing, now_s = self._calls.get(call_id), self._settings.timing, self._scheduler.now_s
+        call, timing, now_s = self._calls.get(call_id), self.settings.timing, self._scheduler.now_s
         if call is None:
             return
         deadline_s = call.submitted_s + timing.request_timeout_s
@@ -93,7 +93,7 @@ class Router:
             return
         if posted or not isinstance(call.request, PostTarget):
             call.send_count += 1
-            node_id = self._settings.node_id
+            node_id = self.settings.node_id
             self._outbox.send_to_head(Call(call.group, node_id, call_id, call.request, posted))
 
     def _convert_to_dispatcher_time(self, time_s: float) -> Token | None:
@@ -102,7 +102,7 @@ class Router:
             return None
         elapsed_s, ratio = (
             time_s - self._beacon_received_s,
-            self._settings.timing.margins.rate_ratio,
+            self.settings.timing.margins.rate_ratio,
         )
         boot_id, beacon_s = self._beacon.token
         return Token(boot_id, beacon_s + min(elapsed_s / ratio, elapsed_s * ratio))

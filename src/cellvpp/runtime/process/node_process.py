@@ -6,6 +6,7 @@ import secrets
 import socket
 import ssl
 from collections.abc import Callable, Coroutine
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -20,7 +21,6 @@ from cellvpp.deployment.endpoints import load_endpoint
 from cellvpp.model.topology import Topology
 from cellvpp.runtime.clock import Clock, read_monotonic_s
 from cellvpp.runtime.process.logs import configure_logging
-from cellvpp.runtime.process.model_loader import ModelLoader
 from cellvpp.runtime.process.node_runtime import NodeRuntime
 from cellvpp.runtime.process.tuning import tune_interpreter
 from cellvpp.runtime.records import RecordWriter
@@ -79,9 +79,9 @@ async def _serve_node(
         store.preallocate_segments()
         if recovered.damaged_bytes:
             _logger.warning("log is damaged", extra={"damaged_bytes": recovered.damaged_bytes})
-        poll_model = ModelLoader(settings).poll_model
+        run_job = ThreadPoolExecutor(1, "model").submit
         runtime = NodeRuntime(
-            ControlNode(settings, recovered, environment.clock(), environment.roles, poll_model),
+            ControlNode(settings, recovered, environment.clock(), environment.roles, run_job),
             endpoint._replace(listener=peer_socket),
             store.write,
             RecordWriter(directory.records, local.name),

@@ -52,6 +52,7 @@ class NodeRuntime(Driver):
             {"node": is_bulk, "gateway": is_bulk_frame},
         )
         self.metrics = NodeMetrics(self.transport, self.get_status)
+        self.model_store = node.settings.store
         self._name_search = NameSearch(node.settings.store)
         self.registry = self.metrics.registry
         self._log_writer = LogWriter(write_batch, self._confirm_durable, self.stop_with_error)
@@ -99,9 +100,11 @@ class NodeRuntime(Driver):
 
     async def monitor_gateways(self) -> None:
         """Report a silent gateway to the node well before its connection times out."""
-        peers = [Peer("gateway", gateway.id) for gateway in self.node.settings.topology.gateways]
         reported_ids: set[int] = set()
         while True:
+            peers = [
+                Peer("gateway", gateway.id) for gateway in self.node.settings.topology.gateways
+            ]
             silent_ids = {peer.id for peer in peers if not self.transport.is_responsive(peer)}
             for gateway_id in silent_ids ^ reported_ids:
                 is_connected = gateway_id not in silent_ids

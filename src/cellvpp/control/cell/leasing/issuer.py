@@ -71,7 +71,7 @@ class EnvelopeIssuer:
             timing.compute_lifetime_s(timing.direct),
         )
         self.ledger = Ledger(model.default_limits_w, home_start, lifetimes, context.epoch)
-        self.ledger.inherit(state.ledger, context.now_s)
+        self.ledger.inherit(state.ledger, context.now_s + state.model.old_lease_s)
         # For the following rounds; replace the array to change it.
         self.target_defaults_w = model.default_limits_w
         # As of the newest committed round:

@@ -1,19 +1,18 @@
 import itertools
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 import pytest
 
 from cellvpp.consensus.messages import Append
 from cellvpp.consensus.storage import RecoveredState
-from cellvpp.control import shard_model
 from cellvpp.control.host.settings import NodeInfo
+from cellvpp.control.model_change import catalog
 from cellvpp.control.node import ControlNode
 from cellvpp.control.shard_model import load_shard_model
 from cellvpp.control.warm_up import create_node
-from cellvpp.errors import ProtocolError
-from cellvpp.runtime.process import model_loader
-from cellvpp.runtime.process.model_loader import ModelLoader
+from cellvpp.errors import InputError, ProtocolError
 from tests.support import TIMEOUT_S, block_until
 
 DISPATCHER_GROUP, FEEDER_GROUP, CELL_GROUP, UNKNOWN_GROUP = range(4)
@@ -21,10 +20,10 @@ TICK_TIMES_S = itertools.count(0.0)
 
 
 @pytest.fixture
-def added_node(monkeypatch):
+def added_node():
     settings = replace(create_node(1).settings, node_id=1, nodes=[NodeInfo(1, "", "", "")])
-    monkeypatch.delattr(shard_model, "load_shard_model")  # so that a load on this thread fails
-    return ControlNode(settings, RecoveredState(), 0.0, poll_model=ModelLoader(settings).poll_model)
+    with ThreadPoolExecutor(1) as executor:
+        yield ControlNode(settings, RecoveredState(), 0.0, run_job=executor.submit)
 
 
 def send_probe(node, group):
@@ -43,7 +42,7 @@ def test_replica_is_created_only_after_its_model_is_loaded_once(added_node, monk
         loaded_shards.append(shard_id)
         return load_shard_model(index, shard_id, store)
 
-    monkeypatch.setattr(model_loader, "load_shard_model", load_slowly)
+    monkeypatch.setattr(catalog, "load_shard_model", load_slowly)
     assert not any(send_probe(added_node, group) for group in (FEEDER_GROUP, CELL_GROUP))
     assert send_probe(added_node, DISPATCHER_GROUP)
     with pytest.raises(ProtocolError, match="no group"):
@@ -55,6 +54,6 @@ def test_replica_is_created_only_after_its_model_is_loaded_once(added_node, monk
 
 
 def test_error_of_a_load_is_raised_on_the_polling_thread(added_node, monkeypatch):
-    monkeypatch.setattr(model_loader, "load_shard_model", lambda *_: 1 / 0)
-    with pytest.raises(ZeroDivisionError):
+    monkeypatch.setattr(catalog, "load_shard_model", lambda *_: 1 / 0)
+    with pytest.raises(InputError, match="version 1: division by zero"):
         block_until(lambda: send_probe(added_node, CELL_GROUP))

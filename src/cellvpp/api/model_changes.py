@@ -1,0 +1,74 @@
+"""A client's part in a model change: it copies the files, starts the change and follows it."""
+
+import asyncio
+import secrets
+import time
+from collections.abc import Callable, Iterable
+from typing import Final
+
+from cellvpp.api.client import Client
+from cellvpp.api.errors import ApiError
+from cellvpp.model.index import ModelIndex, load_index, save_index
+from cellvpp.model.store import ModelStore
+from cellvpp.protocol.model_change import ChangeOptions, ChangeView, ModelView
+
+POLL_INTERVAL_S: Final = 0.25
+OUTAGE_TIMEOUT_S: Final = 60.0
+
+
+async def fetch_files(client: Client, digests: Iterable[str], store: ModelStore) -> None:
+    for digest in digests:
+        if digest not in store:
+            await asyncio.to_thread(store.put, await client.get_model_file(digest))
+
+
+async def fetch_index(client: Client, digest: str, store: ModelStore) -> ModelIndex:
+    await fetch_files(client, [digest], store)
+    return load_index(store, digest)
+
+
+async def start_change(
+    client: Client, active: ModelIndex, index: ModelIndex, store: ModelStore, options: ChangeOptions
+) -> ModelView:
+    """Start the change to `index`, or join it if it is in progress."""
+    new_digests = set(index.list_digests()) - set(active.list_digests())
+    for digest in (*new_digests, save_index(store, index)):
+        await client.store_model_file(await asyncio.to_thread(store.read, digest))
+    return await client.start_model_change(index.digest, secrets.token_hex(16), options)
+
+
+async def follow_change(
+    client: Client, view: ModelView, report_progress: Callable[[str], object]
+) -> ChangeView:
+    """Wait until the change of `view` is active or aborted, or waits for a confirmation."""
+    previous_line, answered_s, followed = "", time.monotonic(), view.change
+    while followed and (change := view.change) and change.digest == followed.digest:
+        if (line := format_progress(change, view.shard_count)) != previous_line:
+            report_progress(previous_line := line)
+        is_held = change.stage == "prepared" and change.activation == "on_confirmation"
+        if is_held or change.stage in ("active", "aborted"):
+            return change
+        await asyncio.sleep(POLL_INTERVAL_S)
+        try:
+            view, answered_s = await client.get_model(), time.monotonic()
+        except ApiError as error:
+            if not error.is_retryable or time.monotonic() > answered_s + OUTAGE_TIMEOUT_S:
+                raise
+    raise ApiError("conflict", f"another change has replaced this one; {view.version} is active")
+
+
+def format_progress(change: ChangeView, shard_count: int) -> str:
+    line = f"version {change.version}: {change.stage}"
+    if change.stage in ("distributing", "preparing", "activating"):
+        line += f", {change.finished_shard_count} of {shard_count} shards"
+    return line
+
+
+def format_blocking_homes(change: ChangeView) -> str:
+    """Name the homes that keep `change` from being prepared, if any do."""
+    if not change.blocking_homes:
+        return ""
+    names = [home.name + " (removed)" * home.is_removed for home in change.blocking_homes]
+    if omitted_count := change.blocking_home_count - len(names):
+        names.append(f"and {omitted_count:,} more")
+    return f"These homes have not acknowledged lower limits: {', '.join(names)}"

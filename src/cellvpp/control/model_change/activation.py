@@ -1,0 +1,259 @@
+"""Keeps a node's replicas on the newest model that has been activated anywhere.
+
+    head on an older model -> stop it -> commit ActivateModel -> new term -> new head
+
+A new head starts as after a failover, from the remapped state. The same steps bring forward a group
+that was cut off during a change, or that has lost its entries since.
+"""
+
+import itertools
+from collections.abc import Callable
+from typing import Final
+
+import numpy as np
+
+from cellvpp.arrays import GRANT_ROW_COUNT
+from cellvpp.codec import ENCODER
+from cellvpp.consensus.host import ReplicaHost
+from cellvpp.control.cell.state import CellState
+from cellvpp.control.dispatcher.state import DispatcherState
+from cellvpp.control.host.outbox import Outbox
+from cellvpp.control.host.replica import RoleReplica
+from cellvpp.control.host.scheduler import Scheduler
+from cellvpp.control.model_change.catalog import ModelCatalog
+from cellvpp.control.model_change.next_model import compute_needed_grants
+from cellvpp.control.model_change.state import find_old_positions
+from cellvpp.control.shard_model import ShardModel
+from cellvpp.errors import InputError
+from cellvpp.grid.ids import ABSENT, GridIds
+from cellvpp.leases.image import (
+    LedgerImage,
+    compute_total_charges,
+    create_empty_image,
+    encode_image,
+    is_empty,
+)
+from cellvpp.model.index import ModelIndex
+from cellvpp.model.topology import DISPATCHER_GROUP, get_role, get_shard_id
+from cellvpp.protocol.entries import ActivateModel, ModelState
+from cellvpp.protocol.messages import (
+    ActivationMessage,
+    GrantQuery,
+    InheritedGrants,
+    ModelLoaded,
+    ModelNotice,
+    ModelQuery,
+)
+from cellvpp.protocol.model_change import FIRST_MODEL, NO_MOVED_HOMES, ModelId, MovedHomes
+
+_IDLE_REVIEW_PERIOD_S: Final = 1.0
+_BUSY_REVIEW_PERIOD_S: Final = 0.05
+
+
+class ModelActivator:
+    """Also loads each replica's models in advance, so that a takeover does not wait for them."""
+
+    def __init__(
+        self,
+        catalog: ModelCatalog,
+        replicas: ReplicaHost,
+        role_replicas: dict[int, RoleReplica],
+        scheduler: Scheduler,
+        outbox: Outbox,
+        on_index: Callable[[ModelIndex], None],
+    ) -> None:
+        self._catalog = catalog
+        self._replicas = replicas
+        self._role_replicas = role_replicas
+        self._scheduler = scheduler
+        self._outbox = outbox
+        self._on_index = on_index
+        self._next_review_s = self._next_notice_s = float("-inf")
+        self._notice_numbers = itertools.count(outbox.node_id + 1)
+        self._proposals: dict[int, tuple[int, int]] = {}  # by group: the term and the version
+        self._inherited_grants: dict[int, InheritedGrants] = {}  # by feeder group, until a review
+        self._adopted = FIRST_MODEL
+        self.newest = FIRST_MODEL
+        self.unready_groups: list[int] = []  # whose newest model is not loaded yet
+
+    def handle_message(self, message: ActivationMessage) -> None:
+        if isinstance(message, ModelQuery):
+            self._answer_query(message.model)
+            return
+        if message.model.version > self.newest.version:
+            self.newest = message.model
+            self.request_review()
+        if isinstance(message, GrantQuery):
+            self._send_inherited_grants(message.cell_group)
+        elif isinstance(message, InheritedGrants):
+            self._inherited_grants[message.feeder_group] = message
+            self.request_review()
+
+    def load_stored_models(self) -> None:
+        """Block a starting node until it has loaded the index, and then the shards, on its disk."""
+        for _ in range(2):
+            self._update_newest()
+            for group in self._role_replicas:
+                self.poll_group(self.newest, group)
+            self._catalog.wait_for_loads()
+
+    def may_start_head(self, group: int, model: ModelId) -> bool:
+        """If a head may not start now, a review starts it as soon as it may."""
+        if model.version >= self.newest.version and self.poll_group(model, group):
+            return True
+        self._next_review_s = float("-inf")
+        return False
+
+    def request_review(self) -> None:
+        self._next_review_s = float("-inf")
+        self._scheduler.call_at(self._scheduler.now_s, None, lambda: None)
+
+    def review_replicas(self) -> None:
+        """Take each replica's next step. Call this before each `advance`, outside any `apply`."""
+        now_s = self._scheduler.now_s
+        if now_s < self._next_review_s:
+            return
+        self._update_newest()
+        self.unready_groups = [
+            group for group in self._role_replicas if not self.poll_group(self.newest, group)
+        ]
+        if error := self._catalog.find_error(self.newest):
+            raise InputError(f"cannot load model version {self.newest.version}: {error}")
+        is_busy = bool(self.unready_groups) or self._adopted != self.newest
+        for group, replica in self._role_replicas.items():
+            if replica.term is not None:
+                self._review_leader(group, replica, replica.term)
+                is_busy |= replica.head is None
+        self._inherited_grants.clear()
+        self._update_loaded_models()
+        self._next_review_s = now_s + (_BUSY_REVIEW_PERIOD_S if is_busy else _IDLE_REVIEW_PERIOD_S)
+        if is_busy:
+            self._scheduler.call_at(self._next_review_s, None, lambda: None)
+
+    def poll_group(self, model: ModelId, group: int) -> bool:
+        """Return whether this node has all of `model` that a head of `group` needs."""
+        if group != DISPATCHER_GROUP:
+            return self._catalog.poll_shard(model, get_shard_id(group)) is not None
+        return self._catalog.poll_index(model) is not None
+
+    def _update_newest(self) -> None:
+        models = [self.newest]
+        for replica in self._role_replicas.values():
+            state = replica.state
+            models.append(state.model.active)
+            if isinstance(state, DispatcherState) and state.change and state.change.is_decided:
+                models.append(state.change.model)
+        if max(models) != self.newest:
+            self.newest = max(models)
+            self._outbox.broadcast(ModelNotice(self.newest))
+        elif self.newest != FIRST_MODEL and self._scheduler.now_s >= self._next_notice_s:
+            self._next_notice_s = self._scheduler.now_s + _IDLE_REVIEW_PERIOD_S
+            node_ids = sorted(self._outbox.node_ids)
+            node_id = node_ids[next(self._notice_numbers) % len(node_ids)]
+            self._outbox.send_to_node(node_id, ModelNotice(self.newest))
+        index = self._catalog.poll_index(self.newest)
+        if index and self._adopted != self.newest:
+            self._adopted = self.newest
+            self._on_index(index)
+
+    def _update_loaded_models(self) -> None:
+        for group, replica in self._role_replicas.items():
+            if pending := replica.state.model.pending:
+                self.poll_group(pending.model, group)
+        self._catalog.poll_directory(self.newest)
+        self._catalog.discard_unused()
+
+    def _answer_query(self, model: ModelId) -> None:
+        groups = [group for group in self._role_replicas if self.poll_group(model, group)]
+        self._outbox.send_to_head(
+            ModelLoaded(
+                DISPATCHER_GROUP,
+                self._outbox.node_id,
+                model,
+                groups if self._catalog.poll_directory(model) else [],
+                self._catalog.find_error(model),
+                model_version=model.version - 1,
+            )
+        )
+
+    def _review_leader(self, group: int, replica: RoleReplica, term: int) -> None:
+        active = replica.state.model.active
+        proposal_term, proposed_version = self._proposals.get(group, (0, 0))
+        if proposal_term == term:
+            if active.version == proposed_version:
+                self._send_inherited_grants(group)
+                self._replicas.start_next_term(group)
+        elif active.version < self.newest.version:
+            replica.stop_head()
+            if entry := self._create_entry(group, replica.state.model):
+                self._replicas.propose(group, ENCODER.encode(entry))
+                self._proposals[group] = term, entry.model.version
+        else:
+            replica.start_head()
+
+    def _create_entry(self, group: int, state: ModelState) -> ActivateModel | None:
+        """Return None while an index is missing, or a feeder group waits for its cell group."""
+        old, new = self._catalog.poll_index(state.active), self._catalog.poll_index(self.newest)
+        if old is None or new is None:
+            return None
+        arrivals, grant_ledger = NO_MOVED_HOMES, b""
+        if get_role(group) == "cell":
+            is_prepared = state.pending and state.pending.model == self.newest
+            reserved = state.pending.arrivals if state.pending and is_prepared else None
+            arrivals = reserved or _assume_arrivals(old, new, get_shard_id(group))
+        elif get_role(group) == "feeder":
+            message = self._inherited_grants.get(group)
+            if message is None or message.model != self.newest:
+                cell_group = new.shards[get_shard_id(group)].cell_group
+                if (node_id := self._outbox.get_head(cell_group)) is not None:
+                    self._outbox.send_to_node(node_id, GrantQuery(self.newest, cell_group))
+                return None
+            grant_ledger = message.ledger
+        old_lease_s = 0.0 if old.timing == new.timing else old.timing.lease_expiry_s
+        ids = _get_ids(old, group), _get_ids(new, group)
+        return ActivateModel(self.newest, *ids, old_lease_s, arrivals, grant_ledger)
+
+    def _send_inherited_grants(self, group: int) -> None:
+        """A cell without a grant raises no charge, so any committed image of the model will do."""
+        state = self._role_replicas[group].state if group in self._role_replicas else None
+        if not isinstance(state, CellState) or state.model.active != self.newest:
+            return
+        model = self._catalog.poll_shard(self.newest, get_shard_id(group))
+        if model and (node_id := self._outbox.get_head(model.shard.feeder_group)) is not None:
+            ledger = encode_image(derive_grant_ledger(model, state.ledger))
+            message = InheritedGrants(self.newest, model.shard.feeder_group, ledger)
+            self._outbox.send_to_node(node_id, message)
+
+
+def derive_grant_ledger(model: ShardModel, envelopes: LedgerImage) -> LedgerImage:
+    """Return a feeder ledger that is charged the least grants that cover `envelopes`."""
+    cells = np.arange(len(model.shard.cells), dtype=np.int32)
+    image = create_empty_image((GRANT_ROW_COUNT, len(cells)))
+    if is_empty(envelopes):
+        return image
+    grants = compute_needed_grants(model.cells, compute_total_charges(envelopes), cells)
+    image = image._replace(limits=grants, charges=grants)
+    if envelopes.default_charges is not None:
+        grants = compute_needed_grants(model.cells, envelopes.default_charges, cells)
+        image = image._replace(defaults=model.feeders.default_grants, default_charges=grants)
+    if envelopes.default_charges is not None and envelopes.slow_charges is not None:
+        slow_w = np.maximum(envelopes.slow_charges, envelopes.default_charges)
+        grants = compute_needed_grants(model.cells, slow_w, cells)
+        image = image._replace(slow_limits=grants, slow_charges=grants)
+    return image
+
+
+def _get_ids(index: ModelIndex, group: int) -> GridIds:
+    if group == DISPATCHER_GROUP:
+        return index.ids
+    shard = index.shards[get_shard_id(group)]
+    return GridIds(shard.feeders, shard.cells, shard.homes)
+
+
+def _assume_arrivals(old: ModelIndex, new: ModelIndex, shard_id: int) -> MovedHomes:
+    """Without preparation, a home from another shard may have the largest configured default."""
+    old_ids, new_ids = old.shards[shard_id].homes, new.shards[shard_id].homes
+    ids = np.asarray(new_ids)[find_old_positions(old_ids, new_ids) == ABSENT]
+    ids = ids[ids < old.next_ids.homes]
+    default_kw = [[old.planning.default_export_kw], [old.planning.default_import_kw]]
+    return MovedHomes(ids, np.rint(1000 * np.tile(default_kw, len(ids))).astype(np.int32))

@@ -1,0 +1,283 @@
+"""The dispatcher's part in a model change. It logs each stage, so a new head continues.
+
+    distributing -> preparing -> [prepared] -> activating -> active
+          '-------------'------------'--> aborted
+
+`activating` is the commit point: every head that learns of it activates the model by itself.
+"""
+
+import itertools
+from collections.abc import Callable, Iterable
+from typing import Final
+
+import numpy as np
+from msgspec.structs import replace
+
+from cellvpp.control.dispatcher.market import Market
+from cellvpp.control.dispatcher.state import DispatcherState
+from cellvpp.control.host.context import HeadContext, Respond
+from cellvpp.leases.terms import LeaseId
+from cellvpp.model.index import ModelIndex
+from cellvpp.protocol.entries import ModelChange
+from cellvpp.protocol.messages import (
+    AbortCommand,
+    ModelLoaded,
+    ModelNotice,
+    ModelQuery,
+    PrepareCommand,
+    ShardProgress,
+)
+from cellvpp.protocol.model_change import (
+    MAX_NAMED_HOME_COUNT,
+    NO_MOVED_HOMES,
+    ChangeView,
+    ModelId,
+    ModelView,
+    MovedHomes,
+)
+from cellvpp.protocol.requests import ApplyModel, DecideChange, ModelRequest, Refusal
+
+_POLL_PERIOD_S: Final = 0.25
+DISTRIBUTION_TIMEOUT_S: Final = 120.0
+# Enough for the old leases to expire after each of two failovers, and for new defaults to settle.
+_PREPARATION_LEASE_COUNT: Final = 4
+
+
+class ChangeCoordinator:
+    """Runs one change at a time, and has at most one of its entries uncommitted."""
+
+    def __init__(self, context: HeadContext, state: DispatcherState, market: Market) -> None:
+        self._context = context
+        self._state = state
+        self._market = market
+        self._change_numbers = itertools.count(1)
+        self._is_committing = self._is_polling = False
+        self._stage_started_s = context.now_s
+        self._ready_since: tuple[float, int] | None = None  # with the last reported sequence
+        self._loaded_groups: dict[int, list[int]] = {}  # by node
+        self._progress: dict[int, ShardProgress] = {}  # by shard
+        self._poll_change()
+
+    def handle_request(self, request: ModelRequest, respond: Respond) -> None:
+        """A write that arrives during a commit is dropped, and its router sends it again."""
+        match request:
+            case ApplyModel() | DecideChange() if self._is_committing:
+                pass
+            case ApplyModel():
+                self._start_change(request, respond)
+            case DecideChange():
+                self._decide_change(request, respond)
+            case _:
+                respond(self._describe_model())
+
+    def handle_loaded(self, message: ModelLoaded) -> None:
+        change = self._state.change
+        if change and change.stage == "distributing" and change.model == message.model:
+            self._loaded_groups[message.node] = message.groups
+            if message.error:
+                self._abort_change(change, f"node {message.node} cannot load it: {message.error}")
+
+    def handle_progress(self, progress: ShardProgress) -> None:
+        context, change = self._context, self._state.change
+        if change and change.id == progress.change_id and change.stage != "aborted":
+            self._progress[progress.shard] = progress
+        elif LeaseId.unpack(progress.change_id).epoch <= context.epoch:
+            group = context.topology.shards[progress.shard].cell_group
+            context.send_to_head(AbortCommand(group, progress.change_id))
+
+    def _start_change(self, request: ApplyModel, respond: Respond) -> None:
+        change, active = self._state.change, self._context.topology.index
+        if request.digest == active.digest or (change and change.request_id == request.request_id):
+            respond(self._describe_model())
+        elif change and change.is_open and change.model.digest != request.digest:
+            message = f"change {change.id} to version {change.model.version} is {change.stage}"
+            respond(Refusal("conflict", f"{message}; wait for it or abort it"))
+        elif change and change.is_open and (change.is_decided or change.options == request.options):
+            respond(self._describe_model())
+        else:
+            change_id = LeaseId(self._context.epoch, next(self._change_numbers)).pack()
+            model = ModelId(active.version + 1, request.digest)
+            self._loaded_groups, self._progress, self._ready_since = {}, {}, None
+            self._commit_change(
+                ModelChange(change_id, request.request_id, model, request.options),
+                lambda: respond(self._describe_model()),
+            )
+
+    def _decide_change(self, request: DecideChange, respond: Respond) -> None:
+        change = self._state.change
+        if change is None or change.id != request.change_id:
+            respond(Refusal("not_found", f"change {request.change_id} is not the newest change"))
+        elif change.is_open and not change.is_decided:
+            if not request.is_confirmed:
+                change = replace(change, stage="aborted", error="an operator aborted it")
+            elif change.options.activation == "on_confirmation":
+                change = replace(
+                    change, options=replace(change.options, activation="when_prepared")
+                )
+            self._commit_change(change, lambda: respond(self._describe_model()))
+        elif change.is_decided == request.is_confirmed:
+            respond(self._describe_model())
+        else:
+            respond(Refusal("conflict", f"change {change.id} is already {change.stage}"))
+
+    def _commit_change(
+        self, change: ModelChange, on_commit: Callable[[], None] = lambda: None
+    ) -> None:
+        def start_stage() -> None:
+            self._is_committing, self._stage_started_s = False, self._context.now_s
+            on_commit()
+            if change.is_decided:
+                self._context.broadcast(ModelNotice(change.model))
+            if not self._is_polling:
+                self._poll_change()
+
+        if not self._is_committing:
+            self._is_committing = True
+            self._context.commit(change, start_stage)
+
+    def _abort_change(self, change: ModelChange, error: str) -> None:
+        self._commit_change(replace(self._add_blocking_homes(change), stage="aborted", error=error))
+
+    def _poll_change(self) -> None:
+        change = self._state.change
+        self._is_polling = bool(change and change.is_open)
+        if change and self._is_polling:
+            self._context.call_later(_POLL_PERIOD_S, self._poll_change)
+            if change.stage == "distributing":
+                self._poll_distribution(change)
+            elif change.stage != "activating":
+                self._poll_preparation(change)
+            elif self._count_finished_shards(change) == len(self._market.links):
+                self._commit_change(replace(change, stage="active"))
+            else:
+                self._context.broadcast(ModelNotice(change.model))
+
+    def _poll_distribution(self, change: ModelChange) -> None:
+        context = self._context
+        index = context.catalog.poll_index(change.model)
+        groups = range(context.topology.group_count)
+        missing = [group for group in groups if not self._has_model(group)]
+        error = _find_mismatch(context.topology.index, index) if index else None
+        if error := error or context.catalog.find_error(change.model):
+            self._abort_change(change, error)
+        elif not missing:
+            is_forced = change.options.activation == "at_once"
+            self._commit_change(replace(change, stage="activating" if is_forced else "preparing"))
+        elif self._is_overdue(change, DISTRIBUTION_TIMEOUT_S):
+            self._abort_change(change, f"too few replicas of group {missing[0]} got its files")
+        elif index:
+            context.broadcast(ModelQuery(change.model))
+
+    def _poll_preparation(self, change: ModelChange) -> None:
+        context, progress = self._context, self._list_progress(change)
+        context.broadcast(ModelQuery(change.model))  # a node that restarts loads it again
+        departures = _join_homes(shard.departures for shard in progress)
+        requested_defaults = _join_homes(shard.requested_defaults for shard in progress)
+        for shard in context.topology.shards:
+            context.send_to_head(
+                PrepareCommand(
+                    shard.feeder_group,
+                    change.id,
+                    change.model,
+                    change.options.are_removed_homes_disconnected,
+                    departures,
+                    requested_defaults,
+                    np.ones(len(shard.feeders), np.float32),
+                )
+            )
+        unready_count = len(context.topology.shards) - self._count_finished_shards(change)
+        is_held = change.options.activation == "on_confirmation"
+        timeout_s = _PREPARATION_LEASE_COUNT * context.timing.lease_expiry_s
+        if unready_count:
+            # The network may have been switched since the change was reported as prepared.
+            if change.stage == "preparing" and self._is_overdue(change, timeout_s):
+                error = f"the limits that homes hold did not fit it in {unready_count} shards"
+                self._abort_change(change, error)
+        elif is_held and change.stage == "preparing":
+            self._commit_change(replace(change, stage="prepared"))
+        elif not is_held and self._is_between_dispatches():
+            self._commit_change(replace(change, stage="activating"))
+
+    def _is_between_dispatches(self) -> bool:
+        """Wait for a report, so that the heads restart before the desk's next target."""
+        context, state = self._context, self._state
+        reported_sequence = state.last_sequence - bool(state.open_plan)
+        self._ready_since = self._ready_since or (context.now_s, reported_sequence)
+        ready_s, sequence = self._ready_since
+        is_overdue = context.now_s > ready_s + context.timing.dispatch_interval_s
+        return reported_sequence > sequence or is_overdue
+
+    def _is_overdue(self, change: ModelChange, default_timeout_s: float) -> bool:
+        timeout_s = change.options.timeout_s or default_timeout_s
+        return self._context.now_s > self._stage_started_s + timeout_s
+
+    def _has_model(self, group: int) -> bool:
+        """Return whether the head of `group` and a majority of its replicas have the new model."""
+        nodes = self._context.list_nodes(group)
+        loaded = [node for node in nodes if group in self._loaded_groups.get(node, ())]
+        return 2 * len(loaded) > len(nodes) and self._context.get_head(group) in loaded
+
+    def _list_progress(self, change: ModelChange) -> list[ShardProgress]:
+        return [shard for shard in self._progress.values() if shard.change_id == change.id]
+
+    def _count_finished_shards(self, change: ModelChange) -> int:
+        shards = self._context.topology.shards
+        match change.stage:
+            case "distributing":
+                return sum(self._has_model(shard.cell_group) for shard in shards)
+            case "preparing" | "prepared":
+                return sum(shard.is_ready for shard in self._list_progress(change))
+            case "activating" if self._state.model.active == change.model:
+                return sum(link.request is not None for link in self._market.links)
+            case _:
+                return len(shards) if change.stage == "active" else 0
+
+    def _add_blocking_homes(self, change: ModelChange) -> ModelChange:
+        if change.stage != "preparing":
+            return change
+        unready = [shard for shard in self._list_progress(change) if not shard.is_ready]
+        homes = [home for shard in unready for home in shard.blocking_homes]
+        return replace(
+            change,
+            blocking_home_count=sum(shard.blocking_home_count for shard in unready),
+            blocking_homes=homes[:MAX_NAMED_HOME_COUNT],
+        )
+
+    def _describe_model(self) -> ModelView:
+        index, change = self._context.topology.index, self._state.change
+        return ModelView(
+            version=index.version,
+            digest=index.digest,
+            shard_count=len(index.shards),
+            feeder_count=len(index.ids.feeders),
+            cell_count=len(index.ids.cells),
+            home_count=len(index.ids.homes),
+            change=self._describe_change(self._add_blocking_homes(change)) if change else None,
+        )
+
+    def _describe_change(self, change: ModelChange) -> ChangeView:
+        return ChangeView(
+            id=change.id,
+            version=change.model.version,
+            digest=change.model.digest,
+            stage=change.stage,
+            activation=change.options.activation,
+            finished_shard_count=self._count_finished_shards(change),
+            blocking_home_count=change.blocking_home_count,
+            blocking_homes=change.blocking_homes,
+            error=change.error,
+        )
+
+
+def _find_mismatch(active: ModelIndex, index: ModelIndex) -> str | None:
+    """Return why `index` cannot follow `active`, if it cannot."""
+    if index.previous_digest != active.digest or index.version != active.version + 1:
+        return f"it was not compiled against the active version {active.version}"
+    if len(index.shards) != len(active.shards):
+        return f"it has {len(index.shards)} shards, not {len(active.shards)}"
+    return None
+
+
+def _join_homes(parts: Iterable[MovedHomes]) -> MovedHomes:
+    ids, limits_w = zip(NO_MOVED_HOMES, *parts, strict=True)
+    return MovedHomes(np.concatenate(ids), np.concatenate(limits_w, axis=1))

@@ -1,0 +1,113 @@
+"""A cell head's part in a model change.
+
+    idle --PrepareModel--> preparing --PrepareModel with arrivals--> ready --ActivateModel
+      ^-------------------- AbortModel ------------------------------'
+
+From the first entry on, every round of every head is capped to fit the next model too.
+"""
+
+from collections.abc import Generator
+
+import numpy as np
+from msgspec.structs import replace
+
+from cellvpp.arrays import UInt8Array
+from cellvpp.control.cell.state import CellState
+from cellvpp.control.host.context import HeadContext
+from cellvpp.control.model_change.next_model import Assessment, Neighbours, NextModel
+from cellvpp.control.shard_model import ShardModel
+from cellvpp.leases.image import is_empty
+from cellvpp.leases.transition import Caps
+from cellvpp.model.topology import DISPATCHER_GROUP
+from cellvpp.protocol.entries import AbortModel, PrepareModel
+from cellvpp.protocol.gateway_frames import OFFLINE
+from cellvpp.protocol.messages import AbortCommand, PrepareCommand, ShardProgress
+from cellvpp.protocol.model_change import NO_MOVED_HOMES
+
+
+class ModelPreparation:
+    """Logs the dispatcher's commands, caps the rounds, and reports the shard's progress."""
+
+    def __init__(self, context: HeadContext, state: CellState, model: ShardModel) -> None:
+        self._context = context
+        self._state = state
+        self._model = model
+        # By change id, for the pending change at most:
+        self._commands: dict[int, PrepareCommand] = {}
+        self._next_models: dict[int, NextModel] = {}
+        self._assessments: dict[int, Assessment] = {}
+
+    def handle_command(self, command: PrepareCommand | AbortCommand) -> None:
+        pending = self._state.model.pending
+        pending_id = pending.change_id if pending else 0
+        if isinstance(command, AbortCommand):
+            if command.change_id == pending_id:
+                self._context.commit(AbortModel(pending_id), lambda: None)
+        elif command.change_id == pending_id:
+            self._commands = {pending_id: command}
+            self._send_progress()
+        elif command.change_id > max([pending_id, *self._commands]):
+            self._commands = {command.change_id: command}
+            entry = PrepareModel(
+                command.change_id,
+                command.model,
+                command.are_removed_homes_disconnected,
+                command.rating_factor,
+            )
+            self._context.commit(entry, self._send_progress)
+
+    def cap_round(self, desired: Caps, status: UInt8Array) -> Generator[None, None, Caps]:
+        """Return what the next round may aim for. No other round may be uncommitted."""
+        pending, image = self._state.model.pending, self._state.ledger
+        if pending is None or is_empty(image) or image.defaults is None:
+            self._next_models.clear()
+            return desired
+        if (next_model := self._poll_next_model(pending)) is None:
+            self._send_progress()
+            return Caps(*map(np.minimum, desired, (image.defaults, image.limits)))  # nothing grows
+        neighbours = self._get_neighbours(pending)
+        assessment = yield from next_model.assess_charges(
+            image, desired, status != OFFLINE, neighbours, pending.are_removed_homes_disconnected
+        )
+        self._assessments = {pending.change_id: assessment}
+        if assessment.is_ready and pending.arrivals is None:
+            entry = replace(pending, arrivals=neighbours.departures)
+            self._context.commit(entry, self._send_progress)
+        else:
+            self._send_progress()
+        return Caps(*map(np.minimum, desired, assessment.caps))
+
+    def _get_neighbours(self, pending: PrepareModel) -> Neighbours:
+        """Once the shard is ready, it reserves the logged arrivals, which activation charges."""
+        if command := self._commands.get(pending.change_id):
+            departures = pending.arrivals or command.departures
+            return Neighbours(departures, command.requested_defaults, command.rating_factor)
+        return Neighbours(pending.arrivals or NO_MOVED_HOMES, NO_MOVED_HOMES, pending.rating_factor)
+
+    def _poll_next_model(self, pending: PrepareModel) -> NextModel | None:
+        catalog = self._context.catalog
+        if (
+            pending.change_id not in self._next_models
+            and (index := catalog.poll_index(pending.model))
+            and (model := catalog.poll_shard(pending.model, self._model.shard.id))
+        ):
+            next_model = NextModel(self._model, model, self._context.topology.index, index)
+            self._next_models = {pending.change_id: next_model}
+        return self._next_models.get(pending.change_id)
+
+    def _send_progress(self) -> None:
+        if pending := self._state.model.pending:
+            next_model = self._poll_next_model(pending)
+            assessment = self._assessments.get(pending.change_id)
+            self._context.send_to_head(
+                ShardProgress(
+                    DISPATCHER_GROUP,
+                    self._model.shard.id,
+                    pending.change_id,
+                    pending.arrivals is not None,
+                    assessment.departures if assessment else NO_MOVED_HOMES,
+                    next_model.requested_defaults if next_model else NO_MOVED_HOMES,
+                    assessment.blocking_home_count if assessment else 0,
+                    assessment.blocking_homes if assessment else [],
+                )
+            )

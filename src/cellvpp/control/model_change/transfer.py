@@ -1,0 +1,113 @@
+"""Copies model files between nodes, one chunk at a time.
+
+    missing -> ask every node -> read chunks from the first that answers -> verify and store
+
+A transfer whose source stops answering asks every node again, and continues at its offset.
+"""
+
+from collections.abc import Callable
+from concurrent.futures import Future
+from dataclasses import dataclass, field
+from typing import Any, Final
+
+from cellvpp.control.host.outbox import Outbox
+from cellvpp.control.host.scheduler import Scheduler
+from cellvpp.model.store import MissingObjectError, ModelStore
+from cellvpp.protocol.messages import FileChunk, FileRequest
+
+# Runs a function that reads or writes whole model files, off the control thread if there is one.
+JobRunner = Callable[[Callable[[], Any]], Future[Any]]
+
+CHUNK_BYTES: Final = 1 << 19
+_SOURCE_TIMEOUT_S: Final = 2.0
+
+
+def run_job_now(job: Callable[[], Any]) -> Future[Any]:
+    """A `JobRunner` that returns when the job is done."""
+    future: Future[Any] = Future()
+    try:
+        future.set_result(job())
+    except Exception as error:
+        future.set_exception(error)
+    return future
+
+
+@dataclass
+class _Transfer:
+    chunks: list[bytes] = field(default_factory=list)
+    source: int | None = None
+    suspect: int | None = None  # sent a damaged copy, and is skipped until the next timeout
+    deadline_s: float = float("-inf")
+    stored_digest: Future[str] | None = None
+
+    @property
+    def offset(self) -> int:
+        return sum(map(len, self.chunks))
+
+
+class FileTransfers:
+    """Fetches the files that this node's store lacks, and serves those that it has."""
+
+    def __init__(
+        self, store: ModelStore, scheduler: Scheduler, outbox: Outbox, run_job: JobRunner
+    ) -> None:
+        self._store = store
+        self._scheduler = scheduler
+        self._outbox = outbox
+        self._run_job = run_job
+        self._transfers: dict[str, _Transfer] = {}
+
+    def poll_file(self, digest: str) -> bool:
+        """Start or continue a transfer, and return True once the file has been stored."""
+        transfer, suspect = self._transfers.setdefault(digest, _Transfer()), None
+        if stored := transfer.stored_digest:
+            if not stored.done():
+                return False
+            if not stored.exception() and stored.result() == digest:
+                del self._transfers[digest]
+                return True
+        if self._scheduler.now_s >= transfer.deadline_s:
+            if stored:
+                suspect, transfer.chunks, transfer.stored_digest = transfer.source, [], None
+            transfer.source, transfer.suspect = None, suspect
+            transfer.deadline_s = self._scheduler.now_s + _SOURCE_TIMEOUT_S
+            self._outbox.broadcast(FileRequest(digest, transfer.offset, 0))
+        return False
+
+    def discard_abandoned(self) -> None:
+        """Forget the transfers that nobody has polled since their timeout."""
+        oldest_s = self._scheduler.now_s - _SOURCE_TIMEOUT_S
+        self._transfers = {
+            digest: transfer
+            for digest, transfer in self._transfers.items()
+            if transfer.deadline_s > oldest_s
+            or (transfer.stored_digest and not transfer.stored_digest.done())
+        }
+
+    def handle_message(self, sender: int, message: FileRequest | FileChunk) -> None:
+        if isinstance(message, FileRequest):
+            self._send_chunk(sender, message)
+        else:
+            self._store_chunk(sender, message)
+
+    def _send_chunk(self, sender: int, request: FileRequest) -> None:
+        try:
+            content, size = self._store.read_range(request.digest, request.offset, request.length)
+        except MissingObjectError:
+            return
+        self._outbox.send_to_node(sender, FileChunk(request.digest, request.offset, size, content))
+
+    def _store_chunk(self, sender: int, chunk: FileChunk) -> None:
+        transfer = self._transfers.get(chunk.digest)
+        if not transfer or transfer.stored_digest or chunk.offset != transfer.offset:
+            return
+        if chunk.content:
+            transfer.chunks.append(chunk.content)
+        elif transfer.source is not None or sender in (transfer.suspect, self._outbox.node_id):
+            return
+        transfer.source, transfer.deadline_s = sender, self._scheduler.now_s + _SOURCE_TIMEOUT_S
+        if (offset := transfer.offset) < chunk.file_size:
+            self._outbox.send_to_node(sender, FileRequest(chunk.digest, offset, CHUNK_BYTES))
+        else:
+            chunks = transfer.chunks
+            transfer.stored_digest = self._run_job(lambda: self._store.put(b"".join(chunks)))

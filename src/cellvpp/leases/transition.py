@@ -1,0 +1,90 @@
+"""Rule 6 applied to models: caps that make a ledger's charges fit the next model too.
+
+    the charges do not fit the next model -> each round fits it, and raises no limit
+    the charges fit it                    -> a limit rises only as far as they still do
+
+So a ledger that fits once fits until the activation. The ledger itself keeps every round inside the
+active model. All arrays have shape (rows, holders), in the next model's order of holders.
+"""
+
+from collections.abc import Generator
+from typing import NamedTuple
+
+import numpy as np
+
+from cellvpp.arrays import BoolArray, Int32Array
+from cellvpp.leases.image import LedgerImage, compute_total_charges
+from cellvpp.leases.scaling import BoundCheck, LimitScaler
+
+
+class Caps(NamedTuple):
+    """The most that the next round may issue."""
+
+    defaults: Int32Array
+    limits: Int32Array
+
+
+class TransitionPlan(NamedTuple):
+    """The caps apply only to feasible parents. Lowering the others' limits would gain nothing."""
+
+    caps: Caps
+    fits: BoolArray  # (parents,) the committed charges fit the next model
+    is_feasible: BoolArray  # (parents,) so do the defaults of the unreachable holders alone
+
+
+def compute_fixed_charges(image: LedgerImage, is_reachable: BoolArray) -> Int32Array:
+    """Return the charges that neither a round nor the passage of time can lower."""
+    default_charges = image.charges if image.default_charges is None else image.default_charges
+    return np.where(is_reachable, 0, default_charges)
+
+
+def get_fence(image: LedgerImage) -> Int32Array:
+    """Return the cap of holders that leave for another ledger: a default that can only fall."""
+    return image.limits if image.defaults is None else image.defaults
+
+
+def measure_departures(image: LedgerImage) -> tuple[BoolArray, Int32Array]:
+    """Mark the holders whose leases have been waited out, and return what they must be reserved."""
+    charges = compute_total_charges(image)
+    default_charges = compute_fixed_charges(image, is_reachable=np.zeros(1, np.bool_))
+    return np.asarray((charges <= default_charges).all(axis=0)), charges
+
+
+def plan_transition(
+    image: LedgerImage,
+    desired: Caps,
+    is_reachable: BoolArray,
+    scaler: LimitScaler,
+    check_fit: BoundCheck,
+) -> Generator[None, None, TransitionPlan]:
+    """Lower `desired` for the round that follows the committed `image`."""
+    charges, fixed = compute_total_charges(image), compute_fixed_charges(image, is_reachable)
+    fits = check_fit(charges, scaler.parents)
+    yield
+    is_feasible = fits.copy()
+    is_feasible[~fits] = check_fit(fixed, scaler.parents[~fits])
+    parents = scaler.parents[is_feasible]
+
+    defaults = np.maximum(fixed, desired.defaults * is_reachable)
+    yield from _scale_unfit(scaler, fixed, defaults, parents, check_fit)
+    limits = np.maximum(defaults, desired.limits * is_reachable)
+    yield from _scale_unfit(scaler, defaults, limits, parents, check_fit)
+
+    upper = np.maximum(charges, limits)
+    yield from _scale_unfit(scaler, charges, upper, scaler.parents[fits], check_fit)
+    previous = image.limits if image.defaults is None else np.maximum(image.limits, image.defaults)
+    np.copyto(upper, previous, where=scaler.mark_holders(scaler.parents[~fits]))
+    caps = Caps(np.minimum.reduce([defaults, desired.defaults, upper]), np.minimum(limits, upper))
+    return TransitionPlan(caps, fits, is_feasible)
+
+
+def _scale_unfit(
+    scaler: LimitScaler,
+    lower: Int32Array,
+    upper: Int32Array,
+    parents: Int32Array,
+    check_fit: BoundCheck,
+) -> Generator[None, None, None]:
+    yield
+    if len(unfit := parents[~check_fit(upper, parents)]):
+        yield from scaler.scale_directions_to_fit(lower, upper, unfit, check_fit)

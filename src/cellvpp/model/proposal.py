@@ -1,0 +1,122 @@
+"""Compiles a user's network and settings into the version that follows the active one."""
+
+import tomllib
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any, Final, NamedTuple
+
+import msgspec
+import numpy as np
+
+from cellvpp.envelopes.planning import Planning
+from cellvpp.errors import InputError
+from cellvpp.grid.spec import GridSpec
+from cellvpp.grid.stored import StoredGrid
+from cellvpp.model.build.network_import import import_cluster_grid
+from cellvpp.model.bundle import load_bundle
+from cellvpp.model.compiler import compile_next_version
+from cellvpp.model.index import GatewayRange, ModelIndex
+from cellvpp.model.parallel import choose_job_mapper
+from cellvpp.model.store import MemoryStore, ModelStore
+from cellvpp.model.tables.assembly import assemble_grid
+from cellvpp.model.tables.files import is_model_directory, read_tables
+from cellvpp.protocol.timing import Timing
+
+SETTINGS_FILE_NAME: Final = "model.toml"
+
+
+class ModelSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """The values of a version that are not in its network. `grid` has an import's options."""
+
+    planning: Planning
+    timing: Timing
+    grid: GridSpec = GridSpec()
+
+
+class Proposal(NamedTuple):
+    """The input of the next version."""
+
+    source: StoredGrid | None  # None keeps the active network
+    settings: ModelSettings
+    notes: Sequence[str] = ()  # an import's assumptions and warnings
+
+
+def update_settings(active: ModelIndex, values: dict[str, Any]) -> ModelSettings:
+    """Return the settings of `active`, with the keys that `values` has replaced."""
+    current = msgspec.to_builtins(ModelSettings(active.planning, active.timing))
+    try:
+        return msgspec.convert(_merge_tables(current, values), ModelSettings)
+    except msgspec.ValidationError as error:
+        raise InputError(f"invalid settings: {error}") from error
+
+
+def read_settings_file(path: Path | None, network: Path | None) -> dict[str, Any]:
+    """Read `path`, or else the settings file among the tables of `network`, if it has one."""
+    if path is None and network and (network / SETTINGS_FILE_NAME).is_file():
+        path = network / SETTINGS_FILE_NAME
+    try:
+        return tomllib.loads(path.read_text(encoding="utf-8-sig")) if path else {}
+    except (OSError, ValueError) as error:
+        raise InputError(f"cannot read {path}: {error}") from error
+
+
+def read_proposal(network: Path | None, settings: ModelSettings) -> Proposal:
+    """Read a model's tables, or import a network in any other format."""
+    if network is None:
+        return Proposal(None, settings)
+    if is_model_directory(network):
+        return Proposal(StoredGrid(assemble_grid(read_tables(network))), settings)
+    imported = import_cluster_grid(network, settings.grid, settings.planning)
+    settings = msgspec.structs.replace(settings, planning=imported.planning)
+    return Proposal(imported.source, settings, imported.notes)
+
+
+def compile_proposal(
+    active: ModelIndex, proposal: Proposal, gateways: Sequence[GatewayRange], store: ModelStore
+) -> ModelIndex:
+    source, settings, _ = proposal
+    phase_count = (source or active).phase_count
+    if phase_count != active.phase_count:
+        raise InputError(
+            f"the network has phase_count = {phase_count}, "
+            f"but the cluster was initialised with {active.phase_count}"
+        )
+    is_on_disk = not isinstance(store, MemoryStore)
+    map_jobs = choose_job_mapper(active.layout, phase_count) if is_on_disk else map
+    return compile_next_version(
+        active, source, settings.planning, settings.timing, gateways, store, map_jobs=map_jobs
+    )
+
+
+def check_withholding(active: ModelIndex, index: ModelIndex, store: ModelStore) -> None:
+    """Raise `InputError` if load alone can violate a limit in `index` where it could not before."""
+    pairs = [
+        (load_bundle(store, old.bundle_digest), load_bundle(store, new.bundle_digest))
+        for old, new in zip(active.shards, index.shards, strict=True)
+        if old.bundle_digest != new.bundle_digest
+    ]
+    for direction, direction_name in enumerate(("export", "import")):
+        known_ids = [
+            np.asarray(old.grid.ids.homes)[~old.withholding.is_allowed[direction]]
+            for old, _ in pairs
+            if old.withholding.violations
+        ]
+        for _, new in pairs:
+            if not new.withholding.violations:
+                continue
+            is_known = np.isin(new.grid.ids.homes, np.concatenate([[], *known_ids]))
+            if len(homes := np.flatnonzero(~new.withholding.is_allowed[direction] & ~is_known)):
+                violation = new.withholding.violations[new.withholding.cause[direction, homes[0]]]
+                raise InputError(
+                    f"the model is unsafe before any dispatch: {violation.describe()}; "
+                    f"with --allow-withholding, {new.grid.get_home_name(homes[0])} and at least "
+                    f"{len(homes) - 1:,} more homes get an {direction_name} limit of zero instead"
+                )
+
+
+def _merge_tables(base: dict[str, Any], changes: dict[str, Any]) -> dict[str, Any]:
+    merged = base | changes
+    for key, value in changes.items():
+        if isinstance(value, dict) and isinstance(base.get(key), dict):
+            merged[key] = _merge_tables(base[key], value)
+    return merged

@@ -1,0 +1,1 @@
+"""A model as editable CSV tables, which hold every value of a grid at any size."""
