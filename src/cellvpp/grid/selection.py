@@ -67,6 +67,16 @@ def select_feeders(grid: Grid, feeders: ArrayLike) -> Grid:
     )
 
 
+def select_tree(forest: Forest, tree: int) -> Forest:
+    trees = np.array([tree], np.int32)
+    positions = {
+        "trees": trees,
+        "buses": expand_ranges(forest.bus_start, trees),
+        "connections": expand_ranges(forest.connection_start, trees),
+    }
+    return _select_rows(forest, _describe_forest(*positions), positions)
+
+
 def concatenate_grids(grids: Sequence[Grid]) -> Grid:
     grids = [grid._replace(contracts=grid.get_contracts()) for grid in grids]
     counts = [_count_elements(grid.mv, grid.lv) for grid in grids]

@@ -2,6 +2,7 @@
 
 from typing import NamedTuple
 
+from cellvpp.arrays import UInt8Array
 from cellvpp.envelopes.allocation.cells import CellArrays
 from cellvpp.envelopes.allocation.feeders import FeederArrays
 from cellvpp.envelopes.hierarchy import CellModel, FeederModel
@@ -19,6 +20,7 @@ class BundleSource(NamedTuple):
 
     compiler_version: int
     grid: Grid
+    calibrations: UInt8Array  # valid for the same `compiler_version` only
 
 
 class Bundle(NamedTuple):
@@ -30,6 +32,7 @@ class Bundle(NamedTuple):
     feeder_arrays: FeederArrays
     cell_arrays: CellArrays
     withholding: Withholding
+    calibrations: UInt8Array  # of a `MarginCache`, for the next version
 
     def create_models(self) -> tuple[FeederModel, CellModel]:
         cap_w = self.grid.get_contracts().cap_w

@@ -12,11 +12,12 @@ from cellvpp.grid.ids import AXES
 from cellvpp.grid.model import NO_GATEWAY, Grid
 from cellvpp.grid.names import Names, omit_default_names, trim_names
 from cellvpp.model.build.assembly import build_models
-from cellvpp.model.bundle import Bundle
+from cellvpp.model.build.margin_cache import MarginCache
+from cellvpp.model.bundle import Bundle, BundleSource
 from cellvpp.model.container import encode_container
 from cellvpp.model.directory import NameTable, create_name_table
 from cellvpp.model.index import COMPILER_VERSION, GatewayRange, Shard
-from cellvpp.model.store import ModelStore, compute_digest, save_record
+from cellvpp.model.store import ModelStore, compute_digest, load_record, save_record
 
 
 class ShardJob(NamedTuple):
@@ -66,9 +67,20 @@ def compile_shard(job: ShardJob) -> CompiledShard:
 
 
 def _build_bundle(grid: Grid, job: ShardJob) -> Bundle:
-    feeders, cells = build_models(grid, job.planning)
+    margins = MarginCache()
+    if job.previous and grid.lv.resistance_pu.shape[1] > 1:
+        previous = load_record(job.store, job.previous.bundle_digest, BundleSource)
+        if previous.compiler_version == COMPILER_VERSION:
+            margins = MarginCache(previous.calibrations)
+    feeders, cells = build_models(grid, job.planning, margins=margins)
     return Bundle(
-        COMPILER_VERSION, grid, job.planning, feeders.arrays, cells.arrays, cells.withholding
+        COMPILER_VERSION,
+        grid,
+        job.planning,
+        feeders.arrays,
+        cells.arrays,
+        cells.withholding,
+        margins.encode_results(),
     )
 
 

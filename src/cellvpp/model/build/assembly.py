@@ -1,5 +1,6 @@
 """Builds the models of a grid: joins its MV and LV networks, and reserves defaults in both."""
 
+from functools import partial
 from typing import Final
 
 import numpy as np
@@ -38,6 +39,7 @@ from cellvpp.model.build.calibration import CLIMB_COUNT, Calibration
 from cellvpp.model.build.cell_losses import bound_cell_losses
 from cellvpp.model.build.defaults import compute_defaults
 from cellvpp.model.build.imbalance import add_cell_imbalance
+from cellvpp.model.build.margin_cache import MarginCache
 
 ModelArrays = tuple[FeederArrays, CellArrays]
 
@@ -46,13 +48,18 @@ _MAX_EXCESS: Final = 1e4  # of squared voltage; a larger relaxation is too coars
 
 
 def build_models(
-    grid: Grid, planning: Planning, climb_count: int = CLIMB_COUNT
+    grid: Grid,
+    planning: Planning,
+    climb_count: int = CLIMB_COUNT,
+    margins: MarginCache | None = None,
 ) -> tuple[FeederModel, CellModel]:
     """Build both models, with zero limits for homes that would worsen an unavoidable violation.
 
     With a `climb_count` of 0, three-phase margins cover uncontrolled power only.
     """
-    arrays, withholding = assemble_arrays(grid, planning, climb_count, may_withhold=True)
+    arrays, withholding = assemble_arrays(
+        grid, planning, climb_count, may_withhold=True, margins=margins
+    )
     cap_w = grid.get_contracts().cap_w
     installed_w = np.minimum(compute_installed_w(grid.homes), cap_w) * withholding.is_allowed
     defaults_w = compute_defaults(planning, *arrays, installed_w)
@@ -95,14 +102,19 @@ def compute_installed_w(homes: Homes) -> Int32Array:
 
 
 def assemble_arrays(
-    grid: Grid, planning: Planning, climb_count: int = CLIMB_COUNT, *, may_withhold: bool = False
+    grid: Grid,
+    planning: Planning,
+    climb_count: int = CLIMB_COUNT,
+    *,
+    may_withhold: bool = False,
+    margins: MarginCache | None = None,
 ) -> tuple[ModelArrays, Withholding]:
     """Build the arrays of both models with no defaults.
 
     Unless `may_withhold`, raise `UnsafeNetworkError` if `grid` is unsafe with no device power.
     """
-    withholding = NO_WITHHOLDING
-    arrays, checks = _build_arrays(grid, planning, climb_count, withholding, None)
+    withholding, margins = NO_WITHHOLDING, margins or MarginCache()
+    arrays, checks = _build_arrays(grid, planning, climb_count, withholding, None, margins)
     while checks:  # margins that are fitted after a relaxation can expose further violations
         violations = list_violations(checks, grid)
         is_bounded = all(each.excess.max() < _MAX_EXCESS for each in checks)
@@ -112,7 +124,7 @@ def assemble_arrays(
         withholding = withhold_capacity(withholding, violations, mv, lv)
         for check in checks:
             relax_constraints(check, withholding, mv, lv)
-        arrays, checks = _build_arrays(grid, planning, climb_count, withholding, arrays)
+        arrays, checks = _build_arrays(grid, planning, climb_count, withholding, arrays, margins)
     return arrays, withholding
 
 
@@ -122,6 +134,7 @@ def _build_arrays(
     climb_count: int,
     withholding: Withholding,
     relaxed: ModelArrays | None,
+    margins: MarginCache,
 ) -> tuple[ModelArrays, list[TreeCheck]]:
     """Build and check arrays that have the relaxations and waivers of `relaxed`."""
     source_pu = _get_source_band_pu(grid, planning) * grid.mv.voltage_ratio
@@ -141,8 +154,11 @@ def _build_arrays(
                 ratings.solar_w[homes], ratings.ev_charger_w[homes]
             )
             limit_w = int(rated_w.max(initial=MAX_HOUSEHOLD_POWER_W))
-            Calibration(grid.lv, planning, model, cell, cell_pu, max_limit_w=limit_w).fit_margins(
-                climb_count
+            calibration = Calibration(grid.lv, planning, model, cell, cell_pu, max_limit_w=limit_w)
+            is_allowed = withholding.select_homes(homes).is_allowed
+            settings = planning, cell_pu, limit_w, is_allowed, climb_count
+            margins.calibrate_cell(
+                grid.lv, lv, cell, settings, partial(calibration.fit_margins, climb_count)
             )
     mv = _build_mv_network(grid, planning, lv, source_pu, terminal_pu * ratio)
     if relaxed:
