@@ -219,7 +219,7 @@ def test_slow_home_times_its_lease_from_the_request_that_the_gateway_had_receive
     head = ScriptedHead(FieldLink(at_s=0, delay_s=2))
     grant_leases(head, duration_s=12)
 
-    head.run_for(15 - head.time_s)
+    head.run_for(16 - head.time_s)  # 1 s before the gateway's token expires
 
     assert head.state.is_leased.mean() == pytest.approx(0.25, abs=0.04)
 

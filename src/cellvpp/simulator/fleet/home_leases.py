@@ -91,7 +91,7 @@ class HomeLeases:
     def record_tokens(
         self, has_answered: BoolArray, polled_s: float, delay_s: Float32Array | None
     ) -> None:
-        """Each home took its token when the poll reached it, `delay_s` after `polled_s`."""
+        """Each home that has answered took its token at `polled_s` plus its `delay_s`."""
         tokens_s = self._clocks.token_s
         _record_tokens(tokens_s, has_answered, polled_s, delay_s)
         self._oldest_token_s = _find_oldest_token_s(tokens_s, self.state.is_leased)

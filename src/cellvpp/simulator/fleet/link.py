@@ -75,6 +75,9 @@ class _ImpairedTransfer(Transfer):
         timeout_tick = int(np.searchsorted(ticks_s, exchange.timeout_s, side="right")) - 1
         self._final_tick = min(int((self._ticks[ANSWER] * exchange.is_awaited).max()), timeout_tick)
         self._has_timer[self._final_tick] = True
+        # A late final acknowledgement misses the report, so a slow link also has one halfway.
+        if ticks_s[self._final_tick // 2] > _DELIVERY_TIMEOUT_S:
+            self._has_timer[self._final_tick // 2] = True
         # `NEVER` plus 1 wraps to 0.
         self._delivery_tick_count = int((self._ticks[:ANSWER] + np.uint8(1)).max())
         if ticks_s[self._delivery_tick_count - 1] < _DELIVERY_TIMEOUT_S:

@@ -16,6 +16,7 @@ from cellvpp.protocol.gateway_frames import ARRAY_AXES, OFFLINE, Poll, Telemetry
 from cellvpp.simulator.fleet.equipment import gather_devices
 from cellvpp.simulator.fleet.homes import SimulatedHomes
 from cellvpp.simulator.fleet.link import Exchange, Link, Transfer, select_answers
+from cellvpp.simulator.fleet.settings import FleetSettings
 
 _READ_TIME: Final = "read_s"  # becomes `reading_age_ms`
 _AXES: Final = {**ARRAY_AXES[Telemetry], _READ_TIME: "homes"}
@@ -73,7 +74,7 @@ class TelemetryCollector:
 
     def create_telemetry(self, header: tuple[int, int, int], token: Token) -> Telemetry:
         self._link.deliver_due()
-        self._receive_answers()
+        self._receive_answers(token.time_s)
         if not self._link.max_delay_s:
             self._received = {}
         arrays = dict(self._received or self._read_homes())
@@ -91,7 +92,7 @@ class TelemetryCollector:
         gateway, shard, model_version = header
         return Telemetry(gateway, shard, model_version, token, self._envelope_id, **arrays)
 
-    def _receive_answers(self) -> None:
+    def _receive_answers(self, now_s: float) -> None:
         has_answered, is_overdue = np.zeros((2, len(self._is_online)), np.bool_)
         self._homes.expire_leases()
         for transfer, answers in self._polls:
@@ -103,6 +104,15 @@ class TelemetryCollector:
                 self._merge_answers(self._received, answers, is_new, transfer.is_complete)
         self._polls = [poll for poll in self._polls if not poll.transfer.is_complete]
         self.is_awaited = self._is_online = has_answered | (self._is_online & ~is_overdue)
+        self._record_meter_tokens(now_s)
+
+    def _record_meter_tokens(self, now_s: float) -> None:
+        """A direct home also sends a token with each meter reading, which needs no round trip."""
+        impairments, homes = self._link.impairments, self._homes
+        if impairments and impairments.delay_s is not None:
+            is_sending = self._is_online & ~impairments.is_offline & homes.polled.is_direct
+            sent_s = now_s - FleetSettings.physics_step_s
+            homes.leases.record_tokens(is_sending, sent_s, -impairments.delay_s)
 
     def _read_homes(self) -> _Answers:
         homes = self._homes
