@@ -100,13 +100,13 @@ def test_medium_voltage_elements_become_fixed_power(net, tmp_path):
 def test_large_load_is_flagged_and_reserved(net, tmp_path):
     net.load.loc[0, ["name", "p_mw"]] = "school", 0.06
     net.trafo["pfe_kw"] = 0.0
-    pp.create_sgen(net, PILLAR, 0.05)
+    pp.create_sgen(net, PILLAR, 1.018)
 
     imported = import_file(save(net, tmp_path))
 
     grid = imported.source.grid
     assert imported.source.names.homes.tolist() == ["school", "load 1"]
-    assert (imported.is_too_large, grid.homes.solar_w.tolist()) == ([True, False], [32_000, 0])
+    assert (imported.is_too_large, grid.homes.solar_w.tolist()) == ([True, False], [1_000_000, 0])
     reserved_w = grid.lv.fixed_power.sum(axis=(1, 2))[[FIXED_LOAD_W, FIXED_GENERATION_W]]
     assert reserved_w == pytest.approx([60_000, 18_000])
 
