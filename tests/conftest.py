@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from cellvpp.runtime.transport.sockets import reserve_port
 from cellvpp.simulator.live.compilation import compile_kernels
 from cellvpp.simulator.live.sizing import measure_machine
 from tests.live_cluster import start_cluster, write_scenario
@@ -29,3 +30,9 @@ def running_cluster(tmp_path_factory):
     scenario = write_scenario(directory, start_time="12:00:30")
     with start_cluster(directory / "data", "--scenario", scenario) as cluster:
         yield cluster
+
+
+@pytest.fixture
+def port():
+    with reserve_port() as reservation:
+        yield reservation.getsockname()[1]

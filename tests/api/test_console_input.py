@@ -84,7 +84,7 @@ def check_home_search(page, enter_text):
     expect(result.get_by_role("link")).to_have_text(["id 3", "3 (id 19)"])
     page.get_by_label("Kind", exact=True).select_option("Cell")
     enter_text(field, "0 Hill Road")
-    expect(result).to_contain_text("is not an id")
+    expect(result).to_contain_text("No cell is named")
     assert page.url.endswith("#/homes/20")
 
 

@@ -23,7 +23,7 @@ from cellvpp.model.directory import NameSearch
 from cellvpp.model.index import GatewayRange, load_index, save_index
 from cellvpp.model.parallel import map_in_processes
 from cellvpp.model.store import MemoryStore
-from cellvpp.protocol.timing import Timing
+from cellvpp.protocol.timing import LeaseClass, Timing
 from tests.model.networks import VILLAGE, import_tables
 
 PLANNING, TIMING = Planning(), Timing()
@@ -179,3 +179,10 @@ def test_later_compiler_refuses_old_coefficients_and_recompiles_the_grid(village
     second = compile_change(first, store, None)
     assert load_bundle(store, second.shards[0].bundle_digest).grid.get_home_name(0) == "ash"
     assert get_ids_by_name(second, store) == get_ids_by_name(first, store)
+
+
+def test_polled_home_needs_the_timing_of_its_class(village, tmp_path):
+    source = import_tables(tmp_path, lease_class={"ash": "polled"})
+    with pytest.raises(InputError, match=r"polled for 1 of the homes.*\[timing.polled\]"):
+        compile_change(*village, source)
+    assert compile_change(*village, source, timing=Timing(polled=LeaseClass())).timing.polled

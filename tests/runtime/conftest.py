@@ -5,13 +5,7 @@ from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.endpoints import load_tls_contexts
 from cellvpp.deployment.files import write_file_atomically
 from cellvpp.runtime.transport import transport
-from cellvpp.runtime.transport.sockets import LOOPBACK_ADDRESS, reserve_port
-
-
-@pytest.fixture
-def port():
-    with reserve_port() as reservation:
-        yield reservation.getsockname()[1]
+from cellvpp.runtime.transport.sockets import LOOPBACK_ADDRESS
 
 
 @pytest.fixture

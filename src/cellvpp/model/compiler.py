@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from cellvpp.arrays import Int32Array
 from cellvpp.envelopes.planning import Planning
+from cellvpp.errors import InputError
 from cellvpp.grid.ids import ABSENT, AXES, create_ids
 from cellvpp.grid.model import Grid, Layout, accumulate_starts
 from cellvpp.grid.selection import concatenate_grids, expand_ranges, select_feeders
@@ -56,7 +57,7 @@ def compile_model(
         next_ids=NextIds(
             len(layout.cell_start) - 1, len(layout.home_start) - 1, int(layout.home_start[-1])
         ),
-        **_collect_shards(list(map_jobs(compile_shard, jobs)), gateways, store),
+        **_collect_shards(list(map_jobs(compile_shard, jobs)), timing, gateways, store),
     )
 
 
@@ -119,7 +120,9 @@ def compile_next_version(
         ShardJob(shard.id, shard_grid, planning, gateways, previous.is_simulated, store, shard)
         for shard, shard_grid in zip(previous.shards, grids, strict=True)
     ]
-    return replace(index, **_collect_shards(list(map_jobs(compile_shard, jobs)), gateways, store))
+    return replace(
+        index, **_collect_shards(list(map_jobs(compile_shard, jobs)), timing, gateways, store)
+    )
 
 
 def load_whole_grid(index: ModelIndex, store: ModelStore) -> Grid:
@@ -135,9 +138,17 @@ def export_grid(index: ModelIndex, store: ModelStore) -> StoredGrid:
 
 
 def _collect_shards(
-    results: Sequence[CompiledShard], gateways: Sequence[GatewayRange], store: ModelStore
+    results: Sequence[CompiledShard],
+    timing: Timing,
+    gateways: Sequence[GatewayRange],
+    store: ModelStore,
 ) -> dict[str, Any]:
     """Store the name directory, and return the fields of the index that follow from the jobs."""
+    if not timing.polled and (count := sum(result.polled_home_count for result in results)):
+        raise InputError(
+            f"lease_class is polled for {count:,} of the homes, so the scenario needs a "
+            "[timing.polled] table; an empty one gives the default durations"
+        )
     directory = NameDirectory(
         merge_name_tables([result.cell_names for result in results]),
         merge_name_tables([result.home_names for result in results]),

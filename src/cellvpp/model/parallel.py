@@ -14,7 +14,7 @@ from cellvpp.model.shard_compiler import CompiledShard, ShardJob
 from cellvpp.protocol.timing import Timing
 
 # By phase count: a grid with fewer homes compiles in less time than workers take to start.
-_MIN_PARALLEL_HOME_COUNT: Final = {1: 1_000_000, 3: 2_000}
+_MIN_PARALLEL_HOME_COUNT: Final = {1: 4_000_000, 3: 10_000}
 
 
 def choose_job_mapper(layout: Layout, phase_count: int) -> JobMapper:

@@ -9,7 +9,7 @@ from cellvpp.arrays import Int32Array
 from cellvpp.envelopes.planning import Planning
 from cellvpp.errors import InputError
 from cellvpp.grid.ids import AXES
-from cellvpp.grid.model import NO_GATEWAY, Grid
+from cellvpp.grid.model import NO_GATEWAY, POLLED_CLASS, Grid
 from cellvpp.grid.names import Names, omit_default_names, trim_names
 from cellvpp.model.build.assembly import build_models
 from cellvpp.model.build.margin_cache import MarginCache
@@ -37,6 +37,7 @@ class CompiledShard(NamedTuple):
     feeder_names: list[str]
     cell_names: NameTable
     home_names: NameTable
+    polled_home_count: int
 
 
 def compile_shard(job: ShardJob) -> CompiledShard:
@@ -63,6 +64,7 @@ def compile_shard(job: ShardJob) -> CompiledShard:
         list(map(grid.get_feeder_name, range(grid.feeder_count))),
         create_name_table(grid.ids.cells, grid.names.cells),
         create_name_table(grid.ids.homes, grid.names.homes),
+        int(np.count_nonzero(contracts.lease_class == POLLED_CLASS)),
     )
 
 
