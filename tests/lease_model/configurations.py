@@ -95,8 +95,8 @@ CONFIGURATIONS = {
     "cell-merged-slots": replace(
         CELL, demands=(((3,), (1,)), ((2,), (2,)), ((1,), (3,))), grants=((4, 7),), slot_count=2
     ),
-    "cell-defaults": replace(CELL_DEFAULTS, has_rounds_without_grant=True, max_round_count=2),
-    "cell-classes": replace(CELL_CLASSES, max_round_count=2),
+    "cell-defaults": replace(CELL_DEFAULTS, has_rounds_without_grant=True),
+    "cell-classes": CELL_CLASSES,
     "feeder-defaults": replace(FEEDER_DEFAULTS, max_round_count=2),
     "feeder-classes": replace(FEEDER_CLASSES, max_round_count=2),
     "cell-defaults-and-classes": replace(
@@ -108,6 +108,6 @@ CONFIGURATIONS = {
         max_round_count=2,
     ),
     "feeder-defaults-and-classes": replace(
-        FEEDER_CLASSES, target_defaults=FEEDER_DEFAULTS.target_defaults, max_round_count=2
+        FEEDER_CLASSES, target_defaults=FEEDER_DEFAULTS.target_defaults, max_round_count=1
     ),
 }

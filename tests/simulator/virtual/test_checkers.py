@@ -8,6 +8,9 @@ from cellvpp.audit.run import audit_run
 from cellvpp.audit.run_records import DeskRecord
 from cellvpp.errors import SafetyError
 from cellvpp.protocol.gateway_frames import Envelopes, Setpoints
+from cellvpp.protocol.requests import DerateFeeder
+from cellvpp.protocol.views import FeederView
+from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.node_events import KillNode
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.checkers.promises import watch_promises
@@ -36,6 +39,31 @@ def test_home_that_outlives_its_lease_breaks_p1():
     for node in cluster.nodes:
         node.kill()
     with pytest.raises(SafetyError, match="P1"):
+        cluster.run_for(15)
+
+
+def test_default_that_is_only_in_flight_breaks_p2_after_a_derate():
+    cluster = start_cluster()
+    frame = capture_frame(cluster, Envelopes)
+    cluster.network.drop_rules.append(lambda packet: packet.destination == GATEWAY)
+    raised = replace(
+        frame, default_export_w=frame.export_limit_w, default_import_w=frame.import_limit_w
+    )
+    cluster.network.send_packet(Packet(0, GATEWAY, raised))
+    cluster.send_request(DerateFeeder(0, 0.01), FeederView)
+    with pytest.raises(SafetyError, match="P2: live envelopes exceed the headroom"):
+        cluster.run_for(30)
+
+
+def test_polled_lease_that_outlasts_its_charge_breaks_p2():
+    cluster = start_cluster(field=FieldSettings(polled_fraction=1.0, poll_interval_s=8))
+    frame = capture_frame(cluster, Envelopes)
+    cluster.network.drop_rules.append(lambda packet: packet.destination == GATEWAY)
+    longer = replace(frame, polled_duration_s=frame.polled_duration_s + 30)
+    cluster.network.send_packet(Packet(0, GATEWAY, longer))
+    cluster.send_request(DerateFeeder(0, 0.01), FeederView)
+    cluster.run_for(25)
+    with pytest.raises(SafetyError, match="P2: live envelopes exceed the headroom"):
         cluster.run_for(15)
 
 

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float32Array, Float64Array, Int32Array, Selection
+from cellvpp.arrays import BoolArray, Float32Array, Float64Array, Int32Array, Int64Array, Selection
 from cellvpp.model.topology import Shard
 from cellvpp.protocol.gateway_frames import NO_LEASE, OFFLINE, Envelopes, Telemetry
 from cellvpp.simulator.virtual.cluster import VirtualCluster
@@ -35,6 +35,8 @@ class LiveEnvelopes:
         self._timing = cluster.scenario.timing
         self._rounds: list[_SentRound] = []
         self._settled_ids = np.zeros(len(shard.homes), np.int64)
+        self._default_ids = np.zeros(len(shard.homes), np.int64)
+        self._newest_defaults_w = self.homes.leases.state.default_w.copy()  # as sent
         cluster.network.add_observer(Envelopes, self._add_round)
         cluster.network.add_observer(Telemetry, self._record_settled)
 
@@ -65,12 +67,20 @@ class LiveEnvelopes:
         limits_w = np.stack((frame.export_limit_w, frame.import_limit_w)) * is_offered
         self._rounds.append(_SentRound(lease_id, homes, limits_w, end_s))
         if frame.default_export_w is not None and frame.default_import_w is not None:
-            # A home stores the new default at once, but may follow the old one until it settles.
-            old_w = self.homes.leases.state.default_w[:, homes].copy()
-            new_w = np.stack((frame.default_export_w, frame.default_import_w))
-            forever_s = np.where(is_offered, np.inf, -np.inf)
-            self._rounds.append(_SentRound(lease_id - 1, homes, old_w, forever_s))
-            self._rounds.append(_SentRound(lease_id, homes, new_w, forever_s))
+            defaults_w = np.stack((frame.default_export_w, frame.default_import_w))
+            offered_homes = np.arange(len(self._settled_ids))[homes][is_offered]
+            self._add_defaults(lease_id, offered_homes, defaults_w[:, is_offered])
+
+    def _add_defaults(self, lease_id: int, homes: Int64Array, defaults_w: Int32Array) -> None:
+        """A home stores a default at once, but may follow the previous one until it has settled."""
+        forever_s = np.full(len(homes), np.inf)
+        self._rounds.append(_SentRound(lease_id, homes, defaults_w, forever_s))
+        is_newest = self._default_ids[homes] < lease_id
+        homes = homes[is_newest]
+        previous_w = self._newest_defaults_w[:, homes]
+        self._rounds.append(_SentRound(lease_id - 1, homes, previous_w, forever_s[is_newest]))
+        self._default_ids[homes] = lease_id
+        self._newest_defaults_w[:, homes] = defaults_w[:, is_newest]
 
     def _compute_end_s(
         self, frame: Envelopes, duration_s: Float32Array, late_s: float

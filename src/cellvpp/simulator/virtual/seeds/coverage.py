@@ -25,7 +25,7 @@ COUNTER_NAMES: Final = (
     *("dispatcher snapshot sent", "feeder snapshot sent", "cell snapshot sent"),
     *("envelopes sent while a group has two heads", "envelopes sent after a newer head's"),
     *("lease shortened by its grant", "grant not released", "lease lapsed"),
-    *("defaults sent", "default grant not released", "slow grant not released"),
+    *("defaults sent", "default grant not released", "polled leases sent"),
     *("post without a report", "report stored that the desk never received"),
     *("shortfall: capacity", "shortfall: stale", "shortfall: unreachable"),
     *("shortfall: no_quorum", "shortfall: unconfirmed"),
@@ -67,6 +67,7 @@ class CoverageCounter:
         counters["envelopes sent after a newer head's"] += epoch < self._epochs[group]
         counters["envelopes sent while a group has two heads"] += len(cluster.list_heads(group)) > 1
         counters["defaults sent"] += frame.default_export_w is not None
+        counters["polled leases sent"] += frame.polled_duration_s is not None
         is_short = frame.duration_s < cluster.scenario.timing.envelope_lease_s
         counters["lease shortened by its grant"] += bool((is_short & (frame.duration_s > 0)).any())
 
@@ -75,7 +76,6 @@ class CoverageCounter:
         if request and request.held_id.sequence:
             default, slow, fast = request.has_released
             self._counters["grant not released"] += not fast.all()
-            self._counters["slow grant not released"] += bool((fast & ~slow).any())
             self._counters["default grant not released"] += bool((slow & ~default).any())
 
     def _count_snapshot(self, packet: Packet) -> None:
