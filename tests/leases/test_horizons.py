@@ -98,12 +98,6 @@ def test_default_does_not_rise_without_a_lease_or_under_a_ceiling():
     assert issue_direct(ledger, 4.0).image.defaults.min() == 10
 
 
-def test_reachable_homes_give_way_to_the_default_of_an_unreachable_one():
-    target, is_reachable = to_limits(4, 16), np.array([False, True])
-    reduced = create_ledger().reduce_defaults_to_fit(target, is_reachable, create_check(default=14))
-    assert reduced.tolist() == [[4, 4]]
-
-
 def test_default_grant_is_released_only_when_every_horizon_fits():
     ledger = create_ledger()
     issue_direct(ledger, 0.0, desired=(50, 50))
@@ -115,8 +109,6 @@ def test_slow_lease_fits_the_slow_grant_and_is_charged_for_its_own_lifetime():
     ledger = create_ledger()
     assert get_limits(issue_mixed(ledger, 0.0, (90, 50))) == [50, 50]
     assert ledger.compute_charges(599.0).tolist() == [[50, 10]]
-    assert ledger.charges_fit(create_check(), 599.0)
-    assert not ledger.charges_fit(create_check(slow=59), 599.0)
     assert ledger.compute_charges(601.0).tolist() == [[10, 10]]
 
 

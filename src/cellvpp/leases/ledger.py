@@ -146,14 +146,6 @@ class Ledger:
                 live.raise_charges(charges, int(holders.start or 0))
         return charges
 
-    def charges_fit(self, check_fit: FitCheck, now_s: float) -> BoolArray:
-        """Return, for each parent, whether the charges of every horizon pass `check_fit`."""
-        parents = self._scaler.parents
-        fits = np.ones(len(parents), np.bool_)
-        for horizon in Horizon:
-            fits &= check_fit(horizon, self.compute_charges(now_s, horizon=horizon), parents)
-        return fits
-
     def issue_round(
         self, requests: dict[Horizon, Requests], check_fit: FitCheck, now_s: float
     ) -> Round:
@@ -191,15 +183,6 @@ class Ledger:
     def reduce_to_fit(self, limits: Int32Array, check_fit: FitCheck) -> Int32Array:
         """Return `limits`, moved toward the defaults for each parent that they do not fit."""
         return self._scaler.reduce_to_fit(self.defaults, limits, Horizon.FAST, check_fit)
-
-    def reduce_defaults_to_fit(
-        self, target: Int32Array, is_reachable: BoolArray, check_fit: FitCheck
-    ) -> Int32Array:
-        """Return `target`, moved toward zero to fit beside the defaults of unreachable homes."""
-        lower = np.where(is_reachable, 0, self.default_charges)
-        upper = np.where(is_reachable, target, lower)
-        reduced = self._scaler.reduce_to_fit(lower, upper, Horizon.DEFAULT, check_fit)
-        return np.minimum(reduced, target)
 
     def _plan_defaults(
         self, planner: RoundPlanner, requests: dict[Horizon, Requests], ceilings: Int32Array
