@@ -6,6 +6,7 @@ from cellvpp.arrays import EV_CHARGER, SOLAR
 from cellvpp.audit.records import Violation
 from cellvpp.grid.source import open_grid
 from cellvpp.protocol.gateway_frames import LEASED, MeterReading
+from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_settings import FieldSettings
 from tests.simulator.fleet.scripted_head import SMALL_GRID, ScriptedHead
 
@@ -22,7 +23,7 @@ def send_round(head, **values):
 @pytest.fixture
 def head():
     """Every home holds its first lease, and has reported it."""
-    head = ScriptedHead(field=FIELD)
+    head = ScriptedHead(field=FIELD, timing=FIELD.extend_timing(Timing()))
     assert head.homes.polled.is_polled.mean() > 0.5
     head.run_for(1)
     send_round(head)
