@@ -52,6 +52,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     voltage_limits_pu: dict[str, float]
     excused_voltage_count: int
     longest_voltage_excursion_s: float | None = None  # None in the output of 0.2.0
+    skipped_physics_step_count: int | None = None  # summed over the shards
     peak_loading: float | None = None
     diverged_corner_count: int = 0
     violations: dict[str, int]
@@ -129,6 +130,7 @@ def summarise_run(
         voltage_limits_pu={"min": planning.voltage_min_pu, "max": planning.voltage_max_pu},
         excused_voltage_count=sum(part.excused_voltage_count for part in cells),
         longest_voltage_excursion_s=round(excursion_s, 2),
+        skipped_physics_step_count=sum(part.skipped_step_count for part in cells),
         peak_loading=round(peak_loading, 4) if planning.thermal_limits else None,
         diverged_corner_count=sum(part.diverged_corner_count for part in cells),
         violations=result.count_violations(),

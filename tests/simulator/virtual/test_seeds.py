@@ -10,7 +10,7 @@ from tests.support import run_cli
 
 # These once failed; see `journal/simulation-testing.md`.
 REGRESSION_SEEDS = (14, 25, 551, 560, 2364, 4206, 4865)
-REPLICA_MOVE_SEEDS = (26, 42)
+RARE_STATE_SEEDS = (26, 42, 53)  # replica moves, and a slow grant that is not released
 # At most 2% of seeds reach these, and which ones changes with the code. A script reaches them all.
 RAREST_STATES = {
     *("dispatcher snapshot sent", "feeder snapshot sent", "cell snapshot sent"),
@@ -19,7 +19,7 @@ RAREST_STATES = {
 
 
 def test_fixed_seeds_pass_and_reach_the_rare_states():
-    results = [run_seed(seed) for seed in (*range(8), *REGRESSION_SEEDS, *REPLICA_MOVE_SEEDS)]
+    results = [run_seed(seed) for seed in (*range(8), *REGRESSION_SEEDS, *RARE_STATE_SEEDS)]
     assert {result.seed: result.failures for result in results if result.failures} == {}
     reached = {name for result in results for name in result.counters}
     assert reached | RAREST_STATES == set(COUNTER_NAMES)
