@@ -1,5 +1,7 @@
 """Excursions, overloads and divergence, under a head that never reacts to them."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 
@@ -21,8 +23,8 @@ def play_source_steps(step_pu, periods_s, **settings):
         SourceVoltage(at_s=start_s, duration_s=end_s - start_s, feeders=2, step_pu=step_pu)
         for start_s, end_s in periods_s
     ]
-    head = ScriptedHead(*events, duration_s=60, **settings)
-    head.run_for(60)
+    head = ScriptedHead(*events, duration_s=92, **settings)
+    head.run_for(92)
     (summary,) = head.list_records(CellSummary)
     return summary.longest_voltage_excursion_s, head.list_records(Violation)
 
@@ -53,9 +55,17 @@ def test_relievable_excursion_is_one_violation_per_cell_after_30_s(
 
 
 def test_separate_excursions_of_under_30_s_are_timed_and_allowed():
-    longest_s, violations = play_source_steps(0.06, [(1, 28), (30, 55)])
+    longest_s, violations = play_source_steps(0.06, [(1, 28), (60, 85)])
 
     assert (longest_s, violations) == (pytest.approx(27, abs=0.5), [])
+
+
+def test_oscillation_is_one_excursion():
+    longest_s, violations = play_source_steps(0.06, [(1, 15), (16, 30), (55, 69)])
+
+    assert longest_s == pytest.approx(42, abs=0.5)
+    (violation,) = violations
+    assert 57 < violation.time_s <= 58
 
 
 def test_excursion_with_every_limit_at_zero_is_timed_and_allowed():
@@ -72,7 +82,7 @@ def test_overvoltage_from_import_on_another_phase_is_relievable():
     state = solve_cell(grid, [-10_000, 0, 0], source_pu=1.095)
 
     for load_w, expected in ((0, [0, 1]), (10_000, [0, 0])):
-        checker = ExcursionChecker(grid, limits, np.int32([load_w, 0, 0]))
+        checker = ExcursionChecker(grid, limits, np.int32([load_w, 0, 0]), partial(np.minimum, 0))
         assert [checker.check_feeders(*state, range(1), at_s)[0] for at_s in (0, 31)] == expected
 
 

@@ -13,9 +13,10 @@ NETWORK = """
 new circuit.street basekv=11 pu=1 mvasc3=200 mvasc1=200
 new transformer.pole buses=[sourcebus a] conns=[delta wye] kvs=[11 0.416] kvas=[200 200] xhl=4
 new line.main bus1=a bus2=b r1=0.15 x1=0.03 r0=0.45 x0=0.09 c1=0 c0=0 normamps=120
+new loadshape.day npts=2 interval=12 mult=[0.25 1] qmult=[-0.1 1]
 new load.first phases=1 bus1=b.1 kv=0.23 kw=1
 new load.second phases=1 bus1=b.2 kv=0.23 kw=1
-new load.third phases=3 bus1=b kv=0.4 kw=1
+new load.third phases=3 bus1=b kv=0.4 kw=18 daily=day
 new pvsystem.roof phases=1 bus1=b.1 kv=0.23 kva=5 pmpp=5
 """
 
@@ -36,6 +37,20 @@ def test_opendss_reproduces_the_traced_voltages(paths):
     assert (result.step_count, result.violations) == (8, [])
     assert result.voltage_max_pu - result.voltage_min_pu > 0.01
     assert result.voltage_error_pu < 1e-4
+
+
+def test_shapes_and_reactive_power_of_inverters_are_in_the_trace(paths, tmp_path):
+    network = str(paths[0])
+    field = {"load_profiles": network, "volt_var": True}
+    scenario = write_scenario(tmp_path, duration_s=4, grid={"network": network}, field=field)
+    output = tmp_path / "output"
+
+    assert run_cli("simulate", scenario, "--virtual-time", "--trace", "--output", output) == 0
+
+    *_, first, _, third = csv.DictReader((output / "trace.csv").read_text().splitlines())
+    assert (third["load_kw"], third["net_export_kvar"]) == ("4.5", "0.972")
+    assert float(first["net_export_kvar"]) < -0.33 * float(first["load_kw"]) - 0.05
+    assert replay_trace(paths[0], output / "trace.csv", Conditions()).voltage_error_pu < 1e-4
 
 
 @pytest.mark.parametrize(

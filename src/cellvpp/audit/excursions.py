@@ -1,11 +1,13 @@
 """Times each cell's voltage excursions, and finds those that devices could have relieved.
 
-An excursion lasts while any bus and phase of a cell is beyond a limit, whatever the cause. It is
-relievable while zero limits on the cell's feeder would end it, or reduce it by `MIN_RELIEF_PU`.
+An excursion starts when any bus and phase of a cell is beyond a limit, whatever the cause. It ends
+once the cell has stayed inside for `MIN_CLEAR_S`, so an oscillation is one excursion. Its duration
+is its time beyond the limit. It is relievable while zero limits on the cell's feeder would end it,
+or reduce it by `MIN_RELIEF_PU`.
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Final
 
 import numpy as np
@@ -16,20 +18,44 @@ from cellvpp.audit.voltage import TOLERANCE_PU, NetworkLimits
 from cellvpp.grid.model import Grid
 
 MAX_RELIEVABLE_S: Final = 30.0
+MIN_CLEAR_S: Final = 30.0
 MIN_RELIEF_PU: Final = 0.002
 _PROBE_INTERVAL_S: Final = 2.0  # a probe costs up to eight power flows
 
 
+class ExcursionTimers:
+    """Times one excursion per element. The caller sets the two masks after each `advance_to`."""
+
+    def __init__(self, count: int) -> None:
+        self.is_beyond, self.is_relievable = np.zeros((2, count), np.bool_)
+        self.beyond_s, self.relievable_s, self._observed_s, self._cleared_s = np.zeros((4, count))
+
+    def advance_to(self, span: slice, time_s: float) -> None:
+        """The state of a physics step holds until the next step."""
+        was_beyond = self.is_beyond[span]
+        elapsed_s = (time_s - self._observed_s[span]) * was_beyond
+        self.beyond_s[span] += elapsed_s
+        self.relievable_s[span] += elapsed_s * self.is_relievable[span]
+        self._observed_s[span] = self._cleared_s[span][was_beyond] = time_s
+        has_ended = time_s - self._cleared_s[span] >= MIN_CLEAR_S
+        self.beyond_s[span][has_ended] = self.relievable_s[span][has_ended] = 0
+
+
 class ExcursionChecker:
-    def __init__(self, grid: Grid, limits: NetworkLimits, load_w: Int32Array) -> None:
+    def __init__(
+        self,
+        grid: Grid,
+        limits: NetworkLimits,
+        load_w: Int32Array,
+        limit_export: Callable[[Float32Array], Float32Array],
+    ) -> None:
+        """`limit_export` returns what a net export would become under zero export limits."""
         self._grid, self._limits, self._load_w = grid, limits, load_w
+        self._limit_export = limit_export
         self.longest_s = 0.0
-        self._is_beyond, self._is_relievable, self._is_reported = np.zeros(
-            (3, grid.cell_count), np.bool_
-        )
-        self._start_s, self._observed_s, self._relievable_s, self._next_probe_s = np.zeros(
-            (4, grid.cell_count)
-        )
+        self._timers = ExcursionTimers(grid.cell_count)
+        self._is_reported = np.zeros(grid.cell_count, np.bool_)
+        self._next_probe_s = np.zeros(grid.cell_count)
         self._probe_flows: dict[int, PowerFlow] = defaultdict(lambda: PowerFlow(grid))
 
     def check_feeders(
@@ -40,33 +66,27 @@ class ExcursionChecker:
         cells = slice(cell_start[feeders.start], cell_start[feeders.stop])
         excess_pu = self._limits.compute_excess_pu(solution.extremes_pu[:, cells])
         is_beyond = excess_pu > TOLERANCE_PU
-        if not (is_beyond | self._is_beyond[cells]).any():
+        timers, was_beyond = self._timers, self._timers.is_beyond[cells]
+        if not (is_beyond | was_beyond).any():
             return 0, ""
 
-        self._advance_timers(cells, is_beyond, time_s)
-        if (self._next_probe_s[cells][is_beyond] <= time_s).any():
+        timers.advance_to(cells, time_s)
+        self.longest_s = max(self.longest_s, float(timers.beyond_s[cells].max()))
+        if (is_beyond & (~was_beyond | (self._next_probe_s[cells] <= time_s))).any():
             self._next_probe_s[cells] = time_s + _PROBE_INTERVAL_S
-            self._is_relievable[cells] = self._find_relievable(
+            timers.is_relievable[cells] = self._find_relievable(
                 injections, feeders, cells, excess_pu
             )
-        is_overdue = is_beyond & (self._relievable_s[cells] > MAX_RELIEVABLE_S)
-        is_new = is_overdue & ~self._is_reported[cells]
-        self._is_reported[cells] = is_overdue
+        timers.is_beyond[cells] = is_beyond
+        is_overdue = timers.relievable_s[cells] > MAX_RELIEVABLE_S
+        is_new = is_overdue & is_beyond & ~self._is_reported[cells]
+        self._is_reported[cells] = is_overdue & (self._is_reported[cells] | is_new)
         worst = cells.start + int(np.argmax(excess_pu * is_new))
         minimum_pu, maximum_pu = solution.extremes_pu[:, worst]
         return int(np.count_nonzero(is_new)), (
             f"cell {self._grid.first_cell + worst} spans {minimum_pu:.4f} to {maximum_pu:.4f} pu, "
             f"and devices could have relieved it for over {MAX_RELIEVABLE_S:g} s"
         )
-
-    def _advance_timers(self, cells: slice, is_beyond: BoolArray, time_s: float) -> None:
-        """The state of a physics step holds until the next step."""
-        was_beyond = self._is_beyond[cells]
-        self._relievable_s[cells] += (time_s - self._observed_s[cells]) * self._is_relievable[cells]
-        self._relievable_s[cells][~was_beyond] = 0
-        self._start_s[cells][~was_beyond] = self._next_probe_s[cells][~was_beyond] = time_s
-        self.longest_s = max(self.longest_s, time_s - float(self._start_s[cells].min()))
-        self._observed_s[cells], self._is_beyond[cells] = time_s, is_beyond
 
     def _find_relievable(
         self, injections: Injections, feeders: range, cells: slice, excess_pu: Float32Array
@@ -83,7 +103,7 @@ class ExcursionChecker:
 
     def _iterate_limited_powers(self, active_w: Float32Array) -> Iterator[Float32Array]:
         """Yield the net export under each pattern of zero limits."""
-        yield (without_export_w := np.minimum(active_w, 0))
+        yield (without_export_w := self._limit_export(active_w))
         yield (without_import_w := np.maximum(active_w, -self._load_w, dtype=np.float32))
         if self._grid.lv.resistance_pu.shape[1] == 1:
             return

@@ -11,11 +11,11 @@ from cellvpp.audit import records
 from cellvpp.audit.binding import find_binding_elements
 from cellvpp.audit.curtailment import CurtailmentMeter
 from cellvpp.audit.dispatches import DispatchObserver
-from cellvpp.audit.excursions import ExcursionChecker
 from cellvpp.audit.leases import LeaseChecker
 from cellvpp.audit.network import NetworkChecker
 from cellvpp.audit.power_flow import Injections, PowerFlow, Solution, split_into_slices
 from cellvpp.audit.recorder import Recorder
+from cellvpp.audit.steps import StepChecker, TrueWorld
 from cellvpp.audit.tracking import TrackingMeter
 from cellvpp.audit.true_state import ControllerState, HomePowers
 from cellvpp.audit.voltage import TOLERANCE_PU, NetworkLimits
@@ -32,6 +32,7 @@ class FieldAudit:
     def __init__(
         self,
         grid: Grid,
+        world: TrueWorld,
         devices: DeviceTable,
         limits: NetworkLimits,
         timing: Timing,
@@ -45,8 +46,7 @@ class FieldAudit:
         self.leases = LeaseChecker(state.default_w, timing, decay_s)
         self._corners = Corners(grid, limits)
         compute_load_only_pu = self._corners.compute_load_only_extremes_pu
-        self._steps = NetworkChecker(grid, limits, compute_load_only_pu)
-        self._excursions = ExcursionChecker(grid, limits, powers.load_w)
+        self._steps = StepChecker(grid, world, limits, powers, compute_load_only_pu)
         self.curtailment = CurtailmentMeter(grid.lv.connection_start)
         self.dispatches = DispatchObserver(devices, recorder)
         self._tracking = TrackingMeter(powers, state, self.dispatches)
@@ -80,18 +80,9 @@ class FieldAudit:
 
     def check_step(self, solution: Solution, injections: Injections, feeders: range) -> None:
         """Check the true state of `feeders`, which `solution` holds for `injections`."""
-
-        def solve_load_only() -> Solution:
-            load_only = injections._replace(
-                active_w=injections.active_w.clip(-self._powers.load_w, 0, dtype=np.float32)
-            )
-            return PowerFlow(self._grid).try_solve_feeders(load_only, feeders)
-
-        source_pu, time_s = injections.source_pu, self._recorder.get_time_s()
-        for violation in self._steps.find_violations(solution, feeders, source_pu, solve_load_only):
+        time_s = self._recorder.get_time_s()
+        for violation in self._steps.find_violations(solution, injections, feeders, time_s):
             self._record_violation(*violation)
-        finding = self._excursions.check_feeders(solution, injections, feeders, time_s)
-        self._record_violation("voltage", *finding)
 
     def observe_held_envelopes(self) -> None:
         """Record the sums if they changed, and keep the envelopes for a check if any grew."""
@@ -142,7 +133,7 @@ class FieldAudit:
         shard, time_s = self._recorder.create_header()
         sequence = self.dispatches.sequence
         tracking = self._tracking.measure_interval()
-        range_pu = self._steps.voltages.pop_recent_range_pu()
+        range_pu = self._steps.network.voltages.pop_recent_range_pu()
         self._recorder.append(
             records.IntervalSample(shard, time_s, interval, sequence, tracking, devices, *range_pu)
         )
@@ -177,8 +168,8 @@ class FieldAudit:
             records.CellSummary(
                 *self._recorder.create_header(),
                 first_cell=grid.first_cell,
-                voltage_min_pu=self._steps.voltages.minimum_pu.copy(),
-                voltage_max_pu=self._steps.voltages.maximum_pu.copy(),
+                voltage_min_pu=self._steps.network.voltages.minimum_pu.copy(),
+                voltage_max_pu=self._steps.network.voltages.maximum_pu.copy(),
                 solar_available_wh=np.add.reduceat(meter.available_wh, starts, dtype=np.float64),
                 curtailed_wh=np.add.reduceat(meter.curtailed_wh, starts, dtype=np.float64),
                 most_curtailed_home=homes + np.int32(grid.first_home),
@@ -187,10 +178,10 @@ class FieldAudit:
                 curtailment_histogram=meter.compute_histogram(),
                 worst_case_min_pu=float(self._worst_case.voltages.minimum_pu.min()),
                 worst_case_max_pu=float(self._worst_case.voltages.maximum_pu.max()),
-                excused_voltage_count=self._steps.voltages.excused_count,
-                longest_voltage_excursion_s=self._excursions.longest_s,
-                peak_loading=self._steps.peak_loading,
-                diverged_step_count=self._steps.diverged_count,
+                excused_voltage_count=self._steps.network.voltages.excused_count,
+                longest_voltage_excursion_s=self._steps.excursions.longest_s,
+                peak_loading=self._steps.network.peak_loading,
+                diverged_step_count=self._steps.network.diverged_count,
                 diverged_corner_count=self._worst_case.diverged_count,
                 skipped_step_count=skipped_step_count,
             )

@@ -1,16 +1,29 @@
 """Checks solved power flows of one shard: their convergence, voltages and ratings."""
 
 from collections.abc import Callable, Iterator
-from functools import cache
+from functools import cache, partial
+from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import Float32Array
+from cellvpp.arrays import BoolArray, Float32Array
+from cellvpp.audit.excursions import MAX_RELIEVABLE_S, ExcursionTimers
 from cellvpp.audit.power_flow import Solution
 from cellvpp.audit.ratings import RatingChecker
 from cellvpp.audit.records import ViolationKind
+from cellvpp.audit.sweeps import ComplexArray
 from cellvpp.audit.voltage import NetworkLimits, VoltageChecker
 from cellvpp.grid.model import Grid
+
+_CELLS: Final = 0
+_FEEDERS: Final = 1
+
+
+class AssumedStep(NamedTuple):
+    """The counterpart, within the stated assumptions, of a physics step that is outside them."""
+
+    solve: Callable[[], Solution]
+    time_s: float
 
 
 class NetworkChecker:
@@ -20,12 +33,16 @@ class NetworkChecker:
         self._grid, self._limits = grid, limits
         self.voltages = VoltageChecker(grid, limits, compute_load_only_pu)
         self.diverged_count = 0  # of feeder solutions
-        self._cell_ratings = RatingChecker(grid.lv, "cell", grid.first_cell)
-        self._feeder_ratings = RatingChecker(grid.mv, "feeder", grid.first_feeder)
+        sides = (grid.lv, "cell", grid.first_cell), (grid.mv, "feeder", grid.first_feeder)
+        self._ratings = [RatingChecker(*side) for side in sides]
+        self._overload_timers = [
+            ExcursionTimers(grid.cell_count),
+            ExcursionTimers(grid.feeder_count),
+        ]
 
     @property
     def peak_loading(self) -> float:
-        return max(self._cell_ratings.peak_loading, self._feeder_ratings.peak_loading)
+        return max(ratings.peak_loading for ratings in self._ratings)
 
     def find_violations(
         self,
@@ -34,13 +51,17 @@ class NetworkChecker:
         source_pu: Float32Array,
         solve_load_only: Callable[[], Solution],
         checks_feeder_ratings: bool = True,
+        assumed: AssumedStep | None = None,
     ) -> Iterator[tuple[ViolationKind, int, str]]:
         """Yield the kind, the count and the worst case of each check. A count can be zero.
 
-        `solve_load_only` solves the same case with every envelope at zero.
+        `solve_load_only` solves the same case with every envelope at zero. What does not also
+        occur in `assumed` is no violation at once.
         """
         grid, solve_load_only = self._grid, cache(solve_load_only)
-        count, detail = self.voltages.check_feeders(solution, feeders, source_pu)
+        count, detail = self.voltages.check_feeders(
+            solution, feeders, source_pu, assumed.solve if assumed else None
+        )
         if solution.has_diverged.any():
             self.diverged_count += int(np.count_nonzero(solution.has_diverged))
             diverged = np.flatnonzero(solution.has_diverged & ~solve_load_only().has_diverged)
@@ -52,12 +73,39 @@ class NetworkChecker:
             return
         cell_start = grid.mv.connection_start
         cells = range(cell_start[feeders.start], cell_start[feeders.stop])
-        finding = self._cell_ratings.check_trees(
-            solution.lv.current_pu, cells, lambda: solve_load_only().lv.current_pu
-        )
-        yield "overload", *finding
+        yield "overload", *self._check_ratings(_CELLS, cells, solution, solve_load_only, assumed)
         if checks_feeder_ratings:
-            finding = self._feeder_ratings.check_trees(
-                solution.mv.current_pu, feeders, lambda: solve_load_only().mv.current_pu
-            )
+            finding = self._check_ratings(_FEEDERS, feeders, solution, solve_load_only, assumed)
             yield "overload", *finding
+
+    def _check_ratings(
+        self,
+        side: int,
+        trees: range,
+        solution: Solution,
+        solve_load_only: Callable[[], Solution],
+        assumed: AssumedStep | None,
+    ) -> tuple[int, str]:
+        ratings, timers = self._ratings[side], self._overload_timers[side]
+        span = slice(trees.start, trees.stop)
+        check_trees = partial(
+            ratings.check_trees,
+            _get_currents(solution, side),
+            trees,
+            lambda: _get_currents(solve_load_only(), side),
+        )
+        if assumed is None:
+            return check_trees()
+
+        def find_exempt() -> BoolArray:
+            is_assumed_over = ratings.find_over_rating(_get_currents(assumed.solve(), side), trees)
+            return ~is_assumed_over & (timers.relievable_s[span] <= MAX_RELIEVABLE_S)
+
+        timers.advance_to(span, assumed.time_s)
+        finding = check_trees(find_exempt)
+        timers.is_beyond[span] = timers.is_relievable[span] = ratings.is_overloaded[span]
+        return finding
+
+
+def _get_currents(solution: Solution, side: int) -> ComplexArray:
+    return (solution.lv, solution.mv)[side].current_pu

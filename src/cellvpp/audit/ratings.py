@@ -5,7 +5,7 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import Float32Array
+from cellvpp.arrays import BoolArray, Float32Array
 from cellvpp.audit.sweeps import ComplexArray, square_magnitude
 from cellvpp.compiler import kernel
 from cellvpp.grid.model import Forest
@@ -21,32 +21,48 @@ class RatingChecker:
     def __init__(self, forest: Forest, tree_noun: str, first_tree: int) -> None:
         self._forest, self._tree_noun, self._first_tree = forest, tree_noun, first_tree
         self.peak_loading = 0.0
+        self.is_overloaded = np.zeros(len(forest.bus_start) - 1, np.bool_)  # at its last check
 
     def check_trees(
-        self, current_pu: ComplexArray, trees: range, compute_load_only: Callable[[], ComplexArray]
+        self,
+        current_pu: ComplexArray,
+        trees: range,
+        compute_load_only: Callable[[], ComplexArray],
+        find_exempt: Callable[[], BoolArray] | None = None,
     ) -> tuple[int, str]:
         """Return the number of `trees` that devices overload, and the worst branch.
 
         `compute_load_only` returns the currents of the same case with every envelope at zero. An
-        overload counts only if it is worse than with those.
+        overload counts only if it is worse than with those, in a tree that is not exempt.
         """
         bus_start = self._forest.bus_start[trees.start : trees.stop + 1]
         buses = slice(bus_start[0], bus_start[-1])
         loading = self._compute_loading(current_pu, buses)
         peak_loading = float(loading.max())
         self.peak_loading = max(self.peak_loading, peak_loading)
+        self.is_overloaded[trees.start : trees.stop] = False
         if peak_loading <= 1 + TOLERANCE:
             return 0, ""
 
         load_only = self._compute_loading(compute_load_only(), buses)
         is_overloaded = loading > load_only.clip(min=1) * (1 + TOLERANCE)
         bus_trees = np.repeat(np.arange(len(trees)), np.diff(bus_start))
+        self.is_overloaded[trees.start + bus_trees[is_overloaded.any(axis=0)]] = True
+        if find_exempt and is_overloaded.any():
+            is_overloaded &= ~find_exempt()[bus_trees]
         row, bus = divmod(int(np.argmax(loading * is_overloaded)), len(bus_trees))
         tree = bus_trees[bus]
         return len(np.unique(bus_trees[is_overloaded.any(axis=0)])), (
             f"{'the neutral' if row == _NEUTRAL else 'a phase'} of branch "
             f"{buses.start + bus - bus_start[tree]} of {self._tree_noun} "
             f"{self._first_tree + trees[tree]} is at {loading[row, bus]:.1%} of its rating"
+        )
+
+    def find_over_rating(self, current_pu: ComplexArray, trees: range) -> BoolArray:
+        bus_start = self._forest.bus_start[trees.start : trees.stop + 1]
+        loading = self._compute_loading(current_pu, slice(bus_start[0], bus_start[-1])).max(axis=0)
+        return np.asarray(
+            np.maximum.reduceat(loading, bus_start[:-1] - bus_start[0]) > 1 + TOLERANCE
         )
 
     def _compute_loading(self, current_pu: ComplexArray, buses: slice) -> Float32Array:

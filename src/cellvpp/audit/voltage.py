@@ -42,12 +42,17 @@ class VoltageChecker:
         self._recent_pu = self._reported_pu = (np.inf, -np.inf)
 
     def check_feeders(
-        self, solution: Solution, feeders: range, source_pu: Float32Array
+        self,
+        solution: Solution,
+        feeders: range,
+        source_pu: Float32Array,
+        solve_assumed: Callable[[], Solution] | None = None,
     ) -> tuple[int, str]:
         """Return the number of cells of `feeders` that are beyond a limit, and the worst of them.
 
         A cell whose source is outside the planning band counts in `excused_count` instead. So
         does one where no bus and phase is further out than uncontrolled power alone can take it.
+        If `solve_assumed` is given, its solution is the one compared with uncontrolled power.
         """
         limits, cell_start = self._limits, self._grid.mv.connection_start
         cells = slice(cell_start[feeders.start], cell_start[feeders.stop])
@@ -64,7 +69,8 @@ class VoltageChecker:
         is_in_band = np.isclose(source_pu.clip(*limits.source_band_pu), source_pu)
         is_guaranteed = np.repeat(is_in_band, np.diff(cell_start))[cells]
         for index in np.flatnonzero(is_beyond & is_guaranteed):
-            worsening_pu = self._measure_worsening_pu(solution, cells.start + index)
+            assumed = solve_assumed() if solve_assumed else solution
+            worsening_pu = self._measure_worsening_pu(assumed, cells.start + index)
             is_guaranteed[index] = not worsening_pu <= TOLERANCE_PU
         self.excused_count += int(np.count_nonzero(is_beyond & ~is_guaranteed))
         worst = int(np.where(is_guaranteed, excess_pu, -np.inf).argmax())

@@ -9,12 +9,15 @@ import io
 import json
 import math
 import re
+from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Final, Generic, NamedTuple, TypeVar, get_args
 
 import msgspec
+import numpy as np
 
+from cellvpp.arrays import Float64Array
 from cellvpp.errors import InputError
 
 MAX_TABLE_BYTES: Final = 64_000_000
@@ -41,6 +44,12 @@ class Table(Generic[Row]):
     ignored_columns: list[str]
 
 
+class NumberTable(NamedTuple):
+    columns: list[str]  # as the header spells them
+    values: Float64Array  # (rows, columns)
+    line_numbers: list[int]
+
+
 class _Record(NamedTuple):
     line_number: int
     cells: list[str]
@@ -54,7 +63,8 @@ def read_table(path: Path, row_type: type[Row]) -> Table[Row]:
     fields = msgspec.structs.fields(row_type)
     required = [field.name for field in fields if field.required]
     numeric = {field.name for field in fields if float in (field.type, *get_args(field.type))}
-    delimiter, header, records = _split_table(path, required)
+    delimiter, titles, records = _split_table(path, required)
+    header = list(map(_normalise_name, titles))
     columns = {
         name: index for index, name in enumerate(header) if name in row_type.__struct_fields__
     }
@@ -63,8 +73,7 @@ def read_table(path: Path, row_type: type[Row]) -> Table[Row]:
             raise InputError(f"{path}: column {name} appears more than once")
     texts = [_select_cells(path, record, header, columns, numeric) for record in records]
     numbers = {text for row in texts for name, text in row.items() if name in numeric}
-    marks = _infer_decimal_marks(numbers, delimiter)
-    values = {text: {_parse_number(text, mark) for mark in marks} for text in numbers}
+    values = _parse_numbers(numbers, delimiter)
 
     rows = []
     for record, row in zip(records, texts, strict=True):
@@ -81,6 +90,32 @@ def read_table(path: Path, row_type: type[Row]) -> Table[Row]:
     return Table(rows, [record.line_number for record in records], list(columns), ignored)
 
 
+def read_number_table(path: Path, key_column: str) -> NumberTable:
+    """Read every named column as finite numbers. `key_column` comes first in the result."""
+    delimiter, titles, records = _split_table(path, [key_column])
+    ordered = sorted(enumerate(titles), key=lambda item: _normalise_name(item[1]) != key_column)
+    columns = {title: index for index, title in ordered if title}
+    for title, count in Counter(title.casefold() for title in titles).items():
+        if title and count > 1:
+            raise InputError(f"{path}: column {title} appears more than once")
+    texts = [_select_cells(path, record, titles, columns, set()) for record in records]
+    values = _parse_numbers({text for row in texts for text in row.values()}, delimiter)
+    table = np.empty((len(records), len(columns)))
+    for record, row, numbers in zip(records, texts, table, strict=True):
+        location = f"{path}, line {record.line_number}"
+        if missing := [name for name in columns if name not in row]:
+            raise InputError(f"{location}: no value for {missing[0]}")
+        numbers[:] = [
+            _get_only_value(values[text], f"{location}: {name} = {text!r}")
+            for name, text in row.items()
+        ]
+    return NumberTable(list(columns), table, [record.line_number for record in records])
+
+
+def _normalise_name(title: str) -> str:
+    return re.sub(r"[\W_]+", "_", title.lower()).strip("_")
+
+
 def _read_text(path: Path) -> str:
     try:
         with path.open("rb") as file:
@@ -95,7 +130,7 @@ def _read_text(path: Path) -> str:
 
 
 def _split_table(path: Path, required: list[str]) -> tuple[str, list[str], list[_Record]]:
-    """Return the delimiter, the column names and the data rows below the header."""
+    """Return the delimiter, the header's cells and the data rows below the header."""
     text = _read_text(path)
     missing = required
     lines = io.StringIO(text, newline=None)
@@ -103,10 +138,11 @@ def _split_table(path: Path, required: list[str]) -> tuple[str, list[str], list[
         for line_number, line in enumerate(lines, start=1):
             for delimiter in _DELIMITERS:
                 cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
-                header = [re.sub(r"[\W_]+", "_", cell.lower()).strip("_") for cell in cells]
+                header = set(map(_normalise_name, cells))
                 missing = min(missing, [name for name in required if name not in header], key=len)
                 if not missing:
-                    return delimiter, header, _read_records(lines, delimiter, line_number)
+                    titles = [cell.strip() for cell in cells]
+                    return delimiter, titles, _read_records(lines, delimiter, line_number)
     except csv.Error as error:
         raise InputError(f"{path} is not valid CSV: {error}") from error
     raise InputError(f"{path}: the header row lacks the columns {', '.join(missing)}")
@@ -139,6 +175,12 @@ def _select_cells(
         for name, text in cells.items()
         if text and not (name in numeric and text.lower() in _MISSING_NUMBERS)
     }
+
+
+def _parse_numbers(numbers: set[str], delimiter: str) -> dict[str, set[float | None]]:
+    """Return the value of each text under each decimal mark that the table may be using."""
+    marks = _infer_decimal_marks(numbers, delimiter)
+    return {text: {_parse_number(text, mark) for mark in marks} for text in numbers}
 
 
 def _parse_number(text: str, decimal_mark: str) -> float | None:

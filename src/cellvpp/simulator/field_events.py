@@ -57,6 +57,13 @@ class EvSurge(Event, frozen=True, kw_only=True, tag="ev_surge"):
     ramp_s: Seconds = 0.0
 
 
+class HeatWave(Event, frozen=True, kw_only=True, tag="heat_wave"):
+    """Uncontrolled load grows to `factor` times within `ramp_s`, and falls likewise."""
+
+    factor: Annotated[float, msgspec.Meta(ge=0, le=100)]
+    ramp_s: Seconds = 0.0
+
+
 class DerateFeeders(Event, frozen=True, kw_only=True, tag="derate_feeders"):
     """Multiplies the rating of some feeders by `factor`."""
 
@@ -124,6 +131,7 @@ class VoltageReadingFault(Event, frozen=True, kw_only=True, tag="voltage_reading
 FieldEvent = (
     CloudEdge
     | EvSurge
+    | HeatWave
     | DerateFeeders
     | SourceVoltage
     | CutCells

@@ -1,11 +1,13 @@
 """The scenario's `[field]` table, and the values that each field model stands for."""
 
 import math
+from pathlib import Path
 from typing import Annotated, Final, Literal, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
+from cellvpp.errors import InputError
 from cellvpp.leases.terms import LeaseClass
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import Fraction
@@ -63,6 +65,33 @@ class FieldSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     polled_fraction: Fraction = 0.0  # of the homes without a battery
     poll_interval_s: Annotated[float, msgspec.Meta(ge=60, le=1800)] = 300.0
     battery_state_of_charge: Fraction | None = None  # of the capacity, but at least the reserve
+    noncompliant_fraction: Fraction = 0.0  # of solar systems
+    impedance_error: Annotated[float, msgspec.Meta(gt=-1, le=10)] = 0.0
+    phase_error_fraction: Fraction = 0.0  # of single-phase homes
+    volt_var: bool = False
+    volt_watt: bool = False
+    load_profiles: str | None = None  # the path of a CSV table or an OpenDSS file
+    solar_profiles: str | None = None
+
+    @property
+    def may_break_assumptions(self) -> bool:
+        """Whether the world can be outside the assumptions under which envelopes are safe."""
+        errors = self.noncompliant_fraction, self.impedance_error, self.phase_error_fraction
+        return any(errors) or self.volt_var or self.load_profiles is not None
+
+    def resolve_paths(self, directory: Path) -> "FieldSettings":
+        load_path, solar_path = (
+            None if name is None else str((directory / name).resolve())
+            for name in (self.load_profiles, self.solar_profiles)
+        )
+        return replace(self, load_profiles=load_path, solar_profiles=solar_path)
+
+    def check_phase_count(self, phase_count: int) -> None:
+        if self.phase_error_fraction and phase_count == 1:
+            raise InputError(
+                f"phase_error_fraction = {self.phase_error_fraction:g} needs a three-phase grid, "
+                "but this one is balanced; for a preset, set grid.phases = 3"
+            )
 
     def create_model(self) -> FieldModel:
         model, factor = FIELD_MODELS[self.model], self.response_time_factor

@@ -186,7 +186,8 @@ def load_scenario(name_or_path: str | Path) -> Scenario:
     if "target_validity_s" not in table.get("timing", {}) and desk.lets_targets_lapse(timing):
         validity_s = max(timing.target_validity_s, VALID_INTERVAL_COUNT * desk.interval_s)
         timing = replace(timing, target_validity_s=validity_s)
-    return replace(scenario, grid=grid, desk=desk, timing=timing)
+    field = scenario.field.resolve_paths(path.parent)
+    return replace(scenario, grid=grid, field=field, desk=desk, timing=timing)
 
 
 def _find_scenario_file(name_or_path: str | Path) -> Path:

@@ -50,16 +50,15 @@ def write_trace(path: Path, records: RunRecords) -> None:
                     step.load_w,
                     step.solar_available_w,
                     step.net_export_w,
-                    step.net_export_var.round(),
+                    step.net_export_var,
                     step.export_limit_w,
-                ],
-                np.int32,
+                ]
             )
             writer.writerows(
                 zip(
                     repeat(str(step.row_time_s)),
                     names_by_shard[step.shard],
-                    *(powers / 1000).tolist(),
+                    *(np.rint(powers).astype(np.int32) / 1000).tolist(),
                     step.voltage_pu.astype(np.float64).round(5).tolist(),
                     strict=False,
                 )

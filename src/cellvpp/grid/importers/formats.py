@@ -4,6 +4,7 @@ import shlex
 import sys
 from importlib import import_module
 from pathlib import Path
+from types import ModuleType
 from typing import Final
 
 from cellvpp.errors import InputError
@@ -38,12 +39,19 @@ def read_network(path: Path) -> Network:
             f"{path} is not an OpenDSS master file (.dss, .txt), a pandapower file (.json) "
             "or a directory with buses.csv, branches.csv and homes.csv"
         )
+    network: Network = import_reader(reader_name, path).read_network(path)
+    return network
+
+
+def is_opendss_file(path: Path) -> bool:
+    return _READER_BY_SUFFIX.get(path.suffix.lower()) == "opendss"
+
+
+def import_reader(reader_name: str, path: Path) -> ModuleType:
     try:
-        reader = import_module(f"{__package__}.{reader_name}")
+        return import_module(f"{__package__}.{reader_name}")
     except ModuleNotFoundError as error:
         command = [sys.executable, "-m", "pip", "install", "cellvpp[opendss,pandapower]"]
         raise InputError(
             f"reading {path} needs the package {error.name}; run: {shlex.join(command)}"
         ) from error
-    network: Network = reader.read_network(path)
-    return network

@@ -111,7 +111,7 @@ def _clip_magnitude(power_w: int, bound_w: int) -> int:
 
 
 @inline_kernel
-def _enforce_envelope(baseline: Baseline, power_w: DevicePowers, has_steps: bool) -> DevicePowers:
+def enforce_envelope(baseline: Baseline, power_w: DevicePowers, has_steps: bool) -> DevicePowers:
     """Shift `power_w` into the envelope, with the EV charger at its nearest permitted current."""
     _, minimum_w, maximum_w, envelope = baseline
     battery_w, ev_w, solar_w = shift_towards(baseline, power_w, sum_powers(power_w))
@@ -150,7 +150,7 @@ def _apply_changes(
         excess_w = narrow_int32(available_w - baseline.power_w[SOLAR])
         limited_w = min(narrow_int32(excess_w + clipped_w), narrow_int32(0))
         solar_w += _clip_magnitude(limited_w if excess_w > 0 else clipped_w, solar_w)
-        actual_w[0, home], actual_w[1, home], actual_w[2, home] = _enforce_envelope(
+        actual_w[0, home], actual_w[1, home], actual_w[2, home] = enforce_envelope(
             baseline, (battery_w, ev_w, narrow_int32(solar_w)), has_steps
         )
     return actual_w, errors_w
@@ -159,7 +159,7 @@ def _apply_changes(
 @inline_kernel
 def _compute_rounding_w(powers: HomePowers, limits_w: Int32Array, home: int) -> int:
     baseline = compute_baseline(powers, limits_w, home)
-    exact_w, rounded_w = baseline.power_w, _enforce_envelope(baseline, baseline.power_w, True)
+    exact_w, rounded_w = baseline.power_w, enforce_envelope(baseline, baseline.power_w, True)
     return rounded_w[0] + rounded_w[1] + rounded_w[2] - exact_w[0] - exact_w[1] - exact_w[2]
 
 

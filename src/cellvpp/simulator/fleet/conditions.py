@@ -17,6 +17,7 @@ from cellvpp.simulator.field_events import (
     EvSurge,
     FieldEvent,
     FieldLink,
+    HeatWave,
     MeterFault,
     RebootDevices,
     SourceVoltage,
@@ -45,7 +46,7 @@ def select_targets(event: FieldEvent, layout: Layout, seed: int) -> NDArray[np.i
             return field_events.select_cell_range(event, layout, seed)
         case VoltageReadingFault():
             return np.array([event.home])
-        case UnresponsiveDevices():  # each shard draws its own
+        case UnresponsiveDevices() | HeatWave():  # they affect every shard
             return np.zeros(0, np.int32)
 
 
@@ -62,6 +63,7 @@ class Conditions:
         self._generator = np.random.default_rng([settings.seed, shard.cells[0], 1])
         self._clouds: list[tuple[CloudEdge, Int32Array, Float32Array]] = []
         self._surges: list[tuple[EvSurge, Int32Array]] = []
+        self._heat_waves: list[HeatWave] = []
         self._source_steps: list[tuple[SourceVoltage, Int32Array]] = []
         self._derates: list[DerateFeeders] = []
         self._lossy_cells: list[tuple[FieldLink, Int32Array]] = []
@@ -80,6 +82,8 @@ class Conditions:
                 self._clouds.append((event, cells, ranks * (1 - _EDGE_WIDTH) * event.ramp_s))
             case EvSurge() if len(cells):
                 self._surges.append((event, cells))
+            case HeatWave():
+                self._heat_waves.append(event)
             case DerateFeeders():
                 self._derates.append(event)
             case SourceVoltage():
@@ -118,6 +122,14 @@ class Conditions:
             if event.is_active(time_s):
                 fraction[cells] += (time_s - event.at_s) / event.ramp_s if event.ramp_s else 1
         return fraction
+
+    def compute_load_factor(self, time_s: float) -> float:
+        factor = 1.0
+        for event in self._heat_waves:
+            elapsed_s = time_s - np.array([event.at_s, event.end_s])
+            rise, fall = (elapsed_s / max(event.ramp_s, 1e-6)).clip(0, 1).tolist()
+            factor *= 1 + (event.factor - 1) * (rise - fall)
+        return factor
 
     def compute_source_step_pu(self, time_s: float) -> Float32Array:
         step_pu = np.zeros(len(self._shard.feeders), np.float32)

@@ -22,7 +22,9 @@ from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.fleet.batteries import TAPER_S, create_batteries, step_batteries
 from cellvpp.simulator.fleet.daily import DAY_S, HOUR_S
 from cellvpp.simulator.fleet.load import Loads
+from cellvpp.simulator.fleet.profiles import FieldProfiles, ProfilePlayer
 from cellvpp.simulator.fleet.solar import SolarSystems
+from cellvpp.simulator.fleet.true_network import remove_reserved_load
 from cellvpp.simulator.fleet.vehicles import create_vehicles, step_vehicles
 from cellvpp.vectorisation import get_span
 
@@ -36,6 +38,7 @@ class Equipment:
         position_km: Float32Array,
         solar_time_s: float,
         field: FieldSettings,
+        profiles: FieldProfiles,
         generator: np.random.Generator,
     ) -> None:
         homes, home_start = grid.homes, grid.lv.connection_start
@@ -48,10 +51,14 @@ class Equipment:
         load_w, rounding_w = np.zeros_like(actual_w[0]), np.zeros((2, grid.home_count), np.int32)
         self.powers = HomePowers(load_w, preferred_w, minimum_w, maximum_w, actual_w, rounding_w)
         self.highest_rating_w = int(np.max((homes.battery_w, homes.ev_charger_w, homes.solar_w)))
+        self.export_var = np.zeros(grid.home_count, np.float32)  # net, at the last physics step
         self.solar_time_s = float(solar_time_s)
-        self.network = PowerFlow(grid)
-        self._loads = Loads(grid.home_count, generator)
-        self._solar = SolarSystems(homes.solar_w, home_start, position_km, generator)
+        load_player = ProfilePlayer(profiles.load, grid)
+        solar_player = ProfilePlayer(profiles.solar, grid) if profiles.solar else None
+        self.grid = grid._replace(lv=remove_reserved_load(grid.lv, load_player.has_profile))
+        self.network = PowerFlow(self.grid)
+        self.loads = Loads(grid.home_count, generator, load_player)
+        self._solar = SolarSystems(homes.solar_w, home_start, position_km, generator, solar_player)
         self._vehicles = create_vehicles(homes.ev_charger_w, home_start, solar_time_s, generator)
         # Last, because the number of values that it draws depends on `solar_time_s`.
         self.batteries = create_batteries(homes, solar_time_s, generator)
@@ -104,7 +111,7 @@ class Equipment:
     ) -> None:
         """Update load and solar, and then the batteries that balance them."""
         powers = self.powers
-        self._loads.compute_power(solar_time_s, powers.load_w)
+        self.loads.compute_power(solar_time_s, powers.load_w)
         self._solar.compute_power(solar_time_s, irradiance, powers.maximum_w[SOLAR])
         powers.preferred_w[SOLAR] = powers.maximum_w[SOLAR]
         step_batteries(self.batteries, powers, solar_time_s, elapsed_s)

@@ -15,6 +15,7 @@ from cellvpp.protocol.gateway_frames import (
 )
 from cellvpp.simulator.field_events import FieldEvent
 from cellvpp.simulator.fleet.conditions import select_targets
+from cellvpp.simulator.fleet.profiles import read_field_profiles
 from cellvpp.simulator.fleet.scheduler import ScenarioScheduler
 from cellvpp.simulator.fleet.settings import FleetSettings
 from cellvpp.simulator.fleet.shard import ShardSimulation
@@ -38,10 +39,11 @@ class Fleet:
         self._records: list[FieldRecord] = []
         self._settings = settings
         self.simulations: dict[int, ShardSimulation] = {}  # by shard id
+        profiles = read_field_profiles(settings.field)
         for shard in settings.shards:
             recorder = Recorder(shard.id, scheduler.get_scenario_time_s, self._records.append)
             self.simulations[shard.id] = ShardSimulation(
-                settings, shard, scheduler, recorder, self._send_frame
+                settings, shard, profiles, scheduler, recorder, self._send_frame
             )
             scheduler.finish_tasks()
 

@@ -18,6 +18,7 @@ from cellvpp.simulator.fleet.actuators import Actuators
 from cellvpp.simulator.fleet.churn import OfflineChurn
 from cellvpp.simulator.fleet.equipment import Equipment
 from cellvpp.simulator.fleet.home_leases import HomeLeases
+from cellvpp.simulator.fleet.inverters import Inverters
 from cellvpp.simulator.fleet.meters import Meters
 from cellvpp.simulator.fleet.polled_homes import PolledHomes
 from cellvpp.simulator.fleet.scheduler import ScenarioScheduler
@@ -34,6 +35,7 @@ class SimulatedHomes:
         self,
         equipment: Equipment,
         actuators: Actuators,
+        inverters: Inverters,
         sensors: Sensors,
         churn: OfflineChurn | None,
         leases: HomeLeases,
@@ -44,6 +46,7 @@ class SimulatedHomes:
         self.equipment, self.leases, self.audit = equipment, leases, audit
         self.actuators, self.sensors, self.churn = actuators, sensors, churn
         self.polled = polled
+        self.inverters = inverters
         self._scheduler = scheduler
         self._range_w = np.zeros_like(leases.state.held_w)
         self._newest_setpoint_id = self._delivered_envelope_id = LeaseId(0, 0)
@@ -63,8 +66,7 @@ class SimulatedHomes:
 
     def actuate_devices(self, is_step: bool = False) -> None:
         self.expire_leases()
-        self._update_powers(is_step)
-        self.audit.check_homes(self._scheduler.now_s)
+        self._update_powers(is_step, checks_leases=True)
 
     def update_change_range(self) -> None:
         """Compute the range ahead of the setpoints, unless slow links hide that latency."""
@@ -140,10 +142,14 @@ class SimulatedHomes:
                 self._range_w *= self.polled.is_direct
         return self._range_w
 
-    def _update_powers(self, is_step: bool) -> None:
+    def _update_powers(self, is_step: bool, checks_leases: bool = False) -> None:
         powers, now_s = self.equipment.powers, self._scheduler.now_s
         self.polled.apply_caps(powers, self.leases.state)
         self.actuators.update_powers(powers, self.leases.state, now_s, is_step)
+        # Before the inverters override their commands, which no lease can prevent.
+        if checks_leases:
+            self.audit.check_homes(now_s)
+        self.inverters.override_powers(powers, self.leases.state)
         if is_step:
             self.sensors.measure_powers(self.actuators.availability_error_w, now_s)
 

@@ -10,9 +10,10 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import Float32Array, Int32Array
+from cellvpp.arrays import MAX_HOME_POWER_W, Float32Array, Int32Array
 from cellvpp.compiler import inline_kernel, kernel
 from cellvpp.simulator.fleet.daily import interpolate_daily
+from cellvpp.simulator.fleet.profiles import ProfilePlayer
 
 
 class _Appliance(NamedTuple):
@@ -34,7 +35,11 @@ _ACTIVITY_BY_HOUR: Final = {0: 0.6, 3: 0.3, 5: 0.4, 7.5: 1.2, 10: 0.8, 15: 0.85,
 class Loads:
     """The uncontrolled load of one shard's homes."""
 
-    def __init__(self, home_count: int, generator: np.random.Generator) -> None:
+    def __init__(
+        self, home_count: int, generator: np.random.Generator, profiles: ProfilePlayer | None = None
+    ) -> None:
+        self.factor = 1.0  # of a heat wave
+        self._profiles = profiles
         self._seeds = generator.integers(2**32, size=home_count, dtype=np.uint32)
         sizes = generator.lognormal(0, 0.38, home_count)
         self._sizes = np.minimum(sizes, _MAX_SIZE).astype(np.float32)
@@ -42,6 +47,15 @@ class Loads:
     def compute_power(self, solar_time_s: float, load_w: Int32Array) -> None:
         activity = np.float32(interpolate_daily(_ACTIVITY_BY_HOUR, solar_time_s))
         _compute_load(self._seeds, self._sizes, int(solar_time_s), activity, load_w)
+        if self._profiles:
+            self._profiles.set_power(solar_time_s, load_w)
+        if self.factor != 1:
+            load_w[:] = np.rint(np.minimum(np.float32(self.factor) * load_w, MAX_HOME_POWER_W))
+
+    def set_reactive_power(self, solar_time_s: float, export_var: Float32Array) -> None:
+        """Overwrite `export_var` for the homes whose profile states their reactive load."""
+        if self._profiles:
+            self._profiles.set_reactive_power(solar_time_s, -self.factor, export_var)
 
 
 @inline_kernel

@@ -15,13 +15,9 @@ class Sensors:
     """`powers` is the measured counterpart of `Equipment.powers`, as of `measure_powers`."""
 
     def __init__(
-        self,
-        equipment: Equipment,
-        model: FieldModel,
-        reactive_ratio: float,
-        generator: np.random.Generator,
+        self, equipment: Equipment, model: FieldModel, generator: np.random.Generator
     ) -> None:
-        self._equipment, self._reactive_ratio = equipment, np.float32(reactive_ratio)
+        self._equipment = equipment
         self.measured_s = 0.0
         self.powers = equipment.powers
         gain_errors, voltage_errors = generator.uniform(-1, 1, (2, len(self.powers.load_w)))
@@ -76,7 +72,9 @@ class Sensors:
 
     def measure_net_export(self) -> Int32Array:
         """Return each home's net active and reactive export, of shape (2, homes)."""
-        return compute_injections(self.powers, self._reactive_ratio).astype(np.int32)
+        export = compute_injections(self.powers, np.float32(0))
+        export[1] = self._equipment.export_var * (1 if self._gain is None else self._gain)
+        return export.astype(np.int32)
 
     def set_voltage_faults(self, readings_pu: dict[int, float | None]) -> None:
         """Fix the readings of some homes. None keeps a home's present reading."""

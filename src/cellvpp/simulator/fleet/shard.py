@@ -13,6 +13,7 @@ from cellvpp.audit.field import FieldAudit
 from cellvpp.audit.power_flow import Injections, split_into_slices
 from cellvpp.audit.recorder import Recorder
 from cellvpp.audit.records import HomeNames, TraceStep
+from cellvpp.audit.steps import TrueWorld
 from cellvpp.audit.voltage import NetworkLimits
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.model import Grid
@@ -20,7 +21,7 @@ from cellvpp.model.bundle import Bundle, load_bundle
 from cellvpp.model.register import get_register
 from cellvpp.model.topology import Shard
 from cellvpp.protocol.gateway_frames import FieldFrame
-from cellvpp.simulator.field_events import CloudEdge, EvSurge, FieldEvent, RebootDevices
+from cellvpp.simulator.field_events import CloudEdge, EvSurge, FieldEvent, HeatWave, RebootDevices
 from cellvpp.simulator.fleet.actuation import compute_injections
 from cellvpp.simulator.fleet.actuators import Actuators
 from cellvpp.simulator.fleet.churn import OfflineChurn
@@ -29,10 +30,13 @@ from cellvpp.simulator.fleet.equipment import Equipment
 from cellvpp.simulator.fleet.gateway_group import GatewayGroup
 from cellvpp.simulator.fleet.home_leases import HomeLeases
 from cellvpp.simulator.fleet.homes import SimulatedHomes
+from cellvpp.simulator.fleet.inverters import Inverters
 from cellvpp.simulator.fleet.polled_homes import PolledHomes
+from cellvpp.simulator.fleet.profiles import FieldProfiles
 from cellvpp.simulator.fleet.scheduler import ScenarioScheduler
 from cellvpp.simulator.fleet.sensors import Sensors
 from cellvpp.simulator.fleet.settings import FleetSettings
+from cellvpp.simulator.fleet.true_network import FIXED_SHARES, build_true_grid, divide_fixed_power
 
 # Samples are staggered from 1.5 to 0.5 times this long before each scheduled post.
 _SAMPLE_LEAD_S: Final = 0.1
@@ -44,6 +48,7 @@ class ShardSimulation:
         self,
         settings: FleetSettings,
         shard: Shard,
+        profiles: FieldProfiles,
         scheduler: ScenarioScheduler,
         recorder: Recorder,
         send: Callable[[int, FieldFrame], None],
@@ -53,7 +58,7 @@ class ShardSimulation:
         bundle = load_bundle(settings.store, shard.bundle_digest)
         self.grid = bundle.grid
         limits = derive_network_limits(self.grid, settings.planning)
-        self.homes = _create_homes(settings, shard, bundle, limits, scheduler, recorder)
+        self.homes = _create_homes(settings, shard, bundle, profiles, limits, scheduler, recorder)
         self.gateways = GatewayGroup(
             settings, shard, get_register(self.grid), self.homes, scheduler, send
         )
@@ -74,7 +79,7 @@ class ShardSimulation:
     def add_event(self, event: FieldEvent, indices: NDArray[np.integer]) -> None:
         scheduler = self._scheduler
         self._conditions.add_event(event, indices)
-        if isinstance(event, CloudEdge | EvSurge):
+        if isinstance(event, CloudEdge | EvSurge | HeatWave):
             return
         recovered_s = event.end_s + self._settings.timing.envelope_lease_s
         for time_s in (event.at_s, event.end_s, recovered_s):
@@ -121,7 +126,10 @@ class ShardSimulation:
         self._step_homes()
         reactive_ratio = np.float32(self._settings.planning.reactive_ratio)
         active_w, reactive_var = compute_injections(homes.equipment.powers, reactive_ratio)
-        injections = Injections(active_w, reactive_var, self._source_pu, fixed_shares=(0.5, 0.5))
+        homes.equipment.loads.set_reactive_power(homes.equipment.solar_time_s, reactive_var)
+        homes.inverters.add_reactive_power(reactive_var)
+        homes.equipment.export_var = reactive_var
+        injections = Injections(active_w, reactive_var, self._source_pu, FIXED_SHARES)
         row_time_s = self._get_trace_time_s()
         export_limit_w = homes.leases.state.held_w[EXPORT].copy()  # can change between slices
         for feeders in self._slices:
@@ -150,14 +158,15 @@ class ShardSimulation:
         self, row_time_s: float, injections: Injections, export_limit_w: Int32Array
     ) -> None:
         equipment = self.homes.equipment
+        fixed = divide_fixed_power(equipment.grid.lv)
         self._recorder.append(
             TraceStep(
                 *self._recorder.create_header(),
                 row_time_s=row_time_s,
-                load_w=equipment.powers.load_w.copy(),
+                load_w=equipment.powers.load_w + np.rint(fixed.load_w).astype(np.int32),
                 solar_available_w=equipment.powers.maximum_w[SOLAR].copy(),
-                net_export_w=injections.active_w,
-                net_export_var=injections.reactive_var,
+                net_export_w=injections.active_w + fixed.export_w,
+                net_export_var=injections.reactive_var + fixed.export_var,
                 export_limit_w=export_limit_w,
                 voltage_pu=equipment.network.measure_home_voltages_pu(),
             )
@@ -175,6 +184,9 @@ class ShardSimulation:
         if homes.churn:
             homes.churn.advance_to(scheduler.get_scenario_time_s())
             self._update_links()
+        if response := homes.inverters.response:
+            response.follow_voltages(homes.sensors.measure_voltages_mpu(), scheduler.now_s)
+        equipment.loads.factor = self._conditions.compute_load_factor(event_time_s)
         equipment.advance_to(
             solar_time_s,
             self._conditions.compute_irradiance(event_time_s),
@@ -212,6 +224,7 @@ def _create_homes(
     settings: FleetSettings,
     shard: Shard,
     bundle: Bundle,
+    profiles: FieldProfiles,
     limits: NetworkLimits,
     scheduler: ScenarioScheduler,
     recorder: Recorder,
@@ -219,11 +232,23 @@ def _create_homes(
     grid = bundle.grid
     generator = np.random.default_rng([settings.seed, grid.first_cell])
     position_km = settings.index.layout.position_km[settings.index.get_positions(shard, "cells")]
-    equipment = Equipment(grid, position_km, settings.start_time_s, settings.field, generator)
+    world_generator = np.random.default_rng([settings.seed, grid.first_cell, 7])
+    true_grid = build_true_grid(grid, settings.field, world_generator)
+    equipment = Equipment(
+        true_grid, position_km, settings.start_time_s, settings.field, profiles, generator
+    )
+    inverters = Inverters(grid.homes, settings.field, world_generator)
+    has_heat_wave = any(isinstance(event, HeatWave) for event in settings.events)
+    world = TrueWorld(
+        equipment.grid,
+        inverters.noncompliant_homes,
+        inverters.excess_solar_w,
+        settings.field.may_break_assumptions or has_heat_wave,
+    )
     model, timing = settings.field.create_model(), settings.timing
     field_generator = np.random.default_rng([settings.seed, grid.first_cell, 3])
     actuators = Actuators(grid.homes, model, settings.physics_step_s, field_generator)
-    sensors = Sensors(equipment, model, settings.planning.reactive_ratio, field_generator)
+    sensors = Sensors(equipment, model, field_generator)
     settle_delay_s = churn = None
     if model.settle_s is not None:
         settle_delay_s = actuators.compute_slowest_response_s().clip(
@@ -238,6 +263,7 @@ def _create_homes(
     )
     audit = FieldAudit(
         grid,
+        world,
         equipment.table,
         limits,
         settings.timing,
@@ -249,7 +275,9 @@ def _create_homes(
     polled = PolledHomes(
         get_register(grid).is_polled, settings.field.poll_interval_s, field_generator
     )
-    return SimulatedHomes(equipment, actuators, sensors, churn, leases, polled, audit, scheduler)
+    return SimulatedHomes(
+        equipment, actuators, inverters, sensors, churn, leases, polled, audit, scheduler
+    )
 
 
 def derive_source_setpoint_pu(grid: Grid, limits: NetworkLimits) -> Float32Array:

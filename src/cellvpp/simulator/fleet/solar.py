@@ -8,6 +8,7 @@ import numpy as np
 from cellvpp.arrays import Float32Array, Int32Array
 from cellvpp.compiler import kernel
 from cellvpp.simulator.fleet.daily import DAY_S
+from cellvpp.simulator.fleet.profiles import ProfilePlayer
 from cellvpp.vectorisation import get_span
 
 _LATITUDE: Final = math.radians(35)
@@ -31,7 +32,9 @@ class SolarSystems:
         home_start: Int32Array,
         position_km: Float32Array,
         generator: np.random.Generator,
+        profiles: ProfilePlayer | None = None,
     ) -> None:
+        self._profiles = profiles
         azimuth = generator.normal(0, math.radians(40), len(rating_w))  # east of the equator
         self._rating_w = rating_w.astype(np.int32)
         self._eastward = np.sin(azimuth).astype(np.float32)
@@ -42,6 +45,16 @@ class SolarSystems:
         self, solar_time_s: float, irradiance: Float32Array, available_w: Int32Array
     ) -> None:
         """`irradiance`, of shape (cells,), is the fraction that the scenario's clouds transmit."""
+        self._compute_modelled_power(solar_time_s, irradiance, available_w)
+        if profiles := self._profiles:
+            profiles.set_power(solar_time_s, available_w)
+            shaded_w = available_w * np.repeat(irradiance, np.diff(self._home_start))
+            shaded_w = np.minimum(shaded_w, self._rating_w)
+            np.copyto(available_w, shaded_w, "unsafe", where=profiles.has_profile)
+
+    def _compute_modelled_power(
+        self, solar_time_s: float, irradiance: Float32Array, available_w: Int32Array
+    ) -> None:
         sun = _compute_sun_direction(solar_time_s)
         if sun[2] <= 0:
             available_w.fill(0)

@@ -16,6 +16,7 @@ from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import FieldLink
 from cellvpp.simulator.field_settings import FieldModelName, FieldSettings
 from cellvpp.simulator.fleet.conditions import select_targets
+from cellvpp.simulator.fleet.profiles import FieldProfiles
 from cellvpp.simulator.fleet.scheduler import ScenarioScheduler
 from cellvpp.simulator.fleet.settings import FleetSettings
 from cellvpp.simulator.fleet.shard import ShardSimulation
@@ -46,7 +47,9 @@ def compile_model_kernels(phase_count: int, model: FieldModelName) -> None:
     scheduler = ScenarioScheduler(0.0)
     scheduler.origin_s = 0.0
     recorder = Recorder(shard.id, scheduler.get_scenario_time_s, lambda _: None)
-    simulation = ShardSimulation(settings, shard, scheduler, recorder, lambda *_: None)
+    simulation = ShardSimulation(
+        settings, shard, FieldProfiles([], []), scheduler, recorder, lambda *_: None
+    )
     simulation.start_sampling()
     simulation.add_event(event, select_targets(event, index.layout, settings.seed))
     scheduler.finish_tasks()

@@ -12,6 +12,7 @@ from cellvpp.grid.model import Layout
 from cellvpp.grid.source import open_grid
 from cellvpp.model.build.preparation import check_preset_planning, prepare_grid
 from cellvpp.model.index import ModelIndex
+from cellvpp.simulator.fleet.profiles import read_field_profiles
 from cellvpp.simulator.fleet.settings import FleetSettings
 from cellvpp.simulator.live.sizing import (
     ProcessCounts,
@@ -59,6 +60,8 @@ def plan_launch(
             check_trace_size(home_count, scenario.duration_s, physics_step_s)
         counts = choose_process_counts(scenario.cluster, home_count, machine)
         scenario.check_events(layout, counts.nodes)
+        scenario.field.check_phase_count(source.phase_count)
+        read_field_profiles(scenario.field)
         if not stored:
             check_preset_planning(grid, planning)
         report_progress(f"{scenario.name}: {_describe_layout(layout)}")

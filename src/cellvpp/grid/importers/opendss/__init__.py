@@ -5,6 +5,8 @@ of its class, and `power_flow` solves the engine's circuit for the comparison wi
 support another class, list its properties in `allowlist` and register a reader in `circuit`.
 """
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import opendssdirect
@@ -16,9 +18,16 @@ from cellvpp.grid.importers.opendss.script import ScriptRunner
 
 
 def read_network(path: Path) -> Network:
+    with open_script(path) as script:
+        return read_circuit(script)
+
+
+@contextmanager
+def open_script(path: Path) -> Iterator[ScriptRunner]:
+    """Run the script. Inside the context, the engine's errors become `InputError`."""
     script = ScriptRunner()
     try:
         script.run_file(path.resolve())
-        return read_circuit(script)
+        yield script
     except (opendssdirect.DSSException, OSError) as error:
         raise InputError(f"OpenDSS cannot read {path}: {error}") from error

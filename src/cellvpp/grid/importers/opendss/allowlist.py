@@ -103,7 +103,7 @@ ACCEPTED_PROPERTIES: Final = {
     ),
     "load": _split_names(_INJECTION, "allocationfactor cfactor kw kwh kwhdays status xfkva"),
     "generator": _split_names(_INJECTION, "kw mva"),
-    "pvsystem": _split_names(_INJECTION, "%pmpp pmpp"),
+    "pvsystem": _split_names(_INJECTION, "%pmpp irradiance pmpp"),
     "storage": _split_names(_INJECTION, "%idlingkw %kwrated kwhrated kwrated"),
     "loadshape": _split_names(
         "action csvfile dblfile hour interval like minterval mult npts pbase pmax pmult pqcsvfile",
@@ -145,9 +145,7 @@ IGNORED_PROPERTIES_BY_CLASS: Final = {
         "%fuel %reserve balanced d dispmode dispvalue dutystart forceon fuelkwh h maxkvar minkvar",
         "pvfactor status usefuel vpu xd xdp xdpp xrdp",
     ),
-    "pvsystem": _split_names(
-        _INVERTER_OPERATION, "irradiance p-tcurve tdaily tduty temperature tyearly"
-    ),
+    "pvsystem": _split_names(_INVERTER_OPERATION, "p-tcurve tdaily tduty temperature tyearly"),
     "storage": _split_names(
         _INVERTER_OPERATION,
         "%charge %discharge %effcharge %effdischarge %reserve %stored chargetrigger",

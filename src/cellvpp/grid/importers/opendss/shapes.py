@@ -1,5 +1,6 @@
 """The power of OpenDSS loads and generators over their load shapes."""
 
+from collections.abc import Callable
 from typing import Any, Final, NamedTuple
 
 import numpy as np
@@ -7,12 +8,12 @@ import numpy as np
 from cellvpp.arrays import ComplexArray, Float64Array
 from cellvpp.grid.importers.opendss.elements import Element
 
-_MODES: Final = ("daily", "yearly", "duty")
+MODES: Final = ("daily", "yearly", "duty")
 _PERIOD_COUNT: Final = 288  # per mode; a longer shape keeps the extremes of each period
 
 
 class _Shape(NamedTuple):
-    """The lowest and highest multiplier in each period, of shape (2, periods)."""
+    """Multipliers: of each point, or the extremes of each period, of shape (2, periods)."""
 
     active: Float64Array
     reactive: Float64Array | None
@@ -22,7 +23,10 @@ class _Shape(NamedTuple):
 
 class ShapeTable:
     def __init__(self, engine: Any) -> None:
-        self._shapes = {shape.Name().lower(): _read_shape(shape) for shape in engine.LoadShape}
+        self._shapes = {
+            shape.Name().lower(): read_shape(shape, _compute_period_extremes)
+            for shape in engine.LoadShape
+        }
         self._time_axis_by_mode: dict[str, tuple[float, ...]] = {}
 
     def compute_range_kva(self, element: Element, multiplier: float) -> ComplexArray:
@@ -33,14 +37,14 @@ class ShapeTable:
         The circuit's `multiplier` may or may not apply, by the element's status and the mode.
         """
         power_kw, reactive_kvar = element.get_number("kW"), element.get_number("kvar")
-        names = [element.get_text(mode) for mode in _MODES]
+        names = [element.get_text(mode) for mode in MODES]
         nominal = np.repeat([[[power_kw]], [[reactive_kvar]]], 2, axis=1)
         parts = [nominal]
-        for mode, name in zip(_MODES, names, strict=True) if any(names) else ():
+        for mode, name in zip(MODES, names, strict=True) if any(names) else ():
             if (shape := self._shapes.get(name or names[0])) is None:
                 parts.append(nominal.repeat(_PERIOD_COUNT, axis=2))
                 continue
-            values = _apply_shape(shape, nominal, element.get_reactive_ratio())
+            values = apply_shape(shape, nominal, element.get_reactive_ratio())
             if self._time_axis_by_mode.setdefault(mode, shape.time_axis) != shape.time_axis:
                 values[:] = np.stack([values.min(axis=(1, 2)), values.max(axis=(1, 2))]).T[
                     ..., None
@@ -52,22 +56,22 @@ class ShapeTable:
         return np.asarray(active_kw + 1j * reactive_kvar)
 
 
-def _apply_shape(shape: _Shape, nominal: Float64Array, reactive_ratio: float) -> Float64Array:
-    """Return kW and kvar at both extremes of each period, of shape (2, 2, periods)."""
+def apply_shape(shape: _Shape, nominal: Float64Array, reactive_ratio: float) -> Float64Array:
+    """Return kW and kvar along a new first axis."""
     reactive = shape.reactive
     if reactive is None:
         reactive = shape.active * (reactive_ratio if shape.is_actual else 1)
     return np.asarray([shape.active, reactive]) * (1.0 if shape.is_actual else nominal)
 
 
-def _read_shape(shape: Any) -> _Shape | None:
+def read_shape(shape: Any, convert: Callable[[list[float]], Float64Array]) -> _Shape | None:
     if not (point_count := shape.Npts()):
         return None
     reactive, interval_s = shape.QMult(), shape.SInterval()
     has_reactive = len(reactive) > 1 or any(reactive)  # the engine returns [0] for none
     return _Shape(
-        active=_compute_period_extremes(shape.PMult()),
-        reactive=_compute_period_extremes(reactive) if has_reactive else None,
+        active=convert(shape.PMult()),
+        reactive=convert(reactive) if has_reactive else None,
         is_actual=shape.UseActual(),
         time_axis=(point_count, interval_s) if interval_s else tuple(shape.TimeArray()),
     )

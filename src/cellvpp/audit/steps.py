@@ -1,0 +1,73 @@
+"""Checks each physics step of one shard on its true network."""
+
+from collections.abc import Callable, Iterator
+from functools import cache, partial
+from typing import NamedTuple
+
+import numpy as np
+
+from cellvpp.arrays import BATTERY, EV_CHARGER, SOLAR, Float32Array, Int32Array, Int64Array
+from cellvpp.audit.assumptions import AssumedWorld
+from cellvpp.audit.excursions import ExcursionChecker
+from cellvpp.audit.network import AssumedStep, NetworkChecker
+from cellvpp.audit.power_flow import Injections, PowerFlow, Solution
+from cellvpp.audit.records import ViolationKind
+from cellvpp.audit.true_state import HomePowers
+from cellvpp.audit.voltage import NetworkLimits
+from cellvpp.grid.model import Grid
+
+
+class TrueWorld(NamedTuple):
+    """What the audit is told about the world, and the control system is not."""
+
+    grid: Grid
+    noncompliant_homes: Int64Array  # whose solar ignores its commands
+    excess_solar_w: Int32Array  # (homes,) output above the command, updated in place
+    may_break_assumptions: bool
+
+
+class StepChecker:
+    def __init__(
+        self,
+        records: Grid,
+        world: TrueWorld,
+        limits: NetworkLimits,
+        powers: HomePowers,
+        compute_load_only_pu: Callable[[], Float32Array],
+    ) -> None:
+        self._world, self._powers = world, powers
+        self.network = NetworkChecker(world.grid, limits, compute_load_only_pu)
+        self.excursions = ExcursionChecker(world.grid, limits, powers.load_w, self._limit_export)
+        self._assumed_world: AssumedWorld | None = None
+        if world.may_break_assumptions:
+            self._assumed_world = AssumedWorld(records, limits, powers.load_w, world.excess_solar_w)
+
+    def find_violations(
+        self, solution: Solution, injections: Injections, feeders: range, time_s: float
+    ) -> Iterator[tuple[ViolationKind, int, str]]:
+        """Yield the kind, the count and the worst case of each check. A count can be zero."""
+
+        def solve_load_only() -> Solution:
+            active_w = np.maximum(
+                self._limit_export(injections.active_w), -self._powers.load_w, dtype=np.float32
+            )
+            load_only = injections._replace(active_w=active_w)
+            return PowerFlow(self._world.grid).try_solve_feeders(load_only, feeders)
+
+        assumed = None
+        if self._assumed_world:
+            solve = cache(partial(self._assumed_world.solve_feeders, injections, feeders))
+            assumed = AssumedStep(solve, time_s)
+        yield from self.network.find_violations(
+            solution, feeders, injections.source_pu, solve_load_only, assumed=assumed
+        )
+        yield "voltage", *self.excursions.check_feeders(solution, injections, feeders, time_s)
+
+    def _limit_export(self, active_w: Float32Array) -> Float32Array:
+        """Return the net export under zero export limits, which noncompliant solar ignores."""
+        powers, homes = self._powers, self._world.noncompliant_homes
+        limited_w = np.minimum(active_w, 0)
+        lowest_w = powers.actual_w[SOLAR, homes].astype(np.float32) - powers.load_w[homes]
+        lowest_w += powers.minimum_w[BATTERY, homes] + powers.minimum_w[EV_CHARGER, homes]
+        limited_w[homes] = np.minimum(active_w[homes], lowest_w.clip(min=0))
+        return np.asarray(limited_w)

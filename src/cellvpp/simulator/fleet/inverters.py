@@ -1,0 +1,36 @@
+"""What inverters do apart from their commands: respond to voltage, or ignore their envelope."""
+
+import numpy as np
+
+from cellvpp.arrays import SOLAR, Float32Array
+from cellvpp.audit.true_state import ControllerState, HomePowers
+from cellvpp.grid.model import Homes
+from cellvpp.simulator.field_settings import FieldSettings
+from cellvpp.simulator.fleet.voltage_response import VoltageResponse
+
+
+class Inverters:
+    def __init__(self, homes: Homes, field: FieldSettings, generator: np.random.Generator) -> None:
+        self._has_ev_steps = field.create_model().has_ev_current_steps
+        self.response: VoltageResponse | None = None
+        if field.volt_var or field.volt_watt:
+            self.response = VoltageResponse(homes, field.volt_var, field.volt_watt)
+        solar_homes = np.flatnonzero(homes.solar_w)
+        count = int(field.noncompliant_fraction * len(solar_homes) + generator.random())
+        self.noncompliant_homes = np.sort(generator.choice(solar_homes, count, replace=False))
+        self.excess_solar_w = np.zeros(len(homes.solar_w), np.int32)
+
+    def override_powers(self, powers: HomePowers, state: ControllerState) -> None:
+        """Change `powers.actual_w` from what the commands give to what the inverters produce."""
+        if self.response:
+            self.response.limit_powers(powers, state, self._has_ev_steps)
+        if len(homes := self.noncompliant_homes):
+            output_w = powers.maximum_w[SOLAR, homes]
+            if self.response:
+                output_w = np.minimum(output_w, self.response.state.solar_limit_w[homes])
+            self.excess_solar_w[homes] = output_w - powers.actual_w[SOLAR, homes]
+            powers.actual_w[SOLAR, homes] = output_w
+
+    def add_reactive_power(self, export_var: Float32Array) -> None:
+        if self.response:
+            export_var += self.response.state.reactive_var

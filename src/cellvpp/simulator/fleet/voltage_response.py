@@ -1,0 +1,128 @@
+"""How solar and battery inverters respond to the voltage that their own home measures.
+
+Each response is a ramp between two voltage thresholds, followed by a first-order lag. Reactive
+power has priority within an inverter's apparent power, which equals its rating in watts.
+"""
+
+import math
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from cellvpp.arrays import BATTERY, SOLAR, Float32Array, Int32Array
+from cellvpp.audit.true_state import ControllerState, HomePowers
+from cellvpp.compiler import inline_kernel, kernel
+from cellvpp.grid.model import Homes
+from cellvpp.simulator.fleet.actuation import (
+    Baseline,
+    compute_baseline,
+    get_devices,
+    narrow_devices,
+)
+from cellvpp.simulator.fleet.actuators import enforce_envelope
+
+# The ramps.
+SUPPLY_VAR: Final = 0
+ABSORB_VAR: Final = 1
+REDUCE_OUTPUT: Final = 2
+REDUCE_CHARGING: Final = 3
+
+# Region Australia A of AS/NZS 4777.2:2020. By ramp: the voltages at which it starts and ends, and
+# its full effect as a fraction of the rating.
+_THRESHOLDS_PU: Final = np.array([[220, 207], [240, 258], [253, 260], [215, 207]], np.float32) / 230
+_FULL_EFFECTS: Final = (0.44, 0.6, 0.8, 0.8)
+
+_TIME_CONSTANT_S: Final = 10 / 3  # 95% of a response within 10 s
+# With a larger gain, a long physics step would oscillate where real inverters do not.
+_MAX_STEP_GAIN: Final = 0.25
+
+
+class InverterState(NamedTuple):
+    solar_va: Int32Array  # (homes,)
+    battery_va: Int32Array  # (homes,)
+    thresholds_pu: Float32Array  # (ramps, 2, homes) the start and the end, which must differ
+    effects: Float32Array  # (ramps, homes) the lag's output, as a fraction of the rating
+    solar_limit_w: Int32Array  # (homes,)
+    reactive_var: Float32Array  # (homes,) exported
+
+
+class VoltageResponse:
+    """The inverters of one shard. `state.thresholds_pu` may change at any time."""
+
+    def __init__(self, homes: Homes, has_volt_var: bool, has_volt_watt: bool) -> None:
+        home_count = len(homes.solar_w)
+        self.state = InverterState(
+            homes.solar_w,
+            homes.battery_w,
+            np.repeat(_THRESHOLDS_PU[..., None], home_count, axis=2),
+            np.zeros((len(_FULL_EFFECTS), home_count), np.float32),
+            homes.solar_w.astype(np.int32),
+            np.zeros(home_count, np.float32),
+        )
+        self._time_s = -math.inf
+        self._ramps = [SUPPLY_VAR, ABSORB_VAR] * has_volt_var
+        self._ramps += [REDUCE_OUTPUT, REDUCE_CHARGING] * has_volt_watt
+
+    def follow_voltages(self, voltage_mpu: Int32Array, now_s: float) -> None:
+        elapsed_s, self._time_s = now_s - self._time_s, now_s
+        gain = min(-math.expm1(-elapsed_s / _TIME_CONSTANT_S), _MAX_STEP_GAIN)
+        for ramp in self._ramps:
+            thresholds_pu, effects = self.state.thresholds_pu[ramp], self.state.effects[ramp]
+            _follow_ramp(thresholds_pu, _FULL_EFFECTS[ramp], voltage_mpu, gain, effects)
+
+    def limit_powers(self, powers: HomePowers, state: ControllerState, has_ev_steps: bool) -> None:
+        """Reduce `powers.actual_w`, and set the inverters' `solar_limit_w` and `reactive_var`."""
+        _limit_powers(self.state, powers, state.applied_w, has_ev_steps)
+
+
+@kernel
+def _follow_ramp(
+    thresholds_pu: Float32Array,
+    full_effect: float,
+    voltage_mpu: Int32Array,
+    gain: float,
+    effects: Float32Array,
+) -> None:
+    """effect += gain * (full_effect * clip((V - start) / (end - start), 0, 1) - effect)."""
+    for home in range(len(effects)):
+        start_pu, end_pu = thresholds_pu[0, home], thresholds_pu[1, home]
+        position = min(max((1e-3 * voltage_mpu[home] - start_pu) / (end_pu - start_pu), 0.0), 1.0)
+        effect = effects[home] + gain * (full_effect * position - effects[home])
+        effects[home] = effect * (effect > 1e-6)  # a decay would end as a slow subnormal number
+
+
+@inline_kernel
+def _compute_limit_w(rating_va: int, reactive_share: float, reduction: float) -> int:
+    return int(rating_va * min(math.sqrt(1 - reactive_share**2), 1 - reduction))
+
+
+@kernel
+def _limit_powers(
+    inverters: InverterState, powers: HomePowers, limits_w: Int32Array, has_ev_steps: bool
+) -> None:
+    """|P| <= S min(sqrt(1 - (Q / S)^2), 1 - reduction). Other devices keep to the envelope."""
+    effects = inverters.effects
+    for home in range(len(powers.load_w)):
+        share = effects[SUPPLY_VAR, home] - effects[ABSORB_VAR, home]
+        battery_va = inverters.battery_va[home]
+        solar_va = inverters.solar_va[home] * (powers.maximum_w[SOLAR, home] > 0)
+        inverters.reactive_var[home] = share * (solar_va + battery_va)
+        output_w = _compute_limit_w(solar_va, share, effects[REDUCE_OUTPUT, home])
+        discharge_w = _compute_limit_w(battery_va, share, effects[REDUCE_OUTPUT, home])
+        charge_w = _compute_limit_w(battery_va, share, effects[REDUCE_CHARGING, home])
+        inverters.solar_limit_w[home] = output_w
+        battery_w, ev_w, solar_w = get_devices(powers.actual_w, home)
+        if solar_w <= output_w and -charge_w <= battery_w <= discharge_w:
+            continue
+        _, minimum_w, maximum_w, envelope = compute_baseline(powers, limits_w, home)
+        battery_w = min(max(battery_w, -charge_w), discharge_w)
+        limited = Baseline(
+            narrow_devices((battery_w, ev_w, min(solar_w, output_w))),
+            narrow_devices((max(minimum_w[BATTERY], -charge_w), ev_w, 0)),
+            narrow_devices(
+                (min(maximum_w[BATTERY], discharge_w), 0, min(maximum_w[SOLAR], output_w))
+            ),
+            envelope,
+        )
+        power_w = enforce_envelope(limited, limited.power_w, has_ev_steps)
+        powers.actual_w[0, home], powers.actual_w[1, home], powers.actual_w[2, home] = power_w
