@@ -121,7 +121,7 @@ def _tabulate_contracts(network: Network, connections: Connections) -> Contracts
     for home, load in enumerate(connections.loads):
         if contract := network.contracts.get(load.name):
             for column, value in zip(contracts, contract, strict=True):
-                column[..., home] = np.asarray(value)
+                np.asarray(column)[..., home] = np.asarray(value)
     return contracts
 
 
