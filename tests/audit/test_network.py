@@ -107,7 +107,7 @@ def test_underrated_branch_is_overloaded_in_the_step_and_in_the_worst_case(side,
 
 def test_neutral_is_overloaded_by_opposed_phases_unless_load_alone_does_as_much():
     grid = build_three_phase_cell()
-    checker = RatingChecker(grid.lv._replace(neutral_rating_va=grid.lv.rating_va), "cell", 0)
+    checker = RatingChecker(grid.lv._replace(neutral_rating_va=grid.lv.rating_va), "cell {}".format)
     opposed_pu, aligned_pu = (
         solve_cell(grid, [first_w, 7000, 7000])[0].lv.current_pu for first_w in (-7000, 7000)
     )

@@ -83,8 +83,9 @@ class ExcursionChecker:
         self._is_reported[cells] = is_overdue & (self._is_reported[cells] | is_new)
         worst = cells.start + int(np.argmax(excess_pu * is_new))
         minimum_pu, maximum_pu = solution.extremes_pu[:, worst]
+        cell = self._grid.describe_element("cells", worst)
         return int(np.count_nonzero(is_new)), (
-            f"cell {self._grid.first_cell + worst} spans {minimum_pu:.4f} to {maximum_pu:.4f} pu, "
+            f"{cell} spans {minimum_pu:.4f} to {maximum_pu:.4f} pu, "
             f"and devices could have relieved it for over {MAX_RELIEVABLE_S:g} s"
         )
 

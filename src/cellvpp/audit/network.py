@@ -33,8 +33,10 @@ class NetworkChecker:
         self._grid, self._limits = grid, limits
         self.voltages = VoltageChecker(grid, limits, compute_load_only_pu)
         self.diverged_count = 0  # of feeder solutions
-        sides = (grid.lv, "cell", grid.first_cell), (grid.mv, "feeder", grid.first_feeder)
-        self._ratings = [RatingChecker(*side) for side in sides]
+        self._ratings = [
+            RatingChecker(grid.lv, partial(grid.describe_element, "cells")),
+            RatingChecker(grid.mv, partial(grid.describe_element, "feeders")),
+        ]
         self._overload_timers = [
             ExcursionTimers(grid.cell_count),
             ExcursionTimers(grid.feeder_count),
@@ -66,8 +68,9 @@ class NetworkChecker:
             self.diverged_count += int(np.count_nonzero(solution.has_diverged))
             diverged = np.flatnonzero(solution.has_diverged & ~solve_load_only().has_diverged)
             if len(diverged):
-                count, feeder = max(count, len(diverged)), grid.first_feeder + diverged[0]
-                detail = f"the power flow of feeder {feeder} does not converge"
+                count = max(count, len(diverged))
+                feeder = grid.describe_element("feeders", diverged[0])
+                detail = f"the power flow of {feeder} does not converge"
         yield "voltage", count, detail
         if not self._limits.thermal_limits:
             return

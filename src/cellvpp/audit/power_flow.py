@@ -84,8 +84,8 @@ class PowerFlow:
         """Raise `ConvergenceError` unless all of `feeders` converge."""
         solution = self.try_solve_feeders(injections, feeders)
         if solution.has_diverged.any():
-            feeder = self._grid.first_feeder + solution.has_diverged.argmax()
-            raise ConvergenceError(f"the power flow of feeder {feeder} does not converge")
+            feeder = self._grid.describe_element("feeders", solution.has_diverged.argmax())
+            raise ConvergenceError(f"the power flow of {feeder} does not converge")
         return solution
 
     def try_solve_feeders(self, injections: Injections, feeders: range) -> Solution:

@@ -16,10 +16,10 @@ _NEUTRAL: Final = 1
 
 
 class RatingChecker:
-    """Checks one forest. `tree_noun` and `first_tree` name its trees in findings."""
+    """Checks one forest. `describe_tree` names a tree in findings."""
 
-    def __init__(self, forest: Forest, tree_noun: str, first_tree: int) -> None:
-        self._forest, self._tree_noun, self._first_tree = forest, tree_noun, first_tree
+    def __init__(self, forest: Forest, describe_tree: Callable[[int], str]) -> None:
+        self._forest, self._describe_tree = forest, describe_tree
         self.peak_loading = 0.0
         self.is_overloaded = np.zeros(len(forest.bus_start) - 1, np.bool_)  # at its last check
 
@@ -54,8 +54,8 @@ class RatingChecker:
         tree = bus_trees[bus]
         return len(np.unique(bus_trees[is_overloaded.any(axis=0)])), (
             f"{'the neutral' if row == _NEUTRAL else 'a phase'} of branch "
-            f"{buses.start + bus - bus_start[tree]} of {self._tree_noun} "
-            f"{self._first_tree + trees[tree]} is at {loading[row, bus]:.1%} of its rating"
+            f"{buses.start + bus - bus_start[tree]} of "
+            f"{self._describe_tree(trees[tree])} is at {loading[row, bus]:.1%} of its rating"
         )
 
     def find_over_rating(self, current_pu: ComplexArray, trees: range) -> BoolArray:

@@ -75,7 +75,7 @@ class VoltageChecker:
         self.excused_count += int(np.count_nonzero(is_beyond & ~is_guaranteed))
         worst = int(np.where(is_guaranteed, excess_pu, -np.inf).argmax())
         return int(np.count_nonzero(is_beyond & is_guaranteed)), (
-            f"cell {self._grid.first_cell + cells.start + worst} spans "
+            f"{self._grid.describe_element('cells', cells.start + worst)} spans "
             f"{minimum_pu[worst]:.4f} to {maximum_pu[worst]:.4f} pu"
         )
 
