@@ -1,0 +1,63 @@
+"""The values that the requests, entries, messages and views of operator limits share."""
+
+from datetime import datetime
+from typing import Final, NamedTuple
+
+import msgspec
+
+from cellvpp.arrays import Int64Array
+from cellvpp.protocol.views import View
+
+MAX_LIMIT_COUNT: Final = 256
+MAX_ID_COUNT: Final = 50_000  # of all limits together
+
+
+class OperatorLimit(View, frozen=True, kw_only=True):
+    """A bound on the total net power of all the homes that `feeders`, `cells` and `homes` name."""
+
+    name: str
+    feeders: tuple[int, ...] = ()
+    cells: tuple[int, ...] = ()
+    homes: tuple[int, ...] = ()
+    export_limit_mw: float | None = None
+    import_limit_mw: float | None = None  # includes uncontrolled load
+    expires_at: datetime | None = None
+
+
+class UnacknowledgedHome(msgspec.Struct, frozen=True):
+    """A home that may still act on an envelope or a default from before a limit."""
+
+    id: int
+    name: str
+    is_online: bool
+
+
+class LimitUsage(NamedTuple):
+    """How far one shard's homes meet one limit."""
+
+    home_count: int
+    charged_w: Int64Array  # (2,) the sum of the envelopes and defaults that they may act on
+    load_w: int
+    net_export_w: int  # as measured by the homes that are online
+    unacknowledged_home_count: int
+    unacknowledged_homes: list[UnacknowledgedHome]
+
+
+class LimitView(OperatorLimit, frozen=True, kw_only=True):
+    """A limit, and how far it is met. The powers are null while a shard has not reported."""
+
+    is_met: bool  # the permitted power is inside the limit
+    home_count: int
+    permitted_export_mw: float | None  # by every envelope and default that a home may act on
+    permitted_import_mw: float | None  # likewise, plus the measured load
+    net_export_mw: float | None  # as measured by the homes that are online
+    unreported_shard_count: int  # their homes count as unacknowledged, and are not named
+    unacknowledged_home_count: int
+    unacknowledged_homes: list[UnacknowledgedHome]  # at most 100
+
+
+class LimitList(View, frozen=True, kw_only=True):
+    """Every limit in force, by name."""
+
+    version: int  # grows with each change
+    limits: list[LimitView]
