@@ -88,6 +88,7 @@ class ModelChange:
     def __init__(self, change):
         self.change = change
         self.old, self.new = Tier(change.old), Tier(change.new)
+        self.new.lifetime_ticks = max(self.old.lifetime_ticks, self.new.lifetime_ticks)
         self.source = change.source and Tier(change.source)
         self.old_positions = np.array(change.old_positions, np.int32)
         self.removed = sorted(set(range(len(change.old.defaults))) - set(change.old_positions))

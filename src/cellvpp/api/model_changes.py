@@ -27,6 +27,13 @@ async def fetch_index(client: Client, digest: str, store: ModelStore) -> ModelIn
     return load_index(store, digest)
 
 
+async def fetch_model(client: Client, store: ModelStore) -> ModelIndex:
+    """Return the active version, once `store` has all its files."""
+    index = await fetch_index(client, (await client.get_model()).digest, store)
+    await fetch_files(client, index.list_digests(), store)
+    return index
+
+
 async def start_change(
     client: Client, active: ModelIndex, index: ModelIndex, store: ModelStore, options: ChangeOptions
 ) -> ModelView:

@@ -99,6 +99,14 @@ class FieldAudit:
             header = self._recorder.create_header()
             self._recorder.append(records.HeldEnvelopes(*header, self._grid.first_feeder, sums_w))
 
+    def repeat_records(self) -> None:
+        """Record and check the held envelopes anew, and likewise the next ratings."""
+        self._previous_held_w = np.full_like(self._previous_held_w, -1)
+        self._held_sums_w = np.full_like(self._held_sums_w, -1)
+        self._rating_factor = np.full_like(self._rating_factor, np.nan)
+        self._unchecked_held_w = None
+        self.observe_held_envelopes()
+
     def start_worst_case_check(self) -> Iterator[None] | None:
         """Return a task that checks the envelopes that have grown since the previous call.
 

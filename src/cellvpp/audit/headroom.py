@@ -6,21 +6,20 @@ from typing import Any, Final
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import Float64Array
-from cellvpp.audit.records import FeederRatings, HeldEnvelopes
+from cellvpp.arrays import Float64Array, Int32Array
+from cellvpp.audit.model_versions import ShardVersions
 from cellvpp.audit.run_records import DerateDelay, Finding, RunRecords
-from cellvpp.model.topology import Shard
 from cellvpp.protocol.records import HeadroomRecord
 from cellvpp.protocol.timing import Timing
 
-Step = tuple[float, NDArray[Any]]
+Step = tuple[float, NDArray[Any] | int]
 Publication = tuple[float, HeadroomRecord]
 
 _ROUNDING_S: Final = 1e-3  # between a derate's time in the fleet's record and at its post
 
 
 class StepFunction:
-    """An array of shape (2, feeders) that changes at given times. The first value has no start."""
+    """A value that changes at given times. The first value has no start."""
 
     def __init__(self, steps: Sequence[Step]) -> None:
         self.change_times_s = np.array([time_s for time_s, _ in steps[1:]], np.float64)
@@ -40,14 +39,17 @@ def compute_pending_time_s(timing: Timing) -> float:
 
 
 def check_headroom(records: RunRecords) -> Iterator[Finding]:
-    publications: dict[int, list[Publication]] = {}
-    for time_s, record in sorted(records.headroom, key=lambda item: item[0]):
-        history = publications.setdefault(record.first_feeder, [])
-        # Every replica records a round, and a paused one can do so after a newer round.
-        if not history or record.lease_id > history[-1][1].lease_id:
-            history.append((time_s, record))
+    publications = sorted(records.headroom, key=lambda item: item[0])
     for shard in records.topology.shards:
-        yield from _check_shard(records, shard, publications.get(shard.feeders[0], []))
+        versions = ShardVersions(records, shard)
+        keys = {(version, int(ids[0])) for version, ids in versions.feeder_ids.items()}
+        history: list[Publication] = []
+        for time_s, record in publications:
+            # Every replica records a round, and a paused one can do so after a newer round.
+            is_newer = not history or record.lease_id > history[-1][1].lease_id
+            if (record.model_version, record.first_feeder) in keys and is_newer:
+                history.append((time_s, record))
+        yield from _check_shard(records, versions, history)
 
 
 def _find_pending_start_s(delays: Sequence[DerateDelay], start_s: float) -> float:
@@ -71,39 +73,57 @@ def _list_charge_times_s(history: list[Publication], pending_s: float) -> list[f
 
 
 def _check_shard(
-    records: RunRecords, shard: Shard, history: list[Publication]
+    records: RunRecords, versions: ShardVersions, history: list[Publication]
 ) -> Iterator[Finding]:
-    publications = [(time_s, record.headroom_w) for time_s, record in history]
-    ratings = [record for _, record in records.list_shard_records(FeederRatings, shard)]
-    if not ratings:
+    """Sums are compared only within one model version, because a cell may change feeder."""
+    if not versions.ratings:
         return  # `find_missing_records` fails the run
-    defaults: Step = (-np.inf, ratings[0].default_w)
-    held_records = records.list_shard_records(HeldEnvelopes, shard)
-    held = StepFunction([defaults, *((time_s, record.held_w) for time_s, record in held_records)])
+    expand, feeder_ids = versions.expand_values, versions.all_feeder_ids
+    publications = [
+        (time_s, expand(record.model_version, record.headroom_w)) for time_s, record in history
+    ]
+    _, first_version, first_ratings = versions.ratings[0]
+    defaults: Step = (-np.inf, expand(first_version, first_ratings.default_w))
+    held_steps = (
+        (time_s, expand(version, record.held_w)) for time_s, version, record in versions.held
+    )
+    held = StepFunction([defaults, *held_steps])
     published = StepFunction([defaults, *publications])
     rating = StepFunction(
         [
             (
                 records.origin_s + record.time_s,
-                np.maximum(record.rating_w * record.rating_factor, record.default_w),
+                expand(
+                    version, np.maximum(record.rating_w * record.rating_factor, record.default_w)
+                ),
             )
-            for record in ratings
+            for _, version, record in versions.ratings
         ]
     )
+    initial = -np.inf, first_version
+    held_version = StepFunction([initial, *(item[:2] for item in versions.held)])
+    published_version = StepFunction(
+        [initial, *((time_s, record.model_version) for time_s, record in history)]
+    )
     error_s, pending_s = records.clock_error_s, compute_pending_time_s(records.timing)
-    delays = [delay for delay in records.derate_delays if delay.feeder in shard.feeders]
+    delays = [delay for delay in records.derate_delays if delay.feeder in feeder_ids]
 
     def get_rating_w(charged_s: float, time_s: float) -> Any:
         start_s = _find_pending_start_s(delays, charged_s - pending_s)
         return rating.get_values(start_s, time_s + error_s).max(axis=0)
 
+    def has_one_version(time_s: float) -> bool:
+        window = time_s - error_s, time_s + error_s
+        return len({*held_version.get_values(*window), *published_version.get_values(*window)}) == 1
+
     def compare(claim: str, time_s: float, value_w: Any, limit_w: Any) -> Iterator[Finding]:
-        return _compare_sums(claim, time_s - records.origin_s, shard, value_w, limit_w)
+        return _compare_sums(claim, time_s - records.origin_s, feeder_ids, value_w, limit_w)
 
     charge_times_s = _list_charge_times_s(history, pending_s)
     for (time_s, headroom_w), charged_s in zip(publications, charge_times_s, strict=True):
         rating_w = get_rating_w(charged_s, time_s)
-        yield from compare("headroom exceeds the rating", time_s, headroom_w, rating_w)
+        if has_one_version(time_s):
+            yield from compare("headroom exceeds the rating", time_s, headroom_w, rating_w)
 
     check_times_s = np.concatenate(
         [
@@ -118,13 +138,14 @@ def _check_shard(
     for time_s in np.nextafter(np.unique(check_times_s[check_times_s <= end_s]), np.inf):
         held_w = held.get_values(time_s, time_s)[0]
         headroom_w = published.get_values(time_s - error_s, time_s + error_s).max(axis=0)
-        yield from compare("held envelopes exceed the headroom", time_s, held_w, headroom_w)
+        if has_one_version(time_s):
+            yield from compare("held envelopes exceed the headroom", time_s, held_w, headroom_w)
         rating_w = get_rating_w(time_s, time_s)
         yield from compare("held envelopes exceed the rating", time_s, held_w, rating_w)
 
 
 def _compare_sums(
-    claim: str, at_s: float, shard: Shard, value_w: Float64Array, limit_w: Float64Array
+    claim: str, at_s: float, feeder_ids: Int32Array, value_w: Float64Array, limit_w: Float64Array
 ) -> Iterator[Finding]:
     """Count the feeders whose `value_w` exceeds `limit_w`, and describe the worst."""
     excess_w = value_w - np.ceil(limit_w)
@@ -132,7 +153,7 @@ def _compare_sums(
         direction, feeder = np.unravel_index(excess_w.argmax(), excess_w.shape)
         yield Finding(
             "headroom",
-            f"at {at_s:.2f} s, feeder {shard.feeders[feeder]}: "
+            f"at {at_s:.2f} s, feeder {feeder_ids[feeder]}: "
             f"{('export', 'import')[direction]} {claim}, "
             f"{value_w[direction, feeder]:,.0f} W > {limit_w[direction, feeder]:,.0f} W",
             int((excess_w > 0).any(axis=0).sum()),

@@ -9,6 +9,7 @@ from typing import Final, Literal
 import msgspec
 
 from cellvpp.arrays import BoolArray, Float32Array, Float64Array, Int32Array, Int64Array
+from cellvpp.grid.ids import GridIds
 
 CURTAILMENT_BIN_COUNT: Final = 10
 
@@ -159,6 +160,15 @@ class TraceStep(ShardRecord, frozen=True):
     voltage_pu: Float32Array
 
 
+class ModelSwitch(ShardRecord, frozen=True):
+    """The true network has changed. The shard's later records have the positions of `ids`."""
+
+    model_version: int
+    ids: GridIds
+    cell_start: Int32Array  # (feeders + 1,)
+    home_start: Int32Array  # (cells + 1,)
+
+
 FieldRecord = (
     Violation
     | Lapses
@@ -170,4 +180,5 @@ FieldRecord = (
     | FeederSample
     | HomeNames
     | TraceStep
+    | ModelSwitch
 )

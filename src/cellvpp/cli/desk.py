@@ -29,6 +29,7 @@ from cellvpp.runtime.records import RecordWriter
 from cellvpp.simulator.field_events import CutCells, DerateFeeders, check_event
 from cellvpp.simulator.live.derates import post_derates
 from cellvpp.simulator.live.desk import DESK_RECORD_NAME, Desk
+from cellvpp.simulator.live.model_player import play_model_events
 from cellvpp.simulator.live.waiting import RunError, wait_until_ready
 from cellvpp.simulator.scenario import Scenario, acts_on_nodes, load_scenario
 
@@ -106,8 +107,12 @@ async def _play_desk(
                 derates = tasks.create_task(
                     post_derates(client, writer, scenario, layout, origin_s)
                 )
+                changes = tasks.create_task(
+                    play_model_events(client, writer.clock, scenario, origin_s, typer.echo)
+                )
                 await desk.play_targets(scenario, origin_s)
                 derates.cancel()
+                changes.cancel()
             if not await desk.record_stored_reports(READ_BACK_TIMEOUT_S):
                 raise RunError(f"cannot read the stored reports within {READ_BACK_TIMEOUT_S:g} s")
     return output_directory

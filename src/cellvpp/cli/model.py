@@ -3,6 +3,7 @@
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import Annotated, Final
 
@@ -168,15 +169,10 @@ def _fetch_active_model(data_directory: Path) -> Iterator[tuple[ModelIndex, Dire
         store = DirectoryStore(Path(directory))
         for path in ClusterDirectory(data_directory).store.path.glob("*"):
             (store.path / path.name).symlink_to(path)
-
-        async def fetch_model(client: Client) -> ModelIndex:
-            index = await model_changes.fetch_index(
-                client, (await client.get_model()).digest, store
-            )
-            await model_changes.fetch_files(client, index.list_digests(), store)
-            return index
-
-        yield run_with_client(data_directory, fetch_model), store
+        yield (
+            run_with_client(data_directory, partial(model_changes.fetch_model, store=store)),
+            store,
+        )
 
 
 def _compile_model(

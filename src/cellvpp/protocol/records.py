@@ -13,3 +13,4 @@ class HeadroomRecord(msgspec.Struct, frozen=True, tag=True, array_like=True):
     lease_id: LeaseId
     headroom_w: Int64Array  # (2, feeders)
     rating_factor: Float32Array  # (feeders,)
+    model_version: int = 1

@@ -27,6 +27,7 @@ from cellvpp.runtime.transport.transport import Transport, is_bulk_frame
 from cellvpp.simulator.field_plan import FieldPlan, read_field_plan, write_field_plan
 from cellvpp.simulator.fleet.fleet import Fleet, FleetOutput
 from cellvpp.simulator.fleet.settings import FleetSettings
+from cellvpp.simulator.model_follower import follow_model
 
 ORIGIN_POLL_INTERVAL_S: Final = 0.05
 EVENT_POLL_INTERVAL_S: Final = 0.25
@@ -70,7 +71,7 @@ class FleetRuntime(Driver):
         if isinstance(message, NodeAddress):
             self.transport.dial_node(message)
             self._announced_nodes.add_node(message)
-        else:
+        elif message.model_version <= (self._fleet.successor or self._fleet).index.version:
             self.deliver_input(self._fleet.receive, peer.id, message)
 
     def handle_connect(self, hello: Hello) -> None:
@@ -134,8 +135,16 @@ def run_fleet(directory: ClusterDirectory, gateway_id: int, plan: FieldPlan | No
         tune_interpreter()
         _logger.info("started", extra={"shard_count": len(settings.shards)})
         plan_follower = runtime.follow_plan(directory, len(settings.events))
+        model_follower = follow_model(
+            directory, fleet, lambda: runtime.deliver_input(fleet.switch_model)
+        )
         await runtime.run_until_stopped(
-            [runtime.transport.run(), announced_nodes.store_changes(), plan_follower]
+            [
+                runtime.transport.run(),
+                announced_nodes.store_changes(),
+                plan_follower,
+                model_follower,
+            ]
         )
 
     with directory.lock(local.name):

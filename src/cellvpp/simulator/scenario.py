@@ -21,13 +21,14 @@ from cellvpp.model.sharding import DEFAULT_CELLS_PER_GROUP
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import CutCells, FieldEvent, Seconds, check_event
 from cellvpp.simulator.field_settings import FieldSettings
+from cellvpp.simulator.model_events import ApplyModelEvent
 from cellvpp.simulator.node_events import NodeEvent, NodeFault, check_node_event
 
 BUNDLED_DIRECTORY: Final = Path(__file__).with_name("scenarios")
 MAX_DURATION_S: Final = 31 * 86_400
 VALID_INTERVAL_COUNT: Final = 3  # as in the default timing, a target outlasts two missed posts
 
-ScenarioEvent = FieldEvent | NodeEvent
+ScenarioEvent = FieldEvent | NodeEvent | ApplyModelEvent
 
 
 def acts_on_nodes(event: ScenarioEvent) -> TypeGuard[NodeEvent | CutCells]:
@@ -115,7 +116,11 @@ class Scenario(Table, frozen=True):
 
     @property
     def field_events(self) -> list[FieldEvent]:
-        return [event for event in self.events if not isinstance(event, NodeFault)]
+        return [event for event in self.events if isinstance(event, FieldEvent)]
+
+    @property
+    def model_events(self) -> list[ApplyModelEvent]:
+        return [event for event in self.events if isinstance(event, ApplyModelEvent)]
 
     @property
     def node_events(self) -> list[NodeEvent]:
@@ -181,13 +186,19 @@ def load_scenario(name_or_path: str | Path) -> Scenario:
         grid = replace(grid, seed=scenario.seed)
     if grid.network is not None:
         grid = replace(grid, network=str((path.parent / grid.network).resolve()))
+    events = tuple(
+        replace(event, network=str((path.parent / event.network).resolve()))
+        if isinstance(event, ApplyModelEvent) and event.network
+        else event
+        for event in scenario.events
+    )
     if desk.targets_file is not None:
         desk = _read_targets_file(path.parent / desk.targets_file, desk.interval_s)
     if "target_validity_s" not in table.get("timing", {}) and desk.lets_targets_lapse(timing):
         validity_s = max(timing.target_validity_s, VALID_INTERVAL_COUNT * desk.interval_s)
         timing = replace(timing, target_validity_s=validity_s)
     field = scenario.field.resolve_paths(path.parent)
-    return replace(scenario, grid=grid, field=field, desk=desk, timing=timing)
+    return replace(scenario, events=events, grid=grid, field=field, desk=desk, timing=timing)
 
 
 def _find_scenario_file(name_or_path: str | Path) -> Path:

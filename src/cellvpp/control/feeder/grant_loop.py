@@ -104,6 +104,7 @@ class GrantLoop:
                 lease_id,
                 self.sum_budgets(self.ledger.compute_charges(context.now_s)).T,
                 self._state.rating_factor.copy(),
+                self._model.version,
             )
             context.publish(context.group, record)
             context.send_to_head(message)

@@ -119,16 +119,16 @@ def _assemble_forest(
         is_second_root = (parents == _SOURCE) & (positions > first_buses)
         buses.check_rows(is_second_root, "has no parent, but a cell has only one transformer")
     connection_buses = connections.find_rows(buses, column, "bus")
+    branches = _read_branches(buses)
     forest = Forest(
         bus_start=bus_start,
         parent=np.where(parents == _SOURCE, _SOURCE, parents - first_buses),
         voltage_ratio=trees.read_numbers("voltage_ratio").astype(np.float32),
         connection_start=connection_start,
         connection_bus=connection_buses - first_buses[connection_buses],
-        connection_phases=connections.read_codes("phases", _PHASE_MASKS, blank="abc"),
-        **_read_branches(buses),
+        connection_phases=_read_phases(connections, connection_buses, branches),
+        **branches,
     )
-    _check_phases(forest, connections, connection_buses)
     default_names = schema.DEFAULT_BUS_PREFIX + pl.Series(positions - first_buses).cast(pl.String)
     names = pl.when(pl.col("name") != default_names).then("name")
     return forest, buses._replace(rows=buses.rows.with_columns(names)), connections
@@ -164,16 +164,19 @@ def _read_branches(buses: _Table) -> dict[str, Any]:
     return {field: np.ascontiguousarray(array, np.float32) for field, array in arrays.items()}
 
 
-def _check_phases(forest: Forest, connections: _Table, buses: Int32Array) -> None:
-    phases = forest.connection_phases
-    if forest.resistance_pu.shape[1] == 1:
+def _read_phases(
+    connections: _Table, buses: Int32Array, branches: dict[str, Any]
+) -> NDArray[np.uint8]:
+    phases = connections.read_codes("phases", _PHASE_MASKS, blank="abc")
+    if branches["resistance_pu"].shape[1] == 1:
         problem = "has phases = {phases}, but the model is balanced"
         connections.check_rows(phases != _PHASE_MASKS["abc"], problem)
-        return
-    impedances = np.hypot(forest.resistance_pu[buses], forest.reactance_pu[buses])
+        return np.ones_like(phases)
+    impedances = np.hypot(branches["resistance_pu"][buses], branches["reactance_pu"][buses])
     supplied = (impedances.diagonal(axis1=1, axis2=2) > 0) @ np.array([1, 2, 4])
     is_unsupplied = (supplied > 0) & (phases & ~supplied > 0)  # a closed switch has no impedance
     connections.check_rows(is_unsupplied, "has phases = {phases}, one of which bus {bus} lacks")
+    return phases
 
 
 def _read_devices(homes: _Table) -> Homes:

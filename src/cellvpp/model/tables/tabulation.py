@@ -92,12 +92,15 @@ def _tabulate_buses(
 
 def _tabulate_connections(forest: Forest, names: pl.Series, buses: pl.DataFrame) -> pl.DataFrame:
     rows = forest.bus_start[_list_trees(forest.connection_start)] + forest.connection_bus
+    phase_names = (
+        schema.PHASE_NAMES if forest.resistance_pu.shape[1] > 1 else schema.PHASE_NAMES[-1:]
+    )
     tree_column = buses.columns[0]
     return pl.DataFrame(
         {
             "name": names,
             tree_column: buses[tree_column].gather(rows),
             "bus": buses["name"].gather(rows),
-            "phases": pl.Series(schema.PHASE_NAMES).gather(forest.connection_phases - 1),
+            "phases": pl.Series(phase_names).gather(forest.connection_phases - 1),
         }
     )

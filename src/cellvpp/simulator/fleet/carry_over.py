@@ -4,25 +4,35 @@ The state is found by walking the two simulations' objects side by side, so a ne
 carried over with no change here. An attribute that follows from the model must be in `_FROM_MODEL`.
 """
 
+import re
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import Int64Array
-from cellvpp.grid.ids import ABSENT, GridIds, IdList
+from cellvpp.arrays import KIND_COUNT, Int64Array
+from cellvpp.audit.power_flow import PowerFlow
+from cellvpp.grid.ids import ABSENT, IdList
 from cellvpp.leases.terms import LeaseId
+from cellvpp.market.devices import DeviceTable
+from cellvpp.protocol.gateway_frames import ARRAY_AXES, Telemetry
 
 _STATEFUL_PACKAGES: Final = ("cellvpp.simulator.fleet", "cellvpp.audit", "cellvpp.leases")
 _FROM_MODEL: Final = frozenset(
     {
-        *("home", "cell", "home_start", "feeder_home_start", "is_own", "is_polled"),
-        *("rating_w", "capacity_wh", "settle_s", "decay_s"),
-        *("network", "corners", "limits", "slices", "cell_ratings", "feeder_ratings"),
-        *("settings", "scheduler", "recorder"),
+        *("home", "cell", "indices", "home_start", "feeder_home_start", "rating_w", "capacity_wh"),
+        *("is_own", "is_polled", "is_direct", "noncompliant_homes", "profiles"),
+        *("settle_s", "decay_s", "recovery_s", "slowest_rate", "reactive_ratio"),
+        *("corners", "limits", "slices", "settings", "scheduler", "recorder", "homes", "link"),
+        "lapse_timer_s",
     }
 )
+# A home that changes shard restarts the order of its leases.
+_PER_SHARD: Final = frozenset({"lease_id", "settled_ids"})
+# Scalars that bound a value over all homes, and so must also cover those from other shards.
+_LOWER_BOUND: Final = re.compile("next_.*_s|oldest_.*_s|.*_live_until_s")
+_UPPER_BOUND: Final = re.compile("highest_w|last_boot_s|is_settling")
 # Other arrays are per home, or are not carried over: a small grid can have as many cells as rows.
 _PER_CELL: Final = frozenset(
     {
@@ -54,19 +64,22 @@ class Match(NamedTuple):
     def from_ids(cls, old: IdList, new: IdList) -> "Match":
         return cls.from_positions(old.find_positions(np.asarray(new)), len(old))
 
-    def select_devices(self, old_homes: NDArray[Any], new_homes: NDArray[Any]) -> "Match":
-        """Match the devices of one kind, which the homes at the given positions have."""
-        old_devices = np.full(self.old_count, ABSENT)
-        old_devices[old_homes] = np.arange(len(old_homes))
-        by_new_home = np.full(self.new_count, ABSENT)
-        self.copy_values(old_devices, by_new_home)
-        return Match.from_positions(by_new_home[new_homes], len(old_homes))
+    def select_subset(self, old_positions: NDArray[Any], new_positions: NDArray[Any]) -> "Match":
+        """Match two arrays that have only the elements at the given positions."""
+        old_ranks, by_new_position = (
+            np.full(self.old_count, ABSENT),
+            np.full(self.new_count, ABSENT),
+        )
+        old_ranks[old_positions] = np.arange(len(old_positions))
+        self.copy_values(old_ranks, by_new_position)
+        return Match.from_positions(by_new_position[new_positions], len(old_positions))
+
+    def fits(self, old: NDArray[Any], new: NDArray[Any]) -> bool:
+        rows = new.shape[:-1]
+        return (old.shape, new.shape) == ((*rows, self.old_count), (*rows, self.new_count))
 
     def copy_values(self, old: NDArray[Any], new: NDArray[Any]) -> None:
-        """Copy along the last axis, unless the arrays' shapes show that it is another axis."""
-        rows = new.shape[:-1]
-        if (old.shape, new.shape) != ((*rows, self.old_count), (*rows, self.new_count)):
-            return
+        """Copy along the last axis."""
         if len(self.run_start) > _MAX_RUN_COUNT:
             new[..., self.new] = old[..., self.old]
             return
@@ -75,51 +88,88 @@ class Match(NamedTuple):
             new[..., target : target + length] = old[..., source : source + length]
 
 
-class Origin(NamedTuple):
-    """What one old shard has in common with a new one."""
+def match_devices(homes: Match, old: DeviceTable, new: DeviceTable) -> Match:
+    def list_kinds(table: DeviceTable) -> Int64Array:
+        return (np.arange(len(table.band_start) - 1) % KIND_COUNT).repeat(np.diff(table.band_start))
 
-    homes: Match
-    cells: Match
-    is_same_shard: bool  # only then are scalars carried over
-
-    @classmethod
-    def from_ids(cls, old: GridIds, new: GridIds, is_same_shard: bool) -> "Origin":
-        homes, cells = Match.from_ids(old.homes, new.homes), Match.from_ids(old.cells, new.cells)
-        return cls(homes, cells, is_same_shard)
+    by_old_home = np.full((KIND_COUNT, homes.old_count), ABSENT)
+    by_new_home = np.full((KIND_COUNT, homes.new_count), ABSENT)
+    by_old_home[list_kinds(old), old.home] = np.arange(len(old.home))
+    homes.copy_values(by_old_home, by_new_home)
+    return Match.from_positions(by_new_home[list_kinds(new), new.home], len(old.home))
 
 
-def carry_over_state(old: object, new: object, origin: Origin) -> None:
-    """Copy the state of `old`, and of the objects that it holds, into `new`."""
-    _copy_object(old, new, origin, set())
+class StateCopier:
+    """Copies from the objects of one old shard to those of one new shard."""
+
+    def __init__(self, matches: Mapping[str, Match], is_same_shard: bool) -> None:
+        """`matches` has the axes homes, cells and devices."""
+        self.matches, self.is_same_shard = matches, is_same_shard
+        self._visited: dict[int, object] = {}
+
+    def copy_object(self, old: Any, new: Any) -> None:
+        """Copy the state of `old`, and of the objects that it holds, into `new`."""
+        matches = [*self._match_subset(old, new), self.matches["homes"]]
+        for attribute, old_value, new_value in _pair_attributes(old, new):
+            name = attribute.lstrip("_")
+            if isinstance(old_value, int | float | np.generic | LeaseId) or name == "times_s":
+                if not isinstance(new, Sequence):
+                    setattr(new, attribute, self._merge_scalars(name, old_value, new_value))
+            elif id(new_value) not in self._visited and type(new_value) is type(old_value):
+                self._visited[id(new_value)] = new_value
+                self._copy_value(name, old_value, new_value, matches)
+
+    def _copy_value(self, name: str, old: Any, new: Any, matches: list[Match]) -> None:
+        if isinstance(new, np.ndarray) and (self.is_same_shard or name not in _PER_SHARD):
+            matches = [self.matches["cells"]] if name in _PER_CELL else matches
+            if match := next((match for match in matches if match.fits(old, new)), None):
+                match.copy_values(old, new)
+        elif name == "replaced":  # the audit's earlier limits, by lease id
+            for key, value in old.items():
+                new[key if self.is_same_shard else object()] = self._remap_value(value, "homes")
+        elif name in ("received", "reports"):  # a gateway's stored answers, by field
+            for field, values in old.items():
+                new[field] = self._remap_value(values, ARRAY_AXES[Telemetry].get(field, "homes"))
+        elif type(new) is list or _is_stateful(new):
+            self.copy_object(old, new)
+
+    def _remap_value(self, value: Any, axis: str) -> Any:
+        if isinstance(value, tuple):
+            items = [self._remap_value(item, axis) for item in value]
+            return getattr(value, "_make", tuple)(items)
+        if not isinstance(value, np.ndarray):
+            return value
+        remapped = np.zeros((*value.shape[:-1], self.matches[axis].new_count), value.dtype)
+        self.matches[axis].copy_values(value, remapped)
+        return remapped
+
+    def _match_subset(self, old: Any, new: Any) -> Iterator[Match]:
+        """An object with the positions of some homes may have arrays for those homes alone."""
+        old, new = getattr(old, "devices", old), getattr(new, "devices", new)
+        for name in ("home", "indices"):
+            if _is_stateful(new) and hasattr(new, name):
+                yield self.matches["homes"].select_subset(getattr(old, name), getattr(new, name))
+
+    def _merge_scalars(self, name: str, old: Any, new: Any) -> Any:
+        """The new shard's own predecessor is copied first."""
+        if self.is_same_shard:
+            return old
+        if _LOWER_BOUND.fullmatch(name):
+            return min(old, new)
+        return max(old, new) if _UPPER_BOUND.fullmatch(name) else new
 
 
-def _copy_object(old: Any, new: Any, origin: Origin, visited: set[int]) -> None:
-    devices = getattr(new, "devices", new)
-    if hasattr(devices, "home") and type(devices).__module__.startswith(_STATEFUL_PACKAGES):
-        match = origin.homes.select_devices(getattr(old, "devices", old).home, devices.home)
-    else:
-        match = origin.homes
-    for name, old_value, new_value in _pair_attributes(old, new):
-        if isinstance(old_value, bool | int | float | np.number | LeaseId) or name == "_times_s":
-            if origin.is_same_shard and not isinstance(new, Sequence):
-                setattr(new, name, old_value)
-        elif id(new_value) in visited or type(new_value) is not type(old_value):
-            continue
-        elif isinstance(new_value, np.ndarray):
-            visited.add(id(new_value))
-            (origin.cells if name.lstrip("_") in _PER_CELL else match).copy_values(
-                old_value, new_value
-            )
-        elif type(new_value) is list or type(new_value).__module__.startswith(_STATEFUL_PACKAGES):
-            visited.add(id(new_value))
-            _copy_object(old_value, new_value, origin, visited)
+def _is_stateful(value: object) -> bool:
+    return type(value).__module__.startswith(_STATEFUL_PACKAGES) and not isinstance(
+        value, PowerFlow
+    )
 
 
 def _pair_attributes(old: Any, new: Any) -> Iterator[tuple[str, Any, Any]]:
-    old_values, new_values = _list_attributes(old), _list_attributes(new)
-    for name in old_values.keys() & new_values.keys():
-        if name.lstrip("_") not in _FROM_MODEL:
-            yield name, old_values[name], new_values[name]
+    new_values = _list_attributes(new)
+    for name, old_value in _list_attributes(old).items():
+        if name in new_values and name.lstrip("_") not in _FROM_MODEL:
+            yield name, old_value, new_values[name]
 
 
 def _list_attributes(value: Any) -> Mapping[str, Any]:

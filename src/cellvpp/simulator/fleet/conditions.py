@@ -65,7 +65,7 @@ class Conditions:
         self._surges: list[tuple[EvSurge, Int32Array]] = []
         self._heat_waves: list[HeatWave] = []
         self._source_steps: list[tuple[SourceVoltage, Int32Array]] = []
-        self._derates: list[DerateFeeders] = []
+        self._derates: list[tuple[DerateFeeders, Int32Array]] = []
         self._lossy_cells: list[tuple[FieldLink, Int32Array]] = []
         self._cut_off_homes: list[tuple[FieldEvent, Int32Array]] = []
         self._device_failures: list[UnresponsiveDevices] = []
@@ -85,7 +85,7 @@ class Conditions:
             case HeatWave():
                 self._heat_waves.append(event)
             case DerateFeeders():
-                self._derates.append(event)
+                self._derates.append((event, _localise_indices(indices, self._feeders)[0]))
             case SourceVoltage():
                 self._source_steps.append((event, _localise_indices(indices, self._feeders)[0]))
             case CutCells() if len(cells):
@@ -138,10 +138,11 @@ class Conditions:
         return step_pu
 
     def compute_rating_factor(self, time_s: float) -> Float32Array:
-        settings = self._settings
-        return field_events.compute_rating_factors(
-            self._derates, settings.index.layout, settings.seed, time_s
-        )[self._feeders]
+        factor = np.ones(len(self._shard.feeders), np.float32)
+        for event, feeders in self._derates:
+            if event.is_active(time_s):
+                np.minimum.at(factor, feeders, event.factor)
+        return factor
 
     def compute_failed_fraction(self, time_s: float) -> float:
         return sum(event.fraction for event in self._device_failures if event.is_active(time_s))

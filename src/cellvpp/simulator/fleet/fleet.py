@@ -1,5 +1,6 @@
 """One gateway with the homes of whole shards: frames and time in, frames and records out."""
 
+import dataclasses
 import math
 
 import msgspec
@@ -7,7 +8,9 @@ import msgspec
 from cellvpp.audit.recorder import Recorder
 from cellvpp.audit.records import FieldRecord
 from cellvpp.errors import ProtocolError
+from cellvpp.model.index import ModelIndex
 from cellvpp.protocol.gateway_frames import (
+    ANY_VERSION,
     REVISION_COUNT,
     FieldFrame,
     HeadFrame,
@@ -19,6 +22,7 @@ from cellvpp.simulator.fleet.profiles import read_field_profiles
 from cellvpp.simulator.fleet.scheduler import ScenarioScheduler
 from cellvpp.simulator.fleet.settings import FleetSettings
 from cellvpp.simulator.fleet.shard import ShardSimulation
+from cellvpp.simulator.fleet.succession import ShardSuccession, locate_targets
 from cellvpp.simulator.fleet.warm_up import compile_model_kernels
 
 
@@ -38,6 +42,10 @@ class Fleet:
         self._frames: list[tuple[int, FieldFrame]] = []
         self._records: list[FieldRecord] = []
         self._settings = settings
+        self._events: list[FieldEvent] = []
+        self._successions: list[ShardSuccession] = []
+        self.index = settings.index  # of the true network
+        self.successor: Fleet | None = None  # takes over at the first frame of its version
         self.simulations: dict[int, ShardSimulation] = {}  # by shard id
         profiles = read_field_profiles(settings.field)
         for shard in settings.shards:
@@ -57,12 +65,57 @@ class Fleet:
 
     def add_event(self, event: FieldEvent) -> None:
         """Play one more event. Call this after `start_scenario`."""
+        self._events.append(event)
         indices = select_targets(event, self._settings.index.layout, self._settings.seed)
+        indices = locate_targets(event, indices, self._settings.index, self.index)
         for simulation in self.simulations.values():
             simulation.add_event(event, indices)
 
+    def build_successor(self, index: ModelIndex, now_s: float) -> "Fleet":
+        """Return a value for `successor`. This may run on another thread."""
+        settings = dataclasses.replace(
+            self._settings,
+            index=index,
+            shards=[index.shards[shard_id] for shard_id in self.simulations],
+            planning=index.planning,
+            timing=index.timing,
+        )
+        successor = Fleet(settings, now_s)
+        for simulation in successor.simulations.values():
+            successor._successions.append(ShardSuccession(self.simulations, simulation))
+        return successor
+
+    def switch_model(self, now_s: float) -> None:
+        """Change the true network and homes to those of `successor`. Frames in flight are lost."""
+        successor, self.successor = self.successor, None
+        if successor is None:
+            return
+        self._scheduler.advance_to(now_s)
+        predecessors, events = self.simulations, self._events
+        for simulation in predecessors.values():
+            simulation.homes.expire_leases()
+        for succession in successor._successions:
+            succession.carry_over_state()
+        successor._successions.clear()
+        successor._frames[:], successor._records[:] = self._frames, self._records
+        successor._scheduler.now_s, successor._scheduler.origin_s = now_s, self._scheduler.origin_s
+        self._frames, self._records, self._events = successor._frames, successor._records, []
+        self._scheduler, self.simulations = successor._scheduler, successor.simulations
+        self.index = successor.index
+        for event in events:
+            self.add_event(event)
+        for shard_id, simulation in self.simulations.items():
+            simulation.take_over(predecessors[shard_id])
+
     def receive(self, node_id: int, frame: HeadFrame, now_s: float) -> None:
         """Raise `ProtocolError` unless `frame` is well-formed and covers one of our shards."""
+        if (
+            self.successor
+            and frame.model_version == self.successor.index.version > self.index.version
+        ):
+            self.switch_model(now_s)
+        if ANY_VERSION != frame.model_version < self.index.version:
+            return
         simulation = self.simulations.get(frame.shard)
         if simulation is None or frame.gateway not in simulation.gateways.scopes:
             raise ProtocolError(f"gateway {frame.gateway} has no home in shard {frame.shard}")

@@ -69,7 +69,7 @@ class ShardGateway:
         self._settings, self._homes, self._scheduler, self._send = settings, homes, scheduler, send
         self._home_start = homes.equipment.table.home_start
         self.link = Link(scheduler, np.random.default_rng([settings.seed, shard.cells[0], 2]))
-        self._telemetry = TelemetryCollector(homes, self.link, scope.homes)
+        self.telemetry = TelemetryCollector(homes, self.link, scope.homes)
         self.meters = Meters(
             homes.sensors.powers, homes.leases.state, self._home_start, homes.polled.is_direct
         )
@@ -102,7 +102,7 @@ class ShardGateway:
             self._send(self._head_node, ChangeNotice(*self._scope.header, counts))
 
     def _receive_envelopes(self, frame: Envelopes) -> None:
-        self._telemetry.observe_envelopes(frame.lease_id)
+        self.telemetry.observe_envelopes(frame.lease_id)
         newest = self._polled_envelopes
         if frame.polled_duration_s is not None and not (
             newest and newest.lease_id > frame.lease_id
@@ -118,19 +118,19 @@ class ShardGateway:
     def _serve_polled_homes(self) -> None:
         """Let the homes that are due fetch their lease, and take their reports."""
         homes, impairments, now_s = self._homes, self.link.impairments, self._scheduler.now_s
-        is_due = homes.polled.pop_due_homes(self._telemetry.is_own, now_s)
+        is_due = homes.polled.pop_due_homes(self.telemetry.is_own, now_s)
         is_served = is_due & ~impairments.is_offline if impairments else is_due
         if self._polled_envelopes:
             homes.deliver_envelopes(self._polled_envelopes, is_served)
             homes.schedule_worst_case_check(0.0)
-        self._telemetry.record_reports(is_due, is_served)
+        self.telemetry.record_reports(is_due, is_served)
         self.meters.record_reports(is_due, is_served, now_s)
         self._scheduler.call_at(now_s + _POLLED_BATCH_S, None, self._serve_polled_homes)
 
     def _receive_poll(self, node_id: int, frame: Poll) -> None:
         if frame.model_version != ANY_VERSION:
             self._head_node, self._meter_period_s = node_id, frame.meter_period_s
-            self._telemetry.select_readings(frame)
+            self.telemetry.select_readings(frame)
             self.meters.has_kind_sums = frame.meter_period_s > 0
             self._schedule_periodic_reading()
         if self._is_polling and node_id == self._polling_node:
@@ -138,12 +138,12 @@ class ShardGateway:
         self._polling_node, self._is_polling = node_id, True
         # A slow home that is reported offline makes the dispatcher compensate for its lapse.
         timeout_s = self._settings.timing.renewal_s / 4
-        self._telemetry.start_poll(timeout_s, partial(self._send_telemetry, node_id))
+        self.telemetry.start_poll(timeout_s, partial(self._send_telemetry, node_id))
 
     def _send_telemetry(self, node_id: int) -> None:
         self._is_polling = False
         token = Token(self._settings.boot_id, self._scheduler.now_s)
-        self._send(node_id, self._telemetry.create_telemetry(self._scope.header, token))
+        self._send(node_id, self.telemetry.create_telemetry(self._scope.header, token))
 
     def _receive_setpoints(self, node_id: int, frame: Setpoints) -> None:
         if self._dispatch and self._dispatch.is_delivering(node_id, frame):
@@ -160,7 +160,7 @@ class ShardGateway:
         exchange = Exchange(
             partial(self._deliver_setpoints, dispatch),
             partial(self._send_acknowledgement, dispatch),
-            self._telemetry.is_awaited & is_addressed & self._homes.polled.is_direct,
+            self.telemetry.is_awaited & is_addressed & self._homes.polled.is_direct,
             timeout_s,
         )
         self.link.create_transfer(exchange).start()
@@ -186,7 +186,7 @@ class ShardGateway:
         frame, confirmed_w, dispatch.is_finished = dispatch.frame, dispatch.confirmed_w, is_final
         if confirmed_w is None:
             confirmed_w = np.zeros(len(has_answered), np.int32)
-        has_answered = (has_answered | self._telemetry.has_report) & dispatch.is_addressed
+        has_answered = (has_answered | self.telemetry.has_report) & dispatch.is_addressed
         previous = self._acknowledgement
         if not has_answered.all():
             # A revised frame has its own exchange, but acknowledgements are cumulative.

@@ -12,7 +12,7 @@ from cellvpp.arrays import EXPORT, SOLAR, Float32Array, Int32Array
 from cellvpp.audit.field import FieldAudit
 from cellvpp.audit.power_flow import Injections, split_into_slices
 from cellvpp.audit.recorder import Recorder
-from cellvpp.audit.records import HomeNames, TraceStep
+from cellvpp.audit.records import HomeNames, ModelSwitch, TraceStep
 from cellvpp.audit.steps import TrueWorld
 from cellvpp.audit.voltage import NetworkLimits
 from cellvpp.envelopes.planning import Planning
@@ -68,10 +68,30 @@ class ShardSimulation:
         self._apply_transition(-math.inf)
         self._step_due_s = scheduler.now_s - shard.stagger * settings.physics_step_s
         self._skipped_step_count = 0  # since the first dispatch
+        self._next_interval: int | None = None  # to sample
+        self._started_s = -math.inf  # in scenario time; a predecessor played what came before
         self._start_step()
 
-    def start_sampling(self) -> None:
-        self._schedule_sample(0)
+    def take_over(self, predecessor: "ShardSimulation") -> None:
+        """Continue the steps, samples and records of the previous model version."""
+        grid, scheduler = self.grid, self._scheduler
+        self._started_s = scheduler.now_s - scheduler.origin_s
+        self._step_due_s = predecessor._step_due_s
+        self._skipped_step_count = predecessor._skipped_step_count
+        starts = grid.mv.connection_start, grid.lv.connection_start
+        version = self._settings.index.version
+        self._recorder.append(
+            ModelSwitch(*self._recorder.create_header(), version, grid.ids, *starts)
+        )
+        self.homes.audit.repeat_records()
+        self._apply_transition(self._started_s)
+        self.homes.update_change_range()
+        self.homes.schedule_worst_case_check(0.0)
+        if predecessor._next_interval is not None:
+            self.start_sampling(predecessor._next_interval)
+
+    def start_sampling(self, first_interval: int = 0) -> None:
+        self._schedule_sample(first_interval)
         if self._settings.trace:
             names = np.strings.decode(self.grid.list_names("homes")).tolist()
             self._recorder.append(HomeNames(*self._recorder.create_header(), names))
@@ -89,11 +109,16 @@ class ShardSimulation:
                 )
                 scheduler.call_at(scheduler.origin_s + time_s, None, transition)
         if isinstance(event, RebootDevices):
-            reboot = partial(self.homes.reboot_homes, self._conditions.get_rebooted_homes(event))
-            scheduler.call_at(scheduler.origin_s + event.at_s, None, reboot)
+            scheduler.call_at(
+                scheduler.origin_s + event.at_s, None, partial(self._reboot_homes, event)
+            )
 
     def record_summary(self) -> None:
         self.homes.audit.record_summary(self.grid.get_bus_name, self._skipped_step_count)
+
+    def _reboot_homes(self, event: RebootDevices) -> None:
+        if event.at_s > self._started_s:
+            self.homes.reboot_homes(self._conditions.get_rebooted_homes(event))
 
     def _apply_transition(self, time_s: float) -> None:
         homes, conditions = self.homes, self._conditions
@@ -197,7 +222,7 @@ class ShardSimulation:
         self.gateways.send_samples()
 
     def _schedule_sample(self, interval: int) -> None:
-        interval_s = self._settings.interval_s
+        interval_s, self._next_interval = self._settings.interval_s, interval
         lead_s = min(_SAMPLE_LEAD_S, interval_s / 4) * (0.5 + self.shard.stagger)
         due_s = self._scheduler.origin_s + (interval + 1) * interval_s - lead_s
         self._scheduler.call_at(due_s, None, partial(self._take_sample, interval))
@@ -216,6 +241,7 @@ class ShardSimulation:
         ):
             self._schedule_sample(interval + 1)
         else:
+            self._next_interval = None
             end_s = self._scheduler.origin_s + (interval + 1) * settings.interval_s
             self._scheduler.call_at(end_s, None, self.record_summary)
 

@@ -13,6 +13,7 @@ from cellvpp.simulator.live.cluster import LiveCluster
 from cellvpp.simulator.live.console_events import take_requested_events
 from cellvpp.simulator.live.derates import post_derates
 from cellvpp.simulator.live.event_player import EventPlayer
+from cellvpp.simulator.live.model_player import play_model_events
 from cellvpp.simulator.live.usage import UsageMonitor
 from cellvpp.simulator.live.waiting import RunError, sleep_until
 from cellvpp.simulator.node_events import KillNode
@@ -55,6 +56,15 @@ class Playback:
             self._start_task(
                 post_derates(
                     cluster.client, cluster.writer, cluster.scenario, cluster.layout, self.origin_s
+                )
+            )
+            self._start_task(
+                play_model_events(
+                    cluster.client,
+                    cluster.clock,
+                    cluster.scenario,
+                    self.origin_s,
+                    self._report_progress,
                 )
             )
             self._start_task(self._monitor_cluster())

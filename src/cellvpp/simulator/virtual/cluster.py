@@ -21,6 +21,7 @@ from cellvpp.control.host.settings import NodeInfo, NodeSettings
 from cellvpp.control.node import PRODUCTION_ROLES, Roles
 from cellvpp.grid.source import open_grid
 from cellvpp.model.compiler import compile_in_memory
+from cellvpp.model.index import save_index
 from cellvpp.model.sharding import choose_shard_count
 from cellvpp.model.topology import Topology
 from cellvpp.protocol.requests import GetCapacity, PostTarget, Refusal, Request, Response
@@ -221,6 +222,7 @@ def _create_settings(
     model_index, store = compile_in_memory(
         source, scenario.planning, scenario.timing, shard_count, gateway_count
     )
+    save_index(store, model_index)
     topology = Topology(model_index)
     return NodeSettings(
         node_id=0,

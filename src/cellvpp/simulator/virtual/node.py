@@ -1,5 +1,6 @@
 """One machine of a virtual cluster: its disk, and the node process while that runs."""
 
+import copy
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
@@ -36,7 +37,8 @@ class VirtualNode:
         on_exit: Callable[[int], None],
     ) -> None:
         self.environment = environment
-        self.settings = settings
+        self._first_store = copy.deepcopy(settings.store)
+        self.settings = replace(settings, store=copy.deepcopy(settings.store))
         self.roles = roles
         self.disk = VirtualDisk()
         self.backup_disk = VirtualDisk()  # what a stale disk rolls back to
@@ -80,6 +82,7 @@ class VirtualNode:
                 self.disk = self.backup_disk.copy_durable_files()
             case "empty":
                 self.disk = VirtualDisk()
+        self.settings = replace(self.settings, store=copy.deepcopy(self._first_store))
         self.has_lost_disk = True
         self.environment.counters[f"disk {state}"] += 1
 

@@ -23,6 +23,7 @@ from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.desk import VirtualDesk
 from cellvpp.simulator.virtual.fault_player import FaultPlayer
+from cellvpp.simulator.virtual.model_player import ModelPlayer
 
 # A longer scenario is a study: see `_create_cluster`, and `journal/virtual-day.md` for the gains.
 MAX_DETAILED_DURATION_S: Final = 3600.0
@@ -37,10 +38,12 @@ class VirtualRun:
         self.cluster = cluster
         self.desk = VirtualDesk(cluster)
         self.faults = FaultPlayer(cluster)
+        self.models = ModelPlayer(cluster)
         cluster.wait_until_ready()
         cluster.start_scenario()
         self.desk.schedule_targets()
         self.faults.schedule_events()
+        self.models.schedule_events()
 
     def play_to_end(self) -> RunRecords:
         """Play the remaining intervals, repair every fault, and read back what is stored."""

@@ -1,6 +1,6 @@
 """P2: the live envelopes fit the published headroom, and all their corners are safe in AC.
 
-Only a new round of envelopes or a new headroom can break this, so those are the steps checked.
+Only a new round of envelopes, headroom or network can break this, so those steps are checked.
 """
 
 from typing import Any
@@ -26,27 +26,31 @@ class HeadroomChecker:
     def __init__(self, cluster: VirtualCluster, live: LiveEnvelopes) -> None:
         self._live = live
         self._grid = grid = load_grid(cluster.settings.store, live.shard.bundle_digest)
-        self._limits = derive_network_limits(grid, cluster.scenario.planning)
+        self._limits = derive_network_limits(grid, live.index.planning)
         self._corners = Corners(grid, self._limits)
         self._first_homes = grid.lv.connection_start[grid.mv.connection_start[:-1]]
         self._published: HeadroomRecord | None = None
         self._safe_limits_w = np.full((2, grid.home_count), -1, np.int32)
         cluster.environment.step_observers.append(self._observe_step)
         cluster.network.add_observer(Envelopes, self._observe_round)
+        self._check_voltages()
 
     def _observe_step(self, address: int, output: Any) -> None:
         for record in () if address == GATEWAY else output.records:
             is_newest = not self._published or record.lease_id >= self._published.lease_id
-            if is_newest and record.first_feeder == self._grid.first_feeder:
+            key = record.model_version, record.first_feeder
+            if is_newest and key == (self._live.index.version, self._grid.first_feeder):
                 self._published = record
                 self._check_sums()
 
     def _observe_round(self, packet: Packet) -> None:
-        if packet.message.shard == self._live.shard.id:
+        if self._live.covers(packet.message):
             self._check_sums()
             self._check_voltages()
 
     def _check_sums(self) -> None:
+        if not self._live.is_current:
+            return
         live_w, default_w = (
             np.add.reduceat(limits_w, self._first_homes, axis=1, dtype=np.int64)
             for limits_w in (self._live.compute_limits_w(), self._live.homes.leases.state.default_w)
@@ -60,7 +64,7 @@ class HeadroomChecker:
 
     def _check_voltages(self) -> None:
         grid, limits_w = self._grid, self._live.compute_limits_w()
-        if (limits_w <= self._safe_limits_w).all():
+        if not self._live.is_current or (limits_w <= self._safe_limits_w).all():
             return
         feeders = range(grid.feeder_count)
         checker = VoltageChecker(grid, self._limits, self._corners.compute_load_only_extremes_pu)

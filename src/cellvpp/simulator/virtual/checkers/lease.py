@@ -8,7 +8,7 @@ from cellvpp.simulator.virtual.network import GATEWAY
 
 def watch_leases(cluster: VirtualCluster, live: LiveEnvelopes) -> None:
     def check_homes(address: int, _output: object) -> None:
-        if address != GATEWAY:
+        if address != GATEWAY or not live.is_current:
             return
         live.homes.expire_leases()
         is_beyond = live.homes.leases.state.applied_w > live.compute_limits_w()

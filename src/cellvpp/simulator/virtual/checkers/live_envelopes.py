@@ -6,6 +6,7 @@ the devices have settled, or when the home reports that it has settled on a newe
 counts in the same way, but has no expiry.
 """
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -13,6 +14,7 @@ import numpy as np
 from cellvpp.arrays import BoolArray, Float32Array, Float64Array, Int32Array, Int64Array, Selection
 from cellvpp.model.topology import Shard
 from cellvpp.protocol.gateway_frames import NO_LEASE, OFFLINE, Envelopes, Telemetry
+from cellvpp.simulator.fleet.carry_over import Match
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.network import Packet
 
@@ -25,20 +27,32 @@ class _SentRound(NamedTuple):
 
 
 class LiveEnvelopes:
-    """Tracks one shard."""
+    """Tracks one shard in one model version."""
 
-    def __init__(self, cluster: VirtualCluster, shard: Shard) -> None:
-        self.shard = shard
+    def __init__(
+        self, cluster: VirtualCluster, shard: Shard, predecessors: Sequence["LiveEnvelopes"] = ()
+    ) -> None:
+        self.shard, self._fleet = shard, cluster.fleet.machine
+        self.index = self._fleet.index
         simulation = cluster.fleet.machine.simulations[shard.id]
         self.homes, self._scopes = simulation.homes, simulation.gateways.scopes
         self._loop = cluster.loop
-        self._timing = cluster.scenario.timing
+        self._timing = self.index.timing
         self._rounds: list[_SentRound] = []
         self._settled_ids = np.zeros(len(shard.homes), np.int64)
         self._default_ids = np.zeros(len(shard.homes), np.int64)
         self._newest_defaults_w = self.homes.leases.state.default_w.copy()  # as sent
+        for predecessor in predecessors:
+            self._inherit_rounds(predecessor)
         cluster.network.add_observer(Envelopes, self._add_round)
         cluster.network.add_observer(Telemetry, self._record_settled)
+
+    @property
+    def is_current(self) -> bool:
+        return self._fleet.index is self.index
+
+    def covers(self, frame: Envelopes | Telemetry) -> bool:
+        return (frame.shard, frame.model_version) == (self.shard.id, self.index.version)
 
     def compute_limits_w(self) -> Int32Array:
         """Return each home's maximum over its default and its live envelopes."""
@@ -49,13 +63,28 @@ class LiveEnvelopes:
             limits_w[:, sent.homes] = np.maximum(limits_w[:, sent.homes], sent.limits_w * is_live)
         return limits_w
 
+    def _inherit_rounds(self, old: "LiveEnvelopes") -> None:
+        """The rounds of another shard are older than every round of this one."""
+        match = Match.from_ids(old.shard.homes, self.shard.homes)
+        is_same_shard = old.shard.id == self.shard.id
+        self._settled_ids[match.new] = old._settled_ids[match.old] * is_same_shard
+        for sent in old._rounds:
+            limits_w = np.zeros((2, match.old_count), np.int32)
+            end_s = np.full(match.old_count, -np.inf)
+            limits_w[:, sent.homes] = sent.limits_w
+            end_s[sent.homes] = np.where(old._find_live(sent), sent.live_until_s, -np.inf)
+            lease_id = sent.lease_id * is_same_shard
+            self._rounds.append(
+                _SentRound(lease_id, match.new, limits_w[:, match.old], end_s[match.old])
+            )
+
     def _find_live(self, sent: _SentRound) -> BoolArray:
         is_unreleased = self._settled_ids[sent.homes] <= sent.lease_id
         return is_unreleased & (sent.live_until_s > self._loop.now_s)
 
     def _add_round(self, packet: Packet) -> None:
         frame: Envelopes = packet.message
-        if frame.shard != self.shard.id:
+        if not self.covers(frame):
             return
         lease_id, homes = frame.lease_id.pack(), self._scopes[frame.gateway].homes
         end_s = self._compute_end_s(frame, frame.duration_s, self._timing.margins.settle_s)
@@ -92,7 +121,7 @@ class LiveEnvelopes:
 
     def _record_settled(self, packet: Packet) -> None:
         frame: Telemetry = packet.message
-        if frame.shard == self.shard.id:
+        if self.covers(frame):
             homes = self._scopes[frame.gateway].homes
             settled_ids = frame.pack_settled_ids() * (frame.status != OFFLINE)
             self._settled_ids[homes] = np.maximum(self._settled_ids[homes], settled_ids)

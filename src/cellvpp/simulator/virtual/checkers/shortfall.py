@@ -67,7 +67,7 @@ class ShortfallChecker:
 
     def _check_expiry(self, packet: Packet) -> None:
         frame: Setpoints = packet.message
-        timing, sequence = self._cluster.scenario.timing, frame.lease_id.sequence
+        timing, sequence = self._cluster.fleet.machine.index.timing, frame.lease_id.sequence
         slowest_rate = 1 - timing.margins.clock_drift
         posted_at_s = self._posted_at_s[self._request_ids[sequence]]
         target_end_s = posted_at_s + timing.target_validity_s / slowest_rate

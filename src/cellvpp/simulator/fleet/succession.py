@@ -1,0 +1,57 @@
+"""Hands a fleet's homes and events over to the simulations of the next model version."""
+
+from collections.abc import Mapping
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cellvpp.grid.ids import ABSENT, Axis
+from cellvpp.model.index import ModelIndex
+from cellvpp.simulator.field_events import DerateFeeders, FieldEvent, RebootDevices, SourceVoltage
+from cellvpp.simulator.fleet.carry_over import Match, StateCopier, match_devices
+from cellvpp.simulator.fleet.shard import ShardSimulation
+
+
+class ShardSuccession:
+    """Matches the homes when it is built, which any thread may do, and copies their state later."""
+
+    def __init__(self, predecessors: Mapping[int, ShardSimulation], new: ShardSimulation) -> None:
+        self._new = new
+        self._sources: list[tuple[ShardSimulation, StateCopier]] = []
+        for old in sorted(predecessors.values(), key=lambda old: old.shard.id != new.shard.id):
+            homes = Match.from_ids(old.shard.homes, new.shard.homes)
+            if (is_same_shard := old.shard.id == new.shard.id) or len(homes.new):
+                tables = old.homes.equipment.table, new.homes.equipment.table
+                matches = {
+                    "homes": homes,
+                    "cells": Match.from_ids(old.shard.cells, new.shard.cells),
+                    "devices": match_devices(homes, *tables),
+                }
+                self._sources.append((old, StateCopier(matches, is_same_shard)))
+
+    def carry_over_state(self) -> None:
+        """A home that this process did not simulate starts as a new one, with a default of zero."""
+        new, state = self._new, self._new.homes.leases.state
+        for limits_w in (state.default_w, state.held_w, state.applied_w, state.remembered_w):
+            limits_w[:] = 0
+        for old, copier in self._sources:
+            copier.copy_object(old.homes, new.homes)
+        old, copier = self._sources[0]
+        for gateway_id in old.gateways.members.keys() & new.gateways.members.keys():
+            old_gateway, gateway = (
+                old.gateways.members[gateway_id],
+                new.gateways.members[gateway_id],
+            )
+            copier.copy_object(old_gateway.telemetry, gateway.telemetry)
+
+
+def locate_targets(
+    event: FieldEvent, positions: NDArray[np.integer], first: ModelIndex, index: ModelIndex
+) -> NDArray[np.integer]:
+    """Return where `index` has the feeders or cells that are at `positions` in `first`."""
+    if index is first or isinstance(event, RebootDevices):
+        return positions
+    axis: Axis = "feeders" if isinstance(event, DerateFeeders | SourceVoltage) else "cells"
+    ids = np.asarray(getattr(first.ids, axis)).take(positions, mode="clip")
+    located = getattr(index.ids, axis).find_positions(ids)
+    return np.asarray(located[located != ABSENT])

@@ -1,0 +1,54 @@
+"""Plays a scenario's `apply_model` events through the API, as an operator would."""
+
+import asyncio
+import multiprocessing
+import tempfile
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from pathlib import Path
+
+from cellvpp.api import model_changes
+from cellvpp.api.client import Client
+from cellvpp.deployment.model_store import DirectoryStore
+from cellvpp.model.index import load_index, save_index
+from cellvpp.runtime.audit_clock import AuditClock
+from cellvpp.simulator.live.waiting import retry_request, sleep_until
+from cellvpp.simulator.model_events import ApplyModelEvent
+from cellvpp.simulator.scenario import Scenario
+
+
+async def play_model_events(
+    client: Client,
+    clock: AuditClock,
+    scenario: Scenario,
+    origin_s: float,
+    report_progress: Callable[[str], object],
+) -> None:
+    def report_line(line: str) -> None:
+        report_progress(f"{clock.read_s() - origin_s:8.3f} s  model {line}")
+
+    for event in sorted(scenario.model_events, key=lambda event: event.at_s):
+        await sleep_until(clock, origin_s + event.at_s)
+        with tempfile.TemporaryDirectory() as directory:
+            store = DirectoryStore(Path(directory))
+            active = await retry_request(partial(model_changes.fetch_model, client, store))
+            # The desk shares this event loop, so another process compiles.
+            pool = ProcessPoolExecutor(1, multiprocessing.get_context("spawn"))
+            job = pool.submit(_compile_event, event, active.digest, store, scenario.seed)
+            pool.shutdown(wait=False)
+            index = load_index(store, await asyncio.wrap_future(job))
+            report_line(f"version {index.version}: compiled")
+            view = await retry_request(
+                partial(model_changes.start_change, client, active, index, store, event.options)
+            )
+        change = await model_changes.follow_change(client, view, report_line)
+        if change.error:
+            report_line(f"{change.error}. {model_changes.format_blocking_homes(change)}")
+
+
+def _compile_event(event: ApplyModelEvent, digest: str, store: DirectoryStore, seed: int) -> str:
+    # Imported here so that only the compiling process loads Numba and Polars.
+    from cellvpp.simulator.model_edits import compile_event
+
+    return save_index(store, compile_event(event, load_index(store, digest), store, seed))

@@ -1,0 +1,67 @@
+"""A watched cluster of two shards, and the steps of a model change on it."""
+
+from cellvpp.audit.records import Lapses, Violation
+from cellvpp.consensus.timing import ConsensusTiming
+from cellvpp.grid.spec import GridSpec
+from cellvpp.model.index import load_index
+from cellvpp.protocol.model_change import ChangeOptions, ModelView
+from cellvpp.protocol.requests import ApplyModel, GetModel
+from cellvpp.simulator.model_edits import compile_event
+from cellvpp.simulator.model_events import ApplyModelEvent
+from cellvpp.simulator.scenario import ClusterTable, Scenario
+from cellvpp.simulator.virtual.checkers.promises import watch_promises
+from cellvpp.simulator.virtual.cluster import VirtualCluster
+from cellvpp.simulator.virtual.model_player import upload_model
+
+GRID = GridSpec(homes=120, cells=6, feeders=2)
+
+
+def start_cluster(*events, is_watched=True):
+    scenario = Scenario(grid=GRID, cluster=ClusterTable(separate_heads=True), events=events)
+    cluster = VirtualCluster(
+        scenario, consensus_timing=ConsensusTiming(heartbeat_s=0.2), shard_count=2
+    )
+    if is_watched:
+        watch_promises(cluster)
+    cluster.wait_until_ready()
+    cluster.run_for(8)
+    cluster.start_scenario()
+    return cluster
+
+
+def get_model(cluster):
+    return cluster.send_request(GetModel(), ModelView)
+
+
+def compile_change(cluster, **edits):
+    store = cluster.settings.store
+    active = load_index(store, get_model(cluster).digest)
+    return compile_event(ApplyModelEvent(at_s=0, **edits), active, store, seed=0)
+
+
+def start_change(cluster, index, **options):
+    upload_model(cluster, index)
+    request = ApplyModel(index.digest, f"change-{cluster.loop.now_s}", ChangeOptions(**options))
+    return cluster.send_request(request, ModelView)
+
+
+def wait_for_stage(cluster, *stages):
+    for _ in range(200):
+        view = get_model(cluster)
+        if isinstance(view, ModelView) and view.change.stage in (*stages, "active", "aborted"):
+            assert view.change.stage in stages, view
+            return view.change
+        cluster.run_for(0.5)
+    raise AssertionError(view)
+
+
+def apply_change(cluster, **edits):
+    index = compile_change(cluster, **edits)
+    start_change(cluster, index)
+    wait_for_stage(cluster, "active")
+    return index
+
+
+def list_faults(cluster, record_types=(Violation, Lapses)):
+    records = cluster.environment.field_records
+    return [record for _, record in records if isinstance(record, record_types)]
