@@ -124,11 +124,13 @@ class Process:
 
 
 class Cluster:
-    def __init__(self, seed=0, node_count=3, replica_count=3, shard_count=1, **timing):
+    def __init__(
+        self, seed=0, node_count=3, replica_count=3, shard_count=1, site_count=1, **timing
+    ):
         self.random = Random(seed)
         self.timing = ConsensusTiming(**timing)
         self.shards = create_shards([100] * shard_count)
-        self.infos = [create_node_info(node) for node in range(node_count)]
+        self.infos = [create_node_info(node, site_count) for node in range(node_count)]
         self.placement = place_groups(self.shards, self.infos, replica_count)
         self.histories = defaultdict(History)
         self.disks = defaultdict(VirtualDisk)

@@ -18,7 +18,11 @@ from typing import NamedTuple
 import msgspec
 
 from cellvpp.consensus import reconfiguration
-from cellvpp.consensus.membership import Member, create_unanimous_membership
+from cellvpp.consensus.membership import (
+    Member,
+    create_reformed_membership,
+    create_unanimous_membership,
+)
 from cellvpp.consensus.outbox import Outbox
 from cellvpp.consensus.replica import Replica
 from cellvpp.consensus.storage import RecoveredState, StoredGroup
@@ -37,6 +41,9 @@ class Bounds(NamedTuple):
     defers_sync: bool = False  # a leader's or candidate's own fsync is a separate step
     moves_replica: bool = False  # the last replica moves to a spare node
     restarts_first: bool = False  # no campaign or reconfiguration precedes the last restart
+    down_nodes: tuple[int, ...] = ()  # which any other leader may demote, though they still run
+    max_log_length: int = 99  # no reconfiguration beyond it, since seal and unseal can alternate
+    is_sealed: bool = False  # at the start, without `down_nodes`
 
 
 CONFIGURATIONS = {
@@ -46,6 +53,11 @@ CONFIGURATIONS = {
     "three-unsynced": Bounds(3, 1, 1, 1, proposal_count=1, defers_sync=True),
     "three-first-boot": Bounds(3, 2, 1, 1, is_formed=False),
     "three-moving": Bounds(3, 1, 1, 1, moves_replica=True),
+    "three-sealing": Bounds(3, 2, 1, 1, down_nodes=(2,), max_log_length=4),
+    "three-unsealing": Bounds(3, 2, 2, 1, down_nodes=(2,), max_log_length=6, is_sealed=True),
+    "three-seal-cycle": Bounds(3, 1, 2, 1, down_nodes=(2,), max_log_length=8),
+    "five-sealing": Bounds(5, 1, 1, 1, down_nodes=(3, 4), max_log_length=5),
+    "five-unsealing": Bounds(5, 1, 2, 2, down_nodes=(3, 4), max_log_length=7, is_sealed=True),
     "five-one": Bounds(5, 1, 1, 1),
     "five-minority": Bounds(5, 1, 2, 2, restarts_first=True),
     "five-majority": Bounds(5, 1, 3, 2, restarts_first=True),
@@ -202,6 +214,15 @@ class Model:
                 leader, _ = self.call_process(leader, "sync_disk")
                 leader, follower = self.exchange_messages(leader, state.processes[node])
                 state = self.apply_changes(state, {0: leader, node: follower})
+        return self.seal_group(state) if self.bounds.is_sealed else state
+
+    def seal_group(self, state):
+        while not self.processes[leader := state.processes[0]].replica.log.membership.is_sealed:
+            step = self.list_changes(leader)[-1]
+            leader, _ = self.call_process(leader, "change_membership", step)
+            for node in sorted(set(self.nodes[1:]).difference(self.bounds.down_nodes)):
+                leader, follower = self.exchange_messages(leader, state.processes[node])
+                state = self.apply_changes(state, {0: leader, node: follower})
         return state
 
     def list_steps(self, state):
@@ -235,9 +256,9 @@ class Model:
         if state.campaign_count < self.bounds.campaign_count:
             counted = state._replace(campaign_count=state.campaign_count + 1)
             membership = process.replica.log.membership
-            nodes = membership.nodes or range(self.bounds.replica_count)
+            nodes = membership.reformation_nodes or range(self.bounds.replica_count)
             members = [self.processes[state.processes[node]].identity for node in nodes]
-            for electorate in (membership, self.create_electorate(members)):
+            for electorate in (membership, self.create_electorate(membership, members)):
                 if process.identity in electorate.voters:
                     yield ("start_campaign", electorate), counted
         if is_serving:
@@ -247,10 +268,13 @@ class Model:
     def list_changes(self, index):
         process = self.processes[index]
         leader, membership = process.replica.leader, process.replica.log.membership
-        if not leader.is_membership_committed:
+        is_log_full = process.replica.log.last_index >= self.bounds.max_log_length
+        if is_log_full or not leader.is_membership_committed:
             return []
         node, followers = process.identity.node, leader.list_current_followers()
-        return [*reconfiguration.list_steps(membership, self.target, node, followers, self.nodes)]
+        down_nodes = [other for other in self.bounds.down_nodes if other != node]
+        arguments = membership, self.target, node, followers, self.nodes, down_nodes
+        return list(reconfiguration.list_steps(*arguments))
 
     def may_restart(self, state, node):
         """The followers that stay are symmetric, so their first restarts go in index order."""
@@ -258,8 +282,8 @@ class Model:
             return True
         return self.processes[state.processes[node - 1]].identity.incarnation > 0
 
-    def create_electorate(self, members):
-        return create_unanimous_membership(members)
+    def create_electorate(self, membership, members):
+        return create_reformed_membership(membership, members)
 
     def create_identity(self, previous):
         return Member(previous.node, previous.incarnation + 1)

@@ -1,11 +1,15 @@
 """Small bounds of the exhaustive search, and one weakened rule at a time."""
 
 import pytest
+from msgspec.structs import replace
 
 from cellvpp.consensus import reconfiguration
 from cellvpp.consensus.membership import Membership
 from tests.consensus.cluster import ViolationError
 from tests.consensus.model_check import Bounds, Model
+
+SEALING = Bounds(3, 2, 1, 1, down_nodes=(2,), max_log_length=3)
+UNSEALING = Bounds(3, 1, 1, 1, down_nodes=(2,), max_log_length=6, is_sealed=True)
 
 
 @pytest.mark.parametrize(
@@ -22,7 +26,7 @@ def test_trusting_the_disk_is_unsafe(monkeypatch):
 
 
 def test_replacing_an_incarnation_in_one_step_is_unsafe(monkeypatch):
-    def list_swaps(membership, target, leader, followers, reachable_nodes):
+    def list_swaps(membership, target, leader, followers, reachable_nodes, down_nodes):
         for member in set(followers).difference(membership.voters):
             voters = (member if voter.node == member.node else voter for voter in membership.voters)
             yield Membership(membership.nodes, tuple(voters))
@@ -33,12 +37,41 @@ def test_replacing_an_incarnation_in_one_step_is_unsafe(monkeypatch):
 
 
 def test_reformation_by_a_majority_is_unsafe(monkeypatch):
-    def create_electorate(_, members):
+    def create_electorate(_, membership, members):
         return Membership((0, 1, 2), tuple(members))
 
     monkeypatch.setattr(Model, "create_electorate", create_electorate)
     with pytest.raises(ViolationError):
         Model(Bounds(3, 1, 2, 1, proposal_count=1, restarts_first=True)).count_states()
+
+
+def test_sealing_and_unsealing_are_safe_in_every_state():
+    assert Model(UNSEALING._replace(is_sealed=False)).count_states() > 5_000
+
+
+def seal_while_demoting(membership, step, followers):
+    return replace(step, is_sealed=True) if len(step.voters) < len(membership.voters) else step
+
+
+def promote_while_unsealing(membership, step, followers):
+    learners = [member for member in followers if member.node not in dict(membership.voters)]
+    return replace(step, voters=(*step.voters, *learners)) if membership.is_sealed else step
+
+
+@pytest.mark.parametrize(
+    ("mutate_step", "bounds"),
+    [(seal_while_demoting, SEALING), (promote_while_unsealing, UNSEALING)],
+)
+def test_changing_the_seal_and_a_voter_in_one_step_is_unsafe(monkeypatch, mutate_step, bounds):
+    list_steps = reconfiguration.list_steps
+
+    def list_mutated_steps(membership, target, leader, followers, *arguments):
+        for step in list_steps(membership, target, leader, followers, *arguments):
+            yield mutate_step(membership, step, followers)
+
+    monkeypatch.setattr(reconfiguration, "list_steps", list_mutated_steps)
+    with pytest.raises(ViolationError):
+        Model(bounds).count_states()
 
 
 def test_majority_of_damaged_disks_is_outside_the_guarantee():

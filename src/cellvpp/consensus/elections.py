@@ -9,7 +9,11 @@ from random import Random
 from typing import Final
 
 from cellvpp.consensus.directory import Directory
-from cellvpp.consensus.membership import Membership, create_unanimous_membership
+from cellvpp.consensus.membership import (
+    Membership,
+    create_reformed_membership,
+    create_unanimous_membership,
+)
 from cellvpp.consensus.messages import VoteRequest
 from cellvpp.consensus.peers import DISTANT_PERIOD_TICKS, Peers
 from cellvpp.consensus.replica import Replica
@@ -163,15 +167,21 @@ class Elections:
 
     def _have_old_leases_expired(self, electorate: Membership) -> bool:
         """Return whether no lease of the earlier incarnations of these nodes can be live."""
-        return min(map(self._peers.get_state_age_s, electorate.nodes)) >= self.lease_expiry_s
+        ages_s = map(self._peers.get_state_age_s, electorate.reformation_nodes)
+        return min(ages_s) >= self.lease_expiry_s
 
     def _plan_reformation(self, replica: Replica) -> Membership | None:
-        """Return the present incarnations of all the group's nodes, if all are reachable."""
-        peers, nodes = self._peers, self._list_nodes(replica)
-        missing = {node for node in nodes if not peers.is_reachable(node)}
+        """Return the present incarnations of the required nodes, if all are reachable or lost."""
+        peers, membership, nodes = self._peers, replica.log.membership, self._list_nodes(replica)
+        required_nodes = membership.reformation_nodes or nodes
+        missing = {node for node in required_nodes if not peers.is_reachable(node)}
         if not missing <= self._lost_nodes or not self._has_heard_cluster():
             return None
-        electorate = create_unanimous_membership(peers.list_reachable_members(nodes))
+        if missing:
+            electorate = create_unanimous_membership(peers.list_reachable_members(nodes))
+        else:
+            members = peers.list_reachable_members(required_nodes)
+            electorate = create_reformed_membership(membership, members)
         return electorate if peers.identity in electorate.voters else None
 
     def _list_nodes(self, replica: Replica) -> tuple[int, ...]:

@@ -71,10 +71,12 @@ def _describe_group(
     if head is not None and not non_voters:
         return "healthy", ""
     down_nodes = {node for node in non_voters if not peers.is_reachable(node)}
-    if down_nodes and not peers.has_quorum(membership):
+    awaited_nodes = down_nodes.intersection(membership.reformation_nodes)
+    if awaited_nodes and not peers.has_quorum(membership):
         return "waiting", (
-            f"no quorum: start or reconnect {_format_nodes(down_nodes)}; after a permanent loss, "
-            "`cellvpp recover` continues from the remaining logs and may lose accepted dispatches"
+            f"no quorum: start or reconnect {_format_nodes(awaited_nodes)}; "
+            "after a permanent loss, `cellvpp recover` continues from the remaining logs "
+            "and may lose accepted dispatches"
         )
     if head is None:
         return "electing", "enough replicas are reachable to elect a head"

@@ -112,7 +112,15 @@ class Maintenance:
         target = self._directory.targets[replica.group]
         reachable_nodes = set(filter(peers.is_reachable, [*target, *membership.nodes]))
         followers = leader.list_current_followers()
-        steps = list_steps(membership, target, peers.identity.node, followers, reachable_nodes)
+        down_nodes = [
+            node
+            for node in membership.nodes
+            if node not in reachable_nodes
+            and peers.get_state_age_s(node) >= self._timing.seal_after_s
+        ]
+        steps = list_steps(
+            membership, target, peers.identity.node, followers, reachable_nodes, down_nodes
+        )
         step = next(filter(peers.has_quorum, steps), None)
         if step is None:
             return

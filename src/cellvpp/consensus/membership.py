@@ -18,11 +18,20 @@ class Membership(msgspec.Struct, frozen=True, array_like=True):
 
     Every node in `nodes` receives the log. One whose present incarnation is not in `voters` is a
     learner. `is_unanimous` marks the first configuration after a re-formation.
+
+    In a configuration that `is_sealed`, every commit needs every voter, and the voters cannot
+    change. No quorum can then exist without them, so their nodes may re-form without the learners.
     """
 
     nodes: tuple[int, ...] = ()
     voters: tuple[Member, ...] = ()
     is_unanimous: bool = False
+    is_sealed: bool = False
+
+    @property
+    def reformation_nodes(self) -> tuple[int, ...]:
+        """The nodes that must all take part in a re-formation."""
+        return tuple(voter.node for voter in self.voters) if self.is_sealed else self.nodes
 
     @property
     def quorum_size(self) -> int:
@@ -31,7 +40,7 @@ class Membership(msgspec.Struct, frozen=True, array_like=True):
         The second bound keeps an entry on 3 of 5 disks while two restarted voters are replaced.
         """
         voter_count = len(self.voters)
-        if self.is_unanimous:
+        if self.is_unanimous or self.is_sealed:
             return voter_count
         return max(voter_count // 2 + 1, min((len(self.nodes) + 1) // 2, voter_count))
 
@@ -40,3 +49,10 @@ def create_unanimous_membership(members: Iterable[Member]) -> Membership:
     """Return the configuration with which `members` re-form a group that has lost its quorum."""
     voters = tuple(sorted(members))
     return Membership(tuple(voter.node for voter in voters), voters, is_unanimous=True)
+
+
+def create_reformed_membership(previous: Membership, members: Iterable[Member]) -> Membership:
+    """Like `create_unanimous_membership`, but a sealed group keeps its seal and its learners."""
+    if previous.is_sealed:
+        return Membership(previous.nodes, tuple(sorted(members)), is_unanimous=True, is_sealed=True)
+    return create_unanimous_membership(members)

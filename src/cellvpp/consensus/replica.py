@@ -4,11 +4,13 @@
         ^------------- a higher term, or an append of the same term -------------'
 
 A campaign names the incarnations whose votes it needs: the voters in the candidate's log or, to
-re-form a group whose majority has restarted, the present incarnations of all its nodes.
+re-form a group whose majority has restarted, the present incarnations of `reformation_nodes`.
 """
 
 from dataclasses import dataclass, field
 from typing import Final
+
+from msgspec.structs import replace
 
 from cellvpp.consensus.leader import Leader
 from cellvpp.consensus.log import Log
@@ -194,7 +196,7 @@ class Replica:
         """Serve, unless a re-formation has first to commit its return to majority quorums."""
         membership = self.log.membership
         if membership.is_unanimous:
-            leader.change_membership(Membership(membership.nodes, membership.voters))
+            leader.change_membership(replace(membership, is_unanimous=False))
         else:
             leader.is_serving = True
             self.machine.start_leading(self.term)

@@ -20,6 +20,7 @@ class ConsensusTiming(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     disk_timeout_s: float = 10.0  # a node whose write takes longer withdraws until it completes
     head_return_s: float = 5.0  # how long a node must be reachable before heads move to it
     head_move_interval_s: float = 0.2
+    seal_after_s: float = 2.0  # how long a group must have no spare voter before it is sealed
     replace_after_s: float = 60.0  # how long a node must be down before its replicas move
 
     def __post_init__(self) -> None:

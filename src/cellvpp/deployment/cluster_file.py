@@ -80,6 +80,7 @@ class ClusterConfig(Table, frozen=True, kw_only=True):
     revoked_nodes: tuple[int, ...] = ()  # refused despite a valid certificate
     replicas: int
     placement: tuple[tuple[int, ...], ...]
+    head_sites: tuple[str, ...] = ()  # by group, the site of its gateways or of the desk
     consensus_timing: ConsensusTiming = ConsensusTiming()  # a rolling restart can change it
     nodes: tuple[NodeConfig, ...]
     gateways: tuple[GatewayConfig, ...]

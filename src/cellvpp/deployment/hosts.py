@@ -2,6 +2,7 @@
 
 import secrets
 import tempfile
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from itertools import pairwise
@@ -25,7 +26,7 @@ from cellvpp.grid.source import open_grid
 from cellvpp.model.build.preparation import prepare_grid
 from cellvpp.model.index import save_index
 from cellvpp.model.sharding import choose_shard_count, split_into_shards
-from cellvpp.model.topology import Shard
+from cellvpp.model.topology import DISPATCHER_GROUP, Shard
 from cellvpp.runtime.transport.sockets import Port
 
 DEFAULT_PORT: Final = 7400
@@ -53,6 +54,7 @@ class Host(Table, frozen=True):
     nodes: ProcessCount = 1
     fleets: ProcessCount = 0
     gateways: tuple[CellRange, ...] = ()
+    desk: bool = False  # the desk posts from this host's site
     port: Port = DEFAULT_PORT
     api_port: Port = DEFAULT_API_PORT
 
@@ -71,6 +73,8 @@ class HostsFile(Table, frozen=True):
         for previous, name in pairwise(names):
             if name == previous:
                 raise InputError(f"host {name} is listed twice")
+        if len(desk_sites := sorted({host.site for host in self.hosts if host.desk})) > 1:
+            raise InputError(f"desk = true must be set in one site only, not in {desk_sites}")
 
 
 @contextmanager
@@ -109,15 +113,18 @@ def create_cluster_config(
         source.layout, len(nodes), spec.cells_per_group
     )
     shards = split_into_shards(source.layout, shard_count)
-    placement = place_groups(shards, nodes, spec.replicas, spec.separate_heads)
+    gateways = _list_gateways(hosts, shards)
+    head_sites = _list_head_sites(hosts, shards, gateways)
+    placement = place_groups(shards, nodes, spec.replicas, spec.separate_heads, head_sites)
     config = ClusterConfig(
         cluster_id=secrets.token_hex(16),
         model_digest="",
         tls=tls,
         replicas=spec.replicas,
         placement=tuple(placement[group] for group in sorted(placement)),
+        head_sites=head_sites,
         nodes=nodes,
-        gateways=_list_gateways(hosts, shards),
+        gateways=gateways,
     )
     # Imported here because Numba loads slowly, and `grow` and `rekey` compile nothing.
     from cellvpp.model.compiler import compile_model
@@ -153,6 +160,23 @@ def _list_gateways(hosts: Sequence[Host], shards: Sequence[Shard]) -> tuple[Gate
         GatewayConfig(gateway_id, *fields, is_external=not fleet_hosts)
         for gateway_id, fields in enumerate(ranges)
     )
+
+
+def _list_head_sites(
+    hosts: Sequence[Host], shards: Sequence[Shard], gateways: Sequence[GatewayConfig]
+) -> tuple[str, ...]:
+    """Return by group the site of the desk, or of the gateways with most of the shard's cells."""
+    if len({host.site for host in hosts if host.nodes}) == 1:
+        return ()
+    host_sites = {host.name: host.site for host in hosts}
+    cell_sites = [
+        host_sites[gateway.host] for gateway in gateways for _ in range(gateway.cell_count)
+    ]
+    sites = {DISPATCHER_GROUP: next((host for host in hosts if host.desk), hosts[0]).site}
+    for shard in shards:
+        [(site, _)] = Counter(cell_sites[cell] for cell in shard.cells).most_common(1)
+        sites[shard.feeder_group] = sites[shard.cell_group] = site
+    return tuple(sites[group] for group in sorted(sites))
 
 
 def _check_coverage(ranges: Sequence[tuple[int, int, str]], total_cell_count: int) -> None:

@@ -7,9 +7,10 @@ groups that it leads towards it. No operation needs a quorum to start.
 from typing import Final
 
 from cellvpp.consensus.host import ReplicaHost
-from cellvpp.control.cluster.placement import adapt_placement
+from cellvpp.control.cluster.placement import adapt_placement, extend_dispatcher_group
 from cellvpp.control.host.settings import NodeInfo, NodeSettings
 from cellvpp.errors import InputError
+from cellvpp.model.topology import DISPATCHER_GROUP
 
 REVIEW_INTERVAL_S: Final = 1.0
 
@@ -28,7 +29,7 @@ class ClusterOperations:
         self._peers = replicas.peers
         self._initial_nodes = {node for nodes in settings.placement.values() for node in nodes}
         self._replica_count = max(map(len, settings.placement.values()))
-        self._eligible_nodes = sorted(self._initial_nodes)
+        self._reviewed_nodes: tuple[list[int], list[int]] | None = None
         self._next_review_s = float("-inf")
         for node in settings.nodes:
             self.register_node(node)
@@ -44,10 +45,20 @@ class ClusterOperations:
             return
         self._next_review_s = now_s + REVIEW_INTERVAL_S
         eligible_nodes = self._list_eligible_nodes()
-        if eligible_nodes and eligible_nodes != self._eligible_nodes:
-            self._eligible_nodes = eligible_nodes
+        down_nodes = [
+            node
+            for node in sorted(self.nodes.keys() - eligible_nodes)
+            if not self._peers.is_drained(node)
+        ]
+        if eligible_nodes and (eligible_nodes, down_nodes) != self._reviewed_nodes:
+            self._reviewed_nodes = eligible_nodes, down_nodes
             settings, nodes = self._settings, [self.nodes[node] for node in eligible_nodes]
-            targets = adapt_placement(settings.placement, settings.topology.shards, nodes)
+            targets = adapt_placement(
+                settings.placement, settings.topology.shards, nodes, settings.head_sites
+            )
+            targets[DISPATCHER_GROUP] = extend_dispatcher_group(
+                targets[DISPATCHER_GROUP], nodes, [self.nodes[node] for node in down_nodes]
+            )
             self._replicas.set_targets(targets)
 
     def set_drained(self, node: int, is_drained: bool) -> None:

@@ -1,11 +1,11 @@
 """Which nodes hold each group's replicas, in the order in which they should lead it.
 
-A shard's two groups share their nodes, so each node builds only the grid of its own shards. Both
+A shard's two groups share their nodes, so each node builds only the grid of its own shards. All
 functions are deterministic: nodes that agree on their arguments need no coordinator.
 """
 
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Final, Protocol
 
 from cellvpp.errors import InputError
@@ -14,6 +14,7 @@ from cellvpp.model.topology import DISPATCHER_GROUP, Shard
 Placement = dict[int, tuple[int, ...]]
 
 REPLICA_COUNTS: Final = (3, 5)
+MAX_DISPATCHER_REPLICA_COUNT: Final = 9  # three in each of three sites
 DISPATCHER_WEIGHT: Final = 1  # it has no devices, so it goes to the least loaded nodes
 
 
@@ -71,11 +72,16 @@ class _Balancer:
             members[index] = self.choose_node([member, *new_nodes], others)
             loads[members[index]] += weight
 
-    def move_head(self, members: list[int], weight: int) -> None:
-        """Put first the member that heads the fewest other devices."""
-        self.head_loads[members[0]] -= weight
-        head = min(members, key=self.head_loads.__getitem__)
+    def choose_head(self, options: Iterable[int], weight: int, site: str | None) -> int:
+        """Return the option that heads the fewest devices, in `site` if any is there."""
+        head = min(options, key=lambda node: (self.sites[node] != site, self.head_loads[node]))
         self.head_loads[head] += weight
+        return head
+
+    def move_head(self, members: list[int], weight: int, site: str | None) -> None:
+        """Put first the member that `choose_head` prefers."""
+        self.head_loads[members[0]] -= weight
+        head = self.choose_head(members, weight, site)
         members.insert(0, members.pop(members.index(head)))
 
 
@@ -84,17 +90,22 @@ def place_groups(
     nodes: Sequence[Location],
     replica_count: int,
     separate_heads: bool = False,
+    head_sites: Sequence[str] = (),
 ) -> Placement:
-    """Return the first placement. With three sites or more, none holds a group's majority."""
+    """Return the first placement. With three sites or more, none holds a group's majority.
+
+    `head_sites` is empty, or has the preferred site of each group's head.
+    """
     if replica_count not in REPLICA_COUNTS:
         raise InputError(f"replicas must be 3 or 5, not {replica_count}")
     if len(nodes) < replica_count:
         raise InputError(f"{replica_count} replicas need {replica_count} nodes, not {len(nodes)}")
     balancer, weights = _Balancer(nodes), _get_weights(shards)
-    heads = {}
-    for group, weight in weights.items():
-        heads[group] = min(balancer.sites, key=balancer.head_loads.__getitem__)
-        balancer.head_loads[heads[group]] += weight
+    sites = dict(enumerate(head_sites))
+    heads = {
+        group: balancer.choose_head(balancer.sites, weight, sites.get(group))
+        for group, weight in weights.items()
+    }
     balancer.replica_loads.update(balancer.head_loads)
     successions: Counter[tuple[int, int]] = Counter()
     members = {}
@@ -119,7 +130,10 @@ def place_groups(
 
 
 def adapt_placement(
-    initial: Mapping[int, Sequence[int]], shards: Sequence[Shard], nodes: Sequence[Location]
+    initial: Mapping[int, Sequence[int]],
+    shards: Sequence[Shard],
+    nodes: Sequence[Location],
+    head_sites: Sequence[str] = (),
 ) -> Placement:
     """Return `initial` with few changes: off the nodes not in `nodes`, and on to the new ones.
 
@@ -135,16 +149,34 @@ def adapt_placement(
     for group, weight in weights.items():
         members[group] = balancer.choose_nodes(members[group], len(initial[group]), weight)
     if new_nodes:
+        sites = dict(enumerate(head_sites))
         for group, weight in weights.items():
             balancer.move_replicas(members[group], weight, new_nodes)
             balancer.head_loads[members[group][0]] += weight
         for group, weight in [*weights.items()] * 2:  # the second pass corrects the first's order
-            balancer.move_head(members[group], weight)
+            balancer.move_head(members[group], weight, sites.get(group))
     for group, chosen in members.items():
         absent_nodes = [node for node in initial[group] if node not in chosen]
         chosen += absent_nodes[: len(initial[group]) - len(chosen)]
     separate_heads = initial[shards[0].feeder_group][0] != initial[shards[0].cell_group][0]
     return _add_feeder_groups(members, shards, separate_heads)
+
+
+def extend_dispatcher_group(
+    members: Sequence[int], nodes: Sequence[Location], down_nodes: Sequence[Location]
+) -> tuple[int, ...]:
+    """Extend `members` until a majority survives the loss of any site and one more node.
+
+    Every shard depends on the dispatcher. If no replica count achieves that, return `members`.
+    """
+    all_nodes = _Balancer([*nodes, *down_nodes])
+    live_nodes = _Balancer(nodes)
+    for count in range(len(members), MAX_DISPATCHER_REPLICA_COUNT + 1, 2):
+        site_counts = Counter(all_nodes.sites[n] for n in all_nodes.choose_nodes([], count, 0))
+        if site_counts.total() == count and max(site_counts.values()) < count // 2:
+            kept = [node for node in members if node in live_nodes.sites]
+            return tuple(all_nodes.choose_nodes(live_nodes.choose_nodes(kept, count, 0), count, 0))
+    return tuple(members)
 
 
 def _get_weights(shards: Sequence[Shard]) -> dict[int, int]:

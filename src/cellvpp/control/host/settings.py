@@ -35,3 +35,4 @@ class NodeSettings:
     planning: Planning = field(default_factory=Planning)
     timing: Timing = field(default_factory=Timing)
     consensus_timing: ConsensusTiming = field(default_factory=ConsensusTiming)
+    head_sites: Sequence[str] = ()  # by group, the site in which its head should be

@@ -122,4 +122,5 @@ def _create_settings(
         planning=index.planning,
         timing=index.timing,
         consensus_timing=config.consensus_timing,
+        head_sites=config.head_sites,
     )

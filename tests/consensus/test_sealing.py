@@ -1,0 +1,49 @@
+"""A group without a spare voter is sealed, so that it survives the restart of another node."""
+
+import pytest
+
+from cellvpp.simulator.virtual.disk import VirtualDisk
+from tests.consensus.cluster import start_cluster
+
+
+def start_sealed_cluster(replica_count=3):
+    cluster = start_cluster(0, replica_count, replica_count)
+    for node in cluster.placement[0][replica_count // 2 + 1 :]:
+        cluster.isolate_node(node)
+    cluster.run_for(3.0)
+    cluster.commit_command()
+    return cluster
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+@pytest.mark.parametrize("rank", [0, 1])
+@pytest.mark.parametrize("is_disk_lost", [False, True])
+def test_sealed_group_reforms_without_the_lost_minority(replica_count, rank, is_disk_lost):
+    cluster = start_sealed_cluster(replica_count)
+    cluster.restart_node(cluster.placement[0][rank], VirtualDisk() if is_disk_lost else None)
+    cluster.run_for(2.0)
+    cluster.commit_command()
+    assert len(cluster.get_machine(*cluster.list_servers()).commands) == 2
+
+
+def test_returned_node_votes_again_so_another_may_die():
+    cluster = start_sealed_cluster()
+    cluster.cut_links.clear()
+    cluster.run_until(cluster.is_healthy, 0.5)
+    cluster.kill_node(cluster.placement[0][0])
+    cluster.run_until(cluster.is_served, 1.0)
+    cluster.commit_command()
+
+
+def test_demoted_node_cannot_replace_a_voter_of_a_sealed_group():
+    cluster = start_sealed_cluster()
+    leader, follower, _ = cluster.placement[0]
+    cluster.kill_node(follower)
+    cluster.cut_links.clear()
+    cluster.run_for(5.0)
+    health = cluster.get_host(leader).describe_cluster().groups[0]
+    assert f"start or reconnect node {follower};" in health.detail
+    cluster.run_for(20.0)
+    cluster.processes[leader].operations.force_recovery([follower])
+    cluster.run_until(cluster.is_served, 1.0)
+    assert len(cluster.get_machine(*cluster.list_servers()).commands) == 1
