@@ -11,6 +11,7 @@ from cellvpp.simulator.virtual.disk import VirtualDisk
 from tests.consensus.cluster import start_cluster
 
 SHAPES = [(3, 3), (5, 5), (5, 3), (6, 5)]  # nodes and replicas
+FIRST_THREE_SITE_SEED = 100_000  # from here on, 9 nodes, all of which replicate the dispatcher
 FAULT_COUNT = 30
 
 
@@ -60,7 +61,16 @@ class FaultInjector:
             self.toggle_drain,
             *[self.repair_faults] * 4,
         ]
+        if self.cluster.infos[0].site != self.cluster.infos[1].site:
+            faults += [self.lose_site] * 3
         self.random.choice(faults)(node)
+
+    def lose_site(self, node):
+        cluster = self.cluster
+        fail_node = self.random.choice([cluster.kill_node, cluster.isolate_node])
+        for info in cluster.infos:
+            if info.site == cluster.infos[node].site:
+                fail_node(info.id)
 
     def start_node(self, node):
         disks = self.cluster.disks
@@ -130,8 +140,12 @@ def run_seed(seed):
     """Check safety under faults, and then that every group heals and commits."""
     node_count, replica_count = SHAPES[seed % len(SHAPES)]
     timing = {"replace_after_s": 1.5, "head_return_s": 0.5, "disk_timeout_s": 1.0}
+    timing["seal_after_s"] = (0.05, 0.3, 2.0)[seed % 3]
+    site_count = 1
+    if seed >= FIRST_THREE_SITE_SEED:
+        node_count, replica_count, site_count = 9, 3, 3
     with shrink_limits():
-        cluster = start_cluster(seed, node_count, replica_count, **timing)
+        cluster = start_cluster(seed, node_count, replica_count, site_count=site_count, **timing)
         cluster.start_load(0.07)
         injector = FaultInjector(cluster, replica_count)
         for _ in range(FAULT_COUNT):

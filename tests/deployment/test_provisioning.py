@@ -43,6 +43,15 @@ def test_each_host_gets_only_its_own_secrets(operator):
         assert path.stat().st_mode & 0o777 == (0o644 if is_public else 0o600)
 
 
+def test_heads_start_in_the_sites_of_their_gateways_and_of_the_desk(tmp_path):
+    field_host = {"name": "field", "site": "west", "nodes": 0, "fleets": 1}
+    desk_host = {"name": "desk", "site": "south", "nodes": 0, "desk": True}
+    assert run_init(tmp_path, [*NODE_HOSTS, field_host, desk_host]) == 0
+    config = ClusterDirectory(tmp_path / "operator").load_config()
+    dispatcher_site, *shard_sites = (config.nodes[nodes[0]].site for nodes in config.placement)
+    assert (dispatcher_site, set(shard_sites)) == ("south", {"west"})
+
+
 def test_imported_network_is_private_on_every_host(tmp_path):
     scenario = write_scenario(tmp_path, grid={"network": str(copy_example(tmp_path))})
     assert run_init(tmp_path, HOSTS, scenario) == 0

@@ -11,7 +11,8 @@ from cellvpp.consensus.outbox import Outbox
 from cellvpp.consensus.storage import DrainRecord, RecoveredState
 from cellvpp.consensus.timing import ConsensusTiming
 
-# No election depends on a peer that shares no group, so it gets fewer heartbeats.
+# No election depends on a peer that shares no group, so it gets fewer heartbeats. An idle one
+# gets a multiple of this period, so that all idle peers together cost about one message per tick.
 DISTANT_PERIOD_TICKS: Final = 10
 
 
@@ -20,6 +21,7 @@ class Peer:
     """Another node. It is reachable while each side hears the other."""
 
     changed_at_tick: int  # when `is_reachable` last changed
+    timeout_ticks: int  # the longest tolerated silence
     incarnation: int | None = None
     is_heard: bool = False
     is_reachable: bool = False
@@ -31,6 +33,7 @@ class Peer:
     promised_period_ticks: int = 1  # in this node's last heartbeat
     sequence: int = 0
     received_version: int = 0  # of its announcement
+    echoed_version: int = 0  # `received_version` in this node's last heartbeat
     confirmed_version: int = 0  # of this node's announcement
 
 
@@ -41,6 +44,7 @@ class Peers:
         self.identity = outbox.identity
         self.by_node: dict[int, Peer] = {}
         self.neighbours: set[int] = set()  # the nodes that share a group with this one
+        self.hub_node: int | None = None  # every node depends on it, so its links are never idle
         self.changed_nodes: set[int] = set()  # whose reachability or incarnation has changed
         self.tick_count = 0
         self.drain_counts = self._stored_drain_counts = recovered.drain_counts
@@ -55,7 +59,7 @@ class Peers:
 
     def add_node(self, node: int) -> None:
         if node != self.identity.node and node not in self.by_node:
-            self.by_node[node] = Peer(self.tick_count)
+            self.by_node[node] = Peer(self.tick_count, self._get_timeout_ticks(1))
 
     def get_incarnation(self, node: int) -> int | None:
         """Return the present incarnation of `node`, or None if it is unreachable."""
@@ -69,7 +73,7 @@ class Peers:
     def is_overdue(self, node: int) -> bool:
         """Return whether `node` is so late that another node may have found it unreachable."""
         peer = self.by_node.get(node)
-        return peer is not None and 2 * peer.silent_ticks > self._get_timeout_ticks(peer)
+        return peer is not None and 2 * peer.silent_ticks > peer.timeout_ticks
 
     def is_drained(self, node: int) -> bool:
         return self.drain_counts.get(node, 0) % 2 == 1
@@ -134,9 +138,12 @@ class Peers:
     def handle_tick(self) -> None:
         for node, peer in self.by_node.items():
             peer.silent_ticks += 1
-            if peer.silent_ticks > self._get_timeout_ticks(peer):
+            if peer.silent_ticks > peer.timeout_ticks:
                 self.suspect_node(node)
-            if (self.tick_count + node) % peer.promised_period_ticks == 0:
+            phase = self.tick_count + node
+            if phase % peer.promised_period_ticks == 0 or (
+                phase % DISTANT_PERIOD_TICKS == 0 and not self._is_idle(node, peer)
+            ):
                 self._send_heartbeat(node, peer)
         self.tick_count += 1
 
@@ -150,12 +157,13 @@ class Peers:
         """Return the sender's announcement if it is new."""
         self.add_node(node)
         peer = self.by_node[node]
+        timeout_ticks = self._get_timeout_ticks(heartbeat.period_ticks)
         if heartbeat.incarnation != peer.incarnation:
-            peer = self.by_node[node] = Peer(self.tick_count, heartbeat.incarnation)
+            peer = self.by_node[node] = Peer(self.tick_count, timeout_ticks, heartbeat.incarnation)
             self.changed_nodes.add(node)
         elif heartbeat.sequence <= peer.sequence:
             return None
-        peer.sequence, peer.silent_ticks = heartbeat.sequence, 0
+        peer.sequence, peer.silent_ticks, peer.timeout_ticks = heartbeat.sequence, 0, timeout_ticks
         peer.period_ticks, peer.confirmed_version = heartbeat.period_ticks, heartbeat.heard_version
         previous_state = peer.is_heard, peer.is_reachable
         peer.is_heard = True
@@ -171,9 +179,24 @@ class Peers:
         self.merge_drain_counts(announcement.drain_counts)
         return announcement
 
-    def _get_timeout_ticks(self, peer: Peer) -> int:
-        """Return the longest tolerated silence. A distant peer may miss only one heartbeat."""
-        return self._timing.missed_heartbeat_limit + 2 * (peer.period_ticks - 1)
+    def _get_timeout_ticks(self, period_ticks: int) -> int:
+        """A distant peer may miss only one heartbeat."""
+        return self._timing.missed_heartbeat_limit + 2 * (period_ticks - 1)
+
+    def _is_idle(self, node: int, peer: Peer) -> bool:
+        """Return whether neither side depends on the other, or has anything to tell it."""
+        return (
+            peer.is_reachable
+            and node not in self.neighbours
+            and self.hub_node not in (node, self.identity.node)
+            and peer.confirmed_version == self._announcement.version
+            and peer.echoed_version == peer.received_version
+        )
+
+    def _choose_period_ticks(self, node: int, peer: Peer) -> int:
+        if self._is_idle(node, peer):
+            return DISTANT_PERIOD_TICKS * max(len(self.by_node) // DISTANT_PERIOD_TICKS, 1)
+        return 1 if node in self.neighbours else DISTANT_PERIOD_TICKS
 
     def _set_reachable(self, node: int, peer: Peer, is_reachable: bool) -> None:
         if peer.is_reachable != is_reachable:
@@ -182,7 +205,8 @@ class Peers:
 
     def _send_heartbeat(self, node: int, peer: Peer) -> None:
         self._sequence += 1
-        peer.promised_period_ticks = 1 if node in self.neighbours else DISTANT_PERIOD_TICKS
+        peer.echoed_version = peer.received_version
+        peer.promised_period_ticks = self._choose_period_ticks(node, peer)
         needs_announcement = peer.is_heard and not (
             peer.is_reachable and peer.confirmed_version == self._announcement.version
         )

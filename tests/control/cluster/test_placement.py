@@ -3,7 +3,7 @@ from random import Random
 
 import pytest
 
-from cellvpp.control.cluster.placement import adapt_placement, place_groups
+from cellvpp.control.cluster.placement import adapt_placement, extend_dispatcher_group, place_groups
 from cellvpp.control.host.settings import NodeInfo
 from cellvpp.errors import InputError
 from tests.consensus.cluster import create_node_info, create_shards
@@ -80,6 +80,32 @@ def test_growth_balances_and_keeps_the_site_spread(replica_count):
     assert count_most_in_one_site(placement) == replica_count // 2
     assert compute_imbalance(placement, 12, replica_count) < 1.15
     assert compute_imbalance(placement, 12, 1) < 1.25
+
+
+@pytest.mark.parametrize(
+    ("node_count", "site_count", "expected_count"),
+    [(12, 1, 3), (12, 2, 3), (8, 3, 3), (9, 3, 9), (99, 3, 9), (12, 4, 7), (12, 5, 5)],
+)
+def test_dispatcher_gets_the_fewest_replicas_that_survive_a_site_and_a_node(
+    node_count, site_count, expected_count
+):
+    members = extend_dispatcher_group((2, 0, 1), create_nodes(node_count, site_count), [])
+    assert (members[:3], len(set(members))) == ((2, 0, 1), expected_count)
+
+
+def test_dispatcher_keeps_its_replica_count_while_a_site_is_down():
+    nodes = create_nodes(12)
+    live_nodes = [node for node in nodes if node.id % 3]
+    members = extend_dispatcher_group((1, 2, 4), live_nodes, nodes[::3])
+    assert [node % 3 == 0 for node in members] == [False] * 8 + [True]
+
+
+def test_heads_stay_in_their_sites_through_growth():
+    head_sites = [f"site{(group + 1) // 2 % 3}" for group in range(97)]
+    initial = place_groups(SHARDS, create_nodes(6), 3, head_sites=head_sites)
+    for placement in (initial, adapt_placement(initial, SHARDS, create_nodes(12), head_sites)):
+        assert [f"site{nodes[0] % 3}" for nodes in placement.values()] == head_sites
+        assert count_most_in_one_site(placement) == 1
 
 
 @pytest.mark.parametrize(

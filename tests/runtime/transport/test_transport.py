@@ -215,6 +215,21 @@ async def test_client_refuses_a_server_with_another_certificate(
 
 
 @run_async
+async def test_longer_keepalive_interval_extends_the_silence_timeout(port, short_timeouts):
+    async with create_server(port) as server:
+        _, writer = await asyncio.open_connection(LOOPBACK_ADDRESS, port)
+        writer.write(encode_frames([create_hello(NODE)]))
+        await wait_until(server.transport.list_peers)
+        server.transport.set_keepalive_interval(NODE, float("inf"))
+        established = server.transport._connections["urgent"][NODE]
+        await wait_until(lambda: established.silence_s > 2 * connection.SILENCE_TIMEOUT_S)
+        assert server.transport.list_peers() == [NODE]
+        server.transport.set_keepalive_interval(NODE, 0.0)
+        await wait_until(lambda: not server.transport.list_peers())
+        writer.close()
+
+
+@run_async
 async def test_silent_peer_is_unresponsive_before_its_connection_times_out(
     port, short_timeouts, monkeypatch
 ):

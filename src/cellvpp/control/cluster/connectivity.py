@@ -80,6 +80,7 @@ class Connectivity:
         """Update the declined groups. Call this before each `advance`."""
         if now_s >= self._next_review_s:
             self._next_review_s = now_s + REVIEW_INTERVAL_S
+            self._replicas.peers.hub_node = self._replicas.get_leader(DISPATCHER_GROUP)
             costs = self._find_unserved_groups(now_s)
             for group in self._overload.find_overloaded_groups(now_s):
                 # Both heads move, because a new cell head cannot renew without a new grant.

@@ -92,6 +92,7 @@ async def _serve_node(
         services = [
             runtime.transport.run(),
             runtime.monitor_gateways(),
+            runtime.adapt_keepalives(),
             runtime.metrics.sample_loop_lag(),
             serve_api(runtime, api_socket, tokens, endpoint.tls.api if endpoint.tls else None),
         ]

@@ -25,6 +25,8 @@ from cellvpp.runtime.wal.writer import LogWriter
 
 HAND_OFF_TIMEOUT_S: Final = 2.0
 _GATEWAY_POLL_INTERVAL_S: Final = 0.1
+_KEEPALIVE_REVIEW_INTERVAL_S: Final = 0.5
+_KEEPALIVE_TO_HEARTBEAT_RATIO: Final = 1.25  # above 1, so that a heartbeat replaces the keepalive
 _HAND_OFF_POLL_INTERVAL_S: Final = 0.02
 
 
@@ -111,6 +113,16 @@ class NodeRuntime(Driver):
                 self.deliver_input(self.node.report_gateway_connection, gateway_id, is_connected)
             reported_ids = silent_ids
             await asyncio.sleep(_GATEWAY_POLL_INTERVAL_S)
+
+    async def adapt_keepalives(self) -> None:
+        """Send a node keepalives no more often than heartbeats, whose periods both sides know."""
+        tick_s = self.node.settings.consensus_timing.heartbeat_s
+        while True:
+            for node_id, peer in self.node.replicas.peers.by_node.items():
+                period_s = tick_s * min(peer.period_ticks, peer.promised_period_ticks)
+                interval_s = _KEEPALIVE_TO_HEARTBEAT_RATIO * period_s
+                self.transport.set_keepalive_interval(Peer("node", node_id), interval_s)
+            await asyncio.sleep(_KEEPALIVE_REVIEW_INTERVAL_S)
 
     def handle_connect(self, hello: Hello) -> None:
         if hello.kind == "node":

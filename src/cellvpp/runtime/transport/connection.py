@@ -55,6 +55,7 @@ class Connection(asyncio.BufferedProtocol):
         self._reader = FrameReader(MAX_HELLO_BYTES)
         self._transport: asyncio.Transport | None = None
         self._rate_limiter: RateLimiter | None = None
+        self._keepalive_interval_s = KEEPALIVE_INTERVAL_S
         self._idle_s = 0.0  # since the last frame was sent
         self._is_throttled = False
         self._was_throttled = False  # since the last `check_liveness`
@@ -102,6 +103,13 @@ class Connection(asyncio.BufferedProtocol):
             token_count = len(messages) + len(frames) / BYTES_PER_TOKEN
             self._rate_limiter.add_tokens(ANSWERS_PER_FRAME * token_count)
 
+    def set_keepalive_interval(self, interval_s: float) -> None:
+        """Send and expect keepalives less often than by default. The peer must do the same."""
+        interval_s = max(interval_s, KEEPALIVE_INTERVAL_S)
+        if interval_s < self._keepalive_interval_s:
+            self.silence_s = 0.0
+        self._keepalive_interval_s = interval_s
+
     def check_liveness(self) -> None:
         """Send a keepalive if idle, and close if silent or throttled for too long.
 
@@ -110,11 +118,11 @@ class Connection(asyncio.BufferedProtocol):
         """
         elapsed_s = LIVENESS_CHECK_INTERVAL_S
         self._idle_s += elapsed_s
-        if self._idle_s >= KEEPALIVE_INTERVAL_S:
+        if self._idle_s >= self._keepalive_interval_s:
             self.send_messages(())
         self.silence_s += elapsed_s
-        if self.silence_s > SILENCE_TIMEOUT_S:
-            self.abort(TimeoutError(f"nothing received for {SILENCE_TIMEOUT_S} s"))
+        if self.silence_s > SILENCE_TIMEOUT_S and self.silence_s > 2 * self._keepalive_interval_s:
+            self.abort(TimeoutError(f"nothing received for {self.silence_s - elapsed_s} s"))
         self._throttled_s = self._throttled_s + elapsed_s if self._was_throttled else 0.0
         self._was_throttled = self._is_throttled
         if self._throttled_s > THROTTLE_TIMEOUT_S:

@@ -108,6 +108,11 @@ class Transport:
         connection = self._connections["urgent"].get(peer)
         return connection is not None and connection.silence_s <= MAX_KEEPALIVE_GAP_S
 
+    def set_keepalive_interval(self, peer: Peer, interval_s: float) -> None:
+        for by_peer in self._connections.values():
+            if connection := by_peer.get(peer):
+                connection.set_keepalive_interval(interval_s)
+
     def send_messages(self, peer: Peer, messages: Sequence[Any]) -> None:
         """Send `messages` as one batch per lane. The bulk lane is optional for a peer."""
         urgent_connection = self._connections["urgent"].get(peer)

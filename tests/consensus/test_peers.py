@@ -1,0 +1,18 @@
+"""Heartbeats between nodes that share no group."""
+
+from tests.consensus.cluster import start_cluster
+
+
+def test_idle_peers_get_few_heartbeats_but_the_hub_notices_their_loss_early():
+    cluster = start_cluster(0, 41, shard_count=41)
+    peers = cluster.get_host(0).peers
+    cluster.run_for(3.0)
+    hub, idle, *_ = sorted(peers.by_node.keys() - peers.neighbours)
+    assert peers.by_node[hub].period_ticks == peers.by_node[idle].period_ticks == 40
+    for process in cluster.processes.values():
+        process.host.peers.hub_node = hub
+    cluster.run_for(0.6)
+    cluster.kill_node(0)
+    cluster.run_until(lambda: not cluster.get_host(hub).peers.is_reachable(0), 1.25)
+    assert cluster.get_host(idle).peers.is_reachable(0)
+    cluster.run_until(lambda: not cluster.get_host(idle).peers.is_reachable(0), 4.0)
