@@ -18,7 +18,7 @@ from cellvpp.api.console_files import create_console_endpoints, create_static_en
 from cellvpp.api.endpoint import JSON_MEDIA_TYPE, Call, Endpoint, Services, create_json_response
 from cellvpp.api.errors import ApiError
 from cellvpp.api.openapi import create_openapi_document
-from cellvpp.api.routes import dispatches, grid, model, monitoring, operations
+from cellvpp.api.routes import dispatches, grid, limits, model, monitoring, operations
 from cellvpp.api.schemas import ErrorBody
 from cellvpp.api.validation import parse_body, parse_parameters
 from cellvpp.errors import InputError
@@ -30,6 +30,7 @@ ENDPOINTS: Final = (
     *grid.ENDPOINTS,
     *operations.ENDPOINTS,
     *model.ENDPOINTS,
+    *limits.ENDPOINTS,
 )
 _ERROR_HEADERS: Final = {
     401: {"www-authenticate": "Bearer"},
@@ -63,7 +64,8 @@ class RequestPipeline:
             self.connections.mark_as_writer((request.scope["client"], request.scope["server"]))
         parameters_type, body_type = endpoint.get_input_types()
         parameters = parse_parameters(request, parameters_type)
-        body = await parse_body(request, body_type, self.max_body_bytes) if body_type else None
+        max_body_bytes = endpoint.max_body_bytes or self.max_body_bytes
+        body = await parse_body(request, body_type, max_body_bytes) if body_type else None
         call = Call(self.services, parameters, body, request.headers, permissions)
         return await endpoint.handler(call)
 

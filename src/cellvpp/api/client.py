@@ -3,11 +3,12 @@
 import asyncio
 import contextlib
 import itertools
+import operator
 import secrets
 from collections.abc import AsyncGenerator, AsyncIterator, Collection
 from datetime import datetime
 from typing import Any, Final, Self, TypeVar
-from urllib.parse import urlencode
+from urllib.parse import quote, urlencode
 
 import msgspec
 
@@ -17,6 +18,7 @@ from cellvpp.api.failover import HEDGE_DELAY_S, RETRY_DELAY_S, TIMEOUT_S
 from cellvpp.api.session import ClusterSession
 from cellvpp.errors import InputError
 from cellvpp.protocol import views
+from cellvpp.protocol.limits import LimitList, LimitView
 from cellvpp.protocol.model_change import ChangeOptions, ModelView
 from cellvpp.runtime.credentials import ClientConfig
 
@@ -34,6 +36,10 @@ def _validate_input(input_type: type[StructT], **fields: Any) -> StructT:
             f"{name}={value!r}" for name, value in fields.items() if name in str(error)
         )
         raise InputError(f"invalid {values}: {error}") from error
+
+
+def _format_limit_path(name: str) -> str:
+    return f"/v1/limits/{quote(_validate_input(schemas.LimitParameters, name=name).name)}"
 
 
 def _check_stream_errors(errors: Collection[ApiError], node_count: int) -> None:
@@ -177,6 +183,15 @@ class Client:
     async def get_home(self, home_id: int) -> views.HomeView:
         return await self._get(f"/v1/homes/{home_id}", views.HomeView)
 
+    async def find_ids(self, axis: str, name: str) -> list[int]:
+        """Return the ids of the "feeders", "cells" or "homes" that have `name`, ignoring case."""
+        if axis == "feeders":
+            table = await self.list_feeders()
+            pairs = zip(table.id, table.name, strict=True)
+            return [feeder_id for feeder_id, other in pairs if other.casefold() == name.casefold()]
+        content = await self._session.send_request(f"/v1/{axis}?{urlencode({'name': name})}")
+        return [element["id"] for element in msgspec.json.decode(content)[axis]]
+
     async def get_status(self) -> views.Status:
         return await self._get("/v1/status", views.Status)
 
@@ -185,6 +200,39 @@ class Client:
         version = (await self.get_feeder(feeder_id)).rating_version
         body = _validate_input(schemas.Derate, factor=float(factor), rating_version=version)
         return await self._post(f"/v1/feeders/{feeder_id}/derate", body, views.FeederView)
+
+    async def list_limits(self) -> LimitList:
+        return await self._get("/v1/limits", LimitList)
+
+    async def get_limit(self, name: str) -> LimitView:
+        return await self._get(_format_limit_path(name), LimitView)
+
+    async def set_limit(
+        self,
+        name: str,
+        *,
+        feeders: Collection[int] = (),
+        cells: Collection[int] = (),
+        homes: Collection[int] = (),
+        export_limit_mw: float | None = None,
+        import_limit_mw: float | None = None,
+        expires_at: datetime | None = None,
+    ) -> LimitView:
+        """Create or replace a limit on the total net power of all the homes that the ids name."""
+        terms = _validate_input(
+            schemas.LimitTerms,
+            feeders=list(map(operator.index, feeders)),
+            cells=list(map(operator.index, cells)),
+            homes=list(map(operator.index, homes)),
+            export_limit_mw=None if export_limit_mw is None else float(export_limit_mw),
+            import_limit_mw=None if import_limit_mw is None else float(import_limit_mw),
+            expires_at=expires_at,
+        )
+        path, body = _format_limit_path(name), msgspec.json.encode(terms)
+        return msgspec.json.decode(await self._session.send_once("PUT", path, body), type=LimitView)
+
+    async def delete_limit(self, name: str) -> None:
+        await self._session.send_once("DELETE", _format_limit_path(name), None)
 
     async def confirm_disconnection(self, home_id: int) -> views.HomeView:
         path = f"/v1/homes/{home_id}/disconnection"
@@ -239,5 +287,5 @@ class Client:
         return msgspec.json.decode(await self._session.send_request(path), type=view_type)
 
     async def _post(self, path: str, body: schemas.Input, view_type: type[StructT]) -> StructT:
-        content = await self._session.post_once(path, msgspec.json.encode(body))
+        content = await self._session.send_once("POST", path, msgspec.json.encode(body))
         return msgspec.json.decode(content, type=view_type)

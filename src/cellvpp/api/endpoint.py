@@ -55,6 +55,7 @@ class Endpoint:
     handler: Callable[[Call[Any, Any]], Awaitable[Response]]
     response: type | str  # the struct that is returned as JSON, or another media type
     permission: Permission | None = "read"  # None needs no token
+    max_body_bytes: int | None = None  # instead of the server's limit
 
     def get_input_types(self) -> tuple[type[Input], type[Input] | type[bytearray] | None]:
         """Return the structs of the parameters and the body, from the handler's annotation."""

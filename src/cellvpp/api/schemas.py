@@ -13,6 +13,8 @@ MAX_TARGET_MW: Final = 1e6
 Index = Annotated[int, Meta(ge=0, le=2**53)]
 RequestId = Annotated[str, Meta(min_length=1, max_length=128)]
 TargetMw = Annotated[float, Meta(ge=-MAX_TARGET_MW, le=MAX_TARGET_MW)]
+LimitMw = Annotated[float, Meta(ge=0, le=MAX_TARGET_MW)]
+ElementIds = tuple[Annotated[int, Meta(ge=0, lt=2**31)], ...]
 Timestamp = Annotated[datetime, Meta(tz=True)]
 SimulationEventKind = Literal["start_cloud", "kill_head", "cut_cells"]
 
@@ -43,6 +45,33 @@ class Derate(Input, frozen=True):
 
     factor: Annotated[float, Meta(gt=0, le=1)]
     rating_version: Index | None = None
+
+
+class LimitTerms(Input, frozen=True):
+    """A limit on the total net power of all the homes that the ids name."""
+
+    feeders: ElementIds = ()
+    cells: ElementIds = ()
+    homes: ElementIds = ()
+    export_limit_mw: LimitMw | None = None
+    import_limit_mw: LimitMw | None = None
+    expires_at: Timestamp | None = None
+
+    def __post_init__(self) -> None:
+        if not (self.feeders or self.cells or self.homes):
+            raise ValueError("at least one id in `feeders`, `cells` or `homes` is required")
+        if self.export_limit_mw is None and self.import_limit_mw is None:
+            raise ValueError("`export_limit_mw` or `import_limit_mw` is required")
+
+
+class LimitParameters(Input, frozen=True):
+    name: Annotated[str, Meta(min_length=1, max_length=64)]
+
+    def __post_init__(self) -> None:
+        if not (self.name.isprintable() and self.name.strip(". ")) or "/" in self.name:
+            raise ValueError(
+                "`name` must be printable, without a slash, and not only dots or spaces"
+            )
 
 
 class Drain(Input, frozen=True):

@@ -102,11 +102,11 @@ class ClusterSession:
             self.preferred_url = answering_url
         return content
 
-    async def post_once(self, path: str, body: bytes) -> bytes:
-        """POST to one live node, with no retry: a late duplicate could undo a newer command."""
+    async def send_once(self, method: str, path: str, body: bytes | None) -> bytes:
+        """Send to one live node, with no retry: a late duplicate could undo a newer command."""
         await self.send_request("/v1/status")  # selects a node that accepts the token
         url = self.preferred_url
-        async with self._open_response(url, path, body, self._timeout_s) as response:
+        async with self._open_response(url, path, body, self._timeout_s, method) as response:
             return await response.read()
 
     async def send_in_turn(self, path: str, body: memoryview | None, node_count: int) -> bytes:
@@ -142,8 +142,9 @@ class ClusterSession:
         path: str,
         body: bytes | io.BytesIO | None,
         idle_timeout_s: float | None = None,
+        method: str | None = None,
     ) -> AsyncIterator[aiohttp.ClientResponse]:
-        method = "GET" if body is None else "POST"
+        method = method or ("GET" if body is None else "POST")
         timeout = aiohttp.ClientTimeout(connect=idle_timeout_s, sock_read=idle_timeout_s)
         try:
             async with self._http.request(

@@ -142,6 +142,13 @@ class FeederSample(ShardRecord, frozen=True):
     source_voltage_pu: float
 
 
+class LimitSample(ShardRecord, frozen=True):
+    """One physics step of the homes under a scenario's operator limit."""
+
+    name: str
+    power_w: Int64Array  # `cellvpp.audit.operator_limits` names its rows and columns
+
+
 class HomeNames(ShardRecord, frozen=True):
     """Recorded at the start of a traced run."""
 
@@ -179,6 +186,7 @@ FieldRecord = (
     | CellSummary
     | FeederSample
     | HomeNames
+    | LimitSample
     | TraceStep
     | ModelSwitch
 )

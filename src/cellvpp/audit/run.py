@@ -7,6 +7,7 @@ from cellvpp.audit.dispatch_order import check_order
 from cellvpp.audit.false_report import check_reports
 from cellvpp.audit.headroom import check_headroom
 from cellvpp.audit.lost_dispatch import check_durability
+from cellvpp.audit.operator_limits import find_limit_breaches
 from cellvpp.audit.records import Violation
 from cellvpp.audit.run_records import Counter, Finding, RunRecords
 from cellvpp.audit.scoring import IntervalScore, count_unforced_lapses, score_intervals
@@ -33,6 +34,7 @@ def audit_run(records: RunRecords) -> AuditResult:
     ]
     for check in (check_headroom, check_durability, check_order, check_reports):
         findings += check(records)
+    findings += find_limit_breaches(records)
     return AuditResult(
         score_intervals(records),
         findings,

@@ -10,6 +10,7 @@ import msgspec
 
 from cellvpp.audit.records import FieldRecord, ShardRecord
 from cellvpp.model.topology import Shard, Topology
+from cellvpp.protocol.limits import OperatorLimit
 from cellvpp.protocol.records import HeadroomRecord
 from cellvpp.protocol.timing import Timing
 from cellvpp.protocol.views import Report
@@ -24,6 +25,7 @@ Counter = Literal[
     "lost_dispatch",
     "dispatch_order",
     "false_report",
+    "operator_limit",
 ]
 
 
@@ -67,6 +69,15 @@ class DerateDelay(msgspec.Struct, frozen=True, tag=True):
     confirmed_s: float
 
 
+class LimitPeriod(msgspec.Struct, frozen=True, tag=True):
+    """An operator limit as its operator saw it. A later record of the same name replaces it."""
+
+    limit: OperatorLimit
+    met_s: float  # when the API first said so; infinite until then
+    lifted_s: float  # the earliest time of the request to lift it
+    is_delayed_by_fault: bool  # the scenario may have kept the cluster from sending it at once
+
+
 class LoggedShare(NamedTuple):
     """The sum of a shard's cell shares in one dispatch."""
 
@@ -100,6 +111,7 @@ class RunRecords:
     replica_logs: Sequence[ReplicaLog]
     outages: Sequence[NodeOutage] = ()
     derate_delays: Sequence[DerateDelay] = ()  # a derate that is not listed counts at once
+    limit_periods: Sequence[LimitPeriod] = ()
     clock_error_s: float = 0.0  # between the machines that wrote the records
 
     @property

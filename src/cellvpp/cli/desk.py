@@ -27,8 +27,10 @@ from cellvpp.protocol.timing import Timing
 from cellvpp.runtime.credentials import read_client_config
 from cellvpp.runtime.records import RecordWriter
 from cellvpp.simulator.field_events import CutCells, DerateFeeders, check_event
+from cellvpp.simulator.limit_events import check_limit_events
 from cellvpp.simulator.live.derates import post_derates
 from cellvpp.simulator.live.desk import DESK_RECORD_NAME, Desk
+from cellvpp.simulator.live.limit_player import play_limits
 from cellvpp.simulator.live.model_player import play_model_events
 from cellvpp.simulator.live.waiting import RunError, wait_until_ready
 from cellvpp.simulator.scenario import Scenario, acts_on_nodes, load_scenario
@@ -70,6 +72,7 @@ def _check_scenario(scenario: Scenario, layout: Layout, timing: Timing) -> None:
     for event in scenario.events:
         if isinstance(event, DerateFeeders):
             check_event(event, layout)
+    check_limit_events(scenario.limit_events, layout)
 
 
 def _check_unplayed_events(scenario: Scenario, is_audited: bool) -> None:
@@ -110,8 +113,10 @@ async def _play_desk(
                 changes = tasks.create_task(
                     play_model_events(client, writer.clock, scenario, origin_s, typer.echo)
                 )
+                limits = tasks.create_task(play_limits(client, writer, scenario, origin_s))
                 await desk.play_targets(scenario, origin_s)
                 derates.cancel()
+                limits.cancel()
                 changes.cancel()
             if not await desk.record_stored_reports(READ_BACK_TIMEOUT_S):
                 raise RunError(f"cannot read the stored reports within {READ_BACK_TIMEOUT_S:g} s")

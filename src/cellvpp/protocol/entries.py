@@ -8,6 +8,7 @@ from cellvpp.arrays import BoolArray, Float32Array, Float64Array, Int32Array, In
 from cellvpp.grid.ids import GridIds
 from cellvpp.market.offers import Offers
 from cellvpp.market.shortfall import PlanTerms
+from cellvpp.protocol.limits import OperatorLimit
 from cellvpp.protocol.model_change import (
     FIRST_MODEL,
     BlockingHome,
@@ -169,6 +170,14 @@ class ModelChange(Entry, frozen=True, tag=24):
         return self.stage in ("activating", "active")
 
 
+class LimitTable(Entry, frozen=True, tag=30):
+    """Replaces the operator limits. They name ids, so they hold in every model version."""
+
+    version: int = 0  # a packed `LeaseId`, so it also grows after a loss of entries
+    limits: dict[int, OperatorLimit] = {}  # by the version that set each
+    deletion_version: int = 0  # the newest that lifted one
+
+
 class ModelState(NamedTuple):
     """The model that a group's arrays belong to, and the change that it prepares."""
 
@@ -178,9 +187,11 @@ class ModelState(NamedTuple):
 
 
 ModelEntry = PrepareModel | AbortModel | ActivateModel | OldLeasesExpired
-CellEntry = ModelEntry | LeaseRound | AcceptedShares | HomeDigest
+CellEntry = ModelEntry | LimitTable | LeaseRound | AcceptedShares | HomeDigest
 FeederEntry = ModelEntry | LeaseRound | Derate | UnreachableCells
-DispatcherEntry = ModelEntry | ModelChange | Plan | Reported | Metered | Barrier | EpochStart
+DispatcherEntry = (
+    ModelEntry | ModelChange | LimitTable | Plan | Reported | Metered | Barrier | EpochStart
+)
 
 
 class CellSnapshot(msgspec.Struct, frozen=True):
@@ -189,6 +200,7 @@ class CellSnapshot(msgspec.Struct, frozen=True):
     ledger: bytes
     shares: AcceptedShares | None
     history: list[tuple[int, int]]  # (sequence, total_w) of recent dispatches, in applied order
+    limit_table: LimitTable = LimitTable()
     digest: HomeDigest | None = None
     model: ModelState = ModelState()
     home_count: int | None = None  # None in the snapshots of 0.2.0 and earlier
@@ -221,3 +233,4 @@ class DispatcherSnapshot(msgspec.Struct, frozen=True):
     baselines_w: Int64Array | None = None
     model: ModelState = ModelState()
     change: ModelChange | None = None
+    limit_table: LimitTable = LimitTable()

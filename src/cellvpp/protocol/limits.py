@@ -35,10 +35,8 @@ class UnacknowledgedHome(msgspec.Struct, frozen=True):
 class LimitUsage(NamedTuple):
     """How far one shard's homes meet one limit."""
 
-    home_count: int
     charged_w: Int64Array  # (2,) the sum of the envelopes and defaults that they may act on
     load_w: int
-    net_export_w: int  # as measured by the homes that are online
     unacknowledged_home_count: int
     unacknowledged_homes: list[UnacknowledgedHome]
 
@@ -49,8 +47,8 @@ class LimitView(OperatorLimit, frozen=True, kw_only=True):
     is_met: bool  # the permitted power is inside the limit
     home_count: int
     permitted_export_mw: float | None  # by every envelope and default that a home may act on
-    permitted_import_mw: float | None  # likewise, plus the measured load
-    net_export_mw: float | None  # as measured by the homes that are online
+    permitted_import_mw: float | None  # likewise, plus `load_mw`
+    load_mw: float | None  # uncontrolled; an offline home counts as the mean of the others
     unreported_shard_count: int  # their homes count as unacknowledged, and are not named
     unacknowledged_home_count: int
     unacknowledged_homes: list[UnacknowledgedHome]  # at most 100

@@ -21,8 +21,10 @@ from cellvpp.consensus import messages as consensus
 from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.market.offers import Offers
 from cellvpp.market.shortfall import PlanTerms
+from cellvpp.protocol.entries import LimitTable
 from cellvpp.protocol.forecast import ESTIMATE_COLUMN_COUNT
 from cellvpp.protocol.grid_health import GridHealth
+from cellvpp.protocol.limits import LimitUsage
 from cellvpp.protocol.model_change import BlockingHome, ModelId, MovedHomes
 from cellvpp.protocol.records import HeadroomRecord
 from cellvpp.protocol.requests import Refusal, Request
@@ -151,6 +153,23 @@ class Beacon(msgspec.Struct, frozen=True, tag=True, array_like=True):
     last_sequence: int  # of the newest dispatch
 
 
+class LimitCommand(HeadMessage, frozen=True):
+    """From the dispatcher to a cell head."""
+
+    version: int  # of the dispatcher's table
+    table: LimitTable | None  # if the cell group may have an older one
+    other_load_w: dict[int, int]  # in the other shards, by the version of each import limit
+
+
+class LimitProgress(HeadMessage, frozen=True):
+    """How far a shard meets the operator limits, as of its newest round."""
+
+    shard: int
+    version: int  # of the cell group's table
+    usages: dict[int, LimitUsage]  # by the version of each limit
+    table: LimitTable | None  # if the dispatcher has an older one
+
+
 class PrepareCommand(HeadMessage, frozen=True):
     """Goes to a shard's feeder head, which fills in `rating_factor`, and on to its cell head."""
 
@@ -235,7 +254,8 @@ class FileChunk(msgspec.Struct, frozen=True, tag=True, array_like=True):
 
 ActivationMessage = ModelQuery | ModelNotice | GrantQuery | InheritedGrants
 ChangeMessage = PrepareCommand | AbortCommand | ShardProgress | ModelLoaded
-RoleMessage = ChangeMessage | Summary | Grants | Shares | Outcome | Metering
+LimitMessage = LimitCommand | LimitProgress
+RoleMessage = ChangeMessage | LimitMessage | Summary | Grants | Shares | Outcome | Metering
 NodeMessage = (
     RoleMessage
     | ActivationMessage

@@ -5,6 +5,7 @@ from typing import Literal
 
 import msgspec
 
+from cellvpp.protocol.limits import OperatorLimit
 from cellvpp.protocol.model_change import ChangeOptions
 
 
@@ -115,10 +116,36 @@ class DecideChange(BaseRequest, frozen=True):
     is_confirmed: bool
 
 
+class ListLimits(BaseRequest, frozen=True):
+    """Answered by a `LimitList`."""
+
+
+class SetLimit(BaseRequest, frozen=True):
+    """Answered by a `LimitView`. It cannot undo a change that followed `read_version`."""
+
+    limit: OperatorLimit
+    read_version: int  # of a `LimitList`
+
+
+class DeleteLimit(BaseRequest, frozen=True):
+    """Answered by a `LimitList`. It cannot lift a limit that was set after `read_version`."""
+
+    name: str
+    read_version: int
+
+
+LimitRequest = ListLimits | SetLimit | DeleteLimit
 ModelRequest = GetModel | ApplyModel | DecideChange
 # These may take effect without an answer.
 WriteRequest = (
-    PostTarget | DerateFeeder | DrainNode | ConfirmDisconnection | ApplyModel | DecideChange
+    PostTarget
+    | DerateFeeder
+    | DrainNode
+    | ConfirmDisconnection
+    | ApplyModel
+    | DecideChange
+    | SetLimit
+    | DeleteLimit
 )
 # A derate starts with `GetFeeder`, which therefore does not queue behind these.
 BackgroundRead = ListFeeders | GetCell | GetHome
@@ -135,6 +162,7 @@ HeadRequest = (
     | GetHome
     | ConfirmDisconnection
     | ModelRequest
+    | LimitRequest
 )
 Request = HeadRequest | OperatorRequest
 

@@ -8,6 +8,7 @@ from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.files import write_file_atomically
 from cellvpp.simulator.field_events import FieldEvent
 from cellvpp.simulator.field_settings import FieldSettings
+from cellvpp.simulator.limit_events import OperatorLimitEvent
 from cellvpp.simulator.scenario import Scenario
 
 _FILE_NAME: Final = "field-plan.json"
@@ -21,6 +22,7 @@ class FieldPlan(msgspec.Struct, frozen=True, kw_only=True):
     start_time_s: float = 12 * 3600.0
     field: FieldSettings = FieldSettings()
     events: list[FieldEvent] = msgspec.field(default_factory=list)
+    limit_events: list[OperatorLimitEvent] = msgspec.field(default_factory=list)
     interval_s: float = 4.0
     duration_s: float | None = None
     sampled_feeders: list[int] = msgspec.field(default_factory=list)
@@ -40,6 +42,7 @@ def create_field_plan(scenario: Scenario, origin_s: float | None = None) -> Fiel
         start_time_s=scenario.start_time_s,
         field=scenario.field,
         events=scenario.field_events,
+        limit_events=scenario.limit_events,
         interval_s=scenario.desk.interval_s,
         duration_s=scenario.duration_s,
         sampled_feeders=list(scenario.sampled_feeders),

@@ -21,6 +21,7 @@ from cellvpp.model.sharding import DEFAULT_CELLS_PER_GROUP
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import CutCells, FieldEvent, Seconds, check_event
 from cellvpp.simulator.field_settings import FieldSettings
+from cellvpp.simulator.limit_events import OperatorLimitEvent, check_limit_events
 from cellvpp.simulator.model_events import ApplyModelEvent
 from cellvpp.simulator.node_events import NodeEvent, NodeFault, check_node_event
 
@@ -28,7 +29,7 @@ BUNDLED_DIRECTORY: Final = Path(__file__).with_name("scenarios")
 MAX_DURATION_S: Final = 31 * 86_400
 VALID_INTERVAL_COUNT: Final = 3  # as in the default timing, a target outlasts two missed posts
 
-ScenarioEvent = FieldEvent | NodeEvent | ApplyModelEvent
+ScenarioEvent = FieldEvent | OperatorLimitEvent | NodeEvent | ApplyModelEvent
 
 
 def acts_on_nodes(event: ScenarioEvent) -> TypeGuard[NodeEvent | CutCells]:
@@ -123,6 +124,10 @@ class Scenario(Table, frozen=True):
         return [event for event in self.events if isinstance(event, ApplyModelEvent)]
 
     @property
+    def limit_events(self) -> list[OperatorLimitEvent]:
+        return [event for event in self.events if isinstance(event, OperatorLimitEvent)]
+
+    @property
     def node_events(self) -> list[NodeEvent]:
         return [event for event in self.events if isinstance(event, NodeFault)]
 
@@ -153,6 +158,7 @@ class Scenario(Table, frozen=True):
             check_event(field_event, layout)
         for node_event in self.node_events:
             check_node_event(node_event, node_count)
+        check_limit_events(self.limit_events, layout)
 
 
 def list_bundled_names() -> list[str]:

@@ -23,6 +23,7 @@ from cellvpp.control.estimation.homes import HomeEstimator
 from cellvpp.control.host.coalescing_task import Repeater
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.scheduler import Task
+from cellvpp.control.limits.enforcement import LimitEnforcer
 from cellvpp.control.model_change.preparation import ModelPreparation
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.leases.image import is_empty
@@ -62,6 +63,7 @@ class EnvelopeLoop:
         self.offering = CellOffering(
             telemetry, model.cells.default_limits_w, model.register, self.estimator
         )
+        self.limits = LimitEnforcer(context, state, model, telemetry, self.issuer)
         self.preparation = ModelPreparation(context, state, model)
         self.refresh = Repeater(context, self._run_refresh)
 
@@ -113,8 +115,11 @@ class EnvelopeLoop:
             self.issuer.set_ceilings(
                 self.backstop.ceilings_w, self.backstop.get_sustained_ceilings_w()
             )
-            ledger.target_defaults, desired_w = yield from self.preparation.cap_round(
+            caps = yield from self.preparation.cap_round(
                 Caps(ledger.target_defaults, self.planner.desired_w), self._telemetry.status
+            )
+            ledger.target_defaults, desired_w = yield from self.limits.cap_round(
+                caps, self.planner.demand.need_w
             )
             yield from self.issuer.start_round(
                 desired_w, lambda: context.start_task(self._publish_offers())

@@ -30,6 +30,7 @@ from cellvpp.protocol.messages import (
     AbortCommand,
     Call,
     Grants,
+    LimitCommand,
     Metering,
     PrepareCommand,
     RoleMessage,
@@ -77,6 +78,8 @@ class CellHead:
                 self.dispatch.handle_shares(message)
             case PrepareCommand() | AbortCommand():
                 self.envelopes.preparation.handle_command(message)
+            case LimitCommand():
+                self.envelopes.limits.handle_command(message, self.envelopes.refresh.request)
             case Grants():
                 self.envelopes.handle_grants(message)
 

@@ -134,7 +134,10 @@ class CellInspector:
             self._issuer.grants.get_grants(self._context.now_s),
             cell,
             self._model.grid,
-            {"a measured voltage near its limit": self._envelopes.backstop.ceilings_w},
+            {
+                "an operator's limit": self._envelopes.limits.caps_w,
+                "a measured voltage near its limit": self._envelopes.backstop.ceilings_w,
+            },
         )
         first_home = int(self._telemetry.table.home_start[cell])
         return constraints[homes.start - first_home : homes.stop - first_home]

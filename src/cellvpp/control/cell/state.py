@@ -28,6 +28,7 @@ from cellvpp.protocol.entries import (
     CellSnapshot,
     HomeDigest,
     LeaseRound,
+    LimitTable,
     ModelEntry,
     ModelState,
 )
@@ -44,6 +45,7 @@ class CellState:
         self.ledger = create_empty_image((2, len(shard.homes)))
         self.shares: AcceptedShares | None = None  # the newest
         self.digest: HomeDigest | None = None
+        self.limit_table = LimitTable()
         self.history: deque[tuple[int, int]] = deque(maxlen=HISTORY_LENGTH)
 
     @property
@@ -56,6 +58,8 @@ class CellState:
                 self.ledger = apply_change(self.ledger, change)
             case HomeDigest() as digest:
                 self.digest = digest
+            case LimitTable() as table:
+                self.limit_table = table
             case AcceptedShares(sequence) as shares:
                 if sequence <= self.last_sequence:
                     raise SafetyError(f"dispatch {sequence} logged after {self.last_sequence}")
@@ -71,6 +75,7 @@ class CellState:
             encode_image(self.ledger),
             self.shares,
             list(self.history),
+            limit_table=self.limit_table,
             digest=self.digest,
             model=self.model,
             home_count=self.ledger.limits.shape[1],
@@ -82,6 +87,7 @@ class CellState:
         home_count = snapshot.home_count or self.ledger.limits.shape[1]
         self.model, self.ledger = snapshot.model, decode_image(snapshot.ledger, (2, home_count))
         self.shares, self.digest = snapshot.shares, snapshot.digest
+        self.limit_table = snapshot.limit_table
         self.history = deque(snapshot.history, maxlen=HISTORY_LENGTH)
 
     def _remap_arrays(self, entry: ActivateModel) -> None:

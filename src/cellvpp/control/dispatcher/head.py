@@ -11,10 +11,12 @@ from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.estimation.lease_probe import LeaseProbe
 from cellvpp.control.estimation.meters import MeterCollector, sum_readings
 from cellvpp.control.host.context import HeadContext, Respond
+from cellvpp.control.limits.coordinator import LimitCoordinator
 from cellvpp.control.model_change.coordinator import ChangeCoordinator
 from cellvpp.protocol.messages import (
     Beacon,
     Call,
+    LimitProgress,
     Metering,
     ModelLoaded,
     Outcome,
@@ -25,6 +27,7 @@ from cellvpp.protocol.messages import (
 from cellvpp.protocol.requests import (
     GetCapacity,
     GetReport,
+    LimitRequest,
     ListFeeders,
     ListReports,
     ModelRequest,
@@ -50,6 +53,7 @@ class DispatcherHead:
         self.lease_probe = LeaseProbe(context, offers, self.market.links)
         self.sequencer = Sequencer(context, state, self.market)
         self._changes = ChangeCoordinator(context, state, self.market)
+        self._limits = LimitCoordinator(context, state)
         self._meters = MeterCollector(
             context, len(context.topology.shards), context.timing.report_cutoff_s, self._log_metered
         )
@@ -75,6 +79,8 @@ class DispatcherHead:
                 self._changes.handle_loaded(message)
             case ShardProgress():
                 self._changes.handle_progress(message)
+            case LimitProgress():
+                self._limits.handle_progress(message)
             case Metering():
                 self._meters.add(message.sequence, message.shard, message)
 
@@ -95,6 +101,8 @@ class DispatcherHead:
                 self._confirm_unless(is_found, lambda: respond(archive.list_page(query)))
             case request if isinstance(request, ModelRequest):
                 self._changes.handle_request(request, respond)
+            case request if isinstance(request, LimitRequest):
+                self._limits.handle_request(request, respond)
 
     def handle_new_parent(self) -> None:
         """The dispatcher has no parent."""

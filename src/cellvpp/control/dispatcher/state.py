@@ -21,6 +21,7 @@ from cellvpp.protocol.entries import (
     DispatcherEntry,
     DispatcherSnapshot,
     EpochStart,
+    LimitTable,
     Metered,
     ModelChange,
     ModelEntry,
@@ -40,6 +41,7 @@ class DispatcherState:
     def __init__(self) -> None:
         self.model = ModelState()
         self.change: ModelChange | None = None  # the newest
+        self.limit_table = LimitTable()
         self.last_sequence = 0
         self.last_epoch = 0
         self.open_plan: Plan | None = None
@@ -64,6 +66,8 @@ class DispatcherState:
             case Metered(sequence, change_mw, net_export_mw, home_fraction):
                 known_mw = None if math.isnan(net_export_mw) else net_export_mw
                 self.archive.set_metered(sequence, change_mw, known_mw, home_fraction)
+            case LimitTable() as table:
+                self.limit_table = table
             case ModelChange() as change:
                 self.change = change
             case entry if isinstance(entry, ModelEntry):
@@ -84,6 +88,7 @@ class DispatcherState:
             self.baselines_w,
             model=self.model,
             change=self.change,
+            limit_table=self.limit_table,
         )
         return [ENCODER.encode(header), *client_segments, *self.archive.create_snapshot()]
 
@@ -91,6 +96,7 @@ class DispatcherState:
         header: DispatcherSnapshot = _SNAPSHOT_DECODER.decode(parts[0])
         self.last_sequence, self.last_epoch = header.last_sequence, header.last_epoch
         self.model, self.change = header.model, header.change
+        self.limit_table = header.limit_table
         self.open_plan = header.open_plan
         self.reported_plan = header.reported_plan
         archive_start = 1 + header.client_segment_count

@@ -1,7 +1,8 @@
 """What a node needs to know when it starts."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
+from datetime import UTC, datetime
 from typing import NamedTuple
 
 from cellvpp.consensus.timing import ConsensusTiming
@@ -32,6 +33,8 @@ class NodeSettings:
     placement: Mapping[int, Sequence[int]]
     topology: Topology
     store: ModelStore
+    # Only the expiry of operator limits uses it. By default none expires.
+    read_wall_clock: Callable[[], datetime] = lambda: datetime.min.replace(tzinfo=UTC)
     planning: Planning = field(default_factory=Planning)
     timing: Timing = field(default_factory=Timing)
     consensus_timing: ConsensusTiming = field(default_factory=ConsensusTiming)

@@ -8,6 +8,7 @@ import ssl
 from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
+from datetime import UTC, datetime
 from typing import Any
 
 import uvloop
@@ -120,6 +121,7 @@ def _create_settings(
         placement=dict(enumerate(config.placement)),
         topology=Topology(index),
         store=directory.store,
+        read_wall_clock=lambda: datetime.now(UTC),
         planning=index.planning,
         timing=index.timing,
         consensus_timing=config.consensus_timing,

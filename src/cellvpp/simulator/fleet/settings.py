@@ -10,6 +10,7 @@ from cellvpp.model.topology import Shard
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import FieldEvent
 from cellvpp.simulator.field_settings import IDEAL_FIELD, FieldSettings
+from cellvpp.simulator.limit_events import OperatorLimitEvent
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -24,6 +25,7 @@ class FleetSettings:
     start_time_s: float = 12 * 3600.0  # local solar time of the first dispatch
     field: FieldSettings = IDEAL_FIELD
     events: Sequence[FieldEvent] = ()
+    limit_events: Sequence[OperatorLimitEvent] = ()  # only the audit knows of them
     interval_s: float = 4.0  # between the desk's scheduled posts
     duration_s: float | None = None  # if set, the last interval also records the cell summaries
     physics_step_s: float = 0.5

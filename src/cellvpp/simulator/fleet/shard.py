@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from cellvpp.arrays import EXPORT, SOLAR, Float32Array, Int32Array
 from cellvpp.audit.field import FieldAudit
+from cellvpp.audit.operator_limits import LimitMeter
 from cellvpp.audit.power_flow import Injections, split_into_slices
 from cellvpp.audit.recorder import Recorder
 from cellvpp.audit.records import HomeNames, ModelSwitch, TraceStep
@@ -63,6 +64,12 @@ class ShardSimulation:
             settings, shard, get_register(self.grid), self.homes, scheduler, send
         )
         self._conditions = Conditions(settings, shard, self.homes.equipment.table)
+        is_polled, timing = self.homes.polled.is_polled, settings.timing
+        self._limit_meters = {
+            event: LimitMeter(event.name, homes, is_polled, timing, event.at_s)
+            for event in settings.limit_events
+            if len(homes := event.select_homes(self.grid))
+        }
         self._slices = split_into_slices(self.grid)
         self._source_pu = self._setpoint_pu = derive_source_setpoint_pu(self.grid, limits)
         self._apply_transition(-math.inf)
@@ -149,6 +156,7 @@ class ShardSimulation:
     def _run_step(self) -> Iterator[None]:
         homes, step_s = self.homes, self._settings.physics_step_s
         self._step_homes()
+        self._record_limited_power()
         reactive_ratio = np.float32(self._settings.planning.reactive_ratio)
         active_w, reactive_var = compute_injections(homes.equipment.powers, reactive_ratio)
         homes.equipment.loads.set_reactive_power(homes.equipment.solar_time_s, reactive_var)
@@ -170,6 +178,16 @@ class ShardSimulation:
         )
         self._step_due_s += (missed_count + 1) * step_s
         self._scheduler.call_at(self._step_due_s, None, self._start_step)
+
+    def _record_limited_power(self) -> None:
+        homes, time_s = self.homes, self._scheduler.get_scenario_time_s()
+        for event, meter in self._limit_meters.items():
+            if time_s > 0 and event.is_active(time_s):
+                is_unreachable = self._conditions.find_impaired_homes(time_s)
+                if homes.churn:
+                    is_unreachable = is_unreachable | homes.churn.is_offline
+                powers, excess_solar_w = homes.equipment.powers, homes.inverters.excess_solar_w
+                meter.record_step(self._recorder, powers, excess_solar_w, is_unreachable)
 
     def _get_trace_time_s(self) -> float | None:
         """Return the step's time in the trace, which staggered shards share; None if untraced."""

@@ -9,7 +9,14 @@ from typing import Any, Final
 
 from cellvpp.audit.records import CellSummary, FieldRecord
 from cellvpp.audit.replica_logs import parse_replica_logs
-from cellvpp.audit.run_records import DerateDelay, DeskRecord, NodeOutage, ReplicaLog, RunRecords
+from cellvpp.audit.run_records import (
+    DerateDelay,
+    DeskRecord,
+    LimitPeriod,
+    NodeOutage,
+    ReplicaLog,
+    RunRecords,
+)
 from cellvpp.deployment.cluster_directory import ClusterDirectory, NodeIdentity
 from cellvpp.deployment.cluster_file import ClusterConfig, read_toml_file
 from cellvpp.errors import InputError
@@ -55,6 +62,7 @@ def collect_records(
         replica_logs=list(_read_replica_logs(directories, config)),
         outages=list(outages.values()),
         derate_delays=entries[DerateDelay],
+        limit_periods=list({period.limit.name: period for period in entries[LimitPeriod]}.values()),
         clock_error_s=clock_error_s,
     )
 

@@ -8,7 +8,7 @@ import msgspec
 
 from cellvpp.api.client import Client
 from cellvpp.api.errors import ApiError
-from cellvpp.audit.run_records import DerateDelay, DeskRecord, NodeOutage
+from cellvpp.audit.run_records import DerateDelay, DeskRecord, LimitPeriod, NodeOutage
 from cellvpp.protocol.views import Report
 from cellvpp.runtime.records import RecordWriter
 from cellvpp.simulator.live.waiting import retry_request, sleep_until
@@ -30,7 +30,7 @@ class StoredReports(msgspec.Struct, frozen=True, tag=True):
     reports: list[Report]
 
 
-DeskEntry = RunStart | DeskRecord | StoredReports | DerateDelay | NodeOutage
+DeskEntry = RunStart | DeskRecord | StoredReports | DerateDelay | LimitPeriod | NodeOutage
 
 
 class Desk:

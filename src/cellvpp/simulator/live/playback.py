@@ -13,6 +13,7 @@ from cellvpp.simulator.live.cluster import LiveCluster
 from cellvpp.simulator.live.console_events import take_requested_events
 from cellvpp.simulator.live.derates import post_derates
 from cellvpp.simulator.live.event_player import EventPlayer
+from cellvpp.simulator.live.limit_player import play_limits
 from cellvpp.simulator.live.model_player import play_model_events
 from cellvpp.simulator.live.usage import UsageMonitor
 from cellvpp.simulator.live.waiting import RunError, sleep_until
@@ -66,6 +67,9 @@ class Playback:
                     self.origin_s,
                     self._report_progress,
                 )
+            )
+            self._start_task(
+                play_limits(cluster.client, cluster.writer, cluster.scenario, self.origin_s)
             )
             self._start_task(self._monitor_cluster())
             yield

@@ -29,6 +29,7 @@ PROMISES: Final = (
         ("lost_dispatch", "dispatch_order"),
     ),
     Promise("P4 Shortfall", "Reports state what was not delivered.", ("false_report",)),
+    Promise("Operator limits", "True power stays inside each operator limit.", ("operator_limit",)),
 )
 
 

@@ -68,7 +68,9 @@ class VirtualCluster:
         self.nodes = [
             VirtualNode(
                 environment,
-                dataclasses.replace(self.settings, node_id=node.id),
+                dataclasses.replace(
+                    self.settings, node_id=node.id, read_wall_clock=self.read_wall_clock
+                ),
                 roles,
                 self._close_connections,
             )
@@ -146,12 +148,15 @@ class VirtualCluster:
             else msgspec.json.decode(response, type=view_type)
         )
 
+    def read_wall_clock(self) -> datetime:
+        solar_time_s = self.scenario.start_time_s + self.loop.now_s - self.origin_s
+        return _START_DATE + timedelta(seconds=solar_time_s)
+
     def create_target(self, export_change_mw: float, client_id: str = "desk") -> PostTarget:
         number = next(self._request_numbers)
-        solar_time_s = self.scenario.start_time_s + self.loop.now_s - self.origin_s
         return PostTarget(
             f"{client_id}-{number}",
-            _START_DATE + timedelta(seconds=solar_time_s),
+            self.read_wall_clock(),
             export_change_mw,
             client_id=client_id,
             client_sequence=number,

@@ -23,6 +23,7 @@ from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.desk import VirtualDesk
 from cellvpp.simulator.virtual.fault_player import FaultPlayer
+from cellvpp.simulator.virtual.limit_player import LimitPlayer
 from cellvpp.simulator.virtual.model_player import ModelPlayer
 
 # A longer scenario is a study: see `_create_cluster`, and `journal/virtual-day.md` for the gains.
@@ -41,6 +42,9 @@ class VirtualRun:
         self.models = ModelPlayer(cluster)
         cluster.wait_until_ready()
         cluster.start_scenario()
+        self._limit_players = [
+            LimitPlayer(cluster, event) for event in cluster.scenario.limit_events
+        ]
         self.desk.schedule_targets()
         self.faults.schedule_events()
         self.models.schedule_events()
@@ -75,6 +79,7 @@ class VirtualRun:
             ],
             outages=self.faults.outages,
             derate_delays=self.faults.derate_delays,
+            limit_periods=[player.period for player in self._limit_players],
         )
 
     def _read_stored_reports(self) -> list[Report] | None:

@@ -10,6 +10,7 @@ from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.spec import GridCounts, GridSpec
 from cellvpp.simulator import field_events as events
 from cellvpp.simulator.field_settings import FieldSettings
+from cellvpp.simulator.limit_events import OperatorLimitEvent
 from cellvpp.simulator.scenario import ClusterTable, DeskTable, Scenario, Target
 from cellvpp.simulator.virtual.checkers.recovery import FINAL_PERIOD_S
 
@@ -55,7 +56,8 @@ def draw_trial(seed: int) -> Trial:
         events=tuple(
             _draw_field_event(rng, counts, repair_at_s)
             for _ in range(rng.randint(2, 2 + int(repair_at_s / 8)))
-        ),
+        )
+        + _draw_limits(random.Random(f"limits {seed}"), counts, repair_at_s),
     )
     # Slow heartbeats make a run cheaper, and let a deposed head run for longer.
     heartbeat_s = rng.choices((0.05, 0.2, 0.4), (1, 4, 10))[0]
@@ -80,6 +82,25 @@ def _draw_counts(rng: random.Random) -> GridCounts:
     cells = feeders * rng.randint(2, 3)
     homes = cells * rng.randint(5, 12)
     return GridCounts(homes, homes * 5 // 6, homes // 2, homes // 2, cells, feeders)
+
+
+def _draw_limits(
+    rng: random.Random, counts: GridCounts, end_s: float
+) -> tuple[OperatorLimitEvent, ...]:
+    """Most trials have none, because a limit leaves headroom unused, which hides other faults."""
+    return tuple(
+        OperatorLimitEvent(
+            at_s=(at_s := rng.uniform(0, end_s / 2)),
+            duration_s=rng.uniform(0.3, 1) * (end_s - at_s),
+            name=f"limit-{index}",
+            feeders=tuple(rng.sample(range(counts.feeders), rng.randint(0, counts.feeders))),
+            cells=tuple(rng.sample(range(counts.cells), rng.randint(0, 2))),
+            homes=tuple(rng.sample(range(counts.homes), rng.randint(1, 5))),
+            export_limit_mw=rng.choice((0, 2e-4, 1e-3)) * counts.homes,
+            import_limit_mw=rng.choice((None, 0, 1.5e-3 * counts.homes)),
+        )
+        for index in range(rng.choices((0, 1, 3), (6, 1, 1))[0])
+    )
 
 
 def _draw_field_event(rng: random.Random, counts: GridCounts, end_s: float) -> events.FieldEvent:

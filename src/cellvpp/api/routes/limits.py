@@ -1,0 +1,81 @@
+"""Routes for operator limits."""
+
+from collections.abc import Callable
+from datetime import UTC, datetime
+from typing import Final
+
+import msgspec
+from starlette.responses import Response
+
+from cellvpp.api.backend import Backend, fetch_view_json
+from cellvpp.api.endpoint import Call, Endpoint, create_json_response, forward_read
+from cellvpp.api.errors import ApiError
+from cellvpp.api.schemas import Acknowledgement, Input, LimitParameters, LimitTerms
+from cellvpp.protocol.limits import MAX_ID_COUNT, LimitList, LimitView, OperatorLimit
+from cellvpp.protocol.requests import DeleteLimit, ListLimits, SetLimit
+
+_MAX_BODY_BYTES: Final = 16 * MAX_ID_COUNT
+_ATTEMPT_COUNT: Final = 5
+
+
+async def list_limits(call: Call[Input, None]) -> Response:
+    """Return every operator limit, how far it is met, and the homes that have yet to confirm it."""
+    return await forward_read(call, ListLimits())
+
+
+async def get_limit(call: Call[LimitParameters, None]) -> Response:
+    """Return one operator limit."""
+    limits = await _fetch_limits(call.services.reads)
+    return create_json_response(_find_limit(limits, call.parameters.name))
+
+
+async def set_limit(call: Call[LimitParameters, LimitTerms]) -> Response:
+    """Create or replace a limit on the total net export or import of feeders, cells and homes."""
+    limit = OperatorLimit(name=call.parameters.name, **msgspec.structs.asdict(call.body))
+    if limit.expires_at and limit.expires_at <= datetime.now(UTC):
+        raise ApiError("invalid_request", f"expires_at = {limit.expires_at} is in the past")
+    backend = call.services.backend
+    view_json = await _change_limits(backend, lambda limits: SetLimit(limit, limits.version))
+    return create_json_response(view_json)
+
+
+async def delete_limit(call: Call[LimitParameters, None]) -> Response:
+    """Lift an operator limit."""
+    name = call.parameters.name
+    await _change_limits(
+        call.services.backend,
+        lambda limits: DeleteLimit(_find_limit(limits, name).name, limits.version),
+    )
+    return create_json_response(Acknowledgement(f"limit {name!r} is lifted"))
+
+
+async def _change_limits(
+    backend: Backend, create_request: Callable[[LimitList], SetLimit | DeleteLimit]
+) -> bytes:
+    """Send a request that names the table's version, so that a late copy cannot undo another."""
+    for _ in range(_ATTEMPT_COUNT - 1):
+        try:
+            return await fetch_view_json(backend, create_request(await _fetch_limits(backend)))
+        except ApiError as error:
+            if error.reason != "conflict":
+                raise
+    return await fetch_view_json(backend, create_request(await _fetch_limits(backend)))
+
+
+async def _fetch_limits(backend: Backend) -> LimitList:
+    return msgspec.json.decode(await fetch_view_json(backend, ListLimits()), type=LimitList)
+
+
+def _find_limit(limits: LimitList, name: str) -> LimitView:
+    for limit in limits.limits:
+        if limit.name == name:
+            return limit
+    raise ApiError("not_found", f"there is no limit named {name!r}")
+
+
+ENDPOINTS: Final = (
+    Endpoint("GET", "/v1/limits", list_limits, LimitList),
+    Endpoint("GET", "/v1/limits/{name}", get_limit, LimitView),
+    Endpoint("PUT", "/v1/limits/{name}", set_limit, LimitView, "operate", _MAX_BODY_BYTES),
+    Endpoint("DELETE", "/v1/limits/{name}", delete_limit, Acknowledgement, "operate"),
+)

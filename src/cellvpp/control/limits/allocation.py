@@ -1,0 +1,54 @@
+"""Divides a shard's budget in one direction among the homes that a limit covers.
+
+Arrays have shape (homes,). The sum of the homes' charges never rises above the budget, as rule 6
+requires of a grant.
+"""
+
+from bisect import bisect_right
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from cellvpp.arrays import BoolArray, Int32Array
+from cellvpp.leases.transition import Caps
+
+# A default is charged whether or not its home uses it, so defaults get only this part of a budget.
+DEFAULT_BUDGET_FRACTION: Final = 0.25
+
+
+class LimitedHomes(NamedTuple):
+    """What the homes have, and what they would get without the limit."""
+
+    target: Caps
+    need_w: Int32Array  # without a dispatch
+    charge_w: Int32Array
+    is_reachable: BoolArray  # a round can lower its charge
+
+
+def cap_homes(homes: LimitedHomes, budget_w: int) -> Caps:
+    """Return caps that fit `budget_w` beside the charges of the unreachable homes, or else zero."""
+    (defaults_w, desired_w), need_w, charge_w, is_reachable = homes
+    reachable_budget_w = budget_w - int(charge_w[~is_reachable].sum())
+    if defaults_w[is_reachable].sum() > reachable_budget_w:
+        defaults_w = np.zeros_like(defaults_w)
+    limits_w = defaults_w * is_reachable
+    for upper_w in (np.minimum(need_w, desired_w), desired_w):
+        limits_w = fill_equally(limits_w, upper_w * is_reachable, reachable_budget_w)
+    # A limit rises only into what the other homes have already released.
+    rise_w = (limits_w - charge_w).clip(0)
+    free_w = budget_w - int(charge_w.sum())
+    limits_w += fill_equally(np.zeros_like(rise_w), rise_w, free_w) - rise_w
+    limits_w = np.where(is_reachable, limits_w, np.minimum(defaults_w, charge_w))
+    return Caps(np.minimum(defaults_w, limits_w), limits_w)
+
+
+def fill_equally(lower_w: Int32Array, upper_w: Int32Array, budget_w: float) -> Int32Array:
+    """Return max(lower_w, min(level, upper_w)) at the highest level whose sum fits `budget_w`."""
+    upper_w = np.maximum(upper_w, lower_w)
+    if upper_w.sum() <= budget_w:
+        return upper_w
+    levels_w = range(1, int(upper_w.max(initial=0)))
+    level_w = bisect_right(
+        levels_w, budget_w, key=lambda level_w: np.maximum(lower_w, upper_w.clip(max=level_w)).sum()
+    )
+    return np.asarray(np.maximum(lower_w, upper_w.clip(max=level_w)))

@@ -1,0 +1,210 @@
+"""The dispatcher's part in operator limits: it logs the table, distributes it, and adds up usage.
+
+    request --LimitTable committed--> answer, and a LimitCommand to each cell head
+    LimitProgress with each of its rounds <--'
+
+The newest table wins in both directions, so a group that has lost entries gets it back.
+"""
+
+from collections.abc import Callable
+
+import numpy as np
+from msgspec.structs import asdict, replace
+
+from cellvpp.arrays import EXPORT, IMPORT, Int64Array
+from cellvpp.control.dispatcher.state import DispatcherState
+from cellvpp.control.host.context import HeadContext, Respond
+from cellvpp.control.limits.scope import divide_limit
+from cellvpp.grid.ids import ABSENT, AXES
+from cellvpp.leases.terms import LeaseId
+from cellvpp.protocol.entries import LimitTable
+from cellvpp.protocol.limits import (
+    MAX_ID_COUNT,
+    MAX_LIMIT_COUNT,
+    LimitList,
+    LimitUsage,
+    LimitView,
+    OperatorLimit,
+)
+from cellvpp.protocol.messages import LimitCommand, LimitProgress
+from cellvpp.protocol.model_change import MAX_NAMED_HOME_COUNT
+from cellvpp.protocol.requests import DeleteLimit, LimitRequest, ListLimits, Refusal, SetLimit
+
+
+class LimitCoordinator:
+    """Runs in the dispatcher's head."""
+
+    def __init__(self, context: HeadContext, state: DispatcherState) -> None:
+        self._context, self._state = context, state
+        self._proposed = state.limit_table  # the newest, which may not have committed yet
+        self._progress: dict[int, tuple[LimitProgress, float]] = {}  # by shard, with its expiry
+        self._home_counts: dict[int, Int64Array] = {}  # (shards,) by the version of each limit
+        context.call_later(context.timing.retry_s, self._review_table)
+
+    def handle_request(self, request: LimitRequest, respond: Respond) -> None:
+        match request:
+            case ListLimits():
+                self._context.confirm_leadership(lambda: respond(self._list_limits()))
+            case SetLimit():
+                self._set_limit(request, respond)
+            case DeleteLimit(name, read_version):
+                version = self._find_version(name)
+                if version > read_version:
+                    self._refuse_request(_describe_conflict(name), respond)
+                else:
+                    self._delete_limits({version}, lambda: respond(self._list_limits()))
+
+    def handle_progress(self, progress: LimitProgress) -> None:
+        context = self._context
+        self._progress[progress.shard] = progress, context.now_s + context.timing.envelope_lease_s
+        if progress.table and progress.version > self._proposed.version:
+            self._commit_table(progress.table, lambda: None)
+        elif progress.version > self._proposed.version:
+            self._send_command(progress.shard, None, {})
+        elif other_load_w := self._sum_other_load_w(progress):
+            self._send_command(progress.shard, None, other_load_w)
+
+    def _set_limit(self, request: SetLimit, respond: Respond) -> None:
+        limit, table = request.limit, self._proposed
+        version = self._find_version(limit.name)
+        if table.limits.get(version) != limit:
+            others = {key: other for key, other in table.limits.items() if key != version}
+            if (version or table.deletion_version) > request.read_version:
+                self._refuse_request(_describe_conflict(limit.name), respond)
+                return
+            if refusal := self._find_refusal(limit, list(others.values())):
+                self._refuse_request(refusal, respond)
+                return
+            version = self._compute_next_version()
+            table = replace(table, version=version, limits=others | {version: limit})
+        self._commit_table(table, lambda: respond(self._describe_limit(version, limit)))
+
+    def _delete_limits(self, versions: set[int], on_commit: Callable[[], None]) -> None:
+        table = self._proposed
+        if versions & table.limits.keys():
+            limits = {key: limit for key, limit in table.limits.items() if key not in versions}
+            version = self._compute_next_version()
+            table = LimitTable(version, limits, deletion_version=version)
+        self._commit_table(table, on_commit)
+
+    def _find_version(self, name: str) -> int:
+        """Return the version of the proposed limit with `name`, or 0."""
+        return next((key for key, limit in self._proposed.limits.items() if limit.name == name), 0)
+
+    def _compute_next_version(self) -> int:
+        return max(self._proposed.version, LeaseId(self._context.epoch, 0).pack()) + 1
+
+    def _find_refusal(self, limit: OperatorLimit, others: list[OperatorLimit]) -> Refusal | None:
+        for axis in AXES:
+            ids = np.array(getattr(limit, axis), np.int32)
+            positions = getattr(self._context.topology.index.ids, axis).find_positions(ids)
+            if len(missing_ids := ids[positions == ABSENT]):
+                return Refusal("not_found", f"there is no {axis[:-1]} {missing_ids[0]}")
+        id_count = sum(len(getattr(other, axis)) for other in (limit, *others) for axis in AXES)
+        if len(others) >= MAX_LIMIT_COUNT or id_count > MAX_ID_COUNT:
+            return Refusal(
+                "conflict",
+                f"at most {MAX_LIMIT_COUNT} limits with {MAX_ID_COUNT:,} ids in all can be in "
+                f"force, not {len(others) + 1} with {id_count:,}",
+            )
+        return None
+
+    def _refuse_request(self, refusal: Refusal, respond: Respond) -> None:
+        """A deposed head must not refuse what its successor may accept."""
+        self._context.confirm_leadership(lambda: respond(refusal))
+
+    def _commit_table(self, table: LimitTable, on_commit: Callable[[], None]) -> None:
+        def distribute_table() -> None:
+            counts = self._home_counts
+            self._home_counts = {key: counts[key] for key in counts.keys() & table.limits.keys()}
+            self._send_table()
+            on_commit()
+
+        self._proposed = table
+        self._context.commit(table, distribute_table)
+
+    def _review_table(self) -> None:
+        """Delete the limits that have expired, and repeat the table to the shards that lack it."""
+        context = self._context
+        self._progress = {
+            key: pair for key, pair in self._progress.items() if pair[1] > context.now_s
+        }
+        if expired_versions := {
+            version
+            for version, limit in self._proposed.limits.items()
+            if limit.expires_at and limit.expires_at <= context.settings.read_wall_clock()
+        }:
+            self._delete_limits(expired_versions, lambda: None)
+        self._send_table()
+        context.call_later(context.timing.retry_s, self._review_table)
+
+    def _send_table(self) -> None:
+        table = self._state.limit_table
+        versions = {key: progress.version for key, (progress, _) in self._progress.items()}
+        for shard in self._context.topology.shards:
+            if versions.get(shard.id, 0) < table.version:
+                self._send_command(shard.id, table, {})
+
+    def _send_command(
+        self, shard_id: int, table: LimitTable | None, other_load_w: dict[int, int]
+    ) -> None:
+        group, version = (
+            self._context.topology.shards[shard_id].cell_group,
+            self._state.limit_table.version,
+        )
+        self._context.send_to_head(LimitCommand(group, version, table, other_load_w))
+
+    def _sum_other_load_w(self, progress: LimitProgress) -> dict[int, int]:
+        """Return the load in the other shards under each import limit, if all have reported it."""
+        other_load_w = {}
+        for version, own_usage in progress.usages.items():
+            limit = self._state.limit_table.limits.get(version)
+            if limit and limit.import_limit_mw is not None:
+                usages, unreported_counts = self._collect_usages(version, limit)
+                if not unreported_counts:
+                    other_load_w[version] = sum(usage.load_w for usage in usages) - own_usage.load_w
+        return other_load_w
+
+    def _collect_usages(
+        self, version: int, limit: OperatorLimit
+    ) -> tuple[list[LimitUsage], list[int]]:
+        """Return the shards' usages, and the number of homes in each shard that has sent none."""
+        if version not in self._home_counts:
+            division = divide_limit(limit, self._context.topology.index)
+            self._home_counts[version] = division.home_counts
+        home_counts, usages, unreported_counts = self._home_counts[version], [], []
+        for shard_id in np.flatnonzero(home_counts).tolist():
+            if shard_id in self._progress and version in self._progress[shard_id][0].usages:
+                usages.append(self._progress[shard_id][0].usages[version])
+            else:
+                unreported_counts.append(int(home_counts[shard_id]))
+        return usages, unreported_counts
+
+    def _list_limits(self) -> LimitList:
+        table = self._state.limit_table
+        views = [self._describe_limit(*item) for item in table.limits.items()]
+        return LimitList(version=table.version, limits=sorted(views, key=lambda view: view.name))
+
+    def _describe_limit(self, version: int, limit: OperatorLimit) -> LimitView:
+        usages, unreported_counts = self._collect_usages(version, limit)
+        export_mw = sum(int(usage.charged_w[EXPORT]) for usage in usages) / 1e6
+        import_mw = sum(int(usage.charged_w[IMPORT]) + usage.load_w for usage in usages) / 1e6
+        pairs_mw = (export_mw, limit.export_limit_mw), (import_mw, limit.import_limit_mw)
+        is_inside = all(limit_mw is None or used_mw <= limit_mw for used_mw, limit_mw in pairs_mw)
+        pending_count = sum(usage.unacknowledged_home_count for usage in usages)
+        pending_homes = [home for usage in usages for home in usage.unacknowledged_homes]
+        return LimitView(
+            **asdict(limit),
+            is_met=is_inside and not unreported_counts,
+            home_count=int(self._home_counts[version].sum()),
+            permitted_export_mw=None if unreported_counts else export_mw,
+            permitted_import_mw=None if unreported_counts else import_mw,
+            load_mw=None if unreported_counts else sum(usage.load_w for usage in usages) / 1e6,
+            unreported_shard_count=len(unreported_counts),
+            unacknowledged_home_count=pending_count + sum(unreported_counts),
+            unacknowledged_homes=pending_homes[:MAX_NAMED_HOME_COUNT],
+        )
+
+
+def _describe_conflict(name: str) -> Refusal:
+    return Refusal("conflict", f"the limits changed while limit {name!r} was sent; send it again")

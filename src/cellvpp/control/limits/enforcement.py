@@ -1,0 +1,178 @@
+"""A cell head's part in operator limits: it logs the table, caps each round, and reports usage."""
+
+from collections.abc import Callable, Generator
+from dataclasses import dataclass
+from typing import Final
+
+import numpy as np
+
+from cellvpp.arrays import EXPORT, IMPORT, BoolArray, Float64Array, Int32Array, Int64Array
+from cellvpp.control.cell.leasing.issuer import EnvelopeIssuer
+from cellvpp.control.cell.state import CellState
+from cellvpp.control.cell.telemetry_store import TelemetryStore
+from cellvpp.control.host.context import HeadContext
+from cellvpp.control.limits.allocation import (
+    DEFAULT_BUDGET_FRACTION,
+    LimitedHomes,
+    cap_homes,
+    fill_equally,
+)
+from cellvpp.control.limits.scope import divide_limit, select_homes
+from cellvpp.control.shard_model import ShardModel
+from cellvpp.leases.image import NO_CEILING
+from cellvpp.leases.transition import Caps
+from cellvpp.model.topology import DISPATCHER_GROUP
+from cellvpp.protocol.gateway_frames import OFFLINE
+from cellvpp.protocol.limits import LimitUsage, OperatorLimit, UnacknowledgedHome
+from cellvpp.protocol.messages import LimitCommand, LimitProgress
+from cellvpp.protocol.model_change import MAX_NAMED_HOME_COUNT
+
+# An import limit reserves this much for the measured load, which may grow before the next round.
+LOAD_RESERVE_FACTOR: Final = 1.1
+
+
+@dataclass
+class _ShardLimit:
+    """The part of one limit that covers this shard."""
+
+    limit: OperatorLimit
+    homes: Int64Array
+    total_home_count: int  # in all shards
+    fractions: Float64Array  # (2,)
+    is_acknowledged: BoolArray  # (homes,) its charge has been inside its caps in this epoch
+
+
+class LimitEnforcer:
+    """Needs the dispatcher only to learn of a new table."""
+
+    def __init__(
+        self,
+        context: HeadContext,
+        state: CellState,
+        model: ShardModel,
+        telemetry: TelemetryStore,
+        issuer: EnvelopeIssuer,
+    ) -> None:
+        self._context, self._state, self._model = context, state, model
+        self._telemetry, self._issuer = telemetry, issuer
+        self._proposed_version = state.limit_table.version
+        # By the version of each limit:
+        self._parts: dict[int, _ShardLimit] = {}
+        self._usages: dict[int, LimitUsage] = {}
+        self._other_load_w: dict[int, int] = {}
+        self._other_load_expiry_s = context.now_s
+        self._no_caps_w = np.broadcast_to(np.int32(NO_CEILING), issuer.ledger.limits.shape)
+        # (2, homes) of the newest round, where a limit withholds power.
+        self.caps_w: Int32Array = self._no_caps_w
+
+    def handle_command(self, command: LimitCommand, on_new_table: Callable[[], None]) -> None:
+        context, table = self._context, command.table
+        self._other_load_w = command.other_load_w
+        self._other_load_expiry_s = context.now_s + context.timing.envelope_lease_s
+        if table and table.version > self._proposed_version:
+            self._proposed_version = table.version
+            context.commit(table, on_new_table)
+        elif table or command.version < self._state.limit_table.version:
+            self._send_progress(command.version)
+
+    def cap_round(self, target: Caps, need_w: Int32Array) -> Generator[None, None, Caps]:
+        """Return what the next round may aim for. `need_w` does not depend on the homes' load."""
+        table, usages = self._state.limit_table, {}
+        parts = {}
+        for version, limit in table.limits.items():
+            if version not in self._parts:
+                yield
+            parts[version] = self._parts.get(version) or self._locate_limit(limit)
+        self._parts, caps = parts, target
+        # The narrowest go first, so that a wider limit gives what they withhold to other homes.
+        for version, part in sorted(parts.items(), key=lambda item: len(item[1].homes)):
+            if len(part.homes):
+                if caps is target:
+                    caps = Caps(target.defaults.copy(), np.maximum(*target))
+                    charges_w = self._issuer.ledger.compute_charges(self._context.now_s)
+                usages[version] = self._apply_limit(version, part, caps, need_w, charges_w)
+                yield
+        self._usages, self.caps_w = usages, self._no_caps_w
+        if usages:
+            self.caps_w = np.where(caps.limits < np.maximum(*target), caps.limits, NO_CEILING)
+        if table.version:
+            self._send_progress(self._state.limit_table.version)
+        return caps
+
+    def _locate_limit(self, limit: OperatorLimit) -> _ShardLimit:
+        index, shard = self._context.topology.index, self._model.shard
+        homes, division = select_homes(limit, index, shard), divide_limit(limit, index)
+        return _ShardLimit(
+            limit,
+            homes,
+            int(division.home_counts.sum()),
+            division.fractions[:, shard.id],
+            np.zeros(len(homes), np.bool_),
+        )
+
+    def _apply_limit(
+        self, version: int, part: _ShardLimit, caps: Caps, need_w: Int32Array, charges_w: Int32Array
+    ) -> LimitUsage:
+        """Lower `caps` in place."""
+        telemetry, homes = self._telemetry, part.homes
+        is_online, home_load_w = telemetry.status[homes] != OFFLINE, telemetry.load_w[homes]
+        is_reachable = is_online & ~self._issuer.is_refusing[homes]
+        if not self._context.timing.polled:
+            is_reachable &= ~self._model.register.is_polled[homes]
+        bound_w = float(self._context.settings.planning.compute_load_bound_w(part.total_home_count))
+        mean_w = (
+            home_load_w[is_online].mean() if is_online.any() else bound_w / part.total_home_count
+        )
+        load_w, total_load_w = int(mean_w * len(homes)), mean_w * part.total_home_count
+        if version in self._other_load_w and self._context.now_s < self._other_load_expiry_s:
+            total_load_w = load_w + self._other_load_w[version]
+        need_w, charges_w = need_w[:, homes], charges_w[:, homes]
+        need_w[EXPORT] -= home_load_w
+        for direction, limit_mw, reserve_w, default_reserve_w in (
+            (EXPORT, part.limit.export_limit_mw, 0.0, 0.0),
+            (IMPORT, part.limit.import_limit_mw, LOAD_RESERVE_FACTOR * total_load_w, bound_w),
+        ):
+            if limit_mw is None:
+                continue
+            fraction, limit_w = part.fractions[direction], 1e6 * limit_mw
+            defaults_w = fill_equally(
+                np.zeros(len(homes), np.int32),
+                self._model.cells.default_limits_w[direction, homes],
+                DEFAULT_BUDGET_FRACTION * fraction * (limit_w - default_reserve_w),
+            )
+            defaults_w = np.minimum(defaults_w, caps.defaults[direction, homes])
+            target = Caps(defaults_w, caps.limits[direction, homes])
+            caps.defaults[direction, homes], caps.limits[direction, homes] = cap_homes(
+                LimitedHomes(target, need_w[direction], charges_w[direction], is_reachable),
+                int(fraction * max(limit_w - reserve_w, 0)),
+            )
+        self._record_acknowledgements(part, caps, charges_w)
+        pending_homes = homes[~part.is_acknowledged]
+        return LimitUsage(
+            charges_w.sum(axis=1, dtype=np.int64),
+            load_w,
+            len(pending_homes),
+            [self._describe_home(home) for home in pending_homes[:MAX_NAMED_HOME_COUNT].tolist()],
+        )
+
+    def _record_acknowledgements(
+        self, part: _ShardLimit, caps: Caps, charges_w: Int32Array
+    ) -> None:
+        homes, limit = part.homes, part.limit
+        is_inside = charges_w <= caps.limits[:, homes]
+        is_inside &= self._issuer.ledger.default_charges[:, homes] <= caps.defaults[:, homes]
+        is_limited = [limit.export_limit_mw is not None, limit.import_limit_mw is not None]
+        part.is_acknowledged |= is_inside[is_limited].all(axis=0)
+
+    def _describe_home(self, home: int) -> UnacknowledgedHome:
+        name = self._model.grid.list_names("homes", slice(home, home + 1))[0].decode()
+        is_online = bool(self._telemetry.status[home] != OFFLINE)
+        return UnacknowledgedHome(self._model.shard.homes[home], name, is_online)
+
+    def _send_progress(self, dispatcher_version: int) -> None:
+        table = self._state.limit_table
+        newer_table = table if table.version > dispatcher_version else None
+        shard_id = self._model.shard.id
+        self._context.send_to_head(
+            LimitProgress(DISPATCHER_GROUP, shard_id, table.version, self._usages, newer_table)
+        )
