@@ -32,6 +32,7 @@ COMMAND_SUMMARIES: Final = {
     "drain": "Move every replica off a node.",
     "recover": "Continue after a majority of replicas is lost permanently.",
     "rekey": "Renew the certificates, replace the tokens, or revoke a key.",
+    "migrate": "Convert the directory of an earlier release.",
     "wait": "Wait until every group has all of its replicas.",
     "desk": "Play a scenario's targets against a running cluster.",
     "audit": "Check the collected records of a run against the promises.",

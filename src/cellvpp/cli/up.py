@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from cellvpp.cli.event_loop import run_until_signal
 from cellvpp.cli.output import print_next_step
 from cellvpp.deployment.cluster_directory import ClusterDirectory
+from cellvpp.deployment.migration import migrate_directory
 from cellvpp.errors import InputError
 from cellvpp.grid.spec import PRESETS, GridSpec
 from cellvpp.simulator.field_plan import read_field_plan
@@ -49,6 +50,8 @@ def run_command(
     Once the cluster is ready, DATA_DIR/client.json holds its URLs and token.
     """
     directory = ClusterDirectory(data_dir)
+    if directory.cluster_file.exists():
+        migrate_directory(directory, typer.echo)
     base = load_scenario(scenario) if scenario else _load_stored_scenario(directory)
     if directory.client_file.exists() and not directory.cluster_file.exists():
         raise InputError(f"--data-dir {data_dir} holds the client.json of another cluster")

@@ -8,6 +8,7 @@ secrets/                tokens.toml, and NAME.pem with the key and certificate o
 node-ID/                a node's log, and identity.toml that says whose it is
 gateway-ID.nodes.toml   the nodes that a simulated gateway knows only from announcements
 model/                  indexes, bundles and name directories, by digest
+before-migration/       copies of the cluster file and the logs of an earlier release
 records/, logs/, locks/
 """
 
@@ -15,6 +16,7 @@ import fcntl
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Final
 
 import msgspec
 
@@ -34,6 +36,8 @@ from cellvpp.runtime.credentials import ClientConfig
 from cellvpp.runtime.tokens import TOKENS_FILE, Tokens
 from cellvpp.runtime.transport.handshake import Peer
 
+BACKUP_NAME: Final = "before-migration"
+
 
 class HostIdentity(Table, frozen=True):
     """The owner of a data directory."""
@@ -41,11 +45,12 @@ class HostIdentity(Table, frozen=True):
     host: str
 
 
-class NodeIdentity(Table, frozen=True):
-    """The owner of a node directory."""
+class NodeIdentity(msgspec.Struct, frozen=True):
+    """The owner of a node directory. The other keys of earlier releases are ignored."""
 
     cluster_id: str
     node_id: int
+    format_version: int = 1  # 0.1.0 and 0.2.0 refuse a directory that has this key
 
 
 class ClusterDirectory:
@@ -68,8 +73,16 @@ class ClusterDirectory:
     def get_key_file(self, name: str) -> Path:
         return self.path / "secrets" / f"{name}.pem"
 
+    def read_format_version(self) -> int:
+        return read_toml_file(self.cluster_file, FileFormat).format_version
+
     def load_config(self) -> ClusterConfig:
-        version = read_toml_file(self.cluster_file, FileFormat).format_version
+        version = self.read_format_version()
+        if version == 1:
+            raise InputError(
+                f"{self.cluster_file} is from an earlier release; "
+                "run `cellvpp migrate` on the output directory of `cellvpp init`"
+            )
         if version != FORMAT_VERSION:
             raise InputError(
                 f"{self.cluster_file} has format_version = {version}, "
@@ -118,14 +131,19 @@ class ClusterDirectory:
         """Return the node's directory, marked as its own. Raises `InputError` for another's."""
         directory = self.get_node_directory(node_id)
         path = directory / "identity.toml"
-        expected = NodeIdentity(config.cluster_id, node_id)
-        if not path.exists():
-            write_file_atomically(path, encode_toml(expected))
-        elif (found := read_toml_file(path, NodeIdentity)) != expected:
+        expected = NodeIdentity(config.cluster_id, node_id, FORMAT_VERSION)
+        found = read_toml_file(path, NodeIdentity) if path.exists() else None
+        if found == NodeIdentity(config.cluster_id, node_id, format_version=1):
+            for file in directory.iterdir():
+                backup_file = self.path / BACKUP_NAME / directory.name / file.name
+                write_file_atomically(backup_file, file.read_bytes())
+        elif found not in (None, expected):
             raise InputError(
                 f"{directory} belongs to another node or cluster: it was written by {found}, "
                 f"and this is {expected}"
             )
+        if found != expected:
+            write_file_atomically(path, encode_toml(expected))
         return directory
 
     @contextmanager

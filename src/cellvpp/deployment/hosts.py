@@ -21,12 +21,14 @@ from cellvpp.deployment.cluster_file import (
     Table,
 )
 from cellvpp.deployment.model_store import DirectoryStore
+from cellvpp.envelopes.planning import Planning
 from cellvpp.errors import InputError
-from cellvpp.grid.source import open_grid
+from cellvpp.grid.source import GridSource, open_grid
 from cellvpp.model.build.preparation import prepare_grid
-from cellvpp.model.index import save_index
+from cellvpp.model.index import ModelIndex, save_index
 from cellvpp.model.sharding import choose_shard_count, split_into_shards
 from cellvpp.model.topology import DISPATCHER_GROUP, Shard
+from cellvpp.protocol.timing import Timing
 from cellvpp.runtime.transport.sockets import Port
 
 DEFAULT_PORT: Final = 7400
@@ -126,21 +128,34 @@ def create_cluster_config(
         nodes=nodes,
         gateways=gateways,
     )
+    index = compile_first_model(
+        source, spec.planning, spec.timing, shard_count, config.gateways, store
+    )
+    return replace(config, model_digest=save_index(store, index))
+
+
+def compile_first_model(
+    source: GridSource,
+    planning: Planning,
+    timing: Timing,
+    shard_count: int,
+    gateways: Sequence[GatewayConfig],
+    store: DirectoryStore,
+) -> ModelIndex:
     # Imported here because Numba loads slowly, and `grow` and `rekey` compile nothing.
     from cellvpp.model.compiler import compile_model
     from cellvpp.model.parallel import choose_job_mapper
 
-    index = compile_model(
+    return compile_model(
         source,
-        spec.planning,
-        spec.timing,
+        planning,
+        timing,
         shard_count,
-        config.gateways,
+        gateways,
         store,
-        is_simulated=not config.gateways[0].is_external,
+        is_simulated=not gateways[0].is_external,
         map_jobs=choose_job_mapper(source.layout, source.phase_count),
     )
-    return replace(config, model_digest=save_index(store, index))
 
 
 def _list_gateways(hosts: Sequence[Host], shards: Sequence[Shard]) -> tuple[GatewayConfig, ...]:

@@ -27,6 +27,7 @@ from cellvpp.deployment.files import write_file_atomically
 from cellvpp.deployment.hosts import Host, create_cluster_config, import_network, list_nodes
 from cellvpp.deployment.manifest import encode_manifest
 from cellvpp.errors import InputError
+from cellvpp.model.index import load_index
 from cellvpp.runtime.tokens import generate_tokens, rotate_tokens
 
 
@@ -137,8 +138,7 @@ def _write_host_directories(
     operator: ClusterDirectory, authority: bytes, rekeyed_host_names: Iterable[str]
 ) -> None:
     """Update the cluster file of every host, and the secrets of `rekeyed_host_names`."""
-    config, index = operator.load_config(), operator.load_index()
-    tokens = operator.load_tokens()
+    config, tokens = operator.load_config(), operator.load_tokens()
     # Expired tokens are withheld, so that a host with a slow wall clock cannot accept them.
     tokens = replace(tokens, previous=tokens.list_unexpired())
     for host_name in rekeyed_host_names:
@@ -153,6 +153,13 @@ def _write_host_directories(
             write_file_atomically(directory.get_key_file(peer.name), certificate)
             if peer.kind == "node":
                 directory.save_tokens(tokens)
+    distribute_config(operator, config)
+    operator.write_client_file()
+
+
+def distribute_config(operator: ClusterDirectory, config: ClusterConfig) -> None:
+    """Write `config`, its model and the gateways' manifests into the hosts' directories."""
+    index = load_index(operator.store, config.model_digest)
     for host_name in list_host_names(config):
         directory = get_host_directory(operator, host_name)
         directory.store.link_files(operator.store, [config.model_digest, *index.list_digests()])
@@ -161,4 +168,3 @@ def _write_host_directories(
         if gateway.is_external:
             path = get_host_directory(operator, gateway.host).path / f"gateway-{gateway.id}.json"
             write_file_atomically(path, encode_manifest(config, gateway))
-    operator.write_client_file()

@@ -81,6 +81,7 @@ class ModelIndex(msgspec.Struct, dict=True, eq=False, kw_only=True):
     next_ids: NextIds
     directory_digest: str  # of the `NameDirectory`
     previous_digest: str = ""  # of the index that this one was compiled against
+    has_unlogged_defaults: bool = False  # homes may hold defaults from 0.1.0 or 0.2.0
 
     @cached_property
     def digest(self) -> str:

@@ -6,6 +6,7 @@ from cellvpp.control.cell.dispatch_loop import DispatchLoop
 from cellvpp.control.cell.envelope_loop import EnvelopeLoop
 from cellvpp.control.cell.gateway_monitor import GatewayMonitor
 from cellvpp.control.cell.inspector import CellInspector
+from cellvpp.control.cell.leasing.unlogged_defaults import charge_unlogged_defaults
 from cellvpp.control.cell.polling import Poller
 from cellvpp.control.cell.register_sender import RegisterSender
 from cellvpp.control.cell.state import CellState
@@ -54,6 +55,9 @@ class CellHead:
         self._register_sender = RegisterSender(context, model)
         self.envelopes = EnvelopeLoop(
             context, state, model, self.telemetry, lambda: self.dispatch.revise_setpoints()
+        )
+        charge_unlogged_defaults(
+            self.envelopes.issuer.ledger, state.ledger, context.topology.index, model.register
         )
         self._monitor = GatewayMonitor(context, self._handle_responsiveness)
         self.dispatch: DispatchLoop = DispatchLoop(
