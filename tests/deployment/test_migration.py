@@ -60,7 +60,8 @@ def test_cluster_resumes_with_its_reports_derate_token_and_epochs(name, tmp_path
     ):
         reports = client.get("/v1/dispatches").json()["dispatches"]
         feeder = client.get("/v1/feeders/0").json()
-        report = client.post("/v1/dispatches", json={"export_change_mw": -0.01}).json()
+        target = {"request_id": "new", "export_change_mw": -0.01}
+        report = client.post("/v1/dispatches", json=target).json()
 
     assert len(old_reports) == 3
     for old, new in zip(old_reports, reports, strict=True):
