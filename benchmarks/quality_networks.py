@@ -27,7 +27,7 @@ from cellvpp.grid.source import open_grid
 from cellvpp.model.build.network_import import import_network
 from cellvpp.model.build.preparation import prepare_grid
 from cellvpp.simulator.fleet.shard import derive_network_limits, derive_source_setpoint_pu
-from cellvpp.simulator.scenario import DeskTable, Target
+from cellvpp.simulator.targets import DeskTable, Target
 
 # The simulated fleet runs fixed loads and generators at this share of their size.
 FIXED_SHARE = 0.5

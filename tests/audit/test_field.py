@@ -6,7 +6,6 @@ import pytest
 from cellvpp.arrays import EXPORT
 from cellvpp.audit.records import (
     CellSummary,
-    Confirmation,
     FeederRatings,
     FeederSample,
     HeldEnvelopes,
@@ -134,13 +133,14 @@ def test_ratings_are_recorded_when_a_derate_starts_and_ends():
 def test_infeasible_setpoints_reach_the_end_of_the_feasible_range(change_w, bound):
     head = ScriptedHead()
     head.renew_leases(extra_w=200)
-    head.send_setpoints(head.create_setpoints((change_w, change_w, 2 * change_w)))
+    setpoints = head.create_setpoints((change_w, change_w, 2 * change_w))
+    confirmed_w = head.send_setpoints(setpoints).confirmed_w.sum()
     head.run_for(4)
 
-    (confirmation,), (sample,) = head.list_records(Confirmation), head.list_records(IntervalSample)
-    assert 0 < confirmation.confirmed_w / confirmation.requested_w < 0.5
+    (sample,) = head.list_records(IntervalSample)
+    assert 0 < confirmed_w / setpoints.change_w.sum() < 0.5
     assert sample.tracking.true_w == getattr(sample.tracking, f"reachable_{bound}_w")
-    assert sample.tracking.true_w == pytest.approx(confirmation.confirmed_w, rel=0.02)
+    assert sample.tracking.true_w == pytest.approx(confirmed_w, rel=0.02)
     assert (sample.interval, sample.sequence) == (0, 1)
     assert 3.8 < sample.time_s < 4
 
@@ -153,7 +153,7 @@ def test_lapse_of_cut_off_homes_counts_until_their_baseline_is_the_default():
     samples = [record.tracking for record in head.list_records(IntervalSample)]
     following, lapsed, expired = samples[1], samples[5], samples[-1]
     assert all(item.reachable_w == item.reachable_minimum_w == 0 for item in samples)
-    assert following.cut_off_confirmed_w == confirmed_w == pytest.approx(following.true_w, rel=0.01)
+    assert confirmed_w == pytest.approx(following.true_w, rel=0.01)
     assert -200 * 1200 < lapsed.true_w < -50 * 1200
     assert expired.true_w == 0
 

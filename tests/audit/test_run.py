@@ -27,6 +27,7 @@ from cellvpp.model.topology import Topology
 from cellvpp.protocol.records import HeadroomRecord
 from cellvpp.protocol.timing import Timing
 from cellvpp.protocol.views import Report, ShortfallByCause
+from cellvpp.simulator.tracking_summary import Statistics, summarise_tracking
 
 DISPATCH_COUNT = 10
 TARGET_W = -1_000_000
@@ -62,7 +63,8 @@ def create_post(index):
         sequence=index + 1,
         issued_at=datetime.fromtimestamp(0, UTC),
         shortfall_by_cause_mw=ShortfallByCause(),
-        **dict.fromkeys(("target_mw", "accepted_mw", "delivered_mw", "confirmed_mw"), -1.0),
+        expected_range_mw=(-1.0, -1.0),
+        **dict.fromkeys(("target_mw", "accepted_mw", "delivered_mw", "expected_mw"), -1.0),
     )
     return DeskRecord(index, 4.0 * index, 4.0 * index + 0.02, -1.0, report)
 
@@ -78,7 +80,7 @@ def create_interval_records(index):
         tracking=tracking,
         devices=create_struct(field.DeviceTotals),
     )
-    confirmation = create_struct(field.Confirmation, sequence=index + 1, confirmed_w=TARGET_W)
+    confirmation = create_struct(field.Confirmation, sequence=index + 1)
     return [(4.0 * index + 0.01, confirmation), (4.0 * index + 3.9, sample)]
 
 
@@ -137,6 +139,21 @@ def change_first_report(run, **changes):
 def change_first_tracking(run, **changes):
     time_s, sample = remove_first_record(run, field.IntervalSample)
     run.field.append((time_s, replace(sample, tracking=replace(sample.tracking, **changes))))
+
+
+def set_true_changes(run, changes_w):
+    """Set the true change at the end of each of the first intervals."""
+    for index, (time_s, record) in enumerate(run.field):
+        if isinstance(record, field.IntervalSample) and record.interval < len(changes_w):
+            true_w = changes_w[record.interval]
+            tracking = replace(record.tracking, true_w=true_w, reachable_w=true_w)
+            run.field[index] = time_s, replace(record, tracking=tracking)
+
+
+def add_steps(run, errors_w, first_s=0.5):
+    for index, error_w in enumerate(errors_w):
+        time_s = first_s + index / 2
+        run.field.append((time_s, field.StepSample(0, time_s, TARGET_W + error_w, 0)))
 
 
 def test_correct_run_passes(run):
@@ -248,28 +265,95 @@ def test_later_post_with_an_earlier_sequence_is_found(run):
 @pytest.mark.parametrize(
     "changes",
     [
-        {"confirmed_mw": -1.001},
-        {"delivered_mw": -1.001},
+        {"expected_mw": -1.001},
         {"delivered_mw": -0.9},
         {"delivered_mw": -0.9, "shortfall_mw": 0.1},
         {"target_mw": -0.5},
     ],
     ids=[
-        "unconfirmed power",
-        "unsent power",
+        "estimate outside its range",
         "hidden shortfall",
         "shortfall without cause",
         "wrong target",
     ],
 )
-def test_false_report_is_found(run, changes):
+def test_inconsistent_report_is_false_at_once(run, changes):
     change_first_report(run, **changes)
     assert count_violations(run) == {"false_report": 1}
 
 
-def test_confirmation_after_the_report_does_not_support_it(run):
-    run.desk[0] = replace(run.desk[0], completed_s=0.005)
-    assert count_violations(run) == {"false_report": 1}
+@pytest.mark.parametrize(
+    ("changes_w", "expected"),
+    [
+        ([-900_000] * 7, {}),
+        ([-900_000] * 8, {"false_report": 8}),
+        ([-1_100_000] * 8, {"false_report": 8}),
+        ([-990_000] * 10, {}),
+        ([-900_000] * 4 + [TARGET_W] + [-900_000] * 5, {"false_report": 9}),
+    ],
+    ids=["28 s", "overstated", "understated", "within the tolerance", "frequent"],
+)
+def test_persistent_or_frequent_inaccuracy_is_a_false_report(run, changes_w, expected):
+    set_true_changes(run, changes_w)
+    assert count_violations(run) == expected
+
+
+@pytest.mark.parametrize(("delivered_mw", "expected"), [(-0.5, {}), (-1.0, {"false_report": 8})])
+def test_true_range_does_not_excuse_a_hidden_shortfall(run, delivered_mw, expected):
+    set_true_changes(run, [-500_000] * 8)
+    change_first_report(
+        run,
+        expected_mw=-0.5,
+        expected_range_mw=(-0.55, -0.45),
+        delivered_mw=delivered_mw,
+        shortfall_mw=1 + delivered_mw,
+        shortfall_by_cause_mw=ShortfallByCause(capacity=1 + delivered_mw),
+    )
+    assert count_violations(run) == expected
+
+
+def test_range_coverage_has_no_tolerance_and_excludes_absent_reports(run):
+    set_true_changes(run, [-950_000, -999_000])
+    change_first_report(run, expected_range_mw=(-1.0, -0.91))
+    run.desk[2] = replace(run.desk[2], report=None, error="refused")
+    summary = summarise_tracking(run)
+    assert (summary.expected_range_coverage, summary.expected_range_width_mw) == (0.8, 0.01)
+    assert summary.end_error_mw == Statistics(mean=0.0051, p95=0.05, max=0.05)
+    assert summary.near_target_count == 9
+
+
+@pytest.mark.parametrize("first_s", [0.1, 0.5])
+def test_tracking_error_covers_every_physics_step(run, first_s):
+    add_steps(run, [0] * 8 + [400_000, -200_000] + [0] * 70, first_s)
+    assert [score.true_mean_mw for score in audit_run(run).scores[:3]] == [-1, -0.975, -1]
+    assert summarise_tracking(run).tracking_error_mw == Statistics(mean=0.0075, p95=0, max=0.4)
+
+
+@pytest.mark.parametrize(
+    ("errors_w", "expected_s", "unsettled_count"),
+    [
+        ([17_000] * 10 + [16_000] * 70, 5.5, 0),
+        ([17_000] * 10 + [0] * 10 + [-17_000] * 10 + [0] * 50, 15.5, 0),
+        ([0] * 30 + [17_000] * 50, 0.5, 0),
+        ([17_000] * 80, 40, 1),
+    ],
+    ids=["monotonic", "overshoot", "later disturbance", "never"],
+)
+def test_settling_time_ends_when_the_error_stays_small(run, errors_w, expected_s, unsettled_count):
+    add_steps(run, errors_w)
+    summary = summarise_tracking(run)
+    assert summary.settling_time_s.max == expected_s
+    assert (summary.step_count, summary.unsettled_step_count) == (1, unsettled_count)
+
+
+@pytest.mark.parametrize(("target_mw", "is_on_target"), [(0.019, True), (0.021, False)])
+def test_absolute_target_has_the_tolerance_of_its_distance_from_the_baseline(
+    run, target_mw, is_on_target
+):
+    run.desk[0] = replace(run.desk[0], target_mw=target_mw, is_absolute=True)
+    score = audit_run(run).scores[0]
+    assert (score.true_net_export_mw, score.target_mw) == (0, pytest.approx(target_mw - 1))
+    assert score.on_target == is_on_target
 
 
 @pytest.mark.parametrize(
@@ -278,60 +362,15 @@ def test_confirmation_after_the_report_does_not_support_it(run):
 )
 def test_tolerance_is_two_percent(run, true_w, expected):
     change_first_tracking(run, true_w=true_w, reachable_w=true_w)
-    change_first_report(run, delivered_mw=true_w / 1e6)
     assert list_off_target_reasons(run) == expected
 
 
-def test_understated_report_is_off_target(run):
-    change_first_report(run, delivered_mw=-0.9)
-    assert list_off_target_reasons(run) == {0: ["report_mismatch"]}
-
-
-def test_infeasible_target_is_scored_against_the_feasible_one(run):
-    change_first_tracking(run, true_w=-600_000, reachable_w=-600_000, reachable_minimum_w=-600_000)
-    change_first_report(run, delivered_mw=-0.6)
-    score = audit_run(run).scores[0]
-    assert (score.on_target, score.requested_target_met) == (True, False)
-    assert (score.feasible_mw, score.true_shortfall_mw) == (-0.6, 0.4)
-
-
-@pytest.mark.parametrize(
-    ("start_w", "end_w", "delivered_mw", "metered_mw", "is_on_target"),
-    [
-        (-800_000, -600_000, -0.8, -0.6, True),
-        (-800_000, -600_000, -0.8, None, False),
-        (-800_000, -600_000, -0.8, -0.62, False),
-        (-800_000, -600_000, -0.78, -0.6, False),
-        (-800_000, -600_000, -0.82, -0.6, False),
-        (-600_000, -600_000, -0.8, -0.6, False),
-    ],
-)
-def test_report_must_match_both_ends_of_an_interval_whose_capacity_moved(
-    run, start_w, end_w, delivered_mw, metered_mw, is_on_target
-):
-    for power_w in (start_w, end_w):
-        change_first_tracking(run, true_w=power_w, reachable_w=power_w, reachable_minimum_w=power_w)
-    report = replace(run.stored_reports[1], delivered_mw=delivered_mw, metered_mw=metered_mw)
-    run.stored_reports[1], run.desk[1] = report, replace(run.desk[1], report=report)
-    assert audit_run(run).scores[1].on_target == is_on_target
-
-
-@pytest.mark.parametrize(
-    ("true_w", "delivered_mw", "latency_s"),
-    [((-800_000, -600_000), -0.8, 2.0), ((-500_000, -500_000), -0.7, 0.02)],
-    ids=["late-report", "homes-below-capacity"],
-)
-def test_moving_capacity_excuses_no_report_that_was_already_wrong(
-    run, true_w, delivered_mw, latency_s
-):
-    for power_w, minimum_w in zip(true_w, (-800_000, -600_000), strict=True):
-        change_first_tracking(
-            run, true_w=power_w, reachable_w=power_w, reachable_minimum_w=minimum_w
-        )
-    report = replace(run.stored_reports[1], delivered_mw=delivered_mw, metered_mw=true_w[1] / 1e6)
-    run.stored_reports[1] = report
-    run.desk[1] = replace(run.desk[1], report=report, completed_s=4 + latency_s)
-    assert "report_mismatch" in audit_run(run).scores[1].off_target_reasons
+def test_infeasible_target_is_off_target_and_shows_the_feasible_power(run):
+    change_first_tracking(run, true_w=-594_000, reachable_w=-594_000, reachable_minimum_w=-600_000)
+    score, summary = audit_run(run).scores[0], summarise_tracking(run)
+    assert (score.on_target, score.feasible_target_met) == (False, True)
+    assert (score.feasible_mw, score.true_shortfall_mw) == (-0.6, 0.406)
+    assert (summary.infeasible_count, summary.feasible_delivered_fraction) == (1, 0.99)
 
 
 @pytest.mark.parametrize(
@@ -339,13 +378,11 @@ def test_moving_capacity_excuses_no_report_that_was_already_wrong(
 )
 def test_cut_off_homes_count_with_their_true_power(run, true_w, expected):
     change_first_tracking(run, true_w=true_w, reachable_w=-700_000, cut_off_home_count=100)
-    change_first_report(run, delivered_mw=-0.7)
     assert list_off_target_reasons(run) == expected
 
 
-def test_only_unforced_lapses_cost_an_interval(run):
+def test_only_unforced_lapses_are_counted(run):
     run.field.extend([(5.0, field.Lapses(0, 5.0, 7, 0)), (9.0, field.Lapses(0, 9.0, 0, 2))])
-    assert list_off_target_reasons(run) == {2: ["unforced_lapse"]}
     assert audit_run(run).unforced_lapse_count == 2
 
 

@@ -40,7 +40,10 @@ def test_run_tracks_targets_through_a_failover_and_can_be_audited_again(complete
     rows = [json.loads(line) for line in (output / "dispatches.jsonl").read_text().splitlines()]
     assert (summary["home_count"], summary["dispatch_count"]) == (SMALL_GRID["homes"], 4)
     assert set(summary["violations"].values()) == {0}
-    assert [row["on_target"] for row in rows] == [True] * 4
+    assert [row["off_target_reasons"] for row in rows] == [["tracking_error"], []] * 2
+    assert [row["feasible_target_met"] for row in rows] == [True] * 4
+    assert (summary["infeasible_count"], summary["unforced_lapse_count"]) == (2, 0)
+    assert all(row["delivered_mw"] == pytest.approx(row["true_mw"], rel=0.02) for row in rows)
     assert [row["shortfall_by_cause_mw"]["capacity"] > 50 for row in rows] == [True, False] * 2
     assert all(row["issued_at"] < "2020" for row in rows)
     cells = list(csv.DictReader((output / "cells.csv").read_text().splitlines()))

@@ -10,7 +10,8 @@ from cellvpp.protocol.messages import Summary
 from cellvpp.simulator.field_events import CloudEdge, FieldLink
 from cellvpp.simulator.flaws import FLAWS
 from cellvpp.simulator.node_events import KillNode
-from cellvpp.simulator.scenario import ClusterTable, DeskTable, Scenario, Target
+from cellvpp.simulator.scenario import ClusterTable, Scenario
+from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import run_virtual
 from tests.simulator.virtual.clusters import record_messages

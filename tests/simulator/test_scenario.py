@@ -46,6 +46,27 @@ def test_targets_file_is_relative_to_the_scenario_and_may_come_from_a_spreadshee
     assert list_targets(path) == [(0, -1.5), (4, 2), (8, 2)]
 
 
+def test_targets_file_may_mix_absolute_and_relative_targets(tmp_path):
+    (tmp_path / "signal.csv").write_text("At s,Net export MW,export_change_mw\n0,0,\n4,,-2\n")
+    path = write_scenario(tmp_path, duration_s=8, desk={"targets_file": "signal.csv"})
+    targets = load_scenario(path).list_dispatch_targets()
+    assert [(target.power_mw, target.is_absolute) for target in targets] == [(0, True), (-2, False)]
+
+
+@pytest.mark.parametrize(
+    ("content", "message"),
+    [
+        ("at_s,mw\n0,1", "lacks the column export_change_mw or net_export_mw"),
+        ("at_s,net_export_mw\n0,", "at_s = 0 needs exactly one"),
+        ("at_s,net_export_mw,export_change_mw\n4,1,1", "at_s = 4 needs exactly one"),
+    ],
+)
+def test_target_needs_exactly_one_power(tmp_path, content, message):
+    (tmp_path / "signal.csv").write_text(content)
+    with pytest.raises(InputError, match=f"signal.csv.*{message}"):
+        load_scenario(write_scenario(tmp_path, desk={"targets_file": "signal.csv"}))
+
+
 @pytest.mark.parametrize(
     ("rows", "message"), [("", "no targets"), ("4,1\n0,1", "increasing"), ("0,nan", "finite")]
 )

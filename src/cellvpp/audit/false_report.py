@@ -1,75 +1,96 @@
-"""Checks P4: a report claims only what homes confirmed or were sent, and states its shortfall."""
+"""Checks P4: reports are consistent, and agree with true power. `journal/score.md` has the reasons.
 
-from collections import defaultdict
-from collections.abc import Hashable, Iterable, Iterator, Sequence
+A report predicts the end of its interval, so an unforeseen event can make one *inaccurate*. That
+becomes a violation when it persists, or is far more frequent than the 1% that the range allows.
+"""
+
+import math
+from collections.abc import Iterator
+from itertools import groupby
 from typing import Final
 
 import msgspec
 import numpy as np
 
-from cellvpp.audit.records import Confirmation
 from cellvpp.audit.run_records import DeskRecord, Finding, RunRecords
+from cellvpp.audit.true_power import TrueInterval, compute_tolerance_w, list_true_intervals
 from cellvpp.protocol.views import Report
 
 ROUNDING_MW: Final = 1e-5
+MAX_INACCURATE_S: Final = 30.0  # of consecutive reports
+MAX_INACCURATE_FRACTION: Final = 0.05  # of all reports, in addition to one such period
 
 
 def check_reports(records: RunRecords) -> Iterator[Finding]:
-    confirmations = defaultdict(list)
-    for time_s, record in records.field:
-        if isinstance(record, Confirmation):
-            confirmations[record.sequence].append((time_s, record))
     for post, report in records.list_received_reports():
-        timely = [
-            record
-            for time_s, record in confirmations[report.sequence]
-            if time_s <= post.completed_s + records.clock_error_s
-        ]
-        confirmed = [((record.shard, record.first_home), record.confirmed_w) for record in timely]
-        requested = [((record.shard, record.first_home), record.requested_w) for record in timely]
-        if errors := [
-            *find_false_claims(report, confirmed, requested),
-            *_find_errors(post, report),
-        ]:
+        if errors := list(_find_inconsistencies(post, report)):
             yield Finding("false_report", f"report {report.sequence}: {'; '.join(errors)}")
+    yield from _check_accuracy(records)
 
 
-def find_false_claims(
-    report: Report,
-    confirmed: Sequence[tuple[Hashable, int]],
-    requested: Sequence[tuple[Hashable, int]],
-) -> Iterator[str]:
-    """Compare `report` with each (sender, power_w) of its acknowledgements and setpoints."""
-    # Before 0.3.0, `delivered_mw` was the sum of the acknowledgements.
-    confirmed_mw = report.delivered_mw if report.confirmed_mw is None else report.confirmed_mw
-    for name, claim_mw, source, powers_w in (
-        ("confirmed_mw", confirmed_mw, "confirmed", confirmed),
-        ("delivered_mw", report.delivered_mw, "confirmed or been sent", [*confirmed, *requested]),
-    ):
-        minimum_mw, maximum_mw = compute_sum_range_mw(powers_w)
-        if not minimum_mw <= claim_mw <= maximum_mw:
-            yield (
-                f"{name} = {claim_mw}, but homes had {source} "
-                f"{minimum_mw:.5f} to {maximum_mw:.5f} MW"
-            )
-
-
-def compute_sum_range_mw(sender_powers_w: Iterable[tuple[Hashable, int]]) -> tuple[float, float]:
-    """Return the range of the sums that take at most one power of each sender, with rounding."""
-    powers_w: dict[Hashable, list[int]] = defaultdict(lambda: [0])
-    for sender, power_w in sender_powers_w:
-        powers_w[sender].append(power_w)
-    return (
-        sum(min(choices) for choices in powers_w.values()) / 1e6 - ROUNDING_MW,
-        sum(max(choices) for choices in powers_w.values()) / 1e6 + ROUNDING_MW,
-    )
-
-
-def _find_errors(post: DeskRecord, report: Report) -> Iterator[str]:
-    if abs(report.target_mw - post.target_mw) > ROUNDING_MW:
-        yield f"target_mw = {report.target_mw}, but the desk posted {post.target_mw}"
+def get_expected_range_mw(report: Report) -> tuple[float, float]:
+    """A report of 0.2.0 has no range, and claims one value."""
     counted_mw = report.delivered_mw + report.fallback_mw
-    undelivered_mw = abs(post.target_mw) - np.sign(post.target_mw) * counted_mw
+    return report.expected_range_mw or (counted_mw, counted_mw)
+
+
+def describe_inaccuracy(report: Report, true_mw: float, home_count: int) -> str | None:
+    """Compare `report` with the true change of all homes. Return None if they agree."""
+    low_mw, high_mw = get_expected_range_mw(report)
+    tolerance_mw = compute_tolerance_w(true_mw * 1e6, home_count) / 1e6
+    if not low_mw - tolerance_mw <= true_mw <= high_mw + tolerance_mw:
+        return (
+            f"report {report.sequence} has expected_range_mw = [{low_mw}, {high_mw}], "
+            f"but the true change was {true_mw:.6f} MW"
+        )
+    true_shortfall_mw = _compute_shortfall_mw(report, true_mw)
+    if true_shortfall_mw > report.shortfall_mw + high_mw - low_mw + tolerance_mw:
+        return (
+            f"report {report.sequence} has shortfall_mw = {report.shortfall_mw}, "
+            f"but the true shortfall was {true_shortfall_mw:.6f} MW"
+        )
+    return None
+
+
+def _check_accuracy(records: RunRecords) -> Iterator[Finding]:
+    inaccuracies = [
+        describe_inaccuracy(report, _get_predicted_w(records, interval) / 1e6, records.home_count)
+        for interval in list_true_intervals(records)
+        if (report := interval.post.report)
+    ]
+    period_count = MAX_INACCURATE_S // min(records.interval_s, records.timing.dispatch_interval_s)
+    periods = [list(group) for is_inaccurate, group in groupby(inaccuracies, bool) if is_inaccurate]
+    for period in periods:
+        if len(period) > period_count:
+            detail = f"{len(period)} consecutive reports were inaccurate; {period[-1]}"
+            yield Finding("false_report", detail, len(period), is_statistical=True)
+    others = [detail for period in periods if len(period) <= period_count for detail in period]
+    if len(others) > period_count + MAX_INACCURATE_FRACTION * len(inaccuracies):
+        detail = f"{len(others)} of {len(inaccuracies)} reports were inaccurate; {others[-1]}"
+        yield Finding("false_report", detail, len(others), is_statistical=True)
+
+
+def _get_predicted_w(records: RunRecords, interval: TrueInterval) -> float:
+    """Return the true change after `dispatch_interval_s`, or at the next post if that is sooner."""
+    share = records.timing.dispatch_interval_s / records.interval_s
+    if share >= 1:
+        return interval.tracking.true_w
+    return float(interval.change_w[math.ceil(share * len(interval.change_w)) - 1])
+
+
+def _compute_shortfall_mw(report: Report, change_mw: float) -> float:
+    return float(abs(report.target_mw) - np.sign(report.target_mw) * change_mw)
+
+
+def _find_inconsistencies(post: DeskRecord, report: Report) -> Iterator[str]:
+    name = "target_net_export_mw" if post.is_absolute else "target_mw"
+    target_mw = report.target_net_export_mw if post.is_absolute else report.target_mw
+    if target_mw is None or abs(target_mw - post.target_mw) > ROUNDING_MW:
+        yield f"{name} = {target_mw}, but the desk posted {post.target_mw}"
+    low_mw, high_mw = get_expected_range_mw(report)
+    if report.expected_mw is not None and not low_mw <= report.expected_mw <= high_mw:
+        yield f"expected_mw = {report.expected_mw} is outside its range [{low_mw}, {high_mw}]"
+    undelivered_mw = _compute_shortfall_mw(report, report.delivered_mw + report.fallback_mw)
     if report.shortfall_mw < undelivered_mw - ROUNDING_MW:
         yield f"shortfall_mw = {report.shortfall_mw}, but {undelivered_mw:.6f} MW is undelivered"
     cause_sum_mw = sum(msgspec.structs.astuple(report.shortfall_by_cause_mw))

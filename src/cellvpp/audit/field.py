@@ -49,7 +49,7 @@ class FieldAudit:
         self._steps = StepChecker(grid, world, limits, powers, compute_load_only_pu)
         self.curtailment = CurtailmentMeter(grid.lv.connection_start)
         self.dispatches = DispatchObserver(devices, recorder)
-        self._tracking = TrackingMeter(powers, state, self.dispatches)
+        self._tracking = TrackingMeter(powers, state)
         self._is_impaired = np.zeros(grid.home_count, np.bool_)
         self._rating_factor = np.zeros(grid.feeder_count, np.float32)
         self._worst_case = NetworkChecker(grid, limits, compute_load_only_pu)
@@ -137,6 +137,10 @@ class FieldAudit:
             )
         )
 
+    def record_step(self) -> None:
+        header = self._recorder.create_header()
+        self._recorder.append(records.StepSample(*header, *self._tracking.measure_step()))
+
     def record_interval(self, interval: int, devices: records.DeviceTotals) -> None:
         shard, time_s = self._recorder.create_header()
         sequence = self.dispatches.sequence
@@ -192,6 +196,7 @@ class FieldAudit:
                 diverged_step_count=self._steps.network.diverged_count,
                 diverged_corner_count=self._worst_case.diverged_count,
                 skipped_step_count=skipped_step_count,
+                curtailed_wh_by_cause=meter.get_energy_by_cause_wh(),
             )
         )
 

@@ -1,11 +1,11 @@
 """Checks the durability half of P3: what was accepted, applied or reported is still stored."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Hashable, Iterable, Iterator
 
 from msgspec.structs import replace
 
-from cellvpp.audit.false_report import compute_sum_range_mw
+from cellvpp.audit.false_report import ROUNDING_MW
 from cellvpp.audit.records import Confirmation
 from cellvpp.audit.run_records import Finding, RunRecords
 from cellvpp.model.topology import Shard
@@ -21,6 +21,17 @@ def check_durability(records: RunRecords) -> Iterator[Finding]:
 
 def remove_metering(report: Report) -> Report:
     return replace(report, metered_mw=None, metered_net_export_mw=None, metered_home_fraction=None)
+
+
+def compute_sum_range_mw(sender_powers_w: Iterable[tuple[Hashable, int]]) -> tuple[float, float]:
+    """Return the range of the sums that take at most one power of each sender, with rounding."""
+    powers_w: dict[Hashable, list[int]] = defaultdict(lambda: [0])
+    for sender, power_w in sender_powers_w:
+        powers_w[sender].append(power_w)
+    return (
+        sum(min(choices) for choices in powers_w.values()) / 1e6 - ROUNDING_MW,
+        sum(max(choices) for choices in powers_w.values()) / 1e6 + ROUNDING_MW,
+    )
 
 
 def _find_lost_reports(records: RunRecords) -> Iterator[str]:

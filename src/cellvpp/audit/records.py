@@ -12,6 +12,7 @@ from cellvpp.arrays import BoolArray, Float32Array, Float64Array, Int32Array, In
 from cellvpp.grid.ids import GridIds
 
 CURTAILMENT_BIN_COUNT: Final = 10
+CURTAILMENT_CAUSES: Final = ("network", "dispatch", "lapse")
 
 ViolationKind = Literal["voltage", "overload", "expired_lease", "dispatch_order"]
 
@@ -57,10 +58,7 @@ class Confirmation(ShardRecord, frozen=True):
 
     epoch: int
     sequence: int
-    requested_w: int  # the sum of the setpoints of the addressed cells
-    confirmed_w: int  # the sum of the answers that have reached the gateway
     unaddressed_cell_count: int  # among the cells whose links the scenario has not impaired
-    first_home: int = 0  # in the shard, of the gateway whose homes the two sums cover
 
 
 class Tracking(msgspec.Struct, frozen=True):
@@ -74,9 +72,7 @@ class Tracking(msgspec.Struct, frozen=True):
     reachable_w: int
     reachable_minimum_w: int  # the feasible range of reachable homes inside their envelopes
     reachable_maximum_w: int
-    cut_off_confirmed_w: int  # the part of the newest `Confirmation` from homes now cut off
     cut_off_home_count: int
-    lapsed_home_count: int  # reachable homes without a lease
 
 
 class DeviceTotals(msgspec.Struct, frozen=True):
@@ -93,6 +89,17 @@ class DeviceTotals(msgspec.Struct, frozen=True):
     ev_required_wh: float  # what the connected vehicles still need before departure
     ev_departure_count: int  # since the start
     ev_undercharged_count: int  # departures before the required energy was delivered
+
+    @property
+    def net_export_w(self) -> int:
+        return self.solar_w + self.battery_w + self.ev_charger_w - self.load_w
+
+
+class StepSample(ShardRecord, frozen=True, gc=False):
+    """Sums over all homes at one physics step."""
+
+    change_w: int  # from baseline
+    net_export_w: int
 
 
 class IntervalSample(ShardRecord, frozen=True):
@@ -113,7 +120,7 @@ class CellSummary(ShardRecord, frozen=True):
     voltage_min_pu: Float32Array
     voltage_max_pu: Float32Array
     solar_available_wh: Float64Array
-    curtailed_wh: Float64Array  # by envelopes and by dispatch
+    curtailed_wh: Float64Array  # by every cause
     most_curtailed_home: Int32Array
     most_curtailed_wh: Float32Array
     binding_element: list[str]  # nearest to its limit when every home uses its export limit
@@ -126,6 +133,7 @@ class CellSummary(ShardRecord, frozen=True):
     diverged_step_count: int = 0  # feeder-steps whose power flow did not converge
     diverged_corner_count: int = 0  # the same, in corners of the held envelopes
     skipped_step_count: int = 0  # physics steps that an overloaded fleet did not run
+    curtailed_wh_by_cause: dict[str, float] = {}  # of the whole shard
 
 
 class FeederSample(ShardRecord, frozen=True):
@@ -182,6 +190,7 @@ FieldRecord = (
     | FeederRatings
     | HeldEnvelopes
     | Confirmation
+    | StepSample
     | IntervalSample
     | CellSummary
     | FeederSample

@@ -39,5 +39,5 @@ def audit_run(records: RunRecords) -> AuditResult:
         score_intervals(records),
         findings,
         find_missing_records(records),
-        count_unforced_lapses(records).total(),
+        count_unforced_lapses(records),
     )

@@ -35,6 +35,7 @@ class Finding(msgspec.Struct, frozen=True):
     counter: Counter
     detail: str
     count: int = 1
+    is_statistical: bool = False  # about a promise that holds for 99% of intervals
 
 
 class DeskRecord(msgspec.Struct, frozen=True, tag=True):
@@ -46,6 +47,7 @@ class DeskRecord(msgspec.Struct, frozen=True, tag=True):
     target_mw: float
     report: Report | None = None
     error: str | None = None
+    is_absolute: bool = False  # `target_mw` is a net export, and not a change from the baseline
 
     @property
     def latency_s(self) -> float:
@@ -118,6 +120,10 @@ class RunRecords:
     def duration_s(self) -> float:
         """From the first dispatch to the end of the last interval."""
         return self.dispatch_count * self.interval_s
+
+    @cached_property
+    def home_count(self) -> int:
+        return len(self.topology.index.ids.homes)
 
     @cached_property
     def _field_index(self) -> dict[tuple[type, int], list[tuple[float, Any]]]:

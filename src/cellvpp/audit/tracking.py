@@ -3,7 +3,6 @@
 import numpy as np
 
 from cellvpp.arrays import BoolArray, Int64Array
-from cellvpp.audit.dispatches import DispatchObserver, sum_answers
 from cellvpp.audit.records import Tracking
 from cellvpp.audit.true_state import (
     ControllerState,
@@ -18,14 +17,16 @@ from cellvpp.compiler import inline_kernel, kernel
 class TrackingMeter:
     """Measures one shard, and apart from it the homes that the scenario has not cut off."""
 
-    def __init__(
-        self, powers: HomePowers, state: ControllerState, dispatches: DispatchObserver
-    ) -> None:
-        self._powers, self._state, self._dispatches = powers, state, dispatches
+    def __init__(self, powers: HomePowers, state: ControllerState) -> None:
+        self._powers, self._state = powers, state
         self.set_cut_off_homes(np.zeros_like(state.is_leased))
 
     def set_cut_off_homes(self, is_cut_off: BoolArray) -> None:
         self._is_cut_off, self._cut_off_homes = is_cut_off, np.flatnonzero(is_cut_off)
+
+    def measure_step(self) -> tuple[int, int]:
+        """Return the true change from baseline and the net export."""
+        return _sum_true_power(self._powers, self._state)
 
     def measure_interval(self) -> Tracking:
         powers, state, homes = self._powers, self._state, self._cut_off_homes
@@ -36,9 +37,7 @@ class TrackingMeter:
             reachable_w=true_w - cut_off_w,
             reachable_minimum_w=minimum_w - cut_off_minimum_w,
             reachable_maximum_w=maximum_w - cut_off_maximum_w,
-            cut_off_confirmed_w=sum_answers(self._dispatches.confirmed_w[homes]),
             cut_off_home_count=len(homes),
-            lapsed_home_count=int(np.count_nonzero(~(state.is_leased | self._is_cut_off))),
         )
 
 
@@ -51,6 +50,16 @@ def _measure_home(powers: HomePowers, state: ControllerState, home: int) -> tupl
         clamp_total(powers.minimum_w, state.applied_w, powers.load_w, home) - baseline_w,
         clamp_total(powers.maximum_w, state.applied_w, powers.load_w, home) - baseline_w,
     )
+
+
+@kernel
+def _sum_true_power(powers: HomePowers, state: ControllerState) -> tuple[int, int]:
+    change_w = net_export_w = 0
+    for home in range(len(powers.load_w)):
+        total_w = sum_devices(powers.actual_w, home)
+        change_w += total_w - compute_baseline_w(powers, state, home)
+        net_export_w += total_w - powers.load_w[home]
+    return change_w, net_export_w
 
 
 @kernel

@@ -9,6 +9,10 @@ from cellvpp.arrays import EXPORT, IMPORT, BoolArray, Int32Array
 from cellvpp.compiler import inline_kernel
 from cellvpp.vectorisation import narrow_int32
 
+# How long the baseline keeps a lapsed envelope, so that the lapse counts against the target. It is
+# part of the score, and independent of the controller's `Timing.baseline_memory_s`.
+BASELINE_MEMORY_S: Final = 300.0
+
 # Rows of `HomePowers.rounding_w`: the limits of `ControllerState` that the baseline is inside.
 APPLIED: Final = 0
 REMEMBERED: Final = 1

@@ -64,7 +64,7 @@ def _check_scenario(scenario: Scenario, records: RunRecords) -> None:
         at_s = post.scheduled_s - records.origin_s
         if (
             not target
-            or target.export_change_mw != post.target_mw
+            or (target.power_mw, target.is_absolute) != (post.target_mw, post.is_absolute)
             or abs(target.at_s - at_s) > 1e-3
         ):
             raise InputError(

@@ -6,7 +6,7 @@ import typer
 
 from cellvpp.audit.run_records import DeskRecord
 from cellvpp.cli.output import format_report
-from cellvpp.simulator.report.figures import judge_run
+from cellvpp.simulator.report.figures import MISSING, judge_run, list_tracking_figures
 from cellvpp.simulator.summary import Summary
 
 
@@ -20,16 +20,9 @@ def print_dispatch(record: DeskRecord, interval_s: float) -> None:
 
 
 def print_summary(summary: Summary) -> None:
-    count = summary.dispatch_count
     rows = {
-        "On target": f"{summary.on_target_count} of {count} intervals",
+        **list_tracking_figures(summary),
         "Off-target reasons": _format_figures(summary.off_target_reason_counts, "d"),
-        "Requested target met": (
-            f"{summary.requested_target_met_count} of {count} intervals, "
-            f"shortfall {summary.shortfall_mwh:.3f} MWh"
-        ),
-        "Missed deadlines": str(summary.missed_deadline_count),
-        "Unforced lapses": str(summary.unforced_lapse_count),
         "Latency (ms)": _format_figures(summary.latency_ms, ".1f"),
         "Voltage (pu)": _format_figures(summary.voltage_pu, ".4f"),
         "Excursion (s)": _format_figures(
@@ -41,8 +34,8 @@ def print_summary(summary: Summary) -> None:
     }
     typer.echo()
     for label, text in rows.items():
-        if text:
-            typer.echo(f"{label:<22}{text}")
+        if text and text != MISSING:
+            typer.echo(f"{label:<23}{text}")
     for line in dict.fromkeys(summary.findings + summary.failures):
         typer.secho(f"  {line}", fg="red")
     verdict = judge_run(summary)

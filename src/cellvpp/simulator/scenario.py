@@ -2,28 +2,25 @@
 
 import math
 import tomllib
-from bisect import bisect_right
-from itertools import pairwise
 from pathlib import Path
 from typing import Annotated, Final, Literal, TypeGuard
 
 import msgspec
 from msgspec.structs import force_setattr, replace
 
-from cellvpp.api.schemas import TargetMw
 from cellvpp.deployment.cluster_file import ClusterSpec, Table
 from cellvpp.envelopes.planning import Planning
 from cellvpp.errors import InputError
 from cellvpp.grid.model import Layout
 from cellvpp.grid.spec import GridSpec
-from cellvpp.grid.tables import read_table
 from cellvpp.model.sharding import DEFAULT_CELLS_PER_GROUP
 from cellvpp.protocol.timing import Timing
-from cellvpp.simulator.field_events import CutCells, FieldEvent, Seconds, check_event
+from cellvpp.simulator.field_events import CutCells, FieldEvent, check_event
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.limit_events import OperatorLimitEvent, check_limit_events
 from cellvpp.simulator.model_events import ApplyModelEvent
 from cellvpp.simulator.node_events import NodeEvent, NodeFault, check_node_event
+from cellvpp.simulator.targets import DeskTable, Target
 
 BUNDLED_DIRECTORY: Final = Path(__file__).with_name("scenarios")
 MAX_DURATION_S: Final = 31 * 86_400
@@ -35,16 +32,6 @@ ScenarioEvent = FieldEvent | OperatorLimitEvent | NodeEvent | ApplyModelEvent
 def acts_on_nodes(event: ScenarioEvent) -> TypeGuard[NodeEvent | CutCells]:
     """Return whether `event` needs simulated nodes, which a provisioned cluster does not have."""
     return isinstance(event, NodeFault) or (isinstance(event, CutCells) and event.link == "feeder")
-
-
-class Target(Table, frozen=True):
-    at_s: Seconds
-    export_change_mw: TargetMw
-
-
-class _TargetRow(msgspec.Struct):
-    at_s: float
-    export_change_mw: float
 
 
 class ClusterTable(Table, frozen=True):
@@ -61,28 +48,6 @@ class ClusterTable(Table, frozen=True):
         for key in ("replicas", "sites"):
             if self.nodes is not None and getattr(self, key) > self.nodes:
                 raise InputError(f"{key} = {getattr(self, key)} exceeds nodes = {self.nodes}")
-
-
-class DeskTable(Table, frozen=True):
-    """Each target is posted every `interval_s` until the next. Before the first, it is zero."""
-
-    interval_s: Annotated[float, msgspec.Meta(ge=0.25, le=3600)] = 4.0
-    targets: tuple[Target, ...] = ()
-    targets_file: str | None = None  # `load_scenario` moves its rows into `targets`
-
-    def __post_init__(self) -> None:
-        if self.targets and self.targets_file:
-            raise InputError("targets cannot be combined with targets_file")
-        for previous, target in pairwise(self.targets):
-            if target.at_s <= previous.at_s:
-                raise InputError(
-                    f"targets must have increasing at_s, but {target.at_s:g} "
-                    f"follows {previous.at_s:g}"
-                )
-
-    def lets_targets_lapse(self, timing: Timing) -> bool:
-        """Return whether a target can expire before the next post has replaced it."""
-        return self.interval_s + timing.report_cutoff_s > timing.target_validity_s
 
 
 class Scenario(Table, frozen=True):
@@ -133,10 +98,7 @@ class Scenario(Table, frozen=True):
 
     def list_dispatch_targets(self) -> list[Target]:
         """Return the time and the target of every dispatch."""
-        start_times_s = [target.at_s for target in self.desk.targets]
-        values_mw = [0.0, *(target.export_change_mw for target in self.desk.targets)]
-        times_s = (round(index * self.desk.interval_s, 9) for index in range(self.dispatch_count))
-        return [Target(at_s, values_mw[bisect_right(start_times_s, at_s)]) for at_s in times_s]
+        return self.desk.list_dispatch_targets(self.dispatch_count, self.seed)
 
     def create_cluster_spec(self) -> ClusterSpec:
         return ClusterSpec(
@@ -198,8 +160,7 @@ def load_scenario(name_or_path: str | Path) -> Scenario:
         else event
         for event in scenario.events
     )
-    if desk.targets_file is not None:
-        desk = _read_targets_file(path.parent / desk.targets_file, desk.interval_s)
+    desk = desk.read_targets_file(path.parent)
     if "target_validity_s" not in table.get("timing", {}) and desk.lets_targets_lapse(timing):
         validity_s = max(timing.target_validity_s, VALID_INTERVAL_COUNT * desk.interval_s)
         timing = replace(timing, target_validity_s=validity_s)
@@ -228,13 +189,3 @@ def _refuse_non_finite(value: object, location: str) -> None:
         case list():
             for index, item in enumerate(value):
                 _refuse_non_finite(item, f"{location}[{index}]")
-
-
-def _read_targets_file(path: Path, interval_s: float) -> DeskTable:
-    rows = msgspec.to_builtins(read_table(path, _TargetRow).rows)
-    if not rows:
-        raise InputError(f"{path} has no targets below its header")
-    try:
-        return msgspec.convert({"interval_s": interval_s, "targets": rows}, DeskTable)
-    except msgspec.ValidationError as error:
-        raise InputError(f"{path}: {error}") from error

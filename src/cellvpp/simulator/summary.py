@@ -8,10 +8,11 @@ import msgspec
 import numpy as np
 
 from cellvpp.audit import ratings
-from cellvpp.audit.records import CURTAILMENT_BIN_COUNT, CellSummary
+from cellvpp.audit.records import CURTAILMENT_BIN_COUNT, CURTAILMENT_CAUSES, CellSummary
 from cellvpp.audit.run import AuditResult
 from cellvpp.audit.run_records import RunRecords
 from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.tracking_summary import TrackingSummary, summarise_tracking
 
 MAX_FINDINGS_PER_COUNTER: Final = 5
 
@@ -28,12 +29,13 @@ class Execution(msgspec.Struct, frozen=True, kw_only=True):
     failures: list[str] = []
 
 
-class Summary(msgspec.Struct, frozen=True, kw_only=True):
+class Summary(TrackingSummary, frozen=True, kw_only=True):
     """`docs/audit.md` describes each field."""
 
     name: str
     seed: int
     flaw: str | None
+    field_model: str = "ideal"
     virtual_time: bool
     start_time: str
     duration_s: float
@@ -43,7 +45,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     node_count: int
     dispatch_count: int
     on_target_count: int
-    off_target_reason_counts: dict[str, int] = {}
+    off_target_reason_counts: dict[str, int] = msgspec.field(default_factory=dict)
     missed_deadline_count: int
     unforced_lapse_count: int
     latency_ms: dict[str, float | None]
@@ -59,6 +61,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
     requested_target_met_count: int
     shortfall_mwh: float
     curtailed_mwh: float
+    curtailed_mwh_by_cause: dict[str, float] = msgspec.field(default_factory=dict)
     solar_available_mwh: float
     curtailment_histogram: list[int]
     cpu_s: dict[str, float | None]
@@ -79,6 +82,7 @@ class Summary(msgspec.Struct, frozen=True, kw_only=True):
             "band, where P1 guarantees nothing": self.excused_voltage_count,
             "Worst cases of a feeder whose power flow did not converge": self.diverged_corner_count,
             "Missed deadlines": self.missed_deadline_count,
+            "Unforced lapses": self.unforced_lapse_count,
             "Intervals off target": self.dispatch_count - self.on_target_count,
         }
         warnings = [f"{label}: {count:,}." for label, count in counts.items() if count]
@@ -103,14 +107,16 @@ def summarise_run(
     if diverged_count := sum(part.diverged_step_count for part in cells):
         failures.append(f"the power flow did not converge in {diverged_count:,} feeder-steps")
     return Summary(
+        **msgspec.structs.asdict(summarise_tracking(records)),
         name=scenario.name,
         seed=scenario.seed,
         flaw=execution.flaw,
+        field_model=scenario.field.model,
         virtual_time=execution.virtual_time,
         start_time=scenario.start_time,
         duration_s=scenario.duration_s,
         interval_s=records.interval_s,
-        home_count=len(records.topology.index.ids.homes),
+        home_count=records.home_count,
         device_count=sum(shard.device_count for shard in shards),
         node_count=records.node_count,
         dispatch_count=records.dispatch_count,
@@ -137,6 +143,10 @@ def summarise_run(
         requested_target_met_count=sum(score.requested_target_met for score in scores),
         shortfall_mwh=round(shortfall_mw * records.interval_s / 3600, 6),
         curtailed_mwh=round(sum(float(part.curtailed_wh.sum()) for part in cells) / 1e6, 6),
+        curtailed_mwh_by_cause={
+            cause: round(sum(part.curtailed_wh_by_cause.get(cause, 0) for part in cells) / 1e6, 6)
+            for cause in CURTAILMENT_CAUSES
+        },
         solar_available_mwh=round(
             sum(float(part.solar_available_wh.sum()) for part in cells) / 1e6, 6
         ),

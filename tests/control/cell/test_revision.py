@@ -5,7 +5,8 @@ from cellvpp.control.cell.revision import plan_revision
 from cellvpp.grid.spec import GridSpec
 from cellvpp.protocol.gateway_frames import NO_ANSWER, Setpoints
 from cellvpp.simulator.field_events import DerateFeeders
-from cellvpp.simulator.scenario import DeskTable, Scenario, Target
+from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.run import run_virtual
 from tests.control.support import start_cluster
 from tests.simulator.virtual.clusters import record_messages

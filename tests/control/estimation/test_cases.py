@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from cellvpp.audit.false_report import check_reports
 from cellvpp.audit.scoring import score_intervals
 from cellvpp.simulator.scenario import load_scenario
+from cellvpp.simulator.targets import Target
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
 
@@ -21,21 +22,10 @@ CASES = sorted(Path(__file__).with_name("cases").iterdir())
 
 
 def play_scenario(scenario, net_export_mw):
-    run = VirtualRun(VirtualCluster(scenario, physics_step_s=4))
-
-    def post_absolute_target(index, _target_mw):
-        request = run.cluster.create_target(0)
-        run.desk.send_target(
-            index, replace(request, export_change_mw=None, net_export_mw=net_export_mw)
-        )
-
     if net_export_mw is not None:
-        run.desk.post_target = post_absolute_target
-    return run.play_to_end()
-
-
-def compute_net_export_mw(devices):
-    return (devices.solar_w + devices.battery_w + devices.ev_charger_w - devices.load_w) / 1e6
+        targets = (Target(0, net_export_mw=net_export_mw),)
+        scenario = replace(scenario, desk=replace(scenario.desk, targets=targets))
+    return VirtualRun(VirtualCluster(scenario, physics_step_s=4)).play_to_end()
 
 
 def compute_measures(records, net_export_mw=None, from_s=0):
@@ -54,9 +44,7 @@ def compute_measures(records, net_export_mw=None, from_s=0):
     if net_export_mw is None:
         ratios = true_mw / target_mw
     else:
-        ratios = (
-            np.array([compute_net_export_mw(score.devices) for score in scores]) / net_export_mw
-        )
+        ratios = np.array([score.true_net_export_mw for score in scores]) / net_export_mw
     errors = np.abs(ratios - 1)
     return {
         "wrong_sign_count": lambda: np.count_nonzero(ratios <= 0),
@@ -83,5 +71,4 @@ def test_case_gives_its_expected_values(directory):
     measures = compute_measures(records, **options)
     for name, (minimum, maximum) in expected.items():
         assert minimum <= measures[name]() <= maximum, name
-    if "net_export_mw" not in options:  # the desk records only relative targets
-        assert list(check_reports(records)) == []
+    assert list(check_reports(records)) == []

@@ -19,7 +19,8 @@ from cellvpp.protocol.views import HomeView
 from cellvpp.simulator.field_events import FieldLink, HeatWave
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.limit_events import OperatorLimitEvent
-from cellvpp.simulator.scenario import DeskTable, Scenario, Target
+from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.checkers.promises import watch_promises
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun

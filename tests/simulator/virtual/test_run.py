@@ -7,7 +7,8 @@ from cellvpp.audit.run import audit_run
 from cellvpp.grid.spec import GridSpec
 from cellvpp.simulator.field_events import CutCells, DerateFeeders
 from cellvpp.simulator.node_events import FailDisk, KillNode, PartitionNode, PauseNode, SlowDisk
-from cellvpp.simulator.scenario import DeskTable, Scenario, Target
+from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.run import run_virtual
 from tests.support import run_cli
 

@@ -201,7 +201,7 @@ class ShardGateway:
         if not previous or previous.lease_id <= frame.lease_id:
             self._acknowledgement = acknowledgement
         self._send(dispatch.node_id, acknowledgement)
-        self._homes.audit.dispatches.record_confirmation(frame, confirmed_w, self._scope.homes)
+        self._homes.audit.dispatches.record_confirmation(frame)
 
     def _schedule_meter_reading(self, dispatch: _Dispatch) -> None:
         previous, lease_id = self._unmetered, dispatch.frame.lease_id

@@ -18,7 +18,7 @@ from cellvpp.arrays import (
     Int64Array,
     UInt8Array,
 )
-from cellvpp.audit.true_state import ControllerState
+from cellvpp.audit.true_state import BASELINE_MEMORY_S, ControllerState
 from cellvpp.compiler import kernel
 from cellvpp.leases.holder import Holders, accept_lease, create_holders
 from cellvpp.leases.terms import LeaseId
@@ -105,7 +105,7 @@ class HomeLeases:
         state.is_leased[homes] = self._settled_ids[homes] = False
         state.held_w[:, homes] = state.applied_w[:, homes] = state.default_w[:, homes]
         state.setpoint_w[:, homes] = 0
-        self._next_forget_s = min(self._next_forget_s, now_s + self._timing.baseline_memory_s)
+        self._next_forget_s = min(self._next_forget_s, now_s + BASELINE_MEMORY_S)
 
     def accept_envelopes(
         self, frame: Envelopes, is_delivered: BoolArray, now_s: float
@@ -157,9 +157,7 @@ class HomeLeases:
         """Apply everything that is due by `now_s`. Return the homes that lapsed, if any did."""
         state, has_lapsed = self.state, None
         if now_s >= self.next_lapse_s:
-            self._next_forget_s = min(
-                self._next_forget_s, self.next_lapse_s + self._timing.baseline_memory_s
-            )
+            self._next_forget_s = min(self._next_forget_s, self.next_lapse_s + BASELINE_MEMORY_S)
             has_lapsed = state.is_leased & (self._envelopes.expiry_s <= now_s)
             state.is_leased[:] &= ~has_lapsed
             state.setpoint_w[:] *= state.is_leased
@@ -199,7 +197,7 @@ class HomeLeases:
             self._next_setpoint_expiry_s = _find_earliest_s(self._setpoints.expiry_s, now_s)
 
     def _forget_envelopes(self, now_s: float) -> None:
-        memory_s, expiry_s = self._timing.baseline_memory_s, self._envelopes.expiry_s
+        memory_s, expiry_s = BASELINE_MEMORY_S, self._envelopes.expiry_s
         _copy_accepted(self.state.default_w, expiry_s <= now_s - memory_s, self.state.remembered_w)
         self._next_forget_s = _find_earliest_s(expiry_s, now_s - memory_s) + memory_s
 

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from cellvpp.arrays import SOLAR, Float32Array
+from cellvpp.arrays import SOLAR, Float32Array, Int32Array
 from cellvpp.audit.true_state import ControllerState, HomePowers
 from cellvpp.grid.model import Homes
 from cellvpp.simulator.field_settings import FieldSettings
@@ -25,11 +25,13 @@ class Inverters:
         if self.response:
             self.response.limit_powers(powers, state, self._has_ev_steps)
         if len(homes := self.noncompliant_homes):
-            output_w = powers.maximum_w[SOLAR, homes]
-            if self.response:
-                output_w = np.minimum(output_w, self.response.state.solar_limit_w[homes])
+            limit_w = self.get_solar_limit_w(powers)
+            output_w = np.minimum(powers.maximum_w[SOLAR, homes], limit_w[homes])
             self.excess_solar_w[homes] = output_w - powers.actual_w[SOLAR, homes]
             powers.actual_w[SOLAR, homes] = output_w
+
+    def get_solar_limit_w(self, powers: HomePowers) -> Int32Array:
+        return self.response.state.solar_limit_w if self.response else powers.maximum_w[SOLAR]
 
     def add_reactive_power(self, export_var: Float32Array) -> None:
         if self.response:

@@ -220,7 +220,10 @@ class ShardSimulation:
         solar_time_s = self._settings.start_time_s + scheduler.get_scenario_time_s()
         event_time_s = max(scheduler.now_s - scheduler.origin_s, -1.0)
         homes.audit.curtailment.accumulate_energy(
-            equipment.powers, solar_time_s - equipment.solar_time_s
+            equipment.powers,
+            homes.leases.state,
+            homes.inverters.get_solar_limit_w(equipment.powers),
+            solar_time_s - equipment.solar_time_s,
         )
         # Before the equipment advances, so that no answer is newer than the arrival of its request.
         self.gateways.deliver_due()
@@ -236,6 +239,7 @@ class ShardSimulation:
             self._conditions.compute_surge_fraction(event_time_s),
         )
         homes.actuate_devices(is_step=True)
+        homes.audit.record_step()
         homes.update_change_range()
         self.gateways.send_samples()
 

@@ -13,6 +13,7 @@ from cellvpp.protocol.views import Report
 from cellvpp.runtime.records import RecordWriter
 from cellvpp.simulator.live.waiting import retry_request, sleep_until
 from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.targets import Target
 
 DESK_RECORD_NAME: Final = "desk"
 METERING_DELAY_S: Final = 0.2  # for the last interval's meter readings to be logged
@@ -49,7 +50,7 @@ class Desk:
             for index, target in enumerate(scenario.list_dispatch_targets()):
                 scheduled_s = origin_s + target.at_s
                 await sleep_until(clock, scheduled_s)
-                posts.create_task(self._post_target(index, scheduled_s, target.export_change_mw))
+                posts.create_task(self._post_target(index, scheduled_s, target))
         end_s = origin_s + scenario.dispatch_count * scenario.desk.interval_s
         await sleep_until(clock, end_s + METERING_DELAY_S)
 
@@ -65,13 +66,17 @@ class Desk:
     async def _list_reports(self) -> list[Report]:
         return [report async for report in self._client.iterate_reports()]
 
-    async def _post_target(self, index: int, scheduled_s: float, target_mw: float) -> None:
+    async def _post_target(self, index: int, scheduled_s: float, target: Target) -> None:
         report, failure = None, None
         try:
-            report = await self._client.post_target(target_mw)
+            report = await self._client.post_target(
+                target.export_change_mw, net_export_mw=target.net_export_mw
+            )
         except ApiError as error:
             failure = f"{error.reason}: {error}"
         completed_s = self._writer.clock.read_s()
-        record = DeskRecord(index, scheduled_s, completed_s, target_mw, report, failure)
+        record = DeskRecord(
+            index, scheduled_s, completed_s, target.power_mw, report, failure, target.is_absolute
+        )
         self._writer.append([record])
         self._on_dispatch(record)

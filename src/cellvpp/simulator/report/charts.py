@@ -39,6 +39,7 @@ def list_charts(run: Run) -> list[Chart]:
     off_target_mw = [None if row.on_target else row.target_mw for row in run.intervals]
     tracking = [
         Series("True", "blue", "area", _get_field(run, "true_mw")),
+        Series("True mean", "amber", "steps", _get_field(run, "true_mean_mw")),
         Series("Feasible", "teal", "steps", _get_field(run, "feasible_mw")),
         Series("Target", "text", "dashed", _get_field(run, "target_mw")),
         Series("Off target", "red", "points", off_target_mw),

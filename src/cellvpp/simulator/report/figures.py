@@ -6,8 +6,9 @@ from typing import Final, NamedTuple
 from cellvpp.simulator.report.performance import compute_performance_score
 from cellvpp.simulator.report.run import Run
 from cellvpp.simulator.summary import Summary
+from cellvpp.simulator.tracking_summary import Statistics
 
-_MISSING: Final = "n/a"
+MISSING: Final = "n/a"
 
 
 class Promise(NamedTuple):
@@ -68,12 +69,64 @@ def judge_promise(summary: Summary, promise: Promise) -> Verdict:
 
 
 def _format_number(value: float | None, template: str) -> str:
-    return _MISSING if value is None else template.format(value)
+    return MISSING if value is None else template.format(value)
 
 
 def _format_range(range_pu: Mapping[str, float | None]) -> str:
     minimum_pu, maximum_pu = range_pu["min"], range_pu["max"]
-    return _MISSING if minimum_pu is None else f"{minimum_pu:.3f} to {maximum_pu:.3f} pu"
+    return MISSING if minimum_pu is None else f"{minimum_pu:.3f} to {maximum_pu:.3f} pu"
+
+
+def _format_errors(errors_mw: Statistics | None) -> str:
+    if errors_mw is None:
+        return MISSING
+    return f"{errors_mw.mean:,.3f} MW (p95 {errors_mw.p95:,.3f}, max {errors_mw.max:,.3f})"
+
+
+def _format_settling(summary: Summary) -> str:
+    times_s, unsettled_count = summary.settling_time_s, summary.unsettled_step_count
+    if times_s is None:
+        return MISSING
+    return (
+        f"{'over ' if unsettled_count else ''}{times_s.mean:,.1f} s (max {times_s.max:,.1f}, "
+        f"{summary.step_count - unsettled_count:,} of {summary.step_count:,} steps settled)"
+    )
+
+
+def _format_curtailment(summary: Summary) -> str:
+    causes = summary.curtailed_mwh_by_cause.items()
+    details = ", ".join(f"{cause} {energy_mwh:,.3f}" for cause, energy_mwh in causes)
+    total = f"{summary.curtailed_mwh:,.3f} of {summary.solar_available_mwh:,.3f} MWh"
+    return f"{total} ({details})" if details else total
+
+
+def list_tracking_figures(summary: Summary) -> dict[str, str]:
+    """Return the figures that lead the terminal's summary and the report, by label."""
+    of_all = f"of {summary.dispatch_count:,}"
+    near_mw = _format_number(summary.near_target_error_mw, "{:,.3g} MW")
+    width_mw = _format_number(summary.expected_range_width_mw, "{:,.3f} MW")
+    return {
+        "Mean error": _format_errors(summary.tracking_error_mw),
+        "Settling time": _format_settling(summary),
+        "Solar curtailed": _format_curtailment(summary),
+        "End-of-interval error": _format_errors(summary.end_error_mw),
+        "Intervals on target": f"{summary.on_target_count:,} {of_all}",
+        "Intervals near target": _format_number(
+            summary.near_target_count, f"{{:,}} {of_all} (within {near_mw})"
+        ),
+        "Infeasible targets": _format_number(
+            summary.feasible_delivered_fraction,
+            f"{summary.infeasible_count:,} {of_all} ({{:.1%}} of the feasible power delivered)",
+        ),
+        "Shortfall": f"{summary.shortfall_mwh:,.3f} MWh",
+        "Report error": _format_errors(summary.report_error_mw),
+        "Range coverage": _format_number(
+            summary.expected_range_coverage, f"{{:.1%}} (mean width {width_mw})"
+        ),
+        "Field model": summary.field_model,
+        "Missed deadlines": f"{summary.missed_deadline_count:,}",
+        "Unforced lapses": f"{summary.unforced_lapse_count:,}",
+    }
 
 
 def list_figures(run: Run) -> dict[str, str]:
@@ -85,12 +138,7 @@ def list_figures(run: Run) -> dict[str, str]:
         summary.interval_s,
     )
     return {
-        "Intervals on target": f"{summary.on_target_count:,} of {summary.dispatch_count:,}",
-        "Requested target met": (
-            f"{summary.requested_target_met_count:,} of {summary.dispatch_count:,}"
-        ),
-        "Missed deadlines": f"{summary.missed_deadline_count:,}",
-        "Unforced lapses": f"{summary.unforced_lapse_count:,}",
+        **list_tracking_figures(summary),
         "PJM-style score": _format_number(score.composite if score else None, "{:.3f}"),
         "Correlation score": _format_number(score.correlation if score else None, "{:.3f}"),
         "Delay score": _format_number(score.delay if score else None, "{:.3f}"),
@@ -104,10 +152,6 @@ def list_figures(run: Run) -> dict[str, str]:
         "Latency p50": _format_number(summary.latency_ms["p50"], "{:,.1f} ms"),
         "Latency p99": _format_number(summary.latency_ms["p99"], "{:,.1f} ms"),
         "Latency maximum": _format_number(summary.latency_ms["max"], "{:,.1f} ms"),
-        "Shortfall": f"{summary.shortfall_mwh:,.3f} MWh",
-        "Solar curtailed": (
-            f"{summary.curtailed_mwh:,.3f} of {summary.solar_available_mwh:,.3f} MWh"
-        ),
         "Control CPU": _format_number(summary.cpu_s["control"], "{:,.1f} s"),
         "Peak memory": _format_number(summary.peak_rss_mb, "{:,.0f} MB"),
     }

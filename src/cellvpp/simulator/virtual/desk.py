@@ -4,11 +4,13 @@ from collections.abc import Callable
 from functools import partial
 
 import msgspec
+from msgspec.structs import replace
 
 from cellvpp.api.failover import HEDGE_DELAY_S, RETRY_DELAY_S, TIMEOUT_S
 from cellvpp.audit.run_records import DeskRecord
 from cellvpp.protocol.requests import PostTarget, Refusal, Request, Response
 from cellvpp.protocol.views import Report
+from cellvpp.simulator.targets import Target
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 
 
@@ -59,15 +61,17 @@ class VirtualDesk:
         targets = cluster.scenario.list_dispatch_targets()
         cluster.loop.call_at_each(
             [cluster.origin_s + target.at_s for target in targets],
-            lambda index: self.post_target(index, targets[index].export_change_mw),
+            lambda index: self.post_target(index, targets[index]),
         )
 
-    def post_target(self, index: int, target_mw: float) -> None:
-        self.send_target(index, self._cluster.create_target(target_mw, self._client_id))
+    def post_target(self, index: int, target: Target) -> None:
+        request = self._cluster.create_target(target.power_mw, self._client_id)
+        if target.is_absolute:
+            request = replace(request, export_change_mw=None, net_export_mw=target.power_mw)
+        self.send_target(index, request)
 
     def send_target(self, index: int, request: PostTarget) -> None:
-        now_s, target_mw = self._cluster.loop.now_s, request.export_change_mw or 0.0
-        respond = partial(self._record_response, index, now_s, target_mw)
+        respond = partial(self._record_response, index, self._cluster.loop.now_s, request)
         self.requests.append(request)
         if self.is_silent:
             respond(Refusal("unavailable", "the desk is silent"))
@@ -75,12 +79,18 @@ class VirtualDesk:
             send_hedged_request(self._cluster, request, respond)
 
     def _record_response(
-        self, index: int, scheduled_s: float, target_mw: float, response: Response
+        self, index: int, scheduled_s: float, request: PostTarget, response: Response
     ) -> None:
-        post = (index, scheduled_s, self._cluster.loop.now_s, target_mw)
+        record = DeskRecord(
+            index,
+            scheduled_s,
+            completed_s=self._cluster.loop.now_s,
+            target_mw=request.export_change_mw or request.net_export_mw or 0.0,
+            is_absolute=request.net_export_mw is not None,
+        )
         if isinstance(response, Refusal):
-            record = DeskRecord(*post, error=f"{response.reason}: {response.message}")
+            record = replace(record, error=f"{response.reason}: {response.message}")
         else:
-            record = DeskRecord(*post, report=msgspec.json.decode(response, type=Report))
+            record = replace(record, report=msgspec.json.decode(response, type=Report))
         for observe in self.observers:
             observe(record)

@@ -3,7 +3,10 @@
 from collections.abc import Iterator, Sequence
 from typing import Final
 
-from cellvpp.audit.run_records import RunRecords
+from cellvpp.audit.deadlines import has_timely_report
+from cellvpp.audit.false_report import describe_inaccuracy
+from cellvpp.audit.records import Lapses
+from cellvpp.audit.run_records import DeskRecord, RunRecords
 from cellvpp.audit.scoring import IntervalScore
 from cellvpp.protocol.views import Status
 
@@ -18,12 +21,13 @@ def find_recovery_failures(
     On a grid of a few dozen homes, one appliance can move an interval off target.
     """
     interval_count = round(FINAL_PERIOD_S / records.interval_s)
-    for post in sorted(records.desk, key=lambda post: post.index)[-interval_count:]:
+    posts = sorted(records.desk, key=lambda post: post.index)[-interval_count:]
+    for post in posts:
         if post.report is None:
             yield f"post {post.index} has no report: {post.error}"
         elif post.report.unavailable_cell_count or post.report.unconfirmed_mw:
             yield f"post {post.index} did not reach every home: {post.report}"
-    if not any(score.on_target for score in scores[-interval_count:]):
+    if not any(_is_tracking(records, post, scores[post.index]) for post in posts):
         yield f"none of the last {interval_count} intervals is on target: {scores[-1]}"
     for group in status.groups:
         if group.state != "healthy":
@@ -31,3 +35,17 @@ def find_recovery_failures(
     for record in {record.first_feeder: record for _, record in records.headroom}.values():
         if record.rating_factor.min() < 1:
             yield f"every derate was lifted, but rating_factor is {record.rating_factor}"
+
+
+def _is_tracking(records: RunRecords, post: DeskRecord, score: IntervalScore) -> bool:
+    """Require the feasible power, a timely and accurate report, and no unforced lapse."""
+    return (
+        score.feasible_target_met
+        and post.report is not None
+        and has_timely_report(post)
+        and not describe_inaccuracy(post.report, score.true_mw or 0.0, records.home_count)
+        and not any(
+            lapses.unforced_count and lapses.time_s // records.interval_s == post.index
+            for lapses in records.list_field_records(Lapses)
+        )
+    )

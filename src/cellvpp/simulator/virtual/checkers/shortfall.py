@@ -3,7 +3,6 @@
 from collections import defaultdict
 from collections.abc import Hashable
 
-from cellvpp.audit.false_report import find_false_claims
 from cellvpp.audit.lost_dispatch import remove_metering
 from cellvpp.audit.run_records import DeskRecord
 from cellvpp.control.dispatcher.state import DispatcherState
@@ -12,6 +11,7 @@ from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.protocol.gateway_frames import NO_ANSWER, Acknowledgement, Setpoints
 from cellvpp.protocol.requests import PostTarget, Request
 from cellvpp.protocol.views import Report
+from cellvpp.simulator.virtual.checkers.claims import find_false_claims
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.network import Packet
 

@@ -15,6 +15,7 @@ from cellvpp.control.node import Output
 from cellvpp.protocol.gateway_frames import Envelopes, Setpoints
 from cellvpp.protocol.messages import Call, Grants, Outcome, Reply, Shares, Summary
 from cellvpp.simulator import node_events as events
+from cellvpp.simulator.targets import Target
 from cellvpp.simulator.virtual.desk import VirtualDesk
 from cellvpp.simulator.virtual.network import GATEWAY, LinkConditions, Packet
 from cellvpp.simulator.virtual.run import VirtualRun
@@ -164,7 +165,10 @@ class FaultInjector:
         target_mw = rng.choice(cluster.scenario.desk.targets).export_change_mw
         self._counters["post from a second client"] += 1
         cluster.loop.call_later(
-            delay_s + rng.uniform(-1e-3, 1e-3), self.second_desk.post_target, 0, target_mw
+            delay_s + rng.uniform(-1e-3, 1e-3),
+            self.second_desk.post_target,
+            0,
+            Target(0, target_mw),
         )
 
     def _repeat_post(self) -> None:

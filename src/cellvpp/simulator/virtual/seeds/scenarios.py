@@ -11,7 +11,8 @@ from cellvpp.grid.spec import GridCounts, GridSpec
 from cellvpp.simulator import field_events as events
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.limit_events import OperatorLimitEvent
-from cellvpp.simulator.scenario import ClusterTable, DeskTable, Scenario, Target
+from cellvpp.simulator.scenario import ClusterTable, Scenario
+from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.checkers.recovery import FINAL_PERIOD_S
 
 # From the repair of the last fault to the first interval that must be normal again.

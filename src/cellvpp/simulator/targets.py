@@ -1,0 +1,99 @@
+"""The scenario's `[desk]` table, and the targets that it posts."""
+
+from bisect import bisect_right
+from itertools import pairwise
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import numpy as np
+
+from cellvpp.api.schemas import TargetMw
+from cellvpp.deployment.cluster_file import Table
+from cellvpp.errors import InputError
+from cellvpp.grid.tables import read_table
+from cellvpp.protocol.timing import Timing
+from cellvpp.simulator.field_events import Seconds
+from cellvpp.simulator.regulation_signal import generate_regulation_signal
+
+
+class Target(Table, frozen=True):
+    at_s: Seconds
+    export_change_mw: TargetMw | None = None
+    net_export_mw: TargetMw | None = None
+
+    def __post_init__(self) -> None:
+        if (self.export_change_mw is None) == (self.net_export_mw is None):
+            raise InputError(
+                f"the target with at_s = {self.at_s:g} needs exactly one of "
+                "export_change_mw and net_export_mw"
+            )
+
+    @property
+    def is_absolute(self) -> bool:
+        return self.net_export_mw is not None
+
+    @property
+    def power_mw(self) -> float:
+        return self.export_change_mw or self.net_export_mw or 0.0
+
+
+class _TargetRow(msgspec.Struct):
+    at_s: float
+    export_change_mw: float | None = None
+    net_export_mw: float | None = None
+
+
+class DeskTable(Table, frozen=True):
+    """Each target is posted every `interval_s` until the next. Before the first, it is zero."""
+
+    interval_s: Annotated[float, msgspec.Meta(ge=0.25, le=3600)] = 4.0
+    targets: tuple[Target, ...] = ()
+    targets_file: str | None = None  # `load_scenario` moves its rows into `targets`
+    regulation_mw: TargetMw = 0.0  # the amplitude of a generated signal, added to every target
+
+    def __post_init__(self) -> None:
+        if self.targets and self.targets_file:
+            raise InputError("targets cannot be combined with targets_file")
+        for previous, target in pairwise(self.targets):
+            if target.at_s <= previous.at_s:
+                raise InputError(
+                    f"targets must have increasing at_s, but {target.at_s:g} "
+                    f"follows {previous.at_s:g}"
+                )
+
+    def lets_targets_lapse(self, timing: Timing) -> bool:
+        """Return whether a target can expire before the next post has replaced it."""
+        return self.interval_s + timing.report_cutoff_s > timing.target_validity_s
+
+    def list_dispatch_targets(self, dispatch_count: int, seed: int) -> list[Target]:
+        start_times_s = [target.at_s for target in self.targets]
+        held_targets = [Target(0.0, 0.0), *self.targets]
+        times_s = [round(index * self.interval_s, 9) for index in range(dispatch_count)]
+        signal_mw = self.regulation_mw * generate_regulation_signal(seed, np.array(times_s))
+        targets = []
+        for at_s, offset_mw in zip(times_s, signal_mw.tolist(), strict=True):
+            held = held_targets[bisect_right(start_times_s, at_s)]
+            power_mw = round(held.power_mw + offset_mw, 6) if offset_mw else held.power_mw
+            targets.append(
+                Target(at_s, net_export_mw=power_mw) if held.is_absolute else Target(at_s, power_mw)
+            )
+        return targets
+
+    def read_targets_file(self, directory: Path) -> "DeskTable":
+        """Return this table with the rows of `targets_file`, if it has one, as its `targets`."""
+        if self.targets_file is None:
+            return self
+        path = directory / self.targets_file
+        table = read_table(path, _TargetRow)
+        if table.columns == ["at_s"]:
+            raise InputError(
+                f"{path}: the header row lacks the column export_change_mw or net_export_mw"
+            )
+        if not table.rows:
+            raise InputError(f"{path} has no targets below its header")
+        try:
+            targets = msgspec.convert(msgspec.to_builtins(table.rows), tuple[Target, ...])
+            return DeskTable(self.interval_s, targets, regulation_mw=self.regulation_mw)
+        except (msgspec.ValidationError, InputError) as error:
+            raise InputError(f"{path}: {error}") from error

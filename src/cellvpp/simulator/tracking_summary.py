@@ -1,0 +1,96 @@
+"""The figures of `summary.json` that compare true power with the targets and the reports."""
+
+from collections.abc import Sequence
+from typing import Final
+
+import msgspec
+import numpy as np
+from numpy.typing import ArrayLike
+
+from cellvpp.audit.false_report import ROUNDING_MW, get_expected_range_mw
+from cellvpp.audit.run_records import RunRecords
+from cellvpp.audit.scoring import compute_feasible_w
+from cellvpp.audit.settling import list_step_responses
+from cellvpp.audit.true_power import TrueInterval, compute_tolerance_w, list_true_intervals
+
+NEAR_TARGET_ERROR_PER_HOME_W: Final = 40 / 3  # 40 MW for 3,000,000 homes
+
+
+class Statistics(msgspec.Struct, frozen=True):
+    mean: float
+    p95: float
+    max: float
+
+
+class TrackingSummary(msgspec.Struct, frozen=True, kw_only=True):
+    """A figure is None if it has no samples, and in the output of 0.2.0."""
+
+    tracking_error_mw: Statistics | None = None
+    end_error_mw: Statistics | None = None
+    settling_time_s: Statistics | None = None
+    step_count: int = 0
+    unsettled_step_count: int = 0
+    near_target_count: int | None = None
+    near_target_error_mw: float | None = None
+    infeasible_count: int = 0
+    feasible_delivered_fraction: float | None = None
+    report_error_mw: Statistics | None = None
+    expected_range_coverage: float | None = None
+    expected_range_width_mw: float | None = None
+
+
+def summarise_tracking(records: RunRecords) -> TrackingSummary:
+    intervals, home_count = list_true_intervals(records), records.home_count
+    end_errors_w = np.abs([interval.tracking.true_w - interval.target_w for interval in intervals])
+    step_errors_w = np.array([interval.errors_w for interval in intervals])
+    responses = list_step_responses(intervals, records.interval_s, home_count)
+    near_w = round(NEAR_TARGET_ERROR_PER_HOME_W * home_count)
+    infeasible_count, delivered_fraction = _measure_infeasible_targets(intervals, home_count)
+    reported = [
+        (interval.tracking.true_w / 1e6, report.expected_mw, *get_expected_range_mw(report))
+        for interval in intervals
+        if (report := interval.post.report) and report.expected_mw is not None
+    ]
+    true_mw, expected_mw, low_mw, high_mw = np.array(reported).reshape(-1, 4).T
+    is_covered = np.abs(true_mw - true_mw.clip(low_mw, high_mw)) <= ROUNDING_MW
+    return TrackingSummary(
+        tracking_error_mw=_compute_statistics(step_errors_w / 1e6),
+        end_error_mw=_compute_statistics(end_errors_w / 1e6),
+        settling_time_s=_compute_statistics([response.duration_s for response in responses]),
+        step_count=len(responses),
+        unsettled_step_count=sum(not response.has_settled for response in responses),
+        near_target_count=int(np.count_nonzero(end_errors_w <= near_w)),
+        near_target_error_mw=near_w / 1e6,
+        infeasible_count=infeasible_count,
+        feasible_delivered_fraction=delivered_fraction,
+        report_error_mw=_compute_statistics(np.abs(expected_mw - true_mw)),
+        expected_range_coverage=_compute_ratio(is_covered.sum(), len(intervals)),
+        expected_range_width_mw=_compute_ratio((high_mw - low_mw).sum(), len(reported)),
+    )
+
+
+def _measure_infeasible_targets(
+    intervals: Sequence[TrueInterval], home_count: int
+) -> tuple[int, float | None]:
+    """Return their count, and the share of their feasible power that was delivered."""
+    count, delivered_w, total_w = 0, 0.0, 0.0
+    for interval in intervals:
+        target_w = interval.target_w
+        feasible_w = compute_feasible_w(target_w, interval.tracking)
+        if abs(target_w - feasible_w) > compute_tolerance_w(target_w, home_count):
+            count += 1
+            delivered_w += np.sign(target_w) * interval.tracking.true_w
+            total_w += np.sign(target_w) * feasible_w
+    return count, _compute_ratio(delivered_w, total_w)
+
+
+def _compute_ratio(numerator: float, denominator: float) -> float | None:
+    return round(float(numerator / denominator), 6) if denominator > 0 else None
+
+
+def _compute_statistics(samples: ArrayLike) -> Statistics | None:
+    values = np.asarray(samples, np.float64)
+    if not values.size:
+        return None
+    figures = values.mean(), np.percentile(values, 95, method="inverted_cdf"), values.max()
+    return Statistics(*(round(float(figure), 6) for figure in figures))
