@@ -12,7 +12,7 @@ from unittest import mock
 from cellvpp.control.cluster import placement
 from tests.consensus.cluster import Cluster, start_cluster
 
-NODE_COUNT = 12
+CLUSTER_SIZE = 12
 SEED_COUNT = 2
 WINDOW_S = 20.0  # the site stays down throughout
 STEP_S = 0.1
@@ -60,10 +60,10 @@ def measure_outages_s(design: Design, fault: Fault, seed: int) -> dict[int, floa
     """Return the time without a head, by group."""
     placement.MAX_DISPATCHER_REPLICA_COUNT = design.max_dispatcher_replica_count  # type: ignore[misc]
     timing = {"replace_after_s": design.replace_after_s, "seal_after_s": design.seal_after_s}
-    cluster = start_cluster(seed, NODE_COUNT, 3, NODE_COUNT, site_count=3, **timing)
+    cluster = start_cluster(seed, CLUSTER_SIZE, 3, CLUSTER_SIZE, site_count=3, **timing)
     cluster.start_load(1.0)
     cluster.run_for(5.0)
-    for node in range(seed % 3, NODE_COUNT, 3):
+    for node in range(seed % 3, CLUSTER_SIZE, 3):
         cluster.kill_node(node)
     cluster.run_for(fault.delay_s)
     cluster.run_until(cluster.list_servers)

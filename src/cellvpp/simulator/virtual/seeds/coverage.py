@@ -6,6 +6,7 @@ import msgspec
 
 from cellvpp.audit.records import Lapses
 from cellvpp.audit.run_records import RunRecords
+from cellvpp.consensus.membership import Membership
 from cellvpp.consensus.messages import Append, AppendRejected, InstallChunk, TimeoutNow
 from cellvpp.model.topology import get_role
 from cellvpp.protocol.gateway_frames import Envelopes
@@ -22,6 +23,7 @@ COUNTER_NAMES: Final = (
     *("gateway cut off", "gateway keeps reconnecting", "gateway sends invalid telemetry"),
     *("post from a second client", "late retry of a post"),
     *("append rejected", "leadership transferred", "replica moved to another node"),
+    "sealed group re-formed",
     *("dispatcher snapshot sent", "feeder snapshot sent", "cell snapshot sent"),
     *("envelopes sent while a group has two heads", "envelopes sent after a newer head's"),
     *("lease shortened by its grant", "grant not released", "lease lapsed"),
@@ -59,6 +61,10 @@ class CoverageCounter:
     def _count_append(self, packet: Packet) -> None:
         if packet.destination not in self._cluster.settings.placement[packet.message.group]:
             self._counters["replica moved to another node"] += 1
+        for entry in packet.message.entries:
+            match entry.payload:
+                case Membership(is_unanimous=True, is_sealed=True):
+                    self._counters["sealed group re-formed"] += 1
 
     def _count_round(self, packet: Packet) -> None:
         cluster, counters, frame = self._cluster, self._counters, packet.message

@@ -35,6 +35,7 @@ def draw_trial(seed: int) -> Trial:
     # A few runs are long enough for every role's log to be compacted.
     repair_at_s, interval_s = rng.choices([(48.0, 4.0), (32.0, 1.0), (300.0, 4.0)], (82, 15, 3))[0]
     replicas = rng.choice((3, 3, 5))
+    has_three_sites = seed % 16 == 15  # with 9 nodes or more, so the dispatcher's group grows
     targets = [
         Target(at_s=at_s, export_change_mw=round(counts.homes * rng.uniform(-4e-3, 2e-3), 6))
         for at_s in range(0, int(repair_at_s), 4)
@@ -48,7 +49,8 @@ def draw_trial(seed: int) -> Trial:
         grid=GridSpec(seed=seed, **counts._asdict()),
         planning=Planning(voltage_max_pu=rng.choice((1.07, 1.08, 1.10))),
         cluster=ClusterTable(
-            nodes=replicas + rng.choice((0, 0, 1)),
+            nodes=(9 if has_three_sites else replicas) + rng.choice((0, 0, 1)),
+            sites=3 if has_three_sites else 1,
             replicas=3 if replicas == 3 else 5,
             separate_heads=rng.random() < 0.5,
         ),
