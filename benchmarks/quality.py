@@ -10,6 +10,7 @@ from tempfile import TemporaryDirectory
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from benchmarks.reference.central_lp import solve_central_lp
 from benchmarks.reference.released_capacity import compute_true_demand, find_equal_limits
@@ -39,7 +40,11 @@ class Totals(NamedTuple):
 
 
 def sample_feeders(scenario, is_live):
-    """Return the true state of the sampled feeders at the end of an audited run."""
+    """Return the true state of the sampled feeders at the end of an audited run.
+
+    Its leases keep to the planning bounds, as the central LP does.
+    """
+    scenario = replace(scenario, planning=replace(scenario.planning, measured_state=False))
     with TemporaryDirectory() as directory:
         records = (
             run_live(scenario, Path(directory))

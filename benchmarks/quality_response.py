@@ -3,7 +3,7 @@
 Run: python -m benchmarks.quality_response
 
 The reference is the allocation that the same optimiser would give with no delay: it is computed
-from the homes' true demand at every step.
+from the homes' true demand and load at every step.
 """
 
 import argparse
@@ -14,7 +14,8 @@ import numpy as np
 from benchmarks.reference.released_capacity import compute_true_demand
 from benchmarks.workloads.quality_runs import create_scenario, require_no_violation
 from cellvpp.arrays import EXPORT, IMPORT
-from cellvpp.envelopes.models import allocate_hierarchy
+from cellvpp.envelopes.measured.offline import MeasuredHierarchy
+from cellvpp.envelopes.measured.readings import Readings
 from cellvpp.model.build.assembly import build_models
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
@@ -60,13 +61,17 @@ class TrueState:
         self.run = VirtualRun(cluster)
         self.first_homes = grid.lv.connection_start[:-1]
         self._homes = cluster.fleet.machine.simulations[0].homes
-        self._models = build_models(grid, scenario.planning)
+        self._hierarchy = MeasuredHierarchy(
+            build_models(grid, scenario.planning), scenario.planning
+        )
 
     def sample_at(self, time_s):
         """Run until scenario time `time_s`, and return the `Sample` of that instant."""
         self.run.cluster.loop.run_until(self.run.cluster.origin_s + time_s)
         demand = compute_true_demand(self._homes.equipment.powers)
-        limits_w = [self._homes.leases.state.held_w, allocate_hierarchy(*self._models, demand)[0]]
+        readings = Readings(self._homes.equipment.powers.load_w)
+        reference_w, _ = self._hierarchy.allocate_limits(readings, demand)
+        limits_w = [self._homes.leases.state.held_w, reference_w]
         return Sample(*np.minimum(limits_w, demand.request_w), demand.need_w)
 
 

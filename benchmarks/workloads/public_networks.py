@@ -11,6 +11,13 @@ OPENDSS_PATHS = {
     },
     "melbourne": DATA_DIRECTORY / "melbourne-lv28" / "Master.txt",
 }
+FEEDER_PATHS = {
+    **{
+        f"enwl-{name}": DATA_DIRECTORY / "enwl" / name / "Master.dss"
+        for name in ("1-1", "2-1", "3-1", "14-1")
+    },
+    "melbourne": OPENDSS_PATHS["melbourne"],
+}
 PANDAPOWER_FUNCTIONS = {
     "ieee-european-lv": "ieee_european_lv_asymmetric",
     "cigre-lv": "create_cigre_network_lv",

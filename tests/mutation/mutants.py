@@ -51,7 +51,8 @@ MUTANTS = {
         "control.cell.leasing.issuer",
         "send_to_gateway(gateway.id, frame)",
         "send_to_gateway(gateway.id, "
-        "self._build_frame(gateway, gateway.request, lease_round, is_leased, grant_expiry_s))",
+        "self._build_frame(gateway, gateway.request, lease_round, is_leased, grant_expiry_s, "
+        "thresholds_mpu))",
         CLUSTER_TESTS + "test_rule_3_slow_round_echoes_the_token_from_before_its_commit[cell]",
     ),
     "rule-3-cell-chooses-token-after-planning": Mutant(

@@ -41,6 +41,9 @@ class AssumedWorld:
             obedient_w + self._load_w - load_w, obedient_w.clip(min=0), dtype=np.float32
         )
         reactive_var = np.float32(-self._limits.reactive_ratio) * load_w
+        if self._limits.change and self._records.lv.resistance_pu.shape[1] > 1:  # it is measured
+            true_var = np.float32(-self._limits.reactive_ratio) * self._load_w.astype(np.float32)
+            reactive_var += injections.reactive_var - true_var
         return injections._replace(active_w=active_w, reactive_var=reactive_var)
 
     def _bound_load_w(self) -> Float32Array:

@@ -3,12 +3,14 @@
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from functools import partial
+from typing import Final
 
 import numpy as np
 
 from cellvpp.arrays import BoolArray, Float32Array, Int32Array, Int64Array
 from cellvpp.audit import records
 from cellvpp.audit.binding import find_binding_elements
+from cellvpp.audit.change_bound import LoadHistory
 from cellvpp.audit.curtailment import CurtailmentMeter
 from cellvpp.audit.dispatches import DispatchObserver
 from cellvpp.audit.leases import LeaseChecker
@@ -27,6 +29,8 @@ from cellvpp.protocol.gateway_frames import Setpoints
 from cellvpp.protocol.timing import Timing
 from cellvpp.vectorisation import get_span
 
+_HOMES_PER_FULL_CHECK: Final = 2000
+
 
 class FieldAudit:
     def __init__(
@@ -40,11 +44,15 @@ class FieldAudit:
         state: ControllerState,
         recorder: Recorder,
         decay_s: float,
+        thresholds_mpu: Int32Array | None = None,
     ) -> None:
         self._grid, self._limits, self._recorder = grid, limits, recorder
         self._powers, self._state = powers, state
         self.leases = LeaseChecker(state.default_w, timing, decay_s)
         self._corners = Corners(grid, limits)
+        self._thresholds_mpu = thresholds_mpu
+        self._loads = LoadHistory(grid, limits.change, powers.load_w) if limits.change else None
+        self._check_count = 0
         compute_load_only_pu = self._corners.compute_load_only_extremes_pu
         self._steps = StepChecker(grid, world, limits, powers, compute_load_only_pu)
         self.curtailment = CurtailmentMeter(grid.lv.connection_start)
@@ -55,7 +63,7 @@ class FieldAudit:
         self._worst_case = NetworkChecker(grid, limits, compute_load_only_pu)
         # A corner can lie exactly on a limit, so its error must be well below the tolerance.
         self._corner_flows: dict[int, PowerFlow] = defaultdict(
-            lambda: PowerFlow(grid, change_pu=TOLERANCE_PU)
+            lambda: PowerFlow(self._corners.grid, change_pu=TOLERANCE_PU)
         )
         self._feeder_home_start = grid.lv.connection_start[grid.mv.connection_start]
         self._slices = split_into_slices(grid)
@@ -83,6 +91,15 @@ class FieldAudit:
         time_s = self._recorder.get_time_s()
         for violation in self._steps.find_violations(solution, injections, feeders, time_s):
             self._record_violation(*violation)
+
+    def observe_load(self, now_s: float) -> None:
+        if self._loads:
+            self._loads.observe_load(now_s)
+
+    def update_corners(self, corners: Corners) -> None:
+        """Give `corners` the recent load and the homes' voltage thresholds."""
+        if self._loads:
+            corners.set_state(self._loads.get_least_load_w(), self._thresholds_mpu)
 
     def observe_held_envelopes(self) -> None:
         """Record the sums if they changed, and keep the envelopes for a check if any grew."""
@@ -197,15 +214,24 @@ class FieldAudit:
                 diverged_corner_count=self._worst_case.diverged_count,
                 skipped_step_count=skipped_step_count,
                 curtailed_wh_by_cause=meter.get_energy_by_cause_wh(),
+                load_window_count=self._loads.window_count if self._loads else 0,
+                change_bound_exit_count=self._loads.exit_count if self._loads else 0,
             )
         )
 
     def _check_corners(self, held_w: Int32Array) -> Iterator[None]:
-        for index, corner in enumerate(self._corners.iterate_injections(held_w)):
-            power_flow = self._corner_flows[index]
+        """A large shard takes the corners that mix export and import in turns."""
+        corners, stride = self._corners, 1 + self._grid.home_count // _HOMES_PER_FULL_CHECK
+        self.update_corners(corners)
+        self._check_count += 1
+        mixed = range(UNIFORM_CORNER_COUNT, corners.count)
+        stride = max(min(stride, len(mixed)), 1)
+        selected = *range(UNIFORM_CORNER_COUNT), *mixed[self._check_count % stride :: stride]
+        for slot, index in enumerate(selected):
+            corner, power_flow = corners.build_corner(index, held_w), self._corner_flows[slot]
             for feeders in self._slices:
                 for kind, count, detail in self._worst_case.find_violations(
-                    power_flow.try_solve_feeders(corner, feeders),
+                    corners.solve_corner(power_flow, corner, feeders),
                     feeders,
                     corner.source_pu,
                     partial(self._corners.solve_load_only, index, feeders),

@@ -134,6 +134,8 @@ class CellSummary(ShardRecord, frozen=True):
     diverged_corner_count: int = 0  # the same, in corners of the held envelopes
     skipped_step_count: int = 0  # physics steps that an overloaded fleet did not run
     curtailed_wh_by_cause: dict[str, float] = {}  # of the whole shard
+    load_window_count: int = 0  # lease horizons, times cells
+    change_bound_exit_count: int = 0  # those in which the load left the change bound
 
 
 class FeederSample(ShardRecord, frozen=True):

@@ -36,6 +36,9 @@ class StepChecker:
         compute_load_only_pu: Callable[[], Float32Array],
     ) -> None:
         self._world, self._powers = world, powers
+        self._solve_load_only: Callable[[], Solution]
+        if limits.change:  # the worst load is no excuse where leases rest on the measured one
+            compute_load_only_pu = self._compute_load_only_pu
         self.network = NetworkChecker(world.grid, limits, compute_load_only_pu)
         self.excursions = ExcursionChecker(world.grid, limits, powers.load_w, self._limit_export)
         self._assumed_world: AssumedWorld | None = None
@@ -47,6 +50,7 @@ class StepChecker:
     ) -> Iterator[tuple[ViolationKind, int, str]]:
         """Yield the kind, the count and the worst case of each check. A count can be zero."""
 
+        @cache
         def solve_load_only() -> Solution:
             active_w = np.maximum(
                 self._limit_export(injections.active_w), -self._powers.load_w, dtype=np.float32
@@ -54,7 +58,7 @@ class StepChecker:
             load_only = injections._replace(active_w=active_w)
             return PowerFlow(self._world.grid).try_solve_feeders(load_only, feeders)
 
-        assumed = None
+        assumed, self._solve_load_only = None, solve_load_only
         if self._assumed_world:
             solve = cache(partial(self._assumed_world.solve_feeders, injections, feeders))
             assumed = AssumedStep(solve, time_s)
@@ -62,6 +66,10 @@ class StepChecker:
             solution, feeders, injections.source_pu, solve_load_only, assumed=assumed
         )
         yield "voltage", *self.excursions.check_feeders(solution, injections, feeders, time_s)
+
+    def _compute_load_only_pu(self) -> Float32Array:
+        voltage_pu = np.abs(self._solve_load_only().lv.voltage_pu)
+        return np.broadcast_to(voltage_pu, (2, len(voltage_pu)))
 
     def _limit_export(self, active_w: Float32Array) -> Float32Array:
         """Return the net export under zero export limits, which noncompliant solar ignores."""

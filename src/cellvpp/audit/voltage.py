@@ -13,6 +13,14 @@ from cellvpp.grid.model import Grid
 TOLERANCE_PU: Final = 1e-4
 
 
+class LoadChange(NamedTuple):
+    """Within `horizon_s`, the load of any k homes below a branch rises by `step_w + drift_w k`."""
+
+    step_w: float
+    drift_w: float
+    horizon_s: float
+
+
 class NetworkLimits(NamedTuple):
     """The limits to check, and the bounds within which the control system guarantees them."""
 
@@ -22,6 +30,7 @@ class NetworkLimits(NamedTuple):
     compute_load_bound_w: Callable[[ArrayLike], Float64Array]  # on the total of so many homes
     reactive_ratio: float  # var per watt of uncontrolled load
     thermal_limits: bool
+    change: LoadChange | None = None  # None if leases keep to the planning bounds
 
     def compute_excess_pu(self, extremes_pu: Float32Array) -> Float32Array:
         """Return how far each range of `extremes_pu`, of shape (2, N), is beyond a limit."""

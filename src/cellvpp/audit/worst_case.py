@@ -1,84 +1,181 @@
 """The corners of the box of held envelopes, as injections for the power flow.
 
-A home is at one of two ends: net export at its export limit, or its import limit on top of the
-load bound. In a balanced grid the worst cases are all-export and all-import. With three phases a
+A home is at one of two ends: net export at its export limit, or its import limit on top of its
+largest load. In a balanced grid the worst cases are all-export and all-import. With three phases a
 home's import can raise another phase, so every combination of ends per phase is a corner.
 
-The load bound B(n) on n homes is concave. The k-th home, counted from its cell's weakest, draws
-B(k) - B(k - 1), which keeps every subset of the cell within the bound. All cells are checked at
-once, so each is relieved at its MV terminal down to its share of the feeder's bound.
+The planning bound B(n) on n homes is concave. The k-th home, counted from its cell's weakest, draws
+B(k) - B(k - 1), which keeps every subset of the cell within the bound. With a change bound, it
+draws no more than its recent load plus the drift, and the step goes to the weakest homes. All cells
+are checked at once, so each is relieved at its MV terminal down to its share of the feeder's bound.
+
+Where homes have voltage thresholds, the export of only some phases is checked at the recent load,
+and the change of load is checked with those phases idle.
 """
 
 from collections.abc import Iterator
-from itertools import islice, pairwise
-from typing import Final
+from itertools import pairwise
+from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, Float32Array, Int32Array, Int64Array
+from cellvpp.arrays import (
+    EXPORT,
+    IMPORT,
+    BoolArray,
+    Float32Array,
+    Float64Array,
+    Int32Array,
+    Int64Array,
+)
 from cellvpp.audit.power_flow import MAXIMUM, MINIMUM, Injections, PowerFlow, Solution
+from cellvpp.audit.sweeps import ComplexArray
 from cellvpp.audit.voltage import TOLERANCE_PU, NetworkLimits
+from cellvpp.compiler import kernel
 from cellvpp.grid.model import Grid
 
 # All-export and all-import. The other corners can exceed the load bound on a feeder's branches.
 UNIFORM_CORNER_COUNT: Final = 2
 
+_ALL_CLASSES: Final = 15
+_RESPONSE_GAIN: Final = 0.1
+_MAX_RESPONSE_STEP_COUNT: Final = 60
+
+
+class _Pattern(NamedTuple):
+    exporting_bits: int  # one per class of home: on the first, second or third phase, or on several
+    source_edge: int
+    is_idle: bool = False  # the exporting classes export nothing
+
 
 class Corners:
+    """`set_state` gives the recent load and the thresholds. Until then, planning bounds apply."""
+
     def __init__(self, grid: Grid, limits: NetworkLimits) -> None:
-        self._grid, self._limits = grid, limits
-        home_counts = np.diff(grid.lv.connection_start)
+        lv = grid.lv
+        if limits.change and lv.metered_power.size:  # readings replace it
+            grid = grid._replace(lv=lv._replace(fixed_power=lv.fixed_power - lv.metered_power))
+        self.grid, self._limits = grid, limits
+        home_counts, ranks = np.diff(lv.connection_start), _rank_homes(grid)
+        self._order = np.empty(grid.home_count, np.int32)
+        self._order[ranks + lv.connection_start[:-1].repeat(home_counts)] = np.arange(len(ranks))
         increments_w = np.diff(limits.compute_load_bound_w(np.arange(home_counts.max() + 1)))
-        self._load_w = increments_w.astype(np.float32)[_rank_homes(grid)]
-        feeder_counts = np.diff(grid.lv.connection_start[grid.mv.connection_start])
+        self._planned_w = increments_w.astype(np.float32)[ranks]
+        feeder_counts = np.diff(lv.connection_start[grid.mv.connection_start])
         feeder_counts = np.repeat(feeder_counts, np.diff(grid.mv.connection_start))
-        share_w = limits.compute_load_bound_w(feeder_counts) * home_counts / feeder_counts.clip(1)
-        relief_w = limits.compute_load_bound_w(home_counts) - share_w
-        self._relief_va = (relief_w * complex(1, limits.reactive_ratio)).astype(np.complex64)
+        self._feeder_share = home_counts / feeder_counts.clip(1)
+        self._planned_share_w = limits.compute_load_bound_w(feeder_counts) * self._feeder_share
+        self._class_bits = np.where(
+            np.isin(lv.connection_phases, (1, 2, 4)), lv.connection_phases, 8
+        )
+        self._patterns = [_Pattern(_ALL_CLASSES, MAXIMUM), _Pattern(0, MINIMUM)]
+        if lv.resistance_pu.shape[1] > 1:
+            present_bits = int(np.bitwise_or.reduce(self._class_bits))
+            for bits in sorted({bits & present_bits for bits in range(_ALL_CLASSES + 1)}):
+                self._patterns += [_Pattern(bits, MAXIMUM), _Pattern(bits, MINIMUM)]
+            self._patterns += [
+                pattern._replace(is_idle=True)
+                for pattern in self._patterns
+                if limits.change and 0 < pattern.exporting_bits < present_bits
+            ]
+        self.count = len(self._patterns)
+        self.set_state(None, None)
+
+    def set_state(self, load_w: Int32Array | None, thresholds_mpu: Int32Array | None) -> None:
+        """`thresholds_mpu`, of shape (2, homes), is 0 for a home that has none."""
+        self._recent_w, self._thresholds_mpu = load_w, thresholds_mpu
+        self._has_credit = np.zeros(self.grid.cell_count, np.bool_)
+        if thresholds_mpu is not None:
+            self._has_credit = np.logical_or.reduceat(
+                thresholds_mpu[0] > 0, self.grid.lv.connection_start[:-1]
+            )
         self._load_only_pu: Float32Array | None = None
 
     def compute_load_only_extremes_pu(self) -> Float32Array:
         """Return the LV extremes over the corners of zero envelopes, of shape (2, buses * P)."""
         if self._load_only_pu is None:
-            solutions = map(self._solve_corner, self._iterate_load_only())
+            feeders = range(self.grid.feeder_count)
+            solutions = (self.solve_load_only(index, feeders) for index in range(self.count))
             voltage_pu = [np.abs(solution.lv.voltage_pu) for solution in solutions]
             self._load_only_pu = np.stack([np.min(voltage_pu, 0), np.max(voltage_pu, 0)])
         return self._load_only_pu
 
     def solve_load_only(self, index: int, feeders: range) -> Solution:
         """Solve corner `index` of zero envelopes."""
-        return self._solve_corner(next(islice(self._iterate_load_only(), index, None)), feeders)
+        corner = self.build_corner(index, np.zeros((2, self.grid.home_count), np.int32))
+        return PowerFlow(self.grid, TOLERANCE_PU).try_solve_feeders(corner, feeders)
 
     def iterate_injections(self, held_w: Int32Array) -> Iterator[Injections]:
         """Yield each corner of `held_w`, of shape (2, homes), starting with the uniform ones."""
-        limits, lv = self._limits, self._grid.lv
-        high = (limits.source_band_pu[MAXIMUM], (0.0, 1.0))
-        low = (limits.source_band_pu[MINIMUM], (1.0, 0.0), self._relief_va)
-        export_w = held_w[EXPORT].astype(np.float32)
-        yield Injections(export_w, np.zeros_like(export_w), *high)
+        return (self.build_corner(index, held_w) for index in range(self.count))
 
-        import_w = -self._load_w - held_w[IMPORT].astype(np.float32)
-        import_var = self._load_w * -limits.reactive_ratio
-        yield Injections(import_w, import_var, *low)
+    def build_corner(self, index: int, held_w: Int32Array) -> Injections:
+        bits, edge, is_idle = self._patterns[index]
+        source = self._limits.source_band_pu[edge], (0.0, 1.0) if edge == MAXIMUM else (1.0, 0.0)
+        export_w = held_w[EXPORT].astype(np.float32) * (not is_idle)
+        if bits == _ALL_CLASSES:
+            return Injections(export_w, np.zeros_like(export_w), *source)
+        is_exporting = self._class_bits & bits != 0
+        has_change = ~self._has_credit | (is_idle or not bits)
+        load_w, relief_va = self._compute_load_w(~is_exporting, has_change)
+        active_w = np.where(is_exporting, export_w, -load_w - held_w[IMPORT].astype(np.float32))
+        reactive_var = load_w * np.float32(-self._limits.reactive_ratio)
+        return Injections(active_w, reactive_var, *source, relief_va if edge == MINIMUM else None)
 
-        if lv.resistance_pu.shape[1] == 1:
-            return
-        # One bit per class of home: on the first, second or third phase alone, or on several.
-        class_bits = np.where(np.isin(lv.connection_phases, (1, 2, 4)), lv.connection_phases, 8)
-        present_bits = int(np.bitwise_or.reduce(class_bits))
-        for exporting_bits in sorted({bits & present_bits for bits in range(16)}):
-            is_exporting = class_bits & exporting_bits != 0
-            active_w = np.where(is_exporting, export_w, import_w)
-            reactive_var = import_var * ~is_exporting
-            yield Injections(active_w, reactive_var, *high)
-            yield Injections(active_w, reactive_var, *low)
+    def solve_corner(self, power_flow: PowerFlow, corner: Injections, feeders: range) -> Solution:
+        """Solve `corner`, and let homes follow their thresholds while a voltage is too high."""
+        solution = power_flow.try_solve_feeders(corner, feeders)
+        if self._thresholds_mpu is None:
+            return solution
+        (reduce_pu, stop_pu), active_w = self._thresholds_mpu / 1000, corner.active_w
+        for _ in range(_MAX_RESPONSE_STEP_COUNT):
+            if solution.extremes_pu[MAXIMUM].max() <= self._limits.voltage_max_pu:
+                break
+            below_pu = stop_pu - power_flow.measure_home_voltages_pu()
+            allowed_w = corner.active_w * (below_pu / (stop_pu - reduce_pu).clip(1e-4)).clip(0, 1)
+            excess_w = (active_w - allowed_w).clip(0) * (stop_pu > 0)
+            active_w = (active_w - _RESPONSE_GAIN * excess_w).astype(np.float32)
+            solution = power_flow.try_solve_feeders(corner._replace(active_w=active_w), feeders)
+        return solution
 
-    def _iterate_load_only(self) -> Iterator[Injections]:
-        return self.iterate_injections(np.zeros((2, self._grid.home_count), np.int32))
+    def _compute_load_w(
+        self, is_loaded: BoolArray, has_change: BoolArray
+    ) -> tuple[Float32Array, ComplexArray]:
+        """Return each home's load, and each cell's relief."""
+        change, home_start = self._limits.change, self.grid.lv.connection_start
+        load_w, share_w = self._planned_w * is_loaded, self._planned_share_w
+        total_w = self._limits.compute_load_bound_w(np.diff(home_start))
+        if change and self._recent_w is not None:
+            changes_w = np.outer(has_change, [change.drift_w, change.step_w])
+            total_w, step_w = _limit_to_change(
+                home_start, self._order, self._recent_w, changes_w, load_w
+            )
+            share_w = np.minimum(share_w, total_w - step_w * (1 - self._feeder_share))
+        relief_va = (total_w - share_w) * complex(1, self._limits.reactive_ratio)
+        return load_w, relief_va.astype(np.complex64)
 
-    def _solve_corner(self, corner: Injections, feeders: range | None = None) -> Solution:
-        power_flow = PowerFlow(self._grid, TOLERANCE_PU)
-        return power_flow.try_solve_feeders(corner, feeders or range(self._grid.feeder_count))
+
+@kernel
+def _limit_to_change(
+    home_start: Int32Array,
+    order: Int32Array,
+    recent_w: Int32Array,
+    changes_w: Float64Array,
+    load_w: Float32Array,
+) -> Float64Array:
+    """Lower `load_w`. Return each cell's total and the step in it. `changes_w` is (cells, 2)."""
+    totals_w = np.zeros((2, len(changes_w)))
+    for cell in range(len(changes_w)):
+        drift_w, step_w = changes_w[cell]
+        total_w = 0.0
+        for home in order[home_start[cell] : home_start[cell + 1]]:
+            drifted_w = min(recent_w[home] + drift_w, load_w[home])
+            added_w = min(load_w[home] - drifted_w, step_w)
+            load_w[home] = drifted_w + added_w
+            step_w -= added_w
+            total_w += drifted_w + added_w
+        totals_w[:, cell] = total_w, changes_w[cell, 1] - step_w
+    return totals_w
 
 
 def _rank_homes(grid: Grid) -> Int64Array:

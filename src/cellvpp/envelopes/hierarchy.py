@@ -5,7 +5,8 @@ Equal arguments give equal results. A model has scratch space, so it serves one 
 """
 
 from collections.abc import Mapping
-from typing import Final
+from copy import copy
+from typing import Final, Self
 
 import numpy as np
 
@@ -120,6 +121,12 @@ class FeederModel:
         self.arrays = arrays
         self.method = _FEEDER_METHODS[planning.policy]
         self.default_grants = arrays.default_grants
+
+    def replace_arrays(self, arrays: FeederArrays) -> Self:
+        """Return a copy of the model that uses `arrays`."""
+        model = copy(self)
+        model.arrays, model.default_grants = arrays, arrays.default_grants
+        return model
 
     def allocate(
         self,

@@ -23,6 +23,37 @@ _RANGES = {
     "default_export_kw": (0.0, MAX_HOUSEHOLD_POWER_W / 1000),
     "default_import_kw": (0.0, MAX_HOUSEHOLD_POWER_W / 1000),
 }
+_CHANGE_RANGES = {
+    "load_step_kw": (0.0, 1000.0),
+    "load_drift_kw": (0.0, 1000.0),
+    "source_step_pu": (0.0, 0.1),
+}
+
+
+class ChangeBound(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """How far the true state can be from a reading, until the leases that rest on it have ended."""
+
+    load_step_kw: float = 12.0  # the total by which the load of any homes of a feeder rises
+    load_drift_kw: float = 0.2  # by which every home's load rises besides
+    source_step_pu: float = 0.005
+
+    def __post_init__(self) -> None:
+        _check_ranges(self, _CHANGE_RANGES)
+
+
+class PolledChangeBound(ChangeBound, frozen=True):
+    """The same for leases that last minutes."""
+
+    load_step_kw: float = 20.0
+    load_drift_kw: float = 0.5
+    source_step_pu: float = 0.0125
+
+
+def _check_ranges(table: msgspec.Struct, ranges: dict[str, tuple[float, float]]) -> None:
+    for name, (minimum, maximum) in ranges.items():
+        value = getattr(table, name)
+        if not minimum <= value <= maximum:
+            raise InputError(f"{name} must be from {minimum} to {maximum}, not {value}")
 
 
 class Planning(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -43,12 +74,15 @@ class Planning(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     default_import_kw: float = 1.5
     policy: str = "proportional"  # a `Policy`; msgspec's own error would not list the values
     thermal_limits: bool = True
+    # False: leases keep to the planning bounds, as defaults always do.
+    measured_state: bool = True
+    # False: no home gets credit for the export of other phases, or voltage thresholds.
+    voltage_credit: bool = True
+    direct_change: ChangeBound = ChangeBound()
+    polled_change: PolledChangeBound = PolledChangeBound()
 
     def __post_init__(self) -> None:
-        for name, (minimum, maximum) in _RANGES.items():
-            value = getattr(self, name)
-            if not minimum <= value <= maximum:
-                raise InputError(f"{name} must be from {minimum} to {maximum}, not {value}")
+        _check_ranges(self, _RANGES)
         if self.policy not in get_args(Policy):
             raise InputError(f"policy must be one of {get_args(Policy)}, not {self.policy!r}")
         band_pu = self.source_voltage_pu

@@ -74,6 +74,8 @@ class Forest(NamedTuple):
     unbalanced_power: Float32Array = np.zeros((FIXED_ROW_COUNT, 0, 1), np.float32)
     # (buses,) the rating for the sum of the phase currents, or empty if no neutral is rated
     neutral_rating_va: Float32Array = np.zeros(0, np.float32)
+    # The part of `fixed_power` that homes' meters measure, or empty if there is none
+    metered_power: Float32Array = np.zeros((FIXED_ROW_COUNT, 0, 1), np.float32)
 
 
 class Homes(NamedTuple):

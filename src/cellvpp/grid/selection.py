@@ -20,7 +20,7 @@ def _describe_forest(trees: str, buses: str, connections: str) -> _Dimensions:
     by_bus = ("parent", "resistance_pu", "reactance_pu", "rating_va", "neutral_rating_va")
     return {
         **dict.fromkeys(by_bus, (buses, 0)),
-        **dict.fromkeys(("fixed_power", "unbalanced_power"), (buses, 1)),
+        **dict.fromkeys(("fixed_power", "unbalanced_power", "metered_power"), (buses, 1)),
         **dict.fromkeys(("connection_bus", "connection_phases"), (connections, 0)),
         **dict.fromkeys(("bus_start", "connection_start", "voltage_ratio"), (trees, 0)),
     }

@@ -8,6 +8,7 @@ from cellvpp.arrays import BoolArray, Float32Array, Float64Array, Int32Array, In
 from cellvpp.grid.ids import GridIds
 from cellvpp.market.offers import Offers
 from cellvpp.market.shortfall import PlanTerms
+from cellvpp.protocol.conditions import ConditionChange
 from cellvpp.protocol.limits import OperatorLimit
 from cellvpp.protocol.model_change import (
     FIRST_MODEL,
@@ -31,6 +32,7 @@ class LeaseRound(Entry, frozen=True, tag=1):
     """A round of grants or envelopes, encoded by `cellvpp.leases.image`."""
 
     change: bytes
+    conditions: ConditionChange | None = None  # that the round assumed, if they have changed
 
 
 class UnreachableChildren(NamedTuple):
@@ -204,6 +206,7 @@ class CellSnapshot(msgspec.Struct, frozen=True):
     digest: HomeDigest | None = None
     model: ModelState = ModelState()
     home_count: int | None = None  # None in the snapshots of 0.2.0 and earlier
+    conditions: Int32Array | None = None
 
 
 class FeederSnapshot(msgspec.Struct, frozen=True):
@@ -216,6 +219,7 @@ class FeederSnapshot(msgspec.Struct, frozen=True):
     baselines_w: Int64Array | None = None
     model: ModelState = ModelState()
     cell_count: int | None = None  # None in the snapshots of 0.2.0 and earlier
+    conditions: Int32Array | None = None
 
 
 class DispatcherSnapshot(msgspec.Struct, frozen=True):

@@ -53,6 +53,7 @@ class GrantRequest(NamedTuple):
     has_released: BoolArray  # (horizons, cells) the grants before `held_id`
     default_grants: Int32Array  # the least that cover the defaults that the homes may have
     slow_grants: Int32Array | None  # requested; None if the shard has no polled home
+    conditions: tuple[Int32Array, ...] = ()  # measured, for the fast and then the slow horizon
 
 
 class _VersionedMessage(msgspec.Struct, frozen=True, tag=True, array_like=True, kw_only=True):

@@ -55,6 +55,8 @@ class Summary(TrackingSummary, frozen=True, kw_only=True):
     excused_voltage_count: int
     longest_voltage_excursion_s: float | None = None  # None in the output of 0.2.0
     skipped_physics_step_count: int | None = None  # summed over the shards
+    load_window_count: int | None = None  # lease horizons, times cells
+    change_bound_exit_count: int | None = None  # those in which the load left the change bound
     peak_loading: float | None = None
     diverged_corner_count: int = 0
     violations: dict[str, int]
@@ -136,6 +138,8 @@ def summarise_run(
         voltage_limits_pu={"min": planning.voltage_min_pu, "max": planning.voltage_max_pu},
         excused_voltage_count=sum(part.excused_voltage_count for part in cells),
         longest_voltage_excursion_s=round(excursion_s, 2),
+        load_window_count=sum(part.load_window_count for part in cells),
+        change_bound_exit_count=sum(part.change_bound_exit_count for part in cells),
         skipped_physics_step_count=sum(part.skipped_step_count for part in cells),
         peak_loading=round(peak_loading, 4) if planning.thermal_limits else None,
         diverged_corner_count=sum(part.diverged_corner_count for part in cells),

@@ -1,6 +1,6 @@
 """The envelope loop of a shard's cells. One refresh runs at a time:
 
-    telemetry -> demand -> optimise -> backstop -> commit a round -> envelopes -> summary
+    telemetry -> conditions -> optimise -> backstop -> commit a round -> envelopes -> summary
 
 A new head first sends a summary of the envelopes that it inherited. That restores dispatch at
 once, and fetches the fresh grant that it needs before it can renew them.
@@ -15,6 +15,7 @@ from cellvpp.control.cell.alarms import AlarmTable
 from cellvpp.control.cell.backstop.regulator import VoltageBackstop
 from cellvpp.control.cell.health import assess_cells, summarise_health
 from cellvpp.control.cell.leasing.issuer import EnvelopeIssuer
+from cellvpp.control.cell.measured_state import MeasuredState
 from cellvpp.control.cell.offering import CellOffering
 from cellvpp.control.cell.planning.planner import EnvelopePlanner
 from cellvpp.control.cell.state import CellState
@@ -52,10 +53,11 @@ class EnvelopeLoop:
         self._summary_sent_s = -math.inf
         self._granted_token_s = -math.inf
         self.alarms = AlarmTable(context, model)
+        self.measured = MeasuredState(context, model, telemetry)
         self.issuer = EnvelopeIssuer(
-            context, state, model.cells, telemetry, model.register.is_polled
+            context, state, self.measured, telemetry, model.register.is_polled
         )
-        self.planner = EnvelopePlanner(model.cells, telemetry, self.issuer.ledger.limits)
+        self.planner = EnvelopePlanner(self.measured, telemetry, self.issuer.ledger.limits)
         self.backstop = VoltageBackstop(
             model, telemetry, context.settings.planning, context.timing, self.issuer.ledger.ceilings
         )
@@ -99,6 +101,7 @@ class EnvelopeLoop:
             # A first grant requested without telemetry would hold the homes back for two rounds.
             self.refresh.finish()
             return
+        yield from self.measured.update_models(self.issuer.ledger, self.offering.setpoints_w)
         if has_grant or not self._has_inherited:
             # Under overload the deadline cuts the optimisation short, and the round only renews.
             deadline_s = self.refresh.requested_s + context.timing.renewal_s / 2
@@ -146,6 +149,9 @@ class EnvelopeLoop:
 
     def _send_summary(self) -> None:
         context, issuer = self._context, self.issuer
+        if self.measured.is_outdated():
+            self.refresh.request()
+            return
         context.send_to_head(
             Summary(
                 self._model.shard.feeder_group,

@@ -74,6 +74,7 @@ class CellHead:
             model.valid_ranges, self.telemetry, alarms, lambda: ledger.lease_id
         )
         self._poller = Poller(context, self.telemetry, alarms, self.envelopes.refresh.request)
+        self._poller.needs_home_readings |= self.envelopes.measured.needs_home_readings
         self._poller.start(shard.stagger)
 
     def handle_message(self, message: RoleMessage) -> None:

@@ -128,10 +128,11 @@ class CellInspector:
         ]
 
     def _list_constraints(self, cell: int, homes: slice) -> list[str]:
-        constraints = self._model.cells.find_binding_constraints(
+        measured, grants = self._envelopes.measured, self._issuer.grants
+        constraints = measured.get_model(Horizon.FAST).find_binding_constraints(
             self._envelopes.planner.demand,
             self._issuer.ledger.limits,
-            self._issuer.grants.get_grants(self._context.now_s),
+            measured.anchor_grants(Horizon.FAST, grants.get_grants(self._context.now_s)),
             cell,
             self._model.grid,
             {

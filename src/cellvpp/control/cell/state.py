@@ -3,6 +3,7 @@
 from collections import deque
 from typing import Final
 
+from cellvpp.arrays import Int32Array
 from cellvpp.codec import ENCODER, create_decoder
 from cellvpp.control.model_change.state import (
     apply_model_entry,
@@ -20,6 +21,7 @@ from cellvpp.leases.image import (
     remap_image,
 )
 from cellvpp.model.topology import Shard
+from cellvpp.protocol.conditions import apply_conditions
 from cellvpp.protocol.entries import (
     HISTORY_LENGTH,
     AcceptedShares,
@@ -42,6 +44,7 @@ class CellState:
 
     def __init__(self, shard: Shard) -> None:
         self.model = ModelState()
+        self.conditions: Int32Array | None = None  # that the newest round assumed
         self.ledger = create_empty_image((2, len(shard.homes)))
         self.shares: AcceptedShares | None = None  # the newest
         self.digest: HomeDigest | None = None
@@ -54,7 +57,8 @@ class CellState:
 
     def apply(self, data: bytes) -> None:
         match _ENTRY_DECODER.decode(data):
-            case LeaseRound(change):
+            case LeaseRound(change, conditions):
+                self.conditions = apply_conditions(self.conditions, conditions)
                 self.ledger = apply_change(self.ledger, change)
             case HomeDigest() as digest:
                 self.digest = digest
@@ -79,11 +83,13 @@ class CellState:
             digest=self.digest,
             model=self.model,
             home_count=self.ledger.limits.shape[1],
+            conditions=self.conditions,
         )
         return [ENCODER.encode(snapshot)]
 
     def restore_snapshot(self, parts: list[bytes]) -> None:
         snapshot: CellSnapshot = _SNAPSHOT_DECODER.decode(parts[0])
+        self.conditions = snapshot.conditions
         home_count = snapshot.home_count or self.ledger.limits.shape[1]
         self.model, self.ledger = snapshot.model, decode_image(snapshot.ledger, (2, home_count))
         self.shares, self.digest = snapshot.shares, snapshot.digest

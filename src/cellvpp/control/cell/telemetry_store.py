@@ -48,6 +48,7 @@ class TelemetryStore:
         self.is_settled = np.zeros(home_count, np.bool_)  # inside its gateway's newest round
         self.default_w = np.zeros((2, home_count), np.int32)  # as the home has stored it
         self.load_w = np.zeros(home_count, np.int32)
+        self.has_load_reading = np.zeros(home_count, np.bool_)  # if not, `load_w` is 0
         self.voltage_mpu = np.zeros(home_count, np.int32)
         self.powers = DeviceRanges(*np.zeros((3, device_count), np.int32))
         self.stored_wh = np.zeros(len(self.home_counts), np.int32)
@@ -70,7 +71,8 @@ class TelemetryStore:
         self.is_settled[homes] = settled_id >= max(frame.lease_id.pack(), 1)
         self.default_w[EXPORT, homes] = frame.default_export_w
         self.default_w[IMPORT, homes] = frame.default_import_w
-        self.load_w[homes] = frame.load_w
+        self.load_w[homes] = frame.load_w.clip(0)
+        self.has_load_reading[homes] = frame.load_w != UNKNOWN
         self.voltage_mpu[homes] = frame.voltage_mpu
         self.powers.preferred_w[gateway.devices] = frame.preferred_w
         self.powers.minimum_w[gateway.devices] = frame.minimum_w

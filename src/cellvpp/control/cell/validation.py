@@ -104,6 +104,9 @@ class FrameValidator:
             status[self._report_faults(gateway, frame, name, valid, status != OFFLINE)] = OFFLINE
         is_online = status != OFFLINE
         energy_wh = self._ranges.cell_energy_wh.select_rows(gateway.cells)
+        load_w = self._clip_values(gateway, frame, "load_w", _LOAD_W, is_online)
+        if load_w is not frame.load_w:  # a load of zero would release capacity
+            load_w = np.where(frame.load_w < 0, UNKNOWN, load_w)
         return replace(
             frame,
             status=status,
@@ -113,7 +116,7 @@ class FrameValidator:
                 name: self._clip_values(gateway, frame, name, _DEFAULT_W, is_online) * is_online
                 for name in ("default_export_w", "default_import_w")
             },
-            load_w=self._clip_values(gateway, frame, "load_w", _LOAD_W, is_online),
+            load_w=load_w,
             stored_wh=self._clip_values(gateway, frame, "stored_wh", energy_wh),
             storable_wh=self._clip_values(gateway, frame, "storable_wh", energy_wh),
             **self._validate_powers(gateway, frame, is_online)._asdict(),

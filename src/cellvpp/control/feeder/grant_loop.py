@@ -12,11 +12,13 @@ from cellvpp.control.host.coalescing_task import Repeater
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.scheduler import Task
 from cellvpp.control.shard_model import ShardModel
+from cellvpp.envelopes.measured.feeders import MeasuredFeeders
 from cellvpp.envelopes.safety.grants import BAND
 from cellvpp.leases.horizons import Horizon
 from cellvpp.leases.image import encode_change
 from cellvpp.leases.ledger import Ledger, Lifetimes, Requests
 from cellvpp.market.offers import sum_by_parent
+from cellvpp.protocol.conditions import encode_conditions
 from cellvpp.protocol.entries import LeaseRound
 from cellvpp.protocol.messages import GrantRequest, Grants, Summary
 from cellvpp.protocol.records import HeadroomRecord
@@ -43,12 +45,18 @@ class GrantLoop:
             model.feeders.default_grants, self._cell_start, lifetimes, context.epoch
         )
         self.ledger.inherit(state.ledger, context.now_s + state.model.old_lease_s)
+        self._conditions: tuple[Int32Array, ...] = ()  # of `_summary`
+        self._measured: dict[Horizon, MeasuredFeeders] = {}
+        planned = model.feeders
+        if context.settings.planning.measured_state:
+            planned = self._get_measured(Horizon.FAST).model
         self._planner = GrantPlanner(
-            model.feeders, self._cell_start, self.ledger.limits, timing.renewal_s
+            planned, self._cell_start, self.ledger.limits, timing.renewal_s
         )
 
     def handle_request(self, summary: Summary, request: GrantRequest) -> None:
         self._summary, self._slow_grants = summary, request.slow_grants
+        self._conditions = request.conditions
         self._is_releasing = summary.present & ~request.has_released[Horizon.FAST]
         held_ids = request.held_id.pack() * (request.has_released & summary.present)
         for horizon in Horizon:
@@ -69,12 +77,32 @@ class GrantLoop:
             if np.array_equal(grants, model.default_grants):
                 return np.ones(len(feeders), np.bool_)
             rating_factor = np.zeros_like(rating_factor)
-        return model.check_fit(grants, rating_factor, feeders)
+        return self._measured.get(horizon, model).check_fit(grants, rating_factor, feeders)
+
+    def _get_measured(self, horizon: Horizon) -> MeasuredFeeders:
+        if horizon not in self._measured:
+            planning, model = self._context.settings.planning, self._model
+            change = planning.direct_change if horizon == Horizon.FAST else planning.polled_change
+            home_counts = np.diff(model.grid.lv.connection_start)
+            self._measured[horizon] = MeasuredFeeders(model.feeders, home_counts, planning, change)
+        return self._measured[horizon]
+
+    def _update_models(self) -> None:
+        charges = self.ledger.compute_charges(self._context.now_s)
+        for horizon, conditions in zip(
+            (Horizon.FAST, Horizon.SLOW), self._conditions, strict=False
+        ):
+            is_changed = self._get_measured(horizon).update_conditions(conditions, charges)
+            self._planner.has_new_conditions |= is_changed
 
     def _run_round(self) -> Task:
+        planned_summary = self._summary
+        self._update_models()
         yield from self._planner.optimise(
             self._state.rating_factor.copy(), self._is_releasing, self._context.now_s
         )
+        if self._summary is not planned_summary:  # a grant must not outlast its conditions
+            self._update_models()
         if self._summary:
             self._commit_round(self._summary)
 
@@ -110,4 +138,6 @@ class GrantLoop:
             context.send_to_head(message)
             self._rounds.finish()
 
-        context.commit(LeaseRound(encode_change(self._state.ledger, image)), send_round)
+        change = encode_change(self._state.ledger, image)
+        conditions = encode_conditions(self._state.conditions, self._conditions)
+        context.commit(LeaseRound(change, conditions), send_round)

@@ -23,7 +23,7 @@ _FEEDERS_PER_SLICE: Final = 8
 
 
 class GrantPlanner:
-    """Recomputes only the feeders whose rating, or one of whose curves, has changed."""
+    """Recomputes only the feeders whose rating, conditions or curves have changed."""
 
     def __init__(
         self, model: FeederModel, cell_start: Int32Array, inherited: Int32Array, renewal_s: float
@@ -39,6 +39,7 @@ class GrantPlanner:
         self._max_deferral_s = MAX_DEFERRAL_PERIODS * renewal_s
         self._import_adopted_s = np.full(len(cell_start) - 1, -np.inf)
         self._is_deferred: BoolArray = np.zeros(len(cell_start) - 1, np.bool_)
+        self.has_new_conditions: BoolArray = np.zeros(len(cell_start) - 1, np.bool_)
         self.desired = inherited
 
     def store_curves(self, curves: Float32Array, present: BoolArray) -> None:
@@ -53,10 +54,14 @@ class GrantPlanner:
         is_rerated = rating_factor != self._planned_factor
         has_new_curve = (curves != self._planned_curves).any(axis=1)
         is_outdated = self._is_deferred | np.logical_or.reduceat(has_new_curve, first_cells)
+        is_outdated |= self.has_new_conditions
+        is_unfit = self._pop_unfit_feeders(rating_factor)
         # A grant that shrank in every round would never let its cell raise a limit (rule 6).
         self._is_deferred = is_outdated & (now_s < self._import_adopted_s + self._max_deferral_s)
         self._is_deferred &= np.logical_or.reduceat(is_releasing, first_cells)
-        feeders = np.flatnonzero(is_rerated | (is_outdated & ~self._is_deferred)).astype(np.int32)
+        feeders = np.flatnonzero(is_rerated | is_unfit | (is_outdated & ~self._is_deferred)).astype(
+            np.int32
+        )
         if not len(feeders):
             return
         candidate = self.desired.copy()
@@ -64,15 +69,29 @@ class GrantPlanner:
             selected = feeders[start : start + _FEEDERS_PER_SLICE]
             self._model.allocate(curves, rating_factor, selected, candidate)
             yield
-        is_adopted = self._adopt_gains(candidate, rating_factor, is_rerated)
+        is_adopted = self._adopt_gains(
+            candidate, rating_factor, np.stack([is_rerated, is_rerated | is_unfit])
+        )
         self._import_adopted_s[is_adopted[IMPORT] & ~is_rerated] = now_s
         self._planned_curves, self._planned_factor = curves, rating_factor
 
+    def _pop_unfit_feeders(self, rating_factor: Float32Array) -> BoolArray:
+        """Mark the feeders whose new conditions `desired` does not fit."""
+        is_unfit, self.has_new_conditions = (
+            self.has_new_conditions,
+            np.zeros_like(self._is_deferred),
+        )
+        if is_unfit.any():
+            self.desired = np.maximum(self.desired, self._model.default_grants)
+            feeders = np.flatnonzero(is_unfit).astype(np.int32)
+            is_unfit[feeders] = ~self._model.check_fit(self.desired, rating_factor, feeders)
+        return is_unfit
+
     def _adopt_gains(
-        self, candidate: Int32Array, rating_factor: Float32Array, is_rerated: BoolArray
+        self, candidate: Int32Array, rating_factor: Float32Array, is_forced: BoolArray
     ) -> BoolArray:
         """Adopt each direction that gains materially, and the other too if the mix does not fit."""
-        is_adopted = is_rerated | self._check_material_gain(candidate)
+        is_adopted = is_forced | self._check_material_gain(candidate)
         mixed = np.flatnonzero(is_adopted[EXPORT] != is_adopted[IMPORT]).astype(np.int32)
         fits = self._model.check_fit(
             self._merge_grants(candidate, is_adopted), rating_factor, mixed

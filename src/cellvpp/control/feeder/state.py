@@ -4,7 +4,7 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import GRANT_ROW_COUNT, Float32Array, Int64Array
+from cellvpp.arrays import GRANT_ROW_COUNT, Float32Array, Int32Array, Int64Array
 from cellvpp.codec import ENCODER, create_decoder
 from cellvpp.control.model_change.state import (
     apply_model_entry,
@@ -14,6 +14,7 @@ from cellvpp.control.model_change.state import (
 )
 from cellvpp.leases.image import apply_change, create_empty_image, decode_image, encode_image
 from cellvpp.model.topology import Shard
+from cellvpp.protocol.conditions import apply_conditions
 from cellvpp.protocol.entries import (
     ActivateModel,
     Derate,
@@ -35,6 +36,7 @@ class FeederState:
 
     def __init__(self, shard: Shard) -> None:
         self.model = ModelState()
+        self.conditions: Int32Array | None = None  # that the newest round assumed
         self.ledger = create_empty_image((GRANT_ROW_COUNT, len(shard.cells)))
         self.rating_factor: Float32Array = np.ones(len(shard.feeders), np.float32)
         self.rating_version: Int64Array = np.zeros(len(shard.feeders), np.int64)
@@ -43,7 +45,8 @@ class FeederState:
 
     def apply(self, data: bytes) -> None:
         match _ENTRY_DECODER.decode(data):
-            case LeaseRound(change):
+            case LeaseRound(change, conditions):
+                self.conditions = apply_conditions(self.conditions, conditions)
                 self.ledger = apply_change(self.ledger, change)
             case Derate(feeder, factor, version) if version == self.rating_version[feeder]:
                 self.rating_factor[feeder] = factor
@@ -67,11 +70,13 @@ class FeederState:
             self.baselines_w,
             model=self.model,
             cell_count=self.ledger.limits.shape[1],
+            conditions=self.conditions,
         )
         return [ENCODER.encode(snapshot)]
 
     def restore_snapshot(self, parts: list[bytes]) -> None:
         snapshot: FeederSnapshot = _SNAPSHOT_DECODER.decode(parts[0])
+        self.conditions = snapshot.conditions
         shape = GRANT_ROW_COUNT, snapshot.cell_count or self.ledger.limits.shape[1]
         self.model, self.ledger = snapshot.model, decode_image(snapshot.ledger, shape)
         self.rating_factor, self.rating_version = snapshot.rating_factor, snapshot.rating_version

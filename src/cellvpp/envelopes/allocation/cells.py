@@ -5,7 +5,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from cellvpp.arrays import EXPORT, IMPORT, Float32Array, Float64Array, Int32Array, Int64Array
-from cellvpp.compiler import borrowing_kernel, inner_kernel
+from cellvpp.compiler import borrowing_kernel, inline_kernel, inner_kernel
 from cellvpp.envelopes.allocation.curves import (
     CURVE_SIZE,
     EXTENT,
@@ -17,7 +17,7 @@ from cellvpp.envelopes.allocation.curves import (
 from cellvpp.envelopes.allocation.prices import respond_to_prices
 from cellvpp.envelopes.allocation.problem import (
     BUDGET,
-    VOLTAGE,
+    THERMAL,
     Limits,
     Method,
     Problem,
@@ -41,7 +41,7 @@ from cellvpp.envelopes.safety.bounds import (
     load_tree,
 )
 from cellvpp.envelopes.safety.grants import BAND, Demand
-from cellvpp.envelopes.safety.network import UNLIMITED, Network, RecordArray
+from cellvpp.envelopes.safety.network import MEASURED_MARGINS, UNLIMITED, Network, RecordArray
 
 # The spare budget that a cell asks for: one large EV charger, and more as the cell grows.
 _SPARE_W: Final = 11_000.0
@@ -56,6 +56,8 @@ class CellArrays(NamedTuple):
     default_limits_w: Int32Array
     default_grants: Int32Array
     narrowest_bands: Int32Array  # (2, cells) what the feeder can grant with all at their defaults
+    measured_margins: RecordArray = np.zeros(0, MEASURED_MARGINS)
+    weights: Float32Array = np.zeros((2, 0), np.float32)  # (2, homes) of claims; empty if all are 1
 
 
 @borrowing_kernel
@@ -103,7 +105,7 @@ def load_problem(
                 claim.connection, claim.direction, claim.tier = home, direction, tier
                 claim.bus, claim.phase_set = bus, phase_set
                 claim.power_w = claim.span_w = span_w
-                claim.weight = method.priorities[tier]
+                claim.weight = method.priorities[tier] * _get_weight(arrays, direction, home)
                 count += span_w > 0
     evaluate_claims(tree, arrays.claims[:count])
     squared_ratio, rating_va = arrays.squared_ratio[cell], 1.0 * tree.branches[0].rating_va
@@ -114,6 +116,11 @@ def load_problem(
     limits = Limits((rise, drop), budget_w, (rating_va, rating_va))
     constraint_count = list_constraints(tree, limits, arrays.constraints)
     return Problem(tree, arrays.claims[:count], arrays.constraints[:constraint_count], drop)
+
+
+@inline_kernel
+def _get_weight(arrays: CellArrays, direction: int, home: int) -> float:
+    return float(arrays.weights[direction, home]) if arrays.weights.size else 1.0
 
 
 @borrowing_kernel
@@ -223,9 +230,11 @@ def _add_headroom(problem: Problem, headroom: tuple[float, float]) -> Problem:
     for constraint in constraints:
         if constraint.kind == BUDGET:
             constraint.capacity = UNLIMITED
-        elif constraint.kind == VOLTAGE:
+        elif constraint.kind != THERMAL:
             available = get_available(constraint)
-            constraint.capacity += headroom[constraint.direction]
+            exempt = min(constraint.exemption, headroom[constraint.direction])
+            constraint.exemption -= exempt
+            constraint.capacity += headroom[constraint.direction] - exempt
             constraint.scale = 1.0 / get_available(constraint)
             constraint.error = constraint.step = 0.0
             constraint.price *= (available * constraint.scale) ** 2

@@ -4,7 +4,7 @@ from typing import Final
 
 from cellvpp.arrays import EXPORT, IMPORT
 from cellvpp.compiler import inline_kernel, inner_kernel
-from cellvpp.envelopes.allocation.problem import THERMAL, VOLTAGE, Problem
+from cellvpp.envelopes.allocation.problem import IDLE_VOLTAGE, THERMAL, VOLTAGE, Problem
 from cellvpp.envelopes.safety.bounds import Tree, get_peak_deviation, get_smaller
 from cellvpp.envelopes.safety.network import PHASE_SHARE, Record, RecordArray
 
@@ -21,10 +21,12 @@ def respond_to_prices(problem: Problem, equalise: bool, rate: float) -> None:
     branches, buses = tree.branches, tree.buses
     _assign_prices(tree, constraints)
     for index in range(len(branches) - 1, 0, -1):
-        price, above = buses[index].deviation_price, buses[branches[index].parent].deviation_price
-        for phase in range(len(price)):
+        bus, above = buses[index], buses[branches[index].parent]
+        for phase in range(len(bus.deviation)):
             for direction in range(2):
-                above[phase, direction] += price[phase, direction]
+                above.deviation_price[phase, direction] += bus.deviation_price[phase, direction]
+                if len(bus.deviation) > 1 or direction == IMPORT:
+                    above.export_price[phase, direction] += bus.export_price[phase, direction]
     for index in range(len(branches)):
         _add_branch_price(branches[index], buses[index], buses[branches[index].parent])
     if equalise:
@@ -42,13 +44,19 @@ def _assign_prices(tree: Tree, constraints: RecordArray) -> None:
         for phase in range(len(bus.flow_price)):
             bus.flow_price[phase, EXPORT] = bus.flow_price[phase, IMPORT] = 0.0
             bus.deviation_price[phase, EXPORT] = bus.deviation_price[phase, IMPORT] = 0.0
+            bus.export_price[phase, EXPORT] = bus.export_price[phase, IMPORT] = 0.0
     for constraint in constraints:
         bus, phase, direction = tree.buses[constraint.bus], constraint.phase, constraint.direction
         price = constraint.price + constraint.surcharge
         if constraint.kind == VOLTAGE:
             bus.deviation_price[phase, direction] += price
+            bus.export_price[phase, direction] += price
             if len(bus.deviation) > 1 and price > 0.0:
-                _assign_peak_price(bus, price * tree.unbalance_margin[direction])
+                credit = tree.branches[constraint.bus].credit[phase, direction]
+                if direction == IMPORT or credit == 0.0:
+                    _assign_peak_price(bus, price * tree.unbalance_margin[direction])
+        elif constraint.kind == IDLE_VOLTAGE:
+            bus.deviation_price[phase, direction] += price
         elif constraint.kind == THERMAL:
             bus.flow_price[phase, direction] += price
             if direction == IMPORT:  # the current rises as the voltage falls
@@ -78,13 +86,17 @@ def _add_branch_price(branch: Record, bus: Record, parent: Record) -> None:
             sensitivity = 2.0 * branch.resistance_pu[phase, phase_set]
             rise_price = bus.deviation_price[phase, EXPORT]
             drop_price = bus.deviation_price[phase, IMPORT]
-            export_price += sensitivity * (rise_price if sensitivity >= 0.0 else -drop_price)
+            prices = bus.export_price if len(bus.flow_price) > 1 else bus.deviation_price
+            export_price += sensitivity * (
+                prices[phase, EXPORT] if sensitivity >= 0.0 else -prices[phase, IMPORT]
+            )
             import_price += sensitivity * (drop_price if sensitivity >= 0.0 else -rise_price)
             if len(bus.flow_price) > 1:
                 aligned, opposed = branch.imbalance_pu[0], branch.imbalance_pu[1]
                 export_price += aligned * rise_price + opposed * drop_price
                 import_price += aligned * drop_price + opposed * rise_price
-            export_price += PHASE_SHARE[phase_set, phase] * bus.export_slope[phase] * drop_price
+            loss_price = bus.export_slope[phase] * bus.export_price[phase, IMPORT]
+            export_price += PHASE_SHARE[phase_set, phase] * loss_price
             export_price += PHASE_SHARE[phase_set, phase] * bus.flow_price[phase, EXPORT]
             import_price += PHASE_SHARE[phase_set, phase] * bus.flow_price[phase, IMPORT]
         bus.power_price[phase_set, EXPORT] = parent.power_price[phase_set, EXPORT] + export_price

@@ -9,6 +9,8 @@ from cellvpp.compiler import inline_kernel, inner_kernel
 from cellvpp.envelopes.safety.bounds import (
     Tree,
     compute_bounds,
+    get_credited_deviation,
+    get_idle_deviation,
     get_loading_va,
     get_total_w,
     load_tree,
@@ -42,10 +44,12 @@ CLAIM: Final = np.dtype(
 VOLTAGE: Final = 0
 THERMAL: Final = 1
 BUDGET: Final = 2
+IDLE_VOLTAGE: Final = 3  # with no export, where VOLTAGE takes credit; each is then nearly linear
 
 CONSTRAINT: Final = np.dtype(
     [
         ("capacity", np.float64),
+        ("exemption", np.float64),  # the part of the capacity that is beyond the limit
         ("usage", np.float64),  # at the last evaluation
         ("previous_usage", np.float64),
         ("base", np.float64),  # the usage with every claim at zero
@@ -120,7 +124,9 @@ def measure_usage(problem: Problem) -> None:
     for constraint in constraints:
         bus, phase, direction = tree.buses[constraint.bus], constraint.phase, constraint.direction
         if constraint.kind == VOLTAGE:
-            constraint.usage = bus.deviation[phase, direction]
+            constraint.usage = get_credited_deviation(bus, (phase, direction))
+        elif constraint.kind == IDLE_VOLTAGE:
+            constraint.usage = get_idle_deviation(bus, (phase, direction))
         elif constraint.kind == THERMAL:
             constraint.usage = get_loading_va(
                 tree, constraint.bus, phase, direction, import_headroom
@@ -144,12 +150,11 @@ def list_constraints(tree: Tree, limits: Limits, constraints: RecordArray) -> in
             rating_va = 1.0 * branch.rating_va if index else limits.root_rating_va[direction]
             for phase in range(len(bus.deviation)):
                 headroom = limits.headroom[direction] + branch.relaxation[phase, direction]
-                # Deviations grow along every path, so the leaves imply the other buses.
-                if branch.is_leaf and bus.deviation[phase, direction] > headroom:
-                    define_constraint(
-                        constraints[count], (VOLTAGE, direction, index, phase), headroom
+                if branch.is_leaf:  # deviations grow along every path, so these imply the others
+                    key = (direction, index, phase)
+                    count += _list_voltage_constraints(
+                        branch, bus, key, headroom, constraints[count:]
                     )
-                    count += 1
                 may_overload = (
                     bus.squared_flow[phase, direction] > rating_va**2 * tree.min_squared_pu
                 )
@@ -162,17 +167,43 @@ def list_constraints(tree: Tree, limits: Limits, constraints: RecordArray) -> in
 
 
 @inline_kernel
+def _list_voltage_constraints(
+    branch: Record,
+    bus: Record,
+    key: tuple[int, int, int],
+    headroom: float,
+    constraints: RecordArray,
+) -> int:
+    direction, index, phase = key
+    node, count = (phase, direction), 0
+    for kind, deviation, exempt in (
+        (VOLTAGE + 0, get_credited_deviation(bus, node), branch.exempt_credited_deviation[node]),
+        (IDLE_VOLTAGE + 0, get_idle_deviation(bus, node), branch.exempt_deviation[node]),
+    ):
+        capacity = max(headroom, exempt)
+        if len(bus.deviation) > 1:
+            applies = kind == VOLTAGE or branch.credit[node] > 0.0
+        else:
+            applies = (kind == IDLE_VOLTAGE) == (branch.exempt_deviation[node] > headroom)
+        if applies and deviation > capacity:
+            define_constraint(constraints[count], (kind, direction, index, phase), capacity)
+            constraints[count].exemption = capacity - headroom
+            count += 1
+    return count
+
+
+@inline_kernel
 def define_constraint(constraint: Record, key: tuple[int, int, int, int], capacity: float) -> None:
     constraint.kind, constraint.direction, constraint.bus, constraint.phase = key
     constraint.capacity = capacity
-    constraint.surcharge = 0.0
+    constraint.surcharge = constraint.exemption = 0.0
 
 
 def create_scratch(network: Network) -> tuple[RecordArray, RecordArray]:
     """Return room for the claims and the constraints of the largest tree."""
     connection_count = np.diff(network.connection_start).max()
     phase_count = network.buses["deviation"].shape[1]
-    constraint_count = phase_count * (4 * len(network.buses) + 2 * connection_count)
+    constraint_count = phase_count * (6 * len(network.buses) + 2 * connection_count)
     return np.zeros(2 * TIER_COUNT * connection_count, CLAIM), np.zeros(
         constraint_count, CONSTRAINT
     )

@@ -6,7 +6,7 @@ assume that no voltage is under the lower limit, so they are valid whenever the 
 """
 
 import math
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 import numpy as np
 
@@ -19,6 +19,8 @@ from cellvpp.grid.model import (
     FIXED_LOAD_VAR,
     FIXED_LOAD_W,
 )
+
+_NO_REQUIREMENT: Final = -0.25  # a headroom of squared voltage, about 0.12 pu beyond the limit
 
 
 class Tree(NamedTuple):
@@ -77,12 +79,19 @@ def compute_bounds(tree: Tree) -> None:
             parent.power_w[phase_set, EXPORT] += bus.power_w[phase_set, EXPORT]
             parent.power_w[phase_set, IMPORT] += bus.power_w[phase_set, IMPORT]
     for index in range(1, len(branches)):
-        deviation, above = buses[index].deviation, buses[branches[index].parent].deviation
-        for phase in range(len(deviation)):
-            for direction in range(2):
-                deviation[phase, direction] += above[phase, direction]
+        _add_upstream_deviations(buses[index], buses[branches[index].parent])
     if len(buses[0].deviation) > 1:
-        _add_unbalance_margins(buses, tree.unbalance_margin)
+        for index in range(len(branches)):
+            _apply_phase_coupling(branches[index], buses[index], tree.unbalance_margin)
+
+
+@inline_kernel
+def _add_upstream_deviations(bus: Record, above: Record) -> None:
+    for phase in range(len(bus.deviation)):
+        for direction in range(2):
+            bus.deviation[phase, direction] += above.deviation[phase, direction]
+            if len(bus.deviation) > 1 or direction == IMPORT:
+                bus.export_deviation[phase, direction] += above.export_deviation[phase, direction]
 
 
 @inline_kernel
@@ -110,6 +119,7 @@ def _apply_linear_model(branch: Record, bus: Record, phase: int) -> tuple[float,
     import_w = 1.0 * branch.flow[phase, FIXED_LOAD_W]
     rise = 1.0 * branch.deviation[phase, EXPORT]
     drop = 1.0 * branch.deviation[phase, IMPORT]
+    export_rise = export_drop = 0.0
     for phase_set in range(len(bus.power_w)):
         set_export_w, set_import_w = bus.power_w[phase_set, EXPORT], bus.power_w[phase_set, IMPORT]
         sensitivity = 2.0 * branch.resistance_pu[phase, phase_set]
@@ -121,7 +131,11 @@ def _apply_linear_model(branch: Record, bus: Record, phase: int) -> tuple[float,
             aligned, opposed = branch.imbalance_pu[0], branch.imbalance_pu[1]
             rise += aligned * set_export_w + opposed * set_import_w
             drop += aligned * set_import_w + opposed * set_export_w
+            export_rise += get_larger(sensitivity, 0.0) * set_export_w
+            export_drop += get_larger(-sensitivity, 0.0) * set_export_w
     bus.deviation[phase, EXPORT], bus.deviation[phase, IMPORT] = rise, drop
+    bus.export_deviation[phase, EXPORT] = export_rise
+    bus.export_deviation[phase, IMPORT] = export_drop
     return export_w, import_w
 
 
@@ -160,6 +174,7 @@ def _add_losses(
         excess = 2.0 * reactance * bus.export_loss_var[phase] + squared_impedance * excess_current
         export_drop = excess * (1.0 - resistance / loss_slope)
         drop += export_drop
+        bus.export_deviation[phase, IMPORT] += export_drop
         # Prices use a smoothed slope: the true one jumps where export overtakes import.
         dominance = squared_export**2 / (squared_export**2 + squared_import**2 + 1.0)
         bus.export_slope[phase] = get_larger(
@@ -177,13 +192,27 @@ def _add_losses(
 
 
 @inline_kernel
-def _add_unbalance_margins(buses: RecordArray, margin: tuple[float, float]) -> None:
-    """Cover the second-order coupling of the phases, with factors from `calibration`."""
-    for bus in buses:
-        squared_peak = get_peak_deviation(bus) ** 2
-        for phase in range(len(bus.deviation)):
-            bus.deviation[phase, EXPORT] += margin[EXPORT] * squared_peak
-            bus.deviation[phase, IMPORT] += margin[IMPORT] * squared_peak
+def _apply_phase_coupling(branch: Record, bus: Record, margin: tuple[float, float]) -> None:
+    """Subtract the credit, and add second-order margins with factors from `calibration`.
+
+    A credit for the rise comes from an AC solution, so only the idle rise then needs a margin.
+    """
+    idle_peak = peak = 0.0
+    for phase in range(len(bus.deviation)):
+        for direction in range(2):
+            node = phase, direction
+            bus.idle_deviation[node] = bus.deviation[node] - bus.export_deviation[node]
+            bus.credited_deviation[node] = bus.deviation[node] - branch.credit[node]
+            idle_peak = get_larger(idle_peak, bus.idle_deviation[node])
+            peak = get_larger(peak, bus.credited_deviation[node])
+    squared_peak = get_larger(peak, idle_peak) ** 2
+    for phase in range(len(bus.deviation)):
+        for direction in range(2):
+            node = phase, direction
+            bus.idle_deviation[node] += margin[direction] * idle_peak**2
+            if direction == IMPORT or branch.credit[node] == 0.0:
+                bus.credited_deviation[node] += margin[direction] * squared_peak
+            bus.deviation[node] = get_larger(bus.credited_deviation[node], bus.idle_deviation[node])
 
 
 @inline_kernel
@@ -224,19 +253,19 @@ def compute_required_headroom(tree: Tree) -> tuple[float, float]:
     result is infinite in a direction in which a flow exceeds its rating at any voltage.
     """
     squared_rating_pu = tree.rating_voltage_pu * tree.rating_voltage_pu
-    rise = 0.0 - tree.branches[0].relaxation[0, EXPORT]
-    drop = 0.0 - tree.branches[0].relaxation[0, IMPORT]
+    rise = drop = _NO_REQUIREMENT
     for index in range(len(tree.branches)):
         bus, branch = tree.buses[index], tree.branches[index]
         squared_rating = (1.0 * branch.rating_va) ** 2
         for phase in range(len(bus.deviation)):
-            rise = get_larger(rise, bus.deviation[phase, EXPORT] - branch.relaxation[phase, EXPORT])
-            drop = get_larger(drop, bus.deviation[phase, IMPORT] - branch.relaxation[phase, IMPORT])
+            rise = get_larger(rise, _get_requirement(branch, bus, (phase, EXPORT)))
+            drop = get_larger(drop, _get_requirement(branch, bus, (phase, IMPORT)))
             for direction in range(2):
                 flow = bus.squared_flow[phase, direction]
                 if (
                     flow <= squared_rating * tree.min_squared_pu
                     or branch.is_rating_waived[phase, direction]
+                    or flow < branch.exempt_flow[phase, direction]
                 ):
                     continue
                 above_minimum = (
@@ -248,6 +277,31 @@ def compute_required_headroom(tree: Tree) -> tuple[float, float]:
                 if flow > squared_rating * squared_rating_pu:
                     rise, drop = (math.inf, drop) if direction == EXPORT else (rise, math.inf)
     return rise, drop
+
+
+@inline_kernel
+def get_idle_deviation(bus: Record, node: tuple[int, int]) -> float:
+    if len(bus.deviation) > 1:
+        return float(bus.idle_deviation[node])
+    return float(bus.deviation[node] - bus.export_deviation[node])
+
+
+@inline_kernel
+def get_credited_deviation(bus: Record, node: tuple[int, int]) -> float:
+    return float(bus.credited_deviation[node] if len(bus.deviation) > 1 else bus.deviation[node])
+
+
+@inline_kernel
+def _get_requirement(branch: Record, bus: Record, node: tuple[int, int]) -> float:
+    """Return the headroom that one phase and direction needs, unless it is exempt."""
+    idle, credited = get_idle_deviation(bus, node), get_credited_deviation(bus, node)
+    required = _NO_REQUIREMENT
+    if not idle < branch.exempt_deviation[node]:
+        # In a balanced tree, export lowers a voltage only by a margin, which is exempt too.
+        required = (idle if len(bus.deviation) > 1 else credited) - branch.relaxation[node]
+    if len(bus.deviation) > 1 and not credited < branch.exempt_credited_deviation[node]:
+        required = get_larger(required, credited - branch.relaxation[node])
+    return required
 
 
 @inline_kernel

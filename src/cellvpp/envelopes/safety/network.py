@@ -56,13 +56,25 @@ CELL_LOSSES: Final = np.dtype(
     ]
 )
 
+EXEMPTION_FIELDS: Final = ["exempt_deviation", "exempt_credited_deviation", "exempt_flow"]
+
+# The calibration, at light load, of a three-phase cell that withholds capacity at planning load.
+MEASURED_MARGINS: Final = np.dtype(
+    [
+        ("cell", np.int32),
+        ("unbalance_margin", np.float32, (2,)),
+        ("added_deviation", np.float32, (2,)),  # on the first branch
+        ("rating_factor", np.float32),
+    ]
+)
+
 
 @cache
 def _get_branch_dtype(phase_count: int) -> np.dtype[Any]:
     return np.dtype(
         [
             ("parent", np.uint32),  # of the first bus: the tree's bus count, for its source
-            ("is_leaf", np.uint16),
+            ("is_leaf", np.uint16),  # or, with credit, no child's voltage bounds imply its own
             # By phase and direction, where uncontrolled power alone can violate a constraint:
             ("is_rating_waived", np.uint8, (phase_count, 2)),
             ("relaxation", np.float32, (phase_count, 2)),  # squared voltage beyond the limit
@@ -77,6 +89,15 @@ def _get_branch_dtype(phase_count: int) -> np.dtype[Any]:
             # Bounds on the uncontrolled flow, and on the deviation that it causes on this branch.
             ("flow", np.float32, (phase_count, FIXED_ROW_COUNT)),
             ("deviation", np.float32, (phase_count, 2)),
+            # Their parts that readings replace.
+            ("metered_flow", np.float32, (phase_count, FIXED_ROW_COUNT)),
+            ("metered_deviation", np.float32, (phase_count, 2)),
+            # Below these, no limit causes the deviation or the squared flow, so it is not checked.
+            ("exempt_deviation", np.float32, (phase_count, 2)),
+            ("exempt_credited_deviation", np.float32, (phase_count, 2)),
+            ("exempt_flow", np.float32, (phase_count, 2)),
+            # What is taken off the bus's `export_deviation`; see `measured.credit`.
+            ("credit", np.float32, (phase_count, 2)),
         ]
     )
 
@@ -94,6 +115,11 @@ def _get_bus_dtype(phase_count: int) -> np.dtype[Any]:
             ("export_angle", np.float64, (phase_count,)),  # the most of that per exported watt
             ("export_slope", np.float64, (phase_count,)),  # of the branch's drop, per watt
             ("deviation", np.float64, (phase_count, 2)),  # the rise and drop of squared voltage
+            ("export_deviation", np.float64, (phase_count, 2)),  # its linear part from export
+            ("export_price", np.float64, (phase_count, 2)),  # of that part
+            # With three phases, `deviation` is the larger of that with credit and with no export.
+            ("credited_deviation", np.float64, (phase_count, 2)),
+            ("idle_deviation", np.float64, (phase_count, 2)),
             ("squared_flow", np.float64, (phase_count, 2)),
             ("deviation_price", np.float64, (phase_count, 2)),
             ("flow_price", np.float64, (phase_count, 2)),
@@ -131,6 +157,7 @@ def build_network(
     bus_counts = np.diff(forest.bus_start)
     connection_set = (forest.connection_phases - 1) * np.uint8(phase_count > 1)
     branches = np.zeros(bus_count, _get_branch_dtype(phase_count))
+    branches[EXEMPTION_FIELDS] = -np.inf
     branches["parent"] = forest.parent
     branches["parent"][forest.bus_start[:-1]] = bus_counts
     parents = np.repeat(forest.bus_start[:-1], bus_counts) + forest.parent
@@ -143,8 +170,14 @@ def build_network(
     _sum_paths(forest.bus_start, forest.parent, path_pu)
     branches["path_resistance_pu"] = path_pu
     _add_home_load(branches, _count_homes(forest, connection_set, home_counts), planning)
-    if forest.fixed_power.size:
-        _add_fixed_power(branches, forest)
+    unmetered_power = forest.fixed_power
+    if forest.metered_power.size:
+        _add_fixed_power(branches, forest, forest.metered_power)
+        unmetered_power = unmetered_power - forest.metered_power
+    branches["metered_flow"] = branches["flow"]
+    branches["metered_deviation"] = branches["deviation"]
+    if unmetered_power.size:
+        _add_fixed_power(branches, forest, unmetered_power)
     return Network(
         bus_start=forest.bus_start,
         connection_start=forest.connection_start,
@@ -258,8 +291,8 @@ def _add_home_load(branches: RecordArray, counts: Float32Array, planning: Planni
         branches["deviation"][..., direction] = bound(effect)
 
 
-def _add_fixed_power(branches: RecordArray, forest: Forest) -> None:
-    flow = forest.fixed_power.copy()
+def _add_fixed_power(branches: RecordArray, forest: Forest, power: Float32Array) -> None:
+    flow = power.copy()
     sum_subtrees(forest.bus_start, forest.parent, flow)
     branches["flow"] += flow.transpose(1, 2, 0)
     load_w, load_var, generation_w, generation_var = flow[:, :, None]

@@ -23,6 +23,7 @@ from cellvpp.grid.importers.network import (
     compute_sequence_impedances,
 )
 from cellvpp.grid.importers.radial import RadialNetwork
+from cellvpp.grid.importers.reduction import reduce_buses
 from cellvpp.grid.model import (
     UNRATED_VA,
     Contracts,
@@ -49,6 +50,7 @@ class _BusTable(NamedTuple):
     neutral_rating_va: Float64Array
     fixed_power: Float64Array  # (rows, buses, 3)
     unbalanced_power: Float64Array  # (rows, buses, 3)
+    metered_power: Float64Array  # (rows, buses, 3)
 
 
 def assemble_grid(
@@ -69,7 +71,7 @@ def assemble_grid(
     is_mv = (table.cell_root < 0) & np.isin(table.source, sources)
     mv_buses: IndexArray = np.r_[np.flatnonzero(is_mv[: len(radial.buses)]), ideal_buses]
     mv_buses = mv_buses[np.argsort(table.source[mv_buses], kind="stable")]
-    lv_buses = np.flatnonzero(np.isin(table.cell_root, cell_roots))
+    lv_buses = _reduce_cells(table, cell_roots, connections.home_bus)
     mv = _Selection(
         buses=mv_buses,
         bus_tree=np.searchsorted(sources, table.source[mv_buses]),
@@ -97,6 +99,16 @@ def assemble_grid(
         contracts=_tabulate_contracts(network, connections),
     )
     return StoredGrid(grid)
+
+
+def _reduce_cells(table: _BusTable, cell_roots: Int32Array, home_bus: Int32Array) -> IndexArray:
+    """Return the buses of the cells that remain after `reduce_buses`."""
+    is_kept = np.isin(table.cell_root, cell_roots)
+    is_removable = is_kept & ~table.fixed_power.any(axis=(0, 2))
+    is_removable[cell_roots] = is_removable[home_bus] = False
+    ratings_va = table.rating_va, table.neutral_rating_va
+    is_kept &= ~reduce_buses(table.parent, table.impedance_pu, ratings_va, is_removable)
+    return np.flatnonzero(is_kept)
 
 
 def _collect_names(
@@ -151,6 +163,7 @@ def _tabulate_buses(
         neutral_rating_va=np.array([bus.branch.neutral_rating_a for bus in buses]) * base_v,
         fixed_power=np.pad(connections.fixed_power, padding),
         unbalanced_power=np.pad(connections.unbalanced_power, padding),
+        metered_power=np.pad(connections.metered_power, padding),
     )
 
 
@@ -259,12 +272,13 @@ def _build_forest(table: _BusTable, selection: _Selection, phase_count: int) -> 
     local_index = np.full(len(table.parent) + 1, -1, np.int32)  # the last entry maps -1 to itself
     local_index[buses] = np.arange(len(buses)) - bus_start[selection.bus_tree]
     impedance_pu, rating_va = table.impedance_pu[buses], table.rating_va[buses]
-    fixed_power = table.fixed_power[:, buses]
+    fixed_power, metered_power = table.fixed_power[:, buses], table.metered_power[:, buses]
     phases = np.array(selection.connection_phases, np.uint8)
     if phase_count == 1:
         positive_pu = compute_sequence_impedances(impedance_pu)[:, POSITIVE_SEQUENCE]
         impedance_pu, rating_va = positive_pu[:, None, None] / 3, 3 * rating_va
         fixed_power, phases = fixed_power.sum(axis=2, keepdims=True), np.ones_like(phases)
+        metered_power = metered_power.sum(axis=2, keepdims=True)
     forest = Forest(
         bus_start=bus_start,
         parent=local_index[table.parent[buses]],
@@ -278,6 +292,8 @@ def _build_forest(table: _BusTable, selection: _Selection, phase_count: int) -> 
     )
     if fixed_power.any():
         forest = forest._replace(fixed_power=np.ascontiguousarray(fixed_power, np.float32))
+    if metered_power.any():
+        forest = forest._replace(metered_power=np.ascontiguousarray(metered_power, np.float32))
     if (unbalanced_power := table.unbalanced_power[:, buses]).any():
         forest = forest._replace(
             unbalanced_power=np.ascontiguousarray(unbalanced_power, np.float32)

@@ -58,6 +58,7 @@ class Connections:
         self.assumptions, self.warnings = Findings(), Findings()
         self.fixed_power = np.zeros((FIXED_ROW_COUNT, len(radial.buses), 3))
         self.unbalanced_power = np.zeros_like(self.fixed_power)  # its part on one or two phases
+        self.metered_power = np.zeros_like(self.fixed_power)  # its part from homes' own loads
         self.charging_var = np.zeros(len(radial.buses))
         self.loads: list[Load] = []
         self._excess_devices: list[tuple[Device, int]] = []  # with the watts beyond control
@@ -85,7 +86,7 @@ class Connections:
 
     def reserve_excess_loads(self, compute_load_bound_va: Callable[[int], complex]) -> None:
         """Count as fixed power the part of the homes' loads in the file that exceeds the bound."""
-        loads_by_source = defaultdict(list)
+        loads_by_source, unmetered_power = defaultdict(list), self.fixed_power.copy()
         for load, bus in zip(self.loads, self.home_bus.tolist(), strict=True):
             if load.power_va and not is_too_large(load):
                 loads_by_source[self._radial.buses[bus].source].append(load)
@@ -100,6 +101,7 @@ class Connections:
                         "its load in the file beyond the bound is reserved", load.name
                     )
                     self._add_fixed_load(load._replace(power_va=excess_va, opposite_va=leading_va))
+        self.metered_power += self.fixed_power - unmetered_power
 
     def _compute_voltage_factor(self, element: Load | Device) -> float:
         """Return the element's power at the highest voltage, over its rated power."""

@@ -1,15 +1,18 @@
 """Builds the models of a grid: joins its MV and LV networks, and reserves defaults in both."""
 
+from collections.abc import Iterable
 from functools import partial
 from typing import Final
 
 import numpy as np
+from msgspec.structs import replace
 
 from cellvpp.arrays import (
     EXPORT,
     GRANT_ROW_COUNT,
     IMPORT,
     MAX_HOUSEHOLD_POWER_W,
+    Float32Array,
     Float64Array,
     Int32Array,
 )
@@ -21,6 +24,8 @@ from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.extremes import compute_extremes
 from cellvpp.envelopes.safety.grants import BAND
 from cellvpp.envelopes.safety.network import (
+    EXEMPTION_FIELDS,
+    MEASURED_MARGINS,
     PHASE_SHARE,
     Network,
     build_network,
@@ -34,7 +39,7 @@ from cellvpp.envelopes.withholding import (
     relax_constraints,
     withhold_capacity,
 )
-from cellvpp.grid.model import FIXED_LOAD_VAR, FIXED_LOAD_W, FIXED_ROW_COUNT, Grid, Homes
+from cellvpp.grid.model import FIXED_LOAD_VAR, FIXED_LOAD_W, FIXED_ROW_COUNT, Forest, Grid, Homes
 from cellvpp.model.build.calibration import CLIMB_COUNT, Calibration
 from cellvpp.model.build.cell_losses import bound_cell_losses
 from cellvpp.model.build.defaults import compute_defaults
@@ -57,12 +62,18 @@ def build_models(
 
     With a `climb_count` of 0, three-phase margins cover uncontrolled power only.
     """
+    margins = margins or MarginCache()
     arrays, withholding = assemble_arrays(
         grid, planning, climb_count, may_withhold=True, margins=margins
     )
     cap_w = grid.get_contracts().cap_w
     installed_w = np.minimum(compute_installed_w(grid.homes), cap_w) * withholding.is_allowed
     defaults_w = compute_defaults(planning, *arrays, installed_w)
+    if withholding.violations and planning.measured_state:
+        cell_arrays = _prepare_withheld_cells(
+            grid, planning, arrays[1], withholding, climb_count, margins
+        )
+        arrays = arrays[0], cell_arrays
     (feeder_arrays, cell_arrays), checks = _reserve_defaults(grid, planning, arrays, defaults_w)
     if checks:
         raise UnsafeNetworkError(list_violations(checks, grid))
@@ -148,18 +159,7 @@ def _build_arrays(
     cell_arrays = CellArrays(lv, *create_scratch(lv), ratio**2, limits_w, grants, grants[:BAND])
     if grid.lv.resistance_pu.shape[1] > 1:
         model = CellModel(cell_arrays, planning, withholding)
-        for cell, cell_pu in enumerate(terminal_pu.T):
-            homes, ratings = slice(*grid.lv.connection_start[cell : cell + 2]), grid.homes
-            rated_w = ratings.battery_w[homes] + np.maximum(
-                ratings.solar_w[homes], ratings.ev_charger_w[homes]
-            )
-            limit_w = int(rated_w.max(initial=MAX_HOUSEHOLD_POWER_W))
-            calibration = Calibration(grid.lv, planning, model, cell, cell_pu, max_limit_w=limit_w)
-            is_allowed = withholding.select_homes(homes).is_allowed
-            settings = planning, cell_pu, limit_w, is_allowed, climb_count
-            margins.calibrate_cell(
-                grid.lv, lv, cell, settings, partial(calibration.fit_margins, climb_count)
-            )
+        _calibrate_cells(grid, planning, model, range(grid.cell_count), climb_count, margins)
     mv = _build_mv_network(grid, planning, lv, source_pu, terminal_pu * ratio)
     if relaxed:
         mv.branches[_RELAXED_FIELDS] = relaxed[0].network.branches[_RELAXED_FIELDS]
@@ -174,6 +174,63 @@ def _build_arrays(
     return _reserve_defaults(grid, planning, (feeder_arrays, cell_arrays), limits_w)
 
 
+def _calibrate_cells(
+    grid: Grid,
+    planning: Planning,
+    model: CellModel,
+    cells: Iterable[int],
+    climb_count: int,
+    margins: MarginCache,
+) -> None:
+    source_pu = _get_source_band_pu(grid, planning) * grid.mv.voltage_ratio
+    terminal_pu = np.repeat(source_pu, np.diff(grid.mv.connection_start), axis=1)
+    installed_w = compute_installed_w(grid.homes)
+    for cell in cells:
+        homes = slice(*grid.lv.connection_start[cell : cell + 2])
+        limit_w = int(installed_w[:, homes].max(initial=MAX_HOUSEHOLD_POWER_W))
+        calibration = Calibration(
+            grid.lv, planning, model, cell, terminal_pu[:, cell], max_limit_w=limit_w
+        )
+        is_allowed = model.withholding.select_homes(homes).is_allowed
+        settings = planning, terminal_pu[:, cell], limit_w, is_allowed, climb_count
+        fit_margins = partial(calibration.fit_margins, climb_count)
+        margins.calibrate_cell(grid.lv, model.arrays.network, cell, settings, fit_margins)
+
+
+def _prepare_withheld_cells(
+    grid: Grid,
+    planning: Planning,
+    arrays: CellArrays,
+    withholding: Withholding,
+    climb_count: int,
+    cache: MarginCache,
+) -> CellArrays:
+    """Prepare for the leases that the measured state allows where the planning bounds allow none.
+
+    A cell with no default at all needs no voltage band until it has readings. A three-phase cell
+    gets margins from the boxes that it admits with no load, in which import stands in for load.
+    """
+    lv, first_homes = arrays.network, grid.lv.connection_start[:-1]
+    has_default = np.logical_or.reduceat(withholding.is_allowed.any(axis=0), first_homes)
+    for name in EXEMPTION_FIELDS:
+        lv.branches[name][~has_default.repeat(np.diff(lv.bus_start))] = np.inf
+    if grid.lv.resistance_pu.shape[1] == 1:
+        return arrays
+    cells = np.flatnonzero(np.logical_or.reduceat(~withholding.is_allowed.all(axis=0), first_homes))
+    unloaded = replace(planning, load_kw=0.0, load_diversity_kw=0.0)
+    network = build_network(grid.lv, None, lv.rating_voltage_pu, unloaded)
+    roots, margins = lv.bus_start[cells], np.zeros(len(cells), MEASURED_MARGINS)
+    uncalibrated = network.branches[roots]
+    model = CellModel(arrays._replace(network=network), unloaded)
+    _calibrate_cells(grid, unloaded, model, cells.tolist(), climb_count, cache)
+    margins["cell"], margins["unbalance_margin"] = cells, network.unbalance_margin[cells]
+    margins["added_deviation"] = (network.branches["deviation"][roots] - uncalibrated["deviation"])[
+        :, 0
+    ]
+    margins["rating_factor"] = network.branches["rating_va"][roots] / uncalibrated["rating_va"]
+    return arrays._replace(measured_margins=margins)
+
+
 def _get_source_band_pu(grid: Grid, planning: Planning) -> Float64Array:
     """Return each feeder's highest (row EXPORT) and lowest (row IMPORT) source voltage."""
     if planning.source_voltage_pu is not None:
@@ -184,6 +241,23 @@ def _get_source_band_pu(grid: Grid, planning: Planning) -> Float64Array:
     return grid.source_voltage_pu + tolerance_pu
 
 
+def _sum_cell_power(grid: Grid, power: Float32Array) -> Float64Array:
+    """Sum a table like `grid.lv.fixed_power` to shape (FIXED_ROW_COUNT, cells)."""
+    if not power.size:
+        return np.zeros((FIXED_ROW_COUNT, grid.cell_count))
+    return np.add.reduceat(power.sum(axis=2), grid.lv.bus_start[:-1], axis=1).astype(np.float64)
+
+
+def _attach_cell_power(mv: Forest, cell_power: Float64Array) -> Float32Array:
+    """Return a table like `mv.fixed_power` that has each cell's power at its bus."""
+    bus_count, phase_count, _ = mv.resistance_pu.shape
+    bus_power = np.zeros((FIXED_ROW_COUNT, bus_count, phase_count), np.float32)
+    share = PHASE_SHARE[mv.connection_phases - 1] if phase_count > 1 else np.ones(1)
+    for row, power in zip(bus_power, cell_power, strict=True):
+        np.add.at(row, get_connection_buses(mv), power[:, None] * share)
+    return bus_power
+
+
 def _build_mv_network(
     grid: Grid, planning: Planning, lv: Network, source_pu: Float64Array, lv_pu: Float64Array
 ) -> Network:
@@ -192,17 +266,13 @@ def _build_mv_network(
     bus_count, phase_count, _ = mv.resistance_pu.shape
     rise, drop = lv.max_squared_pu - lv_pu[EXPORT] ** 2, lv_pu[IMPORT] ** 2 - lv.min_squared_pu
     base_losses, factors = bound_cell_losses(lv, np.stack([rise, drop]))
-    cell_power = np.zeros((FIXED_ROW_COUNT, grid.cell_count))
-    cell_power[[FIXED_LOAD_W, FIXED_LOAD_VAR]] = base_losses
-    if grid.lv.fixed_power.size:
-        cell_power += np.add.reduceat(grid.lv.fixed_power.sum(axis=2), lv.bus_start[:-1], axis=1)
-    fixed_power = np.zeros((FIXED_ROW_COUNT, bus_count, phase_count), np.float32)
-    if mv.fixed_power.size:
-        fixed_power += mv.fixed_power
+    cell_power = _sum_cell_power(grid, grid.lv.fixed_power)
+    cell_power[[FIXED_LOAD_W, FIXED_LOAD_VAR]] += base_losses
+    fixed_power = _attach_cell_power(mv, cell_power) + (
+        mv.fixed_power if mv.fixed_power.size else 0
+    )
+    metered_power = _attach_cell_power(mv, _sum_cell_power(grid, grid.lv.metered_power))
     buses = get_connection_buses(mv)
-    share = PHASE_SHARE[mv.connection_phases - 1] if phase_count > 1 else np.ones(1)
-    for row, power in zip(fixed_power, cell_power, strict=True):
-        np.add.at(row, buses, power[:, None] * share)
     cell_losses = np.zeros(bus_count, factors.dtype)
     for name in factors.dtype.names or ():
         np.maximum.at(cell_losses[name], buses, factors[name])
@@ -210,7 +280,7 @@ def _build_mv_network(
     # A feeder's rating is also published as power, so it takes no credit for a high voltage.
     rating_voltage_pu = np.minimum(source_pu[IMPORT], 1.0)
     home_counts = np.diff(grid.lv.connection_start)
-    forest = mv._replace(fixed_power=fixed_power)
+    forest = mv._replace(fixed_power=fixed_power, metered_power=metered_power)
     network = build_network(forest, home_counts, rating_voltage_pu, planning)
     if phase_count > 1:
         add_cell_imbalance(network.branches, grid, planning)

@@ -51,6 +51,7 @@ def add_cell_imbalance(branches: RecordArray, grid: Grid, planning: Planning) ->
     per_load_w = np.stack([opposed + ratio * opposed_var, (1 + ratio) * aligned])
     deviation = per_load_w * load_w + aligned * fixed_va + rise_per_va * feeder_va
     branches["deviation"] += deviation.T[:, None]
+    branches["metered_deviation"] += (per_load_w * load_w).T[:, None]
 
 
 def _copy_unbalanced_power(forest: Forest) -> Float32Array:

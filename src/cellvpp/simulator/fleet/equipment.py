@@ -24,7 +24,7 @@ from cellvpp.simulator.fleet.daily import DAY_S, HOUR_S
 from cellvpp.simulator.fleet.load import Loads
 from cellvpp.simulator.fleet.profiles import FieldProfiles, ProfilePlayer
 from cellvpp.simulator.fleet.solar import SolarSystems
-from cellvpp.simulator.fleet.true_network import remove_reserved_load
+from cellvpp.simulator.fleet.true_network import remove_reserved_load, separate_metered_power
 from cellvpp.simulator.fleet.vehicles import create_vehicles, step_vehicles
 from cellvpp.vectorisation import get_span
 
@@ -55,9 +55,12 @@ class Equipment:
         self.solar_time_s = float(solar_time_s)
         load_player = ProfilePlayer(profiles.load, grid)
         solar_player = ProfilePlayer(profiles.solar, grid) if profiles.solar else None
-        self.grid = grid._replace(lv=remove_reserved_load(grid.lv, load_player.has_profile))
+        lv, metered = separate_metered_power(grid.lv)
+        self.grid = grid._replace(lv=remove_reserved_load(lv, load_player.has_profile))
         self.network = PowerFlow(self.grid)
-        self.loads = Loads(grid.home_count, generator, load_player)
+        self.loads = Loads(
+            grid.home_count, generator, load_player, metered if lv.metered_power.size else None
+        )
         self._solar = SolarSystems(homes.solar_w, home_start, position_km, generator, solar_player)
         self._vehicles = create_vehicles(homes.ev_charger_w, home_start, solar_time_s, generator)
         # Last, because the number of values that it draws depends on `solar_time_s`.

@@ -32,6 +32,7 @@ from cellvpp.protocol.gateway_frames import (
 )
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.fleet.settling import Settling, is_settling
+from cellvpp.simulator.fleet.thresholds import ThresholdResponse
 from cellvpp.vectorisation import get_span
 
 # Keeps the drawn clock rates inside the drift bound after rounding to float32.
@@ -55,6 +56,7 @@ class HomeLeases:
         now_s: float,
         generator: np.random.Generator,
         settle_delay_s: Float32Array | None,
+        follows_thresholds: bool = False,
     ) -> None:
         """Without `settle_delay_s`, each home draws a delay of up to `settle_s`."""
         count: int = default_w.shape[1]
@@ -79,7 +81,12 @@ class HomeLeases:
             settle_delay_s = generator.random(count, np.float32) * np.float32(
                 timing.margins.settle_s
             )
-        self._settling = Settling(self.state, settle_delay_s)
+        self.response: ThresholdResponse | None = None
+        self._settled = self.state  # without the response to voltage
+        if follows_thresholds:
+            self.response = ThresholdResponse(self.state, timing.margins.settle_s)
+            self._settled = self.state._replace(applied_w=self.response.settled_w)
+        self._settling = Settling(self._settled, settle_delay_s)
         self._settled_ids = np.zeros(count, np.int64)
         self._last_boot_s = now_s
         self._oldest_token_s = -np.inf  # among the leased homes
@@ -104,6 +111,7 @@ class HomeLeases:
             holders.expiry_s[homes] = np.minimum(holders.expiry_s[homes], now_s)
         state.is_leased[homes] = self._settled_ids[homes] = False
         state.held_w[:, homes] = state.applied_w[:, homes] = state.default_w[:, homes]
+        self._settled.applied_w[:, homes] = state.default_w[:, homes]
         state.setpoint_w[:, homes] = 0
         self._next_forget_s = min(self._next_forget_s, now_s + BASELINE_MEMORY_S)
 
@@ -122,6 +130,8 @@ class HomeLeases:
         ):
             if new_w is not None:
                 np.copyto(row_w, new_w, where=is_accepted & (new_w >= 0))
+        if self.response:
+            self.response.accept_thresholds(frame, is_accepted)
         if (is_accepted > self.state.is_leased).any():
             self.state.is_leased[:] |= is_accepted
             self._oldest_token_s = _find_oldest_token_s(self._clocks.token_s, self.state.is_leased)
@@ -173,7 +183,7 @@ class HomeLeases:
 
     def report_leases(self) -> tuple[UInt8Array, Int32Array, Int32Array]:
         """Return each home's status, and the epoch and sequence of its newest settled lease."""
-        return _report_leases(self.state, self._envelopes, self._settled_ids)
+        return _report_leases(self._settled, self._envelopes, self._settled_ids)
 
     def _offer_lease(
         self,
@@ -204,6 +214,11 @@ class HomeLeases:
     def _settle_devices(self, now_s: float) -> None:
         self._settled_s = now_s
         self._is_settling = self._settling.apply_limits(self._envelopes.expiry_s, now_s)
+        self.update_applied_limits()
+
+    def update_applied_limits(self) -> None:
+        if self.response:
+            self.response.apply_limits()
         # A home would settle without a dispatch too, so its baseline follows the applied limits.
         _copy_accepted(self.state.applied_w, self.state.is_leased, self.state.remembered_w)
 

@@ -14,6 +14,7 @@ from cellvpp.arrays import MAX_HOME_POWER_W, Float32Array, Int32Array
 from cellvpp.compiler import inline_kernel, kernel
 from cellvpp.simulator.fleet.daily import interpolate_daily
 from cellvpp.simulator.fleet.profiles import ProfilePlayer
+from cellvpp.simulator.fleet.true_network import FixedPower
 
 
 class _Appliance(NamedTuple):
@@ -36,8 +37,14 @@ class Loads:
     """The uncontrolled load of one shard's homes."""
 
     def __init__(
-        self, home_count: int, generator: np.random.Generator, profiles: ProfilePlayer | None = None
+        self,
+        home_count: int,
+        generator: np.random.Generator,
+        profiles: ProfilePlayer | None = None,
+        reserved: FixedPower | None = None,
     ) -> None:
+        """`reserved` is the load in the network file beyond the planning bound."""
+        self._reserved = reserved
         self.factor = 1.0  # of a heat wave
         self._profiles = profiles
         self._seeds = generator.integers(2**32, size=home_count, dtype=np.uint32)
@@ -47,13 +54,20 @@ class Loads:
     def compute_power(self, solar_time_s: float, load_w: Int32Array) -> None:
         activity = np.float32(interpolate_daily(_ACTIVITY_BY_HOUR, solar_time_s))
         _compute_load(self._seeds, self._sizes, int(solar_time_s), activity, load_w)
+        if self._reserved:
+            load_w += self._reserved.load_w.astype(np.int32)
         if self._profiles:
             self._profiles.set_power(solar_time_s, load_w)
         if self.factor != 1:
             load_w[:] = np.rint(np.minimum(np.float32(self.factor) * load_w, MAX_HOME_POWER_W))
 
-    def set_reactive_power(self, solar_time_s: float, export_var: Float32Array) -> None:
+    def set_reactive_power(
+        self, solar_time_s: float, export_var: Float32Array, reactive_ratio: float
+    ) -> None:
         """Overwrite `export_var` for the homes whose profile states their reactive load."""
+        if self._reserved:  # the caller has already counted its watts at the power factor
+            lagging_var = reactive_ratio * self._reserved.load_w
+            export_var += self.factor * (self._reserved.export_var + lagging_var)
         if self._profiles:
             self._profiles.set_reactive_power(solar_time_s, -self.factor, export_var)
 

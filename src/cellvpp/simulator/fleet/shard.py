@@ -15,13 +15,14 @@ from cellvpp.audit.power_flow import Injections, split_into_slices
 from cellvpp.audit.recorder import Recorder
 from cellvpp.audit.records import HomeNames, ModelSwitch, TraceStep
 from cellvpp.audit.steps import TrueWorld
-from cellvpp.audit.voltage import NetworkLimits
+from cellvpp.audit.voltage import LoadChange, NetworkLimits
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.model import Grid
 from cellvpp.model.bundle import Bundle, load_bundle
 from cellvpp.model.register import get_register
 from cellvpp.model.topology import Shard
 from cellvpp.protocol.gateway_frames import FieldFrame
+from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import CloudEdge, EvSurge, FieldEvent, HeatWave, RebootDevices
 from cellvpp.simulator.fleet.actuation import compute_injections
 from cellvpp.simulator.fleet.actuators import Actuators
@@ -58,7 +59,7 @@ class ShardSimulation:
         self._recorder = recorder
         bundle = load_bundle(settings.store, shard.bundle_digest)
         self.grid = bundle.grid
-        limits = derive_network_limits(self.grid, settings.planning)
+        limits = derive_network_limits(self.grid, settings.planning, settings.timing)
         self.homes = _create_homes(settings, shard, bundle, profiles, limits, scheduler, recorder)
         self.gateways = GatewayGroup(
             settings, shard, get_register(self.grid), self.homes, scheduler, send
@@ -77,6 +78,7 @@ class ShardSimulation:
         self._skipped_step_count = 0  # since the first dispatch
         self._next_interval: int | None = None  # to sample
         self._started_s = -math.inf  # in scenario time; a predecessor played what came before
+        self._injections: Injections | None = None  # of the previous step
         self._start_step()
 
     def take_over(self, predecessor: "ShardSimulation") -> None:
@@ -159,10 +161,13 @@ class ShardSimulation:
         self._record_limited_power()
         reactive_ratio = np.float32(self._settings.planning.reactive_ratio)
         active_w, reactive_var = compute_injections(homes.equipment.powers, reactive_ratio)
-        homes.equipment.loads.set_reactive_power(homes.equipment.solar_time_s, reactive_var)
+        homes.equipment.loads.set_reactive_power(
+            homes.equipment.solar_time_s, reactive_var, float(reactive_ratio)
+        )
         homes.inverters.add_reactive_power(reactive_var)
         homes.equipment.export_var = reactive_var
         injections = Injections(active_w, reactive_var, self._source_pu, FIXED_SHARES)
+        self._injections = injections
         row_time_s = self._get_trace_time_s()
         export_limit_w = homes.leases.state.held_w[EXPORT].copy()  # can change between slices
         for feeders in self._slices:
@@ -232,12 +237,22 @@ class ShardSimulation:
             self._update_links()
         if response := homes.inverters.response:
             response.follow_voltages(homes.sensors.measure_voltages_mpu(), scheduler.now_s)
+        if homes.leases.response and self._injections:
+            homes.leases.response.follow_voltages(
+                equipment.network,
+                self.grid.lv.connection_start[self.grid.mv.connection_start],
+                self._injections,
+                homes.sensors.measure_voltages_mpu,
+                self._settings.physics_step_s,
+            )
+            homes.leases.update_applied_limits()
         equipment.loads.factor = self._conditions.compute_load_factor(event_time_s)
         equipment.advance_to(
             solar_time_s,
             self._conditions.compute_irradiance(event_time_s),
             self._conditions.compute_surge_fraction(event_time_s),
         )
+        homes.audit.observe_load(scheduler.now_s)
         homes.actuate_devices(is_step=True)
         homes.audit.record_step()
         homes.update_change_range()
@@ -307,7 +322,13 @@ def _create_homes(
         churn = OfflineChurn(homes, model, timing.envelope_lease_s, field_generator)
     default_w = bundle.cell_arrays.default_limits_w.astype(np.int32)
     leases = HomeLeases(
-        default_w, grid.lv.connection_start, timing, scheduler.now_s, generator, settle_delay_s
+        default_w,
+        grid.lv.connection_start,
+        timing,
+        scheduler.now_s,
+        generator,
+        settle_delay_s,
+        follows_thresholds=grid.lv.resistance_pu.shape[1] > 1,
     )
     audit = FieldAudit(
         grid,
@@ -319,6 +340,7 @@ def _create_homes(
         leases.state,
         recorder,
         actuators.decay_s,
+        leases.response.thresholds_mpu if leases.response else None,
     )
     polled = PolledHomes(
         get_register(grid).is_polled, settings.field.poll_interval_s, field_generator
@@ -333,7 +355,14 @@ def derive_source_setpoint_pu(grid: Grid, limits: NetworkLimits) -> Float32Array
     return grid.source_voltage_pu.clip(limits.source_band_pu[0], limits.source_band_pu[1])
 
 
-def derive_network_limits(grid: Grid, planning: Planning) -> NetworkLimits:
+def derive_network_limits(
+    grid: Grid, planning: Planning, timing: Timing | None = None
+) -> NetworkLimits:
+    """Without `timing`, return the limits and bounds of defaults, which outlast any reading."""
+    change, bound = None, planning.direct_change
+    if timing and planning.measured_state:
+        horizon_s = timing.lease_expiry_s + timing.offer_validity_s
+        change = LoadChange(1000.0 * bound.load_step_kw, 1000.0 * bound.load_drift_kw, horizon_s)
     band_pu = grid.source_voltage_pu + planning.source_tolerance_pu * np.array([[-1], [1]])
     if planning.source_voltage_pu is not None:
         band_pu[0], band_pu[1] = planning.source_voltage_pu
@@ -344,4 +373,5 @@ def derive_network_limits(grid: Grid, planning: Planning) -> NetworkLimits:
         compute_load_bound_w=planning.compute_load_bound_w,
         reactive_ratio=planning.reactive_ratio,
         thermal_limits=planning.thermal_limits,
+        change=change,
     )

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from cellvpp.arrays import BoolArray, Selection
 from cellvpp.leases.terms import LeaseId, Token
-from cellvpp.protocol.gateway_frames import ARRAY_AXES, OFFLINE, Poll, Telemetry
+from cellvpp.protocol.gateway_frames import ARRAY_AXES, OFFLINE, VOLTAGE_RESPONSE, Poll, Telemetry
 from cellvpp.simulator.fleet.equipment import gather_devices
 from cellvpp.simulator.fleet.homes import SimulatedHomes
 from cellvpp.simulator.fleet.link import Exchange, Link, Transfer, select_answers
@@ -142,7 +142,8 @@ class TelemetryCollector:
             )
         if self._needs_home_readings:
             answers["net_export_w"], answers["net_export_var"] = homes.sensors.measure_net_export()
-            answers["capabilities"] = np.zeros_like(status)
+            is_responsive = homes.polled.is_direct & bool(homes.leases.response)
+            answers["capabilities"] = is_responsive * np.uint8(VOLTAGE_RESPONSE)
         if self._needs_device_readings or self._needs_home_readings:
             answers[_READ_TIME] = np.full(len(status), homes.sensors.measured_s)
         return answers

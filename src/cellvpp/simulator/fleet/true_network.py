@@ -38,6 +38,14 @@ def build_true_grid(records: Grid, field: FieldSettings, generator: np.random.Ge
     return records._replace(mv=mv, lv=lv)
 
 
+def separate_metered_power(lv: Forest) -> tuple[Forest, FixedPower]:
+    """Return `lv` without the fixed power that meters measure, and each home's part of it."""
+    metered = divide_fixed_power(lv._replace(fixed_power=lv.metered_power))
+    if lv.metered_power.size:
+        lv = lv._replace(fixed_power=lv.fixed_power - lv.metered_power)
+    return lv, metered
+
+
 def remove_reserved_load(lv: Forest, has_profile: BoolArray) -> Forest:
     """Remove the fixed power that stands for the load of homes whose profile states all of it."""
     if not (lv.fixed_power.size and has_profile.any()):
@@ -114,13 +122,16 @@ def _move_phases(lv: Forest, fraction: float, generator: np.random.Generator) ->
     rows = np.arange(bus_count)[:, None]
     order = (np.arange(3) - shifts[:bus_count, None]) % 3
     elements = rows[..., None], order[:, :, None], order[:, None, :]
+    fixed_power, metered_power = (
+        power[:, rows, order].copy() if power.size else power
+        for power in (lv.fixed_power, lv.metered_power)
+    )
     return lv._replace(
         resistance_pu=lv.resistance_pu[elements],
         reactance_pu=lv.reactance_pu[elements],
         connection_phases=_rotate_phases(lv.connection_phases, shifts[bus_count:]),
-        fixed_power=lv.fixed_power[:, rows, order].copy()
-        if lv.fixed_power.size
-        else lv.fixed_power,
+        fixed_power=fixed_power,
+        metered_power=metered_power,
     )
 
 

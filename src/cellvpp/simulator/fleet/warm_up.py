@@ -64,3 +64,4 @@ def compile_model_kernels(phase_count: int, model: FieldModelName) -> None:
         simulation.gateways.receive_frame(0, frame)
         scheduler.advance_to(0.0)
     scheduler.advance_to(settings.interval_s)
+    scheduler.finish_tasks()

@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 
 from cellvpp.arrays import EXPORT, IMPORT
+from cellvpp.envelopes.planning import Planning
 from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.protocol.requests import GetCell
 from cellvpp.protocol.views import CellView
@@ -21,22 +22,26 @@ def test_town_is_inside_the_limits_within_30_s_of_a_source_step(tmp_path):
     assert 0 < summary["longest_voltage_excursion_s"] <= 30
 
 
-@pytest.mark.parametrize("phase_count", [1, 3])
+@pytest.mark.parametrize(("phase_count", "measured_state"), [(1, True), (3, False), (3, True)])
 @pytest.mark.parametrize(
     ("start_time", "target_mw", "voltage_pu", "limit_pu"),
     [("12:00", 5.0, 1.106, 1.10), ("19:00", -5.0, 0.934, 0.94)],
 )
 def test_source_step_is_relieved_with_wrong_records_and_slow_devices(
-    phase_count, start_time, target_mw, voltage_pu, limit_pu
+    phase_count, measured_state, start_time, target_mw, voltage_pu, limit_pu
 ):
-    plant = Plant(phase_count, timing=SLOW_TIMING, start_time=start_time)
+    planning = Planning(measured_state=measured_state)
+    plant = Plant(phase_count, timing=SLOW_TIMING, start_time=start_time, planning=planning)
     plant.falsify_records(seed=0)
     plant.run_for(8, target_mw)
     plant.step_source_to(voltage_pu)
     assert 0 < plant.run_for(160, target_mw) <= 30
     settled_pu = np.array(plant.network.extremes_pu)[-80:, int(limit_pu > 1)]
     assert np.ptp(settled_pu) < 0.005
-    assert abs(settled_pu.mean() - limit_pu) < 0.01
+    # Envelopes that are anchored to measured voltages also restore the margin for a load step.
+    assert abs(settled_pu.mean() - limit_pu) < (
+        0.03 if measured_state and phase_count > 1 else 0.01
+    )
 
 
 def test_limits_return_to_those_of_an_undisturbed_cluster():
@@ -68,7 +73,7 @@ def test_high_reading_stops_export_and_dispatch_in_its_cell_only():
 
 
 def test_low_reading_stops_curtailment_before_the_next_target():
-    plant = Plant()
+    plant = Plant(planning=Planning(measured_state=False))  # so that every cell reads low
     baseline_w = plant.network.net_export_w[-1].sum()
     plant.cluster.post_target(-5.0)
     plant.cluster.run_for(1)

@@ -1,4 +1,4 @@
-"""The safety check of a round, which repeats the voltage math only where limits have changed."""
+"""The safety check of a round, which repeats the voltage math only for changed cells."""
 
 import numpy as np
 
@@ -10,9 +10,14 @@ from cellvpp.vectorisation import get_span
 
 
 class FitCache:
-    """A cell's least grant depends only on its limits, so it is kept with a copy of them."""
+    """A cell's least grant is kept with a copy of its limits and the revision of its model."""
 
-    def __init__(self, model: CellModel, home_start: Int32Array) -> None:
+    def __init__(
+        self, model: CellModel, home_start: Int32Array, revision: Int64Array | None = None
+    ) -> None:
+        """The owner of `model` increments a cell's `revision` in place when that cell changes."""
+        self._revision = np.zeros(len(home_start) - 1, np.int64) if revision is None else revision
+        self._cached_revision = self._revision.copy()
         self._model = model
         self._home_start = home_start
         self._limits_w = np.zeros_like(model.default_limits_w)
@@ -30,6 +35,8 @@ class FitCache:
         return self._least_grants.clip(-NO_CEILING, NO_CEILING).astype(np.int32)
 
     def _update_cells(self, limits_w: Int32Array, cells: Int32Array) -> None:
+        self._is_cached &= self._cached_revision == self._revision
+        self._cached_revision[:] = self._revision
         changed = _store_changed(self._home_start, limits_w, cells, self._limits_w, self._is_cached)
         if len(changed):
             self._least_grants[:, changed] = self._model.compute_least_grants(limits_w, changed)

@@ -1,19 +1,25 @@
 """The default grants and the slow grants that a shard's cells ask their feeders for."""
 
 from collections import defaultdict
+from functools import cache, partial
 
 import numpy as np
 
 from cellvpp.arrays import Int32Array
 from cellvpp.control.cell.leasing.fit_cache import FitCache
-from cellvpp.envelopes.models import CellModel
+from cellvpp.control.cell.measured_state import MeasuredState
+from cellvpp.leases.horizons import Horizon
 
 
 class GrantNeeds:
     """Fast grants are sized from curves. These are the least grants of known limits."""
 
-    def __init__(self, model: CellModel, home_start: Int32Array) -> None:
-        self._caches: dict[str, FitCache] = defaultdict(lambda: FitCache(model, home_start))
+    def __init__(self, measured: MeasuredState) -> None:
+        model = measured.get_model(Horizon.DEFAULT)
+        self._get_default_cache = cache(partial(measured.create_fit_cache, Horizon.DEFAULT))
+        self._caches: dict[str, FitCache] = defaultdict(
+            partial(measured.create_fit_cache, Horizon.SLOW)
+        )
         self._default_charges_w = model.default_limits_w
         self._default_grants = model.default_grants
 
@@ -21,7 +27,7 @@ class GrantNeeds:
         """Return the least grants of `Ledger.default_charges`, at no cost while unchanged."""
         if charges_w is not self._default_charges_w:
             if not np.array_equal(charges_w, self._default_charges_w):
-                self._default_grants = self._caches["defaults"].compute_least_grants(charges_w)
+                self._default_grants = self._get_default_cache().compute_least_grants(charges_w)
             self._default_charges_w = charges_w
         return self._default_grants
 

@@ -1,8 +1,8 @@
 """Turns desired limits into envelope leases: rules 2, 3, 7 and 8 on the cell's side."""
 
-from collections import defaultdict, deque
+from collections import deque
 from collections.abc import Callable
-from functools import partial
+from functools import cache, partial
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -15,18 +15,18 @@ from cellvpp.arrays import (
     Float64Array,
     Int32Array,
 )
-from cellvpp.control.cell.leasing.fit_cache import FitCache
 from cellvpp.control.cell.leasing.grant_needs import GrantNeeds
 from cellvpp.control.cell.leasing.grants import HeldGrants
+from cellvpp.control.cell.measured_state import MeasuredState
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.scheduler import Task
-from cellvpp.envelopes.models import CellModel
 from cellvpp.leases.horizons import Horizon
 from cellvpp.leases.image import encode_change
 from cellvpp.leases.ledger import Ledger, Lifetimes, Requests, Round
 from cellvpp.leases.terms import LeaseClass, LeaseId, LeaseRequest
+from cellvpp.protocol.conditions import encode_conditions
 from cellvpp.protocol.entries import LeaseRound
 from cellvpp.protocol.gateway_frames import (
     LAPSED,
@@ -51,17 +51,18 @@ class EnvelopeIssuer:
         self,
         context: HeadContext,
         state: CellState,
-        model: CellModel,
+        measured: MeasuredState,
         telemetry: TelemetryStore,
         is_polled: BoolArray,
     ) -> None:
         timing, home_start = context.timing, telemetry.table.home_start
-        self._context = context
+        model = measured.get_model(Horizon.DEFAULT)
+        self._context, self._state, self._measured = context, state, measured
         self._logged_image = state.ledger  # then each round's, which shares its unchanged arrays
         self._telemetry = telemetry
-        self._fit_caches: dict[Horizon, FitCache] = defaultdict(lambda: FitCache(model, home_start))
+        self._get_fit_cache = cache(measured.create_fit_cache)
         self._awaiting_commit: deque[Callable[[], None]] = deque(maxlen=_MAX_AWAITING_COUNT)
-        self._needs = GrantNeeds(model, home_start)
+        self._needs = GrantNeeds(measured)
         self._classes = {Horizon.FAST: _HomeClass(timing.direct, ~is_polled)}
         if timing.polled and is_polled.any():
             self._classes[Horizon.SLOW] = _HomeClass(timing.polled, is_polled)
@@ -128,7 +129,12 @@ class EnvelopeIssuer:
             )
         default_grants = self._needs.compute_default_grants(self.ledger.default_charges)
         return GrantRequest(
-            curves, self.released_id, self.has_released, default_grants, slow_grants
+            curves,
+            self.released_id,
+            self.has_released,
+            default_grants,
+            slow_grants,
+            self._measured.list_conditions(),
         )
 
     def start_round(self, desired_w: Int32Array, on_sent: Callable[[], None]) -> Task:
@@ -153,11 +159,14 @@ class EnvelopeIssuer:
         callbacks = [on_sent, *self._awaiting_commit]
         self._awaiting_commit.clear()
         yield
+        thresholds_mpu = self._measured.compute_export_thresholds_mpu()
         frames = [
             (
                 gateway,
                 request,
-                self._build_frame(gateway, request, lease_round, is_leased, grant_expiry_s),
+                self._build_frame(
+                    gateway, request, lease_round, is_leased, grant_expiry_s, thresholds_mpu
+                ),
             )
             for gateway, request in requests
         ]
@@ -174,7 +183,8 @@ class EnvelopeIssuer:
                 callback()
 
         change = encode_change(self._logged_image, lease_round.image)
-        context.commit(LeaseRound(change), send_round)
+        conditions = encode_conditions(self._state.conditions, self._measured.list_assumptions())
+        context.commit(LeaseRound(change, conditions), send_round)
 
     def _select_homes(self, horizon: Horizon) -> BoolArray:
         """Mark the homes of a class that have asked, and whose grant leaves time for a lease."""
@@ -193,7 +203,8 @@ class EnvelopeIssuer:
         if limits_w is self.ledger.default_charges:
             rows_fit = self._needs.compute_default_grants(limits_w) <= grants[horizon]
             return np.asarray(rows_fit.all(axis=0)[cells])
-        return self._fit_caches[horizon].check_fit(limits_w, grants[horizon], cells)
+        anchored = self._measured.anchor_grants(horizon, grants[horizon])
+        return self._get_fit_cache(horizon).check_fit(limits_w, anchored, cells)
 
     def _build_frame(
         self,
@@ -202,6 +213,7 @@ class EnvelopeIssuer:
         lease_round: Round,
         is_leased: BoolArray,
         grant_expiry_s: Float64Array,
+        thresholds_mpu: Int32Array | None,
     ) -> Envelopes:
         timing, durations_s = self._context.timing, {}
         for horizon, (terms, _) in self._classes.items():
@@ -211,6 +223,9 @@ class EnvelopeIssuer:
             durations_s[horizon] = longest_s.clip(0, terms.lease_s).astype(np.float32)
         limits_w = lease_round.image.limits[:, gateway.homes].copy()
         limits_w[EXPORT, ~is_leased[gateway.homes]] = NO_LEASE
+        reduce_mpu, stop_mpu = (
+            (None, None) if thresholds_mpu is None else thresholds_mpu[:, gateway.homes].copy()
+        )
         return Envelopes(
             *gateway.header,
             request.token,
@@ -220,6 +235,8 @@ class EnvelopeIssuer:
             limits_w[IMPORT],
             durations_s.get(Horizon.SLOW),
             *self._select_defaults(gateway, is_leased),
+            export_reduce_mpu=reduce_mpu,
+            export_stop_mpu=stop_mpu,
         )
 
     def _select_defaults(

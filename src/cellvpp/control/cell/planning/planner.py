@@ -10,11 +10,14 @@ from typing import Final
 import numpy as np
 
 from cellvpp.arrays import IMPORT, Float32Array, Int32Array
+from cellvpp.control.cell.measured_state import MeasuredState
+from cellvpp.control.cell.planning.condition_tracker import ConditionTracker
 from cellvpp.control.cell.planning.demand import add_demand, adopt_material_changes, create_demand
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.host.scheduler import Task
-from cellvpp.envelopes.models import CURVE_SIZE, CellModel
+from cellvpp.envelopes.models import CURVE_SIZE
 from cellvpp.envelopes.safety.grants import BAND
+from cellvpp.leases.horizons import Horizon
 
 # Grants that move this fraction of a shard's budgets get a round at once, not in the next period.
 URGENT_BUDGET_CHANGE: Final = 0.003
@@ -25,13 +28,15 @@ _HOMES_PER_SLICE: Final = 3200
 
 
 class EnvelopePlanner:
-    """Recomputes only the cells whose demand or grant has changed."""
+    """Recomputes only the cells whose demand, grant or conditions have changed materially."""
 
     def __init__(
-        self, model: CellModel, telemetry: TelemetryStore, inherited_w: Int32Array
+        self, measured: MeasuredState, telemetry: TelemetryStore, inherited_w: Int32Array
     ) -> None:
         cell_count = len(telemetry.home_counts)
-        self._model = model
+        self._measured = measured
+        self._model = model = measured.get_model(Horizon.FAST)
+        self._tracker = ConditionTracker(measured.fast) if measured.fast else None
         self._telemetry = telemetry
         self._curves = np.zeros((cell_count, CURVE_SIZE), np.float32)
         self._has_new_demand = np.ones(cell_count, np.bool_)
@@ -73,7 +78,13 @@ class EnvelopePlanner:
     def optimise(self, grants: Int32Array, is_overdue: Callable[[], bool]) -> Task:
         """Plan the cells that need it, longest waiting first, until `is_overdue`."""
         self._pass_count += 1
-        is_outdated = self._has_new_demand | (grants != self._planned_grants).any(axis=0)
+        grants = self._measured.anchor_grants(Horizon.FAST, grants)
+        is_outdated = (grants != self._planned_grants).any(axis=0)
+        if self._tracker:
+            self._has_new_demand |= self._tracker.find_outdated_curves()
+            is_outdated |= self._has_new_demand
+            yield from self._tracker.mark_outdated_limits(self.desired_w, grants, is_outdated)
+        is_outdated |= self._has_new_demand
         (outdated,) = is_outdated.nonzero()
         outdated = outdated[self._planned_in_pass[outdated].argsort(kind="stable")].astype(np.int32)
         slice_index = self._telemetry.home_counts[outdated].cumsum() // _HOMES_PER_SLICE
@@ -87,8 +98,12 @@ class EnvelopePlanner:
                 yield
 
     def plan_cells(self, cells: Int32Array, grants: Int32Array) -> None:
-        self._model.compute_curves(self.demand, cells[self._has_new_demand[cells]], self._curves)
-        self._model.allocate(self.demand, grants, cells, self.desired_w)
+        tracker, traced = self._tracker, cells[self._has_new_demand[cells]]
+        self._model.compute_curves(self.demand, traced, self._curves)
+        usable = tracker.subtract_slack(grants) if tracker else grants
+        self._model.allocate(self.demand, usable, cells, self.desired_w)
+        if tracker:
+            tracker.record_plans(cells, traced)
         self._has_new_demand[cells] = False
         self._planned_grants[:, cells] = grants[:, cells]
         self._planned_in_pass[cells] = self._pass_count

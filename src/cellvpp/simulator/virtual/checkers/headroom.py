@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from cellvpp.audit.power_flow import ConvergenceError, PowerFlow
+from cellvpp.audit.power_flow import PowerFlow
 from cellvpp.audit.voltage import VoltageChecker
 from cellvpp.audit.worst_case import Corners
 from cellvpp.errors import SafetyError
@@ -26,7 +26,7 @@ class HeadroomChecker:
     def __init__(self, cluster: VirtualCluster, live: LiveEnvelopes) -> None:
         self._live = live
         self._grid = grid = load_grid(cluster.settings.store, live.shard.bundle_digest)
-        self._limits = derive_network_limits(grid, live.index.planning)
+        self._limits = derive_network_limits(grid, live.index.planning, live.index.timing)
         self._corners = Corners(grid, self._limits)
         self._first_homes = grid.lv.connection_start[grid.mv.connection_start[:-1]]
         self._published: HeadroomRecord | None = None
@@ -67,14 +67,12 @@ class HeadroomChecker:
         if not self._live.is_current or (limits_w <= self._safe_limits_w).all():
             return
         feeders = range(grid.feeder_count)
+        self._live.homes.audit.update_corners(self._corners)
         checker = VoltageChecker(grid, self._limits, self._corners.compute_load_only_extremes_pu)
         for corner in self._corners.iterate_injections(limits_w):
-            try:
-                solution = PowerFlow(grid).solve_feeders(corner, feeders)
-            except ConvergenceError as error:
-                raise SafetyError(
-                    f"P2: in the worst case of the live envelopes, {error}"
-                ) from error
+            solution = self._corners.solve_corner(PowerFlow(self._corners.grid), corner, feeders)
+            if solution.has_diverged.any():
+                raise SafetyError("P2: the worst case of the live envelopes does not converge")
             count, detail = checker.check_feeders(solution, feeders, corner.source_pu)
             if count:
                 raise SafetyError(f"P2: in the worst case of the live envelopes, {detail}")

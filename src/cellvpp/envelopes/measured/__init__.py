@@ -1,0 +1,1 @@
+"""Models whose uncontrolled power is the measured state plus a change bound."""

@@ -1,0 +1,107 @@
+"""The model of a shard's feeders for one lease horizon, which follows their cells' conditions."""
+
+from typing import Final
+
+import numpy as np
+
+from cellvpp.arrays import BoolArray, Float32Array, Float64Array, Int32Array
+from cellvpp.envelopes.hierarchy import FeederModel
+from cellvpp.envelopes.measured import loads
+from cellvpp.envelopes.measured.conditions import (
+    POWER,
+    REQUIRED_BANDS,
+    TERMINAL_RANGE,
+)
+from cellvpp.envelopes.planning import ChangeBound, Planning
+from cellvpp.envelopes.safety.grants import BAND, BAND_UNIT_PU
+
+_SIGNS: Final = np.array([[1], [-1]])
+_SOURCE_SLACK_PU: Final = 0.001
+_EXEMPT_BAND: Final = (
+    70  # by which other cells may move a terminal that is beyond its required band
+)
+
+
+class MeasuredFeeders:
+    """`model` starts at the planning bounds, and is never more pessimistic about load or source.
+
+    Its default grants have the bands that the cells require now, which `check_fit` keeps.
+    """
+
+    def __init__(
+        self, planned: FeederModel, home_counts: Int32Array, planning: Planning, change: ChangeBound
+    ) -> None:
+        arrays = planned.arrays
+        self._planned, self._change, self._home_counts = planned, change, home_counts
+        self._bounds = loads.create_load_bounds(
+            arrays.network, planning, change, may_exceed_planning=False
+        )
+        self._feeders = np.arange(len(arrays.root_rating_va), dtype=np.int32)
+        self._full_ratings = np.ones(len(self._feeders), np.float32)
+        self.model = planned.replace_arrays(
+            arrays._replace(
+                network=self._bounds.network,
+                source_squares=arrays.source_squares.copy(),
+                default_grants=arrays.default_grants.copy(),
+                default_root_va=arrays.default_root_va.copy(),
+            )
+        )
+
+    def update_conditions(self, conditions: Int32Array, charges: Int32Array) -> BoolArray:
+        """Return the feeders whose model has changed. `charges` bound the cells' present power."""
+        arrays, feeders, defaults = self.model.arrays, self._feeders, self._planned.default_grants
+        power = np.vstack([self._home_counts, conditions[POWER]])
+        is_changed, exceeds = np.zeros((2, len(feeders)), np.bool_)
+        loads.update_bounds(self._bounds, power, feeders, is_changed, exceeds)
+        is_changed |= self._update_source_band(conditions[TERMINAL_RANGE], charges)
+        required = conditions[REQUIRED_BANDS]
+        if not (is_changed.any() or (required != arrays.default_grants[BAND:]).any()):
+            return is_changed
+        loads.update_exemptions(self._bounds, defaults, feeders)
+        loading = self.model.compute_loading(defaults, self._full_ratings, feeders)
+        arrays.default_root_va[:] = loading.root_va
+        bands = np.minimum(required, loading.narrowest_bands - _EXEMPT_BAND).clip(defaults[BAND:])
+        has_new_band = (bands != arrays.default_grants[BAND:]).any(axis=0)
+        arrays.default_grants[BAND:] = bands
+        return is_changed | np.logical_or.reduceat(
+            has_new_band, arrays.network.connection_start[:-1]
+        )
+
+    def check_fit(
+        self, grants: Int32Array, rating_factor: Float32Array, feeders: Int32Array
+    ) -> BoolArray:
+        return self.model.check_fit(
+            np.maximum(grants, self.model.default_grants), rating_factor, feeders
+        )
+
+    def _update_source_band(self, terminal_range: Int32Array, charges: Int32Array) -> BoolArray:
+        """Narrow each source's band to what every cell's terminal voltage admits, plus the step.
+
+        Like `terminal_range`, a range here is a maximum and minus a minimum.
+        """
+        squares, cell_start = (
+            self.model.arrays.source_squares,
+            self._bounds.network.connection_start,
+        )
+        planned_pu = _get_range_pu(self._planned.arrays.source_squares)
+        if (planned_pu.sum(axis=0) <= 2 * (self._change.source_step_pu + _SOURCE_SLACK_PU)).all():
+            return np.zeros(len(self._feeders), np.bool_)
+        bands = self._planned.compute_loading(
+            charges, self._full_ratings, self._feeders
+        ).narrowest_bands
+        deviation_pu = -BAND_UNIT_PU * bands - planned_pu.repeat(np.diff(cell_start), axis=1)
+        by_cell_pu = BAND_UNIT_PU * terminal_range + deviation_pu[::-1]
+        measured_pu = np.minimum.reduceat(by_cell_pu, cell_start[:-1], axis=1)
+        exact_pu = np.minimum(measured_pu + self._change.source_step_pu, planned_pu)
+        is_consistent = (measured_pu.sum(axis=0) >= 0) & (exact_pu.sum(axis=0) >= 0)
+        exact_pu, held_pu = np.where(is_consistent, exact_pu, planned_pu), _get_range_pu(squares)
+        is_moved = (held_pu < exact_pu - 1e-9) | (held_pu > exact_pu + 3 * _SOURCE_SLACK_PU)
+        new_squares = np.maximum(
+            -_SIGNS * (exact_pu + _SOURCE_SLACK_PU) ** 2, self._planned.arrays.source_squares
+        )
+        np.copyto(squares, new_squares, where=is_moved)
+        return np.asarray(is_moved.any(axis=0))
+
+
+def _get_range_pu(source_squares: Float64Array) -> Float64Array:
+    return np.asarray(_SIGNS * np.sqrt(abs(source_squares)))

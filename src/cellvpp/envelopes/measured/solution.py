@@ -1,0 +1,168 @@
+"""Solves each cell's readings in AC, and compares the result with the measured voltages."""
+
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from cellvpp.arrays import (
+    EXPORT,
+    IMPORT,
+    UNKNOWN,
+    BoolArray,
+    ComplexArray,
+    Float32Array,
+    Float64Array,
+    Int32Array,
+)
+from cellvpp.compiler import borrowing_kernel, inner_kernel, kernel
+from cellvpp.envelopes.ac.power_flow import AcTree, solve_power_flow
+from cellvpp.envelopes.measured import credit
+from cellvpp.envelopes.measured.credit import HomeState
+from cellvpp.envelopes.measured.loads import LoadBounds
+from cellvpp.envelopes.safety.network import PHASE_SHARE, Network, RecordArray
+from cellvpp.vectorisation import get_span
+
+VOLTAGE_ERROR_PU: Final = 0.002  # of a home's meter
+RESPONSE_WIDTH_PU: Final = 0.005  # between the two thresholds of a home's export
+MIN_READING_COUNT: Final = 3  # of a cell's voltages, so that one false reading has little effect
+_MIN_MARGIN_PU: Final = 2 * VOLTAGE_ERROR_PU + RESPONSE_WIDTH_PU  # no home responds at rest
+_IMPEDANCE_ERROR: Final = 0.25
+
+# Further rows of `estimate_no_load_voltages`.
+MEDIAN: Final = 2
+UNCERTAINTY: Final = 3
+
+
+class CellSolutions(NamedTuple):
+    no_load_pu: Float64Array  # (cells,) at which each cell is solved
+    source_step_pu: Float64Array  # (cells,) that the terminal's band includes
+    has_credit: BoolArray  # (cells,) set by the caller, and cleared where there is no solution
+    home_voltage_pu: Float32Array  # (homes,) NaN where there is no solution
+    threshold_margins: Float32Array  # (homes,)
+    # Scratch space:
+    tree: AcTree
+    phasors: ComplexArray  # (3, buses, P) power, voltage and current
+    buses: RecordArray
+
+
+def create_solutions(
+    network: Network, no_load_pu: Float64Array, source_step_pu: Float64Array
+) -> CellSolutions:
+    bus_count, phase_count = network.buses["loss_w"].shape
+    return CellSolutions(
+        no_load_pu,
+        source_step_pu,
+        np.zeros(len(no_load_pu), np.bool_),
+        np.zeros(len(network.connection_bus), np.float32),
+        np.zeros(len(network.connection_bus), np.float32),
+        AcTree(
+            np.zeros(bus_count, np.int32), np.zeros((bus_count, phase_count, phase_count), complex)
+        ),
+        np.zeros((3, bus_count, phase_count), complex),
+        credit.create_credit_scratch(network),
+    )
+
+
+@borrowing_kernel
+def solve_cells(
+    bounds: LoadBounds, homes: HomeState, solutions: CellSolutions, cells: Int32Array
+) -> None:
+    """Set the homes' voltages and threshold margins, and set or clear each cell's credit."""
+    network, buses = bounds.network, solutions.buses
+    for index in range(len(cells)):
+        cell = cells[index] + 0  # widens to int64, so that callees compile once
+        is_solved = _solve_cell(network, cell, homes, solutions)
+        solutions.has_credit[cell] &= is_solved
+        if len(network.buses[0].deviation) == 1:
+            continue
+        voltage_pu = solutions.phasors[1]
+        if is_solved:
+            credit.sum_home_states(network, cell, homes, buses)
+            credit.write_threshold_margins(
+                network, cell, buses, voltage_pu, solutions.threshold_margins
+            )
+        if solutions.has_credit[cell]:
+            no_load = solutions.no_load_pu[cell] ** 2
+            source_step = 2.0 * no_load * solutions.source_step_pu[cell]
+            min_margin = 2.0 * np.sqrt(network.max_squared_pu) * _MIN_MARGIN_PU
+            credit.write_credit(bounds, cell, buses, voltage_pu, (no_load, source_step, min_margin))
+        else:
+            credit.clear_credit(network, cell, buses)
+
+
+@inner_kernel
+def _solve_cell(network: Network, cell: int, homes: HomeState, solutions: CellSolutions) -> bool:
+    branches = network.branches[network.bus_start[cell] : network.bus_start[cell + 1]]
+    count, phase_count = len(branches), len(branches[0].flow)
+    tree = AcTree(solutions.tree.parent[:count], solutions.tree.impedance_pu[:count])
+    power_va, voltage_pu = solutions.phasors[0][:count], solutions.phasors[1][:count]
+    for bus, branch in enumerate(branches):
+        tree.parent[bus] = branch.parent
+        for phase in range(phase_count):
+            power_va[bus, phase], voltage_pu[bus, phase] = 0.0, solutions.no_load_pu[cell]
+            for other in range(phase_count):
+                element = phase, (1 << other) - 1
+                impedance_pu = complex(branch.resistance_pu[element], branch.reactance_pu[element])
+                tree.impedance_pu[bus, phase, other] = impedance_pu
+    span = range(network.connection_start[cell], network.connection_start[cell + 1])
+    for home in span:
+        home_va = complex(homes.net_export_w[home], homes.net_export_var[home])
+        for phase in range(phase_count):
+            share = PHASE_SHARE[network.connection_set[home], phase]
+            power_va[network.connection_bus[home], phase] += share * home_va
+    is_solved = solve_power_flow(
+        tree, power_va, solutions.no_load_pu[cell], voltage_pu, solutions.phasors[2][:count]
+    )
+    for home in span:
+        mean_pu = 0.0
+        for phase in range(phase_count):
+            share = PHASE_SHARE[network.connection_set[home], phase]
+            if share > 0.0:
+                squared_pu = credit.square_magnitude(
+                    voltage_pu[network.connection_bus[home], phase]
+                )
+                mean_pu += share * np.sqrt(squared_pu)
+        solutions.home_voltage_pu[home] = mean_pu if is_solved else np.nan
+    return is_solved
+
+
+@kernel
+def estimate_no_load_voltages(
+    home_start: Int32Array, voltage_mpu: Int32Array, solutions: CellSolutions, cells: Int32Array
+) -> Float64Array:
+    """Return the no-load voltages that would explain the readings, of shape (4, len(cells)).
+
+    Row EXPORT explains the second highest reading as well as the median, and row IMPORT the second
+    lowest. They are matched by rank, so a home on the wrong phase matters little. A cell with too
+    few readings gets NaN.
+    """
+    estimates_pu = np.full((4, len(cells)), np.nan)
+    pairs_pu = np.empty((2, (home_start[1:] - home_start[:-1]).max()))
+    for index, cell in enumerate(cells):
+        count = 0
+        for home in get_span(home_start, cell):
+            pairs_pu[0, count] = 1e-3 * voltage_mpu[home]
+            pairs_pu[1, count] = solutions.home_voltage_pu[home]
+            count += voltage_mpu[home] != UNKNOWN
+        if count < MIN_READING_COUNT or np.isnan(pairs_pu[1, 0]):
+            continue
+        measured_pu, solved_pu = pairs_pu[0, :count], pairs_pu[1, :count]
+        no_load_pu, median_pu = solutions.no_load_pu[cell], np.median(measured_pu - solved_pu)
+        high_pu = _find_second_largest(measured_pu, 1.0) - _find_second_largest(solved_pu, 1.0)
+        low_pu = _find_second_largest(solved_pu, -1.0) - _find_second_largest(measured_pu, -1.0)
+        estimates_pu[EXPORT, index] = no_load_pu + max(median_pu, high_pu - VOLTAGE_ERROR_PU)
+        estimates_pu[IMPORT, index] = no_load_pu + min(median_pu, low_pu + VOLTAGE_ERROR_PU)
+        estimates_pu[MEDIAN, index] = no_load_pu + median_pu
+        deviation_pu = np.abs(solved_pu - no_load_pu).mean()
+        estimates_pu[UNCERTAINTY, index] = VOLTAGE_ERROR_PU + _IMPEDANCE_ERROR * deviation_pu
+    return estimates_pu
+
+
+@inner_kernel
+def _find_second_largest(values: Float64Array, sign: float) -> float:
+    """Return the second largest of `sign` times `values`."""
+    largest = second = -np.inf
+    for value in values:
+        second = max(second, min(largest, sign * value))
+        largest = max(largest, sign * value)
+    return second

@@ -1,0 +1,85 @@
+"""How a home lowers its own export limit between the voltage thresholds of its envelope.
+
+The limit falls toward its ramp with a first-order lag, and recovers at a fixed rate. A response
+starts after the physics step whose voltage causes it, so the audit sees every excursion.
+"""
+
+import math
+from collections.abc import Callable
+from typing import Final
+
+import numpy as np
+
+from cellvpp.arrays import EXPORT, BoolArray, Float32Array, Int32Array
+from cellvpp.audit.power_flow import Injections, PowerFlow
+from cellvpp.audit.true_state import ControllerState
+from cellvpp.protocol.gateway_frames import Envelopes
+
+_MAX_RESPONSE_S: Final = 10.0  # for 95% of a reduction, or `settle_s` if that is less
+_RECOVERY_PER_S: Final = 0.02
+# All homes of a phase respond to one another, so a physics step is divided until this is stable.
+_MAX_SUBSTEP_GAIN: Final = 0.06
+_MAX_SUBSTEP_COUNT: Final = 30
+_MIN_REDUCTION: Final = 0.01
+
+
+class ThresholdResponse:
+    """Keeps `state.applied_w` at `settled_w`, scaled by each home's response."""
+
+    def __init__(self, state: ControllerState, settle_s: float) -> None:
+        self._state = state
+        self._time_constant_s = max(min(settle_s, _MAX_RESPONSE_S) / 3, 1e-3)
+        self._factor = np.ones(len(state.is_leased), np.float32)
+        self.settled_w = state.applied_w.copy()
+        self.thresholds_mpu = np.zeros_like(state.held_w)  # reduce and stop; 0 if there are none
+
+    def accept_thresholds(self, frame: Envelopes, is_accepted: BoolArray) -> None:
+        for row, new in zip(
+            self.thresholds_mpu, (frame.export_reduce_mpu, frame.export_stop_mpu), strict=True
+        ):
+            np.copyto(row, 0 if new is None else new.clip(0), where=is_accepted)
+
+    def apply_limits(self) -> None:
+        """After a lapse, the thresholds act only on what is left of the lease above the default."""
+        state, settled_w = self._state, self.settled_w
+        state.applied_w[:] = settled_w
+        if len(homes := np.flatnonzero(self._factor < 1)):
+            floor_w = state.default_w[EXPORT, homes] * ~state.is_leased[homes]
+            reduced_w = self._factor[homes] * settled_w[EXPORT, homes]
+            state.applied_w[EXPORT, homes] = np.maximum(reduced_w, floor_w)
+
+    def follow_voltages(
+        self,
+        network: PowerFlow,
+        feeder_home_start: Int32Array,
+        injections: Injections,
+        measure_voltages_mpu: Callable[[], Int32Array],
+        elapsed_s: float,
+    ) -> None:
+        """Respond for `elapsed_s`, from the state that `network` has solved for `injections`."""
+        gain = elapsed_s / self._time_constant_s
+        substep_count = min(math.ceil(gain / _MAX_SUBSTEP_GAIN), _MAX_SUBSTEP_COUNT)
+        factor, gain = self._factor, min(gain / substep_count, _MAX_SUBSTEP_GAIN)
+        for _ in range(substep_count):
+            target = self._compute_ramp(measure_voltages_mpu())
+            if not len(homes := np.flatnonzero(target < factor - _MIN_REDUCTION)):
+                break
+            factor[homes] += gain * (target - factor)[homes]
+            limit_w = factor * self.settled_w[EXPORT].astype(np.float32)
+            is_obedient = injections.active_w <= self.settled_w[EXPORT]
+            active_w = np.where(
+                is_obedient, np.minimum(injections.active_w, limit_w), injections.active_w
+            )
+            for feeder in np.unique(feeder_home_start.searchsorted(homes, "right") - 1).tolist():
+                network.try_solve_feeders(
+                    injections._replace(active_w=active_w), range(feeder, feeder + 1)
+                )
+        np.maximum(factor, np.minimum(factor + _RECOVERY_PER_S * elapsed_s, target), out=factor)
+
+    def _compute_ramp(self, voltage_mpu: Int32Array) -> Float32Array:
+        reduce_mpu, stop_mpu = self.thresholds_mpu
+        ramp = np.ones(len(voltage_mpu), np.float32)
+        homes = np.flatnonzero((voltage_mpu > reduce_mpu) & (stop_mpu > 0))
+        width_mpu = (stop_mpu[homes] - reduce_mpu[homes]).clip(1)
+        ramp[homes] = ((stop_mpu[homes] - voltage_mpu[homes]) / width_mpu).clip(0, 1)
+        return ramp
