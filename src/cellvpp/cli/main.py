@@ -28,6 +28,7 @@ COMMAND_SUMMARIES: Final = {
     "host": "Run every node and fleet of one machine.",
     "node": "Run one node of a cluster.",
     "fleet": "Run one gateway with its simulated homes.",
+    "gateway": "Connect real devices to a cluster.",
     "grow": "Add hosts to a running cluster.",
     "drain": "Move every replica off a node.",
     "recover": "Continue after a majority of replicas is lost permanently.",

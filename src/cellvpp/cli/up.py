@@ -5,7 +5,7 @@ import math
 from contextlib import suppress
 from datetime import timedelta
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Final
 
 import typer
 from msgspec.structs import replace
@@ -13,15 +13,20 @@ from msgspec.structs import replace
 from cellvpp.cli.event_loop import run_until_signal
 from cellvpp.cli.output import print_next_step
 from cellvpp.deployment.cluster_directory import ClusterDirectory
+from cellvpp.deployment.external_homes import list_external_homes
 from cellvpp.deployment.migration import migrate_directory
 from cellvpp.errors import InputError
 from cellvpp.grid.spec import PRESETS, GridSpec
+from cellvpp.leases.terms import LeaseClass
 from cellvpp.simulator.field_plan import read_field_plan
 from cellvpp.simulator.live.cluster import launch_cluster
 from cellvpp.simulator.live.plan import LaunchPlan, plan_launch
 from cellvpp.simulator.live.playback import Playback
 from cellvpp.simulator.live.waiting import retry_request
 from cellvpp.simulator.scenario import Scenario, load_scenario
+
+# 10 s is the shortest poll interval that py20305 accepts.
+_TRIAL_LEASE_CLASS: Final = LeaseClass(lease_s=30, renewal_s=10, settle_s=5, clock_allowance_s=2)
 
 
 def run_command(
@@ -44,6 +49,9 @@ def run_command(
         int | None,
         typer.Option(min=1, max=65_535, help="The API port of node 0. The others count up."),
     ] = None,
+    external_homes: Annotated[
+        int, typer.Option(min=0, help="Leave this many solar homes to `cellvpp gateway`.")
+    ] = 0,
 ) -> None:
     """Run a cluster, a simulated fleet and a scenario's events until SIGINT or SIGTERM.
 
@@ -66,6 +74,10 @@ def run_command(
         base = replace(base, grid=replace(base.grid, skip_invalid_cells=True))
     if nodes:
         base = replace(base, cluster=replace(base.cluster, nodes=nodes))
+    if external_homes:
+        _check_external_homes(directory, external_homes)
+        polled = base.timing.polled or _TRIAL_LEASE_CLASS
+        base = replace(base, timing=replace(base.timing, polled=polled))
     keeps_grid = directory.cluster_file.exists() and not (scenario or preset or network)
     stored = directory.load_index() if keeps_grid else None
     # Without an end, the fleet is audited for as long as it runs.
@@ -73,8 +85,22 @@ def run_command(
         if port and port + plan.counts.nodes > 65_536:
             raise InputError(f"--port {port} leaves no port for node {65_536 - port}")
         with suppress(KeyboardInterrupt):
-            run_until_signal(_serve_cluster(plan._replace(api_port=port), data_dir))
+            run_until_signal(
+                _serve_cluster(
+                    plan._replace(api_port=port, external_home_count=external_homes), data_dir
+                )
+            )
     print_next_step(data_dir, "up", "--data-dir", data_dir)
+
+
+def _check_external_homes(directory: ClusterDirectory, home_count: int) -> None:
+    if directory.cluster_file.exists():
+        ids = {gateway.id for gateway in directory.load_config().gateways if gateway.is_external}
+        if (stored_count := len(list_external_homes(directory, ids))) != home_count:
+            raise InputError(
+                f"data directory {directory.path} holds a cluster with {stored_count} external "
+                f"homes, not {home_count}; choose a new directory"
+            )
 
 
 def _load_stored_scenario(directory: ClusterDirectory) -> Scenario:

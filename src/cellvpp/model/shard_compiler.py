@@ -107,7 +107,9 @@ def _assign_gateways(grid: Grid, job: ShardJob) -> Int32Array:
     if grid.contracts:
         # A shard's simulated homes are in one process, so only its gateways can serve them.
         stated = grid.contracts.gateway
-        is_used = np.isin(stated, by_cell) if job.is_simulated else stated != NO_GATEWAY
+        rangeless_ids = [gateway.id for gateway in job.gateways if not gateway.cell_count]
+        usable_ids = [*by_cell, *rangeless_ids]
+        is_used = np.isin(stated, usable_ids) if job.is_simulated else stated != NO_GATEWAY
         by_home = np.where(is_used, stated, by_home)
     gateway_ids = [gateway.id for gateway in job.gateways]
     for home in np.flatnonzero(~np.isin(by_home, gateway_ids))[:1].tolist():

@@ -9,6 +9,7 @@ from typing import Final
 
 from cellvpp.api.client import Client
 from cellvpp.deployment.cluster_directory import ClusterDirectory
+from cellvpp.deployment.external_homes import list_external_homes
 from cellvpp.deployment.local_cluster import prepare_local_cluster
 from cellvpp.grid.model import Layout
 from cellvpp.runtime.audit_clock import AuditClock
@@ -36,6 +37,7 @@ class LiveCluster:
     processes: ClusterProcesses
     client: Client
     writer: RecordWriter  # of `DeskEntry` records
+    external_home_count: int = 0
 
     @property
     def clock(self) -> AuditClock:
@@ -47,7 +49,9 @@ class LiveCluster:
     async def wait_until_ready(self) -> None:
         """Raise `RunError` as soon as a process exits."""
         readiness = asyncio.create_task(
-            wait_until_ready(self.client, self.scenario.field, READY_TIMEOUT_S)
+            wait_until_ready(
+                self.client, self.scenario.field, READY_TIMEOUT_S, self.external_home_count
+            )
         )
         try:
             while not readiness.done():
@@ -71,7 +75,13 @@ async def launch_cluster(
         spec = scenario.create_cluster_spec()
         config = resources.enter_context(
             prepare_local_cluster(
-                directory, spec, *counts, scenario.cluster.sites, plan.api_port, plan.keeps_grid
+                directory,
+                spec,
+                *counts,
+                scenario.cluster.sites,
+                plan.api_port,
+                plan.keeps_grid,
+                plan.external_home_count,
             )
         )
         directory.client_file.unlink(missing_ok=True)
@@ -81,6 +91,11 @@ async def launch_cluster(
         client_config = ClientConfig(config.urls, directory.load_tokens().operate)
         supervisor = resources.enter_context(Supervisor(directory.logs))
         options = NodeOptions(scenario.seed, plan.flaw, discards_writes)
+        external_ids = {gateway.id for gateway in config.gateways if gateway.is_external}
+        external_homes = list_external_homes(directory, external_ids)
+        for home in external_homes:
+            report_progress(f"Left to an external gateway: {home.name} (id {home.id})")
+        fleet_count = len(config.gateways) - len(external_ids)
         cluster = LiveCluster(
             scenario,
             plan.layout,
@@ -88,10 +103,11 @@ async def launch_cluster(
             ClusterProcesses(supervisor, directory, counts.nodes, options),
             await resources.enter_async_context(Client(client_config)),
             resources.enter_context(closing(RecordWriter(directory.records, DESK_RECORD_NAME))),
+            len(external_homes),
         )
-        report_progress(f"Starting processes: {counts.nodes} nodes, {len(config.gateways)} fleet")
+        report_progress(f"Starting processes: {counts.nodes} nodes, {fleet_count} fleet")
         cluster.write_field_plan(None)
-        cluster.processes.start_processes(len(config.gateways))
+        cluster.processes.start_processes(fleet_count)
         await cluster.wait_until_ready()
         directory.write_client_file()
         report_progress(

@@ -32,6 +32,7 @@ class LaunchPlan(NamedTuple):
     flaw: str | None = None
     api_port: int | None = None
     keeps_grid: bool = False  # the grid is the data directory's, and not the scenario's
+    external_home_count: int = 0  # of a new cluster: the homes of an external gateway
 
 
 @contextmanager

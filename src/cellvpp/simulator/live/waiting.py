@@ -37,24 +37,29 @@ async def retry_request(send: Callable[[], Awaitable[ResultT]]) -> ResultT:
         await asyncio.sleep(POLL_INTERVAL_S)
 
 
-async def wait_until_ready(client: Client, field: FieldSettings, timeout_s: float) -> None:
+async def wait_until_ready(
+    client: Client, field: FieldSettings, timeout_s: float, external_home_count: int = 0
+) -> None:
     """Wait until all nodes are up and all online homes hold leases, then connect to the head."""
     state = "no node has answered"
     try:
         async with asyncio.timeout(timeout_s):
-            while state := await _describe_unready_state(client, field):
+            while state := await _describe_unready_state(client, field, external_home_count):
                 await asyncio.sleep(POLL_INTERVAL_S)
             await retry_request(client.connect_to_head)
     except TimeoutError:
         raise RunError(f"the cluster is not ready after {timeout_s:g} s: {state}") from None
 
 
-async def _describe_unready_state(client: Client, field: FieldSettings) -> str:
+async def _describe_unready_state(
+    client: Client, field: FieldSettings, external_home_count: int
+) -> str:
     status = await retry_request(client.get_status)
     for node in status.nodes:
         if node.state in ("down", "catching_up"):
             return f"node {node.id} is {node.state}"
     capacity = await retry_request(client.get_capacity)
-    if capacity.leased_home_count < field.count_initially_online(capacity.home_count):
+    online_count = field.count_initially_online(capacity.home_count) - external_home_count
+    if capacity.leased_home_count < online_count:
         return f"{capacity.leased_home_count:,} of {capacity.home_count:,} homes hold a lease"
     return ""

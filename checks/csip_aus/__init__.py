@@ -1,0 +1,1 @@
+"""Runs the CSIP-AUS server test procedures against the gateway."""

@@ -1,0 +1,112 @@
+"""Applies the admin instructions of the test procedures to the gateway's server.
+
+The procedures dictate each control, including kinds that no lease produces: scheduled controls, and
+default caps. `ScriptedIssuer` therefore replaces the cluster. HTTPS, the resources, the documents
+and the registry are the production code.
+"""
+
+import secrets
+import time
+from pathlib import Path
+from typing import Any, Final, NamedTuple
+
+from aiohttp import web
+from envoy_schema.server.schema.sep2.event import EventStatusType
+
+from cellvpp.arrays import UNKNOWN
+from cellvpp.gateways.csip_aus.access import ClientAccess
+from cellvpp.gateways.csip_aus.controls import Control, ControlIssuer, Limits, Schedule
+from cellvpp.gateways.csip_aus.homes import HomeTable
+from cellvpp.gateways.csip_aus.registry import Device, Registration, Registry
+from cellvpp.gateways.csip_aus.resources import Resources
+from cellvpp.leases.terms import LeaseClass
+from cellvpp.runtime.clock import read_monotonic_s
+
+_TERMS: Final = LeaseClass(renewal_s=5)  # procedures wait one post interval between readings
+_LIMIT_PARAMETERS: Final = ("opModExpLimW", "opModImpLimW", "opModGenLimW", "opModLoadLimW")
+# Every device has these resources, and each procedure starts with an empty registry.
+_SATISFIED_INSTRUCTIONS: Final = {
+    "ensure-der-control-list",
+    "ensure-der-program",
+    "ensure-fsa",
+    "ensure-mup-list-empty",
+}
+
+
+class Client(NamedTuple):
+    certificate_lfdi: str
+    device_lfdi: str
+    access: ClientAccess
+
+
+class ScriptedIssuer(ControlIssuer):
+    default = Limits(0, 0)
+
+    def serve_default(self, schedule: Schedule, home: int | None) -> Limits:
+        return self.default
+
+    def serve_controls(self, schedule: Schedule, home: int | None, now_s: float) -> list[Control]:
+        for control in schedule.controls:
+            has_started = control.start_time <= self.compute_unix_time(now_s)
+            if has_started and control.status == EventStatusType.Scheduled:
+                control.status, control.status_time = EventStatusType.Active, control.start_time
+        return super().serve_controls(schedule, home, now_s)
+
+    def add_control(self, schedule: Schedule, parameters: dict[str, Any]) -> None:
+        now, status = self.compute_unix_time(read_monotonic_s()), EventStatusType.Scheduled
+        start = now + parameters.get("start_offset_seconds", 15)
+        if parameters["status"] == "active":
+            start = now
+            for control in schedule.controls:
+                if control.status <= EventStatusType.Active:
+                    control.status, control.status_time = EventStatusType.Superseded, now
+        end = start + parameters.get("duration_seconds", 30)
+        control_id, limits = secrets.token_hex(12).upper(), _read_limits(parameters)
+        schedule.controls.append(Control(control_id, limits, now, start, end, now, status))
+
+
+class Admin:
+    def __init__(self, clients: dict[str, Client], registrations_file: Path) -> None:
+        access = {client.certificate_lfdi: client.access for client in clients.values()}
+        self._clients, homes = clients, HomeTable()
+        self._registry = Registry(registrations_file, access, read_monotonic_s())
+        self._issuer = ScriptedIssuer(homes, _TERMS, time.time() - read_monotonic_s())
+        self.resources = Resources(self._registry, homes, self._issuer, _TERMS)
+
+    async def handle_request(self, request: web.BaseRequest) -> web.Response:
+        instruction = await request.json()
+        client, parameters = self._clients[instruction["client"]], instruction["parameters"]
+        match instruction["type"]:
+            case "ensure-end-device":
+                self._set_registered(client, parameters["registered"])
+            case "create-der-control":
+                self._issuer.add_control(self._get_device(client).schedule, parameters)
+            case "clear-der-controls":
+                self._issuer.cancel_controls(self._get_device(client).schedule, read_monotonic_s())
+            case "create-default-der-control":
+                self._issuer.default = _read_limits(parameters)
+                self._issuer.ramp_rate = parameters.get("setGradW", self._issuer.ramp_rate)
+            case "set-poll-rate":
+                self.resources.poll_rates_s[parameters["resource"]] = parameters["rate_seconds"]
+            case "set-client-access" if not parameters["granted"]:
+                del self._registry.access[client.certificate_lfdi]
+            case name if name not in _SATISFIED_INSTRUCTIONS:
+                raise web.HTTPNotImplemented(text=f"unsupported instruction {name}")
+        return web.Response()
+
+    def _get_device(self, client: Client) -> Device:
+        return self._registry.get_device(client.certificate_lfdi, client.device_lfdi)
+
+    def _set_registered(self, client: Client, is_registered: bool) -> None:
+        device = self._registry.devices[client.certificate_lfdi].get(client.device_lfdi)
+        if is_registered and not device:
+            self._registry.add_device(
+                Registration(client.certificate_lfdi, client.device_lfdi, int(time.time())),
+                read_monotonic_s(),
+            )
+        elif device and not is_registered:
+            self._registry.remove_device(device)
+
+
+def _read_limits(parameters: dict[str, Any]) -> Limits:
+    return Limits(*(int(parameters.get(name, UNKNOWN)) for name in _LIMIT_PARAMETERS))

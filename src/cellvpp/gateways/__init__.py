@@ -1,0 +1,1 @@
+"""Gateways that connect real devices to the cluster."""

@@ -1,0 +1,149 @@
+"""Turns leases into controls, and decides when a control releases the older leases."""
+
+import math
+import secrets
+from dataclasses import dataclass, field
+from typing import Final, NamedTuple
+
+from envoy_schema.server.schema.sep2.event import EventStatusType
+
+from cellvpp.arrays import UNKNOWN
+from cellvpp.gateways.csip_aus.homes import HomeTable, get_followed_limits_w
+from cellvpp.gateways.csip_aus.reports import POWER_TOLERANCE_W
+from cellvpp.leases.terms import LeaseClass
+
+_STANDARD_RAMP_RATE: Final = 27  # `setGradW`, in 0.01% of the rating per second
+_MAX_CONTROLS_PER_RENEWAL: Final = 4
+
+
+class Limits(NamedTuple):
+    """Magnitudes. `UNKNOWN` means no such limit."""
+
+    export_w: int = UNKNOWN
+    import_w: int = UNKNOWN
+    generation_w: int = UNKNOWN
+    load_w: int = UNKNOWN
+
+
+@dataclass(slots=True)
+class Control:
+    """A `DERControl`. Its `*_time` fields are Unix times."""
+
+    id: str  # the mRID without the enterprise number
+    limits: Limits
+    creation_time: int
+    start_time: int
+    end_time: int
+    status_time: int
+    status: EventStatusType = EventStatusType.Active
+    shard: int = -1
+    lease_id: int = 0  # packed; 0 if the control must release nothing
+    default_version: int = 0
+    started_s: float = math.inf  # when the client's response arrived, on the monotonic clock
+
+
+@dataclass(slots=True)
+class Schedule:
+    """The controls that one device has been served by this process, oldest first."""
+
+    created_s: float  # any other control of its home was served before this monotonic time
+    controls: list[Control] = field(default_factory=list)
+    default_version: int = -1  # of the default that it fetched last
+
+
+class ControlIssuer:
+    """A control never ends after its lease, so the ledger's charge outlasts it.
+
+    Unix time is the monotonic time plus `unix_offset_s`. A step of the system clock therefore
+    cannot extend the controls of clients that follow this server's time.
+    """
+
+    def __init__(self, homes: HomeTable, terms: LeaseClass, unix_offset_s: float) -> None:
+        self._homes, self._terms, self.unix_offset_s = homes, terms, unix_offset_s
+        self.ramp_rate = max(_STANDARD_RAMP_RATE, math.ceil(10_000 / max(terms.settle_s, 1)))
+
+    def compute_unix_time(self, monotonic_s: float) -> int:
+        return math.floor(monotonic_s + self.unix_offset_s)
+
+    def serve_default(self, schedule: Schedule, home: int | None) -> Limits:
+        """Return the default limits, which are 0 until the home's first lease."""
+        if home is None:
+            return Limits(0, 0)
+        row = self._homes.rows[home]
+        row["served_default_w"] = row["default_w"]
+        schedule.default_version = int(row["default_version"])
+        return Limits(*row["default_w"].tolist())
+
+    def serve_controls(self, schedule: Schedule, home: int | None, now_s: float) -> list[Control]:
+        """Issue a control for the home's newest lease, and return all that have not ended."""
+        controls, now = schedule.controls, self.compute_unix_time(now_s)
+        # Clients resolve overlaps by `creationTime`, so it must increase strictly.
+        if controls:
+            interval_s = max(self._terms.renewal_s / _MAX_CONTROLS_PER_RENEWAL, 1)
+            is_due = now >= controls[-1].creation_time + interval_s
+        else:
+            is_due = now > self.compute_unix_time(schedule.created_s)
+        if is_due and home is not None:
+            self._issue_control(schedule, home, now)
+        return [control for control in reversed(schedule.controls) if control.end_time > now]
+
+    def cancel_controls(self, schedule: Schedule, now_s: float) -> None:
+        """Withdraw the controls of a device that has moved to another home."""
+        schedule.created_s, schedule.default_version = now_s, -1
+        for control in schedule.controls:
+            control.status, control.lease_id = EventStatusType.Cancelled, 0
+            control.status_time = self.compute_unix_time(now_s)
+
+    def record_start(self, control: Control, home: int, now_s: float) -> None:
+        control.started_s = min(control.started_s, now_s)
+        if control.status == EventStatusType.Active and control.started_s == now_s:
+            row = self._homes.rows[home : home + 1]
+            row["started_s"], row["previous_limits_w"] = now_s, get_followed_limits_w(row, now_s)
+            row["started_expiry_s"] = control.end_time - self.unix_offset_s
+            row["started_limits_w"] = control.limits
+
+    def release_leases(
+        self, schedule: Schedule, home: int, export_w: float, import_w: float, reading_s: float
+    ) -> None:
+        """Settle the newest control whose ramp ended before a reading inside its limits.
+
+        Later controls remain charged, so the reading may also be inside the limits of one of them.
+        """
+        row = self._homes.rows[home]
+        export_limit_w = import_limit_w = 0
+        for control in reversed(schedule.controls):
+            export_limit_w = max(export_limit_w, control.limits.export_w)
+            import_limit_w = max(import_limit_w, control.limits.import_w)
+            if (
+                control.started_s + self._terms.settle_s <= reading_s
+                and export_w <= export_limit_w + POWER_TOLERANCE_W
+                and import_w <= import_limit_w + POWER_TOLERANCE_W
+                and control.shard == row["shard"]
+                and control.default_version <= schedule.default_version
+            ):
+                row["settled_id"] = max(row["settled_id"], control.lease_id)
+
+    def _issue_control(self, schedule: Schedule, home: int, now: int) -> None:
+        row, controls = self._homes.rows[home], schedule.controls
+        if (end := float(row["expiry_s"]) + self.unix_offset_s) < now + 1:
+            return
+        limits, end_time = Limits(*row["limits_w"].tolist()), math.floor(end)
+        if controls and (previous := controls[-1]).status == EventStatusType.Active:
+            if (previous.limits, previous.end_time) == (limits, end_time):
+                return
+            # Supersession applies only to the interval and the limits that both controls have.
+            is_covered = end_time >= previous.end_time and all(
+                new != UNKNOWN or old == UNKNOWN
+                for new, old in zip(limits, previous.limits, strict=True)
+            )
+            previous.status_time = now
+            previous.status = (
+                EventStatusType.Superseded if is_covered else EventStatusType.Cancelled
+            )
+        control = Control(secrets.token_hex(12).upper(), limits, now, now, end_time, now)
+        control.shard, control.default_version = int(row["shard"]), int(row["default_version"])
+        # A control from before a restart cannot be cancelled, and may resume after a shorter one.
+        if end_time >= self.compute_unix_time(schedule.created_s + self._terms.lease_s):
+            control.lease_id = int(row["lease_id"])
+        oldest_end_time = now - self._terms.renewal_s  # responses can arrive after the end
+        schedule.controls = [*(old for old in controls if old.end_time > oldest_end_time), control]

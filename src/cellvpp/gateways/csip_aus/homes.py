@@ -1,0 +1,104 @@
+"""One row per home: its newest lease from the cluster, and its newest report from its client."""
+
+from itertools import pairwise
+from typing import Any, Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cellvpp.arrays import UNKNOWN, Int32Array, Int64Array
+from cellvpp.grid.model import POLLED_CLASS
+from cellvpp.protocol.gateway_frames import NO_LEASE, Envelopes, HomeRegister
+
+READING_COLUMNS: Final = ("site_export_w", "site_export_var", "device_export_w", "voltage_v")
+# Times are on the monotonic clock. Limits are export, import, generation cap and load cap.
+_COLUMNS: Final[dict[str, Any]] = {
+    # The newest lease:
+    "shard": np.int32(-1),
+    "model_version": np.int64(-1),
+    "lease_id": np.int64(0),
+    "expiry_s": -np.inf,
+    "limits_w": np.full(4, UNKNOWN, np.int32),
+    "default_w": np.zeros(2, np.int32),
+    "default_version": np.int64(0),  # counts the changes of `default_w`
+    # What the client has fetched or reported:
+    "contact_s": -np.inf,
+    "served_default_w": np.zeros(2, np.int32),
+    "started_expiry_s": -np.inf,
+    "started_limits_w": np.full(4, UNKNOWN, np.int32),
+    "started_s": -np.inf,
+    "previous_limits_w": np.full(4, UNKNOWN, np.int32),  # in force until `started_s`
+    "settled_id": np.int64(0),
+    "reading_s": -np.inf,
+    **dict.fromkeys(READING_COLUMNS, np.nan),
+    "available_w": np.nan,  # the estimate of its solar power without curtailment
+}
+_ROW_TYPE: Final = np.dtype(
+    [(name, np.asarray(value).dtype, np.shape(value)) for name, value in _COLUMNS.items()]
+)
+_INITIAL_ROW: Final = np.array([tuple(_COLUMNS.values())], _ROW_TYPE)
+
+
+def get_followed_limits_w(rows: NDArray[np.void], now_s: float) -> Int32Array:
+    """Return the limits of each home's started control, or else of its default, (homes, 4)."""
+    limits_w: Int32Array = rows["started_limits_w"].copy()
+    is_lapsed = rows["started_expiry_s"] <= now_s
+    limits_w[is_lapsed, :2], limits_w[is_lapsed, 2:] = rows["served_default_w"][is_lapsed], UNKNOWN
+    return limits_w
+
+
+class HomeTable:
+    """A home keeps its row across shards and model versions."""
+
+    def __init__(self) -> None:
+        self.rows = _INITIAL_ROW[:0]
+        self.index_by_name: dict[str, int] = {}  # polled homes only
+        self._index_by_id: dict[int, int] = {}
+
+    def add_register(self, register: HomeRegister) -> Int64Array:
+        """Return the row index of each home in `register`."""
+        by_id = self._index_by_id
+        indices = [by_id.setdefault(home, len(by_id)) for home in register.home_ids.tolist()]
+        self.rows = np.concatenate([self.rows, _INITIAL_ROW.repeat(len(by_id) - len(self.rows))])
+        spans = pairwise([0, *register.name_lengths.cumsum().tolist()])
+        for index, span, lease_class in zip(indices, spans, register.lease_class, strict=True):
+            name = register.names[slice(*span)].decode()
+            if lease_class == POLLED_CLASS:
+                self.index_by_name[name] = index
+            else:
+                self.index_by_name.pop(name, None)
+        return np.array(indices, np.int64)
+
+    def accept_leases(self, frame: Envelopes, register: HomeRegister, indices: Int64Array) -> None:
+        """Apply rules 2, 3 and 8 of the gateway protocol to the polled homes at `indices`."""
+        if frame.polled_duration_s is None:
+            return
+        rows, lease_id = self.rows, frame.lease_id.pack()
+        has_moved = rows["shard"][indices] != frame.shard
+        is_newer = np.where(
+            has_moved,
+            frame.model_version > rows["model_version"][indices],
+            lease_id > rows["lease_id"][indices],
+        )
+        is_accepted = (
+            is_newer & (frame.export_limit_w != NO_LEASE) & (register.lease_class == POLLED_CLASS)
+        )
+        rows["settled_id"][indices[is_accepted & has_moved]] = 0
+        accepted = indices[is_accepted]
+        duration_s = frame.polled_duration_s.astype(float).repeat(register.home_counts)
+        rows["shard"][accepted] = frame.shard
+        rows["model_version"][accepted] = frame.model_version
+        rows["lease_id"][accepted] = lease_id
+        rows["expiry_s"][accepted] = frame.token.time_s + duration_s[is_accepted]
+        for column, limit_w in enumerate(
+            (frame.export_limit_w, frame.import_limit_w, frame.generation_cap_w, frame.load_cap_w)
+        ):
+            rows["limits_w"][accepted, column] = (
+                UNKNOWN if limit_w is None else limit_w[is_accepted]
+            )
+        for column, default_w in enumerate((frame.default_export_w, frame.default_import_w)):
+            if default_w is not None:
+                is_changed = default_w != rows["default_w"][indices, column]
+                is_changed &= is_accepted & (default_w != UNKNOWN)
+                rows["default_w"][indices[is_changed], column] = default_w[is_changed]
+                rows["default_version"][indices[is_changed]] += 1

@@ -1,0 +1,119 @@
+"""Converts mirrored meter readings into a home's power and voltage."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+from typing import Final, NamedTuple
+
+import msgspec
+from envoy_schema.server.schema.sep2.metering import ReadingType
+from envoy_schema.server.schema.sep2.metering_mirror import MirrorMeterReading
+from envoy_schema.server.schema.sep2.types import (
+    DataQualifierType,
+    FlowDirectionType,
+    RoleFlagsType,
+    UomType,
+)
+
+from cellvpp.gateways.csip_aus.errors import RequestError
+
+MAX_CHANNEL_COUNT: Final = 128
+_MAX_VALUE: Final = 2**47  # of an Int48
+_MAX_MULTIPLIER: Final = 9
+_PHASES: Final = {128: "A", 129: "A", 64: "B", 65: "B", 32: "C", 33: "C", 0: "", 224: "", 225: ""}
+# The column of `HomeTable`, by the unit and by whether the meter is at the connection point.
+_QUANTITIES: Final[dict[tuple[UomType | None, bool], str]] = {
+    (UomType.REAL_POWER_WATT, True): "site_export_w",
+    (UomType.REAL_POWER_WATT, False): "device_export_w",
+    (UomType.REACTIVE_POWER_VAR, True): "site_export_var",
+    (UomType.VOLTAGE, True): "voltage_v",
+    (UomType.VOLTAGE, False): "voltage_v",
+}
+
+
+class Channel(msgspec.Struct, frozen=True, gc=False):
+    """The meaning of one `MirrorMeterReading`."""
+
+    quantity: str
+    phase: str  # empty for all phases together
+    scale: float  # to SI units, with export positive
+
+
+class UsagePoint(msgspec.Struct, frozen=True, gc=False):
+    role_flags: int
+    channels: dict[str, Channel | None]  # by mRID; None if the gateway has no use for it
+
+
+class Sample(NamedTuple):
+    time: float  # Unix time of the end of its period
+    value: float
+
+
+def define_channels(point: UsagePoint, readings: Iterable[MirrorMeterReading]) -> UsagePoint:
+    """Return `point` with the reading types that `readings` declare."""
+    channels = dict(point.channels)
+    for reading in readings:
+        if reading.readingType:
+            channels[reading.mRID.upper()] = _create_channel(reading.readingType, point.role_flags)
+        elif reading.mRID.upper() not in channels:
+            raise RequestError(f"the new MirrorMeterReading {reading.mRID} has no ReadingType")
+    if len(channels) > MAX_CHANNEL_COUNT:
+        raise RequestError(f"a MirrorUsagePoint has at most {MAX_CHANNEL_COUNT} reading types")
+    return UsagePoint(point.role_flags, channels)
+
+
+def _create_channel(reading_type: ReadingType, role_flags: int) -> Channel | None:
+    multiplier = reading_type.powerOfTenMultiplier or 0
+    if abs(multiplier) > _MAX_MULTIPLIER:
+        raise RequestError(f"powerOfTenMultiplier must be from -9 to 9, not {multiplier}")
+    is_site = bool(role_flags & RoleFlagsType.IS_PREMISES_AGGREGATION_POINT)
+    quantity = _QUANTITIES.get((reading_type.uom, is_site))
+    phase = _PHASES.get(reading_type.phase or 0)
+    extremes = (DataQualifierType.MINIMUM, DataQualifierType.MAXIMUM)
+    if quantity is None or phase is None or reading_type.dataQualifier in extremes:
+        return None
+    is_positive = quantity == "voltage_v" or reading_type.flowDirection == FlowDirectionType.REVERSE
+    return Channel(quantity, phase, (1 if is_positive else -1) * 10.0**multiplier)
+
+
+def find_newest_sample(meter_reading: MirrorMeterReading, now: float) -> Sample | None:
+    """Return the newest unscaled value. Its time is at most `now`."""
+    readings = [(meter_reading.reading, now)] if meter_reading.reading else []
+    for group in meter_reading.mirrorReadingSets or ():
+        end = group.timePeriod.start + group.timePeriod.duration
+        readings += [(reading, end) for reading in group.readings or ()]
+    newest = None
+    for reading, group_end in readings:
+        if reading.value is None:
+            continue
+        if abs(reading.value) > _MAX_VALUE:
+            raise RequestError(f"the value of reading {meter_reading.mRID} exceeds an Int48")
+        period = reading.timePeriod
+        time = max(min(period.start + period.duration if period else group_end, now), 0)
+        if newest is None or time >= newest.time:
+            newest = Sample(time, reading.value)
+    return newest
+
+
+def combine_samples(
+    points: Mapping[str, UsagePoint], samples: Mapping[str, Sample], oldest_time: float
+) -> dict[str, Sample]:
+    """Return the highest voltage, and each power summed over meters, phases and directions."""
+    terms = defaultdict[str, list[Sample]](list)
+    for point in points.values():
+        scaled = {
+            (channel.quantity, channel.phase, channel.scale > 0): Sample(
+                sample.time, sample.value * channel.scale
+            )
+            for mrid, channel in point.channels.items()
+            if channel and (sample := samples.get(mrid)) and sample.time >= oldest_time
+        }
+        totals = {quantity for quantity, phase, _ in scaled if not phase} - {"voltage_v"}
+        for (quantity, phase, _), term in scaled.items():
+            if not phase or quantity not in totals:
+                terms[quantity].append(term)
+    combined = {}
+    for quantity, quantity_terms in terms.items():
+        times, values = zip(*quantity_terms, strict=True)
+        value = max(values) if quantity == "voltage_v" else sum(values)
+        combined[quantity] = Sample(min(times), value)
+    return combined

@@ -1,0 +1,157 @@
+"""The registered devices. A registration is durable before its client gets the response."""
+
+import sqlite3
+from collections import defaultdict
+from dataclasses import dataclass, field
+from http import HTTPStatus
+from pathlib import Path
+from typing import Final
+
+import msgspec
+from msgspec.structs import replace
+
+from cellvpp.errors import InputError
+from cellvpp.gateways.csip_aus.access import LFDI_PATTERN, ClientAccess
+from cellvpp.gateways.csip_aus.controls import Schedule
+from cellvpp.gateways.csip_aus.errors import RequestError
+from cellvpp.gateways.csip_aus.readings import Sample, UsagePoint
+
+MAX_USAGE_POINT_COUNT: Final = 16
+
+
+class Registration(msgspec.Struct, frozen=True):
+    client: str  # the LFDI of the certificate
+    lfdi: str
+    changed_time: int
+    category: str | None = None
+    home_name: str | None = None
+    usage_points: dict[str, UsagePoint] = {}  # by mRID
+
+    def list_reading_ids(self) -> list[str]:
+        return [mrid for point in self.usage_points.values() for mrid in point.channels]
+
+
+@dataclass(slots=True, eq=False)
+class Device:
+    """An `EndDevice`. Only its registration survives a restart."""
+
+    registration: Registration
+    schedule: Schedule
+    samples: dict[str, Sample] = field(default_factory=dict)  # by mRID
+    documents: dict[str, str] = field(default_factory=dict)  # settings and status, by resource
+
+    @property
+    def href(self) -> str:
+        return f"/edev/{self.registration.lfdi}"
+
+    def get_usage_point(self, mrid: str) -> UsagePoint:
+        if (point := self.registration.usage_points.get(mrid)) is None:
+            raise RequestError(f"there is no MirrorUsagePoint {mrid!r}", HTTPStatus.NOT_FOUND)
+        return point
+
+
+class Registry:
+    """Devices are indexed by client first, so a request can reach only those of its client."""
+
+    def __init__(self, path: Path, access: dict[str, ClientAccess], now_s: float) -> None:
+        self.access = access  # replace it when the client table changes
+        self.devices = defaultdict[str, dict[str, Device]](dict)  # by client, then by LFDI
+        self.devices_by_home: dict[str, Device] = {}
+        self._devices_by_reading: dict[str, Device] = {}
+        try:
+            self._database = sqlite3.connect(path, isolation_level=None)
+            self._database.executescript(
+                "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
+                "CREATE TABLE IF NOT EXISTS devices (client, lfdi, record, UNIQUE (client, lfdi))"
+            )
+            for (record,) in self._database.execute("SELECT record FROM devices ORDER BY rowid"):
+                registration = msgspec.json.decode(record, type=Registration)
+                self._index_device(Device(registration, Schedule(now_s)))
+        except (sqlite3.Error, msgspec.DecodeError) as error:
+            raise InputError(f"cannot read the registrations in {path}: {error}") from error
+
+    def close(self) -> None:
+        self._database.close()
+
+    def get_home_name(self, device: Device) -> str | None:
+        """Return the device's home, if its client still has access to that home."""
+        name, access = device.registration.home_name, self.access.get(device.registration.client)
+        if name and access and name in access.home_names:
+            return name if self.devices_by_home.get(name) is device else None
+        return None
+
+    def get_device(self, client: str, lfdi: str) -> Device:
+        if (device := self.devices[client].get(lfdi.upper())) is None:
+            raise RequestError(f"this client has no EndDevice {lfdi!r}", HTTPStatus.NOT_FOUND)
+        return device
+
+    def add_device(self, registration: Registration, now_s: float) -> Device:
+        """Register a device. A direct client with one home need not send its connection point."""
+        client, lfdi = registration.client, registration.lfdi
+        access = self.access[client]
+        if not LFDI_PATTERN.fullmatch(lfdi):
+            raise RequestError(f"lFDI must be 40 hexadecimal digits, not {lfdi!r}")
+        if not access.is_aggregator and lfdi != client:
+            raise RequestError(f"lFDI {lfdi} is not that of the certificate", HTTPStatus.FORBIDDEN)
+        if lfdi in self.devices[client]:
+            raise RequestError(f"EndDevice {lfdi} is already registered", HTTPStatus.CONFLICT)
+        if len(self.devices[client]) >= len(access.home_names):
+            raise RequestError("this client has one EndDevice per home", HTTPStatus.FORBIDDEN)
+        device = Device(registration, Schedule(now_s))
+        if not access.is_aggregator and len(access.home_names) == 1:
+            self.set_home(device, next(iter(access.home_names)))
+        else:
+            self._store_registration(device, device.registration)
+        return device
+
+    def remove_device(self, device: Device) -> None:
+        client, lfdi = device.registration.client, device.registration.lfdi
+        self._database.execute("DELETE FROM devices WHERE client = ? AND lfdi = ?", (client, lfdi))
+        self._unindex_device(device)
+        del self.devices[client][lfdi]
+
+    def set_home(self, device: Device, name: str) -> None:
+        if name not in self.access[device.registration.client].home_names:
+            raise RequestError(f"this client has no access to connection point {name!r}")
+        owner = self.devices_by_home.get(name, device)
+        if owner is not device:
+            if self.get_home_name(owner):
+                message = f"connection point {name!r} has another EndDevice"
+                raise RequestError(message, HTTPStatus.CONFLICT)
+            self.remove_device(owner)
+        self._store_registration(device, replace(device.registration, home_name=name))
+
+    def set_usage_point(self, device: Device, mrid: str, point: UsagePoint) -> None:
+        if device.registration.usage_points.get(mrid) == point:
+            return
+        points = device.registration.usage_points | {mrid: point}
+        if len(points) > MAX_USAGE_POINT_COUNT:
+            raise RequestError(f"an EndDevice has at most {MAX_USAGE_POINT_COUNT} usage points")
+        for reading_id in point.channels:
+            if self._devices_by_reading.get(reading_id, device) is not device:
+                raise RequestError(f"mRID {reading_id} is in use", HTTPStatus.FORBIDDEN)
+        self._store_registration(device, replace(device.registration, usage_points=points))
+        for reading_id in point.channels:  # their units may have changed
+            device.samples.pop(reading_id, None)
+
+    def _store_registration(self, device: Device, registration: Registration) -> None:
+        self._database.execute(
+            "REPLACE INTO devices VALUES (?, ?, ?)",
+            (registration.client, registration.lfdi, msgspec.json.encode(registration)),
+        )
+        self._unindex_device(device)
+        device.registration = registration
+        self._index_device(device)
+
+    def _index_device(self, device: Device) -> None:
+        registration = device.registration
+        self.devices[registration.client][registration.lfdi] = device
+        if registration.home_name:
+            self.devices_by_home[registration.home_name] = device
+        self._devices_by_reading.update(dict.fromkeys(registration.list_reading_ids(), device))
+
+    def _unindex_device(self, device: Device) -> None:
+        if device.registration.home_name:
+            del self.devices_by_home[device.registration.home_name]
+        for reading_id in device.registration.list_reading_ids():
+            self._devices_by_reading.pop(reading_id, None)

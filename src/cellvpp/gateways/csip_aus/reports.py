@@ -1,0 +1,162 @@
+"""Builds the frames that report one shard's homes to its head."""
+
+from typing import Any, Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cellvpp.arrays import EV_CHARGER, KIND_COUNT, SOLAR, UNKNOWN, Float64Array, Int32Array
+from cellvpp.gateways.csip_aus.homes import READING_COLUMNS, HomeTable, get_followed_limits_w
+from cellvpp.grid.model import POLLED_CLASS
+from cellvpp.leases.terms import LeaseClass, LeaseId, Token
+from cellvpp.protocol.gateway_frames import (
+    LAPSED,
+    LEASED,
+    NO_ANSWER,
+    OFFLINE,
+    Acknowledgement,
+    HomeRegister,
+    MeterReading,
+    Setpoints,
+    Telemetry,
+)
+
+POWER_TOLERANCE_W: Final = 50  # a reading this close to a limit counts as being at that limit
+
+
+class ShardRegister:
+    """The array orders of one shard in one model version."""
+
+    def __init__(self, frame: HomeRegister, homes: HomeTable) -> None:
+        self.frame = frame
+        self.header = (frame.gateway, frame.shard, frame.model_version)
+        self.indices = homes.add_register(frame)
+        self.home_cell = np.arange(len(frame.cell_ids)).repeat(frame.home_counts)
+        kinds, device_homes = np.nonzero([frame.battery_w, frame.ev_charger_w, frame.solar_w])
+        order = self.home_cell[device_homes].argsort(kind="stable")
+        self.devices = (kinds[order], device_homes[order])  # indexes a (kinds, homes) array
+        self.lengths = {
+            "cells": len(frame.cell_ids),
+            "homes": len(frame.home_ids),
+            "devices": len(order),
+        }
+
+    def sum_by_cell(self, values: NDArray[Any]) -> Int32Array:
+        return _encode_values(np.bincount(self.home_cell, np.nan_to_num(values)))
+
+
+class ShardReport:
+    """A shard's homes at `now_s`. Contacts and readings expire after two poll intervals."""
+
+    def __init__(
+        self, register: ShardRegister, homes: HomeTable, now_s: float, terms: LeaseClass
+    ) -> None:
+        self._register, self._homes, timeout_s = register, homes, 2 * terms.renewal_s
+        self._rows = rows = homes.rows.take(register.indices)
+        self._is_online = rows["contact_s"] > now_s - timeout_s
+        self._is_online &= register.frame.lease_class == POLLED_CLASS
+        self._is_leased = rows["started_expiry_s"] > now_s
+        has_reading = self._is_online & (rows["reading_s"] > now_s - timeout_s)
+        self._age_ms = np.where(has_reading, 1000 * (now_s - rows["reading_s"]), np.nan)
+        for name in READING_COLUMNS:
+            rows[name][~has_reading] = np.nan
+        site_w, device_w = rows["site_export_w"], rows["device_export_w"]
+        self._load_w = np.maximum(device_w - site_w, 0)
+        self._site_w = np.where(np.isnan(site_w), device_w, site_w)
+        self._device_w = np.where(np.isnan(device_w), np.maximum(site_w, 0), device_w)
+        self._solar_w = self._device_w.clip(0, register.frame.solar_w)
+        self._limits_w = self._compute_limits_at_reading(now_s, max(terms.settle_s, 1))
+
+    def build_telemetry(self, token: Token, lease_id: LeaseId, nominal_v: float) -> Telemetry:
+        rows, register = self._rows, self._register
+        status = np.where(self._is_online, np.where(self._is_leased, LEASED, LAPSED), OFFLINE)
+        preferred_w, measured_w = np.full((2, KIND_COUNT, len(rows)), np.nan)
+        measured_w[SOLAR] = self._solar_w
+        measured_w[EV_CHARGER] = self._device_w.clip(-register.frame.ev_charger_w, 0)
+        preferred_w[SOLAR] = self._update_available_w()
+        preferred_w[EV_CHARGER] = self._estimate_charging_w(measured_w[EV_CHARGER])
+        preferred_w = preferred_w[register.devices]
+        settled_id = rows["settled_id"] * (rows["shard"] == register.frame.shard)
+        no_energy_wh = np.zeros(register.lengths["cells"], np.int32)
+        return Telemetry(
+            *register.header,
+            token=token,
+            lease_id=lease_id,
+            status=status.astype(np.uint8),
+            settled_epoch=(settled_id >> 32).astype(np.int32),
+            settled_sequence=settled_id.astype(np.int32),
+            default_export_w=rows["served_default_w"][:, 0].copy(),
+            default_import_w=rows["served_default_w"][:, 1].copy(),
+            load_w=_encode_values(self._load_w),
+            voltage_mpu=_encode_values(1000 * rows["voltage_v"] / nominal_v),
+            preferred_w=_encode_values(preferred_w),
+            minimum_w=_encode_values(np.minimum(preferred_w, 0)),
+            maximum_w=_encode_values(np.maximum(preferred_w, 0)),
+            stored_wh=no_energy_wh,
+            storable_wh=no_energy_wh,
+            reading_age_ms=_encode_values(self._age_ms),
+            measured_w=_encode_values(measured_w[register.devices]),
+            net_export_w=_encode_values(rows["site_export_w"]),
+            net_export_var=_encode_values(rows["site_export_var"]),
+        )
+
+    def build_acknowledgement(self, frame: Setpoints) -> Acknowledgement:
+        """Polled homes take no setpoints, so each confirms 0."""
+        has_answer = self._is_online & (frame.addressed[self._register.home_cell] != 0)
+        confirmed_w = np.where(has_answer, 0, NO_ANSWER).astype(np.int32)
+        return Acknowledgement(*self._register.header, frame.lease_id, True, confirmed_w)
+
+    def build_meter_reading(self, sequence: int | None) -> MeterReading:
+        sum_by_cell = self._register.sum_by_cell
+        export_limit_w, _, generation_cap_w, _ = self._limits_w
+        allowed_w = export_limit_w + np.nan_to_num(self._load_w)
+        baseline_w = np.minimum(self._rows["available_w"], allowed_w)
+        is_metered = ~np.isnan(self._site_w)
+        home_count = sum_by_cell(is_metered)
+        age_weights = is_metered / np.maximum(home_count, 1)[self._register.home_cell]
+        return MeterReading(
+            *self._register.header,
+            sequence,
+            change_w=sum_by_cell((self._solar_w - baseline_w) * (generation_cap_w < baseline_w)),
+            net_export_w=sum_by_cell(self._site_w),
+            home_count=home_count,
+            mean_age_ms=sum_by_cell(self._age_ms * age_weights),
+        )
+
+    def _compute_limits_at_reading(self, now_s: float, ramp_s: float) -> Float64Array:
+        """Return the limits that bound each home's reading, (4, homes). A rise takes a ramp."""
+        previous_w, followed_w = (
+            np.where(limits_w.T == UNKNOWN, np.inf, limits_w.T)
+            for limits_w in (
+                self._rows["previous_limits_w"],
+                get_followed_limits_w(self._rows, now_s),
+            )
+        )
+        elapsed_s = np.nan_to_num(now_s - self._age_ms / 1000 - self._rows["started_s"])
+        rise_w = self._register.frame.solar_w * elapsed_s.clip(0, 2 * ramp_s) / ramp_s
+        return np.where(elapsed_s < 0, previous_w, np.minimum(followed_w, previous_w + rise_w))
+
+    def _update_available_w(self) -> Float64Array:
+        """Estimate the solar power without curtailment, which no client reports.
+
+        At the generation cap it is the previous estimate. At the export limit it is the rating.
+        """
+        export_limit_w, _, generation_cap_w, _ = self._limits_w - POWER_TOLERANCE_W
+        is_starting = np.isnan(self._solar_w) & ~self._is_leased
+        available_w: Float64Array = np.select(
+            [self._solar_w >= generation_cap_w, (self._site_w >= export_limit_w) | is_starting],
+            [np.fmax(self._rows["available_w"], self._solar_w), self._register.frame.solar_w],
+            self._solar_w,
+        )
+        self._homes.rows["available_w"][self._register.indices] = available_w
+        return available_w
+
+    def _estimate_charging_w(self, measured_w: Float64Array) -> Float64Array:
+        _, import_limit_w, _, load_cap_w = self._limits_w - POWER_TOLERANCE_W
+        is_limited = (-self._site_w >= import_limit_w) | (-measured_w >= load_cap_w)
+        return np.where(is_limited, -self._register.frame.ev_charger_w, measured_w)
+
+
+def _encode_values(values: NDArray[Any]) -> Int32Array:
+    """Round to int32. NaN and values outside its range become `UNKNOWN`."""
+    return np.where(np.abs(values) < 2**31 - 1, np.rint(values), UNKNOWN).astype(np.int32)

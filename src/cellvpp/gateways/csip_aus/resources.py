@@ -1,0 +1,339 @@
+"""The IEEE 2030.5 resources: a request and the time in, a reply out."""
+
+import math
+from collections.abc import Callable, Collection
+from http import HTTPStatus
+from itertools import islice
+from typing import Final, NamedTuple, TypeVar
+
+from envoy_schema.server.schema.csip_aus import connection_point
+from envoy_schema.server.schema.sep2 import der, end_device, metering_mirror, response
+from envoy_schema.server.schema.sep2.base import BaseXmlModelWithNS
+from envoy_schema.server.schema.sep2.device_capability import DeviceCapabilityResponse
+from envoy_schema.server.schema.sep2.identification import Link, ListLink
+
+from cellvpp.gateways.csip_aus import discovery
+from cellvpp.gateways.csip_aus.controls import Control, ControlIssuer
+from cellvpp.gateways.csip_aus.documents import (
+    ProgramRenderer,
+    parse_document,
+    render_document,
+    render_list,
+    render_time,
+)
+from cellvpp.gateways.csip_aus.errors import RequestError
+from cellvpp.gateways.csip_aus.homes import READING_COLUMNS, HomeTable
+from cellvpp.gateways.csip_aus.readings import (
+    UsagePoint,
+    combine_samples,
+    define_channels,
+    find_newest_sample,
+)
+from cellvpp.gateways.csip_aus.registry import Device, Registration, Registry
+from cellvpp.leases.terms import LeaseClass
+
+_Item = TypeVar("_Item")
+
+_POLLED_RESOURCES: Final = (
+    "DeviceCapability",
+    "EndDeviceList",
+    "FunctionSetAssignmentsList",
+    "DERProgramList",
+    "DERList",
+    "MirrorUsagePointList",
+)
+_DER_DOCUMENTS: Final[dict[str, type[BaseXmlModelWithNS]]] = {
+    "availability": der.DERAvailability,
+    "capability": der.DERCapability,
+    "settings": der.DERSettings,
+    "status": der.DERStatus,
+}
+
+
+class Request(NamedTuple):
+    client: str  # the LFDI of its certificate
+    now_s: float
+    body: bytes = b""
+    start: int = 0  # of the page of a list
+    limit: int = 1
+
+
+class Reply(NamedTuple):
+    body: str = ""
+    status: HTTPStatus = HTTPStatus.OK
+    location: str | None = None
+
+
+_NO_CONTENT: Final = Reply(status=HTTPStatus.NO_CONTENT)
+
+
+class Resources:
+    """A path is `/NAME`, or `/edev/LFDI[/NAME[/ID]]` for a resource of one device."""
+
+    def __init__(
+        self,
+        registry: Registry,
+        homes: HomeTable,
+        issuer: ControlIssuer,
+        terms: LeaseClass,
+        enterprise_number: int = 0,
+    ) -> None:
+        self.registry, self._homes, self._issuer = registry, homes, issuer
+        self._post_rate_s = max(math.floor(terms.renewal_s), 1)
+        self.poll_rates_s: dict[str, int] = dict.fromkeys(_POLLED_RESOURCES, self._post_rate_s)
+        self._renderer = ProgramRenderer(enterprise_number)
+        self._routes: dict[str, dict[str, Callable[..., Reply]]] = {
+            "/dcap": {"GET": self._get_capability},
+            "/tm": {"GET": self._get_time},
+            "/edev": {"GET": self._list_devices, "POST": self._add_device},
+            "/mup": {"GET": self._list_usage_points, "POST": self._add_usage_point},
+            "/edev/*": {"GET": self._get_device, "DELETE": self._remove_device},
+            "/edev/*/rg": {"GET": self._get_registration},
+            "/edev/*/cp": {"GET": self._get_connection_point, "PUT": self._set_connection_point},
+            "/edev/*/fsa": {"GET": self._list_assignments},
+            "/edev/*/assignments": {"GET": self._get_assignments},
+            "/edev/*/derp": {"GET": self._list_programs},
+            "/edev/*/program": {"GET": self._get_program},
+            "/edev/*/dderc": {"GET": self._get_default},
+            "/edev/*/derc": {"GET": self._list_controls},
+            "/edev/*/derc/*": {"GET": self._get_control},
+            "/edev/*/rsp": {"POST": self._add_response},
+            "/edev/*/ders": {"GET": self._list_ders},
+            "/edev/*/der": {"GET": self._get_der},
+            "/edev/*/der/*": {"GET": self._get_der_document, "PUT": self._set_der_document},
+            "/edev/*/mup/*": {"GET": self._get_usage_point, "POST": self._add_readings},
+        }
+
+    def handle_request(self, method: str, path: str, request: Request) -> Reply:
+        """Raises `RequestError`. `request.client` must be in the client table."""
+        segments = path.split("/")
+        identifiers = segments[2::2]
+        segments[2::2] = "*" * len(identifiers)
+        if (handlers := self._routes.get("/".join(segments))) is None:
+            raise RequestError(f"there is no resource {path!r}", HTTPStatus.NOT_FOUND)
+        if (handler := handlers.get(method)) is None:
+            message = f"the method must be {' or '.join(handlers)}"
+            raise RequestError(message, HTTPStatus.METHOD_NOT_ALLOWED)
+        if not identifiers:
+            return handler(request)
+        device = self.registry.get_device(request.client, identifiers[0])
+        return handler(request, device, *identifiers[1:])
+
+    def _find_home(self, device: Device) -> int | None:
+        name = self.registry.get_home_name(device)
+        return self._homes.index_by_name.get(name) if name else None
+
+    def _render_page(
+        self,
+        request: Request,
+        tag: str,
+        href: str,
+        items: Collection[_Item],
+        render_item: Callable[[_Item], str],
+    ) -> Reply:
+        page = list(map(render_item, islice(items, request.start, request.start + request.limit)))
+        return Reply(render_list(tag, href, page, len(items), self.poll_rates_s.get(tag)))
+
+    # Discovery and registration
+
+    def _get_capability(self, request: Request) -> Reply:
+        devices = self.registry.devices[request.client].values()
+        point_count = sum(len(device.registration.usage_points) for device in devices)
+        capability = DeviceCapabilityResponse(
+            href="/dcap",
+            pollRate=self.poll_rates_s["DeviceCapability"],
+            TimeLink=Link(href="/tm"),
+            EndDeviceListLink=ListLink(href="/edev", all_=len(devices)),
+            MirrorUsagePointListLink=ListLink(href="/mup", all_=point_count),
+        )
+        return Reply(render_document(capability))
+
+    def _get_time(self, request: Request) -> Reply:
+        return Reply(render_time(self._issuer.compute_unix_time(request.now_s)))
+
+    def _list_devices(self, request: Request) -> Reply:
+        devices = self.registry.devices[request.client].values()
+        return self._render_page(
+            request, "EndDeviceList", "/edev", devices, discovery.render_device
+        )
+
+    def _add_device(self, request: Request) -> Reply:
+        document = parse_document(request.body, end_device.EndDeviceRequest)
+        lfdi, now = (document.lFDI or "").upper(), self._issuer.compute_unix_time(request.now_s)
+        registration = Registration(request.client, lfdi, now, document.deviceCategory)
+        device = self.registry.add_device(registration, request.now_s)
+        return Reply(status=HTTPStatus.CREATED, location=device.href)
+
+    def _get_device(self, request: Request, device: Device) -> Reply:
+        return Reply(discovery.render_device(device))
+
+    def _remove_device(self, request: Request, device: Device) -> Reply:
+        self.registry.remove_device(device)
+        return _NO_CONTENT
+
+    def _get_registration(self, request: Request, device: Device) -> Reply:
+        return Reply(discovery.render_registration(device))
+
+    def _get_connection_point(self, request: Request, device: Device) -> Reply:
+        if (name := self.registry.get_home_name(device)) is None:
+            raise RequestError("the EndDevice has no connection point", HTTPStatus.NOT_FOUND)
+        point = connection_point.ConnectionPointResponse(href=f"{device.href}/cp", id=name)
+        return Reply(render_document(point))
+
+    def _set_connection_point(self, request: Request, device: Device) -> Reply:
+        point = parse_document(request.body, connection_point.ConnectionPointRequest)
+        if (name := point.id or point.id_v11 or "") != device.registration.home_name:
+            self.registry.set_home(device, name)
+            self._issuer.cancel_controls(device.schedule, request.now_s)
+        return Reply(status=HTTPStatus.CREATED, location=f"{device.href}/cp")
+
+    def _list_assignments(self, request: Request, device: Device) -> Reply:
+        items, href = [self._get_assignments(request, device).body], f"{device.href}/fsa"
+        return self._render_page(request, "FunctionSetAssignmentsList", href, items, str)
+
+    def _get_assignments(self, request: Request, device: Device) -> Reply:
+        return Reply(discovery.render_assignments(device, self._renderer.mrid_suffix))
+
+    # Controls
+
+    def _serve_controls(self, request: Request, device: Device) -> list[Control]:
+        if (home := self._find_home(device)) is not None:
+            self._homes.rows["contact_s"][home] = request.now_s
+        return self._issuer.serve_controls(device.schedule, home, request.now_s)
+
+    def _list_programs(self, request: Request, device: Device) -> Reply:
+        items = [self._get_program(request, device).body]
+        return self._render_page(request, "DERProgramList", f"{device.href}/derp", items, str)
+
+    def _get_program(self, request: Request, device: Device) -> Reply:
+        control_count = len(self._serve_controls(request, device))
+        return Reply(self._renderer.render_program(device.registration.lfdi, control_count))
+
+    def _get_default(self, request: Request, device: Device) -> Reply:
+        limits = self._issuer.serve_default(device.schedule, self._find_home(device))
+        lfdi = device.registration.lfdi
+        return Reply(self._renderer.render_default(lfdi, limits, self._issuer.ramp_rate))
+
+    def _list_controls(self, request: Request, device: Device) -> Reply:
+        return self._render_page(
+            request,
+            "DERControlList",
+            f"{device.href}/derc",
+            self._serve_controls(request, device),
+            lambda control: self._renderer.render_control(device.registration.lfdi, control),
+        )
+
+    def _get_control(self, request: Request, device: Device, control_id: str) -> Reply:
+        control = _find_control(device, control_id, HTTPStatus.NOT_FOUND)
+        return Reply(self._renderer.render_control(device.registration.lfdi, control))
+
+    def _add_response(self, request: Request, device: Device) -> Reply:
+        document = parse_document(request.body, response.DERControlResponse, response.Response)
+        if document.endDeviceLFDI.upper() != device.registration.lfdi:
+            raise RequestError(f"endDeviceLFDI must be {device.registration.lfdi}")
+        control_id = document.subject.upper().removesuffix(self._renderer.mrid_suffix)
+        control = _find_control(device, control_id, HTTPStatus.BAD_REQUEST)
+        home = self._find_home(device)
+        if document.status == response.ResponseType.EVENT_STARTED and home is not None:
+            self._issuer.record_start(control, home, request.now_s)
+        return Reply(status=HTTPStatus.CREATED)
+
+    # Settings and status
+
+    def _list_ders(self, request: Request, device: Device) -> Reply:
+        href = f"{device.href}/ders"
+        return self._render_page(request, "DERList", href, [device], discovery.render_der)
+
+    def _get_der(self, request: Request, device: Device) -> Reply:
+        return Reply(discovery.render_der(device))
+
+    def _get_der_document(self, request: Request, device: Device, name: str) -> Reply:
+        if name not in device.documents:
+            raise RequestError(f"the DER has no {name!r}", HTTPStatus.NOT_FOUND)
+        return Reply(device.documents[name])
+
+    def _set_der_document(self, request: Request, device: Device, name: str) -> Reply:
+        if name not in _DER_DOCUMENTS:
+            raise RequestError(f"the DER has no {name!r}", HTTPStatus.NOT_FOUND)
+        document = parse_document(request.body, _DER_DOCUMENTS[name])
+        href = f"{device.href}/der/{name}"
+        device.documents[name] = render_document(document.model_copy(update={"href": href}))
+        return _NO_CONTENT
+
+    # Telemetry
+
+    def _list_usage_points(self, request: Request) -> Reply:
+        devices = self.registry.devices[request.client].values()
+        return self._render_page(
+            request,
+            "MirrorUsagePointList",
+            "/mup",
+            [(device, mrid) for device in devices for mrid in device.registration.usage_points],
+            lambda item: discovery.render_usage_point(*item, self._post_rate_s),
+        )
+
+    def _add_usage_point(self, request: Request) -> Reply:
+        document = parse_document(request.body, metering_mirror.MirrorUsagePointRequest)
+        device = self.registry.get_device(request.client, document.deviceLFDI)
+        mrid, readings = document.mRID.upper(), document.mirrorMeterReadings or []
+        if not (mrid.isascii() and mrid.isalnum() and document.roleFlags.isalnum()):
+            raise RequestError("mRID and roleFlags must consist of hexadecimal digits")
+        previous = device.registration.usage_points.get(mrid)
+        point = UsagePoint(int(document.roleFlags, 16), previous.channels if previous else {})
+        self._record_readings(device, mrid, point, readings, request.now_s)
+        status = HTTPStatus.NO_CONTENT if previous else HTTPStatus.CREATED
+        return Reply(status=status, location=f"{device.href}/mup/{mrid}")
+
+    def _get_usage_point(self, request: Request, device: Device, mrid: str) -> Reply:
+        return Reply(discovery.render_usage_point(device, mrid, self._post_rate_s))
+
+    def _add_readings(self, request: Request, device: Device, mrid: str) -> Reply:
+        point = device.get_usage_point(mrid)
+        document = parse_document(
+            request.body,
+            metering_mirror.MirrorMeterReadingListRequest,
+            metering_mirror.MirrorMeterReadingRequest,
+        )
+        readings = getattr(document, "mirrorMeterReadings", [document]) or []
+        self._record_readings(device, mrid, point, readings, request.now_s)
+        return _NO_CONTENT
+
+    def _record_readings(
+        self,
+        device: Device,
+        mrid: str,
+        point: UsagePoint,
+        readings: list[metering_mirror.MirrorMeterReading],
+        now_s: float,
+    ) -> None:
+        now = now_s + self._issuer.unix_offset_s
+        samples = {reading.mRID.upper(): find_newest_sample(reading, now) for reading in readings}
+        self.registry.set_usage_point(device, mrid, point := define_channels(point, readings))
+        for reading_id, sample in samples.items():
+            if sample and point.channels[reading_id]:
+                previous = device.samples.get(reading_id, sample)
+                device.samples[reading_id] = sample if sample.time >= previous.time else previous
+        if (home := self._find_home(device)) is not None:
+            self._update_home(device, home, now)
+
+    def _update_home(self, device: Device, home: int, now: float) -> None:
+        row, offset_s = self._homes.rows[home], self._issuer.unix_offset_s
+        oldest_time = now - 2 * self._post_rate_s
+        samples = combine_samples(device.registration.usage_points, device.samples, oldest_time)
+        for quantity in READING_COLUMNS:
+            row[quantity] = samples[quantity].value if quantity in samples else math.nan
+        times = [sample.time for sample in samples.values()]
+        row["reading_s"] = reading_s = min(times, default=-math.inf) - offset_s
+        # The export limit applies at the connection point, and the import limit to the devices.
+        site, devices = samples.get("site_export_w"), samples.get("device_export_w")
+        if power := devices or site:
+            # Clients disagree on the sign of a device's power, so its magnitude bounds the export.
+            export_w = site.value if site else abs(power.value)
+            self._issuer.release_leases(device.schedule, home, export_w, -power.value, reading_s)
+
+
+def _find_control(device: Device, control_id: str, error_status: HTTPStatus) -> Control:
+    for control in device.schedule.controls:
+        if control.id == control_id:
+            return control
+    raise RequestError(f"the EndDevice has no DERControl {control_id!r}", error_status)

@@ -1,0 +1,130 @@
+"""The gateway's side of wire version 2: frames and time in, frames out."""
+
+import math
+from collections import defaultdict
+from dataclasses import dataclass, field
+from typing import Final, NamedTuple
+
+from cellvpp.gateways.csip_aus.homes import HomeTable
+from cellvpp.gateways.csip_aus.reports import ShardRegister, ShardReport
+from cellvpp.leases.terms import LeaseClass, LeaseId, Token
+from cellvpp.protocol.gateway_frames import (
+    ANY_VERSION,
+    Envelopes,
+    FieldFrame,
+    HeadFrame,
+    HomeRegister,
+    Poll,
+    RegisterRequest,
+    Setpoints,
+    check_lengths,
+)
+
+_NO_LEASE_ID: Final = LeaseId(0, 0)
+
+
+class _PendingReading(NamedTuple):
+    due_s: float
+    node_id: int
+    register: ShardRegister
+    sequence: int | None
+
+
+@dataclass
+class _ShardState:
+    registers: dict[int, ShardRegister] = field(default_factory=dict)  # by model version
+    polled_version: int = ANY_VERSION
+    envelopes_id: LeaseId = _NO_LEASE_ID
+    setpoints_id: LeaseId = _NO_LEASE_ID
+    meter_period_s: float = 0.0
+    periodic_reading: _PendingReading | None = None
+    dispatch_reading: _PendingReading | None = None
+
+
+class Uplink:
+    """Answers the heads from `homes`, and never waits for a client."""
+
+    def __init__(
+        self, homes: HomeTable, terms: LeaseClass, nominal_voltage_v: float, boot_id: int
+    ) -> None:
+        self._homes, self._terms = homes, terms
+        self._nominal_voltage_v, self._boot_id = nominal_voltage_v, boot_id
+        self._shards = defaultdict[int, _ShardState](_ShardState)
+
+    def receive_frame(self, node_id: int, frame: HeadFrame, now_s: float) -> list[FieldFrame]:
+        """Return the replies to `node_id`."""
+        shard = self._shards[frame.shard]
+        if isinstance(frame, HomeRegister):
+            for version in shard.registers.keys() - {shard.polled_version}:
+                del shard.registers[version]
+            shard.registers[frame.model_version] = ShardRegister(frame, self._homes)
+            return []
+        is_any_version = isinstance(frame, Poll) and frame.model_version == ANY_VERSION
+        register = shard.registers.get(
+            shard.polled_version if is_any_version else frame.model_version
+        )
+        if register is None:
+            request = RegisterRequest(frame.gateway, frame.shard, frame.model_version)
+            return [request] if isinstance(frame, Poll) and not is_any_version else []
+        check_lengths(frame, register.lengths)
+        if isinstance(frame, Poll):
+            return [self._answer_poll(node_id, frame, register, now_s)]
+        if isinstance(frame, Setpoints):
+            return self._answer_setpoints(node_id, frame, register, now_s)
+        self._accept_envelopes(frame, register)
+        return []
+
+    def pop_due_readings(self, now_s: float) -> list[tuple[int, FieldFrame]]:
+        """Return each `MeterReading` that is due, with the id of its node."""
+        due = []
+        for shard in self._shards.values():
+            if (pending := shard.dispatch_reading) and pending.due_s <= now_s:
+                due.append(pending)
+                shard.dispatch_reading = None
+            if (pending := shard.periodic_reading) and pending.due_s <= now_s:
+                due.append(pending)
+                shard.periodic_reading = pending._replace(due_s=now_s + shard.meter_period_s)
+        return [(pending.node_id, self._build_reading(pending, now_s)) for pending in due]
+
+    def _answer_poll(
+        self, node_id: int, frame: Poll, register: ShardRegister, now_s: float
+    ) -> FieldFrame:
+        shard = self._shards[frame.shard]
+        if frame.model_version != ANY_VERSION:
+            shard.polled_version = frame.model_version
+            shard.meter_period_s = frame.meter_period_s or math.inf
+            due_s = now_s + shard.meter_period_s
+            if frame.meter_period_s and shard.periodic_reading:
+                due_s = min(due_s, shard.periodic_reading.due_s)
+            shard.periodic_reading = _PendingReading(due_s, node_id, register, None)
+        return self._create_report(register, now_s).build_telemetry(
+            Token(self._boot_id, now_s), shard.envelopes_id, self._nominal_voltage_v
+        )
+
+    def _accept_envelopes(self, frame: Envelopes, register: ShardRegister) -> None:
+        if frame.token.boot_id == self._boot_id:
+            shard = self._shards[frame.shard]
+            shard.envelopes_id = max(shard.envelopes_id, frame.lease_id)
+            self._homes.accept_leases(frame, register.frame, register.indices)
+
+    def _answer_setpoints(
+        self, node_id: int, frame: Setpoints, register: ShardRegister, now_s: float
+    ) -> list[FieldFrame]:
+        shard = self._shards[frame.shard]
+        if frame.token.boot_id != self._boot_id or frame.lease_id < shard.setpoints_id:
+            return []
+        replies: list[FieldFrame] = []
+        if frame.lease_id > shard.setpoints_id:
+            if (pending := shard.dispatch_reading) and pending.node_id == node_id:
+                replies.append(self._build_reading(pending, now_s))
+            shard.setpoints_id = frame.lease_id
+            shard.dispatch_reading = _PendingReading(
+                now_s + frame.meter_after_s, node_id, register, frame.lease_id.sequence
+            )
+        return [*replies, self._create_report(register, now_s).build_acknowledgement(frame)]
+
+    def _build_reading(self, pending: _PendingReading, now_s: float) -> FieldFrame:
+        return self._create_report(pending.register, now_s).build_meter_reading(pending.sequence)
+
+    def _create_report(self, register: ShardRegister, now_s: float) -> ShardReport:
+        return ShardReport(register, self._homes, now_s, self._terms)

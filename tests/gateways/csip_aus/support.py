@@ -1,0 +1,131 @@
+"""A gateway in virtual time, without sockets."""
+
+import numpy as np
+from envoy_schema.server.schema.sep2.der import DefaultDERControl, DERControlListResponse
+
+from cellvpp.gateways.csip_aus.access import ClientAccess
+from cellvpp.gateways.csip_aus.controls import ControlIssuer
+from cellvpp.gateways.csip_aus.homes import HomeTable
+from cellvpp.gateways.csip_aus.registry import Registry
+from cellvpp.gateways.csip_aus.resources import Request, Resources
+from cellvpp.gateways.csip_aus.uplink import Uplink
+from cellvpp.leases.terms import LeaseClass, LeaseId
+from cellvpp.protocol.gateway_frames import Envelopes, HomeRegister, Poll
+
+TERMS = LeaseClass()
+UNIX_OFFSET_S = 1_800_000_000.6
+CLIENT, OTHER_CLIENT = "A" * 40, "B" * 40
+
+
+def encode_document(tag, content):
+    return f'<{tag} xmlns="urn:ieee:std:2030.5:ns">{content}</{tag}>'.encode()
+
+
+def encode_device(lfdi):
+    return encode_document(
+        "EndDevice", f"<lFDI>{lfdi}</lFDI><sFDI>0</sFDI><changedTime>0</changedTime>"
+    )
+
+
+def encode_response(lfdi, mrid, status):
+    return encode_document(
+        "DERControlResponse",
+        f"<endDeviceLFDI>{lfdi}</endDeviceLFDI><status>{status}</status><subject>{mrid}</subject>",
+    )
+
+
+def _encode_channels(lfdi, contents):
+    return "".join(
+        f"<MirrorMeterReading><mRID>{lfdi[:30]}0{index}</mRID>{content}</MirrorMeterReading>"
+        for index, content in enumerate(contents)
+    )
+
+
+def encode_site_meter(lfdi):
+    """Its channels are active power, reactive power and voltage."""
+    types = [f"<ReadingType><uom>{unit}</uom></ReadingType>" for unit in (38, 63, 29)]
+    return encode_document(
+        "MirrorUsagePoint",
+        "<mRID>01</mRID><roleFlags>03</roleFlags><serviceCategoryKind>0</serviceCategoryKind>"
+        f"<status>1</status><deviceLFDI>{lfdi}</deviceLFDI>{_encode_channels(lfdi, types)}",
+    )
+
+
+def encode_readings(lfdi, export_w, period=""):
+    values = [f"<Reading>{period}<value>{value}</value></Reading>" for value in (-export_w, 0, 253)]
+    return encode_document("MirrorMeterReadingList", _encode_channels(lfdi, values))
+
+
+class Gateway:
+    """Each of `clients` is registered for one home with 5 kW of solar, with a site meter."""
+
+    def __init__(self, directory, clients=(CLIENT, OTHER_CLIENT), now_s=0.0, home_count=3):
+        self.now_s, self._home_count = now_s, home_count
+        access = {lfdi: ClientAccess(False, {f"{home:06}"}) for home, lfdi in enumerate(clients)}
+        self.homes = HomeTable()
+        self.registry = Registry(directory / "registrations.sqlite", access, now_s)
+        issuer = ControlIssuer(self.homes, TERMS, UNIX_OFFSET_S)
+        self.resources = Resources(self.registry, self.homes, issuer, TERMS)
+        self.uplink = Uplink(self.homes, TERMS, 230.0, boot_id=int(now_s))
+        self.send_register(shard=0, version=1)
+        for lfdi in clients:
+            if not self.registry.devices[lfdi]:
+                self.send_request("POST", "/edev", encode_device(lfdi), lfdi)
+                self.send_request("POST", "/mup", encode_site_meter(lfdi), lfdi)
+        self.now_s += 1
+
+    def _fill_homes(self, value):
+        return np.full(self._home_count, value, np.int32)
+
+    def send_register(self, shard, version):
+        self.header, count = (0, shard, version), self._home_count
+        register = HomeRegister(
+            *self.header,
+            1.0,
+            np.int32([0]),
+            np.int32([count]),
+            np.arange(count, dtype=np.int32),
+            "".join(f"{home:06}" for home in range(count)).encode(),
+            self._fill_homes(6),
+            np.ones(count, np.uint8),
+            *map(self._fill_homes, (0, 0, 0, 5000)),
+        )
+        self.uplink.receive_frame(0, register, self.now_s)
+
+    def get_telemetry(self):
+        return self.uplink.receive_frame(0, Poll(*self.header), self.now_s)[0]
+
+    def send_lease(self, sequence, export_w, duration_s=TERMS.lease_s, token=None, **terms_w):
+        frame = Envelopes(
+            *self.header,
+            token or self.get_telemetry().token,
+            LeaseId(1, sequence),
+            np.float32([12]),
+            self._fill_homes(export_w),
+            self._fill_homes(1500),
+            np.float32([duration_s]),
+            **{name: self._fill_homes(power_w) for name, power_w in terms_w.items()},
+        )
+        self.uplink.receive_frame(0, frame, self.now_s)
+
+    def send_request(self, method, path, body=b"", client=CLIENT):
+        request = Request(client, self.now_s, body, limit=255)
+        return self.resources.handle_request(method, path, request).body
+
+    def list_controls(self):
+        body = self.send_request("GET", f"/edev/{CLIENT}/derc")
+        return DERControlListResponse.from_xml(body).DERControl or []
+
+    def get_default(self):
+        return DefaultDERControl.from_xml(self.send_request("GET", f"/edev/{CLIENT}/dderc"))
+
+    def send_response(self, status=2):
+        body = encode_response(CLIENT, self.list_controls()[0].mRID, status)
+        self.send_request("POST", f"/edev/{CLIENT}/rsp", body)
+
+    def send_reading(self, export_w, period=""):
+        """Return the sequence of the lease that is then settled."""
+        self.send_request(
+            "POST", f"/edev/{CLIENT}/mup/01", encode_readings(CLIENT, export_w, period)
+        )
+        return self.get_telemetry().settled_sequence[0]

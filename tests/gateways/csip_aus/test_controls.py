@@ -1,0 +1,185 @@
+import random
+
+import numpy as np
+import pytest
+
+from cellvpp.leases.terms import LeaseId, Token
+from cellvpp.protocol.gateway_frames import LAPSED, LEASED, NO_ANSWER, OFFLINE, Setpoints
+from cellvpp.protocol.timing import Timing
+from tests.gateways.csip_aus.support import TERMS, UNIX_OFFSET_S, Gateway
+
+
+@pytest.fixture
+def gateway(tmp_path):
+    gateway = Gateway(tmp_path)
+    gateway.get_default()
+    return gateway
+
+
+def get_export_limit_w(control):
+    limit = control.DERControlBase_.opModExpLimW
+    return limit.value * 10**limit.multiplier
+
+
+def test_charge_outlasts_every_control_across_delays_and_restarts(tmp_path, gateway):
+    rng, margins = random.Random(1), Timing().compute_margins(TERMS)
+    charged_until_s, creation_times = {}, {}
+    for sequence in range(1, 300):
+        if rng.random() < 0.1:
+            gateway = Gateway(tmp_path, now_s=gateway.now_s)
+        token, duration_s = gateway.get_telemetry().token, rng.choice([0, 30, 400, 660])
+        charged_until_s[sequence] = margins.compute_expiry_s(gateway.now_s, duration_s)
+        gateway.now_s += rng.choice([0, 0.3, 50, 700])
+        gateway.send_lease(sequence, export_w=sequence, duration_s=duration_s, token=token)
+        gateway.now_s += rng.choice([0, 0.3, 300])
+        ramp_s = 10_000 / gateway.get_default().setGradW
+        for control in gateway.list_controls():
+            lease = get_export_limit_w(control)
+            end_s = control.interval.start + control.interval.duration - UNIX_OFFSET_S
+            assert end_s + TERMS.clock_allowance_s + ramp_s <= charged_until_s[lease]
+            creation_times[lease] = control.creationTime
+    assert len(creation_times) > 50
+    assert (np.diff([creation_times[lease] for lease in sorted(creation_times)]) > 0).all()
+
+
+def test_envelope_and_caps_are_one_control_rounded_down(gateway):
+    gateway.send_lease(1, export_w=40_009, generation_cap_w=700, load_cap_w=0)
+    (control,) = gateway.list_controls()
+    base = control.DERControlBase_
+    assert get_export_limit_w(control) == 40_000
+    limits = (base.opModImpLimW, base.opModGenLimW, base.opModLoadLimW)
+    assert [limit.value for limit in limits] == [1500, 700, 0]
+
+
+@pytest.mark.parametrize(
+    ("replacement", "expected_status"),
+    [({"generation_cap_w": 9}, 4), ({"generation_cap_w": 9, "duration_s": 100}, 2), ({}, 2)],
+)
+def test_control_is_cancelled_unless_its_replacement_covers_it(
+    gateway, replacement, expected_status
+):
+    gateway.send_lease(1, export_w=4000, generation_cap_w=700)
+    gateway.list_controls()
+    gateway.now_s += 300
+    gateway.send_lease(2, export_w=1000, **replacement)
+    statuses = [control.EventStatus_.currentStatus for control in gateway.list_controls()]
+    assert statuses == [1, expected_status]
+
+
+def test_older_lease_and_token_of_another_boot_are_ignored(gateway):
+    gateway.send_lease(2, export_w=1000)
+    gateway.send_lease(1, export_w=4000, default_export_w=4000)
+    gateway.send_lease(3, export_w=4000, token=Token(99, gateway.now_s))
+    assert list(map(get_export_limit_w, gateway.list_controls())) == [1000]
+    assert get_export_limit_w(gateway.get_default()) == 0
+
+
+def test_release_needs_a_start_then_the_ramp_then_a_reading_inside_the_limit(gateway):
+    gateway.send_lease(7, export_w=1000)
+    gateway.send_response(status=1)
+    gateway.now_s += TERMS.settle_s
+    assert gateway.send_reading(900) == 0
+    gateway.send_response(status=2)
+    gateway.now_s += TERMS.settle_s - 2
+    assert gateway.send_reading(900) == 0
+    start = int(gateway.now_s + UNIX_OFFSET_S)
+    gateway.now_s += 2
+    early_period = f"<timePeriod><duration>1</duration><start>{start}</start></timePeriod>"
+    assert gateway.send_reading(900, early_period) == 0
+    assert gateway.send_reading(1200) == 0
+    assert gateway.send_reading(900) == 7
+
+
+def test_release_waits_until_the_new_default_is_fetched(gateway):
+    previous_mrid = gateway.get_default().mRID
+    gateway.send_lease(1, export_w=1000, default_export_w=600)
+    gateway.send_response()
+    gateway.now_s += TERMS.settle_s
+    assert gateway.send_reading(0) == gateway.get_telemetry().default_export_w[0] == 0
+    assert gateway.get_default().mRID != previous_mrid
+    assert gateway.get_telemetry().default_export_w[0] == 600
+    gateway.send_lease(2, export_w=1000)
+    gateway.send_response()
+    gateway.now_s += TERMS.settle_s
+    assert gateway.send_reading(0) == 2
+
+
+@pytest.mark.parametrize(("duration_s", "expected_sequence"), [(500, 0), (660, 2)])
+def test_control_that_may_end_before_one_of_the_previous_boot_releases_nothing(
+    tmp_path, gateway, duration_s, expected_sequence
+):
+    gateway.send_lease(1, export_w=4000)
+    gateway.send_response()
+    gateway = Gateway(tmp_path, now_s=gateway.now_s + 5)
+    gateway.send_lease(2, export_w=1000, duration_s=duration_s)
+    gateway.get_default()
+    gateway.send_response()
+    gateway.now_s += TERMS.settle_s
+    assert gateway.send_reading(0) == expected_sequence
+
+
+def test_control_of_the_previous_shard_releases_nothing_in_the_next(gateway):
+    gateway.send_lease(50, export_w=1000)
+    gateway.send_response()
+    gateway.send_register(shard=1, version=2)
+    gateway.send_lease(1, export_w=2000)
+    gateway.now_s += TERMS.settle_s
+    assert gateway.send_reading(0) == 0
+    assert get_export_limit_w(gateway.list_controls()[0]) == 2000
+
+
+def test_settled_lease_is_reported_only_to_its_shard(gateway):
+    gateway.send_lease(50, export_w=1000)
+    gateway.send_response()
+    gateway.now_s += TERMS.settle_s
+    assert gateway.send_reading(0) == 50
+    gateway.send_register(shard=1, version=2)
+    assert gateway.get_telemetry().settled_sequence[0] == 0
+
+
+def test_status_follows_the_clients_polls_and_responses(gateway):
+    assert gateway.get_telemetry().status[0] == OFFLINE
+    gateway.send_lease(1, export_w=1000)
+    gateway.list_controls()
+    assert gateway.get_telemetry().status[0] == LAPSED
+    gateway.send_response()
+    assert gateway.get_telemetry().status.tolist() == [LEASED, OFFLINE, OFFLINE]
+    gateway.now_s += 2 * TERMS.renewal_s
+    assert gateway.get_telemetry().status[0] == OFFLINE
+
+
+@pytest.mark.parametrize(
+    ("elapsed_s", "export_w", "expected_preferred_w"),
+    [(400, 1200, 1200), (400, 3000, 5000), (90, 1200, 5000)],
+)
+def test_home_at_its_limit_or_ramp_asks_for_its_rating(
+    gateway, elapsed_s, export_w, expected_preferred_w
+):
+    gateway.send_lease(1, export_w=3000)
+    gateway.send_response()
+    gateway.now_s += elapsed_s
+    gateway.send_reading(export_w)
+    telemetry = gateway.get_telemetry()
+    assert (telemetry.net_export_w[0], telemetry.voltage_mpu[0]) == (export_w, 1100)
+    assert telemetry.preferred_w[0] == expected_preferred_w
+
+
+def test_dispatch_is_confirmed_as_zero_and_the_cap_is_metered(gateway):
+    gateway.send_lease(1, export_w=4000)
+    gateway.send_response()
+    gateway.now_s += 300
+    gateway.send_reading(3000)
+    gateway.now_s += 300
+    gateway.send_lease(2, export_w=4000, generation_cap_w=1000)
+    gateway.send_response()
+    gateway.now_s += 300
+    gateway.send_reading(1000)
+    token = gateway.get_telemetry().token
+    frame = Setpoints(
+        *gateway.header, token, LeaseId(1, 8), 12, 3, np.uint8([1]), np.int32([0] * 3)
+    )
+    (acknowledgement,) = gateway.uplink.receive_frame(0, frame, gateway.now_s)
+    assert acknowledgement.confirmed_w.tolist() == [0, NO_ANSWER, NO_ANSWER]
+    assert not gateway.uplink.pop_due_readings(gateway.now_s + 2)
+    ((_, reading),) = gateway.uplink.pop_due_readings(gateway.now_s + 3)
+    assert (reading.sequence, reading.change_w[0], reading.net_export_w[0]) == (8, -2000, 1000)

@@ -1,0 +1,82 @@
+import pytest
+
+from cellvpp.errors import InputError
+from cellvpp.gateways.csip_aus.access import ClientAccess, compute_sfdi, read_client_table
+from cellvpp.gateways.csip_aus.errors import RequestError
+from tests.gateways.csip_aus.support import (
+    CLIENT,
+    OTHER_CLIENT,
+    Gateway,
+    encode_device,
+    encode_readings,
+    encode_site_meter,
+)
+
+AGGREGATOR, DEVICE = "C" * 40, "D" * 40
+
+
+def encode_connection_point(name):
+    return (
+        '<ConnectionPoint xmlns="https://csipaus.org/ns">'
+        f"<connectionPointId>{name}</connectionPointId></ConnectionPoint>"
+    ).encode()
+
+
+@pytest.mark.parametrize(
+    ("method", "path", "body", "expected_message"),
+    [
+        ("GET", f"/edev/{OTHER_CLIENT}/derc", b"", "no EndDevice"),
+        ("DELETE", f"/edev/{OTHER_CLIENT}", b"", "no EndDevice"),
+        ("POST", "/mup", encode_site_meter(OTHER_CLIENT), "no EndDevice"),
+        ("POST", "/edev", encode_device(DEVICE), "not that of the certificate"),
+        ("PUT", f"/edev/{CLIENT}/cp", encode_connection_point("000002"), "no access"),
+        ("PUT", f"/edev/{CLIENT}/derc", b"", "must be GET"),
+        ("POST", "/edev", b"<EndDevice", "invalid XML"),
+        ("POST", "/edev", b"<a>" * 1000 + b"</a>" * 1000, "invalid XML"),
+        ("POST", "/edev", encode_site_meter(CLIENT), "invalid XML"),
+        ("POST", "/edev", b'<!DOCTYPE a [<!ENTITY b "c">]>' + encode_device("&b;"), "declaration"),
+        ("POST", "/mup", encode_site_meter(CLIENT).replace(b">03<", b">zz<"), "roleFlags"),
+        ("POST", f"/edev/{CLIENT}/mup/01", encode_readings(CLIENT, 2**50), "Int48"),
+        ("POST", f"/edev/{CLIENT}/mup/01", encode_readings(DEVICE, 0), "no ReadingType"),
+    ],
+    ids=lambda value: str(value)[:12],
+)
+def test_invalid_request_is_refused(tmp_path, method, path, body, expected_message):
+    with pytest.raises(RequestError, match=expected_message):
+        Gateway(tmp_path).send_request(method, path, body)
+
+
+def test_aggregator_registers_by_connection_point_durably(tmp_path):
+    gateway, path = Gateway(tmp_path), f"/edev/{DEVICE}/cp"
+    access = gateway.registry.access[AGGREGATOR] = ClientAccess(True, {"000000", "000002"})
+    gateway.send_request("POST", "/edev", encode_device(DEVICE), AGGREGATOR)
+    with pytest.raises(RequestError, match="another EndDevice"):
+        gateway.send_request("PUT", path, encode_connection_point("000000"), AGGREGATOR)
+    gateway.send_request("PUT", path, encode_connection_point("000002"), AGGREGATOR)
+    gateway = Gateway(tmp_path)
+    gateway.registry.access[AGGREGATOR] = access
+    assert ">000002<" in gateway.send_request("GET", path, client=AGGREGATOR)
+    assert CLIENT not in gateway.send_request("GET", "/edev", client=AGGREGATOR)
+
+
+def test_client_gets_no_control_for_a_home_that_it_has_lost(tmp_path):
+    gateway = Gateway(tmp_path)
+    gateway.send_lease(1, export_w=1000)
+    gateway.registry.access[CLIENT] = ClientAccess(False, {"000002"})
+    assert not gateway.list_controls()
+
+
+def test_sfdi_has_a_check_digit():
+    assert compute_sfdi("3E4F45AB31EDFE5B67E343E5E4562E31984E23E5") == 167261211391
+
+
+@pytest.mark.parametrize("separator", ",;\t")
+def test_client_table_as_a_spreadsheet_saves_it(tmp_path, separator):
+    path = tmp_path / "clients.csv"
+    text = f"\ufeffLFDI,Kind,Home\r\n,,\r\n{CLIENT.lower()}, Device ,1 Mill Road\r\n"
+    path.write_text(text.replace(",", separator))
+    if separator == ",":
+        assert read_client_table(path) == {CLIENT: ClientAccess(False, {"1 Mill Road"})}
+    else:
+        with pytest.raises(InputError, match="comma-separated header"):
+            read_client_table(path)

@@ -1,0 +1,54 @@
+import asyncio
+import ssl
+from contextlib import closing
+
+import aiohttp
+import pytest
+
+from cellvpp.deployment.certificates import create_authority, extract_certificate, issue_certificate
+from cellvpp.gateways.csip_aus.server import MAX_BODY_BYTES, HttpServer, create_tls_context
+from cellvpp.gateways.csip_aus.trial import issue_client_certificate
+from tests.gateways.csip_aus.support import Gateway
+
+GET_TIME = ("GET", "/tm", None)
+
+
+async def fetch_statuses(directory, requests, is_listed=True, is_trusted=True):
+    authority = create_authority("test")
+    lfdi, pem = issue_client_certificate(authority if is_trusted else create_authority("test"))
+    (directory / "client.pem").write_bytes(pem)
+    (directory / "ca.pem").write_bytes(extract_certificate(authority))
+    (directory / "server.pem").write_bytes(issue_certificate(authority, "server", "127.0.0.1"))
+    client_tls = ssl.create_default_context(cafile=directory / "ca.pem")
+    client_tls.set_ciphers("ECDHE-ECDSA-AES128-CCM8:@SECLEVEL=0")
+    client_tls.load_cert_chain(directory / "client.pem")
+    http = HttpServer(Gateway(directory, [lfdi] * is_listed).resources, clock=lambda: 0.0)
+    tls, statuses = create_tls_context(directory / "server.pem", directory / "ca.pem"), []
+    with closing(await http.listen("127.0.0.1", 0, tls)) as server:
+        url = f"https://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        async with aiohttp.ClientSession(url) as session:
+            for method, path, body in requests:
+                async with session.request(method, path, data=body, ssl=client_tls) as response:
+                    statuses.append(response.status)
+    return statuses
+
+
+@pytest.mark.parametrize(
+    ("requests", "expected_statuses"),
+    [
+        ([GET_TIME] * 201, [200] * 200 + [429]),
+        ([("POST", "/mup", b" " * (MAX_BODY_BYTES + 1)), GET_TIME], [413, 200]),
+        ([("GET", "/edev?s=-1", None), ("GET", "/%00", None)], [400, 404]),
+    ],
+)
+def test_request_limits(tmp_path, requests, expected_statuses):
+    assert asyncio.run(fetch_statuses(tmp_path, requests)) == expected_statuses
+
+
+def test_unlisted_client_is_forbidden(tmp_path):
+    assert asyncio.run(fetch_statuses(tmp_path, [GET_TIME], is_listed=False)) == [403]
+
+
+def test_certificate_of_another_authority_cannot_connect(tmp_path):
+    with pytest.raises(aiohttp.ClientConnectionError):
+        asyncio.run(fetch_statuses(tmp_path, [GET_TIME], is_trusted=False))
