@@ -22,6 +22,7 @@ from cellvpp.deployment.certificates import create_authority, extract_certificat
 from cellvpp.gateways.csip_aus.resources import Reply, Request
 from cellvpp.gateways.csip_aus.server import HttpServer, create_tls_context
 from cellvpp.gateways.csip_aus.trial import issue_client_certificate
+from cellvpp.runtime.process.tuning import tune_interpreter
 from cellvpp.runtime.transport.sockets import LOOPBACK_ADDRESS
 from tests.gateways.csip_aus.support import Gateway, encode_readings, encode_response
 
@@ -101,6 +102,7 @@ async def measure_polls(directory: Path, pool: ProcessPoolExecutor) -> None:
     tls = create_tls_context(directory / "server.pem", directory / "ca.pem")
     # The rate limiter's clock is accelerated too.
     http = HttpServer(_AcceleratedResources(gateway), lambda: 1e4 * time.monotonic())
+    tune_interpreter()
     with closing(await http.listen(LOOPBACK_ADDRESS, 0, tls)) as server:
         port = server.sockets[0].getsockname()[1]
         for reconnects, reports in [(True, False), (False, False), (True, True), (False, True)]:

@@ -53,5 +53,6 @@ def add_test_client(
 ) -> None:
     """Write test certificates and a py20305 configuration for the next home without a client."""
     directory = GatewayDirectory(ClusterDirectory(host_path), gateway_id)
-    home_name, config_file = create_test_client(directory, port)
-    typer.echo(f"Added a client for {home_name}. Run it with: py20305 --config {config_file}")
+    home, config_file = create_test_client(directory, port)
+    typer.echo(f"Added a client for {home.name} (id {home.id}).")
+    typer.echo(f"Next: py20305 --config {config_file}")

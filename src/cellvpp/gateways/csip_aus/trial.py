@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 
 from cellvpp.deployment.certificates import create_authority, extract_certificate, issue_certificate
-from cellvpp.deployment.external_homes import list_external_homes
+from cellvpp.deployment.external_homes import ExternalHome, list_external_homes
 from cellvpp.deployment.files import write_file_atomically
 from cellvpp.errors import InputError
 from cellvpp.gateways.csip_aus.access import CLIENT_COLUMNS, compute_lfdi, read_client_table
@@ -21,8 +21,8 @@ def issue_client_certificate(authority: bytes) -> tuple[str, bytes]:
     return compute_lfdi(ssl.PEM_cert_to_DER_cert(extract_certificate(pem).decode())), pem
 
 
-def create_test_client(directory: GatewayDirectory, port: int) -> tuple[str, Path]:
-    """Add a client for the first home without one. Return the home's name and the client's file."""
+def create_test_client(directory: GatewayDirectory, port: int) -> tuple[ExternalHome, Path]:
+    """Add a client for the first home without one. Return that home and the client's file."""
     authority = _load_authority(directory)
     clients = read_client_table(directory.client_table).values()
     assigned_names = {name for access in clients for name in access.home_names}
@@ -55,7 +55,7 @@ def create_test_client(directory: GatewayDirectory, port: int) -> tuple[str, Pat
     write_file_atomically(config_file, msgspec.json.format(msgspec.json.encode(config)))
     with directory.client_table.open("a", encoding="utf-8", newline="") as file:
         csv.writer(file).writerow([lfdi, "device", home.name])
-    return home.name, config_file
+    return home, config_file
 
 
 def _load_authority(directory: GatewayDirectory) -> bytes:
