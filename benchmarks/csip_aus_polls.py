@@ -57,7 +57,7 @@ async def _run_client(port: int, key_file: Path, reconnects: bool, reports: bool
             await send_request("rsp", encode_response(lfdi, mrid, status=2))
             await send_request("mup/01", encode_readings(lfdi, export_w=1000))
         poll_count += 1
-        if reconnects:
+        if reconnects and time.monotonic() < deadline_s:
             writer.close()
             reader, writer = await asyncio.open_connection(LOOPBACK_ADDRESS, port, ssl=tls)
     writer.close()

@@ -169,7 +169,6 @@ def test_dispatch_is_confirmed_as_zero_and_the_cap_is_metered(gateway):
     gateway.send_response()
     gateway.now_s += 300
     gateway.send_reading(3000)
-    gateway.now_s += 300
     gateway.send_lease(2, export_w=4000, generation_cap_w=1000)
     gateway.send_response()
     gateway.now_s += 300

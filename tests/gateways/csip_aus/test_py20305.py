@@ -56,7 +56,9 @@ def test_client_follows_its_lease_through_a_failover_and_lapses_with_the_gateway
         gateway = stack.enter_context(start_process(gateway_command, stderr=subprocess.PIPE))
         assert b"started" in gateway.stderr.readline()
         stack.enter_context(
-            start_process(client_command, stdout=stack.enter_context(log.open("w")))
+            start_process(
+                client_command, stdout=stack.enter_context(log.open("w")), stderr=subprocess.STDOUT
+            )
         )
 
         block_until(lambda: any(limit_w for _, limit_w in read_limits(log, "export")), timeout_s=60)
@@ -73,6 +75,8 @@ def test_client_follows_its_lease_through_a_failover_and_lapses_with_the_gateway
         assert get_json(home_path)["lease"]["epoch"] > home["lease"]["epoch"]
         limits = read_limits(log, "export")
         assert min(limit_w for applied_s, limit_w in limits if applied_s > failover_s) > default_w
+
+        assert "HTTP 4" not in log.read_text()
 
         gateway.kill()
         lapsed_s, limit_w = wait_for_limits(1)

@@ -6,7 +6,7 @@ import aiohttp
 import pytest
 
 from cellvpp.deployment.certificates import create_authority, extract_certificate, issue_certificate
-from cellvpp.gateways.csip_aus.server import MAX_BODY_BYTES, HttpServer, create_tls_context
+from cellvpp.gateways.csip_aus.server import MAX_REQUEST_BYTES, HttpServer, create_tls_context
 from cellvpp.gateways.csip_aus.trial import issue_client_certificate
 from tests.gateways.csip_aus.support import Gateway
 
@@ -37,7 +37,7 @@ async def fetch_statuses(directory, requests, is_listed=True, is_trusted=True):
     ("requests", "expected_statuses"),
     [
         ([GET_TIME] * 201, [200] * 200 + [429]),
-        ([("POST", "/mup", b" " * (MAX_BODY_BYTES + 1)), GET_TIME], [413, 200]),
+        ([("POST", "/mup", b" " * (MAX_REQUEST_BYTES + 1)), GET_TIME], [413, 200]),
         ([("GET", "/edev?s=-1", None), ("GET", "/%00", None)], [400, 404]),
     ],
 )

@@ -5,6 +5,7 @@ import secrets
 from dataclasses import dataclass, field
 from typing import Final, NamedTuple
 
+import numpy as np
 from envoy_schema.server.schema.sep2.event import EventStatusType
 
 from cellvpp.arrays import UNKNOWN
@@ -98,7 +99,9 @@ class ControlIssuer:
         control.started_s = min(control.started_s, now_s)
         if control.status == EventStatusType.Active and control.started_s == now_s:
             row = self._homes.rows[home : home + 1]
-            row["started_s"], row["previous_limits_w"] = now_s, get_followed_limits_w(row, now_s)
+            # A home's first control arrives with its first default. Until then its limits were 0.
+            previous_w = np.minimum(get_followed_limits_w(row, now_s), row["started_limits_w"])
+            row["started_s"], row["previous_limits_w"] = now_s, previous_w
             row["started_expiry_s"] = control.end_time - self.unix_offset_s
             row["started_limits_w"] = control.limits
 

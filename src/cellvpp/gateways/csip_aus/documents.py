@@ -7,9 +7,12 @@ templates instead, for speed (journal/csip-aus-gateway.md), and contain no text 
 from collections.abc import Sequence
 from typing import Final, TypeVar
 
+from envoy_schema.server.schema.sep2 import der
 from envoy_schema.server.schema.sep2.base import BaseXmlModelWithNS, nsmap
+from envoy_schema.server.schema.sep2.primitive_types import HexBinary8
 from lxml import etree
 from pydantic import ValidationError
+from pydantic_xml import element
 from pydantic_xml.errors import ParsingError
 
 from cellvpp.arrays import UNKNOWN
@@ -21,6 +24,12 @@ _Document = TypeVar("_Document", bound=BaseXmlModelWithNS)
 _PARSER: Final = etree.XMLParser(resolve_entities=False, remove_comments=True, remove_pis=True)
 _NAMESPACES: Final = f'xmlns="{nsmap[""]}" xmlns:csipaus="{nsmap["csipaus"]}"'
 _MAX_POWER_VALUE: Final = 2**15 - 1
+
+
+class DERCapability(der.DERCapability):
+    """Accepts a document without the CSIP-AUS extension, as py20305 0.16 sends it."""
+
+    doeModesSupported: HexBinary8 = element(ns="csipaus", default="00")  # noqa: N815
 
 
 def parse_document(body: bytes, *document_types: type[_Document]) -> _Document:

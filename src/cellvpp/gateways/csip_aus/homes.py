@@ -25,7 +25,7 @@ _COLUMNS: Final[dict[str, Any]] = {
     "contact_s": -np.inf,
     "served_default_w": np.zeros(2, np.int32),
     "started_expiry_s": -np.inf,
-    "started_limits_w": np.full(4, UNKNOWN, np.int32),
+    "started_limits_w": np.array([0, 0, UNKNOWN, UNKNOWN], np.int32),
     "started_s": -np.inf,
     "previous_limits_w": np.full(4, UNKNOWN, np.int32),  # in force until `started_s`
     "settled_id": np.int64(0),

@@ -15,6 +15,7 @@ from envoy_schema.server.schema.sep2.identification import Link, ListLink
 from cellvpp.gateways.csip_aus import discovery
 from cellvpp.gateways.csip_aus.controls import Control, ControlIssuer
 from cellvpp.gateways.csip_aus.documents import (
+    DERCapability,
     ProgramRenderer,
     parse_document,
     render_document,
@@ -44,7 +45,7 @@ _POLLED_RESOURCES: Final = (
 )
 _DER_DOCUMENTS: Final[dict[str, type[BaseXmlModelWithNS]]] = {
     "availability": der.DERAvailability,
-    "capability": der.DERCapability,
+    "capability": DERCapability,
     "settings": der.DERSettings,
     "status": der.DERStatus,
 }

@@ -1,12 +1,15 @@
 """HTTPS for the clients: authentication, and the limits on size and rate."""
 
 import asyncio
+import logging
 import ssl
+from functools import lru_cache
 from http import HTTPStatus
 from pathlib import Path
-from typing import Final
+from typing import Final, cast
+from urllib.parse import parse_qsl
 
-from aiohttp import web
+import httptools
 from envoy_schema.server.schema.sep2.error import ErrorResponse
 from envoy_schema.server.schema.sep2.types import ReasonCodeType
 
@@ -18,13 +21,18 @@ from cellvpp.gateways.csip_aus.resources import Reply, Request, Resources
 from cellvpp.runtime.clock import Clock, read_monotonic_s
 from cellvpp.runtime.transport.rate_limiter import RateLimiter
 
-MAX_BODY_BYTES: Final = 128 * 1024
+MAX_REQUEST_BYTES: Final = 128 * 1024
 MAX_PAGE_LENGTH: Final = 255
 REQUESTS_PER_HOME_PER_S: Final = 4
 BURST_S: Final = 50
-BODY_TIMEOUT_S: Final = 30
+HANDSHAKE_TIMEOUT_S: Final = 15
+IDLE_TIMEOUT_S: Final = 15  # a connection closes after one to two times this without a request
 _CIPHERS: Final = "ECDHE+ECDSA+AESGCM:ECDHE-ECDSA-AES128-CCM8"
 _MAX_MESSAGE_LENGTH: Final = 192
+_STATUS_LINES: Final = {status: f"HTTP/1.1 {status:d} {status.phrase}\r\n" for status in HTTPStatus}
+_CLOSING_STATUSES: Final = (HTTPStatus.FORBIDDEN, HTTPStatus.TOO_MANY_REQUESTS)
+
+_logger = logging.getLogger(__name__)
 
 
 def create_tls_context(certificate_file: Path, authority_file: Path) -> ssl.SSLContext:
@@ -50,39 +58,20 @@ class HttpServer:
         self._limiters: dict[tuple[str, int], RateLimiter] = {}  # by client and rate
 
     async def listen(self, address: str, port: int, tls: ssl.SSLContext) -> asyncio.Server:
-        factory = web.Server(self._handle_request, access_log=None, auto_decompress=False)
         try:
             return await asyncio.get_running_loop().create_server(
-                factory, address, port, ssl=tls, backlog=1024
+                lambda: _Connection(self),
+                address,
+                port,
+                ssl=tls,
+                backlog=1024,
+                ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
             )
         except OSError as error:
             raise InputError(f"cannot listen on {address}:{port}: {error.strerror}") from error
 
-    async def _handle_request(self, request: web.BaseRequest) -> web.Response:
-        try:
-            client = self._admit_client(request)
-            body = await _read_body(request) if request.body_exists else b""
-            reply = self._resources.handle_request(
-                request.method,
-                request.path,
-                Request(client, self._clock(), body, *_parse_page(request)),
-            )
-        except RequestError as error:
-            document = ErrorResponse(
-                reasonCode=ReasonCodeType.invalid_request_values,
-                message=str(error)[:_MAX_MESSAGE_LENGTH].encode("unicode_escape").decode(),
-            )
-            reply = Reply(render_document(document), error.status)
-        headers = {"Content-Type": "application/sep+xml"}
-        if reply.location:
-            headers["Location"] = reply.location
-        return web.Response(body=reply.body.encode(), status=reply.status, headers=headers)
-
-    def _admit_client(self, request: web.BaseRequest) -> str:
-        """Return the LFDI of the client's certificate, if it is listed and within its rate."""
-        if (connection := request.get_extra_info("ssl_object")) is None:
-            raise RequestError("the connection is closed")
-        client = compute_lfdi(connection.getpeercert(binary_form=True))
+    def handle_request(self, client: str, method: str, target: str, body: bytes) -> Reply:
+        """Raise `RequestError` unless the LFDI `client` is listed and within its rate limit."""
         if (access := self._resources.registry.access.get(client)) is None:
             raise RequestError(f"LFDI {client} is not in the client table", HTTPStatus.FORBIDDEN)
         rate_per_s = REQUESTS_PER_HOME_PER_S * len(access.home_names)
@@ -92,24 +81,107 @@ class HttpServer:
         if not limiter.try_acquire():
             message = f"the limit is {rate_per_s} requests a second"
             raise RequestError(message, HTTPStatus.TOO_MANY_REQUESTS)
-        return client
+        path, _, query = target.partition("?")
+        request = Request(client, self._clock(), body, *_parse_page(query))
+        return self._resources.handle_request(method, path, request)
 
 
-async def _read_body(request: web.BaseRequest) -> bytes:
-    try:
-        async with asyncio.timeout(BODY_TIMEOUT_S):
-            return await request.clone(client_max_size=MAX_BODY_BYTES).read()
-    except web.HTTPRequestEntityTooLarge:
-        message = f"the body exceeds {MAX_BODY_BYTES} bytes"
-        raise RequestError(message, HTTPStatus.REQUEST_ENTITY_TOO_LARGE) from None
-    except (TimeoutError, ConnectionError):
-        message = f"the body did not arrive within {BODY_TIMEOUT_S} s"
-        raise RequestError(message, HTTPStatus.REQUEST_TIMEOUT) from None
+class _Connection(asyncio.Protocol):
+    """One HTTP/1.1 connection. `httptools` calls its `on_*` methods.
+
+    It replaces aiohttp's server for speed; journal/csip-aus-gateway.md has the figures.
+    """
+
+    def __init__(self, server: HttpServer) -> None:
+        self._server = server
+        self._parser = httptools.HttpRequestParser(self)
+        self._target, self._body = b"", bytearray()
+        self._received_bytes = 0  # since the last complete request
+        self._is_active = True  # a request was completed since the last timeout check
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        certificate = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
+        self._client = compute_lfdi(certificate)
+        self._close_if_idle()
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self._timer.cancel()
+        del self._parser  # a reference cycle would keep the transport's buffers allocated
+
+    def pause_writing(self) -> None:
+        self._transport.pause_reading()
+
+    def resume_writing(self) -> None:
+        self._transport.resume_reading()
+
+    def data_received(self, data: bytes) -> None:
+        self._received_bytes += len(data)
+        if self._received_bytes > MAX_REQUEST_BYTES:
+            message = f"the request exceeds {MAX_REQUEST_BYTES} bytes"
+            self._send_reply(_create_error(message, HTTPStatus.REQUEST_ENTITY_TOO_LARGE))
+            return
+        try:
+            self._parser.feed_data(data)
+        except httptools.HttpParserCallbackError as error:
+            _logger.error("request failed", extra={"reason": repr(error.__context__)})
+            self._send_reply(Reply(status=HTTPStatus.INTERNAL_SERVER_ERROR))
+        except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
+            self._send_reply(_create_error(f"invalid HTTP: {error}", HTTPStatus.BAD_REQUEST))
+
+    def on_url(self, fragment: bytes) -> None:
+        self._target += fragment
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        if value == b"100-continue" and name.lower() == b"expect":
+            self._transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+
+    def on_body(self, fragment: bytes) -> None:
+        self._body += fragment
+
+    def on_message_complete(self) -> None:
+        method, target = self._parser.get_method().decode(), self._target.decode("latin-1")
+        try:
+            reply = self._server.handle_request(self._client, method, target, bytes(self._body))
+        except RequestError as error:
+            reply = _create_error(str(error), error.status)
+        self._target, self._body = b"", bytearray()
+        self._received_bytes, self._is_active = 0, True
+        is_admitted = reply.status not in _CLOSING_STATUSES
+        self._send_reply(reply, keeps_alive=is_admitted and self._parser.should_keep_alive())
+
+    def _send_reply(self, reply: Reply, keeps_alive: bool = False) -> None:
+        if self._transport.is_closing():
+            return
+        body, head = reply.body.encode(), _STATUS_LINES[reply.status]
+        if body or reply.status != HTTPStatus.NO_CONTENT:
+            head += f"Content-Type: application/sep+xml\r\nContent-Length: {len(body)}\r\n"
+        if reply.location:
+            head += f"Location: {reply.location}\r\n"
+        head += "\r\n" if keeps_alive else "Connection: close\r\n\r\n"
+        self._transport.write(head.encode() + body)
+        if not keeps_alive:
+            self._transport.close()
+
+    def _close_if_idle(self) -> None:
+        if self._is_active:
+            self._is_active = False
+            self._timer = asyncio.get_running_loop().call_later(IDLE_TIMEOUT_S, self._close_if_idle)
+        else:
+            self._transport.abort()
 
 
-def _parse_page(request: web.BaseRequest) -> tuple[int, int]:
+def _create_error(message: str, status: HTTPStatus) -> Reply:
+    text = message.encode("unicode_escape")[:_MAX_MESSAGE_LENGTH].decode()
+    document = ErrorResponse(reasonCode=ReasonCodeType.invalid_request_values, message=text)
+    return Reply(render_document(document), status)
+
+
+@lru_cache(maxsize=64)
+def _parse_page(query: str) -> tuple[int, int]:
     """Return the start index and the length of the requested page."""
-    start, limit = request.query.get("s", "0"), request.query.get("l", "1")
+    parameters = dict(parse_qsl(query))
+    start, limit = parameters.get("s", "0"), parameters.get("l", "1")
     if not (start.isdecimal() and limit.isdecimal() and max(len(start), len(limit)) <= 10):
         raise RequestError(f"s and l must be unsigned integers, not {start!r} and {limit!r}")
     return int(start), min(int(limit), MAX_PAGE_LENGTH)

@@ -40,7 +40,7 @@ def create_test_client(directory: GatewayDirectory, port: int) -> tuple[External
         "init_kwargs": {"solar_w": home.solar_w},
     }
     config = {
-        "server": {"url": f"https://{LOOPBACK_ADDRESS}:{port}", "server_2018_compat": True},
+        "server": {"url": f"https://{LOOPBACK_ADDRESS}:{port}"},
         "tls": {
             "client_cert": key_file.name,
             "client_key": key_file.name,
