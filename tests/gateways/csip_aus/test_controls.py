@@ -3,6 +3,7 @@ import random
 import numpy as np
 import pytest
 
+from cellvpp.arrays import UNKNOWN
 from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.protocol.gateway_frames import LAPSED, LEASED, NO_ANSWER, OFFLINE, Setpoints
 from cellvpp.protocol.timing import Timing
@@ -51,17 +52,28 @@ def test_envelope_and_caps_are_one_control_rounded_down(gateway):
     assert [limit.value for limit in limits] == [1500, 700, 0]
 
 
-@pytest.mark.parametrize(
-    ("replacement", "expected_status"),
-    [({"generation_cap_w": 9}, 4), ({"generation_cap_w": 9, "duration_s": 100}, 2), ({}, 2)],
-)
+def test_absent_cap_is_sent_as_one_that_cannot_bind(gateway):
+    gateway.send_lease(1, export_w=4000)
+    for control in (gateway.get_default(), gateway.list_controls()[0]):
+        for cap in (control.DERControlBase_.opModGenLimW, control.DERControlBase_.opModLoadLimW):
+            assert cap.value * 10**cap.multiplier == 1_000_000
+
+
+def test_home_without_a_reading_asks_for_its_rating_and_offers_nothing(gateway):
+    gateway.send_lease(1, export_w=4000)
+    gateway.send_response()
+    telemetry = gateway.get_telemetry()
+    assert (telemetry.preferred_w[0], telemetry.minimum_w[0]) == (5000, UNKNOWN)
+
+
+@pytest.mark.parametrize(("duration_s", "expected_status"), [(660, 4), (100, 2)])
 def test_control_is_cancelled_unless_its_replacement_covers_it(
-    gateway, replacement, expected_status
+    gateway, duration_s, expected_status
 ):
     gateway.send_lease(1, export_w=4000, generation_cap_w=700)
     gateway.list_controls()
     gateway.now_s += 300
-    gateway.send_lease(2, export_w=1000, **replacement)
+    gateway.send_lease(2, export_w=1000, duration_s=duration_s)
     statuses = [control.EventStatus_.currentStatus for control in gateway.list_controls()]
     assert statuses == [1, expected_status]
 

@@ -134,11 +134,7 @@ class ControlIssuer:
         if controls and (previous := controls[-1]).status == EventStatusType.Active:
             if (previous.limits, previous.end_time) == (limits, end_time):
                 return
-            # Supersession applies only to the interval and the limits that both controls have.
-            is_covered = end_time >= previous.end_time and all(
-                new != UNKNOWN or old == UNKNOWN
-                for new, old in zip(limits, previous.limits, strict=True)
-            )
+            is_covered = end_time >= previous.end_time  # otherwise a client might resume it
             previous.status_time = now
             previous.status = (
                 EventStatusType.Superseded if is_covered else EventStatusType.Cancelled

@@ -15,7 +15,7 @@ from pydantic import ValidationError
 from pydantic_xml import element
 from pydantic_xml.errors import ParsingError
 
-from cellvpp.arrays import UNKNOWN
+from cellvpp.arrays import MAX_HOME_POWER_W, UNKNOWN
 from cellvpp.gateways.csip_aus.controls import Control, Limits
 from cellvpp.gateways.csip_aus.errors import RequestError
 
@@ -109,11 +109,13 @@ def render_list(
 
 
 def _render_limits(limits: Limits) -> str:
+    """An absent cap is sent as one that cannot bind, because py20305 keeps an omitted cap."""
+    generation_w, load_w = [MAX_HOME_POWER_W if cap_w == UNKNOWN else cap_w for cap_w in limits[2:]]
     return (
         f"<DERControlBase>{_render_power('opModImpLimW', limits.import_w)}"
         f"{_render_power('opModExpLimW', limits.export_w)}"
-        f"{_render_power('opModGenLimW', limits.generation_w)}"
-        f"{_render_power('opModLoadLimW', limits.load_w)}</DERControlBase>"
+        f"{_render_power('opModGenLimW', generation_w)}"
+        f"{_render_power('opModLoadLimW', load_w)}</DERControlBase>"
     )
 
 

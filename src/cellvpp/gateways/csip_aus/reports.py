@@ -77,6 +77,7 @@ class ShardReport:
         preferred_w[EV_CHARGER] = self._estimate_charging_w(measured_w[EV_CHARGER])
         preferred_w = preferred_w[register.devices]
         settled_id = rows["settled_id"] * (rows["shard"] == register.frame.shard)
+        offered_w = np.where(np.isnan(measured_w[register.devices]), np.nan, preferred_w)
         no_energy_wh = np.zeros(register.lengths["cells"], np.int32)
         return Telemetry(
             *register.header,
@@ -90,8 +91,8 @@ class ShardReport:
             load_w=_encode_values(self._load_w),
             voltage_mpu=_encode_values(1000 * rows["voltage_v"] / nominal_v),
             preferred_w=_encode_values(preferred_w),
-            minimum_w=_encode_values(np.minimum(preferred_w, 0)),
-            maximum_w=_encode_values(np.maximum(preferred_w, 0)),
+            minimum_w=_encode_values(np.minimum(offered_w, 0)),
+            maximum_w=_encode_values(np.maximum(offered_w, 0)),
             stored_wh=no_energy_wh,
             storable_wh=no_energy_wh,
             reading_age_ms=_encode_values(self._age_ms),
@@ -139,12 +140,13 @@ class ShardReport:
     def _update_available_w(self) -> Float64Array:
         """Estimate the solar power without curtailment, which no client reports.
 
-        At the generation cap it is the previous estimate. At the export limit it is the rating.
+        At the generation cap it is the previous estimate. At the export limit, or without a
+        reading, it is the rating.
         """
         export_limit_w, _, generation_cap_w, _ = self._limits_w - POWER_TOLERANCE_W
-        is_starting = np.isnan(self._solar_w) & ~self._is_leased
+        is_unknown = np.isnan(self._solar_w)
         available_w: Float64Array = np.select(
-            [self._solar_w >= generation_cap_w, (self._site_w >= export_limit_w) | is_starting],
+            [self._solar_w >= generation_cap_w, (self._site_w >= export_limit_w) | is_unknown],
             [np.fmax(self._rows["available_w"], self._solar_w), self._register.frame.solar_w],
             self._solar_w,
         )
