@@ -105,11 +105,7 @@ def list_nodes(hosts: Sequence[Host], first_id: int = 0) -> tuple[NodeConfig, ..
 
 
 def create_cluster_config(
-    spec: ClusterSpec,
-    hosts: Sequence[Host],
-    tls: bool,
-    store: DirectoryStore,
-    external_home_count: int = 0,
+    spec: ClusterSpec, hosts: Sequence[Host], tls: bool, store: DirectoryStore
 ) -> ClusterConfig:
     """Compile the prepared grid of `spec` into `store`, and place its groups on `hosts`."""
     nodes = list_nodes(hosts)
@@ -123,8 +119,8 @@ def create_cluster_config(
     gateways = _list_gateways(hosts, shards)
     head_sites = _list_head_sites(hosts, shards, gateways)
     placement = place_groups(shards, nodes, spec.replicas, spec.separate_heads, head_sites)
-    if external_home_count:
-        source = ExternalHomesGrid(source, external_home_count, len(gateways))
+    if spec.external_home_count:
+        source = ExternalHomesGrid(source, spec.external_home_count, len(gateways))
         gateways += (GatewayConfig(len(gateways), 0, 0, hosts[0].name, is_external=True),)
     config = ClusterConfig(
         cluster_id=secrets.token_hex(16),

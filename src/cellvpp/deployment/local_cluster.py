@@ -21,7 +21,6 @@ def prepare_local_cluster(
     site_count: int = 1,
     api_port: int | None = None,
     keeps_grid: bool = False,
-    external_home_count: int = 0,
 ) -> Iterator[ClusterConfig]:
     """Create or resume a cluster, and hold its directory and ports until the context exits.
 
@@ -54,13 +53,7 @@ def prepare_local_cluster(
             else:
                 hosts = [create_host(index) for index in range(node_count)]
                 resources.enter_context(directory.lock())
-                config = create_cluster_config(
-                    spec,
-                    hosts,
-                    tls=False,
-                    store=directory.store,
-                    external_home_count=external_home_count,
-                )
+                config = create_cluster_config(spec, hosts, tls=False, store=directory.store)
                 directory.save_tokens(generate_tokens())
                 directory.save_config(config)
         yield directory.load_config()

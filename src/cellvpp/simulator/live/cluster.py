@@ -7,6 +7,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Final
 
+from msgspec.structs import replace
+
 from cellvpp.api.client import Client
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.external_homes import list_external_homes
@@ -72,16 +74,10 @@ async def launch_cluster(
         isinstance(event, KillNode) and event.discard_unsynced for event in scenario.events
     )
     async with AsyncExitStack() as resources:
-        spec = scenario.create_cluster_spec()
+        spec = replace(scenario.create_cluster_spec(), external_home_count=plan.external_home_count)
         config = resources.enter_context(
             prepare_local_cluster(
-                directory,
-                spec,
-                *counts,
-                scenario.cluster.sites,
-                plan.api_port,
-                plan.keeps_grid,
-                plan.external_home_count,
+                directory, spec, *counts, scenario.cluster.sites, plan.api_port, plan.keeps_grid
             )
         )
         directory.client_file.unlink(missing_ok=True)
