@@ -181,8 +181,6 @@ def test_later_compiler_refuses_old_coefficients_and_recompiles_the_grid(village
     assert get_ids_by_name(second, store) == get_ids_by_name(first, store)
 
 
-def test_polled_home_needs_the_timing_of_its_class(village, tmp_path):
+def test_polled_home_gets_the_default_timing_of_its_class(village, tmp_path):
     source = import_tables(tmp_path, lease_class={"ash": "polled"})
-    with pytest.raises(InputError, match=r"polled for 1 of the homes.*\[timing.polled\]"):
-        compile_change(*village, source)
-    assert compile_change(*village, source, timing=Timing(polled=LeaseClass())).timing.polled
+    assert compile_change(*village, source).timing.polled == LeaseClass()

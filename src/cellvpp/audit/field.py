@@ -66,6 +66,7 @@ class FieldAudit:
             lambda: PowerFlow(self._corners.grid, change_pu=TOLERANCE_PU)
         )
         self._feeder_home_start = grid.lv.connection_start[grid.mv.connection_start]
+        self._model_default_w = _sum_by_feeder(state.default_w, self._feeder_home_start)
         self._slices = split_into_slices(grid)
         self._previous_held_w = np.full_like(state.held_w, -1)
         self._held_sums_w = np.full((2, grid.feeder_count), -1)
@@ -143,6 +144,7 @@ class FieldAudit:
             return
         mv, self._rating_factor = self._grid.mv, rating_factor
         exit_va = mv.rating_va * (mv.parent < 0) * mv.resistance_pu.shape[1]
+        stored_default_w = _sum_by_feeder(self._state.default_w, self._feeder_home_start)
         rating_w = np.add.reduceat(exit_va, mv.bus_start[:-1], dtype=np.float64)
         self._recorder.append(
             records.FeederRatings(
@@ -150,7 +152,7 @@ class FieldAudit:
                 first_feeder=self._grid.first_feeder,
                 rating_w=np.where(self._limits.thermal_limits, rating_w, np.inf),
                 rating_factor=rating_factor,
-                default_w=_sum_by_feeder(self._state.default_w, self._feeder_home_start),
+                default_w=np.maximum(stored_default_w, self._model_default_w),
             )
         )
 
@@ -173,7 +175,7 @@ class FieldAudit:
         self._recorder.append(
             records.FeederSample(
                 *self._recorder.create_header(),
-                feeder=int(self._grid.first_feeder + feeder),
+                feeder=self._grid.ids.feeders[feeder],
                 is_leased=state.is_leased[homes].copy(),
                 limits_w=state.held_w[:, homes].copy(),
                 load_w=powers.load_w[homes].copy(),
@@ -196,12 +198,12 @@ class FieldAudit:
         self._recorder.append(
             records.CellSummary(
                 *self._recorder.create_header(),
-                first_cell=grid.first_cell,
+                cells=_label_cells(grid),
                 voltage_min_pu=self._steps.network.voltages.minimum_pu.copy(),
                 voltage_max_pu=self._steps.network.voltages.maximum_pu.copy(),
                 solar_available_wh=np.add.reduceat(meter.available_wh, starts, dtype=np.float64),
                 curtailed_wh=np.add.reduceat(meter.curtailed_wh, starts, dtype=np.float64),
-                most_curtailed_home=homes + np.int32(grid.first_home),
+                most_curtailed_home=grid.ids.homes.select_ids(homes),
                 most_curtailed_wh=meter.curtailed_wh[homes],
                 binding_element=find_binding_elements(grid, self._limits, solution, get_bus_name),
                 curtailment_histogram=meter.compute_histogram(),
@@ -244,6 +246,17 @@ class FieldAudit:
         if count:
             header = self._recorder.create_header()
             self._recorder.append(records.Violation(*header, kind, count, detail))
+
+
+def _label_cells(grid: Grid) -> records.CellLabels:
+    feeders = np.arange(grid.feeder_count).repeat(np.diff(grid.mv.connection_start))
+    return records.CellLabels(
+        np.asarray(grid.ids.cells),
+        list(map(grid.get_cell_name, range(grid.cell_count))),
+        grid.ids.feeders.select_ids(feeders),
+        list(map(grid.get_feeder_name, feeders.tolist())),
+        np.diff(grid.lv.connection_start),
+    )
 
 
 @kernel

@@ -23,7 +23,7 @@ class ShardVersions:
         for time_s, record in sorted(shard_records, key=lambda item: item[0]):
             if isinstance(record, ModelSwitch):
                 version = record.model_version
-                self.feeder_ids[version] = np.asarray(record.ids.feeders)
+                self.feeder_ids[version] = record.feeder_ids
             elif isinstance(record, FeederRatings):
                 self.ratings.append((time_s, version, record))
             elif isinstance(record, HeldEnvelopes):

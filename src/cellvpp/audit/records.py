@@ -4,12 +4,11 @@ Each record covers one shard. `time_s` is scenario time: seconds since the first
 not positive before it. Indices are global, and export is positive.
 """
 
-from typing import Final, Literal
+from typing import Final, Literal, NamedTuple
 
 import msgspec
 
 from cellvpp.arrays import BoolArray, Float32Array, Float64Array, Int32Array, Int64Array
-from cellvpp.grid.ids import GridIds
 
 CURTAILMENT_BIN_COUNT: Final = 10
 CURTAILMENT_CAUSES: Final = ("network", "dispatch", "lapse")
@@ -113,10 +112,20 @@ class IntervalSample(ShardRecord, frozen=True):
     voltage_max_pu: float
 
 
+class CellLabels(NamedTuple):
+    """Who each cell of a shard is, in the model version of the record."""
+
+    ids: Int32Array
+    names: list[str]
+    feeder_ids: Int32Array
+    feeder_names: list[str]
+    home_counts: Int32Array
+
+
 class CellSummary(ShardRecord, frozen=True):
     """Totals since the start, of shape (cells,). A shard's newest record replaces older ones."""
 
-    first_cell: int
+    cells: CellLabels
     voltage_min_pu: Float32Array
     voltage_max_pu: Float32Array
     solar_available_wh: Float64Array
@@ -178,12 +187,10 @@ class TraceStep(ShardRecord, frozen=True):
 
 
 class ModelSwitch(ShardRecord, frozen=True):
-    """The true network has changed. The shard's later records have the positions of `ids`."""
+    """The true network has changed. The shard's later records are for these feeders."""
 
     model_version: int
-    ids: GridIds
-    cell_start: Int32Array  # (feeders + 1,)
-    home_start: Int32Array  # (cells + 1,)
+    feeder_ids: Int32Array
 
 
 FieldRecord = (

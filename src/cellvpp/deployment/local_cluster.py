@@ -3,6 +3,8 @@
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 
+from msgspec.structs import replace
+
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.cluster_file import ClusterConfig, ClusterSpec
 from cellvpp.deployment.hosts import Host, create_cluster_config, import_network
@@ -76,7 +78,11 @@ def _check_resumable(
     for setting, stored, requested in (
         ("grid", index.source_fingerprint, fingerprint),
         ("planning table", index.planning, spec.planning),
-        ("timing table", index.timing, spec.timing),
+        (
+            "timing table",
+            index.timing,
+            replace(spec.timing, polled=spec.timing.polled or index.timing.polled),
+        ),
         ("replica count", config.replicas, spec.replicas),
         ("node count", len(config.nodes), node_count),
         ("port", stored_port, api_port or stored_port),

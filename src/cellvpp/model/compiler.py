@@ -9,12 +9,12 @@ from msgspec.structs import replace
 
 from cellvpp.arrays import Int32Array
 from cellvpp.envelopes.planning import Planning
-from cellvpp.errors import InputError
 from cellvpp.grid.ids import ABSENT, AXES, create_ids
 from cellvpp.grid.model import Grid, Layout, accumulate_starts
 from cellvpp.grid.selection import concatenate_grids, expand_ranges, select_feeders
 from cellvpp.grid.source import GridSource
 from cellvpp.grid.stored import StoredGrid
+from cellvpp.leases.terms import LeaseClass
 from cellvpp.model.bundle import load_grid
 from cellvpp.model.directory import NameDirectory, merge_name_tables
 from cellvpp.model.index import COMPILER_VERSION, FIRST_VERSION, GatewayRange, ModelIndex, NextIds
@@ -50,7 +50,6 @@ def compile_model(
         version=FIRST_VERSION,
         source_fingerprint=source.fingerprint,
         planning=planning,
-        timing=timing,
         phase_count=source.phase_count,
         is_simulated=is_simulated,
         layout=layout,
@@ -144,17 +143,15 @@ def _collect_shards(
     store: ModelStore,
 ) -> dict[str, Any]:
     """Store the name directory, and return the fields of the index that follow from the jobs."""
-    if not timing.polled and (count := sum(result.polled_home_count for result in results)):
-        raise InputError(
-            f"lease_class is polled for {count:,} of the homes, so the scenario needs a "
-            "[timing.polled] table; an empty one gives the default durations"
-        )
+    if not timing.polled and any(result.polled_home_count for result in results):
+        timing = replace(timing, polled=LeaseClass())
     directory = NameDirectory(
         merge_name_tables([result.cell_names for result in results]),
         merge_name_tables([result.home_names for result in results]),
     )
     return {
         "compiler_version": COMPILER_VERSION,
+        "timing": timing,
         "shards": tuple(result.shard for result in results),
         "gateways": tuple(
             GatewayRange(gateway.id, gateway.first_cell, gateway.cell_count) for gateway in gateways

@@ -26,6 +26,8 @@ CELL_COLUMNS: Final = (
     "most_curtailed_home",
     "most_curtailed_kwh",
     "binding_element",
+    "cell_name",
+    "feeder_name",
 )
 
 
@@ -61,16 +63,14 @@ def _write_dispatches(path: Path, records: RunRecords, result: AuditResult) -> N
 
 
 def _write_cells(path: Path, records: RunRecords) -> None:
-    layout = records.topology.layout
     with path.open("w", newline="", encoding="utf-8") as file:
         writer = csv.writer(file)
         writer.writerow(CELL_COLUMNS)
         for part in list_cell_summaries(records):
-            cells = part.first_cell + np.arange(len(part.voltage_min_pu))
             columns = (
-                cells,
-                layout.cell_start.searchsorted(cells, side="right") - 1,
-                layout.home_start[cells + 1] - layout.home_start[cells],
+                part.cells.ids,
+                part.cells.feeder_ids,
+                part.cells.home_counts,
                 np.char.mod("%.5f", part.voltage_min_pu),
                 np.char.mod("%.5f", part.voltage_max_pu),
                 np.char.mod("%.4f", part.solar_available_wh / 1000),
@@ -78,5 +78,7 @@ def _write_cells(path: Path, records: RunRecords) -> None:
                 part.most_curtailed_home,
                 np.char.mod("%.4f", part.most_curtailed_wh / 1000),
                 map(escape_formula, part.binding_element),
+                map(escape_formula, part.cells.names),
+                map(escape_formula, part.cells.feeder_names),
             )
             writer.writerows(zip(*columns, strict=True))

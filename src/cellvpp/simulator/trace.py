@@ -37,14 +37,17 @@ def check_trace_size(home_count: int, duration_s: float, physics_step_s: float) 
 
 def write_trace(path: Path, records: RunRecords) -> None:
     """Write the rows in order of time, and then of home."""
-    names_by_shard = {
-        record.shard: [escape_formula(name) for name in record.names]
-        for record in records.list_field_records(HomeNames)
-    }
+    names_by_shard: dict[int, list[str]] = {}
+    steps = []
+    for _, record in sorted(records.field, key=lambda item: (item[1].shard, item[0])):
+        if isinstance(record, HomeNames):  # again after each change of the model
+            names_by_shard[record.shard] = [escape_formula(name) for name in record.names]
+        elif isinstance(record, TraceStep):
+            steps.append((record, names_by_shard[record.shard]))
     with path.open("w", newline="", encoding="utf-8") as file:
         writer = csv.writer(file)
         writer.writerow(COLUMNS)
-        for step in sorted(records.list_field_records(TraceStep), key=lambda step: step.row_time_s):
+        for step, names in sorted(steps, key=lambda item: item[0].row_time_s):
             powers = np.array(
                 [
                     step.load_w,
@@ -57,7 +60,7 @@ def write_trace(path: Path, records: RunRecords) -> None:
             writer.writerows(
                 zip(
                     repeat(str(step.row_time_s)),
-                    names_by_shard[step.shard],
+                    names,
                     *(np.rint(powers).astype(np.int32) / 1000).tolist(),
                     step.voltage_pu.astype(np.float64).round(5).tolist(),
                     strict=False,

@@ -83,15 +83,11 @@ class ShardSimulation:
 
     def take_over(self, predecessor: "ShardSimulation") -> None:
         """Continue the steps, samples and records of the previous model version."""
-        grid, scheduler = self.grid, self._scheduler
-        self._started_s = scheduler.now_s - scheduler.origin_s
+        self._started_s = self._scheduler.now_s - self._scheduler.origin_s
         self._step_due_s = predecessor._step_due_s
         self._skipped_step_count = predecessor._skipped_step_count
-        starts = grid.mv.connection_start, grid.lv.connection_start
-        version = self._settings.index.version
-        self._recorder.append(
-            ModelSwitch(*self._recorder.create_header(), version, grid.ids, *starts)
-        )
+        version, feeder_ids = self._settings.index.version, np.asarray(self.shard.feeders)
+        self._recorder.append(ModelSwitch(*self._recorder.create_header(), version, feeder_ids))
         self.homes.audit.repeat_records()
         self._apply_transition(self._started_s)
         self.homes.update_change_range()

@@ -11,6 +11,7 @@ from pathlib import Path
 from cellvpp.api import model_changes
 from cellvpp.api.client import Client
 from cellvpp.deployment.model_store import DirectoryStore
+from cellvpp.errors import InputError
 from cellvpp.model.index import load_index, save_index
 from cellvpp.runtime.audit_clock import AuditClock
 from cellvpp.simulator.live.waiting import retry_request, sleep_until
@@ -37,7 +38,11 @@ async def play_model_events(
             pool = ProcessPoolExecutor(1, multiprocessing.get_context("spawn"))
             job = pool.submit(_compile_event, event, active.digest, store, scenario.seed)
             pool.shutdown(wait=False)
-            index = load_index(store, await asyncio.wrap_future(job))
+            try:
+                index = load_index(store, await asyncio.wrap_future(job))
+            except InputError as error:
+                report_line(f"change refused: {error}")
+                continue
             report_line(f"version {index.version}: compiled")
             view = await retry_request(
                 partial(model_changes.start_change, client, active, index, store, event.options)
@@ -51,4 +56,7 @@ def _compile_event(event: ApplyModelEvent, digest: str, store: DirectoryStore, s
     # Imported here so that only the compiling process loads Numba and Polars.
     from cellvpp.simulator.model_edits import compile_event
 
-    return save_index(store, compile_event(event, load_index(store, digest), store, seed))
+    try:
+        return save_index(store, compile_event(event, load_index(store, digest), store, seed))
+    except InputError as error:
+        raise InputError(str(error)) from None  # a subclass may not survive the process boundary

@@ -1,5 +1,6 @@
 """Plays a scenario's `apply_model` events on a virtual cluster, as an operator would."""
 
+import itertools
 from collections import deque
 from collections.abc import Callable
 from functools import partial
@@ -7,8 +8,10 @@ from typing import Final
 
 import msgspec
 
+from cellvpp.api.model_changes import format_blocking_homes
+from cellvpp.errors import InputError
 from cellvpp.model.index import ModelIndex, load_index, save_index
-from cellvpp.protocol.model_change import ChangeView, ModelView
+from cellvpp.protocol.model_change import ModelView
 from cellvpp.protocol.requests import ApplyModel, GetModel, ModelRequest, Refusal, Response
 from cellvpp.simulator.model_events import ApplyModelEvent
 from cellvpp.simulator.virtual.cluster import VirtualCluster
@@ -30,12 +33,13 @@ def upload_model(cluster: VirtualCluster, index: ModelIndex) -> None:
 
 
 class ModelPlayer:
-    """Runs one change at a time. `results` has the last view of each finished one."""
+    """Runs one change at a time."""
 
     def __init__(self, cluster: VirtualCluster) -> None:
         self._cluster = cluster
         self._events: deque[ApplyModelEvent] = deque()
-        self.results: list[ChangeView] = []
+        self._request_numbers = itertools.count(1)
+        self.report_progress: Callable[[str], object] = cluster.environment.trace_fault
 
     @property
     def is_idle(self) -> bool:
@@ -55,23 +59,38 @@ class ModelPlayer:
         from cellvpp.simulator.model_edits import compile_event
 
         cluster, event, store = self._cluster, self._events[0], self._cluster.settings.store
-        index = compile_event(event, load_index(store, view.digest), store, cluster.scenario.seed)
+        try:
+            index = compile_event(
+                event, load_index(store, view.digest), store, cluster.scenario.seed
+            )
+        except InputError as error:
+            self._finish_change(view, "refused", str(error))
+            return
         cluster.environment.trace_fault(f"start of {event} as version {index.version}")
         upload_model(cluster, index)
-        request = ApplyModel(index.digest, f"model-{len(self.results)}", event.options)
+        request = ApplyModel(index.digest, f"model-{next(self._request_numbers)}", event.options)
         self._send_request(request, partial(self._follow_change, request))
 
     def _follow_change(self, request: ApplyModel, view: ModelView) -> None:
         """Repeating the request starts nothing, unless the dispatcher has lost its entries."""
-        if view.change and view.change.stage in ("active", "aborted"):
-            self._cluster.environment.counters[f"model change {view.change.stage}"] += 1
-            self.results.append(view.change)
-            self._events.popleft()
-            if self._events:
-                self._start_change(view)
+        if (change := view.change) and change.stage == "active":
+            self._finish_change(view, change.stage, f"version {change.version}")
+        elif change and change.stage == "aborted":
+            self._finish_change(
+                view, change.stage, f"{change.error}. {format_blocking_homes(change)}"
+            )
         else:
             follow = partial(self._follow_change, request)
             self._cluster.loop.call_later(_POLL_INTERVAL_S, self._send_request, request, follow)
+
+    def _finish_change(self, view: ModelView, result: str, detail: str) -> None:
+        cluster = self._cluster
+        cluster.environment.counters[f"model change {result}"] += 1
+        time_s = cluster.loop.now_s - cluster.origin_s
+        self.report_progress(f"{time_s:8.3f} s  model change {result}: {detail}")
+        self._events.popleft()
+        if self._events:
+            self._start_change(view)
 
     def _send_request(self, request: ModelRequest, on_view: Callable[[ModelView], None]) -> None:
         def handle_response(response: Response) -> None:

@@ -106,6 +106,7 @@ def run_virtual(
         check_preset_planning(grid, planning)
         run = VirtualRun(_create_cluster(replace(scenario, grid=grid, planning=planning), flaw))
         run.desk.observers.append(on_dispatch)
+        run.models.report_progress = print
         return run.play_to_end()
 
 

@@ -10,7 +10,7 @@ from cellvpp.consensus.membership import Membership
 from cellvpp.consensus.messages import Append, AppendRejected, InstallChunk, TimeoutNow
 from cellvpp.model.topology import get_role
 from cellvpp.protocol.gateway_frames import Envelopes
-from cellvpp.protocol.messages import Summary
+from cellvpp.protocol.messages import PrepareCommand, Summary
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.network import Packet
 
@@ -28,6 +28,8 @@ COUNTER_NAMES: Final = (
     *("envelopes sent while a group has two heads", "envelopes sent after a newer head's"),
     *("lease shortened by its grant", "grant not released", "lease lapsed"),
     *("defaults sent", "default grant not released", "polled leases sent"),
+    *("model change active", "model change aborted", "model change refused"),
+    "home fenced to change shard",
     *("post without a report", "report stored that the desk never received"),
     *("shortfall: capacity", "shortfall: stale", "shortfall: unreachable"),
     *("shortfall: no_quorum", "shortfall: unconfirmed"),
@@ -42,6 +44,7 @@ class CoverageCounter:
         add_observer = cluster.network.add_observer
         add_observer(Envelopes, self._count_round)
         add_observer(Summary, self._count_summary)
+        add_observer(PrepareCommand, self._count_departures)
         add_observer(Append, self._count_append)
         add_observer(InstallChunk, self._count_snapshot)
         add_observer(AppendRejected, lambda _: counters.update(["append rejected"]))
@@ -65,6 +68,9 @@ class CoverageCounter:
             match entry.payload:
                 case Membership(is_unanimous=True, is_sealed=True):
                     self._counters["sealed group re-formed"] += 1
+
+    def _count_departures(self, packet: Packet) -> None:
+        self._counters["home fenced to change shard"] += len(packet.message.departures.ids)
 
     def _count_round(self, packet: Packet) -> None:
         cluster, counters, frame = self._cluster, self._counters, packet.message

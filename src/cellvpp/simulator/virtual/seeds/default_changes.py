@@ -35,7 +35,9 @@ def scale_defaults(cluster: VirtualCluster, group: int, factors: ArrayLike) -> N
         if not isinstance(head, CellHead | FeederHead):
             raise TypeError(f"group {group} has no defaults")
         model = head.model.cells
-        defaults_w = np.multiply(model.default_limits_w, factors).astype(np.int32)
+        defaults_w = (
+            model.default_limits_w * np.resize(factors, model.default_limits_w.shape)
+        ).astype(np.int32)
         if isinstance(head, CellHead):
             head.envelopes.issuer.target_defaults_w = defaults_w
         else:

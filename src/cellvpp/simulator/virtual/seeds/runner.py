@@ -22,6 +22,7 @@ from cellvpp.simulator.virtual.seeds.coverage import CoverageCounter
 from cellvpp.simulator.virtual.seeds.default_changes import schedule_default_changes
 from cellvpp.simulator.virtual.seeds.faults import FaultInjector
 from cellvpp.simulator.virtual.seeds.gateway_faults import GatewayFaultInjector
+from cellvpp.simulator.virtual.seeds.model_changes import find_unfinished_changes
 from cellvpp.simulator.virtual.seeds.scenarios import draw_trial
 
 _PHYSICS_STEP_S = 1.0
@@ -69,6 +70,7 @@ def _play_trial(cluster: VirtualCluster, repair_at_s: float) -> list[str]:
         *(f"{finding.counter}: {finding.detail}" for finding in findings),
         *result.missing_records,
         *find_recovery_failures(records, result.scores, cluster.get_status()),
+        *find_unfinished_changes(run),
     ]
 
 

@@ -14,6 +14,7 @@ from cellvpp.simulator.limit_events import OperatorLimitEvent
 from cellvpp.simulator.scenario import ClusterTable, Scenario
 from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.checkers.recovery import FINAL_PERIOD_S
+from cellvpp.simulator.virtual.seeds.model_changes import draw_model_events
 
 # From the repair of the last fault to the first interval that must be normal again.
 RECOVERY_S: Final = 24.0
@@ -62,6 +63,7 @@ def draw_trial(seed: int) -> Trial:
         )
         + _draw_limits(random.Random(f"limits {seed}"), counts, repair_at_s),
     )
+    scenario = replace(scenario, events=(*scenario.events, *draw_model_events(seed, repair_at_s)))
     # Slow heartbeats make a run cheaper, and let a deposed head run for longer.
     heartbeat_s = rng.choices((0.05, 0.2, 0.4), (1, 4, 10))[0]
     timing = ConsensusTiming(heartbeat_s=heartbeat_s, replace_after_s=rng.choice((8.0, 60.0)))

@@ -1,0 +1,64 @@
+"""Applies a model to a live cluster that follows a regulation signal, and kills a head meanwhile.
+
+    python -m benchmarks.model_change [--preset ruvela] [--seed N] [--head cell_head]
+
+The change adds 1,000 solar systems and 200 homes, upgrades 10 transformers and moves 5 cells. Times
+count from the start of its compilation. Check that `--kill-after-s` falls within `preparing`.
+"""
+
+import argparse
+import json
+import re
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from benchmarks.cluster import SUMMARY_KEYS
+from benchmarks.workloads.cluster_cases import create_scenario
+
+START_S, DURATION_S, INTERVAL_S = 8, 100, 4
+CHANGE = {
+    "kind": "apply_model",
+    "at_s": START_S,
+    "added_solar_systems": 1000,
+    "added_homes": 200,
+    "replaced_transformers": 10,
+    "moved_cells": 5,
+}
+
+
+def measure_change(options: argparse.Namespace, directory: Path) -> dict[str, Any]:
+    kill = {"kind": "kill_node", "node": options.head, "duration_s": 5}
+    events = [CHANGE, kill | {"at_s": START_S + options.kill_after_s}]
+    scenario = create_scenario(options.seed, DURATION_S, INTERVAL_S, options.preset, events)
+    scenario_path, output_directory = directory / "scenario.toml", directory / "output"
+    scenario_path.write_bytes(msgspec.toml.encode(scenario | {"field": {"model": options.field}}))
+    arguments = "simulate", str(scenario_path), "--output", str(output_directory)
+    command = [sys.executable, "-m", "cellvpp", *arguments]
+    output = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False).stdout
+    stage_start_s: dict[str, float] = {}
+    for time_s, stage in re.findall(r"([\d.]+) s  model version 2: (\w+)", output):
+        stage_start_s.setdefault(stage, round(float(time_s) - START_S, 1))
+    summary = json.loads((output_directory / "summary.json").read_text())
+    return {
+        "stage_start_s": stage_start_s,
+        "violation_count": sum(summary["violations"].values()),
+        **{key: summary[key] for key in SUMMARY_KEYS},
+    }
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--preset", default="ruvela")
+    parser.add_argument("--seed", type=int, default=int(time.time()) % 10**6)
+    parser.add_argument("--head", default="dispatcher_head")
+    parser.add_argument("--field", default="ideal")
+    parser.add_argument("--kill-after-s", type=float, default=30)
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory() as directory:
+        print(json.dumps(vars(arguments) | measure_change(arguments, Path(directory))))

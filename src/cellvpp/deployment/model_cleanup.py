@@ -1,0 +1,30 @@
+"""Deletes the model files that no replica can need again."""
+
+import time
+from contextlib import suppress
+from typing import Final
+
+from cellvpp.deployment.model_store import DirectoryStore
+from cellvpp.model.index import load_index
+from cellvpp.model.store import MissingObjectError
+
+MIN_AGE_S: Final = 86_400.0  # protects an upload, and a change that the caller has not heard of
+
+
+def delete_unused_files(store: DirectoryStore, index_digests: set[str]) -> None:
+    """Keep the files of `index_digests`, and every earlier index, which a stale replica needs."""
+    try:
+        indexes = [load_index(store, digest) for digest in index_digests]
+    except MissingObjectError:
+        return
+    kept = index_digests.union(*(index.list_digests() for index in indexes))
+    for index in indexes:
+        digest = index.previous_digest
+        with suppress(MissingObjectError):
+            while digest and digest not in kept:
+                kept.add(digest)
+                digest = load_index(store, digest).previous_digest
+    for path in store.path.iterdir():
+        with suppress(OSError):  # another node of this host may have deleted it
+            if path.name not in kept and path.stat().st_mtime < time.time() - MIN_AGE_S:
+                path.unlink()
