@@ -22,6 +22,7 @@ from cellvpp.deployment.endpoints import load_endpoint
 from cellvpp.model.topology import Topology
 from cellvpp.runtime.clock import Clock, read_monotonic_s
 from cellvpp.runtime.process.logs import configure_logging
+from cellvpp.runtime.process.model_files import clean_model_store
 from cellvpp.runtime.process.node_runtime import NodeRuntime
 from cellvpp.runtime.process.tuning import tune_interpreter
 from cellvpp.runtime.records import RecordWriter
@@ -93,6 +94,7 @@ async def _serve_node(
         services = [
             runtime.transport.run(),
             runtime.monitor_gateways(),
+            clean_model_store(runtime, directory.store, config.model_digest),
             runtime.adapt_keepalives(),
             runtime.metrics.sample_loop_lag(),
             serve_api(runtime, api_socket, tokens, endpoint.tls.api if endpoint.tls else None),

@@ -29,17 +29,24 @@ class HeadroomChecker:
         self._limits = derive_network_limits(grid, live.index.planning, live.index.timing)
         self._corners = Corners(grid, self._limits)
         self._first_homes = grid.lv.connection_start[grid.mv.connection_start[:-1]]
-        self._published: HeadroomRecord | None = None
+        self._key = live.index.version, grid.first_feeder
+        # A feeder head may publish in a new version before the homes hear of it.
+        earlier = filter(
+            self._is_own, (record for _, record in cluster.environment.headroom_records)
+        )
+        self._published = max(earlier, key=lambda record: record.lease_id, default=None)
         self._safe_limits_w = np.full((2, grid.home_count), -1, np.int32)
         cluster.environment.step_observers.append(self._observe_step)
         cluster.network.add_observer(Envelopes, self._observe_round)
         self._check_voltages()
 
+    def _is_own(self, record: HeadroomRecord) -> bool:
+        return (record.model_version, record.first_feeder) == self._key
+
     def _observe_step(self, address: int, output: Any) -> None:
         for record in () if address == GATEWAY else output.records:
             is_newest = not self._published or record.lease_id >= self._published.lease_id
-            key = record.model_version, record.first_feeder
-            if is_newest and key == (self._live.index.version, self._grid.first_feeder):
+            if is_newest and self._is_own(record):
                 self._published = record
                 self._check_sums()
 
