@@ -7,6 +7,7 @@ from cryptography import x509
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.endpoints import load_endpoint
 from cellvpp.deployment.provisioning import get_host_directory
+from cellvpp.model.compiler import compile_next_version, export_grid
 from cellvpp.runtime.transport.handshake import NodeAddress, Peer
 from cellvpp.runtime.transport.sockets import LOOPBACK_ADDRESS, bind_socket
 from tests.grid.support import copy_example
@@ -136,6 +137,21 @@ def test_added_node_is_compatible_with_the_running_ones_and_dials_them_all(opera
     assert endpoint.hello.fingerprint == original.compute_fingerprint()
     assert [peer.id for peer in endpoint.dial_addresses] == list(range(6))
     assert north_secrets.items() <= read_tree(operator.path).items()
+
+
+def test_added_gateway_gets_a_certificate_and_its_homes_in_the_next_model(tmp_path):
+    assert run_init(tmp_path, [*NODE_HOSTS, create_gateway_host((0, 150))]) == 0
+    operator = ClusterDirectory(tmp_path / "operator")
+    hosts_path = write_hosts(tmp_path, [create_gateway_host((0, 1)) | {"name": "depot"}])
+    assert run_cli("grow", hosts_path, "--data-dir", operator.path) == 0
+    assert get_host_directory(operator, "depot").get_key_file("gateway-1").exists()
+    active, gateways = operator.load_index(), operator.load_config().gateways
+    source = export_grid(active, operator.store)
+    source.grid.contracts.gateway[0] = 1
+    index = compile_next_version(
+        active, source, active.planning, active.timing, gateways, operator.store
+    )
+    assert index.shards[0].gateway_ids == (0, 1)
 
 
 def test_rekey_replaces_keys_and_tokens_and_withholds_them_from_revoked_nodes(operator):

@@ -17,6 +17,7 @@ HORIZON_TESTS = "leases/test_horizons.py::"
 DEFAULT_TESTS = "control/cell/leasing/test_defaults.py::"
 CLASS_TESTS = "control/cell/leasing/test_lease_classes.py::"
 ISSUER_TESTS = "control/cell/leasing/test_issuer.py::"
+CHANGE_TESTS = "control/model_change/test_changes.py::"
 HOME_TESTS = "simulator/fleet/test_home_leases.py::"
 CLUSTER_TESTS = "simulator/virtual/test_rules.py::"
 
@@ -321,5 +322,17 @@ MUTANTS = {
         "Member(node_id, incarnation)",
         "Member(node_id, 1)",
         CLUSTER_TESTS + "test_replica_with_an_empty_disk_forms_no_majority_with_one_that_lags",
+    ),
+    "model-activates-before-charges-fit": Mutant(
+        "control.model_change.next_model",
+        "bool(plan.fits.all()) and ",
+        "",
+        CHANGE_TESTS + "test_change_that_offline_homes_do_not_fit_names_them_and_changes_nothing",
+    ),
+    "model-forgets-a-removed-home": Mutant(
+        "control.model_change.next_model",
+        " and not len(removed)",
+        "",
+        CHANGE_TESTS + "test_offline_removed_home_blocks_until_it_is_confirmed_disconnected",
     ),
 }

@@ -22,7 +22,7 @@ from cellvpp.deployment.cluster_directory import (
     ClusterDirectory,
     HostIdentity,
 )
-from cellvpp.deployment.cluster_file import ClusterConfig, ClusterSpec, encode_toml
+from cellvpp.deployment.cluster_file import ClusterConfig, ClusterSpec, GatewayConfig, encode_toml
 from cellvpp.deployment.files import write_file_atomically
 from cellvpp.deployment.hosts import Host, create_cluster_config, import_network, list_nodes
 from cellvpp.deployment.manifest import encode_manifest
@@ -75,18 +75,26 @@ def _remove_on_failure(operator: ClusterDirectory) -> Iterator[None]:
 
 
 def add_hosts(operator: ClusterDirectory, hosts: Sequence[Host]) -> ClusterConfig:
-    """Add the nodes of `hosts`, and write those hosts' directories."""
+    """Add the nodes and external gateways of `hosts`, and write those hosts' directories."""
     authority = _read_authority(operator)
     with operator.lock():
         config = operator.load_config()
         for host in hosts:
             if host.name in list_host_names(config):
                 raise InputError(f"host {host.name} is already in the cluster")
-            if host.fleets or host.gateways or not host.nodes:
+            if host.fleets or (host.gateways and not config.gateways[0].is_external):
                 raise InputError(
-                    f"host {host.name} must have nodes only: `init` fixed the gateways"
+                    f"host {host.name} must have nodes only: `init` fixed the simulated fleets"
                 )
-        config = replace(config, nodes=config.nodes + list_nodes(hosts, len(config.nodes)))
+            if not (host.nodes or host.gateways):
+                raise InputError(f"host {host.name} must have nodes or gateways")
+        ranges = [(cells, host.name) for host in hosts for cells in host.gateways]
+        gateways = tuple(
+            GatewayConfig(gateway_id, cells.first_cell, cells.cell_count, name, is_external=True)
+            for gateway_id, (cells, name) in enumerate(ranges, start=len(config.gateways))
+        )
+        nodes = list_nodes(hosts, len(config.nodes))
+        config = replace(config, nodes=config.nodes + nodes, gateways=config.gateways + gateways)
         operator.save_config(config)
         _write_host_directories(operator, authority, [host.name for host in hosts])
     return config

@@ -10,7 +10,8 @@ from tests.support import run_cli
 
 # These once failed; see `journal/simulation-testing.md`.
 REGRESSION_SEEDS = (14, 25, 551, 560, 2364, 4206, 4865)
-RARE_STATE_SEEDS = (26, 42, 53)  # replica moves, and a slow grant that is not released
+# Replica moves, a slow grant that is not released, and aborted and refused model changes.
+RARE_STATE_SEEDS = (26, 42, 53, 9, 112)
 # At most 2% of seeds reach these, and which ones changes with the code. A script reaches them all.
 RAREST_STATES = {
     *("dispatcher snapshot sent", "feeder snapshot sent", "cell snapshot sent"),

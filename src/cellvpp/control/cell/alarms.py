@@ -40,8 +40,8 @@ class AlarmTable:
         self._context = context
         self.shard, self.grid = model.shard, model.grid
         self._home_start = model.devices.home_start
-        self._gateway_alarms: dict[tuple[int, str], _GatewayAlarm] = {}
-        self._value_alarms: dict[tuple[int, str], _ValueAlarm] = {}
+        self._gateway_alarms: dict[tuple[int | None, str], _GatewayAlarm] = {}
+        self._value_alarms: dict[tuple[int | None, str], _ValueAlarm] = {}
 
     def set_gateway_alarm(self, gateway: Gateway, kind: str, text: str) -> None:
         """Replace the gateway's alarm of this `kind`."""
@@ -54,17 +54,17 @@ class AlarmTable:
 
     def set_alarm(
         self,
-        gateway: Gateway,
+        gateway: Gateway | None,
         subject: Literal["cell", "home"],
         indices: NDArray[np.integer],
         template: str,
         columns: Sequence[NDArray[Any]] = (),
     ) -> None:
-        """Replace the alarm that has this `template` for the gateway's homes or cells."""
+        """Replace the alarm that has this `template` for the gateway, or else for the shard."""
         cells = (
             indices if subject == "cell" else self._home_start[1:].searchsorted(indices, "right")
         )
-        self._value_alarms[gateway.id, template] = _ValueAlarm(
+        self._value_alarms[gateway.id if gateway else None, template] = _ValueAlarm(
             subject, indices, cells, template, columns, self._compute_expiry_s()
         )
 

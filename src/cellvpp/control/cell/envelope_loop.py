@@ -137,6 +137,8 @@ class EnvelopeLoop:
         else:
             is_unexpired = issuer.expiry_s > now_s
             is_offering = issuer.is_leased & is_unexpired & ~issuer.is_refusing
+        text = "may still have a default that is unsafe in this model"
+        self.alarms.set_alarm(None, "home", issuer.find_unsafe_defaults(), text)
         self.offering.set_ceilings(issuer.ledger.ceilings)
         self.offering.set_defaults(issuer.ledger.default_charges)
         self.offering.update(issuer.ledger.limits, is_offering, issuer.expiry_s, now_s)

@@ -97,6 +97,7 @@ class CellState:
         self.history = deque(snapshot.history, maxlen=HISTORY_LENGTH)
 
     def _remap_arrays(self, entry: ActivateModel) -> None:
+        self.conditions = None
         homes = find_old_positions(entry.old_ids.homes, entry.ids.homes)
         cells = find_old_positions(entry.old_ids.cells, entry.ids.cells)
         if is_empty(self.ledger):

@@ -83,6 +83,7 @@ class FeederState:
         self.unreachable_cells, self.baselines_w = snapshot.unreachable_cells, snapshot.baselines_w
 
     def _remap_arrays(self, entry: ActivateModel) -> None:
+        self.conditions = None
         old, new = entry.old_ids, entry.ids
         feeders = find_old_positions(old.feeders, new.feeders)
         self.ledger = decode_image(entry.grant_ledger, (GRANT_ROW_COUNT, len(new.cells)))

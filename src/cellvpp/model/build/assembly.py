@@ -130,7 +130,7 @@ def assemble_arrays(
         violations = list_violations(checks, grid)
         is_bounded = all(each.excess.max() < _MAX_EXCESS for each in checks)
         if not (may_withhold and violations and is_bounded):
-            raise UnsafeNetworkError(violations)
+            raise UnsafeNetworkError(violations or list(withholding.violations))
         mv, lv = (each.network for each in arrays)
         withholding = withhold_capacity(withholding, violations, mv, lv)
         for check in checks:

@@ -156,7 +156,7 @@ def _read_branches(buses: _Table) -> dict[str, Any]:
         arrays["neutral_rating_va"] = buses.read_numbers(
             "neutral_rating_kva", 1e3, model.UNRATED_VA
         )
-    for prefix, field in (("", "fixed_power"), ("unbalanced_", "unbalanced_power")):
+    for prefix, field in schema.POWER_FIELDS.items():
         names = schema.list_power_columns(prefix, phase_count)
         if any(name in buses.rows for name in names):
             power = np.array([buses.read_numbers(name, 1e3) for name in names])

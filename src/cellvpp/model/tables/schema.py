@@ -11,6 +11,12 @@ PHASE_NAMES: Final = ("A", "B", "AB", "C", "AC", "BC", "ABC")  # by bit mask, fr
 DEFAULT_BUS_PREFIX: Final = "bus-"
 PER_MVA: Final = 1e6  # the tables' impedances are per unit on 1 MVA, and a grid's on 1 W
 FIXED_POWER_NAMES: Final = ("load_kw", "load_kvar", "generation_kw", "generation_kvar")
+# The arrays of `Forest` that hold such power, by the prefix of their columns.
+POWER_FIELDS: Final = {
+    "": "fixed_power",
+    "unbalanced_": "unbalanced_power",
+    "metered_": "metered_power",
+}
 DEVICE_NAMES: Final = ("solar_kw", "battery_kw", "battery_kwh", "ev_charger_kw")
 CAP_NAMES: Final = ("export_limit_kw", "import_limit_kw")
 _MAX_KILO: Final = 2e6  # of a value that a grid stores as int32, in units of 1,000
@@ -81,8 +87,7 @@ def list_columns(table: str, phase_count: int) -> list[Column]:
             Column("gateway", False, (0, 65535)),
         ]
     power_names = [
-        *list_power_columns("", phase_count),
-        *list_power_columns("unbalanced_", phase_count),
+        name for prefix in POWER_FIELDS for name in list_power_columns(prefix, phase_count)
     ]
     resistance_names = list_matrix_columns("resistance", phase_count)
     return [

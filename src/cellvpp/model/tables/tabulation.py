@@ -82,7 +82,8 @@ def _tabulate_buses(
             columns[name] = _scale_values(matrix.reshape(bus_count, -1)[:, index], schema.PER_MVA)
     if forest.neutral_rating_va.size:
         columns["neutral_rating_kva"] = _scale_values(forest.neutral_rating_va, 1e-3, UNRATED_VA)
-    for prefix, power in (("", forest.fixed_power), ("unbalanced_", forest.unbalanced_power)):
+    for prefix, field in schema.POWER_FIELDS.items():
+        power = getattr(forest, field)
         for index, name in enumerate(schema.list_power_columns(prefix, phase_count)):
             if power.size:
                 row, phase = divmod(index, phase_count)

@@ -14,6 +14,7 @@ from cellvpp.arrays import (
     Float32Array,
     Float64Array,
     Int32Array,
+    Int64Array,
 )
 from cellvpp.control.cell.leasing.grant_needs import GrantNeeds
 from cellvpp.control.cell.leasing.grants import HeldGrants
@@ -100,6 +101,17 @@ class EnvelopeIssuer:
         """Return the fraction of homes that were lapsed, and have only just been sent a lease."""
         is_unconfirmed = self._unconfirmed_since_s[gateway.homes] < np.inf
         return float((is_unconfirmed & ~self.is_refusing[gateway.homes]).mean())
+
+    def find_unsafe_defaults(self) -> Int64Array:
+        """Return the homes whose old default keeps their cell from fitting its grant."""
+        charges_w, now_s = self.ledger.default_charges, self._context.now_s
+        grants = self.grants.nest_grants(now_s)[Horizon.FAST]
+        is_unfit = (self._needs.compute_default_grants(charges_w) > grants).any(axis=0)
+        is_unfit &= self.grants.is_valid_at(now_s)
+        if not is_unfit.any():
+            return np.zeros(0, np.int64)
+        is_old = (charges_w > self.ledger.defaults).any(axis=0)
+        return np.flatnonzero(is_old & self._telemetry.expand_to_homes(np.asarray(is_unfit)))
 
     def set_ceilings(self, leases_w: Int32Array, defaults_w: Int32Array | None) -> None:
         """Cap the leases of the following rounds, and the defaults that they send.

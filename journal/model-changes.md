@@ -1,0 +1,87 @@
+# Changing the model of a running cluster
+
+## Problem
+
+In 0.2.0 one new solar system needed a full stop and empty logs. Every array in a head, a log entry and a
+frame was indexed by position, and the ledgers were valid for one network only.
+
+## Preparation: only the cell head works
+
+The first design had both tiers issue rounds that fit both models. It was dropped before it was built: one
+voltage band cannot serve two models. After a tap or source change, the band that a cell needs in the old
+model can be one that the new feeder never offers, even at zero limits. A grant would need a set of rows per
+model, and both ledgers a second check.
+
+A cell head has the whole shard's cells and feeders in its bundle, and is the only issuer of their envelopes.
+So it can test the next model alone: the envelopes fit if the new feeders can honour the least grants that
+they need there. It lowers the desired limits before each round, from the committed ledger image, and the
+ledger is unchanged. The feeder group logs nothing until the activation, when it starts from those least grants.
+
+The cost: the test uses the planning bounds. Leases from measurements exceed those, so every feeder, changed or
+not, falls to its planning capacity while a change is prepared. That is safe, but it is zero on feeders whose
+planning load alone breaks a limit. The next step is to test the next model under the measured conditions.
+
+## Activation: a new term
+
+Remapping a live head would need code for every per-home array. Instead `ActivateModel` carries the old and
+the new ids as runs, each replica reorders its few replicated arrays without any bundle, and the leader starts
+a new term. The head is rebuilt as after a failover. The dispatcher decides just after a report, so the
+restarts fall between two targets: all 25 groups of Ruvela took 0.5 s.
+
+Activation is level-triggered: any leader that hears of a newer decided version activates it. The same code
+serves a group that was cut off, one that lost its entries, and `--already-switched`.
+
+## Moves between shards
+
+The first plan folded the ownership generation into the epoch: the destination would start above any epoch of
+the source. That needs a fence on the source's later epochs, or a delayed release from the source frees a lease
+of the destination. Using the model version as the generation needs neither. The source pins the homes to their
+defaults and the destination reserves those, so moved homes do not even lapse.
+
+A removed home has no position in the next model, so nothing can be charged for it there. The change waits until
+it has stored a default of zero, or the operator confirms that it is disconnected.
+
+## Model check
+
+| change | safe states |
+| --- | --- |
+| a weaker line, with lower defaults | 253,412 |
+| exchanged positions, with 2 and 3 rounds in flight | 49,395 and 566,472 |
+| a home removed and another added | 93,876 |
+| a move between shards, with 1 and 2 source rounds in flight | 66,962 and 385,952 |
+| shorter leases | SHORTER |
+
+Each of 13 weakened rules has a counterexample. Two had none at first, because the charges include the previous
+round: they need 3 rounds, and 2 source rounds, in flight. The check also showed that counting the old lease
+duration only at the activation is unsafe if a failover follows, so it is replicated until a head outlives it.
+
+## What the seeds found
+
+In the first 500 seeds, no failure was the control system's. Two were the checkers':
+
+- Under a derate the audit's floor was the defaults that homes stored at that instant. Defaults that then rose to
+  the new model's counted as a violation (seed 551). The floor now includes the model's defaults.
+- A feeder head published in the new version before the fleet heard of it, and the checker of that version missed
+  the publication (seed 570).
+
+Two seeds moved a cell onto a feeder whose exit it overloaded, and the refusal had an empty list of causes.
+
+## Tables
+
+The network importer makes an object per row, stops at 64 MB, and cannot express a phase impedance matrix. An
+export must come back bit for bit, or every shard would get a new bundle. So the exported tables are their own
+format, read with Polars, with 9 significant digits. A diff is a join of two such exports.
+
+## Simulated homes
+
+The fleet builds the next version's simulation in advance and copies state by id at the first frame of that
+version. It finds the arrays by walking both object graphs, so only what follows from the model is listed.
+State does not cross fleet processes, and noncompliant homes and phase errors are drawn again.
+
+## Ruvela
+
+Seconds from the start of the compilation, with ideal devices and the dispatcher's head killed at 30 s:
+
+| run | compiled | preparing | activating | active |
+| --- | --- | --- | --- | --- |
+| seed 11, leases from planning bounds | 17.1 | 22.2 | 36.7 | 37.2 |
