@@ -49,7 +49,7 @@ it has stored a default of zero, or the operator confirms that it is disconnecte
 | exchanged positions, with 2 and 3 rounds in flight | 49,395 and 566,472 |
 | a home removed and another added | 93,876 |
 | a move between shards, with 1 and 2 source rounds in flight | 66,962 and 385,952 |
-| shorter leases | SHORTER |
+| shorter leases | 147,591 |
 
 Each of 13 weakened rules has a counterexample. Two had none at first, because the charges include the previous
 round: they need 3 rounds, and 2 source rounds, in flight. The check also showed that counting the old lease

@@ -5,8 +5,8 @@ from tests.lease_model.model_change import CHANGES, ModelChange
 from tests.lease_model.search import search_states
 
 
-def test_change_to_a_weaker_line_is_safe():
-    result = search_states(ModelChange(CHANGES["weaker-line"]))
+def test_change_of_positions_is_safe():
+    result = search_states(ModelChange(CHANGES["rewired"]))
     assert result.counterexample is None
     assert result.state_count > 10_000
 
