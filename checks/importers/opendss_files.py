@@ -86,7 +86,12 @@ def draw_network(rng):
         "new linecode.code nphases=3 r1=0.3 x1=0.1 r0=1.1 x0=0.4 units=km normamps=200",
         "new xycurve.curve npts=3 xarray=[0 1 100] yarray=[1 0.9 -0.8]",
     ]
-    for index, start in enumerate(["source", "mv0"]):
+    starts = ["source", "mv0"]
+    if rng.random() < 0.3:
+        index = rng.integers(2)
+        lines += draw_regulator(rng, starts[index])
+        starts[index] = "zone"
+    for index, start in enumerate(starts):
         multipliers = rng.uniform(0, 3, 4).round(2)
         reactive = f"qmult={rng.uniform(-2, 2, 4).round(2)}" if rng.random() < 0.3 else ""
         lines += [
@@ -96,6 +101,59 @@ def draw_network(rng):
         ]
     for cell in range(rng.integers(1, 3)):
         lines += draw_cell(rng, cell)
+    for cell in range(rng.choice([0, 0, 1, 2])):
+        lines += draw_single_phase_cell(rng, f"farm{cell}")
+    return lines
+
+
+def draw_regulator(rng, bus):
+    """A three-phase transformer, or a bank of three, with as few as two taps each way."""
+    tap_range = rng.choice([0.0125, 0.1])
+    windings = (
+        f"kvas=[5000 5000] xhl=0.5 wdg=2 mintap={1 - tap_range} maxtap={1 + tap_range} "
+        f"numtaps={round(320 * tap_range)}"
+    )
+    control = f"winding=2 vreg={rng.uniform(98, 102):.1f} band=1.5 ptratio=63.5"
+    units = [f"phases=3 buses=[{bus} zone] kvs=[11 11]"]
+    if rng.random() < 0.5:
+        units = [f"phases=1 buses=[{bus}.{node} zone.{node}] kvs=[6.35 6.35]" for node in (1, 2, 3)]
+    lines = ["set maxcontroliter=100"]
+    for index, unit in enumerate(units):
+        lines += [
+            f"new transformer.regulator{index} {unit} {windings}",
+            f"new regcontrol.regulator{index} transformer=regulator{index} {control}",
+        ]
+    return lines
+
+
+def draw_single_phase_cell(rng, name):
+    """One or two secondaries, on a one- or two-wire lateral or behind an isolating transformer."""
+    first, second, _ = rng.permutation([1, 2, 3])
+    bus, nodes, voltage_kv, lines = f"mv{rng.integers(2)}", f"{first}.{second}", 11, []
+    if (supply := rng.integers(3)) == 0:
+        nodes, voltage_kv = first, 6.35
+    elif supply == 1:
+        lines.append(
+            f"new transformer.{name}_isolator phases=1 buses=[{bus}.{nodes} {name}_wire.1] "
+            "kvs=[11 12.7] kvas=[100 100] xhl=3"
+        )
+        bus, nodes, voltage_kv = f"{name}_wire", 1, 12.7
+    count, rating_kva = rng.integers(1, 3), rng.choice([25, 50])
+    secondaries = " ".join([f"{name}.1.0", f"{name}.0.2"][:count])
+    lines += [
+        f"new line.{name}_lateral phases={1 + (supply == 2)} bus1={bus}.{nodes} "
+        f"bus2={name}_end.{nodes} r1=2 x1=0.5 r0=3 x0=1.5 length={rng.uniform(1, 8):.1f}",
+        f"new transformer.{name} phases=1 windings={count + 1} xhl=2.5 xht=2.5 xlt=2 "
+        f"buses=[{name}_end.{nodes} {secondaries}] kvs=[{voltage_kv}{' 0.24' * count}] "
+        f"kvas=[{f'{rating_kva} ' * (count + 1)}]",
+        f"new line.{name}_main phases={count} bus1={name} bus2={name}_house r1=0.6 x1=0.1 "
+        f"r0=1.8 x0=0.3 length={rng.uniform(0.02, 0.15):.3f} normamps=150",
+    ]
+    for home in range(rng.integers(1, 4)):
+        connection = f"bus1={name}_house.{rng.integers(count) + 1} kv=0.24"
+        if count == 2 and rng.random() < 0.3:
+            connection = f"bus1={name}_house.1.2 kv=0.48"
+        lines.append(f"new load.{name}_{home} {connection} phases=1 kw={rng.integers(4)} pf=0.95")
     return lines
 
 
@@ -115,15 +173,22 @@ def draw_cell(rng, cell):
         f"new line.main{cell} {main} length={rng.uniform(0.02, 0.3):.3f} units=km "
         f"normamps={rng.integers(100, 300)}",
     ]
+    if neutral and rng.random() < 0.5:
+        electrode = f"bus1=pole{cell}.4 bus2=pole{cell}.0 r={rng.choice([2, 10])} x=0"
+        lines.append(f"new reactor.electrode{cell} phases=1 {electrode}")
+    elif not neutral and rng.random() < 0.15:
+        lines.append(f"edit transformer.cell{cell} wdg=2 bus=bar{cell}.1.2.3.4 rneut=0.05")
+    if rng.random() < 0.1:
+        lines.append(f"new load.welder{cell} bus1=pole{cell}.2.3 phases=1 kv=0.415 kw=3")
     for home in range(rng.integers(2, 5)):
         connection = f"bus1=pole{cell}.{rng.integers(1, 4)}{neutral} phases=1 kv=0.24"
         if rng.random() < 0.2:
             connection = f"bus1=pole{cell}.1.2.3{neutral} phases=3 kv=0.415"
         elif not neutral and rng.random() < 0.3:
-            phase = rng.integers(1, 4)
+            start, phase = rng.integers(1, 4, 2)
             connection = f"bus1=house{cell}{home}.{phase} phases=1 kv=0.24"
             lines.append(
-                f"new line.service{cell}{home} bus1=pole{cell}.{phase} phases=1 "
+                f"new line.service{cell}{home} bus1=pole{cell}.{start} phases=1 "
                 f"bus2=house{cell}{home}.{phase} r1=1.1 x1=0.1 length=0.02 normamps=80"
             )
         shape = rng.choice(["", "", "daily=shape0", "daily=shape1"])

@@ -12,6 +12,8 @@ import opendssdirect
 from benchmarks.reference.ac_solvers import MAX_LOW_VOLTAGE_V, DivergenceError, Solution
 
 DEVICE_CLASSES = ("PVSystem.", "Storage.", "Generator.")
+OTHER_CONTROL_CLASSES = ["capcontrol", "expcontrol", "fuse", "invcontrol", "recloser", "relay"]
+OTHER_CONTROL_CLASSES += ["storagecontroller", "swtcontrol"]
 
 
 class StateSolver:
@@ -30,12 +32,18 @@ class StateSolver:
                 engine.Text.Command(command)
         engine.Text.Command("makebuslist")
         engine.Solution.BuildYMatrix(opendssdirect.enums.YMatrixModes.WholeMatrix, True)
+        is_on = engine.Solution.ControlMode() != opendssdirect.enums.ControlModes.Off
+        self._has_regulators = is_on and engine.RegControls.Count() > 0
         self._disable_home_devices()
         self._widen_constant_power_ranges()
-        engine.Text.Commands(["set maxiterations=200", *list_state_commands(engine)])
-        engine.Text.Command("set controlmode=off maxcontroliter=10 tolerance=1e-8")
         for load in self._loads:  # at constant power, a low `kv` only makes the iteration diverge
             engine.Text.Command(f"edit {load} kv=1 model=1 vminpu=0.001 vlowpu=0.0001 vmaxpu=1000")
+        if not is_on:
+            engine.Text.Command("disable regcontrol.*")
+        engine.Text.Commands(["set maxiterations=200", *list_state_commands(engine)])
+        engine.Text.Command("set controlmode=off maxcontroliter=10 tolerance=1e-8")
+        if self._has_regulators:  # only they act within a state
+            engine.Text.Commands([f"disable {name}.*" for name in OTHER_CONTROL_CLASSES])
         engine.Solution.SolveSnap()
         has_solution = engine.Solution.Converged()
         self.file_load_va = has_solution * np.array(list(map(self._get_power_va, self._loads)))
@@ -57,6 +65,11 @@ class StateSolver:
         engine = self._engine
         for load, power_kva in zip(self._loads, load_va / 1000, strict=True):
             engine.Text.Command(f"edit {load} kw={power_kva.real} kvar={power_kva.imag}")
+        if self._has_regulators:
+            engine.Text.Command("set controlmode=static maxcontroliter=100")
+            with suppress(opendssdirect.DSSException):  # a tap that is wider than its band hunts
+                engine.Solution.SolveSnap()
+            engine.Text.Command("set controlmode=off")
         engine.Solution.SolveSnap()
         if not engine.Solution.Converged():
             raise DivergenceError("the OpenDSS power flow did not converge")

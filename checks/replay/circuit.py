@@ -21,12 +21,15 @@ class Circuit:
         self._engine = engine = opendssdirect.NewContext()
         engine.Basic.AllowChangeDir(False)
         engine.Text.Command(f'redirect "{path.resolve()}"')
+        self._has_controls = engine.Solution.ControlMode() != opendssdirect.enums.ControlModes.Off
         engine.Text.Command("set mode=snapshot controlmode=off loadmult=1")
-        engine.Text.Command("set tolerance=1e-8 maxiterations=200")
+        engine.Text.Command("set tolerance=1e-6 maxiterations=200 maxcontroliter=100")
+        # A node with no base must converge in relative terms, which a floating conductor cannot.
+        engine.Text.Command("calcvoltagebases")
         if unknown := {name.lower() for name in home_names} - set(engine.Loads.AllNames()):
             raise ValueError(f"{path} has no load named {min(unknown)!r}")
-        for source in engine.Vsources if source_pu else ():
-            source.PU(source_pu)
+        if source_pu:
+            self.set_source_voltage(source_pu)
         home_buses = set()
         for name in home_names:
             engine.Loads.Name(name)
@@ -51,6 +54,24 @@ class Circuit:
         loads.Name(home_name)
         loads.kW(-export_kva.real)
         loads.kvar(-export_kva.imag)
+
+    def set_source_voltage(self, source_pu: float) -> None:
+        for source in self._engine.Vsources:
+            source.PU(source_pu)
+
+    def settle_taps(self) -> dict[str, float]:
+        """Let the regulators act, and return each one's steps from neutral, by transformer."""
+        engine, taps = self._engine, {}
+        if self._has_controls and engine.RegControls.Count():
+            engine.Text.Commands(["set controlmode=static", "solve", "set controlmode=off"])
+        for control in engine.RegControls if self._has_controls else ():
+            transformer = engine.Transformers
+            transformer.Name(control.Transformer())
+            transformer.Wdg(control.TapWinding())
+            step_pu = (transformer.MaxTap() - transformer.MinTap()) / transformer.NumTaps()
+            neutral_pu = int(transformer.MinTap() > 0)  # a series winding's tap passes through 0
+            taps[f"Transformer.{transformer.Name()}"] = (transformer.Tap() - neutral_pu) / step_pu
+        return taps
 
     def solve_power_flow(self) -> Solution | None:
         """Return None if the power flow does not converge."""

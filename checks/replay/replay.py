@@ -54,6 +54,7 @@ def _replay_step(
     circuit: Circuit, conditions: Conditions, traced_pu: np.ndarray, result: Result
 ) -> Iterator[str]:
     """Update the extremes of `result`, and yield the worst violation of each kind."""
+    circuit.settle_taps()
     solution = circuit.solve_power_flow()
     if solution is None:
         yield "the power flow did not converge"

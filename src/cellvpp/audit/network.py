@@ -9,7 +9,7 @@ import numpy as np
 from cellvpp.arrays import BoolArray, Float32Array
 from cellvpp.audit.excursions import MAX_RELIEVABLE_S, ExcursionTimers
 from cellvpp.audit.power_flow import Solution
-from cellvpp.audit.ratings import RatingChecker
+from cellvpp.audit.ratings import RatingChecker, scale_reverse_currents
 from cellvpp.audit.records import ViolationKind
 from cellvpp.audit.sweeps import ComplexArray
 from cellvpp.audit.voltage import NetworkLimits, VoltageChecker
@@ -93,15 +93,17 @@ class NetworkChecker:
         span = slice(trees.start, trees.stop)
         check_trees = partial(
             ratings.check_trees,
-            _get_currents(solution, side),
+            self._get_currents(solution, side),
             trees,
-            lambda: _get_currents(solve_load_only(), side),
+            lambda: self._get_currents(solve_load_only(), side),
         )
         if assumed is None:
             return check_trees()
 
         def find_exempt() -> BoolArray:
-            is_assumed_over = ratings.find_over_rating(_get_currents(assumed.solve(), side), trees)
+            is_assumed_over = ratings.find_over_rating(
+                self._get_currents(assumed.solve(), side), trees
+            )
             return ~is_assumed_over & (timers.relievable_s[span] <= MAX_RELIEVABLE_S)
 
         timers.advance_to(span, assumed.time_s)
@@ -109,6 +111,8 @@ class NetworkChecker:
         timers.is_beyond[span] = timers.is_relievable[span] = ratings.is_overloaded[span]
         return finding
 
-
-def _get_currents(solution: Solution, side: int) -> ComplexArray:
-    return (solution.lv, solution.mv)[side].current_pu
+    def _get_currents(self, solution: Solution, side: int) -> ComplexArray:
+        derating = self._grid.substations.reverse_derating
+        if side == _FEEDERS and derating.size:
+            return scale_reverse_currents(solution.mv, derating)
+        return (solution.lv, solution.mv)[side].current_pu

@@ -11,11 +11,13 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float32Array, Int32Array
+from cellvpp.arrays import BoolArray, Float32Array, Float64Array, Int32Array
 from cellvpp.audit.imbalance import (
+    NO_IMBALANCE,
     NegativeSequence,
     add_negative_sequence_currents,
     create_negative_sequence,
+    get_cell_sources_pu,
     solve_negative_sequence,
 )
 from cellvpp.audit.sweeps import (
@@ -29,6 +31,7 @@ from cellvpp.audit.sweeps import (
     sweep_backward,
     sweep_forward,
 )
+from cellvpp.audit.taps import TappedGrid
 from cellvpp.compiler import inline_kernel, kernel
 from cellvpp.grid.model import (
     Forest,
@@ -39,6 +42,7 @@ from cellvpp.vectorisation import get_span
 MINIMUM: Final = 0
 MAXIMUM: Final = 1
 
+_MAX_TAP_ITERATION_COUNT: Final = 20
 _MAX_SWEEP_COUNT: Final = 50
 _DIVERGED_PU: Final = 10.0  # sweeps stop above this voltage, long before they overflow
 _BUSES_PER_SLICE: Final = 32_000
@@ -50,6 +54,9 @@ class Injections(NamedTuple):
     source_pu: Float32Array  # (feeders,)
     fixed_shares: tuple[float, float]  # of the load and the generation in `Forest.fixed_power`
     terminal_va: ComplexArray | None = None  # (cells,) injected at the cells' MV terminals
+    # (3, regulators) by phase. With None, each regulator holds the top of its band under fixed
+    # generation alone, and the bottom under fixed load alone, as far as its taps reach.
+    taps: Float64Array | None = None
 
 
 class Solution(NamedTuple):
@@ -57,6 +64,7 @@ class Solution(NamedTuple):
     lv: Flow
     extremes_pu: Float32Array  # (2, cells) over each cell's buses; 1 for cells not solved
     has_diverged: BoolArray  # (feeders,) where true, the other fields hold the last sweep
+    is_tap_pending: BoolArray  # (cells,) a regulator above it is out of its band, with taps left
 
 
 class ConvergenceError(ArithmeticError):
@@ -77,7 +85,8 @@ class PowerFlow:
         )
         self._mv_voltage_pu = np.full((len(grid.mv.parent), phase_count), self._phasors).ravel()
         self._lv_voltage_pu = np.full((len(grid.lv.parent), phase_count), self._phasors).ravel()
-        self._negative_sequence = create_negative_sequence(grid.mv, self._phasors)
+        self._negative_sequence = create_negative_sequence(grid, self._phasors)
+        self.tapped = TappedGrid(grid, self._negative_sequence, self._mv_voltage_pu)
         self._diverged_feeders: set[int] = set()
 
     def solve_feeders(self, injections: Injections, feeders: range) -> Solution:
@@ -90,6 +99,23 @@ class PowerFlow:
 
     def try_solve_feeders(self, injections: Injections, feeders: range) -> Solution:
         """Return a solution whose `has_diverged` the caller must handle."""
+        tapped = self.tapped
+        if not tapped.taps.size:
+            return self._sweep_feeders(injections, feeders)
+        if injections.taps is not None:
+            tapped.set_taps(injections.taps)
+        solution = self._sweep_feeders(injections, feeders)
+        load_share, generation_share = injections.fixed_shares
+        for _ in range(_MAX_TAP_ITERATION_COUNT * (injections.taps is None)):
+            if not tapped.try_approach_target(generation_share - load_share, feeders):
+                break
+            solution = self._sweep_feeders(injections, feeders)
+        if injections.taps is not None:
+            solution.is_tap_pending[:] = tapped.find_pending_cells()
+        tapped.restore_currents(solution.mv.current_pu)
+        return solution
+
+    def _sweep_feeders(self, injections: Injections, feeders: range) -> Solution:
         grid, shares = self._grid, injections.fixed_shares
         for feeder in self._diverged_feeders.intersection(feeders):
             self._reset_voltages(feeder)
@@ -99,14 +125,15 @@ class PowerFlow:
             create_flow(injections.active_w, injections.reactive_var, shares, self._lv_voltage_pu),
             np.ones((2, grid.cell_count), np.float32),
             np.zeros(grid.feeder_count, np.bool_),
+            np.zeros(grid.cell_count, np.bool_),
         )
         terminal_va = injections.terminal_va
         if terminal_va is None:
             terminal_va = np.zeros(grid.cell_count, np.complex64)
         span = int(feeders.start), int(feeders.stop)
         _solve_feeders(
-            grid.mv,
-            grid.lv,
+            self.tapped.mv,
+            self.tapped.lv,
             self._phasors,
             injections.source_pu,
             terminal_va,
@@ -178,17 +205,20 @@ def _solve_feeders(
                 solution.mv.reactive_var[cell] = export.imag + terminal_va[cell].imag
             sum_bus_power(mv, phasors, feeder, solution.mv)
             sweep_backward(mv, phasors, feeder, solution.mv)
-            sweep_forward(mv, phasors, feeder, source_pu[feeder], 0j, solution.mv)
+            sweep_forward(mv, phasors, feeder, source_pu[feeder], NO_IMBALANCE, solution.mv)
             if len(phasors) > 1:
-                solve_negative_sequence(mv, lv, phasors, feeder, solution.lv, negative)
+                solve_negative_sequence(
+                    mv, lv, phasors, feeder, (solution.mv, solution.lv), negative
+                )
             is_converged = is_bounded = True
             for cell in cells:
                 bus = mv.bus_start[feeder] + mv.connection_bus[cell]
                 terminal_pu = _measure_voltage_pu(
                     solution.mv.voltage_pu, bus, mv.connection_phases[cell], len(phasors)
                 )
+                negative_pu = get_cell_sources_pu(negative, phasors, cell)
                 change, lowest, highest = sweep_forward(
-                    lv, phasors, cell, terminal_pu, negative.cell_source_pu[cell], solution.lv
+                    lv, phasors, cell, terminal_pu, negative_pu, solution.lv
                 )
                 solution.extremes_pu[MINIMUM, cell] = lowest
                 solution.extremes_pu[MAXIMUM, cell] = highest

@@ -6,7 +6,7 @@ from typing import Final
 import numpy as np
 
 from cellvpp.arrays import BoolArray, Float32Array
-from cellvpp.audit.sweeps import ComplexArray, square_magnitude
+from cellvpp.audit.sweeps import ComplexArray, Flow, square_magnitude
 from cellvpp.compiler import kernel
 from cellvpp.grid.model import Forest
 
@@ -73,6 +73,15 @@ class RatingChecker:
             forest.rating_va[buses],
             forest.neutral_rating_va[buses],
         )
+
+
+def scale_reverse_currents(flow: Flow, derating: Float32Array) -> ComplexArray:
+    """Return currents that load the forward ratings as those of `flow` load either rating."""
+    current_pu = flow.current_pu.reshape(len(derating), -1)
+    with np.errstate(all="ignore"):  # the currents of unsolved trees are uninitialised
+        direction = (flow.voltage_pu / abs(flow.voltage_pu)).reshape(current_pu.shape)
+        reverse_pu = ((current_pu / direction).real.mean(axis=1) / (1 - derating))[:, None]
+        return np.where(reverse_pu > abs(current_pu), reverse_pu * direction, current_pu).ravel()
 
 
 @kernel

@@ -126,11 +126,11 @@ def sweep_backward(forest: Forest, phasors: Phasors, tree: int, flow: Flow) -> c
 
 @inline_kernel
 def sweep_forward(
-    forest: Forest, phasors: Phasors, tree: int, source_pu: float, negative_pu: complex, flow: Flow
+    forest: Forest, phasors: Phasors, tree: int, source_pu: float, negative_pu: Phasors, flow: Flow
 ) -> tuple[float, float, float]:
     """Update the tree's voltages. Return their largest change, minimum and maximum.
 
-    `source_pu` and `negative_pu` are the source's positive and negative sequence.
+    `source_pu` and `negative_pu` are the source's positive sequence, and its negative by phase.
     """
     phase_count = len(phasors)
     start, stop = forest.bus_start[tree], forest.bus_start[tree + 1]
@@ -139,12 +139,13 @@ def sweep_forward(
     voltage_pu = flow.voltage_pu[start * phase_count : stop * phase_count]
     current_pu = flow.current_pu[start * phase_count : stop * phase_count]
     no_load_pu = np.complex64(source_pu * forest.voltage_ratio[tree])
-    imbalance_pu = np.complex64(negative_pu * forest.voltage_ratio[tree])
     change, lowest, highest = np.float32(0), np.float32(np.inf), np.float32(0)
     for bus in range(len(parents)):
         for phase in range(phase_count):
             if parents[bus] < 0:
-                voltage = phasors[phase] * no_load_pu + phasors[phase].conjugate() * imbalance_pu
+                voltage = (
+                    phasors[phase] * no_load_pu + negative_pu[phase] * forest.voltage_ratio[tree]
+                )
             else:
                 voltage = voltage_pu[np.uint32(parents[bus] * phase_count + phase)]
             for other in range(phase_count):

@@ -60,7 +60,8 @@ class VoltageChecker:
         """Return the number of cells of `feeders` that are beyond a limit, and the worst of them.
 
         A cell whose source is outside the planning band counts in `excused_count` instead. So
-        does one where no bus and phase is further out than uncontrolled power alone can take it.
+        does one that waits for a tap, or where no bus and phase is further out than uncontrolled
+        power alone can take it.
         If `solve_assumed` is given, its solution is the one compared with uncontrolled power.
         """
         limits, cell_start = self._limits, self._grid.mv.connection_start
@@ -77,6 +78,7 @@ class VoltageChecker:
         is_beyond = ~(excess_pu <= TOLERANCE_PU)  # true for NaN as well
         is_in_band = np.isclose(source_pu.clip(*limits.source_band_pu), source_pu)
         is_guaranteed = np.repeat(is_in_band, np.diff(cell_start))[cells]
+        is_guaranteed &= ~solution.is_tap_pending[cells]
         for index in np.flatnonzero(is_beyond & is_guaranteed):
             assumed = solve_assumed() if solve_assumed else solution
             worsening_pu = self._measure_worsening_pu(assumed, cells.start + index)

@@ -52,6 +52,8 @@ def withhold_capacity(
         is_violated[:, VOLTAGE, :, IMPORT] |= is_violated[:, THERMAL].any(axis=2)
         if violation.level == "lv":
             _assign_cause(cause, index, lv, tree, is_violated)
+            if violation.kind == "overload":  # other cells add no power to it
+                continue
             tree, is_violated = _refer_to_feeder(mv, tree, is_violated)
         _assign_cause(cell_cause, index, mv, tree, is_violated)
     inherited = cell_cause.repeat(np.diff(lv.connection_start), axis=1)
@@ -87,6 +89,9 @@ def _assign_cause(
     cause: Int32Array, index: int, network: Network, tree: int, is_violated: BoolArray
 ) -> None:
     """Set `cause` to `index`, where it is unset, for the connections that worsen `is_violated`."""
+    connections = slice(*network.connection_start[tree : tree + 2])
+    if (cause[:, connections] >= 0).all():
+        return
     branches = get_branches(network, tree)
     parent, resistance_pu = branches["parent"].astype(np.int32), branches["resistance_pu"]
     _, phase_count, set_count = resistance_pu.shape
@@ -108,6 +113,5 @@ def _assign_cause(
     is_withheld = np.ascontiguousarray(is_harmful.any(axis=1))
     mark_descendants(parent, is_withheld.reshape(len(parent), -1))
 
-    connections = slice(*network.connection_start[tree : tree + 2])
     is_cause = is_withheld[network.connection_bus[connections], network.connection_set[connections]]
     cause[:, connections][is_cause.T & (cause[:, connections] < 0)] = index

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from cellvpp.arrays import BoolArray, Float32Array, Int32Array, UInt8Array
+from cellvpp.grid.equipment import Charging, Regulators, Substations, Supplies
 from cellvpp.grid.ids import Axis, GridIds
 from cellvpp.grid.names import (
     NameArray,
@@ -124,6 +125,10 @@ class Grid(NamedTuple):
     source_voltage_pu: Float32Array  # (feeders,) the setpoint of each feeder's source
     names: Names = Names()
     contracts: Contracts | None = None  # None if every home has the default terms
+    supplies: Supplies = Supplies()
+    regulators: Regulators = Regulators()
+    charging: Charging = Charging()
+    substations: Substations = Substations()
 
     @property
     def first_feeder(self) -> int:

@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from cellvpp.arrays import Int32Array
+from cellvpp.grid.equipment import EQUIPMENT_RECORDS
 from cellvpp.grid.ids import GridIds, IdList
 from cellvpp.grid.model import Forest, Grid, accumulate_starts
 
@@ -33,6 +34,10 @@ _DIMENSIONS: Final[Mapping[str, _Dimensions]] = {
     "contracts": {
         "cap_w": ("homes", 1),
         **dict.fromkeys(("is_opted_out", "lease_class", "gateway"), ("homes", 0)),
+    },
+    **{
+        field: dict.fromkeys(record_type._fields, (kind, 0))
+        for field, (record_type, kind) in EQUIPMENT_RECORDS.items()
     },
     "names": {
         **{kind: (kind, 0) for kind in ("feeders", "cells", "homes", "mv_buses", "lv_buses")},

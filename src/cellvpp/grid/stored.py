@@ -12,6 +12,7 @@ import xxhash
 from numpy.typing import NDArray
 
 from cellvpp.errors import InputError
+from cellvpp.grid.equipment import EQUIPMENT_RECORDS
 from cellvpp.grid.ids import create_ids
 from cellvpp.grid.layout import draw_positions_km
 from cellvpp.grid.model import Contracts, Forest, Grid, Homes, Layout
@@ -76,6 +77,10 @@ class StoredGrid:
                     source_voltage_pu=archive["source_voltage_pu"],
                     names=Names(**names),
                     contracts=Contracts(**contracts) if contracts else None,
+                    **{
+                        field: record_type(**read_fields(field))
+                        for field, (record_type, _) in EQUIPMENT_RECORDS.items()
+                    },
                 )
                 return cls(grid)
         except (OSError, BadZipFile, zlib.error, KeyError, TypeError, ValueError) as error:
@@ -107,6 +112,7 @@ class StoredGrid:
         }
         if grid.contracts:
             parts["contracts"] = grid.contracts
+        parts |= {field: getattr(grid, field) for field in EQUIPMENT_RECORDS}
         for prefix, part in parts.items():
             arrays |= {f"{prefix}.{field}": array for field, array in part._asdict().items()}
         return arrays

@@ -46,14 +46,16 @@ def allocate_study(grid: Grid, planning: Planning, demand: Demand) -> StudyAlloc
 
     Balanced margins are small except for `max-total` without ratings, so only that is refined.
     A three-phase cell that shares its feeder with another cell or with unbalanced power keeps its
-    margins: `join_feeder` omits their coupling.
+    margins: `join_feeder` omits their coupling. It also omits single-phase transformers,
+    regulators and reverse ratings.
     """
     if grid.lv.resistance_pu.shape[1] == 1:
         is_refined = planning.policy == "max-total" and not planning.thermal_limits
     else:
         is_balanced = grid.mv.unbalanced_power.max(initial=0) < 1
         is_refined = grid.cell_count == grid.feeder_count and is_balanced
-    if is_refined:
+    equipment = *grid.supplies.get_shifts_deg(), *grid.regulators, *grid.substations
+    if is_refined and not any(array.size for array in equipment):
         models = build_models(grid, planning, climb_count=0)
         if not models[1].withholding.violations:
             allocation = _refine_allocation(grid, planning, models, demand)

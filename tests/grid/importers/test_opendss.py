@@ -220,21 +220,21 @@ def test_misread_branch_is_refused_or_costs_only_its_cell(tmp_path, field):
 @pytest.mark.parametrize(
     ("commands", "message"),
     [
-        ("new regcontrol.avr transformer=tx", "regulator is not modelled: RegControl.avr"),
+        ("new regcontrol.avr transformer=tx", "regulator .* is not modelled: RegControl.avr"),
         ("new isource.extra bus1=pole amps=5", "not modelled: Isource.extra"),
         ("new load.far bus1=nowhere", r"no supply: far \(bus nowhere\)"),
         ("edit load.one bus1=house.2", "no supply on a connected phase: one"),
-        ("edit load.two bus1=pole.1.2", "not phase to neutral is not modelled: Load.two"),
-        ("edit line.drop bus2=house.1.3", "changes phase numbers.*Line.drop"),
+        ("edit load.two bus1=pole.1.1", "not phase to neutral is not modelled: Load.two"),
+        ("edit line.drop bus2=house.4", "joins a phase to a neutral.*Line.drop"),
         ("edit transformer.tx conns=[delta delta]", "other than delta-wye.*Transformer.tx"),
         ("open line.main 1 2", "some phases open is not modelled: Line.main"),
         (
-            "new transformer.swer phases=1 buses=[mv.1 hut.1] kvs=[6.35 0.24]",
-            "other than three-phase.*Transformer.swer",
+            "new transformer.swer phases=1 buses=[mv.1 hut.1.2] kvs=[6.35 0.24]",
+            "single-phase secondary.*Transformer.swer",
         ),
         (
-            FOUR_WIRE + "new reactor.rod phases=1 bus1=pole.4 bus2=pole.0 r=10 x=0",
-            "ground return.*Reactor.rod",
+            FOUR_WIRE + "new load.fence phases=1 bus1=pole.1.0 kv=0.24",
+            "ground return.*Load.fence",
         ),
     ],
 )

@@ -161,7 +161,7 @@ def test_loads_that_the_network_cannot_carry_withhold_import_or_are_refused(net,
 def test_unsupported_elements_are_named(net, tmp_path):
     pp.create_gen(net, MV, 1.0, name="turbine")
     pp.create_ward(net, MV, 1, 0, 0, 0, name="equivalent")
-    DiscreteTapControl(net, 0, 0.99, 1.01)
+    DiscreteTapControl(net, 0, 0.99, 1.01, side="hv")
     net.line.loc[1, "r_ohm_per_km"] = math.nan
 
     with pytest.raises(InputError, match=r"(?s)turbine.*DiscreteTapControl.*equivalent.*street"):

@@ -96,7 +96,10 @@ class CellInspector:
         voltage_pu = (telemetry.voltage_mpu[homes] / 1000).tolist()
         has_voltage = (telemetry.voltage_mpu[homes] != UNKNOWN).tolist()
         load_w = telemetry.load_w[homes].tolist()
-        path_ohm = _sum_path_resistance(model.grid.lv, cell, settings.planning.nominal_voltage_v)
+        nominal_v = model.grid.supplies.get_nominal_voltage_v(
+            cell, settings.planning.nominal_voltage_v
+        )
+        path_ohm = _sum_path_resistance(model.grid.lv, cell, nominal_v)
         resistance_ohm = path_ohm[model.grid.lv.connection_bus[homes]].round(5).tolist()
         defaults = _describe_envelopes(issuer.ledger.default_charges[:, homes])
         envelopes = _describe_envelopes(issuer.ledger.limits[:, homes])

@@ -82,7 +82,7 @@ def _get_limits(arrays: FeederArrays, rating_factor: float, feeder: int) -> Limi
 
 @inner_kernel
 def _get_narrowest_band(tree: Tree, bus: int, direction: int, source_square: float) -> int:
-    deviation = 0.0
+    deviation = -UNLIMITED  # it can be negative behind a regulator
     for phase in range(len(tree.buses[bus].deviation)):
         deviation = max(deviation, tree.buses[bus].deviation[phase, direction])
     if direction == IMPORT and deviation > source_square:

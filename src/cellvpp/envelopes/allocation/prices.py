@@ -22,6 +22,8 @@ def respond_to_prices(problem: Problem, equalise: bool, rate: float) -> None:
     _assign_prices(tree, constraints)
     for index in range(len(branches) - 1, 0, -1):
         bus, above = buses[index], buses[branches[index].parent]
+        if len(tree.zones) and tree.zones[index].is_regulated:
+            _refer_prices_to_input(tree.zones[index], bus)
         for phase in range(len(bus.deviation)):
             for direction in range(2):
                 above.deviation_price[phase, direction] += bus.deviation_price[phase, direction]
@@ -35,6 +37,14 @@ def respond_to_prices(problem: Problem, equalise: bool, rate: float) -> None:
         power_w = claim.weight / buses[claim.bus].power_price[claim.phase_set, claim.direction]
         power_w = rate * get_smaller(power_w, 2.0 * claim.span_w) + (1.0 - rate) * claim.power_w
         claim.power_w = get_smaller(power_w, claim.span_w)
+
+
+@inline_kernel
+def _refer_prices_to_input(zone: Record, bus: Record) -> None:
+    for phase in range(len(bus.deviation)):
+        for direction in range(2):
+            bus.deviation_price[phase, direction] *= zone.price_gain[phase, direction]
+            bus.export_price[phase, direction] *= zone.price_gain[phase, direction]
 
 
 @inline_kernel

@@ -94,6 +94,10 @@ class MeasuredFeeders:
         measured_pu = np.minimum.reduceat(by_cell_pu, cell_start[:-1], axis=1)
         exact_pu = np.minimum(measured_pu + self._change.source_step_pu, planned_pu)
         is_consistent = (measured_pu.sum(axis=0) >= 0) & (exact_pu.sum(axis=0) >= 0)
+        if (network := self._bounds.network).zones.size:  # a zone's voltage hides the source's
+            is_consistent &= ~np.logical_or.reduceat(
+                network.zones["is_regulated"], network.bus_start[:-1]
+            )
         exact_pu, held_pu = np.where(is_consistent, exact_pu, planned_pu), _get_range_pu(squares)
         is_moved = (held_pu < exact_pu - 1e-9) | (held_pu > exact_pu + 3 * _SOURCE_SLACK_PU)
         new_squares = np.maximum(

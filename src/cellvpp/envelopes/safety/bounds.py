@@ -13,6 +13,7 @@ import numpy as np
 from cellvpp.arrays import EXPORT, IMPORT, Int32Array
 from cellvpp.compiler import inline_kernel, inner_kernel
 from cellvpp.envelopes.safety.network import PHASE_SHARE, Network, Record, RecordArray
+from cellvpp.envelopes.safety.zones import regulate_bus
 from cellvpp.grid.model import (
     FIXED_GENERATION_VAR,
     FIXED_GENERATION_W,
@@ -20,7 +21,7 @@ from cellvpp.grid.model import (
     FIXED_LOAD_W,
 )
 
-_NO_REQUIREMENT: Final = -0.25  # a headroom of squared voltage, about 0.12 pu beyond the limit
+_NO_REQUIREMENT: Final = -0.6  # a headroom of squared voltage, for about 0.53 to 1.35 pu
 
 
 class Tree(NamedTuple):
@@ -29,6 +30,7 @@ class Tree(NamedTuple):
     branches: RecordArray
     buses: RecordArray  # one more than `branches`: the last is the source
     cell_losses: RecordArray
+    zones: RecordArray
     rating_voltage_pu: float
     unbalance_margin: tuple[float, float]
     loss_factor: float
@@ -52,6 +54,7 @@ def load_tree(network: Network, index: int, limits_w: Int32Array) -> Tree:
         network.branches[start:stop],
         buses,
         network.cell_losses[start:stop],
+        network.zones[start:stop],
         network.rating_voltage_pu[index],
         (network.unbalance_margin[index, EXPORT], network.unbalance_margin[index, IMPORT]),
         network.loss_factor,
@@ -80,6 +83,8 @@ def compute_bounds(tree: Tree) -> None:
             parent.power_w[phase_set, IMPORT] += bus.power_w[phase_set, IMPORT]
     for index in range(1, len(branches)):
         _add_upstream_deviations(buses[index], buses[branches[index].parent])
+        if len(tree.zones) and tree.zones[index].is_regulated:
+            regulate_bus(branches, buses, tree.zones, index)
     if len(buses[0].deviation) > 1:
         for index in range(len(branches)):
             _apply_phase_coupling(branches[index], buses[index], tree.unbalance_margin)

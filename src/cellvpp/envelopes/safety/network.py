@@ -21,6 +21,7 @@ from cellvpp.arrays import (
 )
 from cellvpp.compiler import kernel
 from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.safety.zones import ZONE
 from cellvpp.grid.model import (
     FIXED_GENERATION_VAR,
     FIXED_LOAD_VAR,
@@ -144,6 +145,7 @@ class Network(NamedTuple):
     loss_factor: float  # the most squared current per squared power: 1 / V_min^2
     min_squared_pu: float
     max_squared_pu: float
+    zones: RecordArray = np.zeros(0, ZONE)  # (buses,) or empty if there is no regulator
 
 
 def build_network(
@@ -167,7 +169,7 @@ def build_network(
     )
     branches["resistance_pu"], branches["reactance_pu"] = _rotate_impedances(forest)
     path_pu = branches["resistance_pu"][..., -1].sum(axis=1)
-    _sum_paths(forest.bus_start, forest.parent, path_pu)
+    sum_paths(forest.bus_start, forest.parent, path_pu)
     branches["path_resistance_pu"] = path_pu
     _add_home_load(branches, _count_homes(forest, connection_set, home_counts), planning)
     unmetered_power = forest.fixed_power
@@ -199,7 +201,7 @@ def compute_phase_rating_va(forest: Forest) -> Float32Array:
     if forest.resistance_pu.shape[1] == 1:
         return forest.rating_va
     zero_pu = abs((forest.resistance_pu + 1j * forest.reactance_pu).sum(axis=(1, 2))) / 3
-    _sum_paths(forest.bus_start, forest.parent, zero_pu)
+    sum_paths(forest.bus_start, forest.parent, zero_pu)
     rating_va = np.minimum(forest.rating_va, _MAX_NEUTRAL_GAIN / zero_pu.clip(1 / UNLIMITED))
     if not forest.neutral_rating_va.size:
         return np.asarray(rating_va)
@@ -306,7 +308,7 @@ def _add_fixed_power(branches: RecordArray, forest: Forest, power: Float32Array)
 
 
 @kernel
-def _sum_paths(bus_start: Int32Array, parent: Int32Array, values: Float32Array) -> None:
+def sum_paths(bus_start: Int32Array, parent: Int32Array, values: Float32Array) -> None:
     """Add to each bus's value those of the buses above it."""
     for tree in range(len(bus_start) - 1):
         root = bus_start[tree]

@@ -10,9 +10,16 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import ComplexArray, Float64Array, Int32Array
+from cellvpp.arrays import BoolArray, ComplexArray, Float64Array, Int32Array
 from cellvpp.grid.ids import create_ids
 from cellvpp.grid.importers.connections import Connections
+from cellvpp.grid.importers.equipment import (
+    choose_nominal_voltages_v,
+    tabulate_charging,
+    tabulate_regulators,
+    tabulate_substations,
+    tabulate_supplies,
+)
 from cellvpp.grid.importers.network import (
     ALL_PHASES,
     NEGATIVE_SEQUENCE,
@@ -22,7 +29,8 @@ from cellvpp.grid.importers.network import (
     Network,
     compute_sequence_impedances,
 )
-from cellvpp.grid.importers.radial import RadialNetwork
+from cellvpp.grid.importers.phases import compute_imbalance_projectors
+from cellvpp.grid.importers.radial import RadialNetwork, TracedBus
 from cellvpp.grid.importers.reduction import reduce_buses
 from cellvpp.grid.model import (
     UNRATED_VA,
@@ -44,6 +52,7 @@ class _BusTable(NamedTuple):
     parent: Int32Array
     source: Int32Array
     cell_root: Int32Array
+    is_regulated: BoolArray
     voltage_ratio: Float64Array  # no-load voltage over base voltage
     impedance_pu: ComplexArray  # (buses, 3, 3)
     rating_va: Float64Array  # per phase
@@ -65,7 +74,7 @@ def assemble_grid(
         _add_upstream_imbalance(table, radial, cell_roots)
         _fold_shared_zero_sequence(table, radial, connections)
         _replace_feeder_zero_sequence(table)
-    _apply_line_charging(table, connections.charging_var)
+    charging_rise_pu, charging_flow_var = _apply_line_charging(table, connections.charging_var)
 
     ideal_buses = table.parent[cell_roots][table.parent[cell_roots] >= len(radial.buses)]
     is_mv = (table.cell_root < 0) & np.isin(table.source, sources)
@@ -86,6 +95,8 @@ def assemble_grid(
         connection_tree=home_cell,
         connection_phases=[load.phases for load in connections.loads],
     )
+    traced_buses = _list_table_buses(radial)
+    feeder_buses = [traced_buses[bus] for bus in mv_buses]
     grid = Grid(
         ids=create_ids((len(sources), len(cell_roots), len(home_cell))),
         mv=_build_forest(table, mv, network.phase_count),
@@ -97,6 +108,14 @@ def assemble_grid(
             feeders=encode_names([network.sources[source].name for source in sources]),
         ),
         contracts=_tabulate_contracts(network, connections),
+        supplies=tabulate_supplies(radial.buses, cell_roots.tolist(), nominal_voltage_v),
+        regulators=tabulate_regulators(
+            feeder_buses, charging_rise_pu[mv_buses], charging_flow_var[mv_buses]
+        ),
+        charging=tabulate_charging(
+            feeder_buses, np.pad(connections.charging_var, (0, len(network.sources)))[mv_buses]
+        ),
+        substations=tabulate_substations(feeder_buses),
     )
     return StoredGrid(grid)
 
@@ -137,9 +156,7 @@ def _tabulate_contracts(network: Network, connections: Connections) -> Contracts
     return contracts
 
 
-def _tabulate_buses(
-    radial: RadialNetwork, connections: Connections, nominal_voltage_v: float
-) -> _BusTable:
+def _list_table_buses(radial: RadialNetwork) -> list[TracedBus]:
     """A source at low voltage is its cell's first branch, so its feeder is one ideal bus."""
     buses = list(radial.buses)
     for index, bus in enumerate(radial.buses):
@@ -148,15 +165,23 @@ def _tabulate_buses(
                 buses[index] = bus._replace(parent=len(buses))
             branch = bus.branch._replace(impedance_ohm=0 * bus.branch.impedance_ohm)
             buses.append(bus._replace(branch=branch, cell_root=-1))
+    return buses
+
+
+def _tabulate_buses(
+    radial: RadialNetwork, connections: Connections, nominal_voltage_v: float
+) -> _BusTable:
+    buses = _list_table_buses(radial)
     cell_root = np.array([bus.cell_root for bus in buses], np.int32)
     voltage_v = np.array([bus.voltage_v for bus in buses])
-    base_v = np.where(cell_root < 0, voltage_v, nominal_voltage_v)
+    base_v = np.where(cell_root < 0, voltage_v, choose_nominal_voltages_v(buses, nominal_voltage_v))
     impedance_ohm = np.array([bus.branch.impedance_ohm for bus in buses])
     padding = (0, 0), (0, len(buses) - len(radial.buses)), (0, 0)
     return _BusTable(
         parent=np.array([bus.parent for bus in buses], np.int32),
         source=np.array([bus.source for bus in buses], np.int32),
         cell_root=cell_root,
+        is_regulated=np.array([bool(bus.branch.tap_control) for bus in buses]),
         voltage_ratio=voltage_v / base_v,
         impedance_pu=impedance_ohm / base_v[:, None, None] ** 2,
         rating_va=np.array([bus.branch.rating_a for bus in buses]) * base_v,
@@ -184,15 +209,21 @@ def _sum_subtrees(table: _BusTable, values: NDArray[np.number]) -> Float64Array:
     return totals
 
 
-def _apply_line_charging(table: _BusTable, charging_var: Float64Array) -> None:
-    """Raise each cell's no-load voltage by the path sum of X * Q, and take Q out of the ratings."""
+def _apply_line_charging(
+    table: _BusTable, charging_var: Float64Array
+) -> tuple[Float64Array, Float64Array]:
+    """Raise each cell's no-load voltage by the path sum of X * Q, and take Q out of the ratings.
+
+    Return each bus's sum, which starts below the nearest regulator above it, and its Q.
+    """
     flow_var = _sum_subtrees(table, charging_var)
     reactance_pu = compute_sequence_impedances(table.impedance_pu)[:, POSITIVE_SEQUENCE].imag
     rise_pu = reactance_pu * flow_var
     for index in np.flatnonzero(table.parent >= 0):
-        rise_pu[index] += rise_pu[table.parent[index]]
+        rise_pu[index] += rise_pu[table.parent[index]] * ~table.is_regulated[table.parent[index]]
     table.voltage_ratio[:] /= np.where(table.cell_root < 0, 1, 1 - rise_pu)
     table.rating_va[:] = np.sqrt(np.maximum(table.rating_va**2 - flow_var**2, 0))
+    return rise_pu, flow_var
 
 
 def _add_upstream_imbalance(
@@ -211,9 +242,10 @@ def _add_upstream_imbalance(
             upstream_pu[index] = path_pu[bus.parent]
             upstream_pu[index, ZERO_SEQUENCE] *= not bus.branch.blocks_zero_sequence
             path_pu[index] += upstream_pu[index]
+    projectors = [compute_imbalance_projectors(radial.buses[root]) for root in cell_roots]
     scale = table.voltage_ratio[cell_roots] ** 2
     table.impedance_pu[cell_roots] += np.einsum(
-        "c,cs,sij->cij", scale, upstream_pu[cell_roots], SEQUENCE_PROJECTORS
+        "c,cs,csij->cij", scale, upstream_pu[cell_roots], np.array(projectors)
     )
 
 

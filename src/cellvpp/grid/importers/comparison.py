@@ -12,8 +12,8 @@ import numpy as np
 from cellvpp.arrays import PHASORS, ComplexArray, Float64Array
 from cellvpp.grid.importers.network import (
     ALL_PHASES,
-    POSITIVE_SEQUENCE,
     SEQUENCE_PROJECTORS,
+    ZERO_SEQUENCE,
     Defect,
     DivergenceError,
     Load,
@@ -25,13 +25,15 @@ _INJECTION_COUNT: Final = 3
 _PEAK_DEVIATION_PU: Final = 0.03  # injections are scaled to this voltage change on each feeder
 _NO_LOAD_TOLERANCE_PU: Final = 5e-4
 _RELATIVE_TOLERANCE: Final = 0.01  # of the largest voltage change in the same cell
+# The model returns all current by the neutral, which overstates its impedance beside an earth path.
+_EARTHED_NEUTRAL_TOLERANCE: Final = 0.1
 _MEDIUM_VOLTAGE_TOLERANCE_PU: Final = 2e-3  # no home is there; it detects a missing ground
 _SOLVER_TOLERANCE_PU: Final = 1e-5
 _MAX_SWEEP_COUNT: Final = 50
-# By phase mask. Envelopes ignore a three-phase shunt's response to imbalance, as does this.
+# By phase mask. A three-phase shunt may be ungrounded, so its zero sequence is left out.
 _SHUNT_MATRICES: Final = [
     *(np.diag(mask >> np.arange(3) & 1) for mask in range(ALL_PHASES)),
-    SEQUENCE_PROJECTORS[POSITIVE_SEQUENCE],
+    np.eye(3) - SEQUENCE_PROJECTORS[ZERO_SEQUENCE],
 ]
 
 
@@ -94,6 +96,10 @@ class _PowerFlow:
         self._point_phases = np.array([point.phases for point in points])
         self._point_source = np.array([bus.source for bus in buses])[self._point_bus]
         self.cell_root = np.array([bus.cell_root for bus in buses])[self._point_bus]
+        earthed_roots = [radial.find_cell_root(bus) or 0 for bus in network.earthed_neutral_buses]
+        self.relative_tolerance = np.where(
+            np.isin(self.cell_root, earthed_roots), _EARTHED_NEUTRAL_TOLERANCE, _RELATIVE_TOLERANCE
+        )
         imbalance_pu = np.array([source.imbalance_pu for source in network.sources])
         self.source_imbalance_pu = imbalance_pu[self._point_source]
         self.base_voltage_v = voltage_v[self._point_bus]
@@ -110,9 +116,7 @@ class _PowerFlow:
 
         impedance_ohm = np.array([bus.branch.impedance_ohm for bus in buses])
         self._impedance_pu = impedance_ohm / voltage_v[:, None, None] ** 2
-        lag = np.exp(-1j * np.radians([bus.branch.phase_shift_deg for bus in buses]))
-        gains = [[not bus.branch.blocks_zero_sequence for bus in buses], lag, lag.conj()]
-        self._voltage_transfer = np.einsum("sb,sij->bij", np.array(gains), SEQUENCE_PROJECTORS)
+        self._voltage_transfer = np.array([bus.transfer for bus in buses])
         self._current_transfer = self._voltage_transfer.conj().swapaxes(1, 2)
         self._admittance_pu = np.zeros((len(buses), 3, 3), np.complex128)
         for shunt in network.shunts:
@@ -142,7 +146,8 @@ class _PowerFlow:
         np.add.at(load_va, self._point_bus, shares[..., None] * power_va.T[:, None])
         voltage_pu = self._sweep_tree(np.zeros_like(load_va))
         for _ in range(_MAX_SWEEP_COUNT):
-            current_va = np.conj(load_va / voltage_pu) + self._admittance_pu @ voltage_pu
+            current_va = np.conj(load_va / np.where(load_va == 0, 1, voltage_pu))
+            current_va += self._admittance_pu @ voltage_pu
             previous_pu, voltage_pu = voltage_pu, self._sweep_tree(current_va)
             if abs(voltage_pu - previous_pu).max() < tolerance_pu:
                 return np.asarray(voltage_pu[self._point_bus].transpose(2, 0, 1))
@@ -167,7 +172,9 @@ def _compute_tolerance_pu(model: _PowerFlow, model_pu: ComplexArray) -> Float64A
     peak_pu = np.zeros(model.cell_root.max() + 2)  # the last entry is for medium voltage
     np.maximum.at(peak_pu, model.cell_root, change_pu)
     tolerance_pu = np.full(model_pu.shape, _NO_LOAD_TOLERANCE_PU)
-    tolerance_pu[1:] = _SOLVER_TOLERANCE_PU + _RELATIVE_TOLERANCE * peak_pu[model.cell_root, None]
+    tolerance_pu[1:] = (
+        _SOLVER_TOLERANCE_PU + (model.relative_tolerance * peak_pu[model.cell_root])[:, None]
+    )
     tolerance_pu[:, model.cell_root < 0] = _MEDIUM_VOLTAGE_TOLERANCE_PU
     tolerance_pu[0] += model.source_imbalance_pu[:, None]
     return tolerance_pu

@@ -11,6 +11,7 @@ import numpy as np
 from cellvpp.arrays import BATTERY, EV_CHARGER, KIND_COUNT, MAX_HOME_POWER_W, SOLAR, ComplexArray
 from cellvpp.grid.importers.network import (
     ALL_PHASES,
+    MAX_VOLTAGE_PU,
     Device,
     Findings,
     ImportOptions,
@@ -29,9 +30,6 @@ from cellvpp.grid.model import (
 )
 
 MAX_HOME_LOAD_W: Final = 20_000
-_MAX_VOLTAGE_PU: Final = (
-    1.2  # at which voltage-dependent power is reserved: the highest valid limit
-)
 _DEFAULT_BATTERY_HOURS: Final = 2
 _RANGE_PER_RATING: Final = {BATTERY: 2, EV_CHARGER: 1, SOLAR: 1}
 _UNCONTROLLED: Final = "not a home, so uncontrolled, anywhere from 0 to its size in the file"
@@ -108,9 +106,7 @@ class Connections:
         response, bus = element.voltage_response, self._radial.find_bus(element.bus)
         if response is None or bus is None:
             return 1
-        if (voltage_v := self._radial.buses[bus].voltage_v) < response.threshold_v:
-            return 1
-        return max(_MAX_VOLTAGE_PU * voltage_v / response.rated_voltage_v, 1) ** 2
+        return response.compute_peak_factor(self._radial.buses[bus].voltage_v)
 
     def _scale_to_max_voltage(self, load: Load) -> Load:
         if (factor := self._compute_voltage_factor(load)) == 1:
@@ -142,7 +138,7 @@ class Connections:
             if shunt.is_line_charging and bus.cell_root < 0:
                 self.charging_var[index] -= power_va.imag / 3
                 power_va = power_va.real
-            self._add_fixed_load(Load("", shunt.bus, _MAX_VOLTAGE_PU**2 * power_va, shunt.phases))
+            self._add_fixed_load(Load("", shunt.bus, MAX_VOLTAGE_PU**2 * power_va, shunt.phases))
 
     def _reserve_skipped_cell(self, root: int, loads: list[Load], load_bound_va: complex) -> None:
         bus = self._radial.buses[root]

@@ -20,6 +20,7 @@ from cellvpp.grid.importers.network import (
     Load,
     Network,
     Source,
+    TapControl,
     build_phase_mask,
     build_phase_matrix,
 )
@@ -31,14 +32,20 @@ _PHASE_BY_LABEL: Final = {"a": 0, "b": 1, "c": 2, "1": 0, "2": 1, "3": 2}
 _ELECTRICAL_UNITS: Final = ("_kw", "_kva", "_kvar", "_mw", "_mva", "_mvar", "_ohm", "_a", "_ka")
 _MISSPELLING_SIMILARITY: Final = 0.7
 # Most tables lack these columns, so a unit alone does not suggest one of them.
-_CONTRACT_COLUMNS: Final = {
+_RARE_COLUMNS: Final = {
     "export_limit_kw",
     "import_limit_kw",
     "opt_out",
     "lease_class",
     "gateway",
+    "reverse_rating_kva",
+    "regulator_min_pu",
+    "regulator_max_pu",
+    "tap_step_percent",
+    "tap_range_percent",
+    "tap_delay_s",
 }
-_CONTRACT_SIMILARITY: Final = 0.6
+_RARE_SIMILARITY: Final = 0.6
 _FLAG_BY_LABEL: Final = {
     **dict.fromkeys(("yes", "y", "true", "1", "1.0"), True),
     **dict.fromkeys(("no", "n", "false", "0", "0.0"), False),
@@ -70,6 +77,12 @@ class _BranchRow(_NamedRow):
     rating_kva: float | None = None
     zero_sequence_resistance_ohm: float | None = None
     zero_sequence_reactance_ohm: float | None = None
+    reverse_rating_kva: float | None = None
+    regulator_min_pu: float | None = None  # of `voltage_kv` at the lower voltage, or else `to_bus`
+    regulator_max_pu: float | None = None
+    tap_step_percent: float = 1.25
+    tap_range_percent: float = 10.0
+    tap_delay_s: float = 15.0
 
 
 class _HomeRow(_NamedRow):
@@ -134,8 +147,9 @@ def _read_rows(network: Network, path: Path, row_type: type[_Row]) -> list[_Row]
     absent = set(row_type.__struct_fields__) - set(table.columns)
     for column in table.ignored_columns:
         cutoff = 0.0 if column.endswith(_ELECTRICAL_UNITS) else _MISSPELLING_SIMILARITY
-        matches = get_close_matches(column, absent & _CONTRACT_COLUMNS, 1, _CONTRACT_SIMILARITY)
-        for name in matches or get_close_matches(column, absent - _CONTRACT_COLUMNS, 1, cutoff):
+        is_rare = get_close_matches(column, absent & _RARE_COLUMNS, 1, _RARE_SIMILARITY)
+        matches = is_rare and get_close_matches(column, absent, 1, _RARE_SIMILARITY)
+        for name in matches or get_close_matches(column, absent - _RARE_COLUMNS, 1, cutoff):
             cause = f"unknown column of {path.name}; rename it, or else delete it"
             network.defects.append(Defect(cause, f"{column} (the table has no {name})", ()))
     names = set()
@@ -224,6 +238,13 @@ def _add_branch(network: Network, row: _BranchRow, ends: list[_BusRow]) -> None:
     if row.rating_kva is None:
         network.assumptions.add("no rating, so no thermal limit", row.name)
     rating_va = math.inf if row.rating_kva is None else 1000 * row.rating_kva
+    reverse_derating = 0.0
+    if row.reverse_rating_kva is not None:
+        if 0 < row.reverse_rating_kva <= (row.rating_kva or 0):
+            reverse_derating = 1 - 1000 * row.reverse_rating_kva / rating_va
+        else:
+            cause = "reverse_rating_kva must be above 0 and at most rating_kva"
+            network.defects.append(Defect(cause, row.name, ()))
     network.branches.append(
         Branch(
             row.name,
@@ -233,5 +254,21 @@ def _add_branch(network: Network, row: _BranchRow, ends: list[_BusRow]) -> None:
             rating_a=rating_va / (3 * low.phase_voltage_v),
             turns_ratio=low.voltage_kv / high.voltage_kv if is_transformer else None,
             blocks_zero_sequence=is_transformer,
+            reverse_derating=reverse_derating,
+            tap_control=_read_tap_control(row, low.phase_voltage_v),
         )
+    )
+
+
+def _read_tap_control(row: _BranchRow, base_v: float) -> TapControl | None:
+    if row.regulator_min_pu is None and row.regulator_max_pu is None:
+        return None
+    max_tap = row.tap_range_percent / (row.tap_step_percent or math.nan)
+    return TapControl(
+        tap_step=row.tap_step_percent / 100,
+        min_voltage_v=(row.regulator_min_pu or math.nan) * base_v,
+        max_voltage_v=(row.regulator_max_pu or math.nan) * base_v,
+        min_tap=-max_tap,
+        max_tap=max_tap,
+        delay_s=row.tap_delay_s,
     )

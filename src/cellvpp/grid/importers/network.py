@@ -11,6 +11,7 @@ from cellvpp.arrays import PHASORS, ComplexArray, Float64Array
 from cellvpp.grid.model import DIRECT_CLASS, NO_CAP, NO_GATEWAY
 
 ALL_PHASES: Final = 0b111
+MAX_VOLTAGE_PU: Final = 1.2  # at which voltage-dependent power is reserved: the highest valid limit
 
 ZERO_SEQUENCE: Final = 0
 POSITIVE_SEQUENCE: Final = 1
@@ -47,6 +48,27 @@ class Source(NamedTuple):
     imbalance_pu: float = 0.0  # the most that a phase differs from a balanced supply
 
 
+class TapControl(NamedTuple):
+    """Keeps a branch's `to_bus` within a band, line to neutral. See `Regulators` for the fields."""
+
+    tap_step: float
+    min_voltage_v: float
+    max_voltage_v: float
+    min_tap: float
+    max_tap: float
+    initial_tap: float = 0.0
+    delay_s: float = 15.0
+    step_delay_s: float = 2.0
+    is_input_tapped: bool = False
+    is_per_phase: bool = False
+    sensed_phase: int = 0
+    tap_reactance_ohm: float = 0.0
+
+    @property
+    def target_v(self) -> float:
+        return (self.min_voltage_v + self.max_voltage_v) / 2
+
+
 class Branch(NamedTuple):
     """A line, closed switch or transformer. Impedance and rating are on the `to_bus` side."""
 
@@ -60,6 +82,12 @@ class Branch(NamedTuple):
     blocks_zero_sequence: bool = False
     phase_shift_deg: float = 0.0  # by which the positive sequence at `to_bus` lags `from_bus`
     neutral_rating_a: float = np.inf
+    # (3, 3) the conductors of `from_bus` whose signed sum drives each conductor of `to_bus`: a
+    # permutation for a line. None if every conductor keeps its number.
+    connection: Float64Array | None = None
+    shared_rating_a: float = np.inf  # for the sum over the halves of a centre-tapped winding
+    reverse_derating: float = 0.0  # the fraction of `rating_a` that flow to the source cannot use
+    tap_control: TapControl | None = None  # `turns_ratio` is then that at tap 0
 
 
 class VoltageResponse(NamedTuple):
@@ -67,6 +95,12 @@ class VoltageResponse(NamedTuple):
 
     rated_voltage_v: float
     threshold_v: float = 0.0  # on a bus with a lower no-load voltage, the power is constant
+
+    def compute_peak_factor(self, no_load_v: float) -> float:
+        """Return the power at the highest voltage, over the rated power."""
+        if no_load_v < self.threshold_v:
+            return 1
+        return max(MAX_VOLTAGE_PU * no_load_v / self.rated_voltage_v, 1) ** 2
 
 
 class Load(NamedTuple):
@@ -80,6 +114,7 @@ class Load(NamedTuple):
     # The highest watts and var in each period. All loads of a network have the same periods.
     profile_va: ComplexArray | None = None
     voltage_response: VoltageResponse | None = None  # None for constant power
+    is_line_to_line: bool = False
 
 
 class Shunt(NamedTuple):
@@ -100,6 +135,7 @@ class Device(NamedTuple):
     reactive_var: float = 0.0  # generated at full power, unless a home controls it
     opposite_var: float = 0.0  # the extreme of the other sign, if it both generates and absorbs
     voltage_response: VoltageResponse | None = None  # unless a home controls it
+    is_line_to_line: bool = False
 
 
 class Contract(NamedTuple):
@@ -174,6 +210,7 @@ class Network:
     warnings: Findings = field(default_factory=Findings)  # elements that get no envelope
     # With the least fraction of `turns_ratio` that the file may mean.
     ambiguous_taps: list[tuple[Branch, float]] = field(default_factory=list)
+    earthed_neutral_buses: list[str] = field(default_factory=list)  # other than at star points
     engine: PowerFlowEngine | None = None  # None for a format that has no engine
 
     def assume_zero_sequence(self, name: str, positive: complex, is_transformer: bool) -> complex:

@@ -6,13 +6,15 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import ComplexArray
+from cellvpp.arrays import PHASORS, ComplexArray, Float64Array
 from cellvpp.grid.importers.network import (
     ALL_PHASES,
+    SEQUENCE_PROJECTORS,
     Branch,
     Defect,
     Network,
     Source,
+    TapControl,
     build_phase_mask,
     join_names,
     list_phases,
@@ -20,6 +22,7 @@ from cellvpp.grid.importers.network import (
 
 MAX_LOW_VOLTAGE_V: Final = 1100.0  # line to neutral
 _MAX_LOOP_NAME_COUNT: Final = 12
+_IDENTITY: Final = np.eye(3, dtype=np.complex128)
 
 
 class TracedBus(NamedTuple):
@@ -27,9 +30,12 @@ class TracedBus(NamedTuple):
     parent: int  # -1 at a source
     branch: Branch  # from the parent to this bus
     phases: int  # those with a supply
-    voltage_v: float  # line to neutral, with no load and the source at 1 pu
+    voltage_v: float  # line to neutral, with no load, the source at 1 pu and regulators on target
     source: int  # index into `Network.sources`
     cell_root: int  # the first bus of its cell; -1 above low voltage
+    phasors: ComplexArray = PHASORS  # (3,) the direction of each conductor's no-load voltage
+    transfer: ComplexArray = _IDENTITY  # (3, 3) no-load voltages per those of the parent, in pu
+    tap_ratio: float = 1.0  # of a regulated bus: its no-load voltage at tap 0, over `voltage_v`
 
 
 class RadialNetwork:
@@ -71,7 +77,12 @@ class RadialNetwork:
         branches = []
         for branch in network.branches:
             start, end = self._resolve_name(branch.from_bus), self._resolve_name(branch.to_bus)
-            if branch.turns_ratio is not None or branch.impedance_ohm.any():
+            if (
+                branch.turns_ratio is not None
+                or branch.tap_control
+                or branch.reverse_derating
+                or branch.impedance_ohm.any()
+            ):
                 branches.append(branch)
             elif start != end:
                 self._fused_into[end] = start
@@ -81,7 +92,7 @@ class RadialNetwork:
                 network.assumptions.add("both ends on one bus, so left out", branch.name)
                 continue
             self._outgoing[start][end].append(branch)
-            self._outgoing[end][start].append(_reverse_branch(branch))
+            self._outgoing[end][start].append(reverse_branch(branch))
 
     def _trace_source(self, source_index: int, source: Source) -> None:
         name = self._resolve_name(source.bus)
@@ -96,12 +107,27 @@ class RadialNetwork:
             index = self._index_by_name[name] = len(self.buses)
             above = self.buses[parent] if parent >= 0 else origin
             branch = self._merge_parallel(parallel)
-            voltage_v = above.voltage_v * (branch.turns_ratio or 1.0)
+            phases, gain, phasors, transfer = _trace_conductors(above, branch)
+            voltage_v = above.voltage_v * gain * (branch.turns_ratio or 1.0)
+            tap_ratio = 1.0
+            if branch.tap_control and (target_v := branch.tap_control.target_v) > 0:
+                tap_ratio, voltage_v = voltage_v / target_v, target_v
+                transfer = tap_ratio * transfer
             starts_cell = above.cell_root < 0 and voltage_v <= MAX_LOW_VOLTAGE_V
             cell_root = index if starts_cell else above.cell_root
-            phases = above.phases & branch.phases
             self.buses.append(
-                TracedBus(name, parent, branch, phases, voltage_v, source_index, cell_root)
+                TracedBus(
+                    name,
+                    parent,
+                    branch,
+                    phases,
+                    voltage_v,
+                    source_index,
+                    cell_root,
+                    phasors,
+                    transfer,
+                    tap_ratio,
+                )
             )
             pending.extend(
                 (index, neighbour, branches)
@@ -133,6 +159,7 @@ class RadialNetwork:
         if not math.isclose(min(ratios), max(ratios), rel_tol=1e-6):
             cause = "parallel branches with different voltage ratios are not modelled"
             self.defects.append(Defect(cause, name, (first.to_bus,)))
+        connection, control = self._merge_connections(branches), self._merge_controls(branches)
         phases = build_phase_mask(p for branch in branches for p in list_phases(branch.phases))
         admittances = [_invert_phases(branch.impedance_ohm, branch.phases) for branch in branches]
         impedance_ohm = _invert_phases(np.sum(admittances, axis=0), phases)
@@ -146,15 +173,73 @@ class RadialNetwork:
             rating_a=rating_a,
             phases=phases,
             neutral_rating_a=neutral_rating_a,
+            connection=connection,
+            shared_rating_a=min(np.array([part.shared_rating_a for part in branches]) / shares),
+            reverse_derating=max(part.reverse_derating for part in branches),
+            tap_control=control,
         )
 
+    def _merge_connections(self, branches: list[Branch]) -> Float64Array | None:
+        if all(branch.connection is None for branch in branches):
+            return None
+        merged = np.zeros((3, 3))
+        for branch in branches:
+            rows = list_phases(branch.phases if branch.turns_ratio else ALL_PHASES)
+            part = (np.eye(3) if branch.connection is None else branch.connection)[rows]
+            if (merged[rows] != part)[merged[rows].any(axis=1)].any():
+                cause = "parallel branches from different phases are not modelled"
+                self.defects.append(Defect(cause, branch.name, (branch.to_bus,)))
+            merged[rows] = part
+        return merged
 
-def _reverse_branch(branch: Branch) -> Branch:
+    def _merge_controls(self, branches: list[Branch]) -> TapControl | None:
+        controls = [branch.tap_control for branch in branches]
+        if len({each and each._replace(sensed_phase=0, initial_tap=0) for each in controls}) > 1:
+            cause = "parallel regulators with different settings are not modelled"
+            self.defects.append(Defect(cause, branches[0].name, (branches[0].to_bus,)))
+        is_per_phase = branches[0].phases != branches[1].phases
+        return controls[0] and controls[0]._replace(is_per_phase=is_per_phase)
+
+
+def _trace_conductors(
+    above: TracedBus, branch: Branch
+) -> tuple[int, float, ComplexArray, ComplexArray]:
+    """Return the supplied phases, the connection's voltage gain, the phasors and the transfer."""
+    phases, gain = above.phases & branch.phases, 1.0
+    if branch.connection is not None:
+        is_unsupplied = ~above.phases >> np.arange(3) & 1
+        magnitudes = abs(branch.connection @ above.phasors)
+        is_supplied = (abs(branch.connection) @ is_unsupplied == 0) & (magnitudes > 1e-6)
+        phases = branch.phases & build_phase_mask(np.flatnonzero(is_supplied))
+        gain = round(float(magnitudes.max()), 12) or 1.0
+        transfer = branch.connection.astype(np.complex128) / gain
+    elif branch.turns_ratio is None:
+        return phases, gain, above.phasors, _IDENTITY
+    else:
+        lag = np.exp(-1j * math.radians(branch.phase_shift_deg))
+        gains = np.array([not branch.blocks_zero_sequence, lag, lag.conjugate()])
+        transfer = np.einsum("s,sij->ij", gains, SEQUENCE_PROJECTORS)
+    phasors = transfer @ above.phasors
+    # A conductor that no winding drives takes the angle of one that is driven.
+    phasors[abs(phasors) < 1e-6] = phasors[abs(phasors).argmax()]
+    return phases, gain, np.exp(1j * np.angle(phasors)), transfer
+
+
+def reverse_branch(branch: Branch) -> Branch:
     reverse = branch._replace(from_bus=branch.to_bus, to_bus=branch.from_bus)
+    if (connection := branch.connection) is not None:
+        # Only a one-to-one connection has an inverse. Any other leaves `from_bus` unsupplied.
+        inverse = connection.T * (max(*abs(connection).sum(0), *abs(connection).sum(1)) == 1)
+        reverse = reverse._replace(
+            connection=inverse,
+            impedance_ohm=inverse @ branch.impedance_ohm @ connection,
+            phases=build_phase_mask(inverse[:, list_phases(branch.phases)].nonzero()[0]),
+        )
     if (ratio := branch.turns_ratio) is None:
         return reverse
     return reverse._replace(
-        impedance_ohm=branch.impedance_ohm / ratio**2,
+        impedance_ohm=reverse.impedance_ohm / ratio**2,
+        shared_rating_a=branch.shared_rating_a * ratio,
         rating_a=branch.rating_a * ratio,
         turns_ratio=1 / ratio,
         phase_shift_deg=-branch.phase_shift_deg,

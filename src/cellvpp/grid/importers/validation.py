@@ -10,12 +10,11 @@ from typing import Final
 import numpy as np
 
 from cellvpp.grid.importers.comparison import find_disagreements
+from cellvpp.grid.importers.equipment import MAX_NOMINAL_DEVIATION_PU, choose_nominal_voltages_v
 from cellvpp.grid.importers.network import Branch, Defect, Device, Findings, Load, Network
+from cellvpp.grid.importers.phases import align_phases
 from cellvpp.grid.importers.radial import RadialNetwork
 from cellvpp.grid.importers.refusal import build_refusal
-
-# A cell whose no-load voltage is further than this from nominal has another nominal voltage.
-_MAX_NOMINAL_DEVIATION_PU: Final = 0.15
 
 SKIP_HINT: Final = (
     "To continue without the affected cells, use --skip-invalid-cells "
@@ -35,6 +34,7 @@ def validate_network(
         *_find_unsupplied_elements(network, radial),
         *_find_voltage_level_defects(radial, nominal_voltage_v),
         *_find_reversed_ambiguous_taps(network, radial),
+        *_find_invalid_regulators(network, radial),
     ]
     affected_buses = _find_affected_buses(network, radial, defects)
     follow_on_defects: list[Defect] = []
@@ -42,8 +42,48 @@ def validate_network(
         is_independent = network.sources and affected_buses.isdisjoint(defect.buses)
         (defects if is_independent else follow_on_defects).append(defect)
     skipped_roots = _skip_cells(network, radial, defects, skip_invalid_cells, follow_on_defects)
+    _remove_unsupplied_shunt_phases(network, radial)
     disagreements = find_disagreements(network, radial, skipped_roots)
-    return radial, skipped_roots | _skip_cells(network, radial, disagreements, skip_invalid_cells)
+    defects = disagreements + align_phases(network, radial)
+    return radial, skipped_roots | _skip_cells(network, radial, defects, skip_invalid_cells)
+
+
+def _remove_unsupplied_shunt_phases(network: Network, radial: RadialNetwork) -> None:
+    network.shunts = [
+        shunt._replace(phases=phases)
+        for shunt in network.shunts
+        if (bus := radial.find_bus(shunt.bus)) is not None
+        and (phases := shunt.phases & radial.buses[bus].phases)
+    ]
+
+
+def _find_invalid_regulators(network: Network, radial: RadialNetwork) -> Iterator[Defect]:
+    for branch in network.branches:
+        control = branch.tap_control
+        if control is None or (index := radial.find_bus(branch.to_bus)) is None:
+            continue
+        bus, tap_range = (
+            radial.buses[index],
+            (control.min_tap, control.max_tap, control.initial_tap),
+        )
+        if index < radial.get_bus(branch.from_bus):
+            yield Defect("a regulator of its own supply side is not modelled", branch.name, ())
+        elif bus.cell_root >= 0:
+            yield Defect("a regulator at low voltage is not modelled", branch.name, (bus.name,))
+        elif not (
+            0.8 <= bus.tap_ratio <= 1.2
+            and 0 < 0.9 * control.max_voltage_v < control.min_voltage_v < control.max_voltage_v
+            and control.max_voltage_v - control.min_voltage_v
+            >= abs(control.tap_step) * bus.voltage_v
+            and control.min_tap < control.max_tap
+            and 0 < abs(control.tap_step) * max(map(abs, tap_range)) <= 0.5
+            and min(control.delay_s, control.step_delay_s) >= 0
+        ):
+            cause = (
+                "a regulator needs a target within 20% of its rated voltage, a band from one "
+                "tap step to 10%, taps within 50% and delays >= 0"
+            )
+            yield Defect(cause, branch.name, ())
 
 
 def _skip_cells(
@@ -162,12 +202,16 @@ def _find_voltage_level_defects(
             f"but the lowest level is {lowest.voltage_v:,.0f} V line to neutral, at bus"
         )
         yield Defect(cause, lowest.name, ())
+    nominal_v = choose_nominal_voltages_v(radial.buses, nominal_voltage_v)
     for index, bus in enumerate(radial.buses):
         if bus.cell_root not in (-1, index) and bus.branch.turns_ratio is not None:
             cause = "a transformer supplied from low voltage is not modelled"
             yield Defect(cause, bus.branch.name, (bus.name,))
-        deviation_pu = abs(bus.voltage_v / nominal_voltage_v - 1)
-        if bus.cell_root == index and deviation_pu > _MAX_NOMINAL_DEVIATION_PU:
+        if bus.cell_root >= 0 and bus.branch.reverse_derating:
+            cause = "a reverse rating at low voltage is not modelled"
+            yield Defect(cause, bus.branch.name, (bus.name,))
+        deviation_pu = abs(bus.voltage_v / nominal_v[index] - 1)
+        if bus.cell_root == index and deviation_pu > MAX_NOMINAL_DEVIATION_PU:
             cause = (
                 f"the supply is {bus.voltage_v:,.0f} V line to neutral, far from the nominal "
                 f"{nominal_voltage_v:g} V; set --nominal-voltage-v "

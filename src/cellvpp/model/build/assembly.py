@@ -43,6 +43,7 @@ from cellvpp.grid.model import FIXED_LOAD_VAR, FIXED_LOAD_W, FIXED_ROW_COUNT, Fo
 from cellvpp.model.build.calibration import CLIMB_COUNT, Calibration
 from cellvpp.model.build.cell_losses import bound_cell_losses
 from cellvpp.model.build.defaults import compute_defaults
+from cellvpp.model.build.equipment import add_zones, apply_reverse_ratings
 from cellvpp.model.build.imbalance import add_cell_imbalance
 from cellvpp.model.build.margin_cache import MarginCache
 
@@ -282,6 +283,8 @@ def _build_mv_network(
     home_counts = np.diff(grid.lv.connection_start)
     forest = mv._replace(fixed_power=fixed_power, metered_power=metered_power)
     network = build_network(forest, home_counts, rating_voltage_pu, planning)
+    imbalance = np.zeros(bus_count, np.float32)
     if phase_count > 1:
-        add_cell_imbalance(network.branches, grid, planning)
-    return network._replace(cell_losses=cell_losses)
+        imbalance[:] = add_cell_imbalance(network.branches, grid, planning)
+    apply_reverse_ratings(network, grid)
+    return add_zones(network, grid, source_pu, imbalance)._replace(cell_losses=cell_losses)

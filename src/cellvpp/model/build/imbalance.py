@@ -23,8 +23,11 @@ from cellvpp.grid.importers.network import (
 from cellvpp.grid.model import FIXED_ROW_COUNT, Forest, Grid
 
 
-def add_cell_imbalance(branches: RecordArray, grid: Grid, planning: Planning) -> None:
-    """Set `imbalance_pu` of the MV `branches`, and add the imbalance of uncontrolled power."""
+def add_cell_imbalance(branches: RecordArray, grid: Grid, planning: Planning) -> Float64Array:
+    """Set `imbalance_pu` of the MV `branches`, and add the imbalance of uncontrolled power.
+
+    Return that power's deviation on each branch, with no credit for its positive sequence.
+    """
     mv, lv = grid.mv, grid.lv
     is_unbalanced = lv.connection_phases[:, None] != ALL_PHASES
     is_on_phase = is_unbalanced & (PHASE_SHARE[lv.connection_phases - 1] > 0)
@@ -33,6 +36,9 @@ def add_cell_imbalance(branches: RecordArray, grid: Grid, planning: Planning) ->
     feeder_power = _copy_unbalanced_power(mv)
     sum_subtrees(mv.bus_start, mv.parent, feeder_power)
     cell_va, feeder_va = (power.max(axis=2).sum(axis=0) for power in (cell_power, feeder_power))
+    charging_var = grid.charging.get_unbalanced_var(len(mv.parent)).astype(np.complex64)
+    sum_subtrees(mv.bus_start, mv.parent, charging_var.view(np.float32).reshape(1, -1, 2))
+    feeder_va += abs(charging_var)
     by_cell = [np.ones(grid.cell_count), phase_counts.max(axis=1), cell_va]
     cell_count, home_count, fixed_va = _sum_cells_below(mv, np.stack(by_cell, axis=1)).T
 
@@ -42,7 +48,10 @@ def add_cell_imbalance(branches: RecordArray, grid: Grid, planning: Planning) ->
     voltage_ratio = planning.voltage_max_pu / planning.voltage_min_pu
     rise_per_va = 2 / 3 * voltage_ratio * abs(negative_pu)
     # A cell's first branch already has the impedance that its own imbalance flows through.
-    aligned = rise_per_va * (cell_count > 1)
+    # A regulator that senses one phase passes it on to the others, however.
+    is_regulated = np.resize(grid.regulators.tap_step, len(mv.parent)) != 0
+    has_regulator = np.logical_or.reduceat(is_regulated, mv.bus_start[:-1])
+    aligned = rise_per_va * ((cell_count > 1) | has_regulator.repeat(np.diff(mv.bus_start)))
     opposed, opposed_var = (aligned - 2 / 3 * np.stack([positive_pu.real, positive_pu.imag])).clip(
         0
     )
@@ -52,6 +61,7 @@ def add_cell_imbalance(branches: RecordArray, grid: Grid, planning: Planning) ->
     deviation = per_load_w * load_w + aligned * fixed_va + rise_per_va * feeder_va
     branches["deviation"] += deviation.T[:, None]
     branches["metered_deviation"] += (per_load_w * load_w).T[:, None]
+    return np.asarray(rise_per_va * (np.hypot(1, ratio) * load_w + fixed_va + feeder_va))
 
 
 def _copy_unbalanced_power(forest: Forest) -> Float32Array:

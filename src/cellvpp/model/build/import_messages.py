@@ -89,14 +89,16 @@ def list_notes(
     network: Network, connections: Connections, load: LoadAssumption, source: StoredGrid
 ) -> list[str]:
     planning = load.planning
-    grid, nominal_v = source.grid, planning.nominal_voltage_v
+    grid, default_v = source.grid, planning.nominal_voltage_v
+    nominal_v = [grid.supplies.get_nominal_voltage_v(i, default_v) for i in range(grid.cell_count)]
+    nominal_text = " or ".join(f"{voltage_v:g}" for voltage_v in sorted(set(nominal_v)))
     source_min_pu, source_max_pu = planning.get_source_range_pu(
         source.grid.source_voltage_pu.tolist()
     )
-    no_load_v = nominal_v * np.sort(grid.lv.voltage_ratio)
+    no_load_v = np.sort(nominal_v * grid.lv.voltage_ratio)
     assumptions = [
         f"voltage limits {planning.voltage_min_pu:g} to {planning.voltage_max_pu:g} pu of "
-        f"{nominal_v:g} V; thermal limits {'on' if planning.thermal_limits else 'off'}",
+        f"{nominal_text} V; thermal limits {'on' if planning.thermal_limits else 'off'}",
         f"source voltage {source_min_pu:.4f} to {source_max_pu:.4f} pu of its own base, so "
         f"{source_min_pu * no_load_v[0]:.1f} to {source_max_pu * no_load_v[-1]:.1f} V at no load",
         load.describe_bound(),

@@ -38,10 +38,16 @@ def assume_load(planning: Planning) -> LoadAssumption:
 def list_plausibility_checks(load: LoadAssumption) -> list[LoadAssumption]:
     """Return what a network in service is safe under: a stated bound, or no load and mean load.
 
-    The mean load may cause an overvoltage, because its worst case has whole phases at zero.
+    The mean load may cause an overvoltage, because its worst case has whole phases at zero. It may
+    cause a moderate undervoltage too, which leaves the export to allocate.
     """
     no_load = replace(load.planning, load_kw=0.0, load_diversity_kw=0.0)
-    mean_load = replace(no_load, load_kw=_MEAN_LOAD_KW, voltage_max_pu=1.2)
+    mean_load = replace(
+        no_load,
+        load_kw=_MEAN_LOAD_KW,
+        voltage_min_pu=min(no_load.voltage_min_pu, 0.85),
+        voltage_max_pu=1.2,
+    )
     return [
         LoadAssumption(planning, covers_file_loads=False, covers_large_loads=False)
         for planning in ([no_load, mean_load] if load.covers_file_loads else [load.planning])

@@ -132,10 +132,25 @@ class _Importer:
         if candidate and not candidate.withholding.violations:
             return candidate
         for plausible_load in list_plausibility_checks(load):
-            self._build_candidate(plausible_load, may_skip=may_skip, may_withhold=False)
+            self._check_plausibility(plausible_load, may_skip, load.covers_file_loads)
         if candidate and len(self._skipped_roots) == skipped_count:
             return candidate
         return self._build_candidate(load, may_skip=may_skip, may_withhold=True)
+
+    def _check_plausibility(self, load: LoadAssumption, may_skip: bool, is_assumed: bool) -> None:
+        """Unless the user stated `load`, violations in a minority of cells are no refusal."""
+        while True:
+            source = assemble_grid(
+                self._network, self.radial, self._sort_connections(load), self._nominal_v
+            )
+            try:
+                assemble_arrays(source.grid, load.planning, climb_count=0)
+                return
+            except UnsafeNetworkError as error:
+                is_minority = 2 * len(error.violations) < source.grid.cell_count
+                if is_minority and is_assumed:
+                    return
+                self._skip_unsafe_cells(error, source, load, may_skip)
 
     def _build_candidate(
         self, load: LoadAssumption, *, may_skip: bool, may_withhold: bool

@@ -7,9 +7,10 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
-from cellvpp.arrays import MAX_HOME_POWER_W, Float64Array, Int32Array
+from cellvpp.arrays import MAX_HOME_POWER_W, Float32Array, Float64Array, Int32Array
 from cellvpp.errors import InputError
 from cellvpp.grid import model
+from cellvpp.grid.equipment import Charging, Regulators, Substations, Supplies
 from cellvpp.grid.ids import create_ids
 from cellvpp.grid.model import Contracts, Forest, Grid, Homes, accumulate_starts
 from cellvpp.grid.names import NO_NAMES, NameArray, Names
@@ -98,7 +99,39 @@ def assemble_grid(tables: ModelTables) -> Grid:
             lv_branches=lv_buses.read_names("branch"),
         ),
         contracts=_read_contracts(homes),
+        supplies=Supplies(**_read_equipment(cells, "supplies")),
+        regulators=_read_regulators(mv_buses),
+        charging=Charging(**_read_equipment(mv_buses, "charging")),
+        substations=Substations(**_read_equipment(mv_buses, "substations")),
     )
+
+
+def _read_equipment(table: _Table, field: str) -> dict[str, Float32Array]:
+    return {
+        name: table.read_numbers(name, 1 / schema.get_equipment_factor(name)).astype(np.float32)
+        for name in schema.EQUIPMENT_COLUMNS[field][1]
+        if name in table.rows
+    }
+
+
+def _read_regulators(buses: _Table) -> Regulators:
+    if not (arrays := _read_equipment(buses, "regulators")):
+        return Regulators()
+    blanks = np.zeros(len(buses.rows), np.float32)
+    regulators = Regulators(*(arrays.get(name, blanks) for name in Regulators._fields))
+    taps = np.array([regulators.min_tap, regulators.max_tap, regulators.initial_tap])
+    for is_valid, requirement in (
+        (regulators.tap_step * regulators.neutral_ratio != 0, "tap_step and neutral_ratio"),
+        (buses.rows["parent"].is_not_null().to_numpy(), "a parent"),
+        (regulators.min_voltage_pu > 0, "min_voltage_pu"),
+        (regulators.min_voltage_pu < regulators.max_voltage_pu, "min_voltage_pu < max_voltage_pu"),
+        (regulators.min_tap < regulators.max_tap, "min_tap < max_tap"),
+        (abs(taps * regulators.tap_step).max(axis=0) < 1, "|tap * tap_step| < 1"),
+        (regulators.is_input_tapped % 1 == 0, "is_input_tapped of 0 or 1"),
+    ):
+        is_invalid = np.any(regulators, axis=0) & ~is_valid
+        buses.check_rows(is_invalid, f"has a regulator, which needs {requirement}")
+    return regulators
 
 
 def _assemble_forest(

@@ -6,6 +6,7 @@ from typing import Final, NamedTuple
 import polars as pl
 
 from cellvpp.arrays import MAX_HOME_POWER_W
+from cellvpp.grid.equipment import Charging
 
 PHASE_NAMES: Final = ("A", "B", "AB", "C", "AC", "BC", "ABC")  # by bit mask, from 1
 DEFAULT_BUS_PREFIX: Final = "bus-"
@@ -49,6 +50,35 @@ KEY_COLUMNS: Final = {
 }
 
 
+# By field of `Grid`: the table of an optional record, and the range of each field. A field's column
+# has its name, and a blank is 0.
+EQUIPMENT_COLUMNS: Final[dict[str, tuple[str, dict[str, tuple[float, float]]]]] = {
+    "supplies": (
+        "cells",
+        {"nominal_voltage_v": (50, 1000), **{f"shift_{phase}_deg": (-360, 360) for phase in "abc"}},
+    ),
+    "regulators": (
+        "feeder_buses",
+        {
+            "tap_step": (-0.5, 0.5),
+            **dict.fromkeys(("neutral_ratio", "min_voltage_pu", "max_voltage_pu"), (0.5, 2)),
+            **dict.fromkeys(("min_tap", "max_tap", "initial_tap"), (-1e4, 1e4)),
+            **dict.fromkeys(("delay_s", "step_delay_s"), (0, 1e5)),
+            **dict.fromkeys(("is_input_tapped", "is_per_phase", "tap_reactance_pu"), (0, 1)),
+            "charging_var": (-1e12, 1e12),
+            "sensed_angle_deg": (-360, 360),
+        },
+    ),
+    "charging": ("feeder_buses", dict.fromkeys(Charging._fields, (-1e12, 1e12))),
+    "substations": ("feeder_buses", {"reverse_derating": (0, 1)}),
+}
+
+
+def get_equipment_factor(name: str) -> float:
+    """Return the value in a column of `EQUIPMENT_COLUMNS` per unit of its field."""
+    return PER_MVA if name == "tap_reactance_pu" else 1
+
+
 def list_matrix_columns(quantity: str, phase_count: int) -> list[str]:
     """Name the elements of a resistance or reactance matrix, row by row."""
     if phase_count == 1:
@@ -65,6 +95,15 @@ def list_power_columns(prefix: str, phase_count: int) -> list[str]:
 
 
 def list_columns(table: str, phase_count: int) -> list[Column]:
+    return _list_basic_columns(table, phase_count) + [
+        Column(name, False, value_range)
+        for owner, ranges in EQUIPMENT_COLUMNS.values()
+        for name, value_range in ranges.items()
+        if owner == table
+    ]
+
+
+def _list_basic_columns(table: str, phase_count: int) -> list[Column]:
     keys = [Column(name, is_required=True) for name in KEY_COLUMNS[table]]
     ratio = Column("voltage_ratio", True, (0.5, 2.0))
     if table == "feeders":

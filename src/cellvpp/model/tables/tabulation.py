@@ -37,7 +37,14 @@ def tabulate_grid(grid: Grid) -> ModelTables:
         lease_class=pl.Series(LEASE_CLASS_NAMES).gather(contracts.lease_class),
         gateway=pl.Series(contracts.gateway).replace(NO_GATEWAY, None),
     )
-    return ModelTables(feeder_table, mv_buses, cell_table, lv_buses, home_table)
+    tables = ModelTables(feeder_table, mv_buses, cell_table, lv_buses, home_table)._asdict()
+    for field, (table, _) in schema.EQUIPMENT_COLUMNS.items():
+        tables[table] = tables[table].with_columns(
+            _scale_values(values, schema.get_equipment_factor(name), blank=0).alias(name)
+            for name, values in getattr(grid, field)._asdict().items()
+            if values.size
+        )
+    return ModelTables(**tables)
 
 
 def _decode_names(names: NameArray) -> pl.Series:

@@ -38,6 +38,7 @@ from cellvpp.simulator.fleet.profiles import FieldProfiles
 from cellvpp.simulator.fleet.scheduler import ScenarioScheduler
 from cellvpp.simulator.fleet.sensors import Sensors
 from cellvpp.simulator.fleet.settings import FleetSettings
+from cellvpp.simulator.fleet.tap_changers import TapChangers
 from cellvpp.simulator.fleet.true_network import FIXED_SHARES, build_true_grid, divide_fixed_power
 
 # Samples are staggered from 1.5 to 0.5 times this long before each scheduled post.
@@ -71,6 +72,7 @@ class ShardSimulation:
             for event in settings.limit_events
             if len(homes := event.select_homes(self.grid))
         }
+        self._tap_changers = TapChangers(self.homes.equipment.network)
         self._slices = split_into_slices(self.grid)
         self._source_pu = self._setpoint_pu = derive_source_setpoint_pu(self.grid, limits)
         self._apply_transition(-math.inf)
@@ -163,6 +165,7 @@ class ShardSimulation:
         homes.inverters.add_reactive_power(reactive_var)
         homes.equipment.export_var = reactive_var
         injections = Injections(active_w, reactive_var, self._source_pu, FIXED_SHARES)
+        injections = self._tap_changers.advance_to(self._scheduler.now_s, injections)
         self._injections = injections
         row_time_s = self._get_trace_time_s()
         export_limit_w = homes.leases.state.held_w[EXPORT].copy()  # can change between slices

@@ -110,13 +110,16 @@ ACCEPTED_PROPERTIES: Final = {
         "qbase qmax qmult sinterval sngfile useactual",
     ),
     "swtcontrol": _split_names("action enabled lock normal state switchedobj switchedterm"),
-    **dict.fromkeys(("fuse", "recloser", "relay"), _split_names(_PROTECTION)),
+    "fuse": _split_names(_PROTECTION, "ratedcurrent"),
+    **dict.fromkeys(("recloser", "relay"), _split_names(_PROTECTION)),
 }
 # Any other value of these is refused: seasons replace `normamps`, and the engine trusts a terminal.
 ACCEPTED_VALUES: Final = {
     "seasons": ("1",),
     "switchedterm": ("1", "2"),
     "monitoredterm": ("1", "2"),
+    "transformer.phases": ("1", "2", "3"),
+    "transformer.windings": ("2", "3", "4"),  # it crashes on 1
 }
 # An element of any other class gets only these, so that a refusal can locate it.
 LOCATION_PROPERTIES: Final = _split_names("bus bus1 bus2 buses enabled phases wdg windings")
@@ -133,7 +136,7 @@ _INVERTER_OPERATION: Final = (
 )
 _TRIP_SETTINGS: Final = (
     "delay fusecurve groundcurve grounddelayed groundfast groundinst groundtrip numfast phasecurve "
-    "phasedelayed phasefast phaseinst phasetrip ratedcurrent recloseintervals reset shots "
+    "phasedelayed phasefast phaseinst phasetrip recloseintervals reset shots "
     "tdgrdelayed tdgrfast tdground tdphase tdphdelayed tdphfast type"
 )
 IGNORED_PROPERTIES_BY_CLASS: Final = {

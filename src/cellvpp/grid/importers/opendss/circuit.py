@@ -1,5 +1,6 @@
 """Conversion of the engine's circuit into a `Network`, element by element."""
 
+from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
 from typing import Any, Final
@@ -9,11 +10,12 @@ import opendssdirect
 
 from cellvpp.grid.importers.network import Network
 from cellvpp.grid.importers.opendss.allowlist import DEVICE_CONTROL_CLASSES, IGNORED_CLASSES
-from cellvpp.grid.importers.opendss.controls import read_regulator, read_switch_control
+from cellvpp.grid.importers.opendss.controls import apply_fuse_ratings, read_switch_control
 from cellvpp.grid.importers.opendss.elements import GROUND, Element, ReturnPaths
 from cellvpp.grid.importers.opendss.impedances import connect_capacitors, read_impedance
 from cellvpp.grid.importers.opendss.injections import InjectionReader
 from cellvpp.grid.importers.opendss.power_flow import solve_power_flows
+from cellvpp.grid.importers.opendss.regulators import RegulatorReader
 from cellvpp.grid.importers.opendss.script import ScriptRunner, list_engine_names
 from cellvpp.grid.importers.opendss.sources import SourceReader
 from cellvpp.grid.importers.opendss.transformers import read_transformer
@@ -30,6 +32,9 @@ def read_circuit(script: ScriptRunner) -> Network:
     engine.Text.Command("makebuslist")
     connect_capacitors(engine)
     engine.Solution.BuildYMatrix(opendssdirect.enums.YMatrixModes.WholeMatrix, True)
+    regulators = RegulatorReader(engine, network)
+    if engine.RegControls.Count():
+        engine.Solution.BuildYMatrix(opendssdirect.enums.YMatrixModes.WholeMatrix, True)
     has_controls = not DEVICE_CONTROL_CLASSES.isdisjoint(map(_get_class, script.withheld_objects))
     sources, injections = (
         SourceReader(network),
@@ -38,14 +43,14 @@ def read_circuit(script: ScriptRunner) -> Network:
     readers: dict[str, Callable[[Element], None]] = {
         "vsource": sources.read_part,
         **dict.fromkeys(("line", "reactor", "capacitor"), partial(read_impedance, network, paths)),
-        "transformer": partial(read_transformer, network, paths),
+        "transformer": partial(_read_windings, network, paths, regulators),
         "load": injections.read_load,
         "pvsystem": injections.read_solar,
         "generator": injections.read_generator,
         "storage": injections.read_battery,
     }
     control_readers: dict[str, Callable[[Element], None]] = {
-        "regcontrol": partial(read_regulator, network),
+        "regcontrol": lambda _: None,  # `regulators` has read them
         **dict.fromkeys(
             ("swtcontrol", "fuse", "recloser", "relay"),
             partial(read_switch_control, network, script.switch_requests),
@@ -70,10 +75,22 @@ def read_circuit(script: ScriptRunner) -> Network:
             _report_defaults(network, element)
             readers[element_class](element)
     sources.add_sources()
+    apply_fuse_ratings(network, engine)
+    regulators.attach_controls()
+    _apply_electrodes(network, paths)
     _report_withheld(network, script)
     _refuse_return_paths(network, paths)
     network.engine = partial(solve_power_flows, engine, paths)
     return network
+
+
+def _read_windings(
+    network: Network, paths: ReturnPaths, regulators: RegulatorReader, element: Element
+) -> None:
+    if len(set(element.buses)) == 1:
+        regulators.add_autotransformer(element)
+    else:
+        read_transformer(network, paths, element)
 
 
 def _get_class(name: str) -> str:
@@ -115,6 +132,27 @@ def _report_defaults(network: Network, element: Element) -> None:
     for key, default in _DEFAULT_PROPERTIES.get(_get_class(element.name), {}).items():
         if element.get_number(key) == default:
             network.assumptions.add(f"{key} = {default}, the OpenDSS default", element.name)
+
+
+def _apply_electrodes(network: Network, paths: ReturnPaths) -> None:
+    """Add a star point's impedance to its transformer, if all current returns by the ground."""
+    transformers = {
+        branch.to_bus: index for index, branch in enumerate(network.branches) if branch.turns_ratio
+    }
+    used_nodes = {(bus, node) for _, bus, node in paths.returns}
+    star_admittances_s: dict[int, complex] = defaultdict(complex)
+    for name, bus, node, admittance_s in paths.electrodes:
+        if node != paths.neutral_by_bus.get(bus):
+            continue
+        if bus not in transformers:
+            network.assumptions.add("earths a neutral, which is taken to carry all current", name)
+            network.earthed_neutral_buses.append(bus)
+        elif admittance_s and (bus, node) not in used_nodes:
+            star_admittances_s[transformers[bus]] += admittance_s
+    for index, admittance_s in star_admittances_s.items():
+        branch = network.branches[index]
+        impedance_ohm = branch.impedance_ohm + 1 / admittance_s
+        network.branches[index] = branch._replace(impedance_ohm=impedance_ohm)
 
 
 def _refuse_return_paths(network: Network, paths: ReturnPaths) -> None:

@@ -1,11 +1,10 @@
 """OpenDSS controls that change the network itself."""
 
+from typing import Any
+
 from cellvpp.grid.importers.network import Network
 from cellvpp.grid.importers.opendss.elements import Element
-
-
-def read_regulator(network: Network, element: Element) -> None:
-    network.add_unmodelled("a voltage regulator", element.name, *element.buses)
+from cellvpp.grid.importers.opendss.transformers import DELTA_CURRENT_RATIO
 
 
 def read_switch_control(
@@ -19,3 +18,21 @@ def read_switch_control(
     if any(position.startswith("c") != is_closed for position in positions):
         network.add_unmodelled("a control that has yet to open or close its switch", element.name)
     network.assumptions.add("switches and protection keep their position", element.name)
+
+
+def apply_fuse_ratings(network: Network, engine: Any) -> None:
+    """A `RatedCurrent` of 1, the default, scales a curve that is in amperes, so it is no rating."""
+    indices = {branch.name.lower(): index for index, branch in enumerate(network.branches)}
+    for fuse in engine.Fuses:
+        name, rating_a = fuse.MonitoredObj().lower(), fuse.RatedCurrent()
+        if rating_a <= 1 or name not in indices:
+            continue
+        branch, terminal = network.branches[indices[name]], fuse.MonitoredTerm()
+        engine.Circuit.SetActiveElement(name)
+        if engine.CktElement.BusNames()[terminal - 1].partition(".")[0].lower() == branch.from_bus:
+            rating_a /= branch.turns_ratio or 1
+            if branch.turns_ratio and branch.connection is not None:
+                branch = branch._replace(shared_rating_a=min(branch.shared_rating_a, rating_a))
+            elif branch.blocks_zero_sequence:
+                rating_a /= DELTA_CURRENT_RATIO
+        network.branches[indices[name]] = branch._replace(rating_a=min(branch.rating_a, rating_a))

@@ -40,6 +40,9 @@ class Element(NamedTuple):
         power_factor = self.get_number("pf")
         return math.tan(math.acos(power_factor)) if 0 < abs(power_factor) <= 1 else math.nan
 
+    def get_core_admittance_pu(self) -> complex:
+        return complex(self.get_number("%noloadloss"), -self.get_number("%imag")) / 100
+
     def get_admittance_s(self) -> ComplexArray:
         values = np.asarray(self.engine.CktElement.YPrim(), np.float64).view(np.complex128)
         return values.reshape(math.isqrt(len(values)), -1)
@@ -52,6 +55,8 @@ class ReturnPaths:
     neutral_by_bus: dict[str, int] = field(default_factory=dict)  # an explicit neutral's node
     returns: list[tuple[str, str, int]] = field(default_factory=list)  # element, bus and node
     node_by_point: dict[str, int] = field(default_factory=dict)  # by load or device name
+    # The element, bus, node and admittance of each connection from a neutral to the ground.
+    electrodes: list[tuple[str, str, int, complex]] = field(default_factory=list)
 
 
 def invert_admittance(admittance_s: ComplexArray) -> ComplexArray:

@@ -37,7 +37,11 @@ def read_impedance(network: Network, paths: ReturnPaths, element: Element) -> No
         _add_branch(network, paths, element, series_s)
         _add_shunts(network, element, element.buses, admittance_s[:count, :count] - series_s)
     elif not phases:
-        paths.returns.append((element.name, bus, GROUND))
+        nodes = [node for terminal in element.nodes for node in terminal if node != GROUND]
+        if len(nodes) == 1:
+            paths.electrodes.append((element.name, bus, nodes[0], admittance_s[0, 0]))
+        else:
+            paths.returns.append((element.name, bus, GROUND))
     elif is_line or not _is_wye_or_balanced(element):
         description = "a line that ends on its own bus" if is_line else "a shunt between two phases"
         network.add_unmodelled(description, element.name, bus)
@@ -60,8 +64,10 @@ def _add_shunts(
     conductors, phases = element.list_phase_conductors(), element.list_phases()
     phasors = PHASORS[phases]
     if total_s := phasors.conj() @ admittance_s[conductors][:, conductors] @ phasors:
-        is_line, mask = element.name.startswith("Line."), build_phase_mask(phases)
-        network.shunts += [Shunt(bus, total_s / len(phases), mask, is_line) for bus in buses]
+        is_line = element.name.startswith("Line.")
+        for bus, nodes in zip(buses, element.nodes, strict=False):
+            mask = build_phase_mask(node - 1 for node in nodes if node in PHASE_NODES)
+            network.shunts.append(Shunt(bus, total_s / len(phases), mask, is_line))
 
 
 def _add_branch(
@@ -95,14 +101,22 @@ def _add_branch(
         network.assumptions.add("no rating, so no thermal limit", element.name)
         rating_a = math.inf
     conductor_ohm = invert_admittance(series_s[conductors][:, conductors])
+    impedance_ohm, connection = incidence.T @ conductor_ohm @ incidence, None
+    end_phases = [node - 1 for node in element.nodes[1] if node in PHASE_NODES]
+    if end_phases != phases:
+        rows, columns = ([*used, *{0, 1, 2}.difference(used)] for used in (end_phases, phases))
+        connection = np.zeros((3, 3))
+        connection[rows, columns] = 1
+        impedance_ohm = connection @ impedance_ohm @ connection.T
     network.branches.append(
         Branch(
             element.name,
             start,
             end,
-            impedance_ohm=incidence.T @ conductor_ohm @ incidence,
+            impedance_ohm=impedance_ohm,
             rating_a=rating_a,
-            phases=build_phase_mask(phases),
+            phases=build_phase_mask(end_phases),
+            connection=connection,
             neutral_rating_a=rating_a if len(pairs) > len(phases) else math.inf,
         )
     )
@@ -113,8 +127,8 @@ def _describe_unmodelled_branch(
 ) -> str | None:
     if element.name.startswith("Capacitor."):
         return "a series capacitor"
-    if neutral_count > 1 or any(a != b and {a, b} & set(PHASE_NODES) for a, b in pairs):
-        return "a line that changes phase numbers or has several neutrals"
-    if len(set(phases := element.list_phases())) < len(phases):
+    if neutral_count > 1 or any((a in PHASE_NODES) != (b in PHASE_NODES) for a, b in pairs):
+        return "a line that joins a phase to a neutral or has several neutrals"
+    if any(nodes.count(node) > 1 for nodes in element.nodes for node in PHASE_NODES):
         return "a line with two conductors on one phase"
     return None

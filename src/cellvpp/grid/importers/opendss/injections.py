@@ -35,7 +35,16 @@ class InjectionReader:
         if model == _POLYNOMIAL_MODEL:
             self._network.add_unmodelled("a ZIPV load", element.name, bus)
         self._network.loads.append(
-            Load(name, bus, power_va, phases, opposite_va, profile_va, response)
+            Load(
+                name,
+                bus,
+                power_va,
+                phases,
+                opposite_va,
+                profile_va,
+                response,
+                _is_line_to_line(element),
+            )
         )
 
     def read_generator(self, element: Element) -> None:
@@ -98,6 +107,7 @@ class InjectionReader:
                 reactive_var=1000 * max(*reactive_kvar, 0),
                 opposite_var=1000 * min(*reactive_kvar, 0),
                 voltage_response=self._read_voltage_response(element, model),
+                is_line_to_line=_is_line_to_line(element),
             )
         )
 
@@ -108,6 +118,8 @@ class InjectionReader:
         """
         is_line_to_line = element.engine.CktElement.NumPhases() > 1
         voltage_v = 1000 * element.get_number("kV") / math.sqrt(3) ** is_line_to_line
+        if _is_line_to_line(element):
+            voltage_v /= math.sqrt(3)  # `align_phases` corrects this for a centre-tapped winding
         if is_constant_power := model == _CONSTANT_POWER_MODEL:
             voltage_v *= element.get_number("VMaxpu")
         if not voltage_v > 0:
@@ -122,6 +134,8 @@ class InjectionReader:
         is_delta = phase_count > 1 and element.get_text("conn") == "delta"
         if is_delta and phase_count == len(phases) == 3:
             self._network.assumptions.add("delta connection, taken as balanced wye", element.name)
+        elif _is_line_to_line(element):
+            self._network.assumptions.add("line to line, so on two phases", element.name)
         elif is_delta or return_node in PHASE_NODES or len(phases) != phase_count:
             description = "a connection that is not phase to neutral"
             self._network.add_unmodelled(description, element.name, bus)
@@ -129,6 +143,10 @@ class InjectionReader:
             self._paths.node_by_point[point_name] = return_node
             self._paths.returns.append((element.name, bus, return_node))
         return build_phase_mask(phases)
+
+
+def _is_line_to_line(element: Element) -> bool:
+    return len(element.nodes[0]) == len(set(element.list_phases())) == 2
 
 
 def _split_extremes(range_va: ComplexArray) -> tuple[complex, complex]:

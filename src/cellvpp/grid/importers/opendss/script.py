@@ -194,15 +194,33 @@ class ScriptRunner:
             return
         properties = name_parameters(parameters, list_properties(element_class))
         accepted = [each for each in properties if self._screen_property(element_class, each)]
+        if element_class == "transformer" and command != "new":
+            self._check_transformer_edit(accepted, is_batch=command == "batchedit")
         name = target if command == "new" else self._active_object
         self._send_statement(f'{command} "{name}"', accepted)
+
+    def _check_transformer_edit(self, parameters: list[Parameter], is_batch: bool) -> None:
+        """The engine crashes if an existing transformer gains phases."""
+        for name, token in parameters:
+            value = strip_quotes(token).strip().lower()
+            if name == "like":
+                value = self._get_phase_count(f"transformer.{value}")
+            if name in ("phases", "like") and (
+                is_batch or value > self._get_phase_count(self._active_object)
+            ):
+                raise _StatementError("an edit cannot add phases to a transformer")
+
+    def _get_phase_count(self, name: str) -> str:
+        self.engine.Circuit.SetActiveElement(name)
+        return str(self.engine.CktElement.NumPhases())
 
     def _screen_property(self, element_class: str, parameter: Parameter) -> bool:
         """Return whether to pass on a property of the active object, and record a refusal."""
         name, value = parameter.name, strip_quotes(parameter.token).strip().lower()
         if element_class not in allowlist.ACCEPTED_PROPERTIES:
             return name in allowlist.LOCATION_PROPERTIES
-        if value not in allowlist.ACCEPTED_VALUES.get(name, [value]):
+        keys = name, f"{element_class}.{name}"
+        if any(value not in allowlist.ACCEPTED_VALUES.get(key, [value]) for key in keys):
             self.refused_properties[self._active_object].add(f"{name}={value}")
             return False
         if name not in allowlist.ACCEPTED_PROPERTIES[element_class]:

@@ -3,6 +3,7 @@
 import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
 from typing import Any, Final
 
@@ -12,6 +13,7 @@ from cellvpp.grid.importers.network import Branch, Network, Shunt, Source, build
 from cellvpp.grid.importers.pandapower.decoding import load_net, translate_errors
 from cellvpp.grid.importers.pandapower.engine import Engine
 from cellvpp.grid.importers.pandapower.injections import InjectionReader
+from cellvpp.grid.importers.pandapower.regulators import RegulatorReader
 from cellvpp.grid.importers.pandapower.row import Row, compose_from_ratio
 from cellvpp.grid.importers.pandapower.schema import (
     BUS_COLUMNS,
@@ -62,6 +64,7 @@ class _NetReader:
         self._isolated_buses = {self._bus_names[bus] for bus in net.bus.index[~net.bus.in_service]}
         self._engine = Engine(net, self._bus_names, self._network.phase_count)
         self._network.engine = self._engine
+        self._regulators = RegulatorReader(self._network, net)
         # Of switches at the ends of lines and transformers, by element type, index and bus.
         self._open_ends: set[tuple[str, int, str]] = set()
         self._end_ratings_a: dict[tuple[str, int, str], float] = defaultdict(lambda: math.inf)
@@ -73,7 +76,7 @@ class _NetReader:
         readers: dict[str, Callable[[Row], None]] = {
             "ext_grid": self._read_source,
             "gen": self._read_regulating_generator,
-            "controller": injections.read_controller,
+            "controller": partial(self._read_controller, injections),
             "switch": self._read_switch,
             "line": self._read_line,
             "trafo": self._read_transformer,
@@ -100,6 +103,10 @@ class _NetReader:
                     self._network.add_unmodelled(description, row.name, *row.buses)
         self._report_mixed_voltages()
         return self._network
+
+    def _read_controller(self, injections: InjectionReader, row: Row) -> None:
+        if not self._regulators.try_read_controller(row):
+            injections.read_controller(row)
 
     def _report_mixed_voltages(self) -> None:
         """pandapower solves a line or switch between unequal `vn_kv` as an ideal transformer."""
@@ -224,12 +231,15 @@ class _NetReader:
     def _read_transformer(self, row: Row) -> None:
         if not (ends := self._list_closed_ends(row, "t")):
             return
+        control = self._regulators.take_control(row)
         branch, core_s, min_ratio_fraction = read_transformer(
             self._network, row, self._has_mv_zero_sequence
         )
         ratio = branch.turns_ratio or math.nan
         primary_a, secondary_a = (self._end_ratings_a["t", row.index, bus] for bus in row.buses)
-        branch = branch._replace(rating_a=min(branch.rating_a, primary_a / ratio, secondary_a))
+        branch = branch._replace(
+            rating_a=min(branch.rating_a, primary_a / ratio, secondary_a), tap_control=control
+        )
         self._add_branch("trafo", row, branch, ends)
         core_s *= 1 if branch.to_bus in ends else ratio**2
         self._network.shunts.append(Shunt(ends[-1], core_s))

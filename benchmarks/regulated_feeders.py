@@ -1,0 +1,138 @@
+"""The main job on a whole OpenDSS feeder, through a failover and a step of its source voltage.
+
+Run: python -m benchmarks.regulated_feeders SCRIPT [--start-time 18:30] [--live]
+
+Steps outside a tap's delay are replayed in OpenDSS, whose own controls set the taps, with and
+without device power. The optimum gives each cell perfect information and the terminal voltage of
+load alone, so no controller can curtail less.
+"""
+
+import argparse
+import contextlib
+import io
+from collections import Counter
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+import msgspec
+import numpy as np
+
+from benchmarks.reference.perfect_information import DenseNetwork
+from benchmarks.workloads.quality_runs import run_live
+from cellvpp.audit.power_flow import Injections, PowerFlow
+from cellvpp.audit.records import TraceStep
+from cellvpp.audit.run import audit_run
+from cellvpp.grid.selection import select_tree
+from cellvpp.simulator.scenario import load_scenario
+from cellvpp.simulator.virtual.run import run_virtual
+from checks.importers.agreement import SHUNT_SHARES, import_grid
+from checks.replay.circuit import Circuit
+
+DURATION_S, SOURCE_STEP_AT_S = 80, 28
+TAP_SETTLING_S = 30  # a delay of 15 s, then up to 7 steps of 2 s
+REPLAY_STRIDE = 8
+
+
+def run_scenario(arguments):
+    targets = [(0, 0), (8, -0.3), (20, 0)]
+    table = {
+        "start_time": arguments.start_time,
+        "duration_s": DURATION_S,
+        "trace": True,
+        "grid": {"network": str(arguments.script.resolve())},
+        "cluster": {"nodes": 3, "fleets": 1},
+        "desk": {"targets": [{"at_s": at_s, "export_change_mw": mw} for at_s, mw in targets]},
+        "events": [
+            {"at_s": 13, "kind": "kill_node", "node": "cell_head", "duration_s": 10},
+            {
+                "at_s": SOURCE_STEP_AT_S,
+                "kind": "source_voltage",
+                "feeders": 1,
+                "step_pu": arguments.step_pu,
+            },
+        ],
+    }
+    with TemporaryDirectory() as directory, contextlib.redirect_stdout(io.StringIO()):
+        (path := Path(directory) / "input.toml").write_bytes(msgspec.toml.encode(table))
+        scenario = load_scenario(str(path))
+        if arguments.live:
+            return scenario.planning, run_live(scenario, Path(directory))
+        return scenario.planning, run_virtual(scenario, None, lambda _: None)
+
+
+def replay_step(circuits, names, step, source_pu, planning):
+    """Return how far devices take a node beyond both its limit and its voltage under load alone."""
+    voltages_pu = []
+    for circuit, export_w in zip(circuits, (step.net_export_w, -step.load_w), strict=True):
+        for name, power_kva in zip(
+            names, (export_w + 1j * step.net_export_var) / 1000, strict=True
+        ):
+            circuit.set_net_export(name, complex(power_kva))
+        circuit.set_source_voltage(source_pu)
+        circuit.settle_taps()
+        voltages_pu.append(circuit.solve_power_flow().voltage_v / planning.nominal_voltage_v)
+    voltage_pu, load_only_pu = voltages_pu
+    floor_pu = np.minimum(load_only_pu, planning.voltage_min_pu)
+    ceiling_pu = np.maximum(load_only_pu, planning.voltage_max_pu)
+    excess_pu = np.maximum(floor_pu - voltage_pu, voltage_pu - ceiling_pu).max()
+    return excess_pu, voltage_pu.max(), load_only_pu.max()
+
+
+def compute_best_output_kw(grid, step, source_pu, planning):
+    flow, load_kva = PowerFlow(grid), (step.load_w - 1j * step.net_export_var) / 1000
+    powers = np.float32([-step.load_w, step.net_export_var])
+    solution = flow.solve_feeders(
+        Injections(*powers, np.float32([source_pu]), SHUNT_SHARES), range(1)
+    )
+    terminal_pu = abs(solution.mv.voltage_pu).reshape(-1, 3).mean(axis=1)[grid.mv.connection_bus]
+    total_kw = 0
+    for cell, no_load_pu in enumerate(terminal_pu * flow.tapped.lv.voltage_ratio):
+        homes = slice(*grid.lv.connection_start[cell : cell + 2])
+        ideal = grid.mv._replace(resistance_pu=np.zeros((1, 3, 3)), reactance_pu=0)
+        network = DenseNetwork(grid._replace(mv=ideal, lv=select_tree(grid.lv, cell)))
+        network.no_load_pu = no_load_pu
+        available_kw = step.solar_available_w[homes] / 1000
+        total_kw += network.compute_best_output_kw(available_kw, load_kva[homes], planning)
+    return total_kw
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("script", type=Path)
+    parser.add_argument("--start-time", default="12:00")
+    parser.add_argument("--step-pu", type=float, default=0.03)
+    parser.add_argument("--live", action="store_true")
+    arguments = parser.parse_args()
+    planning, records = run_scenario(arguments)
+    findings = audit_run(records).findings
+    print(Counter(finding.kind for finding in findings), *findings[:4], sep="\n", flush=True)
+
+    grid = import_grid(arguments.script)
+    names = np.strings.decode(grid.list_names("homes")).tolist()
+    circuits = [Circuit(arguments.script, names, None) for _ in range(2)]
+    steps = sorted(records.list_field_records(TraceStep), key=lambda step: step.row_time_s)
+    print("| time s | excess pu | highest pu | load alone | solar kW | curtailed | optimum |")
+    for step in steps[::REPLAY_STRIDE]:
+        since_step_s = step.row_time_s - SOURCE_STEP_AT_S
+        if 0 <= since_step_s < TAP_SETTLING_S:
+            continue
+        source_pu = float(grid.source_voltage_pu[0]) + arguments.step_pu * (since_step_s > 0)
+        excess_pu, highest_pu, load_only_pu = replay_step(
+            circuits, names, step, source_pu, planning
+        )
+        solar_kw = max(step.solar_available_w.sum() / 1000, 1e-9)
+        curtailed_kw = (step.solar_available_w - step.load_w - step.export_limit_w).clip(
+            0
+        ).sum() / 1000
+        best_kw = (
+            compute_best_output_kw(grid, step, source_pu, planning) if solar_kw > 1 else solar_kw
+        )
+        print(
+            f"| {step.row_time_s:g} | {excess_pu:.4f} | {highest_pu:.4f} | {load_only_pu:.4f} "
+            f"| {solar_kw:,.0f} | {curtailed_kw / solar_kw:.0%} | {1 - best_kw / solar_kw:.0%} |",
+            flush=True,
+        )
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,83 @@
+"""Optional records of a grid. Each array is empty, which stands for zeros, or has every element."""
+
+from typing import Any, Final, NamedTuple
+
+import numpy as np
+
+from cellvpp.arrays import ComplexArray, Float32Array, Float64Array
+
+_EMPTY: Final = np.zeros(0, np.float32)
+
+
+class Supplies(NamedTuple):
+    """By cell. A shift is the angle by which a phase's true no-load voltage leads the model's."""
+
+    nominal_voltage_v: Float32Array = _EMPTY  # line to neutral; 0 for that of the planning settings
+    shift_a_deg: Float32Array = _EMPTY
+    shift_b_deg: Float32Array = _EMPTY
+    shift_c_deg: Float32Array = _EMPTY
+
+    def get_shifts_deg(self) -> tuple[Float32Array, ...]:
+        return self.shift_a_deg, self.shift_b_deg, self.shift_c_deg
+
+    def get_nominal_voltage_v(self, cell: int, default_v: float) -> float:
+        return float(self.nominal_voltage_v[cell : cell + 1].sum()) or default_v
+
+
+class Regulators(NamedTuple):
+    """By MV bus: the tap changer in its branch. The buses below it form its zone."""
+
+    tap_step: Float32Array = _EMPTY  # of the tapped winding's turns; 0 if there is no regulator
+    neutral_ratio: Float32Array = _EMPTY  # per-unit output over input voltage at tap 0
+    min_voltage_pu: Float32Array = _EMPTY
+    max_voltage_pu: Float32Array = _EMPTY
+    min_tap: Float32Array = _EMPTY
+    max_tap: Float32Array = _EMPTY
+    initial_tap: Float32Array = _EMPTY
+    delay_s: Float32Array = _EMPTY  # from leaving the band to the first step
+    step_delay_s: Float32Array = _EMPTY  # between further steps
+    is_input_tapped: Float32Array = _EMPTY  # 1 if more turns lower the output voltage
+    is_per_phase: Float32Array = _EMPTY  # 1 for three units with independent taps
+    sensed_angle_deg: Float32Array = _EMPTY  # of the sensed phase, or of phase A, at no load
+    tap_reactance_pu: Float32Array = _EMPTY  # of a series winding, per squared tap
+    charging_var: Float32Array = _EMPTY  # per phase, of the lines below; flows through that winding
+
+    def select_buses(self, buses: np.typing.ArrayLike) -> "Regulators":
+        return Regulators(*(array.take(np.asarray(buses)) for array in self))
+
+    def compute_ratio(self, taps: np.typing.ArrayLike) -> Float64Array:
+        """Return the per-unit output over input voltage at `taps`."""
+        turns = 1 + self.tap_step * np.asarray(taps, np.float64)
+        return np.asarray(self.neutral_ratio * turns ** (1 - 2 * self.is_input_tapped))
+
+    def compute_taps(self, ratio: Float64Array) -> Float64Array:
+        """Return the fractional taps, within their range, that are nearest to `ratio`."""
+        taps = ((ratio / self.neutral_ratio) ** (1 - 2 * self.is_input_tapped) - 1) / self.tap_step
+        return np.asarray(taps.clip(self.min_tap, self.max_tap))
+
+
+class Charging(NamedTuple):
+    """By MV bus: the sum of Q u^2 over its phases, for line charging Q at the unit phasor u."""
+
+    unbalanced_charging_real_var: Float32Array = _EMPTY
+    unbalanced_charging_imaginary_var: Float32Array = _EMPTY
+
+    def get_unbalanced_var(self, bus_count: int) -> ComplexArray:
+        real_var, imaginary_var = (np.resize(part, bus_count) for part in self)
+        return np.asarray(real_var + 1j * imaginary_var, np.complex128)
+
+
+class Substations(NamedTuple):
+    """By MV bus."""
+
+    # The fraction of its branch's rating that is not available to power that flows to the source.
+    reverse_derating: Float32Array = _EMPTY
+
+
+# By field of `Grid`: the record's type, and the kind of element that it describes.
+EQUIPMENT_RECORDS: Final[dict[str, tuple[Any, str]]] = {
+    "supplies": (Supplies, "cells"),
+    "regulators": (Regulators, "mv_buses"),
+    "charging": (Charging, "mv_buses"),
+    "substations": (Substations, "mv_buses"),
+}

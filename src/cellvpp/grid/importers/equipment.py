@@ -1,0 +1,88 @@
+"""The supplies, regulators and substation ratings of a traced network."""
+
+from collections.abc import Sequence
+from typing import Final
+
+import numpy as np
+
+from cellvpp.arrays import PHASORS, Float64Array
+from cellvpp.grid.equipment import Charging, Regulators, Substations, Supplies
+from cellvpp.grid.importers.radial import TracedBus
+
+# A cell whose no-load voltage is further than this from nominal has another nominal voltage.
+MAX_NOMINAL_DEVIATION_PU: Final = 0.15
+_MAX_STANDARD_DEVIATION_PU: Final = 0.06
+_SPLIT_PHASE_V: Final = 120.0
+_COMMERCIAL_V: Final = 277.0  # only beside 120 V; elsewhere it is more likely a wrong tap
+
+
+def choose_nominal_voltages_v(buses: Sequence[TracedBus], default_v: float) -> Float64Array:
+    """Return `default_v` for each bus, unless it is far from that and near another standard."""
+    voltage_v = np.array([bus.voltage_v for bus in buses])
+    nominal_v = np.full(len(buses), default_v, np.float64)
+    is_far = abs(voltage_v / default_v - 1) > MAX_NOMINAL_DEVIATION_PU
+    for standard_v in (_SPLIT_PHASE_V, _COMMERCIAL_V):
+        is_near = abs(voltage_v / standard_v - 1) <= _MAX_STANDARD_DEVIATION_PU
+        if not is_near.any():
+            break
+        nominal_v[is_far & is_near] = standard_v
+    return nominal_v
+
+
+def tabulate_supplies(
+    buses: Sequence[TracedBus], cell_roots: Sequence[int], default_v: float
+) -> Supplies:
+    supplies = Supplies()
+    if any(_needs_true_angles(bus) for bus in buses):
+        phasors = np.array([buses[root].phasors for root in cell_roots])
+        shift_deg = np.angle(phasors / PHASORS, deg=True).round(3).T
+        supplies = Supplies(supplies.nominal_voltage_v, *shift_deg.astype(np.float32, order="C"))
+    nominal_v = choose_nominal_voltages_v(buses, default_v).take(cell_roots)
+    if (nominal_v != default_v).any():
+        supplies = supplies._replace(nominal_voltage_v=nominal_v.astype(np.float32))
+    return supplies
+
+
+def _needs_true_angles(bus: TracedBus) -> bool:
+    branch = bus.branch
+    return bool(branch.tap_control or (branch.turns_ratio and branch.connection is not None))
+
+
+def tabulate_regulators(
+    buses: Sequence[TracedBus], charging_rise_pu: Float64Array, charging_flow_var: Float64Array
+) -> Regulators:
+    """`charging_rise_pu` is the rise since the previous regulator, which joins the ratio."""
+    if not any(bus.branch.tap_control for bus in buses):
+        return Regulators()
+    regulators = Regulators(*np.zeros((len(Regulators._fields), len(buses)), np.float32))
+    for index, bus in enumerate(buses):
+        if (control := bus.branch.tap_control) is None:
+            continue
+        base_ohm = bus.voltage_v**2 * max(bus.phases.bit_count(), 1) / 3
+        values = control._asdict() | {
+            "neutral_ratio": bus.tap_ratio / (1 - charging_rise_pu[index]),
+            "charging_var": charging_flow_var[index],
+            "min_voltage_pu": control.min_voltage_v / bus.voltage_v,
+            "max_voltage_pu": control.max_voltage_v / bus.voltage_v,
+            "sensed_angle_deg": np.angle(bus.phasors[control.sensed_phase], deg=True),
+            "tap_reactance_pu": control.tap_reactance_ohm / base_ohm,
+        }
+        if control.is_per_phase:
+            values["sensed_angle_deg"] = np.angle(bus.phasors[0], deg=True)
+        for name, array in regulators._asdict().items():
+            array[index] = values[name]
+    return regulators
+
+
+def tabulate_charging(buses: Sequence[TracedBus], charging_var: Float64Array) -> Charging:
+    """`charging_var` is a third of each bus's total."""
+    is_supplied = np.array([bus.phases for bus in buses])[:, None] >> np.arange(3) & 1
+    squares = (np.array([bus.phasors for bus in buses]) ** 2 * is_supplied).sum(axis=1)
+    unbalanced_var = (3 * charging_var * squares / is_supplied.sum(axis=1).clip(1)).round(1)
+    parts = np.array([unbalanced_var.real, unbalanced_var.imag], np.float32)
+    return Charging(*parts) if parts.any() else Charging()
+
+
+def tabulate_substations(buses: Sequence[TracedBus]) -> Substations:
+    derating = np.array([bus.branch.reverse_derating for bus in buses], np.float32)
+    return Substations(derating) if derating.any() else Substations()
