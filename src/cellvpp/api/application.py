@@ -18,7 +18,7 @@ from cellvpp.api.console_files import create_console_endpoints, create_static_en
 from cellvpp.api.endpoint import JSON_MEDIA_TYPE, Call, Endpoint, Services, create_json_response
 from cellvpp.api.errors import ApiError
 from cellvpp.api.openapi import create_openapi_document
-from cellvpp.api.routes import dispatches, grid, limits, model, monitoring, operations
+from cellvpp.api.routes import dispatches, grid, history, limits, model, monitoring, operations
 from cellvpp.api.schemas import ErrorBody
 from cellvpp.api.validation import parse_body, parse_parameters
 from cellvpp.errors import InputError
@@ -31,6 +31,7 @@ ENDPOINTS: Final = (
     *operations.ENDPOINTS,
     *model.ENDPOINTS,
     *limits.ENDPOINTS,
+    *history.ENDPOINTS,
 )
 _ERROR_HEADERS: Final = {
     401: {"www-authenticate": "Bearer"},

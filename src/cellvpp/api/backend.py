@@ -8,8 +8,10 @@ from prometheus_client import CollectorRegistry
 
 from cellvpp.api.errors import ApiError
 from cellvpp.api.schemas import SimulationEventKind
+from cellvpp.grid.ids import Axis
 from cellvpp.model.directory import NamedAxis
 from cellvpp.model.store import ModelStore
+from cellvpp.protocol.history import HistoryReply
 from cellvpp.protocol.requests import ListReports, Refusal, Request, Response
 from cellvpp.protocol.views import ReportPage, Status
 
@@ -36,6 +38,11 @@ class NodeBackend(Backend, Protocol):
 
     def find_by_name(self, axis: NamedAxis, name: str) -> dict[int, str]:
         """Return the matching names by id. This reads the disk, and may run on any thread."""
+
+    async def read_history(
+        self, axis: Axis, element_id: int, starts_s: range
+    ) -> dict[int, HistoryReply] | None:
+        """Return what each reachable node has stored, or None if no element ever had the id."""
 
     def is_ready(self) -> bool:
         """Return whether the node can serve a dispatch."""

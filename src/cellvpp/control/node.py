@@ -43,6 +43,7 @@ from cellvpp.model.index import ModelIndex
 from cellvpp.model.topology import DISPATCHER_GROUP, Topology, get_role, get_shard_id
 from cellvpp.protocol.entries import OldLeasesExpired
 from cellvpp.protocol.gateway_frames import FieldFrame, HeadFrame, Telemetry
+from cellvpp.protocol.history import HistoryRows
 from cellvpp.protocol.messages import (
     Beacon,
     Call,
@@ -88,6 +89,7 @@ class Output(msgspec.Struct, frozen=True, gc=False):
     gateway_frames: list[tuple[int, HeadFrame]]
     write_batch: WriteBatch | None
     records: list[HeadroomRecord]
+    history: list[HistoryRows]
     wake_at_s: float
     has_background_work: bool
 
@@ -156,8 +158,8 @@ class ControlNode:
             case Beacon():
                 self._router.handle_beacon(message)
                 self.replicas.high_water.merge_sequence(message.last_sequence)
-            case HeadroomRecord():
-                self._outbox.records.append(message)
+            case HeadroomRecord() | HistoryRows():
+                self._outbox.store_record(message)
             case ModelMessage():
                 self.activator.handle_message(message)
             case FileRequest() | FileChunk():
@@ -245,6 +247,7 @@ class ControlNode:
             outbox.gateway_frames,
             ready.write_batch,
             outbox.records,
+            outbox.history,
             now_s if outbox.local_messages else min(ready.wake_at_s, scheduler.wake_at_s),
             scheduler.has_ready_task and not outbox.local_messages,
         )

@@ -8,6 +8,7 @@ secrets/                tokens.toml, and NAME.pem with the key and certificate o
 node-ID/                a node's log, and identity.toml that says whose it is
 gateway-ID.nodes.toml   the nodes that a simulated gateway knows only from announcements
 model/                  indexes, bundles and name directories, by digest
+history/node-ID/        Parquet files of the 5-minute history
 before-migration/       copies of the cluster file and the logs of an earlier release
 records/, logs/, locks/
 """
@@ -69,6 +70,9 @@ class ClusterDirectory:
 
     def get_node_directory(self, node_id: int) -> Path:
         return self.path / f"node-{node_id}"
+
+    def get_history_directory(self, node_id: int) -> Path:
+        return self.path / "history" / f"node-{node_id}"
 
     def get_key_file(self, name: str) -> Path:
         return self.path / "secrets" / f"{name}.pem"

@@ -24,6 +24,7 @@ from cellvpp.market.shortfall import PlanTerms
 from cellvpp.protocol.entries import LimitTable
 from cellvpp.protocol.forecast import ESTIMATE_COLUMN_COUNT
 from cellvpp.protocol.grid_health import GridHealth
+from cellvpp.protocol.history import HistoryMessage, HistoryRows
 from cellvpp.protocol.limits import LimitUsage
 from cellvpp.protocol.model_change import BlockingHome, ModelId, MovedHomes
 from cellvpp.protocol.records import HeadroomRecord
@@ -267,15 +268,16 @@ NodeMessage = (
     | Reply
     | Beacon
     | HeadroomRecord
+    | HistoryRows
     | consensus.ConsensusMessage
 )
 
 
-def is_bulk(message: NodeMessage) -> bool:
+def is_bulk(message: NodeMessage | HistoryMessage) -> bool:
     """Return whether heartbeats and dispatches should overtake `message`."""
     if isinstance(
         message,
         HeadMessage | ModelMessage | FileRequest | FileChunk | Reply | Beacon | HeadroomRecord,
     ):
         return isinstance(message, Summary | Grants | FileChunk)
-    return consensus.is_bulk(message)
+    return isinstance(message, HistoryMessage) or consensus.is_bulk(message)

@@ -9,10 +9,10 @@ from cellvpp.runtime.clock import read_monotonic_s
 from cellvpp.runtime.process.node_runtime import NodeRuntime
 
 
-def test_requests_are_refused_once_the_node_has_stopped():
+def test_requests_are_refused_once_the_node_has_stopped(tmp_path):
     async def collect_responses():
         node, endpoint, write_batch, records = (MagicMock() for _ in range(4))
-        runtime = NodeRuntime(node, endpoint, write_batch, records, read_monotonic_s)
+        runtime = NodeRuntime(node, endpoint, write_batch, records, tmp_path, read_monotonic_s)
         node.advance.side_effect = OSError("the node stops at its first step")
         running = asyncio.create_task(runtime.run_until_stopped([]))
         try:

@@ -5,6 +5,7 @@ import numpy as np
 from cellvpp.control.cell.dispatch_loop import DispatchLoop
 from cellvpp.control.cell.envelope_loop import EnvelopeLoop
 from cellvpp.control.cell.gateway_monitor import GatewayMonitor
+from cellvpp.control.cell.history.recorder import HistoryRecorder
 from cellvpp.control.cell.inspector import CellInspector
 from cellvpp.control.cell.leasing.unlogged_defaults import charge_unlogged_defaults
 from cellvpp.control.cell.polling import Poller
@@ -53,12 +54,11 @@ class CellHead:
         )
         self.telemetry = TelemetryStore(model.devices, gateways)
         self._register_sender = RegisterSender(context, model)
-        self.envelopes = EnvelopeLoop(
-            context, state, model, self.telemetry, lambda: self.dispatch.revise_setpoints()
-        )
+        self.envelopes = EnvelopeLoop(context, state, model, self.telemetry, self._handle_offers)
         charge_unlogged_defaults(
             self.envelopes.issuer.ledger, state.ledger, context.topology.index, model.register
         )
+        self._history = HistoryRecorder(context, model, self.telemetry, self.envelopes)
         self._monitor = GatewayMonitor(context, self._handle_responsiveness)
         self.dispatch: DispatchLoop = DispatchLoop(
             context, state, shard, self.telemetry, self.envelopes.offering, self._monitor
@@ -154,6 +154,12 @@ class CellHead:
         self._poller.record_answer(gateway)
         if LAPSED in frame.status:
             self._poller.schedule_confirmation(gateway, issuer.compute_unconfirmed_fraction)
+
+    def _handle_offers(self) -> None:
+        self.dispatch.revise_setpoints()
+        active = self.dispatch.active
+        is_dispatched = active is not None and active.deadlines.expiry_s > self.context.now_s
+        self._history.record_sample(self.envelopes.offering.setpoints_w * is_dispatched)
 
     def _handle_responsiveness(self, gateway: Gateway) -> None:
         self.envelopes.refresh.request()

@@ -4,6 +4,7 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Collection
 
 from cellvpp.protocol.gateway_frames import HeadFrame
+from cellvpp.protocol.history import HistoryRows
 from cellvpp.protocol.messages import Call, HeadToken, NodeMessage, RoleMessage
 from cellvpp.protocol.records import HeadroomRecord
 
@@ -26,6 +27,7 @@ class Outbox:
         self.node_messages: defaultdict[int, list[NodeMessage]] = defaultdict(list)
         self.gateway_frames: list[tuple[int, HeadFrame]] = []
         self.records: list[HeadroomRecord] = []
+        self.history: list[HistoryRows] = []
 
     def send_to_node(self, node_id: int, message: NodeMessage) -> None:
         if node_id == self.node_id:
@@ -46,12 +48,19 @@ class Outbox:
     def send_to_gateway(self, gateway_id: int, frame: HeadFrame) -> None:
         self.gateway_frames.append((gateway_id, frame))
 
-    def publish(self, group: int, record: HeadroomRecord) -> None:
+    def publish(self, group: int, record: HeadroomRecord | HistoryRows) -> None:
         """Record `record` on every replica of `group`, so that it survives the loss of a disk."""
-        self.records.append(record)
+        self.store_record(record)
         for node_id in self._list_nodes(group):
             if node_id != self.node_id:
                 self.node_messages[node_id].append(record)
 
+    def store_record(self, record: HeadroomRecord | HistoryRows) -> None:
+        if isinstance(record, HistoryRows):
+            self.history.append(record)
+        else:
+            self.records.append(record)
+
     def clear(self) -> None:
+        self.history = []
         self.node_messages, self.gateway_frames, self.records = defaultdict(list), [], []

@@ -87,6 +87,7 @@ async def _serve_node(
             endpoint._replace(listener=peer_socket),
             store.write,
             RecordWriter(directory.records, local.name),
+            directory.get_history_directory(node_id),
             environment.clock,
             environment.is_unreachable,
         )
@@ -95,6 +96,7 @@ async def _serve_node(
             runtime.transport.run(),
             runtime.monitor_gateways(),
             clean_model_store(runtime, directory.store, config.model_digest),
+            runtime.history.pipe.run(),
             runtime.adapt_keepalives(),
             runtime.metrics.sample_loop_lag(),
             serve_api(runtime, api_socket, tokens, endpoint.tls.api if endpoint.tls else None),

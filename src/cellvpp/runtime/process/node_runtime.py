@@ -4,13 +4,17 @@ import asyncio
 import logging
 from collections import defaultdict
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any, Final
 
 from cellvpp.consensus.storage import WriteBatch
 from cellvpp.control.host.settings import NodeInfo
 from cellvpp.control.node import ControlNode, Output
+from cellvpp.grid.ids import Axis
+from cellvpp.history.service import HistoryService
 from cellvpp.model.directory import NamedAxis, NameSearch
 from cellvpp.protocol.gateway_frames import FieldFrame
+from cellvpp.protocol.history import HistoryMessage, HistoryQuery, HistoryReply
 from cellvpp.protocol.messages import NodeMessage, is_bulk
 from cellvpp.protocol.requests import Refusal, Request, Response, WriteRequest
 from cellvpp.protocol.views import NodeStatus, Status
@@ -42,6 +46,7 @@ class NodeRuntime(Driver):
         endpoint: Endpoint,
         write_batch: Callable[[WriteBatch], object],
         records: RecordWriter,
+        history_directory: Path,
         clock: Clock,
         is_unreachable: Callable[[Peer], bool] | None = None,
     ) -> None:
@@ -50,7 +55,7 @@ class NodeRuntime(Driver):
         self.transport = Transport(
             endpoint,
             self,
-            {"node": NodeMessage, "gateway": FieldFrame},
+            {"node": NodeMessage | HistoryMessage, "gateway": FieldFrame},
             {"node": is_bulk, "gateway": is_bulk_frame},
         )
         self.metrics = NodeMetrics(self.transport, self.get_status)
@@ -59,6 +64,11 @@ class NodeRuntime(Driver):
         self.registry = self.metrics.registry
         self._log_writer = LogWriter(write_batch, self._confirm_durable, self.stop_with_error)
         self._records = records
+        self.history = HistoryService(
+            history_directory,
+            node.settings.node_id,
+            lambda node_id, message: self._send_messages(Peer("node", node_id), [message]),
+        )
         self._is_unreachable = is_unreachable
         self._pending_request_count = 0
 
@@ -90,6 +100,15 @@ class NodeRuntime(Driver):
 
     def find_by_name(self, axis: NamedAxis, name: str) -> dict[int, str]:
         return self._name_search.find_by_name(self.node.settings.topology.index, axis, name)
+
+    async def read_history(
+        self, axis: Axis, element_id: int, starts_s: range
+    ) -> dict[int, HistoryReply] | None:
+        if element_id >= getattr(self.node.settings.topology.index.next_ids, axis):
+            return None
+        node_ids = [peer.id for peer in self.transport.list_peers() if peer.kind == "node"]
+        node_ids.append(self.node.settings.node_id)
+        return await self.history.query_nodes(node_ids, axis, element_id, starts_s)
 
     def is_ready(self) -> bool:
         """Return whether every replica here has caught up and a dispatch can be forwarded."""
@@ -134,6 +153,9 @@ class NodeRuntime(Driver):
             self.deliver_input(self.node.report_disconnect, peer.id)
 
     def handle_message(self, peer: Peer, message: Any) -> None:
+        if isinstance(message, HistoryQuery | HistoryReply):
+            self.history.handle_message(peer.id, message)
+            return
         node = self.node
         receive = node.receive_from_node if peer.kind == "node" else node.receive_from_gateway
         self.deliver_input(receive, peer.id, message)
@@ -145,6 +167,8 @@ class NodeRuntime(Driver):
         output = self.node.advance(now_s)
         if output.records:
             self._records.append(output.records)
+        for rows in output.history:
+            self.history.pipe.send_message(rows)
         if output.write_batch is not None:
             self._log_writer.submit_batch(output.write_batch)
         for node_id, messages in output.node_messages.items():

@@ -26,7 +26,7 @@ from cellvpp.simulator.virtual.fault_player import FaultPlayer
 from cellvpp.simulator.virtual.limit_player import LimitPlayer
 from cellvpp.simulator.virtual.model_player import ModelPlayer
 
-# A longer scenario is a study: see `_create_cluster`, and `journal/virtual-day.md` for the gains.
+# A longer scenario is a study: see `create_cluster`, and `journal/virtual-day.md` for the gains.
 MAX_DETAILED_DURATION_S: Final = 3600.0
 _MAX_STUDY_STEP_S: Final = {"ideal": 4.0, "realistic": FleetSettings.physics_step_s}
 _READ_ATTEMPT_COUNT: Final = 15
@@ -104,7 +104,7 @@ def run_virtual(
     with tempfile.TemporaryDirectory() as directory:
         grid, planning = prepare_grid(scenario.grid, scenario.planning, Path(directory))
         check_preset_planning(grid, planning)
-        run = VirtualRun(_create_cluster(replace(scenario, grid=grid, planning=planning), flaw))
+        run = VirtualRun(create_cluster(replace(scenario, grid=grid, planning=planning), flaw))
         run.desk.observers.append(on_dispatch)
         run.models.report_progress = print
         return run.play_to_end()
@@ -117,7 +117,7 @@ def choose_physics_step_s(scenario: Scenario) -> float:
     return min(scenario.desk.interval_s, _MAX_STUDY_STEP_S[scenario.field.model])
 
 
-def _create_cluster(scenario: Scenario, flaw: str | None) -> VirtualCluster:
+def create_cluster(scenario: Scenario, flaw: str | None = None) -> VirtualCluster:
     """A study without node faults has slow heartbeats, and no extra shards to balance the nodes."""
     roles = FLAWS[flaw] if flaw else PRODUCTION_ROLES
     if scenario.duration_s <= MAX_DETAILED_DURATION_S:

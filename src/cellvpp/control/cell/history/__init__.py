@@ -1,0 +1,1 @@
+"""Integrates a shard's telemetry into 5-minute periods."""
