@@ -85,3 +85,7 @@ Seconds from the start of the compilation, with ideal devices and the dispatcher
 | run | compiled | preparing | activating | active |
 | --- | --- | --- | --- | --- |
 | seed 11, leases from planning bounds | 17.1 | 22.2 | 36.7 | 37.2 |
+| seed 12, leases from measurements, a cell head killed instead, a busier machine | 24.3 | 31.2 | 48.6 | 49.4 |
+
+Both runs had 25 of 25 intervals on target, and no violation, lapse or missed deadline. Ruvela's tables have
+214 MB, and take 3.5 s to write and 3.3 s to read.
