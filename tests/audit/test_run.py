@@ -299,12 +299,12 @@ def test_persistent_or_frequent_inaccuracy_is_a_false_report(run, changes_w, exp
 
 
 @pytest.mark.parametrize(("delivered_mw", "expected"), [(-0.5, {}), (-1.0, {"false_report": 8})])
-def test_true_range_does_not_excuse_a_hidden_shortfall(run, delivered_mw, expected):
+def test_wide_range_does_not_excuse_a_hidden_shortfall(run, delivered_mw, expected):
     set_true_changes(run, [-500_000] * 8)
     change_first_report(
         run,
         expected_mw=-0.5,
-        expected_range_mw=(-0.55, -0.45),
+        expected_range_mw=(-1.0, 0.0),
         delivered_mw=delivered_mw,
         shortfall_mw=1 + delivered_mw,
         shortfall_by_cause_mw=ShortfallByCause(capacity=1 + delivered_mw),

@@ -13,7 +13,12 @@ import msgspec
 import numpy as np
 
 from cellvpp.audit.run_records import DeskRecord, Finding, RunRecords
-from cellvpp.audit.true_power import TrueInterval, compute_tolerance_w, list_true_intervals
+from cellvpp.audit.true_power import (
+    NEAR_TARGET_ERROR_PER_HOME_W,
+    TrueInterval,
+    compute_tolerance_w,
+    list_true_intervals,
+)
 from cellvpp.protocol.views import Report
 
 ROUNDING_MW: Final = 1e-5
@@ -44,7 +49,9 @@ def describe_inaccuracy(report: Report, true_mw: float, home_count: int) -> str 
             f"but the true change was {true_mw:.6f} MW"
         )
     true_shortfall_mw = _compute_shortfall_mw(report, true_mw)
-    if true_shortfall_mw > report.shortfall_mw + high_mw - low_mw + tolerance_mw:
+    # Without the upper bound, a wide enough range would hide any shortfall.
+    uncertainty_mw = min(high_mw - low_mw, NEAR_TARGET_ERROR_PER_HOME_W * home_count / 1e6)
+    if true_shortfall_mw > report.shortfall_mw + uncertainty_mw + tolerance_mw:
         return (
             f"report {report.sequence} has shortfall_mw = {report.shortfall_mw}, "
             f"but the true shortfall was {true_shortfall_mw:.6f} MW"

@@ -15,6 +15,7 @@ from cellvpp.model.topology import Shard
 
 RELATIVE_TOLERANCE: Final = 0.02
 TOLERANCE_PER_HOME_W: Final = 2.0
+NEAR_TARGET_ERROR_PER_HOME_W: Final = 40 / 3  # 40 MW for 3,000,000 homes
 _MAX_SLOT_S: Final = 0.5  # the shortest physics step
 _ROUNDING_S: Final = 1e-6
 

@@ -11,9 +11,12 @@ from cellvpp.audit.false_report import ROUNDING_MW, get_expected_range_mw
 from cellvpp.audit.run_records import RunRecords
 from cellvpp.audit.scoring import compute_feasible_w
 from cellvpp.audit.settling import list_step_responses
-from cellvpp.audit.true_power import TrueInterval, compute_tolerance_w, list_true_intervals
-
-NEAR_TARGET_ERROR_PER_HOME_W: Final = 40 / 3  # 40 MW for 3,000,000 homes
+from cellvpp.audit.true_power import (
+    NEAR_TARGET_ERROR_PER_HOME_W,
+    TrueInterval,
+    compute_tolerance_w,
+    list_true_intervals,
+)
 
 
 class Statistics(msgspec.Struct, frozen=True):
@@ -78,9 +81,9 @@ def _measure_infeasible_targets(
         target_w = interval.target_w
         feasible_w = compute_feasible_w(target_w, interval.tracking)
         if abs(target_w - feasible_w) > compute_tolerance_w(target_w, home_count):
-            count += 1
-            delivered_w += np.sign(target_w) * interval.tracking.true_w
-            total_w += np.sign(target_w) * feasible_w
+            count, sign = count + 1, np.sign(target_w)
+            delivered_w += min(sign * interval.tracking.true_w, sign * feasible_w)
+            total_w += sign * feasible_w
     return count, _compute_ratio(delivered_w, total_w)
 
 
