@@ -1,7 +1,6 @@
 """The figures of `summary.json` that compare true power with the targets and the reports."""
 
 from collections.abc import Sequence
-from typing import Final
 
 import msgspec
 import numpy as np
