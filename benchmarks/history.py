@@ -12,12 +12,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from cellvpp.api.routes.history import merge_replies
-from cellvpp.audit.records import CellSummary
 from cellvpp.audit.scoring import score_intervals
 from cellvpp.grid.spec import GridSpec
 from cellvpp.history.store import BLOCK_SIZE, HistoryStore
 from cellvpp.protocol.history import PERIOD_S, Column, HistoryQuery
 from cellvpp.simulator.scenario import load_scenario
+from cellvpp.simulator.summary import list_cell_summaries
 from cellvpp.simulator.virtual.run import VirtualRun, create_cluster
 
 DAY_S = 86_400
@@ -48,7 +48,7 @@ def play_day(home_count):
     ]
     totals_wh = sum(rows.values.sum(axis=1) for rows in periods)
     scores, wh_per_mw = score_intervals(records), 1e6 * records.interval_s / 3600
-    summaries = records.list_field_records(CellSummary)
+    summaries = list_cell_summaries(records)
     for name, stored_wh, true_wh in (
         (
             "net export",
