@@ -1,6 +1,7 @@
 """`cellvpp limit`: set, list and lift operator limits on a running cluster."""
 
 import asyncio
+import math
 import time
 from datetime import UTC, datetime, timedelta
 from typing import Annotated, Final
@@ -56,7 +57,7 @@ def set_limit(
             expires_at=datetime.now(UTC) + timedelta(seconds=duration_s) if duration_s else None,
         )
         typer.echo(f"Limit {name} is in force. Homes: {view.home_count:,}.")
-        deadline_s = time.monotonic() + timeout_s
+        deadline_s = time.monotonic() + min(timeout_s, (duration_s or math.inf) / 2)
         while not view.is_met and time.monotonic() < deadline_s:
             await asyncio.sleep(POLL_INTERVAL_S)
             view = await client.get_limit(name)

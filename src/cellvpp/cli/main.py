@@ -20,6 +20,7 @@ COMMAND_SUMMARIES: Final = {
     "up": "Run a cluster and a simulated fleet until interrupted.",
     "dispatch": "Post a target to a running cluster and print the report.",
     "status": "Print the nodes, groups and capacity of a running cluster.",
+    "limit": "Set, list and lift limits on the export or import of a region.",
     "export": "Write a running cluster's reports to a CSV file.",
     "model": "Export, compare and change the model of a running cluster.",
     "compare": "Set two runs side by side.",

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from cellvpp.arrays import IMPORT
+from cellvpp.arrays import EXPORT, IMPORT
 from cellvpp.audit.run import audit_run
 from cellvpp.control.limits import enforcement
 from cellvpp.grid.spec import GridSpec
@@ -24,6 +24,7 @@ from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.checkers.promises import watch_promises
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
+from tests.control.model_change import support as model_changes
 from tests.control.support import hold_messages, restart_every_node
 
 GRID = GridSpec(homes=360, cells=6, feeders=3)
@@ -221,3 +222,14 @@ def test_audit_finds_a_limit_that_is_not_enforced(monkeypatch):
     assert "was reported as met" in finding.detail
     _, (finding,) = audit_limit(import_limit_mw=0.3, start_time="19:00", target_mw=-10)
     assert "true import" in finding
+
+
+def test_limit_follows_its_homes_through_a_model_change():
+    cluster = model_changes.start_cluster()
+    set_limit(cluster, cells=tuple(range(6)), homes=tuple(range(120)), export_limit_mw=0)
+    edits = {"added_solar_systems": 5, "added_homes": 4, "removed_homes": 3, "moved_cells": 2}
+    model_changes.apply_change(cluster, **edits)
+    cluster.run_for(12)
+    (view,) = list_limits(cluster).limits
+    assert view.is_met and view.home_count == 121
+    assert measure_export_w(cluster).max() <= 0 and not get_defaults_w(cluster)[EXPORT].any()

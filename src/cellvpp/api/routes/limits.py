@@ -34,6 +34,8 @@ async def set_limit(call: Call[LimitParameters, LimitTerms]) -> Response:
     limit = OperatorLimit(name=call.parameters.name, **msgspec.structs.asdict(call.body))
     if limit.expires_at and limit.expires_at <= datetime.now(UTC):
         raise ApiError("invalid_request", f"expires_at = {limit.expires_at} is in the past")
+    if limit.expires_at and limit.expires_at > datetime.max.replace(tzinfo=UTC):
+        raise ApiError("invalid_request", "expires_at is after the year 9999 in UTC; leave it out")
     backend = call.services.backend
     view_json = await _change_limits(backend, lambda limits: SetLimit(limit, limits.version))
     return create_json_response(view_json)
