@@ -5,10 +5,18 @@ import numpy as np
 import pytest
 
 from cellvpp.arrays import EXPORT, IMPORT
+from cellvpp.audit.records import CellSummary, IntervalSample
 from cellvpp.envelopes.planning import Planning
+from cellvpp.grid.spec import GridSpec
 from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.protocol.requests import GetCell
 from cellvpp.protocol.views import CellView
+from cellvpp.simulator.field_events import SourceVoltage
+from cellvpp.simulator.field_settings import FieldSettings
+from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.targets import DeskTable, Target
+from cellvpp.simulator.virtual.cluster import VirtualCluster
+from cellvpp.simulator.virtual.run import VirtualRun
 from tests.control.cell.backstop.support import CELL_GROUP, SLOW_TIMING, Plant
 from tests.control.support import restart_every_node
 from tests.simulator.virtual.clusters import record_messages
@@ -139,3 +147,25 @@ def test_only_high_reading_is_relieved_although_its_recorded_phase_is_wrong():
     plant.network.source_step_pu = 1.106 - plant.network.measure_home_voltages_mpu()[home] / 1000
     plant.run_for(28)
     assert plant.network.measure_home_voltages_mpu()[home] < 1100
+
+
+@pytest.mark.parametrize(("polled_fraction", "min_voltage_pu"), [(0, 1.09), (0.7, 1.075)])
+def test_relief_in_the_realistic_field_overshoots_little(polled_fraction, min_voltage_pu):
+    field = FieldSettings(
+        model="realistic",
+        impedance_error=0.2,
+        noncompliant_fraction=0.05,
+        polled_fraction=polled_fraction,
+        poll_interval_s=60,
+    )
+    scenario = Scenario(
+        duration_s=160,
+        grid=GridSpec(homes=1200, cells=6, feeders=1),
+        field=field,
+        desk=DeskTable(targets=(Target(0, 20),)),
+        events=(SourceVoltage(at_s=60, feeders=1, step_pu=0.0125),),
+    )
+    records = VirtualRun(VirtualCluster(scenario)).play_to_end()
+    assert 0 < records.list_field_records(CellSummary)[-1].longest_voltage_excursion_s <= 30
+    samples = records.list_field_records(IntervalSample)[15:]
+    assert min(sample.voltage_max_pu for sample in samples) > min_voltage_pu

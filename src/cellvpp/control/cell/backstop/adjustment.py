@@ -20,6 +20,8 @@ from cellvpp.leases.ledger import apply_ceilings
 
 # A feeder trusts a cell's worst reading only this far beyond its second worst.
 _MAX_UNCONFIRMED_PU: Final = 0.01
+# Of the fall in feeder voltage that reductions without any credit would cause.
+FEEDER_CREDIT_FRACTION: Final = 0.5
 
 
 class HomeState(NamedTuple):
@@ -32,6 +34,8 @@ class HomeState(NamedTuple):
     leased_w: Int32Array
     ceilings_w: Int32Array
     pending_w: Float64Array  # earlier reductions that the readings do not show yet
+    rising_w: Float64Array  # likewise, earlier releases
+    is_reducible: BoolArray  # (homes,)
 
 
 class Adjustment:
@@ -41,37 +45,37 @@ class Adjustment:
         self._cells, self._feeders, self._homes = cells, feeders, homes
         self._cell_positions = feeders.connections.searchsorted(cells.trees)
         self.ceilings_w = homes.ceilings_w.copy()
+        self.released_w = np.zeros(homes.ceilings_w.shape)
         baseline_w, self._power_w = self._estimate_power_w()
         self._reducible_w = np.stack([self._power_w - baseline_w, baseline_w]).clip(0)
+        self._reducible_w *= homes.is_reducible
         self._occupied_w = np.maximum(self._power_w, baseline_w)
-        has_ceiling = homes.ceilings_w != NO_CEILING
-        self._state = Reduction(
-            homes.headroom_pu.copy(),
-            self._reducible_w.copy(),
-            has_ceiling,
-            np.zeros_like(has_ceiling),
-        )
-
-    def reduce_in_cells(self) -> BoolArray:
-        """Relieve each cell from its own homes, and return the feeders that must do the rest."""
-        cells, homes, state = self._cells, self._homes, self._state
         # The mean of the phases responds to the homes on all of them.
-        phase_share = np.where(
+        self._phase_share = np.where(
             homes.is_phase_suspect, 1 / len(cells.phase_share), cells.phase_share
         )
-        state.headroom_pu[:] += DIRECTION_SIGN * cells.compute_rise_pu(homes.pending_w, phase_share)
-        reduce_power(cells, state, phase_share)
-        if (phase_share != cells.phase_share).any():
-            reduce_power(cells, state, cells.phase_share)
-        self._lower_ceilings()
-        is_unrelieved = self._summarise_cells(state.headroom_pu).min(axis=0) < -DEADBAND_PU
+        self._discard_reductions()
+
+    def reduce_in_cells(self) -> BoolArray:
+        """Relieve each cell from its own homes, and return the feeders that must do the rest.
+
+        The reductions also move the feeder's voltage. A trial without that credit estimates it, and
+        the last pass withdraws any credit that the smaller reductions do not earn.
+        """
+        self._reduce_with_credit(pending_pu := self._compute_feeder_relief_pu())
+        trial_pu = self._compute_feeder_relief_pu() - pending_pu
+        if trial_pu.max() > DEADBAND_PU:
+            self._discard_reductions()
+            self._reduce_with_credit(pending_pu + FEEDER_CREDIT_FRACTION * trial_pu)
+            self._reduce_with_credit(np.minimum(self._credit_pu, self._compute_feeder_relief_pu()))
+        is_unrelieved = self._summarise_cells(self._state.headroom_pu).min(axis=0) < -DEADBAND_PU
+        self._state.headroom_pu[:] -= self._credit_pu
         return self._feeders.reduce(np.logical_or, is_unrelieved)
 
     def reduce_in_feeders(self) -> None:
         """Relieve the cells that have nothing left to reduce from the other selected cells."""
         cells, feeders, state = self._cells, self._feeders, self._state
-        pending_w = self._sum_cells(self._homes.pending_w + self.compute_reduction_w())
-        pending_pu = DIRECTION_SIGN * feeders.compute_rise_pu(pending_w, feeders.phase_share)
+        pending_pu = self._compute_terminal_relief_pu()
         reducible_w = self._sum_cells(state.reducible_w)
         feeder_state = Reduction(
             self._summarise_cells(state.headroom_pu) + pending_pu,
@@ -108,7 +112,7 @@ class Adjustment:
             admitted_w = np.minimum(self.ceilings_w, maximum_w)
             np.maximum(admitted_w, homes.power.compute_baseline_w(limits_w), out=admitted_w)
             # Power that is admitted and not in use may start at any time.
-            unused_w = (admitted_w - self._power_w).clip(0) * has_ceiling
+            unused_w = (admitted_w - self._power_w).clip(0) * has_ceiling + homes.rising_w
             withheld_w = (goal_w - admitted_w).clip(0) * cells.expand(is_open)
             if not withheld_w.any():
                 continue
@@ -125,8 +129,41 @@ class Adjustment:
             fraction *= feeders.expand(feeder_fraction)[:, self._cell_positions]
             step_w = withheld_w * cells.expand(fraction)
             self._set_ceilings(admitted_w + step_w, step_w > 0)
+            self.released_w += step_w
             is_open &= fraction == 1
         return is_open
+
+    def _discard_reductions(self) -> None:
+        homes, has_ceiling = self._homes, self._homes.ceilings_w != NO_CEILING
+        pending_pu = self._cells.compute_rise_pu(homes.pending_w, self._phase_share)
+        self.ceilings_w, self._credit_pu = homes.ceilings_w.copy(), np.zeros(has_ceiling.shape)
+        self._state = Reduction(
+            homes.headroom_pu + DIRECTION_SIGN * pending_pu,
+            self._reducible_w.copy(),
+            has_ceiling,
+            np.zeros_like(has_ceiling),
+        )
+
+    def _reduce_with_credit(self, credit_pu: Float64Array) -> None:
+        """Continue the reduction, with `credit_pu` in place of the previous credit."""
+        cells, state = self._cells, self._state
+        state.headroom_pu[:] += credit_pu - self._credit_pu
+        self._credit_pu = credit_pu
+        reduce_power(cells, state, self._phase_share)
+        if (self._phase_share != cells.phase_share).any():
+            reduce_power(cells, state, cells.phase_share)
+        self._lower_ceilings()
+
+    def _compute_terminal_relief_pu(self) -> Float64Array:
+        """Return the headroom that all reductions so far give every cell of the feeders."""
+        reduction_w = self._sum_cells(self._homes.pending_w + self.compute_reduction_w())
+        fall_pu = self._feeders.compute_rise_pu(reduction_w, self._feeders.phase_share)
+        return np.asarray(DIRECTION_SIGN * fall_pu)
+
+    def _compute_feeder_relief_pu(self) -> Float64Array:
+        """Return the same for the selected homes, where it is positive."""
+        relief_pu: Float64Array = self._compute_terminal_relief_pu()[:, self._cell_positions]
+        return self._cells.expand(relief_pu.clip(0))
 
     def _estimate_power_w(self) -> tuple[Float64Array, Float64Array]:
         """Return the power under the present ceilings, without and with the dispatch."""

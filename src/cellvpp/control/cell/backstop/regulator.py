@@ -6,7 +6,7 @@
 A calm cell costs one pass over its readings.
 """
 
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 
@@ -32,6 +32,13 @@ _SUSPECT_READING_COUNT: Final = 3
 _HOMES_PER_SLICE: Final = 3200
 
 
+class _Inputs(NamedTuple):
+    desired_w: Int32Array
+    leased_w: Int32Array
+    ceilings_w: Int32Array
+    setpoints_w: Int32Array
+
+
 class VoltageBackstop:
     """Keeps measured voltages inside the limits where the model or its bounds are wrong."""
 
@@ -54,7 +61,12 @@ class VoltageBackstop:
         self._received_s = np.full(cell_count, -np.inf)  # of the newest telemetry that was used
         self._released_for_s = np.zeros((2, cell_count))
         self._has_ceilings = telemetry.count_homes((inherited_w != NO_CEILING).any(axis=0)) > 0
-        self._pending_w = np.zeros((2, home_count), np.float32)
+        self._pending_w, self._rising_w = np.zeros((2, 2, home_count), np.float32)
+        self._is_polled = model.register.is_polled
+        # All homes share a reduction. Then the direct homes cover what the polled ones do later.
+        self._passes = [np.ones(home_count, np.bool_), ~self._is_polled][
+            : 1 + self._is_polled.any()
+        ]
         self._below_default_for_s = np.zeros((2, home_count), np.float32)
         self._previous_headroom_pu = np.zeros(home_count, np.float32)
         self._triggered_count = np.zeros(home_count, np.int32)  # consecutive readings
@@ -85,45 +97,55 @@ class VoltageBackstop:
         if not is_active.any():
             return
         ceilings_w = self.ceilings_w.copy()
-
-        def reduce_in_cells(is_selected: BoolArray) -> tuple[TreeSelection, Adjustment, Int64Array]:
-            cells = TreeSelection(self._model.cells.arrays.network, np.flatnonzero(is_selected))
-            feeder_indices = np.unique(self._cell_feeder[is_selected])
-            feeders = TreeSelection(self._model.feeders.arrays.network, feeder_indices)
-            homes = cells.connections
-            state = HomeState(
-                sum_home_power(telemetry, setpoints_w, cells),
-                self._measure_headroom_pu(homes),
-                self._is_phase_suspect[homes],
-                desired_w.take(homes, axis=1),
-                leased_w.take(homes, axis=1),
-                ceilings_w.take(homes, axis=1),
-                self._pending_w.take(homes, axis=1).astype(np.float64),
-            )
-            adjustment = Adjustment(cells, feeders, state)
-            return cells, adjustment, feeder_indices[adjustment.reduce_in_cells()]
-
+        inputs = _Inputs(desired_w, leased_w, ceilings_w, setpoints_w)
         feeder_home_counts = np.bincount(self._cell_feeder, telemetry.home_counts * is_active)
         slice_index = (feeder_home_counts.cumsum() // _HOMES_PER_SLICE)[self._cell_feeder]
         for index in np.unique(slice_index[is_active]):
             is_selected = is_active & (slice_index == index)
             self._record_readings(is_selected, elapsed_s)
-            cells, adjustment, unrelieved_feeders = reduce_in_cells(is_selected)
-            if len(unrelieved_feeders):
+            for is_reducible in self._passes:
+                cells, feeders, adjustment = self._start_adjustment(
+                    is_selected, is_reducible, inputs
+                )
+                if len(unrelieved_feeders := feeders.trees[adjustment.reduce_in_cells()]):
+                    yield
+                    is_selected |= np.isin(self._cell_feeder, unrelieved_feeders) & has_readings
+                    cells, _, adjustment = self._start_adjustment(is_selected, is_reducible, inputs)
+                    adjustment.reduce_in_cells()
+                    adjustment.reduce_in_feeders()
+                homes = cells.connections
+                self._pending_w[:, homes] += adjustment.compute_reduction_w()
+                ceilings_w[:, homes] = adjustment.ceilings_w
                 yield
-                is_selected |= np.isin(self._cell_feeder, unrelieved_feeders) & has_readings
-                cells, adjustment, _ = reduce_in_cells(is_selected)
-                adjustment.reduce_in_feeders()
-            self._pending_w[:, cells.connections] += adjustment.compute_reduction_w()
-            yield
             cell_elapsed_s = elapsed_s[cells.trees]
             delay_s = self._timing.renewal_s + self._timing.margins.settle_s
             is_released = adjustment.release(_RELEASE_GAIN * cell_elapsed_s / delay_s, headroom_pu)
-            ceilings_w[:, cells.connections] = self._expire_ceilings(
+            self._rising_w[:, homes] += adjustment.released_w * self._is_polled[homes]
+            ceilings_w[:, homes] = self._expire_ceilings(
                 cells, adjustment.ceilings_w, is_released, cell_elapsed_s
             )
             yield
         self.ceilings_w = ceilings_w
+
+    def _start_adjustment(
+        self, is_selected: BoolArray, is_reducible: BoolArray, inputs: _Inputs
+    ) -> tuple[TreeSelection, TreeSelection, Adjustment]:
+        cells = TreeSelection(self._model.cells.arrays.network, np.flatnonzero(is_selected))
+        feeder_indices = np.unique(self._cell_feeder[is_selected])
+        feeders = TreeSelection(self._model.feeders.arrays.network, feeder_indices)
+        homes = cells.connections
+        state = HomeState(
+            sum_home_power(self._telemetry, inputs.setpoints_w, cells),
+            self._measure_headroom_pu(homes),
+            self._is_phase_suspect[homes],
+            inputs.desired_w.take(homes, axis=1),
+            inputs.leased_w.take(homes, axis=1),
+            inputs.ceilings_w.take(homes, axis=1),
+            self._pending_w.take(homes, axis=1).astype(np.float64) * is_reducible[homes],
+            self._rising_w.take(homes, axis=1).astype(np.float64),
+            is_reducible[homes],
+        )
+        return cells, feeders, Adjustment(cells, feeders, state)
 
     def _consume_telemetry(self) -> Float64Array:
         """Return the time that each cell's new telemetry covers, or zero if it has none."""
@@ -148,9 +170,14 @@ class VoltageBackstop:
         telemetry = self._telemetry
         homes = np.flatnonzero(telemetry.expand_to_homes(is_selected))
         # The decay ends the credit for a home that never follows its limit.
-        decay = np.exp(-elapsed_s / max(self._timing.margins.settle_s, 1e-3))[is_selected]
+        home_elapsed_s = elapsed_s[is_selected].repeat(telemetry.home_counts[is_selected])
+        direct, polled = self._timing.direct, self._timing.polled or self._timing.direct
+        delay_s = np.where(
+            self._is_polled[homes], polled.renewal_s + polled.settle_s, direct.settle_s
+        )
         is_settling = ~telemetry.is_settled[homes]
-        self._pending_w[:, homes] *= decay.repeat(telemetry.home_counts[is_selected]) * is_settling
+        self._pending_w[:, homes] *= np.exp(-home_elapsed_s / delay_s.clip(1e-3)) * is_settling
+        self._rising_w[:, homes] *= np.exp(-home_elapsed_s / polled.renewal_s)
 
         headroom_pu = self._measure_headroom_pu(homes).min(axis=0).astype(np.float32)
         count = (self._triggered_count[homes] + 1) * (headroom_pu < -DEADBAND_PU)
