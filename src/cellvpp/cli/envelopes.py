@@ -19,7 +19,9 @@ from cellvpp.envelopes.study import (
     DEFAULT_PLANNING,
     DEFAULT_REQUEST_KW,
     Envelope,
+    Forecast,
     Study,
+    forecast_network,
     study_network,
 )
 from cellvpp.errors import InputError
@@ -46,6 +48,10 @@ def run_command(
     import_kw: Annotated[
         float, typer.Option(help="Import requested by each home.")
     ] = DEFAULT_REQUEST_KW,
+    loads: Annotated[
+        Path | None,
+        typer.Option(help="A CSV forecast: time_s, then a column of kW per connection point."),
+    ] = None,
     load_kw: Annotated[
         float | None,
         typer.Option(help="Uncontrolled load per home. Default: a bound with diversity."),
@@ -96,25 +102,53 @@ def run_command(
         "thermal_limits": False if no_thermal_limits else None,
     }
     outputs = [path for path in (output, sensitivities) if path]
-    _validate_outputs(outputs, [*list_network_files(network), *filter(None, [planning])])
+    _validate_outputs(outputs, [*list_network_files(network), *filter(None, [planning, loads])])
+    if loads and sensitivities:
+        raise InputError("--sensitivities does not depend on --loads; use only one of them")
+    arguments: dict[str, Any] = {
+        "export_kw": export_kw,
+        "import_kw": import_kw,
+        "planning": _resolve_planning(planning, options),
+        "skip_invalid_cells": skip_invalid_cells,
+        "reduce_load_bound": not keep_load_bound,
+    }
     with Console(stderr=True).status("Computing envelopes; the first run compiles kernels"):
-        study = study_network(
-            network,
-            export_kw=export_kw,
-            import_kw=import_kw,
-            planning=_resolve_planning(planning, options),
-            skip_invalid_cells=skip_invalid_cells,
-            reduce_load_bound=not keep_load_bound,
-        )
-    typer.echo("\n".join(study.notes))
+        if loads:
+            lines = _write_forecast(forecast_network(network, loads, **arguments), output)
+        else:
+            lines = _write_study(study_network(network, **arguments), output, sensitivities)
+    typer.echo("\n".join(lines))
+    has_planning = planning is not None or any(value is not None for value in options.values())
+    _print_next_step(network, outputs, skip_invalid_cells, has_planning)
+
+
+def _write_study(study: Study, output: Path, sensitivities: Path | None) -> list[str]:
+    """Return the notes and the summary."""
     if sensitivities:
         _validate_sensitivity_count(study)
         header = ("bus", "phase", "connection_point", "voltage_pu_per_kw")
         _write_table(sensitivities, header, _list_sensitivities(study))
     _write_table(output, Envelope._fields, study.envelopes)
-    typer.echo(_summarise_study(study))
-    has_planning = planning is not None or any(value is not None for value in options.values())
-    _print_next_step(network, outputs, skip_invalid_cells, has_planning)
+    return [*study.notes, _summarise_study(study)]
+
+
+def _write_forecast(forecast: Forecast, output: Path) -> list[str]:
+    """Return the notes and the summary."""
+    totals_kw: dict[str, dict[float, float]] = {"Export": {}, "Import": {}}
+
+    def iterate_rows() -> Iterator[tuple[object, ...]]:
+        for time_s, envelopes in forecast.rows:
+            totals_kw["Export"][time_s] = sum(envelope.export_limit_kw for envelope in envelopes)
+            totals_kw["Import"][time_s] = sum(envelope.import_limit_kw for envelope in envelopes)
+            time_value = int(time_s) if time_s.is_integer() else time_s
+            yield from ((time_value, *envelope) for envelope in envelopes)
+
+    _write_table(output, ("time_s", *Envelope._fields), iterate_rows())
+    return forecast.notes + [
+        f"{direction} limits: {min(by_time.values()):,.1f} to {max(by_time.values()):,.1f} kW in "
+        f"total, lowest at time_s = {min(by_time, key=by_time.__getitem__):.10g}"
+        for direction, by_time in totals_kw.items()
+    ]
 
 
 def _print_next_step(

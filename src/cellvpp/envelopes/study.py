@@ -1,6 +1,6 @@
 """Envelopes for one network file, with no cluster: `cellvpp envelopes` as a function."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from itertools import compress
 from pathlib import Path
@@ -17,14 +17,17 @@ from cellvpp.grid.importers.formats import read_network
 from cellvpp.grid.importers.network import ALL_PHASES, Findings, ImportOptions, list_phases
 from cellvpp.grid.importers.refusal import MAX_NAME_COUNT
 from cellvpp.grid.model import Grid, Homes
+from cellvpp.grid.profiles import read_csv_profiles
 from cellvpp.grid.stored import StoredGrid
 from cellvpp.model.build.import_messages import list_withholding_notes, name_violations
-from cellvpp.model.build.network_import import import_network
+from cellvpp.model.build.network_import import ImportedGrid, import_network
+from cellvpp.study.forecast import LoadForecast
 from cellvpp.study.refinement import StudyAllocation, allocate_study
 from cellvpp.study.sensitivities import Sensitivities, compute_sensitivities, find_feeder
 
 DEFAULT_REQUEST_KW: Final = 10.0
 MAX_REQUEST_KW: Final = 1000.0
+MAX_FORECAST_ROW_COUNT: Final = 10_000_000  # times, multiplied by connection points
 
 # A study takes the source voltage from the file as it is.
 DEFAULT_PLANNING: Final = Planning(source_tolerance_pu=0.0)
@@ -59,6 +62,20 @@ class Study:
         return compute_sensitivities(self.source, cell, voltage_pu)
 
 
+class Forecast(NamedTuple):
+    """The limits for each row of a load forecast."""
+
+    rows: Iterator[tuple[float, list[Envelope]]]  # with their `time_s`; computed as they are read
+    notes: list[str]
+
+
+class _Requests(NamedTuple):
+    imported: ImportedGrid
+    planning: Planning  # as stated, with a tolerance for the sources' imbalance
+    grid: Grid  # with devices that match `demand`
+    demand: Demand
+
+
 def study_network(
     path: Path | str,
     *,
@@ -72,27 +89,47 @@ def study_network(
 
     Raises `InputError`, naming the elements, if the network is invalid or unsafe.
     """
-    for name, value in (("export_kw", export_kw), ("import_kw", import_kw)):
-        if not 0 <= value <= MAX_REQUEST_KW:
-            raise InputError(f"{name} must be from 0 to {MAX_REQUEST_KW:g}, not {value}")
-    network = read_network(Path(path))
-    imbalance_pu = max((source.imbalance_pu for source in network.sources), default=0.0)
-    tolerance_pu = max(planning.source_tolerance_pu, float(imbalance_pu))
-    planning = msgspec.structs.replace(planning, source_tolerance_pu=tolerance_pu)
     options = ImportOptions(skip_invalid_cells, may_withhold=reduce_load_bound)
-    source, model_planning, is_too_large, notes, _ = import_network(
-        network, planning, options, climb_count=0
+    imported, planning, grid, demand = _import_requests(
+        path, export_kw, import_kw, planning, options
     )
-    request = f"assumed: each home requests {export_kw:g} kW export and {import_kw:g} kW import"
-    demand, allocation = _allocate_requests(source.grid, model_planning, (export_kw, import_kw))
+    source, model_planning, is_too_large, notes, _ = imported
+    allocation = allocate_study(grid, model_planning, demand)
     withholding = allocation.cell_model.withholding
     violations = name_violations(withholding.violations, source)
     allocation.cell_model.withholding = withholding._replace(violations=violations)
-    notes = [request, *notes, *list_withholding_notes(withholding, source, planning)]
+    notes += list_withholding_notes(withholding, source, planning)
     envelopes = _list_envelopes(source, is_too_large, demand, allocation)
     is_zero = (allocation.limits_w == 0) & (demand.request_w > 0) & withholding.is_allowed
     notes += _list_zero_limit_notes(compress(envelopes, is_zero.any(axis=0)))
     return Study(envelopes, notes, source, planning)
+
+
+def forecast_network(
+    path: Path | str,
+    loads_path: Path | str,
+    *,
+    export_kw: float = DEFAULT_REQUEST_KW,
+    import_kw: float = DEFAULT_REQUEST_KW,
+    planning: Planning = DEFAULT_PLANNING,
+    skip_invalid_cells: bool = False,
+    reduce_load_bound: bool = True,
+) -> Forecast:
+    """Like `study_network`, for each row of a table with `time_s` and a column of kW per home."""
+    profiles = read_csv_profiles(Path(loads_path))
+    options = ImportOptions(skip_invalid_cells, may_withhold=reduce_load_bound)
+    imported, _, grid, demand = _import_requests(path, export_kw, import_kw, planning, options)
+    if (row_count := len(profiles.times_s) * grid.home_count) > MAX_FORECAST_ROW_COUNT:
+        raise InputError(
+            f"{loads_path} would give {row_count:,} limits, for {grid.home_count:,} connection "
+            f"points; the maximum is {MAX_FORECAST_ROW_COUNT:,}"
+        )
+    forecast = LoadForecast(profiles, grid)
+    rows = (
+        (time_s, _list_envelopes(imported.source, imported.is_too_large, demand, allocation))
+        for time_s, allocation in forecast.iterate_allocations(imported.planning, demand)
+    )
+    return Forecast(rows, imported.notes + forecast.list_notes(imported.planning))
 
 
 def _list_zero_limit_notes(envelopes: Iterable[Envelope]) -> list[str]:
@@ -103,14 +140,25 @@ def _list_zero_limit_notes(envelopes: Iterable[Envelope]) -> list[str]:
     return findings.format_lines(MAX_NAME_COUNT)
 
 
-def _allocate_requests(
-    grid: Grid, planning: Planning, request_kw: tuple[float, float]
-) -> tuple[Demand, StudyAllocation]:
+def _import_requests(
+    path: Path | str, export_kw: float, import_kw: float, planning: Planning, options: ImportOptions
+) -> _Requests:
+    for name, value in (("export_kw", export_kw), ("import_kw", import_kw)):
+        if not 0 <= value <= MAX_REQUEST_KW:
+            raise InputError(f"{name} must be from 0 to {MAX_REQUEST_KW:g}, not {value}")
+    network = read_network(Path(path))
+    imbalance_pu = max((source.imbalance_pu for source in network.sources), default=0.0)
+    tolerance_pu = max(planning.source_tolerance_pu, float(imbalance_pu))
+    planning = msgspec.structs.replace(planning, source_tolerance_pu=tolerance_pu)
+    imported = import_network(network, planning, options, climb_count=0)
+    request = f"assumed: each home requests {export_kw:g} kW export and {import_kw:g} kW import"
+    imported.notes.insert(0, request)
+    grid, request_kw = imported.source.grid, (export_kw, import_kw)
     request_w = np.rint(np.outer(request_kw, np.full(grid.home_count, 1000))).astype(np.int32)
     no_device = np.zeros_like(request_w[EXPORT])
     homes = Homes(request_w[EXPORT], no_device, no_device, request_w[IMPORT])
     demand = Demand(need_w=np.zeros_like(request_w), request_w=request_w)
-    return demand, allocate_study(grid._replace(homes=homes), planning, demand)
+    return _Requests(imported, planning, grid._replace(homes=homes), demand)
 
 
 def _list_envelopes(

@@ -6,7 +6,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import MAX_HOME_POWER_W, Float32Array, Float64Array
+from cellvpp.arrays import MAX_HOME_POWER_W, Float32Array, Float64Array, Int64Array
 from cellvpp.errors import InputError
 from cellvpp.grid.tables import read_number_table
 
@@ -22,6 +22,11 @@ class Profiles(NamedTuple):
     power_w: Float32Array  # (rows, columns)
     reactive_var: Float32Array | None = None  # likewise
     is_shared: bool = True  # also among the homes that no column names
+
+    def find_columns(self, names: list[str]) -> Int64Array:
+        """Return the column that has each of `names`, ignoring case, or -1."""
+        column_by_name = {name.casefold(): column for column, name in enumerate(self.names)}
+        return np.array([column_by_name.get(name.casefold(), -1) for name in names])
 
     def find_row(self, time_s: float) -> int:
         return int(np.searchsorted(self.times_s, time_s % self.period_s, "right")) - 1

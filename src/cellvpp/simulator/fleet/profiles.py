@@ -31,8 +31,7 @@ class ProfilePlayer:
         self.has_profile = np.zeros(grid.home_count, np.bool_)
         self._assignments = []
         for table in tables:
-            column_by_name = {name.casefold(): column for column, name in enumerate(table.names)}
-            columns = np.array([column_by_name.get(name.casefold(), -1) for name in names])
+            columns = table.find_columns(names)
             if table.is_shared:
                 in_turn = np.asarray(grid.ids.homes) % len(table.names)
                 columns = np.where(columns < 0, in_turn, columns)

@@ -1,0 +1,65 @@
+"""`cellvpp envelopes --loads`, checked with the audit's AC power flow."""
+
+import numpy as np
+import polars as pl
+import pytest
+
+from cellvpp.audit.power_flow import Injections, PowerFlow
+from cellvpp.envelopes.study import DEFAULT_PLANNING, study_network
+from cellvpp.simulator.fleet.true_network import FIXED_SHARES
+from tests.grid.support import EXAMPLE_DIRECTORY
+from tests.support import run_cli
+
+
+@pytest.fixture(scope="module")
+def grid():
+    return study_network(EXAMPLE_DIRECTORY).source.grid
+
+
+def run_forecast(directory, text, output_name="limits.csv"):
+    (directory / "loads.csv").write_text(text)
+    paths = "--loads", directory / "loads.csv", "--output", directory / output_name
+    return run_cli("envelopes", EXAMPLE_DIRECTORY, "--no-thermal-limits", *paths)
+
+
+def test_each_row_is_safe_under_its_own_loads(tmp_path, grid):
+    names, generator = np.strings.decode(grid.list_names("homes")), np.random.default_rng(0)
+    load_kw = (generator.random((3, len(names))) * [[0.5], [3], [6]]).round(3)
+    rows = [
+        ["Time_s", *np.strings.upper(names[::-1])],
+        *([1800 * index, *row[::-1]] for index, row in enumerate(load_kw)),
+    ]
+    text = "\n".join(";".join(map(str, row)) for row in rows).replace(".", ",")
+    assert run_forecast(tmp_path, f"Forecast for Monday\n\n{text}") == 0
+    tables = pl.read_csv(tmp_path / "limits.csv").partition_by("time_s")
+    assert [table["time_s"][0] for table in tables] == [0, 1800, 3600]
+    assert (np.diff([table["import_limit_kw"].sum() for table in tables]) < 0).all()
+    for table, load_w in zip(tables, np.float32(1000 * load_kw), strict=True):
+        assert table["connection_point"].to_list() == names.tolist()
+        export_w, import_w = 1000 * table["export_limit_kw", "import_limit_kw"].to_numpy().T
+        for exporting_phases in range(8):
+            is_exporting = grid.lv.connection_phases & exporting_phases
+            active_w = np.float32(np.where(is_exporting, export_w, -import_w - load_w))
+            reactive_var = -DEFAULT_PLANNING.reactive_ratio * load_w
+            injections = Injections(active_w, reactive_var, grid.source_voltage_pu, FIXED_SHARES)
+            extremes_pu = PowerFlow(grid).try_solve_feeders(injections, range(1)).extremes_pu
+            assert 0.94 <= extremes_pu.min() <= extremes_pu.max() <= 1.10
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_status", "expected_text"),
+    [
+        ("time_s,typical\n0,1", 0, "assigned in turn"),
+        ("time_s,{name}\n0,1", 0, "no forecast"),
+        ("time_s,{name},typo\n0,1,1", 0, "names no connection point: typo"),
+        ("time_s,{name}\n0,-1", 2, "line 2"),
+        ("{name}\n1", 2, "time_s"),
+    ],
+)
+def test_incomplete_forecast_is_named(tmp_path, capsys, grid, text, expected_status, expected_text):
+    assert run_forecast(tmp_path, text.format(name=grid.get_home_name(0))) == expected_status
+    assert expected_text in "".join(capsys.readouterr())
+
+
+def test_forecast_is_not_overwritten(tmp_path):
+    assert run_forecast(tmp_path, "time_s,typical\n0,1", "loads.csv") == 2
