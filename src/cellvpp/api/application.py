@@ -18,7 +18,16 @@ from cellvpp.api.console_files import create_console_endpoints, create_static_en
 from cellvpp.api.endpoint import JSON_MEDIA_TYPE, Call, Endpoint, Services, create_json_response
 from cellvpp.api.errors import ApiError
 from cellvpp.api.openapi import create_openapi_document
-from cellvpp.api.routes import dispatches, grid, history, limits, model, monitoring, operations
+from cellvpp.api.routes import (
+    anomalies,
+    dispatches,
+    grid,
+    history,
+    limits,
+    model,
+    monitoring,
+    operations,
+)
 from cellvpp.api.schemas import ErrorBody
 from cellvpp.api.validation import parse_body, parse_parameters
 from cellvpp.errors import InputError
@@ -32,6 +41,7 @@ ENDPOINTS: Final = (
     *model.ENDPOINTS,
     *limits.ENDPOINTS,
     *history.ENDPOINTS,
+    *anomalies.ENDPOINTS,
 )
 _ERROR_HEADERS: Final = {
     401: {"www-authenticate": "Bearer"},
@@ -103,6 +113,6 @@ def create_application(pipeline: RequestPipeline) -> ASGIApp:
     return CORSMiddleware(
         Starlette(routes=routes, exception_handlers=exception_handlers),
         allow_origins=["*"],
-        allow_methods=["GET", "POST"],
+        allow_methods=["GET", "POST", "PUT", "DELETE"],
         allow_headers=["authorization", "cache-control"],
     )

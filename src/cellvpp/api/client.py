@@ -18,6 +18,7 @@ from cellvpp.api.failover import HEDGE_DELAY_S, RETRY_DELAY_S, TIMEOUT_S
 from cellvpp.api.session import ClusterSession
 from cellvpp.errors import InputError
 from cellvpp.protocol import views
+from cellvpp.protocol.anomalies import AnomalyList
 from cellvpp.protocol.limits import LimitList, LimitView
 from cellvpp.protocol.model_change import ChangeOptions, ModelView
 from cellvpp.runtime.credentials import ClientConfig
@@ -182,6 +183,10 @@ class Client:
 
     async def get_home(self, home_id: int) -> views.HomeView:
         return await self._get(f"/v1/homes/{home_id}", views.HomeView)
+
+    async def list_anomalies(self, limit: int = 100, feeder: int | None = None) -> AnomalyList:
+        query = {"limit": limit} if feeder is None else {"limit": limit, "feeder": feeder}
+        return await self._get(f"/v1/anomalies?{urlencode(query)}", AnomalyList)
 
     async def find_ids(self, axis: str, name: str) -> list[int]:
         """Return the ids of the "feeders", "cells" or "homes" that have `name`, ignoring case."""

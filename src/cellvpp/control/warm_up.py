@@ -89,4 +89,5 @@ def _answer_frame(
         maximum_w=np.full(shard.device_count, 5000, np.int32),
         stored_wh=np.zeros(1, np.int32),
         storable_wh=np.zeros(1, np.int32),
+        net_export_w=zeros,
     )

@@ -4,7 +4,7 @@ from typing import Final, NamedTuple
 
 import msgspec
 
-from cellvpp.arrays import BoolArray, Float32Array, Float64Array, Int32Array, Int64Array
+from cellvpp.arrays import BoolArray, Float32Array, Float64Array, Int32Array, Int64Array, UInt8Array
 from cellvpp.grid.ids import GridIds
 from cellvpp.market.offers import Offers
 from cellvpp.market.shortfall import PlanTerms
@@ -180,6 +180,13 @@ class LimitTable(Entry, frozen=True, tag=30):
     deletion_version: int = 0  # the newest that lifted one
 
 
+class CurtailmentDigest(Entry, frozen=True, tag=31):
+    """The share of its solar energy that each home has lately lost to the network."""
+
+    available_s: float  # the energy that the shares refer to, in seconds at the rating
+    shares: UInt8Array  # (homes,) of 255
+
+
 class ModelState(NamedTuple):
     """The model that a group's arrays belong to, and the change that it prepares."""
 
@@ -189,7 +196,7 @@ class ModelState(NamedTuple):
 
 
 ModelEntry = PrepareModel | AbortModel | ActivateModel | OldLeasesExpired
-CellEntry = ModelEntry | LimitTable | LeaseRound | AcceptedShares | HomeDigest
+CellEntry = ModelEntry | LimitTable | CurtailmentDigest | LeaseRound | AcceptedShares | HomeDigest
 FeederEntry = ModelEntry | LeaseRound | Derate | UnreachableCells
 DispatcherEntry = (
     ModelEntry | ModelChange | LimitTable | Plan | Reported | Metered | Barrier | EpochStart
@@ -202,6 +209,7 @@ class CellSnapshot(msgspec.Struct, frozen=True):
     ledger: bytes
     shares: AcceptedShares | None
     history: list[tuple[int, int]]  # (sequence, total_w) of recent dispatches, in applied order
+    curtailment: CurtailmentDigest | None = None
     limit_table: LimitTable = LimitTable()
     digest: HomeDigest | None = None
     model: ModelState = ModelState()

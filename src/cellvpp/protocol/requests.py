@@ -78,6 +78,14 @@ class GetHome(BaseRequest, frozen=True):
     id: int
 
 
+class ListAnomalies(BaseRequest, frozen=True):
+    """Answered by the `AnomalyList` of `feeder` if that is set, or else of `shard`."""
+
+    limit: int
+    shard: int = 0
+    feeder: int | None = None
+
+
 class ConfirmDisconnection(BaseRequest, frozen=True):
     """Releases the defaults that an offline home has not replaced. Answered by a `HomeView`."""
 
@@ -148,7 +156,7 @@ WriteRequest = (
     | DeleteLimit
 )
 # A derate starts with `GetFeeder`, which therefore does not queue behind these.
-BackgroundRead = ListFeeders | GetCell | GetHome
+BackgroundRead = ListFeeders | ListAnomalies | GetCell | GetHome
 OperatorRequest = DrainNode | RecoverGroups
 HeadRequest = (
     PostTarget
@@ -160,6 +168,7 @@ HeadRequest = (
     | DerateFeeder
     | GetCell
     | GetHome
+    | ListAnomalies
     | ConfirmDisconnection
     | ModelRequest
     | LimitRequest

@@ -12,11 +12,13 @@ from collections.abc import Callable
 import numpy as np
 
 from cellvpp.control.cell.alarms import AlarmTable
+from cellvpp.control.cell.anomalies.monitor import AnomalyMonitor
 from cellvpp.control.cell.backstop.regulator import VoltageBackstop
 from cellvpp.control.cell.health import assess_cells, summarise_health
 from cellvpp.control.cell.leasing.issuer import EnvelopeIssuer
 from cellvpp.control.cell.measured_state import MeasuredState
 from cellvpp.control.cell.offering import CellOffering
+from cellvpp.control.cell.planning.fairness import CurtailmentMemory
 from cellvpp.control.cell.planning.planner import EnvelopePlanner
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import TelemetryStore
@@ -57,7 +59,11 @@ class EnvelopeLoop:
         self.issuer = EnvelopeIssuer(
             context, state, self.measured, telemetry, model.register.is_polled
         )
+        self._curtailment = CurtailmentMemory(
+            telemetry, model.register.solar_w, state.curtailment, context.now_s
+        )
         self.planner = EnvelopePlanner(self.measured, telemetry, self.issuer.ledger.limits)
+        self.planner.set_weights(self._curtailment.weights)
         self.backstop = VoltageBackstop(
             model, telemetry, context.settings.planning, context.timing, self.issuer.ledger.ceilings
         )
@@ -65,6 +71,7 @@ class EnvelopeLoop:
         self.offering = CellOffering(
             telemetry, model.cells.default_limits_w, model.register, self.estimator
         )
+        self.anomalies = AnomalyMonitor(context, model, telemetry)
         self.limits = LimitEnforcer(context, state, model, telemetry, self.issuer)
         self.preparation = ModelPreparation(context, state, model)
         self.refresh = Repeater(context, self._run_refresh)
@@ -109,6 +116,9 @@ class EnvelopeLoop:
             yield from self.planner.optimise(
                 grants.get_grants(context.now_s), lambda: context.now_s > deadline_s
             )
+            need_w, desired_w = self.planner.demand.need_w, self.planner.desired_w
+            if entry := self._curtailment.record_plan(need_w, desired_w, context.now_s):
+                context.commit(entry, lambda: None)
             yield
         if has_grant:
             ledger = self.issuer.ledger
@@ -148,6 +158,7 @@ class EnvelopeLoop:
         self.refresh.finish()
         yield
         self._on_offers()
+        yield from self.anomalies.assess_readings(issuer.ledger)
 
     def _send_summary(self) -> None:
         context, issuer = self._context, self.issuer

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from cellvpp.control.cell.anomalies.listing import list_anomalies
 from cellvpp.control.cell.dispatch_loop import DispatchLoop
 from cellvpp.control.cell.envelope_loop import EnvelopeLoop
 from cellvpp.control.cell.gateway_monitor import GatewayMonitor
@@ -38,7 +39,7 @@ from cellvpp.protocol.messages import (
     RoleMessage,
     Shares,
 )
-from cellvpp.protocol.requests import ConfirmDisconnection, GetCell, GetHome, Refusal
+from cellvpp.protocol.requests import ConfirmDisconnection, GetCell, GetHome, ListAnomalies, Refusal
 
 
 class CellHead:
@@ -75,6 +76,7 @@ class CellHead:
         )
         self._poller = Poller(context, self.telemetry, alarms, self.envelopes.refresh.request)
         self._poller.needs_home_readings |= self.envelopes.measured.needs_home_readings
+        self._poller.is_assessment_due = self.envelopes.anomalies.needs_readings
         self._poller.start(shard.stagger)
 
     def handle_message(self, message: RoleMessage) -> None:
@@ -111,6 +113,9 @@ class CellHead:
                 respond(self._inspector.describe_cell(self.model.shard.cells.index(cell)))
             case GetHome(home):
                 respond(self._inspector.describe_home(self.model.shard.homes.index(home)))
+            case ListAnomalies() as request:
+                monitor, now_s = self.envelopes.anomalies, self.context.now_s
+                respond(list_anomalies(monitor, self.model.grid, request, now_s))
             case ConfirmDisconnection(home):
                 self._confirm_disconnection(home, respond)
 

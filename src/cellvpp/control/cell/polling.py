@@ -33,6 +33,7 @@ class Poller:
         # The fields of each `Poll`:
         self.needs_device_readings = self.needs_home_readings = False
         self.meter_period_s = 0.0
+        self.is_assessment_due: Callable[[], bool] = lambda: False  # it needs home readings too
         self._unanswered: dict[int, Gateway] = {}
         self._is_overdue = False
         self._poll_count = 0
@@ -99,7 +100,8 @@ class Poller:
         )
 
     def _send_poll(self, gateway: Gateway) -> None:
-        options = self.needs_device_readings, self.needs_home_readings, self.meter_period_s
+        needs_home_readings = self.needs_home_readings or self.is_assessment_due()
+        options = self.needs_device_readings, needs_home_readings, self.meter_period_s
         self._context.send_to_gateway(gateway.id, Poll(*gateway.header, *options))
 
     def _retry_poll(self, poll_number: int, attempt_number: int) -> None:

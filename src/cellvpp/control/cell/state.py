@@ -28,6 +28,7 @@ from cellvpp.protocol.entries import (
     ActivateModel,
     CellEntry,
     CellSnapshot,
+    CurtailmentDigest,
     HomeDigest,
     LeaseRound,
     LimitTable,
@@ -49,6 +50,7 @@ class CellState:
         self.shares: AcceptedShares | None = None  # the newest
         self.digest: HomeDigest | None = None
         self.limit_table = LimitTable()
+        self.curtailment: CurtailmentDigest | None = None
         self.history: deque[tuple[int, int]] = deque(maxlen=HISTORY_LENGTH)
 
     @property
@@ -62,6 +64,8 @@ class CellState:
                 self.ledger = apply_change(self.ledger, change)
             case HomeDigest() as digest:
                 self.digest = digest
+            case CurtailmentDigest() as curtailment:
+                self.curtailment = curtailment
             case LimitTable() as table:
                 self.limit_table = table
             case AcceptedShares(sequence) as shares:
@@ -79,6 +83,7 @@ class CellState:
             encode_image(self.ledger),
             self.shares,
             list(self.history),
+            curtailment=self.curtailment,
             limit_table=self.limit_table,
             digest=self.digest,
             model=self.model,
@@ -93,7 +98,7 @@ class CellState:
         home_count = snapshot.home_count or self.ledger.limits.shape[1]
         self.model, self.ledger = snapshot.model, decode_image(snapshot.ledger, (2, home_count))
         self.shares, self.digest = snapshot.shares, snapshot.digest
-        self.limit_table = snapshot.limit_table
+        self.limit_table, self.curtailment = snapshot.limit_table, snapshot.curtailment
         self.history = deque(snapshot.history, maxlen=HISTORY_LENGTH)
 
     def _remap_arrays(self, entry: ActivateModel) -> None:
@@ -105,6 +110,8 @@ class CellState:
         else:
             arrival_w = scatter_limits(entry.arrivals, entry.ids.homes, fill=0)
             self.ledger = remap_image(self.ledger, homes, arrival_w)
+        if self.curtailment:
+            self.curtailment = remap_fields(self.curtailment, homes, "shares")
         if self.shares:
             self.shares = remap_fields(self.shares, cells, "addressed", "share_w", "offered_w")
         if self.digest:

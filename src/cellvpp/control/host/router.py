@@ -17,6 +17,7 @@ from cellvpp.protocol.requests import (
     GetCell,
     GetFeeder,
     GetHome,
+    ListAnomalies,
     PostTarget,
     Refusal,
     Request,
@@ -113,6 +114,10 @@ def _find_group(topology: Topology, request: Request) -> int | Refusal:
     match request:
         case GetFeeder(index) | DerateFeeder(index):
             axis = "feeders"
+        case ListAnomalies(feeder=int(index)):
+            axis = "feeders"
+        case ListAnomalies(shard=shard_id):
+            return topology.shards[shard_id].cell_group
         case GetCell(index):
             axis = "cells"
         case GetHome(index) | ConfirmDisconnection(index):
@@ -120,7 +125,8 @@ def _find_group(topology: Topology, request: Request) -> int | Refusal:
         case _:
             return DISPATCHER_GROUP
     if shard := topology.find_shard(axis, index):
-        return shard.feeder_group if axis == "feeders" else shard.cell_group
+        is_for_feeder = axis == "feeders" and not isinstance(request, ListAnomalies)
+        return shard.feeder_group if is_for_feeder else shard.cell_group
     name, next_id = axis.removesuffix("s"), getattr(topology.index.next_ids, axis)
     cause = "it was removed" if 0 <= index < next_id else f"ids run from 0 to {next_id - 1}"
     return Refusal("not_found", f"there is no {name} {index}: {cause}")

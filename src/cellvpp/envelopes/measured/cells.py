@@ -93,7 +93,7 @@ class MeasuredCells:
         self._slices = np.split(cells, np.flatnonzero(np.diff(slice_index)) + 1)
         self._anchors = np.full((2, 2, cell_count), _NO_ANCHOR, np.int32)  # the last two updates
         self._reading_counts = np.zeros(cell_count, np.int32)
-        self._unmetered_pu = _bound_unmetered_deviations(network) / 2
+        self._unmetered_pu = bound_unmetered_deviations(network) / 2
         self._has_exemptions = is_withheld | self.needs_connection_readings
         self._exact = np.zeros((conditions.CONDITION_ROW_COUNT, cell_count), np.int64)
         self._exact[conditions.REQUIRED_BANDS] = arrays.default_grants[BAND:]
@@ -248,7 +248,7 @@ def _create_unknown_readings(home_count: int) -> ConnectionReadings:
 
 
 @kernel
-def _bound_unmetered_deviations(network: Network) -> Float64Array:
+def bound_unmetered_deviations(network: Network) -> Float64Array:
     """Return the largest rise and drop of squared voltage from unmetered power, (2, cells)."""
     largest = np.zeros((2, len(network.bus_start) - 1))
     path = np.zeros((2, len(network.buses)))

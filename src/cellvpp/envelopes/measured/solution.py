@@ -32,6 +32,8 @@ _IMPEDANCE_ERROR: Final = 0.25
 MEDIAN: Final = 2
 UNCERTAINTY: Final = 3
 
+NetExport = tuple[Int32Array, Int32Array]  # (homes,) in W and in var
+
 
 class CellSolutions(NamedTuple):
     no_load_pu: Float64Array  # (cells,) at which each cell is solved
@@ -71,7 +73,9 @@ def solve_cells(
     network, buses = bounds.network, solutions.buses
     for index in range(len(cells)):
         cell = cells[index] + 0  # widens to int64, so that callees compile once
-        is_solved = _solve_cell(network, cell, homes, solutions)
+        is_solved = _solve_cell(
+            network, cell, (homes.net_export_w, homes.net_export_var), solutions
+        )
         solutions.has_credit[cell] &= is_solved
         if len(network.buses[0].deviation) == 1:
             continue
@@ -90,8 +94,17 @@ def solve_cells(
             credit.clear_credit(network, cell, buses)
 
 
+@borrowing_kernel
+def solve_home_voltages(
+    network: Network, power: NetExport, solutions: CellSolutions, cells: Int32Array
+) -> None:
+    """Set only the homes' voltages."""
+    for index in range(len(cells)):
+        _solve_cell(network, cells[index] + 0, power, solutions)
+
+
 @inner_kernel
-def _solve_cell(network: Network, cell: int, homes: HomeState, solutions: CellSolutions) -> bool:
+def _solve_cell(network: Network, cell: int, power: NetExport, solutions: CellSolutions) -> bool:
     branches = network.branches[network.bus_start[cell] : network.bus_start[cell + 1]]
     count, phase_count = len(branches), len(branches[0].flow)
     tree = AcTree(solutions.tree.parent[:count], solutions.tree.impedance_pu[:count])
@@ -106,7 +119,7 @@ def _solve_cell(network: Network, cell: int, homes: HomeState, solutions: CellSo
                 tree.impedance_pu[bus, phase, other] = impedance_pu
     span = range(network.connection_start[cell], network.connection_start[cell + 1])
     for home in span:
-        home_va = complex(homes.net_export_w[home], homes.net_export_var[home])
+        home_va = complex(power[0][home], power[1][home])
         for phase in range(phase_count):
             share = PHASE_SHARE[network.connection_set[home], phase]
             power_va[network.connection_bus[home], phase] += share * home_va

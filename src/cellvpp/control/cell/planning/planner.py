@@ -4,6 +4,7 @@ Nothing here is needed for safety. The ledger scales whatever it is given until 
 """
 
 from collections.abc import Callable
+from copy import copy
 from itertools import pairwise
 from typing import Final
 
@@ -46,6 +47,11 @@ class EnvelopePlanner:
         self._throttled_pass = 0  # no extra pass follows this one or an earlier one
         self.demand = create_demand(len(telemetry.status))
         self.desired_w = inherited_w.copy()
+
+    def set_weights(self, weights: Float32Array) -> None:
+        """Weight each home's claims, of shape (2, homes). Later changes count in later plans."""
+        self._model = copy(self._model)
+        self._model.arrays = self._model.arrays._replace(weights=weights)
 
     def get_curves(self) -> Float32Array | None:
         """Return a copy of the curves, once every cell has one."""

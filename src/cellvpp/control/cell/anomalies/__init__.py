@@ -1,0 +1,1 @@
+"""Finds cells and homes whose readings contradict their records or their envelopes."""

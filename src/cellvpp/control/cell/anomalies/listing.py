@@ -1,0 +1,62 @@
+"""Describes a shard's anomalies to users."""
+
+from cellvpp.control.cell.anomalies.monitor import AnomalyMonitor, EvidenceTable
+from cellvpp.grid.model import Grid
+from cellvpp.protocol.anomalies import AnomalyList, CellAnomaly, HomeAnomaly
+from cellvpp.protocol.requests import ListAnomalies
+
+
+def list_anomalies(
+    monitor: AnomalyMonitor, grid: Grid, request: ListAnomalies, now_s: float
+) -> AnomalyList:
+    cells, homes = monitor.cells.rank_elements(now_s), monitor.homes.rank_elements(now_s)
+    if request.feeder is not None:
+        feeder = grid.ids.feeders.index(request.feeder)
+        cell_range = grid.mv.connection_start[feeder : feeder + 2]
+        cells = cells[cell_range.searchsorted(cells, "right") == 1]
+        homes = homes[grid.lv.connection_start[cell_range].searchsorted(homes, "right") == 1]
+    listed_cells, listed_homes = cells[: request.limit].tolist(), homes[: request.limit].tolist()
+    return AnomalyList(
+        cell_count=len(cells),
+        home_count=len(homes),
+        cells=[_describe_cell(monitor.cells, grid, cell, now_s) for cell in listed_cells],
+        homes=[_describe_home(monitor.homes, grid, home, now_s) for home in listed_homes],
+    )
+
+
+def _describe_cell(table: EvidenceTable, grid: Grid, cell: int, now_s: float) -> CellAnomaly:
+    error_pu, home, reading_pu, ratio = table.evidence[:, cell].tolist()
+    home_name = grid.get_home_name(int(home))
+    return CellAnomaly(
+        id=grid.ids.cells[cell],
+        name=grid.get_cell_name(cell),
+        duration_s=float(table.duration_s[cell]),
+        age_s=round(now_s - table.confirmed_s[cell]),
+        evidence=(
+            f"{home_name} reads {reading_pu:.3f} pu where the records predict "
+            f"{reading_pu - error_pu:.3f} pu; voltage differences between homes are {ratio:.2f} "
+            "times the predicted ones"
+        ),
+        feeder=grid.ids.feeders[grid.mv.connection_start.searchsorted(cell, "right") - 1],
+        error_pu=round(error_pu, 4),
+        worst_home=grid.ids.homes[int(home)],
+        worst_home_name=home_name,
+        impedance_ratio=round(ratio, 3),
+    )
+
+
+def _describe_home(table: EvidenceTable, grid: Grid, home: int, now_s: float) -> HomeAnomaly:
+    _, limit_w, power_w = map(int, table.evidence[:, home])
+    cell = int(grid.lv.connection_start.searchsorted(home, "right")) - 1
+    action = "it exports" if power_w > 0 else "its devices import"
+    return HomeAnomaly(
+        id=grid.ids.homes[home],
+        name=grid.get_home_name(home),
+        duration_s=float(table.duration_s[home]),
+        age_s=round(now_s - table.confirmed_s[home]),
+        evidence=f"{action} {abs(power_w):,} W under a limit of {abs(limit_w):,} W",
+        cell=grid.ids.cells[cell],
+        cell_name=grid.get_cell_name(cell),
+        limit_w=limit_w,
+        measured_w=power_w,
+    )

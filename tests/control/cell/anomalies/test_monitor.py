@@ -1,0 +1,80 @@
+"""Anomalies in the realistic field, compared with what the simulator has falsified."""
+
+import numpy as np
+import pytest
+
+from cellvpp.arrays import UNKNOWN
+from cellvpp.control.cell.anomalies.comparison import Observation, compare_with_envelopes
+from cellvpp.control.cell.anomalies.monitor import RETENTION_S, EvidenceTable
+from cellvpp.grid.spec import GridSpec
+from cellvpp.protocol.anomalies import AnomalyList
+from cellvpp.protocol.requests import ListAnomalies
+from cellvpp.simulator.field_events import VoltageReadingFault
+from cellvpp.simulator.field_settings import FieldSettings
+from cellvpp.simulator.limit_events import OperatorLimitEvent
+from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.virtual.cluster import VirtualCluster
+from cellvpp.simulator.virtual.run import VirtualRun
+
+LIMIT = OperatorLimitEvent(at_s=0, name="storm", feeders=(0, 1), export_limit_mw=0.1)
+
+
+def run_cluster(*events, **field):
+    scenario = Scenario(
+        grid=GridSpec(homes=600, cells=3, feeders=2),
+        field=FieldSettings(model="realistic", **field),
+        events=events,
+    )
+    cluster = VirtualRun(VirtualCluster(scenario, shard_count=1)).cluster
+    cluster.run_for(200)
+    return cluster
+
+
+def list_anomalies(cluster, limit=100, **options):
+    return cluster.send_request(ListAnomalies(limit, **options), AnomalyList)
+
+
+@pytest.mark.parametrize("field", [{}, {"polled_fraction": 0.7, "poll_interval_s": 60}])
+def test_true_records_and_obedient_homes_give_no_anomaly(field):
+    anomalies = list_anomalies(run_cluster(LIMIT, **field))
+    assert anomalies.cells == anomalies.homes == []
+
+
+def test_inverters_that_ignore_their_limits_are_named():
+    cluster = run_cluster(LIMIT, noncompliant_fraction=0.05)
+    inverters = cluster.fleet.machine.simulations[0].homes.inverters
+    homes = list_anomalies(cluster).homes
+    expected_ids = set(np.flatnonzero(inverters.excess_solar_w > 1000))
+    assert set() < expected_ids <= {home.id for home in homes} <= set(inverters.noncompliant_homes)
+    assert homes[0].name == f"home-{homes[0].id}" and "W under a limit of" in homes[0].evidence
+    parts = [list_anomalies(cluster, 1, feeder=feeder) for feeder in (0, 1)]
+    assert sum(part.home_count for part in parts) == len(homes)
+    assert [len(part.homes) for part in parts] == [1, 1]
+    assert list_anomalies(cluster, feeder=2).reason == "not_found"
+
+
+def test_wrong_impedance_is_estimated():
+    cells = list_anomalies(run_cluster(impedance_error=0.5)).cells
+    assert cells and all(1.3 < cell.impedance_ratio < 1.7 for cell in cells)
+
+
+def test_false_voltage_reading_is_named():
+    cluster = run_cluster(VoltageReadingFault(at_s=0, home=5, voltage_pu=1.13))
+    (cell,) = list_anomalies(cluster).cells
+    assert cell.name == "cell-0" and cell.evidence.startswith("home-5 reads 1.130 pu")
+
+
+def test_import_counts_only_the_devices_of_homes_with_readings():
+    net_export_w = np.int32([-9000, -9000, -9000, UNKNOWN])
+    load_w = np.int32([2000, 8000, UNKNOWN, 0])
+    observation = compare_with_envelopes(net_export_w, load_w, np.full((2, 4), 1000, np.int32))
+    assert observation.is_anomalous.tolist() == [True, False, False, False]
+    assert observation.evidence[:, 0].tolist() == [-6000, -1000, -7000]
+
+
+def test_only_consecutive_observations_count_and_evidence_expires():
+    table = EvidenceTable(1, 2)
+    for flags in ([1, 1], [1, 1], [1, 0], [0, 1]):
+        table.record_observation(slice(None), Observation(np.bool_(flags), np.ones((1, 2))), 0.0)
+    assert table.rank_elements(RETENTION_S - 1).tolist() == [0]
+    assert not len(table.rank_elements(RETENTION_S))
