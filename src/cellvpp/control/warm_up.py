@@ -7,12 +7,14 @@ from typing import Final
 import numpy as np
 
 from cellvpp.consensus.storage import RecoveredState
+from cellvpp.control.estimation.compliance import ComplianceMonitor, DeviceReadings
 from cellvpp.control.host.settings import NodeInfo, NodeSettings
 from cellvpp.control.node import ControlNode
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.minimal import MinimalGrid
 from cellvpp.leases.ledger import Ledger, Lifetimes
 from cellvpp.leases.terms import LeaseId, Token
+from cellvpp.market.devices import DeviceTable
 from cellvpp.model.compiler import compile_in_memory
 from cellvpp.model.topology import Shard, Topology
 from cellvpp.narrowing import compile_narrowing_kernels
@@ -58,6 +60,10 @@ def compile_kernels(phase_count: int) -> None:
                     node.receive_from_gateway(gateway_id, answer, now_s)
             if output.has_background_work:
                 node.run_background(now_s)
+    # Only the closed loop compares device readings with setpoints.
+    start, empty = np.zeros(1, np.int32), np.zeros(0, np.int32)
+    readings = DeviceReadings(empty, empty, empty, np.zeros(0, np.bool_))
+    ComplianceMonitor(DeviceTable(start, start, empty)).record_readings(readings)
     # The ledger scales a round only when it does not fit, which needs a grant that shrinks.
     defaults = np.zeros((2, 1), np.int32)
     ledger = Ledger(defaults, np.arange(2, dtype=np.int32), Lifetimes(1.0, 1.0), 1)

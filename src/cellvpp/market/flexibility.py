@@ -37,13 +37,13 @@ class Flexibility(NamedTuple):
     baseline_w: Int32Array  # (homes,) net export
     lapse_change_w: Int32Array  # (homes,) the change in export if its lease lapsed
     surplus_w: Int32Array  # (homes,) preferred net export, less the default export limit
+    device_baseline_w: Int32Array  # (devices,)
 
 
 def create_flexibility(table: DeviceTable) -> Flexibility:
     home_count = table.home_start[-1]
-    return Flexibility(
-        np.zeros((2, len(table.home)), np.int32), *np.zeros((3, home_count), np.int32)
-    )
+    home_w, device_w = np.zeros((3, home_count), np.int32), np.zeros((3, len(table.home)), np.int32)
+    return Flexibility(device_w[:2], home_w[0], home_w[1], home_w[2], device_w[2])
 
 
 @kernel
@@ -79,6 +79,7 @@ def compute_flexibility(
             up_room_w[home] -= up_w
             down_room_w[home] -= down_w
             device_up_w[device], device_down_w[device] = up_w, down_w
+            result.device_baseline_w[device] = power_w
             band_up_w += up_w
             band_down_w += down_w
         offers.available_w[band // KIND_COUNT, UP, band % KIND_COUNT] = band_up_w

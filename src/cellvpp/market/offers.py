@@ -45,3 +45,8 @@ def create_offers(offer_count: int) -> Offers:
 def sum_by_parent(values: Int64Array, child_start: Int32Array) -> Int64Array:
     """Sum the rows of each parent's children. Every parent has at least one child."""
     return np.add.reduceat(values, child_start[:-1])
+
+
+def sum_spans(values: Int32Array, start: Int32Array) -> Int64Array:
+    """Sum `values` from each element of `start` to the next. A span may be empty."""
+    return np.diff(np.append(0, np.cumsum(values))[start])

@@ -14,7 +14,6 @@ from cellvpp.market.devices import DeviceTable
 from cellvpp.market.offers import DOWN, UP
 
 
-@kernel
 def compute_setpoints(
     share_w: Int64Array, available_w: Int64Array, band_start: Int32Array, flexibility_w: Int32Array
 ) -> Int32Array:
@@ -24,19 +23,38 @@ def compute_setpoints(
     (cells, 2, KIND_COUNT), holds the sums of `flexibility_w`. A cell's setpoints sum exactly to
     its share, or to everything on offer if that is less.
     """
-    change_w = np.zeros(flexibility_w.shape[1], np.int32)
+    return divide_bands(split_shares(share_w, available_w), available_w, band_start, flexibility_w)
+
+
+@kernel
+def split_shares(share_w: Int64Array, available_w: Int64Array) -> Int64Array:
+    """Return each band's part of its cell's share, in shape (cells, KIND_COUNT)."""
+    band_w = np.empty((len(share_w), KIND_COUNT), np.int64)
     for cell in range(len(share_w)):
-        direction, sign = (UP, 1) if share_w[cell] > 0 else (DOWN, -1)
-        remaining_w = abs(share_w[cell])
-        for band in range(KIND_COUNT):
-            offered_w = available_w[cell, direction, band]
-            taken_w = min(remaining_w, offered_w)
+        remaining_w = share_w[cell]
+        for kind in range(KIND_COUNT):
+            up_w, down_w = available_w[cell, UP, kind], available_w[cell, DOWN, kind]
+            band_w[cell, kind] = min(max(remaining_w, -down_w), up_w)
+            remaining_w -= band_w[cell, kind]
+    return band_w
+
+
+@kernel
+def divide_bands(
+    band_w: Int64Array, available_w: Int64Array, band_start: Int32Array, flexibility_w: Int32Array
+) -> Int32Array:
+    """Divide each element of `band_w`, up to the band's offer, pro rata among its devices."""
+    change_w = np.zeros(flexibility_w.shape[1], np.int32)
+    for cell in range(len(band_w)):
+        for kind in range(KIND_COUNT):
+            direction, sign = (UP, 1) if band_w[cell, kind] > 0 else (DOWN, -1)
+            offered_w = available_w[cell, direction, kind]
+            taken_w = min(abs(band_w[cell, kind]), offered_w)
             if taken_w:
-                index = cell * KIND_COUNT + band
-                start, stop = band_start[index], band_start[index + 1]
-                band_w = flexibility_w[direction][start:stop]
-                _divide_pro_rata(taken_w, offered_w, sign, band_w, change_w[start:stop])
-                remaining_w -= taken_w
+                band = cell * KIND_COUNT + kind
+                start, stop = band_start[band], band_start[band + 1]
+                device_w = flexibility_w[direction][start:stop]
+                _divide_pro_rata(taken_w, offered_w, sign, device_w, change_w[start:stop])
     return change_w
 
 

@@ -64,6 +64,37 @@ class AcceptedShares(Entry, frozen=True, tag=2):
     retired_digest: tuple[int, float] | None = None  # stored by 0.2.0; `HomeDigest` replaces it
     offered_w: Int32Array | None = None  # (cells,) `share_w` without its allowance
     terms: PlanTerms = PlanTerms()
+    band_w: Int32Array | None = None  # (cells, kinds) the closed loop's commands
+
+
+class AcceptedRevision(Entry, frozen=True, tag=14):
+    """New commands for the newest dispatch. No home is sent them before this commits."""
+
+    sequence: int
+    revision: int
+    band_w: Int32Array  # (cells, kinds)
+
+
+class TrackingState(Entry, frozen=True, tag=15):
+    """What a new cell head needs to continue the closed loop. Ages count from this entry."""
+
+    response: Float64Array  # (kinds, knots)
+    covariance: Float64Array  # (kinds, knots, knots)
+    link_delay_s: float
+    residual_w: float
+    command_age_s: Float64Array  # (commands,)
+    commands_w: Float64Array  # (commands, kinds)
+    recent_shares: list[tuple[float, float]]  # (age_s, share_w)
+
+
+class OpenLoop(Entry, frozen=True, tag=17):
+    """Discards the `TrackingState`."""
+
+
+class UnresponsiveDevices(Entry, frozen=True, tag=16):
+    """Replaces the set of devices that do not follow their setpoints."""
+
+    home_flags: UInt8Array  # (homes,) with a bit per kind
 
 
 class Derate(Entry, frozen=True, tag=3):
@@ -196,7 +227,16 @@ class ModelState(NamedTuple):
 
 
 ModelEntry = PrepareModel | AbortModel | ActivateModel | OldLeasesExpired
-CellEntry = ModelEntry | LimitTable | CurtailmentDigest | LeaseRound | AcceptedShares | HomeDigest
+TrackingEntry = AcceptedRevision | TrackingState | OpenLoop | UnresponsiveDevices
+CellEntry = (
+    ModelEntry
+    | LimitTable
+    | CurtailmentDigest
+    | LeaseRound
+    | AcceptedShares
+    | TrackingEntry
+    | HomeDigest
+)
 FeederEntry = ModelEntry | LeaseRound | Derate | UnreachableCells
 DispatcherEntry = (
     ModelEntry | ModelChange | LimitTable | Plan | Reported | Metered | Barrier | EpochStart
@@ -215,6 +255,8 @@ class CellSnapshot(msgspec.Struct, frozen=True):
     model: ModelState = ModelState()
     home_count: int | None = None  # None in the snapshots of 0.2.0 and earlier
     conditions: Int32Array | None = None
+    tracking: TrackingState | None = None
+    unresponsive: UnresponsiveDevices | None = None
 
 
 class FeederSnapshot(msgspec.Struct, frozen=True):

@@ -124,6 +124,15 @@ class Metering(HeadMessage, frozen=True):
     power_w: Int64Array  # (rows, 3) with the METERED columns
 
 
+class MeteredBaseline(HeadMessage, frozen=True):
+    """A shard's present baseline by its meters. In closed loop, it is sent every second."""
+
+    shard: int
+    baseline_w: int
+    slope_w_per_s: float
+    response_s: float  # in which the shard achieves half of a change in its shares
+
+
 class HeadToken(HeadMessage, frozen=True):
     """A token of the head of `child_group` that is newer than that of its last summary."""
 
@@ -257,7 +266,8 @@ class FileChunk(msgspec.Struct, frozen=True, tag=True, array_like=True):
 ActivationMessage = ModelQuery | ModelNotice | GrantQuery | InheritedGrants
 ChangeMessage = PrepareCommand | AbortCommand | ShardProgress | ModelLoaded
 LimitMessage = LimitCommand | LimitProgress
-RoleMessage = ChangeMessage | LimitMessage | Summary | Grants | Shares | Outcome | Metering
+DispatchMessage = Shares | Outcome | Metering | MeteredBaseline
+RoleMessage = ChangeMessage | LimitMessage | DispatchMessage | Summary | Grants
 NodeMessage = (
     RoleMessage
     | ActivationMessage

@@ -12,7 +12,13 @@ from msgspec.structs import replace
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.node import Roles
 from cellvpp.model.topology import DISPATCHER_GROUP, Topology
-from cellvpp.protocol.messages import ChangeMessage, HeadToken, LimitMessage, RoleMessage
+from cellvpp.protocol.messages import (
+    ChangeMessage,
+    HeadToken,
+    LimitMessage,
+    MeteredBaseline,
+    RoleMessage,
+)
 from cellvpp.simulator.field_events import CutCells, select_cells
 
 
@@ -46,7 +52,7 @@ class FeederLinkFilter:
     ) -> RoleMessage | HeadToken:
         if (
             not self._cuts
-            or isinstance(message, HeadToken | ChangeMessage | LimitMessage)
+            or isinstance(message, HeadToken | ChangeMessage | LimitMessage | MeteredBaseline)
             or message.group == DISPATCHER_GROUP
         ):
             return message

@@ -119,7 +119,7 @@ def test_optional_readings_arrive_only_while_they_are_requested(cluster):
     cluster.wait_until(lambda: readings)
     power_w = powers.actual_w[:, ::2].sum(axis=1)
     cluster.run_for(0.001)
-    reading, _ = gateway.periodic_reading
+    reading = readings[0]
     assert reading.home_count.sum() == 15
     assert reading.kind_power_w.reshape(-1, KIND_COUNT).sum(axis=0) == pytest.approx(power_w)
     assert (reading.kind_change_w.reshape(-1, KIND_COUNT).sum(axis=1) == reading.change_w).all()

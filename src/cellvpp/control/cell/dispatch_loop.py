@@ -12,18 +12,31 @@ import numpy as np
 from cellvpp.arrays import BoolArray, Int32Array, Int64Array
 from cellvpp.control.cell.gateway_monitor import GatewayMonitor
 from cellvpp.control.cell.offering import CellOffering
-from cellvpp.control.cell.revision import compute_clipped_w, plan_revision
+from cellvpp.control.cell.revision import (
+    Revision,
+    compute_clipped_w,
+    find_cells_above_ceilings,
+    plan_revision,
+)
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
+from cellvpp.control.cell.tracking.tracker import Tracker
 from cellvpp.control.estimation.acknowledgements import SentSetpoints, Tally
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.share_link import Deadlines, read_deadlines
 from cellvpp.leases.terms import LeaseId
-from cellvpp.market.setpoints import compute_remainder_w
+from cellvpp.market.setpoints import compute_remainder_w, split_shares
+from cellvpp.market.shortfall import PlanTerms
 from cellvpp.model.topology import Shard
-from cellvpp.protocol.entries import AcceptedShares
+from cellvpp.protocol.entries import AcceptedRevision, AcceptedShares
 from cellvpp.protocol.forecast import EXPECTED, HIGH, LOW
-from cellvpp.protocol.gateway_frames import NO_ANSWER, REVISION_COUNT, Acknowledgement, Setpoints
+from cellvpp.protocol.gateway_frames import (
+    NO_ANSWER,
+    REVISION_COUNT,
+    Acknowledgement,
+    MeterReading,
+    Setpoints,
+)
 from cellvpp.protocol.messages import (
     ACCEPTED,
     DELIVERED,
@@ -36,6 +49,7 @@ from cellvpp.protocol.messages import (
 _METERING_POINT: Final = 0.9  # of the dispatch interval
 # A gateway that waited this fraction of `report_cutoff_s` has slow links: missing homes are late.
 _SLOW_LINK_FRACTION: Final = 0.5
+_CORRECTION_TIMEOUT_S: Final = 1.2  # after which no correction from the dispatcher is expected
 
 
 @dataclass
@@ -51,8 +65,11 @@ class ActiveDispatch:
     clipped_w: Int64Array  # (cells,) confirmed power that newer offers no longer allow
     awaited_gateways: set[int]
     acknowledgements: dict[int, Acknowledgement]
+    correction: int  # the dispatcher's newest
+    total_share_w: int  # as of that correction
     is_revised: BoolArray | bool = False  # (homes,) those that a revision gave setpoints
     revision: int = 0
+    is_revising: bool = False  # the next revision is being committed
 
 
 class DispatchLoop:
@@ -66,7 +83,9 @@ class DispatchLoop:
         telemetry: TelemetryStore,
         offering: CellOffering,
         monitor: GatewayMonitor,
+        tracker: Tracker,
     ) -> None:
+        self._tracker = tracker
         self._context = context
         self._state = state
         self._shard = shard
@@ -75,6 +94,7 @@ class DispatchLoop:
         self._monitor = monitor
         self._proposed_sequence = state.last_sequence
         self.active: ActiveDispatch | None = None
+        self._planned_s = -np.inf  # when the dispatcher last cleared an absolute target
         self._all_cells = np.ones(len(shard.cells), np.bool_)
 
     def handle_shares(self, message: Shares) -> None:
@@ -84,20 +104,19 @@ class DispatchLoop:
         accepted = self._state.shares
         if message.sequence > self._proposed_sequence:
             self._proposed_sequence = message.sequence
-            share_w = (message.share_w * message.present).astype(np.int32)
-            available_w = self._offering.offers.available_w
-            offered_w = share_w - compute_remainder_w(share_w.astype(np.int64), available_w)
-            entry = AcceptedShares(
-                message.sequence,
-                message.present,
-                share_w,
-                offered_w=offered_w.astype(np.int32),
-                terms=message.terms,
-            )
+            self._planned_s = self._context.now_s if message.terms.is_absolute else -np.inf
+            entry = self._create_entry(message)
             self._context.commit(entry, lambda: self._actuate_shares(entry, deadlines))
-            self._context.call_during_write(lambda: self._offering.prepare_setpoints(share_w))
-        elif self.active and self.active.shares.sequence == message.sequence:
-            self._retry_dispatch(self.active, deadlines)
+            if entry.band_w is None:
+                share_w = entry.share_w
+                self._context.call_during_write(lambda: self._offering.prepare_setpoints(share_w))
+        elif (active := self.active) and active.shares.sequence == message.sequence:
+            if message.terms.correction > active.correction:
+                active.correction, self._planned_s = message.terms.correction, self._context.now_s
+                active.total_share_w = int(message.share_w @ message.present)
+                self.correct_setpoints()
+            else:
+                self._retry_dispatch(active, deadlines)
         elif accepted and accepted.sequence == message.sequence:
             self._actuate_shares(accepted, deadlines)
 
@@ -112,10 +131,14 @@ class DispatchLoop:
             active.awaited_gateways.remove(gateway.id)
         waited_s = self._context.now_s - active.started_s
         is_slow = waited_s > _SLOW_LINK_FRACTION * self._context.timing.report_cutoff_s
+        if frame.is_final and (is_slow or self._tracker.is_closed_loop):
+            self._tracker.record_answers(gateway, frame.confirmed_w, waited_s)
+        if self._tracker.is_closed_loop:
+            active.sent = active.sent._replace(is_closed_loop=True)
         self._tally_answers(active, gateway, frame.confirmed_w, is_slow or not frame.is_final)
         self._send_outcome(active)
         if not active.awaited_gateways and self._offering.estimator.share_correction_w.any():
-            self.revise_setpoints()
+            self._revise_setpoints(active)
 
     def is_reading_due(self, sequence: int) -> bool:
         """An early reading would end the collection before the other gateways' readings arrive."""
@@ -132,17 +155,81 @@ class DispatchLoop:
             self.active.awaited_gateways.remove(gateway.id)
             self._send_outcome(self.active)
 
-    def revise_setpoints(self) -> None:
-        """Keep each cell's change as planned after new envelopes have clipped or freed power."""
-        active, telemetry = self.active, self._telemetry
-        if not active or self._context.now_s >= active.deadlines.expiry_s:
-            # The backstop counts `setpoints_w` as in force.
+    def handle_new_offers(self) -> None:
+        if not (active := self._get_unexpired_dispatch()):
+            # The backstop and the compliance monitor count `setpoints_w` as in force.
             self._offering.setpoints_w = np.zeros_like(self._offering.setpoints_w)
+        if self._tracker.is_closed_loop:
+            self._tracker.record_offers()
+        if active:
+            self._revise_setpoints(active)
+
+    def handle_feedback(self) -> None:
+        """Correct after a reading, unless the dispatcher's next correction will."""
+        if self._context.now_s >= self._planned_s + _CORRECTION_TIMEOUT_S:
+            self.correct_setpoints()
+
+    def correct_setpoints(self, is_required: bool = False) -> None:
+        """Run one step of the closed loop."""
+        active, offering = self._get_unexpired_dispatch(), self._offering
+        if not (active and self._tracker.is_closed_loop and self._can_revise(active)):
+            return
+        terms, addressed = active.shares.terms, active.shares.addressed
+        share_w = active.total_share_w
+        if not terms.is_absolute:  # otherwise the dispatcher's corrections include it
+            share_w += int(offering.estimator.share_correction_w.sum())
+        due_s = self._compute_due_s(terms, active.started_s)
+        band_w = self._tracker.plan_commands(share_w, addressed, due_s)
+        if is_required or self._tracker.is_material_change(band_w, share_w):
+            self._commit_revision(
+                active, Revision(addressed, offering.divide_commands(band_w), band_w)
+            )
+
+    def compare_reading(self, gateway: Gateway, frame: MeterReading) -> None:
+        """Let the tracker compare the reading that concludes a dispatch with its answers."""
+        active = self.active
+        if active and active.shares.sequence == frame.sequence and not active.revision:
+            answers = active.acknowledgements.get(gateway.id)
+            if answers and not active.sent.has_allowance:
+                self._tracker.compare_reading(gateway, frame, active.tallies[gateway.id])
+
+    def _get_unexpired_dispatch(self) -> ActiveDispatch | None:
+        active = self.active
+        return active if active and self._context.now_s < active.deadlines.expiry_s else None
+
+    def _compute_due_s(self, terms: PlanTerms, started_s: float) -> float:
+        """An absolute target's share changes every second, so it is due at once."""
+        return started_s + (0 if terms.is_absolute else self._context.timing.dispatch_interval_s)
+
+    def _create_entry(self, message: Shares) -> AcceptedShares:
+        share_w, band_w = (message.share_w * message.present).astype(np.int32), None
+        available_w = self._offering.offers.available_w
+        offered_w = share_w - compute_remainder_w(share_w.astype(np.int64), available_w)
+        if self._tracker.is_closed_loop:
+            self._tracker.record_share(int(offered_w.sum()))
+            due_s = self._compute_due_s(message.terms, self._context.now_s)
+            band_w = self._tracker.plan_commands(int(share_w.sum()), message.present, due_s)
+        return AcceptedShares(
+            message.sequence,
+            message.present,
+            share_w,
+            offered_w=offered_w.astype(np.int32),
+            terms=message.terms,
+            band_w=band_w,
+        )
+
+    def _revise_setpoints(self, active: ActiveDispatch) -> None:
+        """Keep each cell's change as planned after new envelopes have clipped or freed power."""
+        telemetry, offering = self._telemetry, self._offering
+        if self._tracker.is_closed_loop:
+            is_above = find_cells_above_ceilings(telemetry.table, offering, offering.is_offering)
+            if is_above.any():
+                self.correct_setpoints(is_required=True)
             return
         confirmed_w = self.collect_answers(active)
         if self._context.now_s < active.deadlines.start_s:
             self._report_clipped_power(active, confirmed_w)
-        if active.awaited_gateways or active.revision + 1 == REVISION_COUNT:
+        if active.awaited_gateways or not self._can_revise(active):
             return
         has_setpoints = (confirmed_w != NO_ANSWER) | active.is_revised
         if revision := plan_revision(telemetry.table, self._offering, has_setpoints):
@@ -150,9 +237,26 @@ class DispatchLoop:
                 revision.addressed
             )
             self._offering.estimator.clear_share_correction()
-            active.revision += 1
+            self._commit_revision(active, revision)
+
+    def _can_revise(self, active: ActiveDispatch) -> bool:
+        is_newest = active.shares.sequence == self._proposed_sequence
+        return is_newest and not active.is_revising and active.revision + 1 < REVISION_COUNT
+
+    def _commit_revision(self, active: ActiveDispatch, revision: Revision) -> None:
+        offers = self._offering.offers
+
+        def send_revision() -> None:
+            active.revision, active.is_revising = entry.revision, False
             self._offering.setpoints_w = revision.setpoints_w
-            self._send_frames(active, revision.addressed, active.acknowledgements)
+            self._send_frames(active, revision.addressed, self._telemetry.gateways)
+            self._tracker.record_command(revision.band_w, active.deadlines.expiry_s)
+            if self._offering.offers is not offers:
+                self._revise_setpoints(active)
+
+        active.is_revising = True
+        entry = AcceptedRevision(active.shares.sequence, active.revision + 1, revision.band_w)
+        self._context.commit(entry, send_revision)
 
     def collect_answers(self, active: ActiveDispatch) -> Int32Array:
         """Return the change that each home of the shard has confirmed, or `NO_ANSWER`."""
@@ -179,7 +283,10 @@ class DispatchLoop:
         if self._context.now_s > deadlines.start_s:
             return
         offering, now_s = self._offering, self._context.now_s
-        offered_w = offering.replace_setpoints(shares.share_w)
+        if shares.band_w is None:
+            offered_w = offering.replace_setpoints(shares.share_w)
+        else:
+            offered_w = offering.setpoints_w = offering.divide_commands(shares.band_w)
         sent = SentSetpoints(
             offering.setpoints_w,
             offered_w,
@@ -188,6 +295,7 @@ class DispatchLoop:
             shares.addressed,
             deadlines.expiry_s,
             offering.estimator.start_dispatch(shares.terms, now_s),
+            self._tracker.is_closed_loop,
         )
         self.active = ActiveDispatch(
             shares,
@@ -203,8 +311,14 @@ class DispatchLoop:
                 if gateway.is_responsive
             },
             acknowledgements={},
+            correction=shares.terms.correction,
+            total_share_w=int(shares.share_w.sum()),
         )
         self._send_setpoints(self.active)
+        if (band_w := shares.band_w) is None:
+            share_w = shares.share_w.astype(np.int64)
+            band_w = split_shares(share_w, offering.offers.available_w).astype(np.int32)
+        self._tracker.record_command(band_w, deadlines.expiry_s)
         if not self.active.awaited_gateways:
             self._send_outcome(self.active)
 
@@ -246,7 +360,10 @@ class DispatchLoop:
             power_w[gateway.cells] += active.tallies[gateway.id].power_w
             has_failed[gateway.cells] &= active.tallies[gateway.id].has_failed
         power_w[:, ACCEPTED] = active.shares.share_w
-        if active.clipped_w.any():
+        if active.sent.is_closed_loop:
+            end_s = active.started_s + self._context.timing.dispatch_interval_s
+            self._tracker.apply_prediction(power_w, has_failed, end_s)
+        elif active.clipped_w.any():
             power_w[:, DELIVERED] -= active.clipped_w
             power_w[:, ESTIMATE][:, [EXPECTED, LOW, HIGH]] -= active.clipped_w[:, None]
         self._context.send_to_head(

@@ -13,6 +13,7 @@ from cellvpp.control.cell.polling import Poller
 from cellvpp.control.cell.register_sender import RegisterSender
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
+from cellvpp.control.cell.tracking.tracker import Tracker
 from cellvpp.control.cell.validation import FrameValidator
 from cellvpp.control.estimation.meters import MeterCollector
 from cellvpp.control.host.context import HeadContext, Respond
@@ -61,8 +62,20 @@ class CellHead:
         )
         self._history = HistoryRecorder(context, model, self.telemetry, self.envelopes)
         self._monitor = GatewayMonitor(context, self._handle_responsiveness)
+        self._poller = Poller(
+            context, self.telemetry, self.envelopes.alarms, self.envelopes.refresh.request
+        )
+        self.tracker = Tracker(
+            context, state, model, self.telemetry, self.envelopes.offering, self._poller
+        )
         self.dispatch: DispatchLoop = DispatchLoop(
-            context, state, shard, self.telemetry, self.envelopes.offering, self._monitor
+            context,
+            state,
+            shard,
+            self.telemetry,
+            self.envelopes.offering,
+            self._monitor,
+            self.tracker,
         )
         self._inspector = CellInspector(
             context, model, self.telemetry, self.envelopes, self.dispatch
@@ -74,7 +87,6 @@ class CellHead:
         self._validator = FrameValidator(
             model.valid_ranges, self.telemetry, alarms, lambda: ledger.lease_id
         )
-        self._poller = Poller(context, self.telemetry, alarms, self.envelopes.refresh.request)
         self._poller.needs_home_readings |= self.envelopes.measured.needs_home_readings
         self._poller.is_assessment_due = self.envelopes.anomalies.needs_readings
         self._poller.start(shard.stagger)
@@ -141,10 +153,12 @@ class CellHead:
                 self._handle_telemetry(gateway, frame)
             case RegisterRequest():
                 self._register_sender.send_register(gateway)
-            case MeterReading(sequence=None):
-                gateway.periodic_reading = frame, self.context.now_s
+            case MeterReading(sequence=None) if self.tracker.is_closed_loop:
+                if self.tracker.record_reading(gateway, frame):
+                    self.dispatch.handle_feedback()
             case MeterReading(sequence=int(sequence)) if self.dispatch.is_reading_due(sequence):
                 self._meters.add(sequence, gateway.id, frame)
+                self.dispatch.compare_reading(gateway, frame)
             case ChangeNotice():
                 self._poller.record_changes(gateway, int(frame.changed_home_count.sum()))
 
@@ -161,7 +175,7 @@ class CellHead:
             self._poller.schedule_confirmation(gateway, issuer.compute_unconfirmed_fraction)
 
     def _handle_offers(self) -> None:
-        self.dispatch.revise_setpoints()
+        self.dispatch.handle_new_offers()
         active = self.dispatch.active
         is_dispatched = active is not None and active.deadlines.expiry_s > self.context.now_s
         self._history.record_sample(self.envelopes.offering.setpoints_w * is_dispatched)

@@ -4,12 +4,18 @@ import numpy as np
 
 from cellvpp.arrays import BoolArray, Float64Array, Int32Array, Int64Array
 from cellvpp.control.cell.telemetry_store import TelemetryStore
+from cellvpp.control.estimation.compliance import ComplianceMonitor
 from cellvpp.control.estimation.homes import HomeEstimator, RoundState
 from cellvpp.leases.image import NO_CEILING
 from cellvpp.market import offers as column
 from cellvpp.market.flexibility import HomeLimits, compute_flexibility, create_flexibility
 from cellvpp.market.offers import create_offers
-from cellvpp.market.setpoints import compute_remainder_w, compute_setpoints, spread_remainder
+from cellvpp.market.setpoints import (
+    compute_remainder_w,
+    compute_setpoints,
+    divide_bands,
+    spread_remainder,
+)
 from cellvpp.model.register import Register
 from cellvpp.protocol.gateway_frames import LAPSED
 
@@ -31,6 +37,7 @@ class CellOffering:
         self.ceilings_w: Int32Array = np.full_like(default_limits_w, NO_CEILING)
         self.flexibility = create_flexibility(telemetry.table)
         self.estimator = estimator
+        self.compliance = ComplianceMonitor(telemetry.table)
         self._mean_offer_w = np.zeros((2, len(telemetry.home_counts)))  # per home, up and down
         self.offers = create_offers(len(telemetry.home_counts))
         self.setpoints_w: Int32Array = np.zeros(len(telemetry.table.home), np.int32)  # the newest
@@ -64,6 +71,8 @@ class CellOffering:
             self._is_dispatchable,
         )
         compute_flexibility(telemetry.table, telemetry.powers, homes, self.flexibility, self.offers)
+        self.compliance.choose_test_setpoints(self.flexibility, now_s)
+        self.withdraw_unresponsive()
         totals = self.offers.totals
         totals[:, column.STORED_WH] = telemetry.stored_wh
         totals[:, column.STORABLE_WH] = telemetry.storable_wh
@@ -79,6 +88,18 @@ class CellOffering:
         self.estimator.record_round(state, totals, now_s)
         if not is_offering.all():
             self._estimate_lost_offers()
+
+    def withdraw_unresponsive(self) -> None:
+        self.offers = self.compliance.withdraw_offers(self.flexibility, self.offers)
+
+    def divide_commands(self, band_w: Int32Array) -> Int32Array:
+        """Return the devices' setpoints for the closed loop's `band_w`, of shape (cells, kinds)."""
+        band_start, available_w = self._telemetry.table.band_start, self.offers.available_w
+        setpoints_w = divide_bands(
+            band_w.astype(np.int64), available_w, band_start, self.flexibility.device_w
+        )
+        self.compliance.add_test_setpoints(setpoints_w)
+        return setpoints_w
 
     def prepare_setpoints(self, share_w: Int32Array) -> tuple[Int32Array, Int32Array]:
         """Return `divide_shares(share_w)`, which is cached until the offers change."""

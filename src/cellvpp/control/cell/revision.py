@@ -8,7 +8,7 @@ from cellvpp.arrays import KIND_COUNT, BoolArray, Int32Array, Int64Array
 from cellvpp.compiler import kernel
 from cellvpp.control.cell.offering import CellOffering
 from cellvpp.market.devices import DeviceTable
-from cellvpp.market.offers import DOWN, UP
+from cellvpp.market.offers import DOWN, UP, sum_spans
 from cellvpp.market.setpoints import compute_remainder_w
 from cellvpp.protocol.gateway_frames import NO_ANSWER
 from cellvpp.vectorisation import get_span
@@ -20,6 +20,7 @@ MATERIAL_RECOVERY: Final = 0.005
 class Revision(NamedTuple):
     addressed: BoolArray  # (cells,)
     setpoints_w: Int32Array  # (devices,) unchanged where not addressed
+    band_w: Int32Array  # (cells, kinds) their sums
 
 
 def plan_revision(
@@ -39,16 +40,27 @@ def plan_revision(
     addressed = recovered_w > 0
     if recovered_w[addressed].sum() <= MATERIAL_RECOVERY * np.abs(share_w).sum():
         addressed[:] = False
-    # No lease enforces a negative ceiling, so setpoints beyond one are always withdrawn.
-    is_capped = is_counted & (offering.ceilings_w.min(axis=0) < 0)
-    if is_capped.any():
-        requested_w, allowed_w = _sum_shares(table, is_capped, offering.setpoints_w, flexibility_w)
-        addressed |= requested_w != allowed_w
+    addressed |= find_cells_above_ceilings(table, offering, is_counted)
     if not addressed.any():
         return None
     new_w = offering.divide_shares(share_w)[0]
     is_new = np.repeat(addressed, np.diff(table.band_start[::KIND_COUNT]))
-    return Revision(addressed, np.where(is_new, new_w, offering.setpoints_w))
+    setpoints_w = np.where(is_new, new_w, offering.setpoints_w)
+    band_w = sum_spans(setpoints_w, table.band_start).astype(np.int32)
+    return Revision(addressed, setpoints_w, band_w.reshape(-1, KIND_COUNT))
+
+
+def find_cells_above_ceilings(
+    table: DeviceTable, offering: CellOffering, is_counted: BoolArray
+) -> BoolArray:
+    """No lease enforces a negative ceiling, so setpoints beyond one must be withdrawn."""
+    is_capped = is_counted & (offering.ceilings_w.min(axis=0) < 0)
+    if not is_capped.any():
+        return np.zeros(len(table.home_start) - 1, np.bool_)
+    flexibility_w = offering.flexibility.device_w
+    requested_w, allowed_w = _sum_shares(table, is_capped, offering.setpoints_w, flexibility_w)
+    is_above: BoolArray = requested_w != allowed_w
+    return is_above
 
 
 def compute_clipped_w(

@@ -24,6 +24,7 @@ from cellvpp.model.topology import Shard
 from cellvpp.protocol.conditions import apply_conditions
 from cellvpp.protocol.entries import (
     HISTORY_LENGTH,
+    AcceptedRevision,
     AcceptedShares,
     ActivateModel,
     CellEntry,
@@ -34,6 +35,10 @@ from cellvpp.protocol.entries import (
     LimitTable,
     ModelEntry,
     ModelState,
+    OpenLoop,
+    TrackingEntry,
+    TrackingState,
+    UnresponsiveDevices,
 )
 
 _ENTRY_DECODER: Final = create_decoder(CellEntry)
@@ -51,6 +56,8 @@ class CellState:
         self.digest: HomeDigest | None = None
         self.limit_table = LimitTable()
         self.curtailment: CurtailmentDigest | None = None
+        self.tracking: TrackingState | None = None
+        self.unresponsive: UnresponsiveDevices | None = None
         self.history: deque[tuple[int, int]] = deque(maxlen=HISTORY_LENGTH)
 
     @property
@@ -73,6 +80,8 @@ class CellState:
                     raise SafetyError(f"dispatch {sequence} logged after {self.last_sequence}")
                 self.shares = shares
                 self.history.append((sequence, int(shares.share_w.sum())))
+            case entry if isinstance(entry, TrackingEntry):
+                self._apply_tracking_entry(entry)
             case entry if isinstance(entry, ModelEntry):
                 self.model = apply_model_entry(self.model, entry)
                 if isinstance(entry, ActivateModel):
@@ -86,6 +95,8 @@ class CellState:
             curtailment=self.curtailment,
             limit_table=self.limit_table,
             digest=self.digest,
+            tracking=self.tracking,
+            unresponsive=self.unresponsive,
             model=self.model,
             home_count=self.ledger.limits.shape[1],
             conditions=self.conditions,
@@ -99,7 +110,19 @@ class CellState:
         self.model, self.ledger = snapshot.model, decode_image(snapshot.ledger, (2, home_count))
         self.shares, self.digest = snapshot.shares, snapshot.digest
         self.limit_table, self.curtailment = snapshot.limit_table, snapshot.curtailment
+        self.tracking, self.unresponsive = snapshot.tracking, snapshot.unresponsive
         self.history = deque(snapshot.history, maxlen=HISTORY_LENGTH)
+
+    def _apply_tracking_entry(self, entry: TrackingEntry) -> None:
+        match entry:
+            case AcceptedRevision(sequence) if sequence != self.last_sequence:
+                raise SafetyError(f"dispatch {sequence} revised after {self.last_sequence}")
+            case TrackingState() as tracking:
+                self.tracking = tracking
+            case OpenLoop():
+                self.tracking = None
+            case UnresponsiveDevices() as unresponsive:
+                self.unresponsive = unresponsive
 
     def _remap_arrays(self, entry: ActivateModel) -> None:
         self.conditions = None
@@ -113,6 +136,9 @@ class CellState:
         if self.curtailment:
             self.curtailment = remap_fields(self.curtailment, homes, "shares")
         if self.shares:
-            self.shares = remap_fields(self.shares, cells, "addressed", "share_w", "offered_w")
+            names = "addressed", "share_w", "offered_w", "band_w"
+            self.shares = remap_fields(self.shares, cells, *names)
+        if self.unresponsive:
+            self.unresponsive = remap_fields(self.unresponsive, homes, "home_flags")
         if self.digest:
             self.digest = remap_fields(self.digest, cells, "default_export_w", "lapse_change_w")

@@ -9,7 +9,7 @@ from cellvpp.arrays import EXPORT, IMPORT, UNKNOWN, BoolArray, Int32Array
 from cellvpp.leases.terms import LeaseRequest
 from cellvpp.market.devices import DeviceRanges, DeviceTable
 from cellvpp.model.gateway_scope import GatewayScope
-from cellvpp.protocol.gateway_frames import ARRAY_AXES, OFFLINE, MeterReading, Telemetry
+from cellvpp.protocol.gateway_frames import ARRAY_AXES, OFFLINE, Telemetry
 
 _ABSENT_VALUES: Final = {
     "reading_age_ms": UNKNOWN,
@@ -29,7 +29,6 @@ class Gateway(GatewayScope):
     is_responsive: bool = True  # see `GatewayMonitor`
     stored_wh: Int32Array | int = 0  # its part of its cells' totals
     storable_wh: Int32Array | int = 0
-    periodic_reading: tuple[MeterReading, float] | None = None  # the newest, and its arrival time
 
 
 class TelemetryStore:

@@ -36,8 +36,8 @@ class Execution:
         self._is_due = False
         self._is_in_grace = False
         self._all_feeders = np.ones(len(plan.share_w), np.bool_)
-        self.plan = plan
-        self.share_w = plan.share_w.astype(np.int64)
+        self.plan = self._first_plan = plan
+        self.share_w = self._first_share_w = plan.share_w.astype(np.int64)
         self.power_w = np.zeros((len(plan.share_w), OUTCOME_COLUMN_COUNT), np.int64)
         self.failed_cell_count = np.zeros(len(plan.share_w), np.int64)
         self.has_answered = np.zeros(len(plan.share_w), np.bool_)
@@ -57,6 +57,11 @@ class Execution:
         )
         self._check_progress()
 
+    def replace_plan(self, plan: Plan) -> None:
+        """Report against a correction. Retries still send the first plan's shares."""
+        self.plan, self.share_w = plan, plan.share_w.astype(np.int64)
+        self._market.offers.record_shares(self.share_w, self._context.now_s)
+
     def send_shares(self, shard: int) -> None:
         if shard in self._unfinished_shards and not self._is_due:
             feeders = self._market.feeders[shard]
@@ -64,9 +69,9 @@ class Execution:
                 self.plan.sequence,
                 self._deadlines,
                 self._all_feeders[feeders],
-                self.share_w[feeders],
-                self.plan.allowance_w,
-                self._market.create_terms(self.plan, shard),
+                self._first_share_w[feeders],
+                self._first_plan.allowance_w,
+                self._market.create_terms(self._first_plan, shard),
             )
 
     def handle_outcome(self, outcome: Outcome) -> None:

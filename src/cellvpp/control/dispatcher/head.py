@@ -17,6 +17,7 @@ from cellvpp.protocol.messages import (
     Beacon,
     Call,
     LimitProgress,
+    MeteredBaseline,
     Metering,
     ModelLoaded,
     Outcome,
@@ -81,6 +82,8 @@ class DispatcherHead:
                 self._changes.handle_progress(message)
             case LimitProgress():
                 self._limits.handle_progress(message)
+            case MeteredBaseline():
+                self.market.store_baseline(message)
             case Metering():
                 self._meters.add(message.sequence, message.shard, message)
 

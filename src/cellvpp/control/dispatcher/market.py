@@ -1,5 +1,7 @@
 """The dispatcher's view of the feeders' offers, and the plan that it makes from them."""
 
+from typing import Final
+
 import numpy as np
 
 from cellvpp.arrays import EXPORT, IMPORT, Int64Array
@@ -15,9 +17,11 @@ from cellvpp.model.topology import Shard
 from cellvpp.protocol.entries import Plan
 from cellvpp.protocol.forecast import EXPIRED, FALLBACK, HIGH, LOW
 from cellvpp.protocol.grid_health import HealthTable
-from cellvpp.protocol.messages import Summary
+from cellvpp.protocol.messages import MeteredBaseline, Summary
 from cellvpp.protocol.requests import PostTarget
 from cellvpp.protocol.views import BandCapacity, Capacity, FeederTable
+
+_METERED_BASELINE_VALIDITY_S: Final = 2.5
 
 
 class Market:
@@ -34,6 +38,8 @@ class Market:
         self._health = HealthTable(len(self.cell_counts), timing)
         self.offers = OfferTable(self.cell_counts, home_counts.astype(np.int64), timing)
         self._newest_fallback = 0, np.zeros(0, np.int64)  # a plan's sequence, and (feeders,)
+        # By shard, with the arrival time.
+        self._metered_baselines: dict[int, tuple[MeteredBaseline, float]] = {}
         self.links = [ShareLink(context, shard.feeder_group) for shard in topology.shards]
         self.feeders = [topology.index.get_positions(shard, "feeders") for shard in topology.shards]
 
@@ -44,6 +50,13 @@ class Market:
             self._health.update_rows(
                 feeders.start, summary.health, summary.present, self._context.now_s
             )
+
+    def store_baseline(self, baseline: MeteredBaseline) -> None:
+        self._metered_baselines[baseline.shard] = baseline, self._context.now_s
+
+    def has_metered_baselines(self) -> bool:
+        """Return whether any shard runs in closed loop, and so takes corrections."""
+        return bool(self._metered_baselines)
 
     def has_heard_from_all(self) -> bool:
         return all(link.request for link in self.links)
@@ -59,7 +72,7 @@ class Market:
         feeder_estimate_w = self.offers.estimate_for_plan(self._context.now_s)
         estimate_w = feeder_estimate_w.sum(axis=0)
         self._newest_fallback = sequence, feeder_estimate_w[:, FALLBACK]
-        totals[column.BASELINE_W] += estimate_w[EXPIRED]
+        totals[column.BASELINE_W] += estimate_w[EXPIRED] + self._compute_drift_w(feeder_totals)
         totals[column.FALLBACK_W] = estimate_w[FALLBACK]
         totals[column.UNREACHABLE_LOW_W] = estimate_w[LOW]
         totals[column.UNREACHABLE_HIGH_W] = estimate_w[HIGH]
@@ -141,6 +154,17 @@ class Market:
             alarms=health.alarms,
             voltage_limits_pu=(planning.voltage_min_pu, planning.voltage_max_pu),
         )
+
+    def _compute_drift_w(self, feeder_totals: Int64Array) -> int:
+        """Return how far the baseline will be from the offers' when new shares take effect."""
+        drift_w = 0.0
+        for shard, (baseline, received_s) in self._metered_baselines.items():
+            age_s, feeders = self._context.now_s - received_s, self.feeders[shard]
+            is_reachable = self.offers.find_available(self._context.now_s)[feeders].any()
+            if age_s < _METERED_BASELINE_VALIDITY_S and is_reachable:
+                drift_w += baseline.baseline_w - feeder_totals[feeders, column.BASELINE_W].sum()
+                drift_w += baseline.slope_w_per_s * (age_s + baseline.response_s)
+        return round(drift_w)
 
     def _sum_totals(self, feeder_totals: Int64Array) -> Int64Array:
         """Return the totals of all feeders' offers, with estimates for unknown baselines."""

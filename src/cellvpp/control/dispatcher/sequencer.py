@@ -9,6 +9,7 @@ the plan's shares again only if the desk retries. Otherwise it reports them as u
 from dataclasses import dataclass
 from typing import Final
 
+from cellvpp.control.dispatcher.corrections import Corrector
 from cellvpp.control.dispatcher.execution import Execution
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.dispatcher.reporting import build_report
@@ -49,6 +50,7 @@ class Sequencer:
         self._offers_due_s = context.now_s + offer_timeout_s
         self._retry_due_s = context.now_s + context.timing.request_timeout_s
         self.execution: Execution | None = None
+        self._corrector: Corrector | None = None
         context.call_later(offer_timeout_s, self.start_next)
         context.call_later(context.timing.request_timeout_s, self.start_next)
 
@@ -101,6 +103,8 @@ class Sequencer:
             self._targets.pop(request.request_id).respond(refusal)
         else:
             self._is_busy = True
+            if self._corrector:
+                self._corrector.stop()
             plan = self._market.create_plan(self._state.last_sequence + 1, request)
             self._context.commit(plan, lambda: self._execute_plan(plan, target))
 
@@ -139,6 +143,9 @@ class Sequencer:
     def _execute_plan(self, plan: Plan, target: _Target) -> None:
         self.execution = self._create_execution(plan, target)
         self.execution.start()
+        if plan.request.net_export_mw is not None:
+            expiry_s = target.posted_s + self._context.timing.target_validity_s
+            self._corrector = Corrector(self._context, self._market, self.execution, expiry_s)
 
     def _commit_report(self, execution: Execution, target: _Target) -> None:
         report = build_report(

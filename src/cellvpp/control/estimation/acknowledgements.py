@@ -2,7 +2,7 @@
 
 A home without an answer is *late* if the gateway was still waiting for it and a neighbour has
 answered. It is expected to follow its new setpoints. Any other is unreachable. The range of both
-covers the old setpoints and the new.
+covers the old setpoints and the new. In closed loop, the tracker estimates the late homes instead.
 """
 
 from typing import NamedTuple
@@ -36,6 +36,7 @@ class SentSetpoints(NamedTuple):
     is_addressed: BoolArray  # (cells,)
     expiry_s: float
     horizon: Horizon
+    is_closed_loop: bool = False
 
 
 class Allowances(NamedTuple):
@@ -102,6 +103,10 @@ def tally_acknowledgement(
                 continue
             home = answers.home_indices[start + position]
             index = home - table.home_start[cell]
+            if sent.is_closed_loop and has_offer[position] and not has_failed[row]:
+                _record_answer(holders, allowances, home, offered_w[index], sent.expiry_s)
+                outcome_w[messages.UNCONFIRMED] += offered_w[index]
+                continue
             if not is_missing:
                 _record_answer(holders, allowances, home, 0, sent.expiry_s)  # it is in `total_w`
             elif sent.is_addressed[cell]:

@@ -57,8 +57,11 @@ class DispatchLoop:
         deadlines = read_deadlines(self._context, message)
         if deadlines is None or (self._division and message.sequence < self._division.sequence):
             return
-        if self._division and message.sequence == self._division.sequence:
-            self._division.deadlines = deadlines
+        previous = self._division
+        if previous and message.sequence > previous.sequence:
+            previous = None
+        if previous and message.terms.correction <= previous.terms.correction:
+            previous.deadlines = deadlines
         else:
             now_s = self._context.now_s
             available_w = self.offers.get_offers(now_s).available_w
@@ -70,7 +73,7 @@ class DispatchLoop:
             self.offers.record_shares(cleared_w, now_s)
             self._division = _Division(
                 message.sequence,
-                now_s,
+                previous.started_s if previous else now_s,
                 deadlines,
                 addressed,
                 cleared_w,

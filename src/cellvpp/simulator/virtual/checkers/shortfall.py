@@ -8,7 +8,7 @@ from cellvpp.audit.run_records import DeskRecord
 from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.errors import SafetyError
 from cellvpp.model.topology import DISPATCHER_GROUP
-from cellvpp.protocol.gateway_frames import NO_ANSWER, Acknowledgement, Setpoints
+from cellvpp.protocol.gateway_frames import NO_ANSWER, Acknowledgement, Poll, Setpoints
 from cellvpp.protocol.requests import PostTarget, Request
 from cellvpp.protocol.views import Report
 from cellvpp.simulator.virtual.checkers.claims import find_false_claims
@@ -26,6 +26,8 @@ class ShortfallChecker:
         self._reports: dict[str, Report] = {}
         self._confirmed_w: dict[int, list[tuple[Hashable, int]]] = defaultdict(list)  # by sequence
         self._requested_w: dict[int, list[tuple[Hashable, int]]] = defaultdict(list)
+        self._is_closed_loop = False  # in any shard
+        cluster.network.add_observer(Poll, self._record_poll)
         cluster.environment.request_observers.append(self._record_request)
         cluster.environment.step_observers.append(self._record_plan)
         cluster.network.add_observer(Setpoints, self._check_expiry)
@@ -38,9 +40,13 @@ class ShortfallChecker:
         report = remove_metering(post.report)
         if self._reports.setdefault(report.request_id, report) != report:
             raise SafetyError(f"P4: request {report.request_id} has two different reports")
-        powers_w = self._confirmed_w[report.sequence], self._requested_w[report.sequence]
+        requested_w = None if self._is_closed_loop else self._requested_w[report.sequence]
+        powers_w = self._confirmed_w[report.sequence], requested_w
         if error := next(find_false_claims(report, *powers_w), None):
             raise SafetyError(f"P4: report {report.sequence} has {error}")
+
+    def _record_poll(self, packet: Packet) -> None:
+        self._is_closed_loop |= packet.message.meter_period_s > 0
 
     def _record_request(self, request: Request) -> None:
         if isinstance(request, PostTarget):

@@ -1,0 +1,99 @@
+"""Splits a shard's share by speed: slow kinds take their part of it, and batteries the rest.
+
+Solar and batteries each get the command that brings the predicted power to its goal at their own
+horizon. Chargers get their goal without overdrive, which would switch them more often.
+"""
+
+from collections import deque
+from typing import Final
+
+import numpy as np
+
+from cellvpp.arrays import BATTERY, EV_CHARGER, SOLAR, Float64Array, Int64Array
+from cellvpp.control.estimation.observer import PlantObserver
+from cellvpp.market.offers import DOWN, UP
+
+# By kind, the part of a step that is achieved at the horizon. Its inverse is the overdrive.
+_HORIZON_FRACTIONS: Final = np.array([0.7, 0.9, 0.5])
+_SHARE_WINDOW_S: Final = 120.0
+# Feedback is bounded by this fraction of the largest share in the window, plus a power per home.
+_MAX_FEEDBACK_FRACTION: Final = 0.5
+_MAX_FEEDBACK_HOME_W: Final = 20.0
+# Charging headroom covers the share's mean movement in this many horizons of solar.
+_HEADROOM_HORIZON_COUNT: Final = 4.0
+_MAX_HEADROOM_FRACTION: Final = 0.03  # of the solar power on offer
+_PROBE_FRACTION: Final = 0.05  # of the batteries' upward offer, which covers the probe
+
+
+class ControlLaw:
+    """Reads the observer, and keeps only the recent shares."""
+
+    def __init__(self, observer: PlantObserver, home_count: int) -> None:
+        self._observer, self._home_count = observer, home_count
+        self.recent_shares: deque[tuple[float, float]] = deque()  # (time_s, share_w)
+
+    def record_share(self, share_w: float, now_s: float) -> None:
+        self.recent_shares.append((now_s, share_w))
+        while self.recent_shares[0][0] < now_s - _SHARE_WINDOW_S:
+            self.recent_shares.popleft()
+
+    def compute_commands_w(
+        self, share_w: float, available_w: Int64Array, now_s: float, due_s: float
+    ) -> Float64Array:
+        """Return a command per kind, inside `available_w` (2, kinds), for `share_w` at `due_s`."""
+        observer = self._observer
+        horizons_s = observer.model.compute_rise_times_s(_HORIZON_FRACTIONS)
+        goal_w = share_w - self._compute_feedback_w(share_w, now_s)
+        headroom_w = self._compute_headroom_w(horizons_s, available_w)
+        goals_w = _split_goal(goal_w, available_w * observer.model.gains, headroom_w)
+        horizons_s = np.maximum(horizons_s, due_s - now_s)
+        fractions = observer.model.compute_fractions(horizons_s)  # (horizons, kinds)
+        previous_w = observer.commands.band_w.sum(axis=0)
+        commands_w: Float64Array = previous_w.copy()
+        commands_w[EV_CHARGER] = goals_w[EV_CHARGER] / observer.model.gains[EV_CHARGER]
+        for kind in (SOLAR, BATTERY):
+            predicted_w = observer.predict_kinds_w(now_s + horizons_s[kind])
+            predicted_w += fractions[kind] * (commands_w - previous_w)
+            if kind == BATTERY:
+                error_w = goal_w - predicted_w.sum()
+            elif goals_w[SOLAR] < (probe_w := self._compute_probe_w(available_w)):
+                error_w = (goals_w - predicted_w)[[EV_CHARGER, SOLAR]].sum()
+            else:
+                error_w = probe_w - predicted_w[SOLAR]
+            step_w = error_w / max(fractions[kind, kind], _HORIZON_FRACTIONS[kind] / 2)
+            commands_w[kind] = np.clip(
+                previous_w[kind] + step_w, -available_w[DOWN, kind], available_w[UP, kind]
+            )
+        return commands_w
+
+    def _compute_probe_w(self, available_w: Int64Array) -> float:
+        """Curtail a little solar until its response is known, so that the first step is met."""
+        is_unknown = not self._observer.model.is_learnt(SOLAR)
+        return float(-_PROBE_FRACTION * available_w[UP, BATTERY] * is_unknown)
+
+    def _compute_feedback_w(self, share_w: float, now_s: float) -> float:
+        largest_w = max((abs(recent_w) for _, recent_w in self.recent_shares), default=0)
+        bound_w = _MAX_FEEDBACK_FRACTION * max(largest_w, abs(share_w))
+        bound_w += _MAX_FEEDBACK_HOME_W * self._home_count
+        return min(max(self._observer.compute_residual_w(now_s), -bound_w), bound_w)
+
+    def _compute_headroom_w(self, horizons_s: Float64Array, available_w: Int64Array) -> float:
+        """Charging headroom costs curtailment, so a constant share gets none."""
+        if len(self.recent_shares) < 2:
+            return 0.0
+        times_s, shares_w = np.array(self.recent_shares).T
+        speed_w_per_s = np.abs(np.diff(shares_w)).sum() / max(np.ptp(times_s), 1)
+        lag_s = max(horizons_s[SOLAR] - horizons_s[BATTERY], 0)
+        limit_w = min(
+            _MAX_HEADROOM_FRACTION * available_w[DOWN, SOLAR], available_w[:, BATTERY].sum() / 2
+        )
+        return float(min(_HEADROOM_HORIZON_COUNT * lag_s * speed_w_per_s, limit_w))
+
+
+def _split_goal(goal_w: float, achievable_w: Float64Array, headroom_w: float) -> Float64Array:
+    """Split `goal_w` in merit order, with batteries `headroom_w` above their lowest power."""
+    lowest_w, goals_w = -achievable_w[DOWN], np.zeros(achievable_w.shape[1])
+    lowest_w[BATTERY] += headroom_w
+    for kind in range(len(goals_w)):
+        goals_w[kind] = min(max(goal_w - goals_w.sum(), lowest_w[kind]), achievable_w[UP, kind])
+    return goals_w

@@ -1,0 +1,58 @@
+"""Decides whether a shard's devices follow their setpoints exactly and at once."""
+
+from typing import Final
+
+import numpy as np
+
+from cellvpp.arrays import BATTERY, BoolArray, Float64Array
+from cellvpp.control.estimation.acknowledgements import Tally
+from cellvpp.control.estimation.readings import ShardReading
+from cellvpp.model.gateway_scope import GatewayScope
+from cellvpp.protocol.gateway_frames import MeterReading
+from cellvpp.protocol.messages import DELIVERED, UNCONFIRMED
+
+# A reading matches a command within this fraction, plus a power per home.
+_TOLERANCE_FRACTION: Final = 0.02
+_TOLERANCE_HOME_W: Final = 2.0
+_MIN_STEP_TOLERANCE_COUNT: Final = 3  # a smaller step could match in spite of a lag
+_MIN_MATCH_COUNT: Final = 3  # of consecutive periodic readings
+
+
+class FieldDetector:
+    """Both decisions need repeated evidence, because one event can explain a single reading."""
+
+    def __init__(self, has_polled_homes: BoolArray) -> None:
+        self._has_polled_homes = has_polled_homes  # (cells,) whose sums include old readings
+        self._mismatched_gateways: set[int] = set()  # in their newest reading
+        self._matched_commands_w: list[Float64Array] = []
+
+    def detect_mismatch(self, gateway: GatewayScope, frame: MeterReading, tally: Tally) -> bool:
+        """Return whether most of `gateway` has missed its confirmed change in two dispatches."""
+        confirmed_w = tally.power_w[:, DELIVERED]
+        tolerance_w = _TOLERANCE_FRACTION * abs(confirmed_w) + _TOLERANCE_HOME_W * frame.home_count
+        is_mismatch = np.abs(frame.change_w - confirmed_w) > tolerance_w
+        is_mismatch &= (tally.power_w[:, UNCONFIRMED] == 0) & ~tally.has_failed
+        is_mismatch &= ~self._has_polled_homes[gateway.cells]
+        was_mismatched = gateway.id in self._mismatched_gateways
+        self._mismatched_gateways.discard(gateway.id)
+        if frame.home_count @ is_mismatch <= len(gateway.home_indices) / 2:
+            return False
+        self._mismatched_gateways.add(gateway.id)
+        return was_mismatched
+
+    def detect_instant_response(self, reading: ShardReading, band_w: Float64Array) -> bool:
+        """Return whether the newest readings have matched the commands `band_w` across a step."""
+        is_partial = self._has_polled_homes
+        command_w = np.where(is_partial, band_w[:, BATTERY], band_w.sum(axis=1))
+        change_w = np.where(is_partial, reading.kind_change_w[:, BATTERY], reading.change_w)
+        tolerance_w = _TOLERANCE_FRACTION * np.abs(command_w).sum()
+        tolerance_w += _TOLERANCE_HOME_W * reading.home_count.sum()
+        if not np.abs(change_w - command_w).sum() <= tolerance_w:
+            self._matched_commands_w = []
+            return False
+        matches_w = [*self._matched_commands_w, command_w][-_MIN_MATCH_COUNT:]
+        self._matched_commands_w = matches_w
+        step_w = np.abs(command_w - matches_w[0]).sum()
+        return len(matches_w) == _MIN_MATCH_COUNT and bool(
+            step_w > _MIN_STEP_TOLERANCE_COUNT * tolerance_w
+        )
