@@ -83,7 +83,8 @@ def run_hour(arguments, name, hour):
             records = run_live(scenario, Path(directory))
         else:
             records = run_virtual(scenario, None, lambda _: None)
-    findings = audit_run(records).findings
+    # The accuracy of reports is the subject of `benchmarks.tracking`.
+    findings = [each for each in audit_run(records).findings if not each.is_statistical]
     for finding in findings[:3]:
         print(f"{name} from {hour}:00: {finding}", flush=True)
     steps = sorted(records.list_field_records(TraceStep), key=lambda step: step.row_time_s)

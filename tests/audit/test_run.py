@@ -181,6 +181,14 @@ def test_headroom_must_lie_between_held_envelopes_and_rating(run, headroom_w):
     assert count_violations(run) == {"headroom": 1}
 
 
+@pytest.mark.parametrize(("delay_s", "expected"), [(-0.1, set()), (0.1, {"headroom"})])
+def test_held_envelopes_must_fit_the_computed_headroom_of_a_live_round(run, delay_s, expected):
+    time_s, record = create_headroom(5.0, 2, 4_000_000)
+    run.headroom.append((time_s, replace(record, computed_w=create_sums(3_000_000))))
+    run.field.append(create_held(time_s + PENDING_S + delay_s, 3_000_000))
+    assert set(count_violations(run)) == expected
+
+
 def test_late_record_of_an_old_round_raises_no_headroom(run):
     run.headroom.append(create_headroom(5.0, 0, RATING_W))
     run.field.append(create_held(6.0, RATING_W))

@@ -2,12 +2,14 @@ import numpy as np
 import pytest
 
 from cellvpp.arrays import EXPORT, IMPORT
+from cellvpp.audit.change_bound import LoadHistory
 from cellvpp.audit.power_flow import Injections, PowerFlow
 from cellvpp.audit.voltage import TOLERANCE_PU, VoltageChecker
 from cellvpp.audit.worst_case import Corners
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
+from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.fleet.shard import derive_network_limits
 from tests.audit.three_phase import convert_to_three_phase
 from tests.envelopes.model_support import build_single_cell
@@ -75,3 +77,26 @@ def test_undervoltage_from_load_alone_excuses_no_other_bus_of_its_cell():
     _, weak_pu, importing_pu = np.abs(solution.lv.voltage_pu)
     assert weak_pu < importing_pu < limits.voltage_min_pu
     assert checker.check_feeders(solution, range(1), corner.source_pu)[0] == 1
+
+
+def test_import_corner_has_the_recent_load_the_drift_and_one_step_per_feeder():
+    grid = open_grid(GridSpec(homes=600, cells=3, feeders=1)).build(range(1))
+    corners = Corners(grid, derive_network_limits(grid, Planning(), Timing()))
+    corners.set_state(np.full(600, 500, np.int32), None)
+
+    _, corner = corners.iterate_injections(np.zeros((2, 600), np.int32))
+
+    assert -corner.active_w.sum() == pytest.approx(600 * 700 + 3 * 12_000)
+    assert corner.terminal_va.real.sum() == pytest.approx(2 * 12_000)
+
+
+@pytest.mark.parametrize(("step_w", "exit_count"), [(12_000, 0), (20_000, 1), (200_000, 3)])
+def test_exits_from_the_change_bound_are_counted_by_cell(step_w, exit_count):
+    grid = open_grid(GridSpec(homes=600, cells=3, feeders=1)).build(range(1))
+    load_w = np.full(600, 500, np.int32)
+    history = LoadHistory(grid, derive_network_limits(grid, Planning(), Timing()).change, load_w)
+    history.observe_load(0.0)
+    load_w[0] += step_w
+    history.observe_load(60.0)
+    assert (history.exit_count, history.window_count) == (exit_count, 3)
+    assert history.get_least_load_w().max() == 500

@@ -1,4 +1,8 @@
-"""Checks P2 at every change: held envelopes <= published headroom <= true rating."""
+"""Checks P2 at every change: held envelopes <= published headroom <= true rating.
+
+The published headroom covers every live grant, so it cannot fall faster than they do. Held
+envelopes must therefore also fit the headroom that was computed for a round that is still live.
+"""
 
 from collections.abc import Iterator, Sequence
 from typing import Any, Final
@@ -89,6 +93,11 @@ def _check_shard(
     )
     held = StepFunction([defaults, *held_steps])
     published = StepFunction([defaults, *publications])
+    computed_steps = (
+        (time_s, expand(record.model_version, record.get_computed_w()))
+        for time_s, record in history
+    )
+    computed = StepFunction([defaults, *computed_steps])
     rating = StepFunction(
         [
             (
@@ -112,8 +121,8 @@ def _check_shard(
         start_s = _find_pending_start_s(delays, charged_s - pending_s)
         return rating.get_values(start_s, time_s + error_s).max(axis=0)
 
-    def has_one_version(time_s: float) -> bool:
-        window = time_s - error_s, time_s + error_s
+    def has_one_version(time_s: float, duration_s: float = 0.0) -> bool:
+        window = time_s - duration_s - error_s, time_s + error_s
         return len({*held_version.get_values(*window), *published_version.get_values(*window)}) == 1
 
     def compare(claim: str, time_s: float, value_w: Any, limit_w: Any) -> Iterator[Finding]:
@@ -129,6 +138,7 @@ def _check_shard(
         [
             held.change_times_s,
             published.change_times_s + error_s,
+            [time_s + pending_s + error_s for time_s, record in history if record.has_excess],
             rating.change_times_s + pending_s,
             [delay.confirmed_s + pending_s for delay in delays],
         ]
@@ -138,6 +148,9 @@ def _check_shard(
     for time_s in np.nextafter(np.unique(check_times_s[check_times_s <= end_s]), np.inf):
         held_w = held.get_values(time_s, time_s)[0]
         headroom_w = published.get_values(time_s - error_s, time_s + error_s).max(axis=0)
+        if has_one_version(time_s, pending_s):
+            live_w = computed.get_values(time_s - pending_s - error_s, time_s + error_s)
+            headroom_w = np.minimum(headroom_w, live_w.max(axis=0))
         if has_one_version(time_s):
             yield from compare("held envelopes exceed the headroom", time_s, held_w, headroom_w)
         rating_w = get_rating_w(time_s, time_s)

@@ -11,6 +11,15 @@ class HeadroomRecord(msgspec.Struct, frozen=True, tag=True, array_like=True):
 
     first_feeder: int
     lease_id: LeaseId
-    headroom_w: Int64Array  # (2, feeders)
+    headroom_w: Int64Array  # (2, feeders) the budgets of all live grants
     rating_factor: Float32Array  # (feeders,)
     model_version: int = 1
+    # The budgets that fit this round's conditions and ratings. The rest of `headroom_w` is excess.
+    computed_w: Int64Array | None = None
+
+    @property
+    def has_excess(self) -> bool:
+        return bool((self.headroom_w > self.get_computed_w()).any())
+
+    def get_computed_w(self) -> Int64Array:
+        return self.headroom_w if self.computed_w is None else self.computed_w

@@ -106,6 +106,13 @@ class GrantLoop:
         if self._summary:
             self._commit_round(self._summary)
 
+    def _sum_fitting_budgets(self, charges_fit: BoolArray) -> Int64Array:
+        """Sum the charges of the feeders where they fit, and elsewhere the newest round alone."""
+        ledger, now_s = self.ledger, self._context.now_s
+        newest = np.maximum(ledger.limits, ledger.compute_charges(now_s, horizon=Horizon.SLOW))
+        is_fitting = charges_fit.repeat(np.diff(self._cell_start))
+        return self.sum_budgets(np.where(is_fitting, ledger.compute_charges(now_s), newest)).T
+
     def _commit_round(self, summary: Summary) -> None:
         context, shard = self._context, self._model.shard
         ledger, timing = self.ledger, context.timing
@@ -114,7 +121,8 @@ class GrantLoop:
         requests = {Horizon.FAST: Requests(desired, summary.present)}
         if self._slow_grants is not None:
             requests[Horizon.SLOW] = Requests(self._slow_grants, summary.present)
-        lease_id, image, _ = ledger.issue_round(requests, self.check_fit, context.now_s)
+        lease_id, image, fits = ledger.issue_round(requests, self.check_fit, context.now_s)
+        computed_w = self._sum_fitting_budgets(fits[Horizon.FAST])
         message = Grants(
             shard.cell_group,
             summary.token,
@@ -133,6 +141,7 @@ class GrantLoop:
                 self.sum_budgets(self.ledger.compute_charges(context.now_s)).T,
                 self._state.rating_factor.copy(),
                 self._model.version,
+                computed_w=computed_w,
             )
             context.publish(context.group, record)
             context.send_to_head(message)

@@ -7,6 +7,7 @@ import numpy as np
 from cellvpp.arrays import EXPORT, IMPORT, BoolArray, Float32Array, Int32Array
 from cellvpp.control.host.scheduler import Task
 from cellvpp.envelopes.models import CURVE_SIZE, FeederModel
+from cellvpp.envelopes.safety.grants import BAND
 
 # A new grant makes its cell optimise again and log new limits, so a feeder keeps its allocation in
 # a direction until a new one gains more than one of these. Import has the lower thresholds because
@@ -50,6 +51,7 @@ class GrantPlanner:
         """Update `desired`. `is_releasing` marks the cells that still hold an older grant."""
         curves, first_cells = self._curves, self._cell_start[:-1]
         if curves is None:
+            self._widen_bands(rating_factor)
             return
         is_rerated = rating_factor != self._planned_factor
         has_new_curve = (curves != self._planned_curves).any(axis=1)
@@ -74,6 +76,12 @@ class GrantPlanner:
         )
         self._import_adopted_s[is_adopted[IMPORT] & ~is_rerated] = now_s
         self._planned_curves, self._planned_factor = curves, rating_factor
+
+    def _widen_bands(self, rating_factor: Float32Array) -> None:
+        """Fit inherited bands to new conditions. The ledger would widen them far more."""
+        feeders = np.arange(len(rating_factor), dtype=np.int32)
+        bands = self._model.compute_loading(self.desired, rating_factor, feeders).narrowest_bands
+        self.desired = np.vstack([self.desired[:BAND], np.minimum(self.desired[BAND:], bands)])
 
     def _pop_unfit_feeders(self, rating_factor: Float32Array) -> BoolArray:
         """Mark the feeders whose new conditions `desired` does not fit."""

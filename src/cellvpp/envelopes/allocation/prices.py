@@ -103,7 +103,8 @@ def _add_branch_price(branch: Record, bus: Record, parent: Record) -> None:
             import_price += sensitivity * (drop_price if sensitivity >= 0.0 else -rise_price)
             if len(bus.flow_price) > 1:
                 aligned, opposed = branch.imbalance_pu[0], branch.imbalance_pu[1]
-                export_price += aligned * rise_price + opposed * drop_price
+                if not branch.is_export_balanced:
+                    export_price += aligned * rise_price + opposed * drop_price
                 import_price += aligned * drop_price + opposed * rise_price
             loss_price = bus.export_slope[phase] * bus.export_price[phase, IMPORT]
             export_price += PHASE_SHARE[phase_set, phase] * loss_price

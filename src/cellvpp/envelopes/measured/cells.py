@@ -5,10 +5,20 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, UNKNOWN, BoolArray, Float64Array, Int32Array, Int64Array
+from cellvpp.arrays import (
+    EXPORT,
+    IMPORT,
+    PHASORS,
+    UNKNOWN,
+    BoolArray,
+    Float64Array,
+    Int32Array,
+    Int64Array,
+)
 from cellvpp.compiler import kernel
 from cellvpp.envelopes.hierarchy import CellModel, FeederModel
 from cellvpp.envelopes.measured import conditions, loads, solution
+from cellvpp.envelopes.measured.credit import HomeState
 from cellvpp.envelopes.measured.readings import ConnectionReadings, Readings, derive_home_states
 from cellvpp.envelopes.planning import ChangeBound, Planning
 from cellvpp.envelopes.safety.grants import BAND, BAND_UNIT_PU
@@ -98,6 +108,7 @@ class MeasuredCells:
         self._exact = np.zeros((conditions.CONDITION_ROW_COUNT, cell_count), np.int64)
         self._exact[conditions.REQUIRED_BANDS] = arrays.default_grants[BAND:]
         self._exact[conditions.TERMINAL_RANGE] = conditions.UNMEASURED_RANGE_PU / BAND_UNIT_PU
+        self._exact[conditions.IS_UNRESPONSIVE] = 1
         self.conditions: Int32Array = np.full(self._exact.shape, UNKNOWN, np.int32)
         self.credited_w = np.zeros(cell_count, np.int64)  # the export that earns credit
         # Per cell, counters of the changes to its load bounds, and to any part of its model.
@@ -133,9 +144,9 @@ class MeasuredCells:
             )
             self.credited_w = np.add.reduceat(homes.credited_w, self._home_start[:-1])
             extras = self._power[loads.LAGGING_VAR :]
-            exact[conditions.POWER][-len(extras) :] = np.add.reduceat(
-                extras, self._home_start[:-1], axis=1
-            )
+            exact[conditions.EXCESS_POWER] = np.add.reduceat(extras, self._home_start[:-1], axis=1)
+            if self.allows_credit:
+                exact[conditions.UNBALANCED_EXPORT] = self._measure_imbalance_w(homes, connections)
             voltage_mpu = self._select_voltages(readings.load_w, connections)
         for cells in self._slices:
             yield
@@ -179,6 +190,12 @@ class MeasuredCells:
     def _count_homes(self, is_counted: BoolArray) -> Int32Array:
         return np.add.reduceat(is_counted, self._home_start[:-1], dtype=np.int32)
 
+    def _measure_imbalance_w(self, homes: HomeState, readings: ConnectionReadings) -> Float64Array:
+        """Return each cell's negative sequence of export. An offline home is at its charge."""
+        export_w = np.where(readings.may_export, homes.credited_w, readings.charges_w[EXPORT])
+        phasors = (PHASE_SHARE @ PHASORS)[self._bounds.network.connection_set]
+        return np.abs(np.add.reduceat(phasors * export_w, self._home_start[:-1]))
+
     def _select_voltages(self, load_w: Int32Array, readings: ConnectionReadings) -> Int32Array:
         """Return the voltages that come with a power reading, and choose the cells with credit."""
         is_known = (load_w != UNKNOWN) & (readings.net_export_w != UNKNOWN)
@@ -186,6 +203,7 @@ class MeasuredCells:
         self._reading_counts = self._count_homes(is_known)
         is_unresponsive = readings.may_export & ~readings.has_voltage_response
         self.has_credit[:] = self.allows_credit & (self._count_homes(is_unresponsive) == 0)
+        self._exact[conditions.IS_UNRESPONSIVE] = ~self.has_credit
         self.has_credit[self._reading_counts < solution.MIN_READING_COUNT] = False
         return np.where(is_known, readings.voltage_mpu, UNKNOWN)
 
@@ -223,6 +241,11 @@ class MeasuredCells:
                     np.inf,
                 )
             bands = model.compute_least_grants(model.default_limits_w, withheld)[BAND:]
+            squared_pu = self._planning.voltage_max_pu**2 - self._solutions.idle_rise[withheld]
+            credited = -np.sqrt(squared_pu.clip(0)) / self._ratio[withheld] / BAND_UNIT_PU
+            is_wider = self.has_credit[withheld] & (credited < bands[EXPORT])
+            is_wider &= ~model.default_grants[:BAND, withheld].any(axis=0)
+            bands[EXPORT, is_wider] = credited[is_wider]
             default_bands = self._widest_bands[:, withheld]
             self._exact[conditions.REQUIRED_BANDS, withheld] = np.maximum(bands, default_bands)
         loads.update_exemptions(self._bounds, model.default_limits_w, cells)

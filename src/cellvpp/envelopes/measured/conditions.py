@@ -10,12 +10,15 @@ import numpy as np
 
 from cellvpp.arrays import Int32Array, Int64Array
 
-POWER: Final = slice(0, 5)  # the rows of `loads` from LOAD_W on, without the change bound
+POWER: Final = slice(0, 6)  # the rows of `loads` from LOAD_W on, without the change bound
 TOTAL_LOAD: Final = 0
 PHASE_LOAD: Final = 1
-REQUIRED_BANDS: Final = slice(5, 7)  # the least band rows under which the cell's defaults are safe
-TERMINAL_RANGE: Final = slice(7, 9)  # the highest, and minus the lowest, measured terminal voltage
-CONDITION_ROW_COUNT: Final = 9
+EXCESS_POWER: Final = slice(2, 5)
+UNBALANCED_EXPORT: Final = 5
+REQUIRED_BANDS: Final = slice(6, 8)  # the least band rows under which the cell's defaults are safe
+TERMINAL_RANGE: Final = slice(8, 10)  # the highest, and minus the lowest, terminal voltage
+IS_UNRESPONSIVE: Final = 10  # 1 if a home that exports has no voltage thresholds
+CONDITION_ROW_COUNT: Final = 11
 
 UNMEASURED_RANGE_PU: Final = np.array([[2.0], [0.0]])
 
@@ -26,7 +29,8 @@ def hold_conditions(held: Int32Array, exact: Int64Array, home_counts: Int32Array
     """Return `held`, with `exact` plus slack wherever it is below `exact` or far above it."""
     slack = np.full_like(held, 1000)  # 1 kW, 1 kvar or 0.001 pu
     slack[TOTAL_LOAD] = 1000 + 50 * home_counts
-    slack[PHASE_LOAD] = 1000 + 20 * home_counts
+    slack[PHASE_LOAD] = slack[UNBALANCED_EXPORT] = 1000 + 20 * home_counts
+    slack[IS_UNRESPONSIVE] = 0
     slack[POWER] *= exact[POWER] > 0
     is_kept = (exact <= held) & (held <= exact + _MAX_SLACK_FACTOR * slack)
     return np.where(is_kept, held, exact + slack).astype(np.int32)

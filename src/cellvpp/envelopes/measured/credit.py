@@ -54,6 +54,7 @@ def create_credit_scratch(network: Network) -> RecordArray:
         "drift_rise",
         "change_drop",
         "export_rise",
+        "idle_rise",  # with no credit, plus the drop from the other phases' export
         "unguarded_rise",  # to the highest bus of a lateral with no responsive home
         "branch_rise",
     )
@@ -103,8 +104,8 @@ def write_credit(
     buses: RecordArray,
     voltage_pu: ComplexArray,
     squares: tuple[float, float, float],
-) -> None:
-    """Set the cell's `credit` and `is_leaf`, after `sum_home_states`.
+) -> float:
+    """Set `credit` and `is_leaf`, after `sum_home_states`. Return the largest rise with no export.
 
     `squares` has, in squared voltage: the no-load voltage of the solution `voltage_pu`, the source
     step, and the least margin for a change.
@@ -112,6 +113,7 @@ def write_credit(
     span = slice(bounds.network.bus_start[cell], bounds.network.bus_start[cell + 1])
     branches, planned = bounds.network.branches[span], bounds.planned[span]
     no_load, source_step, min_margin = squares
+    idle_rise, drop_headroom = 0.0, no_load - source_step - bounds.network.min_squared_pu
     for index in range(len(branches)):
         branch, bus = branches[index], buses[index]
         for phase in range(len(bus.credit)):
@@ -123,14 +125,20 @@ def write_credit(
                 bus.drift_rise[phase] += above.drift_rise[phase]
                 bus.change_drop[phase] += above.change_drop[phase]
                 bus.export_rise[phase] += above.export_rise[phase]
+                bus.idle_rise[phase] += above.idle_rise[phase]
             margin = max(bus.step_rise[phase], bus.drift_rise[phase], source_step, min_margin)
             # The terminal's voltage band already includes the source step.
             rise = square_magnitude(voltage_pu[index, phase]) - no_load + margin - source_step
+            idle_rise = get_larger(idle_rise, bus.idle_rise[phase] - bus.credit[phase] + rise)
             branch.credit[phase, EXPORT] = get_larger(bus.credit[phase] - rise, 0.0)
             branch.credit[phase, IMPORT] = get_smaller(
                 bus.change_drop[phase], bus.export_rise[phase]
             )
+            # Beyond this, the other phases' export would pass the limit with no change of load.
+            uncredited = bus.change_drop[phase] - branch.credit[phase, IMPORT]
+            branch.max_exempt_drop[phase] = drop_headroom + uncredited
     _mark_unimplied_buses(branches, buses)
+    return idle_rise
 
 
 @inner_kernel
@@ -155,12 +163,14 @@ def _set_branch_terms(
     # Where the planning bound caps a branch's drop, that includes only a part of the step.
     change_drop = _get_metered_deviation(branch, planned, (phase, IMPORT))
     step_rise = drift_rise = step_drop = drift_drop = export_rise = 0.0
+    bus.idle_rise[phase] = branch.deviation[phase, EXPORT]
     for k in range(len(bus.home_count)):
         if not bus.home_count[k]:
             continue
         per_w, per_var = 2.0 * branch.resistance_pu[phase, k], 2.0 * branch.reactance_pu[phase, k]
         credit += per_w * (bus.limited_w[k] if per_w >= 0.0 else bus.uncredited_w[k])
         export_rise += get_larger(per_w, 0.0) * bus.credited_w[k]
+        bus.idle_rise[phase] += get_larger(-per_w, 0.0) * bus.credited_w[k]
         rise = get_load_effect(-per_w, -per_var, bounds.reactive_ratio)
         step_rise, drift_rise = get_larger(step_rise, rise), drift_rise + rise * bus.home_count[k]
         drop = get_load_effect(per_w, per_var, bounds.reactive_ratio)

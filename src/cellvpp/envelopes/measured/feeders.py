@@ -8,18 +8,19 @@ from cellvpp.arrays import BoolArray, Float32Array, Float64Array, Int32Array
 from cellvpp.envelopes.hierarchy import FeederModel
 from cellvpp.envelopes.measured import loads
 from cellvpp.envelopes.measured.conditions import (
+    IS_UNRESPONSIVE,
     POWER,
     REQUIRED_BANDS,
     TERMINAL_RANGE,
+    UNBALANCED_EXPORT,
 )
 from cellvpp.envelopes.planning import ChangeBound, Planning
 from cellvpp.envelopes.safety.grants import BAND, BAND_UNIT_PU
+from cellvpp.envelopes.safety.network import sum_subtrees
 
 _SIGNS: Final = np.array([[1], [-1]])
 _SOURCE_SLACK_PU: Final = 0.001
-_EXEMPT_BAND: Final = (
-    70  # by which other cells may move a terminal that is beyond its required band
-)
+_EXEMPT_BAND: Final = 40  # by which other cells may move a terminal beyond its required band
 
 
 class MeasuredFeeders:
@@ -37,6 +38,7 @@ class MeasuredFeeders:
             arrays.network, planning, change, may_exceed_planning=False
         )
         self._feeders = np.arange(len(arrays.root_rating_va), dtype=np.int32)
+        self._imbalance = np.zeros((2, 1), np.int32) - 1
         self._full_ratings = np.ones(len(self._feeders), np.float32)
         self.model = planned.replace_arrays(
             arrays._replace(
@@ -52,6 +54,12 @@ class MeasuredFeeders:
         arrays, feeders, defaults = self.model.arrays, self._feeders, self._planned.default_grants
         power = np.vstack([self._home_counts, conditions[POWER]])
         is_changed, exceeds = np.zeros((2, len(feeders)), np.bool_)
+        # Stored bounds fall only with the flows, which the imbalance is no part of.
+        imbalance = conditions[[UNBALANCED_EXPORT, IS_UNRESPONSIVE]]
+        if (is_moved := (imbalance != self._imbalance).any(axis=0)).any():
+            is_changed |= np.logical_or.reduceat(is_moved, arrays.network.connection_start[:-1])
+            self._imbalance = imbalance
+            self._mark_balanced_branches(conditions[IS_UNRESPONSIVE])
         loads.update_bounds(self._bounds, power, feeders, is_changed, exceeds)
         is_changed |= self._update_source_band(conditions[TERMINAL_RANGE], charges)
         required = conditions[REQUIRED_BANDS]
@@ -73,6 +81,15 @@ class MeasuredFeeders:
         return self.model.check_fit(
             np.maximum(grants, self.model.default_grants), rating_factor, feeders
         )
+
+    def _mark_balanced_branches(self, is_unresponsive: Int32Array) -> None:
+        """Export has its measured imbalance only where every exporting home responds to voltage."""
+        network = self._bounds.network
+        roots = network.bus_start[:-1].repeat(np.diff(network.connection_start))
+        counts = np.zeros((1, len(network.branches), 1), np.float32)
+        np.add.at(counts[0, :, 0], roots + network.connection_bus, is_unresponsive)
+        sum_subtrees(network.bus_start, network.branches["parent"].astype(np.int32), counts)
+        network.branches["is_export_balanced"] = counts[0, :, 0] == 0
 
     def _update_source_band(self, terminal_range: Int32Array, charges: Int32Array) -> BoolArray:
         """Narrow each source's band to what every cell's terminal voltage admits, plus the step.

@@ -42,13 +42,14 @@ PHASE_LOAD_W: Final = 2  # of a cell: the load of its most loaded phase, with th
 LAGGING_VAR: Final = 3  # beyond the power factor
 LEADING_VAR: Final = 4  # short of the power factor
 GENERATION_W: Final = 5  # beyond the export limit
-_ROW_COUNT: Final = 6
+UNBALANCED_EXPORT_W: Final = 6  # of a cell: the negative sequence, as power on one phase
+_ROW_COUNT: Final = 7
 
 # Slack in a tree's stored bounds. The step is per phase. See journal/measured-state.md.
 _SLACK_STEP_W: Final = 1300.0
 _SLACK_DRIFT_W: Final = 40.0
 _MAX_SLACK_FACTOR: Final = 3.0  # a tree with more than this many times the slack is stored again
-_EXEMPT_DEVIATION: Final = 1.5e-4  # of squared voltage, that limits may add to the defaults' own
+_EXEMPT_DEVIATION: Final = 6e-5  # of squared voltage, that limits may add to the defaults' own
 
 
 class LoadChange(NamedTuple):
@@ -130,7 +131,7 @@ def _sum_power(network: Network, tree: int, power: Int32Array, below: Float64Arr
             below[home_bus, network.connection_set[connection], row] += power[row, connection]
     for bus in range(len(branches) - 1, 0, -1):
         for phase_set in range(set_count):
-            for row in range(_ROW_COUNT):
+            for row in range(len(power)):
                 below[branches[bus].parent, phase_set, row] += below[bus, phase_set, row]
 
 
@@ -178,12 +179,15 @@ def _bound_branch(
     bounds: LoadBounds, planned: Record, below: Float64Array, change: LoadChange, result: Record
 ) -> None:
     """Write `flow`, `deviation` and `min_load_share_w` of `result`. `below` is (K, rows)."""
+    imbalance = 0.0
+    for phase_set in range(planned.resistance_pu.shape[1]):
+        imbalance += planned.imbalance_pu[0] * below[phase_set, UNBALANCED_EXPORT_W]
     for phase in range(len(planned.flow)):
         _bound_flow(bounds, planned, below, change, phase, result)
         for direction in range(2):
             node = phase, direction
             measured, added = _bound_deviation(bounds, planned, below, change, node)
-            result.deviation[node] = _replace_metered(
+            result.deviation[node] = imbalance + _replace_metered(
                 bounds, planned.deviation[node], planned.metered_deviation[node], measured, added
             )
 
@@ -284,7 +288,9 @@ def update_exemptions(bounds: LoadBounds, defaults: Int32Array, trees: Int32Arra
                         get_credited_deviation(bus, node),
                     )
                     # Export may replace the load step, or it could never start to earn credit.
-                    if direction == IMPORT and (idle > credited or len(bus.deviation) == 1):
+                    if direction == IMPORT and branch.credit[node] > 0.0:
+                        credited = max(credited, min(idle, branch.max_exempt_drop[phase]))
+                    if len(bus.deviation) == 1:
                         credited = idle
                     branch.exempt_deviation[node] = idle + _EXEMPT_DEVIATION
                     branch.exempt_credited_deviation[node] = credited + _EXEMPT_DEVIATION

@@ -39,6 +39,7 @@ class CellSolutions(NamedTuple):
     no_load_pu: Float64Array  # (cells,) at which each cell is solved
     source_step_pu: Float64Array  # (cells,) that the terminal's band includes
     has_credit: BoolArray  # (cells,) set by the caller, and cleared where there is no solution
+    idle_rise: Float64Array  # (cells,) with credit: the largest rise with no device power
     home_voltage_pu: Float32Array  # (homes,) NaN where there is no solution
     threshold_margins: Float32Array  # (homes,)
     # Scratch space:
@@ -55,6 +56,7 @@ def create_solutions(
         no_load_pu,
         source_step_pu,
         np.zeros(len(no_load_pu), np.bool_),
+        np.zeros(len(no_load_pu)),
         np.zeros(len(network.connection_bus), np.float32),
         np.zeros(len(network.connection_bus), np.float32),
         AcTree(
@@ -89,7 +91,10 @@ def solve_cells(
             no_load = solutions.no_load_pu[cell] ** 2
             source_step = 2.0 * no_load * solutions.source_step_pu[cell]
             min_margin = 2.0 * np.sqrt(network.max_squared_pu) * _MIN_MARGIN_PU
-            credit.write_credit(bounds, cell, buses, voltage_pu, (no_load, source_step, min_margin))
+            squares = no_load, source_step, min_margin
+            solutions.idle_rise[cell] = credit.write_credit(
+                bounds, cell, buses, voltage_pu, squares
+            )
         else:
             credit.clear_credit(network, cell, buses)
 

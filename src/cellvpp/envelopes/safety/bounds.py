@@ -134,8 +134,9 @@ def _apply_linear_model(branch: Record, bus: Record, phase: int) -> tuple[float,
         import_w += PHASE_SHARE[phase_set, phase] * set_import_w
         if len(bus.deviation) > 1:
             aligned, opposed = branch.imbalance_pu[0], branch.imbalance_pu[1]
-            rise += aligned * set_export_w + opposed * set_import_w
-            drop += aligned * set_import_w + opposed * set_export_w
+            unbalanced_w = 0.0 if branch.is_export_balanced else set_export_w
+            rise += aligned * unbalanced_w + opposed * set_import_w
+            drop += aligned * set_import_w + opposed * unbalanced_w
             export_rise += get_larger(sensitivity, 0.0) * set_export_w
             export_drop += get_larger(-sensitivity, 0.0) * set_export_w
     bus.deviation[phase, EXPORT], bus.deviation[phase, IMPORT] = rise, drop

@@ -87,6 +87,7 @@ def _get_branch_dtype(phase_count: int) -> np.dtype[Any]:
             ("min_load_share_w", np.float32, (phase_count,)),  # of any bound that has its homes
             # Other cells' rise per watt of a cell's export, and of its import; see `imbalance`.
             ("imbalance_pu", np.float32, (2,)),
+            ("is_export_balanced", np.uint32),  # its measured imbalance is in `deviation` instead
             # Bounds on the uncontrolled flow, and on the deviation that it causes on this branch.
             ("flow", np.float32, (phase_count, FIXED_ROW_COUNT)),
             ("deviation", np.float32, (phase_count, 2)),
@@ -99,6 +100,7 @@ def _get_branch_dtype(phase_count: int) -> np.dtype[Any]:
             ("exempt_flow", np.float32, (phase_count, 2)),
             # What is taken off the bus's `export_deviation`; see `measured.credit`.
             ("credit", np.float32, (phase_count, 2)),
+            ("max_exempt_drop", np.float32, (phase_count,)),  # with credit
         ]
     )
 

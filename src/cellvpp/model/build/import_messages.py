@@ -51,9 +51,10 @@ def list_withholding_notes(
     export_count, import_count = (~withholding.is_allowed).sum(axis=1)
     causes = group_violations(withholding.violations, source).format_lines(MAX_NAME_COUNT)
     hint = _BOUND_HINT if assume_load(planning).covers_file_loads else _LARGE_LOAD_HINT
+    scope = " without measurements" * planning.measured_state
     return [
         f"withheld: {export_count:,} of {source.grid.home_count:,} homes get no export and "
-        f"{import_count:,} get no import, because the assumed load alone can cause "
+        f"{import_count:,} get no import{scope}, because the assumed load alone can cause "
         f"{'; '.join(causes)}. {hint}",
         *_suggest_source_voltage(withholding.violations, source, planning),
     ]

@@ -1,6 +1,6 @@
 """What homes ask of their envelopes, and whether that has changed enough to optimise again.
 
-Demand depends neither on the dispatch nor on uncontrolled load, which may switch off at any time:
+Demand ignores the dispatch and, but for `subtract_load`, the load, which may switch off:
 
     export need    = available solar - battery charge rate     import need    = EV charging power
     export request = available solar + battery discharge rate  import request = all charge rates
@@ -66,6 +66,18 @@ def add_demand(
         export_need_w[index] = max(export_need_w[index], 0)
         export_request_w[index] = min(export_request_w[index], MAX_HOME_POWER_W)
         import_request_w[index] = min(import_request_w[index], MAX_HOME_POWER_W)
+
+
+@kernel
+def subtract_load(
+    home_start: Int32Array, load_w: Int32Array, unmet_w: Int32Array, demand: Demand
+) -> None:
+    """Ask only for the net export in each cell with unmet need, which can use what that frees."""
+    for cell in range(len(home_start) - 1):
+        if (unmet_w[EXPORT, home_start[cell] : home_start[cell + 1]] > 0).any():
+            for home in get_span(home_start, cell):
+                for power_w in demand:
+                    power_w[EXPORT, home] = max(power_w[EXPORT, home] - load_w[home], 0)
 
 
 @kernel

@@ -13,7 +13,12 @@ import numpy as np
 from cellvpp.arrays import IMPORT, Float32Array, Int32Array
 from cellvpp.control.cell.measured_state import MeasuredState
 from cellvpp.control.cell.planning.condition_tracker import ConditionTracker
-from cellvpp.control.cell.planning.demand import add_demand, adopt_material_changes, create_demand
+from cellvpp.control.cell.planning.demand import (
+    add_demand,
+    adopt_material_changes,
+    create_demand,
+    subtract_load,
+)
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.host.scheduler import Task
 from cellvpp.envelopes.models import CURVE_SIZE
@@ -77,6 +82,13 @@ class EnvelopePlanner:
         telemetry = self._telemetry
         demand = create_demand(len(telemetry.status))
         add_demand(telemetry.table, telemetry.powers, telemetry.status, demand)
+        if (fast := self._measured.fast) and fast.allows_credit:
+            subtract_load(
+                telemetry.table.home_start,
+                telemetry.load_w,
+                self.demand.need_w - self.desired_w,
+                demand,
+            )
         adopt_material_changes(
             telemetry.table.home_start, demand, self.demand, self._has_new_demand
         )

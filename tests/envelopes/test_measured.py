@@ -1,0 +1,168 @@
+from functools import cache
+
+import numpy as np
+import pytest
+
+from cellvpp.arrays import EXPORT, IMPORT, UNKNOWN
+from cellvpp.audit.power_flow import Injections, PowerFlow
+from cellvpp.envelopes.measured.offline import MeasuredHierarchy
+from cellvpp.envelopes.measured.readings import ConnectionReadings, Readings
+from cellvpp.envelopes.models import Demand, allocate_hierarchy
+from cellvpp.envelopes.planning import ChangeBound, Planning
+from cellvpp.grid.source import open_grid
+from cellvpp.grid.spec import GridSpec
+from cellvpp.model.build.assembly import build_models
+
+STEP_W, DRIFT_W = 5000, 200
+PLANNING = Planning(thermal_limits=False, direct_change=ChangeBound(load_step_kw=STEP_W / 1000))
+
+
+@cache
+def build_feeder(phases, planning):
+    grid = open_grid(GridSpec(seed=4, homes=240, cells=2, feeders=1, phases=phases)).build(range(1))
+    return grid, build_models(grid, planning)
+
+
+class Feeder:
+    """Homes that export all they may, in a closed loop with the measured hierarchy."""
+
+    def __init__(self, phases, planning=PLANNING, has_response=False, import_w=0):
+        self.grid, self.models = build_feeder(phases, planning)
+        self.hierarchy = MeasuredHierarchy(self.models, planning)
+        self.generator = np.random.default_rng(0)
+        self.load_w = self.generator.integers(100, 700, self.grid.home_count, np.int32)
+        request_w = np.stack([3 * self.grid.homes.solar_w, np.full_like(self.load_w, import_w)])
+        self.demand, self.limits_w = Demand(request_w, request_w), np.zeros_like(request_w)
+        self.has_response = np.full(self.grid.home_count, has_response)
+        self.power_flow, self.source_step_pu = PowerFlow(self.grid, 1e-4), 0.0
+
+    def solve_extremes_pu(self, device_w, load_w, source_step_pu=0.0):
+        net_w = np.minimum(device_w - load_w, self.limits_w[EXPORT]).astype(np.float32)
+        source_pu = self.grid.source_voltage_pu + np.float32(self.source_step_pu + source_step_pu)
+        net_var = np.float32(-PLANNING.reactive_ratio * load_w)
+        injections = Injections(net_w, net_var, source_pu, (0.0, 0.0))
+        extremes_pu = self.power_flow.solve_feeders(injections, range(1)).extremes_pu
+        return extremes_pu.min(), extremes_pu.max()
+
+    def converge(self, false_readings_mpu=()):
+        solar_w = self.demand.request_w[EXPORT]
+        for _ in range(8):
+            self.solve_extremes_pu(solar_w, self.load_w)
+            net_w = np.minimum(solar_w - self.load_w, self.limits_w[EXPORT])
+            voltage_mpu = self.power_flow.measure_home_voltages_mpu()
+            for home, reading_mpu in false_readings_mpu:
+                voltage_mpu[home] = reading_mpu
+            net_var = np.int32(-PLANNING.reactive_ratio * self.load_w)
+            connections = ConnectionReadings(
+                net_w,
+                net_var,
+                voltage_mpu,
+                net_w + self.load_w,
+                self.has_response,
+                solar_w > 0,
+                self.limits_w,
+            )
+            readings = Readings(self.load_w, connections)
+            self.limits_w, self.grants = self.hierarchy.allocate_limits(readings, self.demand)
+        return self.limits_w.sum(axis=1)
+
+    def iterate_stepped_loads(self, drift_w=0):
+        for step_w in STEP_W * np.eye(self.grid.home_count):
+            yield self.load_w + drift_w + step_w
+
+
+@pytest.mark.parametrize("phases", [1, 3])
+def test_without_credit_every_corner_is_safe_under_all_changes_at_once(phases):
+    feeder = Feeder(phases, import_w=20_000)
+    planned_w = allocate_hierarchy(*feeder.models, feeder.demand)[0].sum(axis=1)
+    assert feeder.converge()[IMPORT] > 1.1 * planned_w[IMPORT] + 10_000
+    extremes_pu = []
+    for load_w in feeder.iterate_stepped_loads(DRIFT_W):
+        for bits in range(2**phases):
+            is_exporting = feeder.grid.lv.connection_phases & bits > 0
+            device_w = np.where(is_exporting, 10**6, -feeder.limits_w[IMPORT])
+            source_step_pu = feeder.generator.choice([-0.005, 0.005])
+            extremes_pu += feeder.solve_extremes_pu(
+                device_w, load_w * ~is_exporting, source_step_pu
+            )
+    assert 0.94 <= min(extremes_pu) < 0.98 and 1.08 < max(extremes_pu) <= 1.10
+
+
+def test_credit_releases_more_and_no_single_change_needs_the_response():
+    feeder = Feeder(3, has_response=True)
+    assert feeder.converge()[EXPORT] > 1.5 * Feeder(3).converge()[EXPORT]
+    solar_w = feeder.demand.request_w[EXPORT]
+    extremes_pu = [
+        *(feeder.solve_extremes_pu(solar_w, load_w) for load_w in feeder.iterate_stepped_loads()),
+        feeder.solve_extremes_pu(solar_w, feeder.load_w + DRIFT_W),
+        feeder.solve_extremes_pu(solar_w, feeder.load_w, 0.005),
+    ]
+    assert np.min(extremes_pu) >= 0.94 and 1.09 < np.max(extremes_pu) <= 1.10
+
+
+def test_one_exporting_home_without_a_response_ends_its_cells_credit():
+    feeder = Feeder(3, has_response=True)
+    feeder.has_response[feeder.grid.homes.solar_w.nonzero()[0][0]] = False
+    feeder.converge()
+    assert feeder.hierarchy.cells.has_credit.tolist() == [False, True]
+
+
+def test_check_with_credit_is_monotone_in_the_limits():
+    feeder = Feeder(3, has_response=True, import_w=5000)
+    feeder.converge()
+    model, cells = feeder.hierarchy.cells.model, np.arange(2, dtype=np.int32)
+    assert model.check_fit(feeder.limits_w, feeder.grants, cells).all()
+    least_grants = model.compute_least_grants(feeder.limits_w, cells)
+    for share in feeder.generator.random(100):
+        smaller_w = feeder.limits_w * (feeder.generator.random(feeder.limits_w.shape) < share)
+        assert (model.compute_least_grants(smaller_w, cells) <= least_grants).all()
+
+
+@pytest.mark.parametrize("reading_mpu", [800, 1230])
+def test_one_false_voltage_reading_changes_no_limit(reading_mpu):
+    honest = Feeder(3, has_response=True)
+    expected_w = honest.converge()
+    highest_home = honest.power_flow.measure_home_voltages_mpu().argmax()
+    total_w = Feeder(3, has_response=True).converge([(highest_home, reading_mpu)])
+    assert total_w == pytest.approx(expected_w, rel=0.02)
+
+
+@pytest.mark.parametrize(("step_pu", "direction"), [(0.02, EXPORT), (-0.04, IMPORT)])
+def test_measured_voltage_widens_one_edge_of_the_band_and_narrows_none(step_pu, direction):
+    feeder = Feeder(3, has_response=True)
+    feeder.source_step_pu = step_pu
+    feeder.converge()
+    change = (feeder.hierarchy.cells.anchor_grants(feeder.grants) - feeder.grants)[2:]
+    assert change[direction].min() < -10_000 and not change[1 - direction].any()
+
+
+def test_feeder_narrows_a_wide_source_band_around_the_measured_voltage():
+    feeder = Feeder(1, Planning(thermal_limits=False, source_tolerance_pu=0.03))
+    feeder.demand = Demand(*np.zeros((2, *feeder.limits_w.shape), np.int32))
+    feeder.source_step_pu = -0.01
+    feeder.converge()
+    band_pu = np.sqrt(abs(feeder.hierarchy.feeders.model.arrays.source_squares[:, 0]))
+    margins_pu = (band_pu - (feeder.grid.source_voltage_pu[0] - 0.01)) * [1, -1]
+    assert 0.005 <= margins_pu.min() <= margins_pu.max() < 0.025
+
+
+def test_missing_readings_widen_the_load_bound_to_the_planning_bound():
+    feeder = Feeder(1, import_w=20_000)
+    limits_w, cells = allocate_hierarchy(*feeder.models, feeder.demand)[0], np.int32([0])
+    measured, bands = feeder.hierarchy.cells, []
+    for missing_share in (0, 0.5, 1):
+        is_missing = feeder.generator.random(len(feeder.load_w)) < missing_share
+        measured.update_conditions(Readings(np.where(is_missing, UNKNOWN, feeder.load_w)))
+        bands.append(measured.model.compute_least_grants(limits_w, cells)[-1, 0])
+    assert bands[0] < bands[1] < bands[2]
+    planned_band = feeder.models[1].compute_least_grants(limits_w, cells)[-1, 0]
+    assert bands[2] == pytest.approx(planned_band, abs=5000)
+
+
+def test_load_beyond_the_planning_bound_stops_import_but_not_export():
+    feeder = Feeder(1, import_w=20_000)
+    export_w = feeder.converge()[EXPORT]
+    readings = Readings(np.full_like(feeder.load_w, 15_000))
+    limits_w, _ = feeder.hierarchy.allocate_limits(readings, feeder.demand)
+    assert limits_w[IMPORT].sum() < feeder.models[1].default_limits_w[IMPORT].sum() + 5000
+    assert limits_w[EXPORT].sum() > 0.95 * export_w
