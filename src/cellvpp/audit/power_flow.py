@@ -42,7 +42,6 @@ from cellvpp.vectorisation import get_span
 MINIMUM: Final = 0
 MAXIMUM: Final = 1
 
-_MAX_TAP_ITERATION_COUNT: Final = 20
 _MAX_SWEEP_COUNT: Final = 50
 _DIVERGED_PU: Final = 10.0  # sweeps stop above this voltage, long before they overflow
 _BUSES_PER_SLICE: Final = 32_000
@@ -99,26 +98,39 @@ class PowerFlow:
 
     def try_solve_feeders(self, injections: Injections, feeders: range) -> Solution:
         """Return a solution whose `has_diverged` the caller must handle."""
+        for feeder in self._diverged_feeders.intersection(feeders):
+            self._reset_voltages(feeder)
+        solve = self._solve_with_taps if self.tapped.taps.size else self._sweep_feeders
+        solution = solve(injections, feeders)
+        self._diverged_feeders.update(solution.has_diverged.nonzero()[0].tolist())
+        return solution
+
+    def _solve_with_taps(self, injections: Injections, feeders: range) -> Solution:
         tapped = self.tapped
-        if not tapped.taps.size:
-            return self._sweep_feeders(injections, feeders)
-        if injections.taps is not None:
+        if injections.taps is None:
+            solution = self._sweep_with_controls(injections, feeders)
+        else:
             tapped.set_taps(injections.taps)
-        solution = self._sweep_feeders(injections, feeders)
-        load_share, generation_share = injections.fixed_shares
-        for _ in range(_MAX_TAP_ITERATION_COUNT * (injections.taps is None)):
-            if not tapped.try_approach_target(generation_share - load_share, feeders):
-                break
             solution = self._sweep_feeders(injections, feeders)
-        if injections.taps is not None:
             solution.is_tap_pending[:] = tapped.find_pending_cells()
         tapped.restore_currents(solution.mv.current_pu)
         return solution
 
-    def _sweep_feeders(self, injections: Injections, feeders: range) -> Solution:
+    def _sweep_with_controls(self, injections: Injections, feeders: range) -> Solution:
+        load_share, generation_share = injections.fixed_shares
+        for _ in range(_MAX_SWEEP_COUNT):
+            solution = self._sweep_feeders(injections, feeders, max_sweep_count=1)
+            has_moved = self.tapped.try_approach_target(generation_share - load_share, feeders)
+            if not (has_moved or solution.has_diverged.any()):
+                break
+            if not solution.extremes_pu.max() < _DIVERGED_PU:
+                return self._sweep_feeders(injections, feeders)
+        return solution
+
+    def _sweep_feeders(
+        self, injections: Injections, feeders: range, max_sweep_count: int = _MAX_SWEEP_COUNT
+    ) -> Solution:
         grid, shares = self._grid, injections.fixed_shares
-        for feeder in self._diverged_feeders.intersection(feeders):
-            self._reset_voltages(feeder)
         cell_power = np.empty((2, grid.cell_count), np.float32)
         solution = Solution(
             create_flow(cell_power[0], cell_power[1], shares, self._mv_voltage_pu),
@@ -139,10 +151,10 @@ class PowerFlow:
             terminal_va,
             span,
             self._change_pu,
+            max_sweep_count,
             self._negative_sequence,
             solution,
         )
-        self._diverged_feeders.update(solution.has_diverged.nonzero()[0].tolist())
         return solution
 
     def measure_home_voltages_pu(self) -> Float32Array:
@@ -188,6 +200,7 @@ def _solve_feeders(
     terminal_va: ComplexArray,
     feeder_span: tuple[int, int],
     change_pu: float,
+    max_sweep_count: int,
     negative: NegativeSequence,
     solution: Solution,
 ) -> None:
@@ -195,7 +208,7 @@ def _solve_feeders(
         cells = range(mv.connection_start[feeder], mv.connection_start[feeder + 1])
         for cell in cells:
             sum_bus_power(lv, phasors, cell, solution.lv)
-        for _ in range(_MAX_SWEEP_COUNT):
+        for _ in range(max_sweep_count):
             for cell in cells:
                 bus = mv.bus_start[feeder] + mv.connection_bus[cell]
                 export = sweep_backward(lv, phasors, cell, solution.lv) * _measure_voltage_pu(

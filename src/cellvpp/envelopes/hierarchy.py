@@ -10,11 +10,11 @@ from typing import Final, Self
 
 import numpy as np
 
-from cellvpp.arrays import GRANT_ROW_COUNT, BoolArray, Float32Array, Int32Array, Int64Array
+from cellvpp.arrays import GRANT_ROW_COUNT, IMPORT, BoolArray, Float32Array, Int32Array, Int64Array
 from cellvpp.envelopes.allocation import cells as cell_kernels
 from cellvpp.envelopes.allocation import feeders as feeder_kernels
 from cellvpp.envelopes.allocation.cells import CellArrays
-from cellvpp.envelopes.allocation.curves import CURVE_SIZE
+from cellvpp.envelopes.allocation.curves import CURVE_SIZE, HALF_SIZE
 from cellvpp.envelopes.allocation.feeders import FeederArrays, FeederLoading
 from cellvpp.envelopes.allocation.problem import Method
 from cellvpp.envelopes.binding import describe_binding_constraints
@@ -121,6 +121,7 @@ class FeederModel:
         self.arrays = arrays
         self.method = _FEEDER_METHODS[planning.policy]
         self.default_grants = arrays.default_grants
+        self.is_import_withheld: BoolArray | None = None  # by cell: it keeps its default budget
 
     def replace_arrays(self, arrays: FeederArrays) -> Self:
         """Return a copy of the model that uses `arrays`."""
@@ -136,6 +137,9 @@ class FeederModel:
         grants: Int32Array,
     ) -> None:
         """Write grants that fit, each at least the default grant."""
+        if self.is_import_withheld is not None:
+            curves = curves.copy()
+            curves[self.is_import_withheld, HALF_SIZE:] = 0
         feeder_kernels.allocate_grants(
             self.arrays, self.method, curves, rating_factor, feeders, grants
         )
@@ -156,7 +160,11 @@ class FeederModel:
         self, grants: Int32Array, rating_factor: Float32Array, feeders: Int32Array
     ) -> BoolArray:
         """Return whether each feeder can honour all its `grants` at once."""
-        return self.compute_loading(grants, rating_factor, feeders).fits[feeders]
+        fits = self.compute_loading(grants, rating_factor, feeders).fits
+        if self.is_import_withheld is not None:
+            is_over = self.is_import_withheld & (grants[IMPORT] > self.default_grants[IMPORT])
+            fits &= ~np.logical_or.reduceat(is_over, self.arrays.network.connection_start[:-1])
+        return fits[feeders]
 
 
 def allocate_hierarchy(

@@ -192,3 +192,13 @@ def test_tap_agrees_with_pandapower(tmp_path, side):
     assert injections.taps[0, 0] == net.trafo.tap_pos[0] != 1
     expected_pu = net.res_bus.vm_pu[low] * 400 / 3**0.5 / 230
     assert flow.measure_home_voltages_pu() == pytest.approx(expected_pu, abs=3e-4)
+
+
+def test_overloaded_cell_leaves_the_limits_of_another(tmp_path):
+    branches = write_substation(tmp_path, reverse_rating_kva=500) / "branches.csv"
+    branches.write_text(branches.read_text().replace("hill,0.4,0.1,100", "hill,0.4,0.1,5"))
+
+    limits_w = get_limits_w(study_file(tmp_path, Planning()))
+
+    assert limits_w[IMPORT, 0] == 0
+    assert limits_w[:, 1].min() > 15_000

@@ -4,7 +4,7 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float32Array, Float64Array, Int32Array
+from cellvpp.arrays import EXPORT, IMPORT, BoolArray, Float32Array, Float64Array, Int32Array
 from cellvpp.envelopes.hierarchy import FeederModel
 from cellvpp.envelopes.measured import loads
 from cellvpp.envelopes.measured.conditions import (
@@ -18,6 +18,8 @@ from cellvpp.envelopes.planning import ChangeBound, Planning
 from cellvpp.envelopes.safety.grants import BAND, BAND_UNIT_PU
 from cellvpp.envelopes.safety.network import sum_subtrees
 
+_LOSS_BAND: Final = 5000  # 0.005 pu, as in `withholding`
+_PROBE_EXPORT_W: Final = 5000  # per home
 _SIGNS: Final = np.array([[1], [-1]])
 _SOURCE_SLACK_PU: Final = 0.001
 _EXEMPT_BAND: Final = 40  # by which other cells may move a terminal beyond its required band
@@ -69,11 +71,38 @@ class MeasuredFeeders:
         loading = self.model.compute_loading(defaults, self._full_ratings, feeders)
         arrays.default_root_va[:] = loading.root_va
         bands = np.minimum(required, loading.narrowest_bands - _EXEMPT_BAND).clip(defaults[BAND:])
+        self._exchange_import_for_export(bands, required, loading.narrowest_bands)
         has_new_band = (bands != arrays.default_grants[BAND:]).any(axis=0)
         arrays.default_grants[BAND:] = bands
         return is_changed | np.logical_or.reduceat(
             has_new_band, arrays.network.connection_start[:-1]
         )
+
+    def _exchange_import_for_export(
+        self, bands: Int32Array, required: Int32Array, narrowest: Int32Array
+    ) -> None:
+        """Widen a feeder's import `bands` if export's reactive losses would reach a violated one.
+
+        As in `withholding`, the cells whose import could use that allowance then get none.
+        """
+        self.model.is_import_withheld = None
+        is_violated = required[IMPORT] > narrowest[IMPORT]
+        network, defaults = self._bounds.network, self._planned.default_grants
+        if network.buses["loss_w"].shape[1] > 1 or not is_violated.any():
+            return
+        probe = defaults.copy()
+        probe[EXPORT] += _PROBE_EXPORT_W * self._home_counts
+        probed = self.model.compute_loading(probe, self._full_ratings, self._feeders)
+        is_blocking = is_violated & (probed.narrowest_bands[IMPORT] < bands[IMPORT])
+        is_affected = np.logical_or.reduceat(is_blocking, network.connection_start[:-1])
+        is_relaxed = self._bounds.planned["relaxation"][:, 0, IMPORT] > 0
+        is_relaxed &= is_affected.repeat(np.diff(network.bus_start))
+        for name in ("exempt_deviation", "exempt_credited_deviation"):
+            network.branches[name][is_relaxed, 0, IMPORT] += 2 * _LOSS_BAND * BAND_UNIT_PU
+        is_affected = is_affected.repeat(np.diff(network.connection_start))
+        widest = np.maximum(narrowest[IMPORT] - _LOSS_BAND, defaults[BAND + IMPORT])
+        np.minimum(bands[IMPORT], widest, out=bands[IMPORT], where=is_affected)
+        self.model.is_import_withheld = is_affected & (defaults[IMPORT] == 0)
 
     def check_fit(
         self, grants: Int32Array, rating_factor: Float32Array, feeders: Int32Array

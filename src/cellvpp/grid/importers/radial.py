@@ -164,7 +164,7 @@ class RadialNetwork:
         admittances = [_invert_phases(branch.impedance_ohm, branch.phases) for branch in branches]
         impedance_ohm = _invert_phases(np.sum(admittances, axis=0), phases)
         # Mutual impedance makes a part's current on one phase depend on every phase's total.
-        shares = abs(np.array(admittances) @ impedance_ohm).sum(axis=2).max(axis=1)
+        shares = abs(np.array(admittances) @ impedance_ohm).sum(axis=2).max(axis=1, initial=1e-9)
         ratings_a = np.array([(part.rating_a, part.neutral_rating_a) for part in branches])
         rating_a, neutral_rating_a = (ratings_a / shares[:, None]).min(axis=0)
         return first._replace(
