@@ -78,6 +78,7 @@ class Corners:
                 for pattern in self._patterns
                 if limits.change and 0 < pattern.exporting_bits < present_bits
             ]
+        self._load_only_flows: dict[int, PowerFlow] = {}
         self.count = len(self._patterns)
         self.set_state(None, None)
 
@@ -103,7 +104,10 @@ class Corners:
     def solve_load_only(self, index: int, feeders: range) -> Solution:
         """Solve corner `index` of zero envelopes."""
         corner = self.build_corner(index, np.zeros((2, self.grid.home_count), np.int32))
-        return PowerFlow(self.grid, TOLERANCE_PU).try_solve_feeders(corner, feeders)
+        power_flow = self._load_only_flows.get(index) or PowerFlow(self.grid, TOLERANCE_PU)
+        if power_flow.tapped.taps.size:  # taps take many sweeps from a cold start
+            self._load_only_flows[index] = power_flow
+        return power_flow.try_solve_feeders(corner, feeders)
 
     def iterate_injections(self, held_w: Int32Array) -> Iterator[Injections]:
         """Yield each corner of `held_w`, of shape (2, homes), starting with the uniform ones."""

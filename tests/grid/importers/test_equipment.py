@@ -9,10 +9,14 @@ from benchmarks.reference.ac_corners import get_limits_w
 from cellvpp.arrays import EXPORT, IMPORT
 from cellvpp.audit.power_flow import Injections, PowerFlow
 from cellvpp.audit.ratings import scale_reverse_currents
+from cellvpp.envelopes.measured.offline import MeasuredHierarchy
+from cellvpp.envelopes.measured.readings import Readings
+from cellvpp.envelopes.models import Demand
 from cellvpp.envelopes.planning import Planning
 from cellvpp.errors import InputError
 from cellvpp.grid.equipment import EQUIPMENT_RECORDS
 from cellvpp.grid.stored import StoredGrid
+from cellvpp.model.build.assembly import build_models
 from cellvpp.model.compiler import compile_in_memory, load_whole_grid
 from cellvpp.model.tables.assembly import assemble_grid
 from cellvpp.model.tables.files import read_tables, write_tables
@@ -202,3 +206,20 @@ def test_overloaded_cell_leaves_the_limits_of_another(tmp_path):
 
     assert limits_w[IMPORT, 0] == 0
     assert limits_w[:, 1].min() > 15_000
+
+
+def test_measured_undervoltage_takes_import_but_not_export_behind_a_reactance(tmp_path):
+    branches = write_substation(tmp_path, reverse_rating_kva=500) / "branches.csv"
+    branches.write_text(
+        branches.read_text().replace("0.01,0.3", "0,60").replace("bay,0.4", "bay,0.05")
+    )
+    planning = Planning(load_kw=50.0, load_diversity_kw=0.0)
+    hierarchy = MeasuredHierarchy(build_models(import_grid(tmp_path), planning), planning)
+    request_w = np.int32([[0, 80_000], [0, 5_000]])
+
+    limits_w, _ = hierarchy.allocate_limits(
+        Readings(np.int32([48_000, 0])), Demand(request_w, request_w)
+    )
+
+    assert limits_w[EXPORT, 1] > 79_000
+    assert limits_w[IMPORT, 1] == 0

@@ -19,7 +19,7 @@ from cellvpp.envelopes.safety.grants import BAND, BAND_UNIT_PU
 from cellvpp.envelopes.safety.network import sum_subtrees
 
 _LOSS_BAND: Final = 5000  # 0.005 pu, as in `withholding`
-_PROBE_EXPORT_W: Final = 5000  # per home
+_PROBE_EXPORT_W: Final = 500_000  # per cell: a large connection, or a hundred solar systems
 _SIGNS: Final = np.array([[1], [-1]])
 _SOURCE_SLACK_PU: Final = 0.001
 _EXEMPT_BAND: Final = 40  # by which other cells may move a terminal beyond its required band
@@ -91,7 +91,7 @@ class MeasuredFeeders:
         if network.buses["loss_w"].shape[1] > 1 or not is_violated.any():
             return
         probe = defaults.copy()
-        probe[EXPORT] += _PROBE_EXPORT_W * self._home_counts
+        probe[EXPORT] += _PROBE_EXPORT_W
         probed = self.model.compute_loading(probe, self._full_ratings, self._feeders)
         is_blocking = is_violated & (probed.narrowest_bands[IMPORT] < bands[IMPORT])
         is_affected = np.logical_or.reduceat(is_blocking, network.connection_start[:-1])
