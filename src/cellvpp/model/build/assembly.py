@@ -1,6 +1,7 @@
 """Builds the models of a grid: joins its MV and LV networks, and reserves defaults in both."""
 
 from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Final
 
@@ -50,6 +51,7 @@ from cellvpp.model.build.margin_cache import MarginCache
 ModelArrays = tuple[FeederArrays, CellArrays]
 
 _RELAXED_FIELDS: Final = ["is_rating_waived", "relaxation"]
+_CALIBRATION_THREAD_COUNT: Final = 4
 _MAX_EXCESS: Final = 1e4  # of squared voltage; a larger relaxation is too coarse in float32
 
 
@@ -182,20 +184,29 @@ def _calibrate_cells(
     cells: Iterable[int],
     climb_count: int,
     margins: MarginCache,
+    thread_count: int = 1,
 ) -> None:
+    """Threads gain only where the climbs are long: otherwise they contend for the interpreter."""
     source_pu = _get_source_band_pu(grid, planning) * grid.mv.voltage_ratio
     terminal_pu = np.repeat(source_pu, np.diff(grid.mv.connection_start), axis=1)
     installed_w = compute_installed_w(grid.homes)
-    for cell in cells:
+
+    def calibrate_cell(cell: int) -> None:
+        shared = model.arrays.network
+        arrays = model.arrays._replace(network=shared._replace(buses=np.zeros_like(shared.buses)))
+        own_model = CellModel(arrays, planning, model.withholding)  # with its own scratch space
         homes = slice(*grid.lv.connection_start[cell : cell + 2])
         limit_w = int(installed_w[:, homes].max(initial=MAX_HOUSEHOLD_POWER_W))
         calibration = Calibration(
-            grid.lv, planning, model, cell, terminal_pu[:, cell], max_limit_w=limit_w
+            grid.lv, planning, own_model, cell, terminal_pu[:, cell], max_limit_w=limit_w
         )
         is_allowed = model.withholding.select_homes(homes).is_allowed
         settings = planning, terminal_pu[:, cell], limit_w, is_allowed, climb_count
         fit_margins = partial(calibration.fit_margins, climb_count)
         margins.calibrate_cell(grid.lv, model.arrays.network, cell, settings, fit_margins)
+
+    with ThreadPoolExecutor(thread_count) as pool:
+        list(pool.map(calibrate_cell, cells))
 
 
 def _prepare_withheld_cells(
@@ -223,7 +234,9 @@ def _prepare_withheld_cells(
     roots, margins = lv.bus_start[cells], np.zeros(len(cells), MEASURED_MARGINS)
     uncalibrated = network.branches[roots]
     model = CellModel(arrays._replace(network=network), unloaded)
-    _calibrate_cells(grid, unloaded, model, cells.tolist(), climb_count, cache)
+    _calibrate_cells(
+        grid, unloaded, model, cells.tolist(), climb_count, cache, _CALIBRATION_THREAD_COUNT
+    )
     margins["cell"], margins["unbalance_margin"] = cells, network.unbalance_margin[cells]
     margins["added_deviation"] = (network.branches["deviation"][roots] - uncalibrated["deviation"])[
         :, 0

@@ -44,4 +44,4 @@ class MarginCache:
         self._current[key] = margin.copy(), deviation.copy(), rating_va.copy()
 
     def encode_results(self) -> UInt8Array:
-        return np.frombuffer(ENCODER.encode(self._current), np.uint8)
+        return np.frombuffer(ENCODER.encode(dict(sorted(self._current.items()))), np.uint8)
