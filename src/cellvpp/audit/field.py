@@ -30,6 +30,7 @@ from cellvpp.protocol.timing import Timing
 from cellvpp.vectorisation import get_span
 
 _HOMES_PER_FULL_CHECK: Final = 2000
+_TAP_COST_FACTOR: Final = 5  # about how many more sweeps a corner takes with regulators
 
 
 class FieldAudit:
@@ -226,6 +227,8 @@ class FieldAudit:
         corners, stride = self._corners, 1 + self._grid.home_count // _HOMES_PER_FULL_CHECK
         self.update_corners(corners)
         self._check_count += 1
+        if self._grid.regulators.tap_step.size:
+            stride *= _TAP_COST_FACTOR
         mixed = range(UNIFORM_CORNER_COUNT, corners.count)
         stride = max(min(stride, len(mixed)), 1)
         selected = *range(UNIFORM_CORNER_COUNT), *mixed[self._check_count % stride :: stride]

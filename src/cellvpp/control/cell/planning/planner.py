@@ -30,7 +30,8 @@ URGENT_BUDGET_CHANGE: Final = 0.003
 # So does this change of one cell's import budget, which a new EV causes in a shard of any size.
 URGENT_IMPORT_CHANGE_W: Final = 5000
 
-_HOMES_PER_SLICE: Final = 3200
+# By phase count. A home of a real three-phase feeder takes up to 0.4 ms.
+_HOMES_PER_SLICE: Final = {1: 3200, 3: 100}
 
 
 class EnvelopePlanner:
@@ -105,7 +106,8 @@ class EnvelopePlanner:
         is_outdated |= self._has_new_demand
         (outdated,) = is_outdated.nonzero()
         outdated = outdated[self._planned_in_pass[outdated].argsort(kind="stable")].astype(np.int32)
-        slice_index = self._telemetry.home_counts[outdated].cumsum() // _HOMES_PER_SLICE
+        slice_size = _HOMES_PER_SLICE[self._model.arrays.network.buses["loss_w"].shape[1]]
+        slice_index = self._telemetry.home_counts[outdated].cumsum() // slice_size
         (last_cells,) = (slice_index[1:] != slice_index[:-1]).nonzero()
         for start, stop in pairwise([0, *(last_cells + 1).tolist(), len(outdated)]):
             if is_overdue():
