@@ -1,0 +1,55 @@
+# Regulators, substations and local violations
+
+## Problem
+
+Nine of nineteen public networks were refused for a regulator. A fixed tap is no substitute: at no load, five cells
+of `smr8` would be at 267 V.
+
+## Envelopes
+
+| option | outcome |
+| --- | --- |
+| the band as the source's band | exact only for a regulator above every cell, and blind to the last tap |
+| each zone as its own feeder | not built: its power would no longer load the branches above it |
+| a regulated bus restarts the deviation, at the worse of its band and its last tap | chosen. The bound stays monotone and convex |
+
+A ganged tap senses one phase, so twice the input's imbalance bound stays on top of the band; with three taps, half.
+The first version clamped a terminal's deviation at zero, as if no bus could be below the source's maximum. A source
+band of 1.00 to 1.06 pu then refused a network whose regulator holds 1.01.
+
+A tap's delay is outside the guarantee. Covering it would mean sizing limits as if there were no regulator.
+
+## Power flow
+
+Each zone is referred to the source, so the sweeps have no ratio. Audit corners put each regulator on the edge of its
+band. Solving to convergence between tap updates took 7.6 solutions and 0.13 s per corner on `smr8`, so the taps now
+move between sweeps, and mixed corners take turns.
+
+## Substations
+
+A substation and its outgoing lines stay one feeder, which keeps their voltage coupling and their shared rating with
+no second ledger. The cost is that an outgoing line is not a feeder of its own for limits and views. A reverse rating
+is export that occupies the derated part of the branch, so it needs no kernel.
+
+## Local violations
+
+| case | before | cause | after |
+| --- | --- | --- | --- |
+| one overloaded 10 kVA transformer | 0 kW for the other cell | its current rises with any drop at its terminal | the full request; that rise is accepted |
+| `lv_schutterwald`, skipping its loop | 15 homes | cells under 0.94 pu at mean load were skipped as implausible | 1,337 homes, 1.96 to 10 kW of export each |
+| `smr8` | refused | 312 of 704 cells can pass 1.10 pu at no load, as in OpenDSS | imported, with those limits withheld |
+| SimBench `1-MVLV-comm-all-2-sw`, measured at 0.45 kW, 28 MW requested | 2.7 MW | export's reactive losses in the substation reach a violated import band | 21.2 MW |
+
+The last took three attempts. Widening only the violated bands by 0.005 pu gave 4.4 MW, and widening every band of
+the feeder 5.1 MW. A feeder bus's own bound was at 0.94 pu too. In exchange, such a feeder gives no import to cells
+without a default.
+
+A three-phase cell beyond its band still blocks its feeder, because there the imbalance bound couples every
+direction. That is why curtailment on `cre21` and `smr8` is far from the optimum; see [networks](../docs/networks.md).
+
+## Time
+
+Plausibility checks calibrated every cell twice more, for nothing: they now skip the climbs. Four threads cut the
+compilation of `hpk11` from 7.5 to 3.3 s, and of `smr8` from 15.8 to 9 s. Using them for the short calibrations too
+doubled the import of `smr8`, through contention for the interpreter. One planning slice of its 704 cells took 1.5 s
+and stalled the live cluster, so three-phase slices now have 100 homes.
