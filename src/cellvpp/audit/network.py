@@ -61,6 +61,9 @@ class NetworkChecker:
         occur in `assumed` is no violation at once.
         """
         grid, solve_load_only = self._grid, cache(solve_load_only)
+        if solution.has_diverged[feeders].all() and solve_load_only().has_diverged[feeders].all():
+            self.diverged_count += len(feeders)  # two last sweeps are no solutions to compare
+            return
         count, detail = self.voltages.check_feeders(
             solution, feeders, source_pu, assumed.solve if assumed else None
         )
