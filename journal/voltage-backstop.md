@@ -57,9 +57,24 @@ curtail solar or stop a battery's discharge. So a ceiling may be negative, where
 setpoints only. With this and the previous change together, the two ENWL runs went from 72 s and never
 to 0.5 s. They were not measured apart on that network.
 
-## Left as it is
+## The realistic field
 
-Each cell sizes its reduction without the fall in feeder voltage that all reductions cause. After a
-step to 1.112 pu, the first reduction reaches 1.070 pu, and the release is back at 1.094 pu 12 s later.
-With 15 s devices that takes about 80 s. Taking the credit would curtail less, but a first reduction
-that is too small costs a second `settle_s`, which is more than the 30 s allow.
+These runs are `wrong-records` on the balanced `town`, seed 17. The step at 90 s takes the sustainable
+export from 91 to 71 MW.
+
+| homes | version | lowest export after the step | longest excursion |
+| --- | --- | --- | --- |
+| direct | each cell sizes its reduction alone | 53 MW | 13.5 s |
+| | with credit for the feeder's voltage (chosen) | 66 MW | 13.5 s |
+| 70% polled every 60 s | every home has the direct settle time | 6 MW | 18.5 s |
+| | each class has its own, a second pass of direct homes, and the credit (chosen) | 40 MW | 14 s |
+
+We had feared that the credit would cost a second `settle_s`. It adds about 1 s per cell, and 13% to the
+cell-seconds beyond the limit. With polled homes, the old law took their delay for disobedience, and
+kept lowering every ceiling until they polled. At 300 s polls the longest excursion is now 14.5 s.
+
+Disobedient inverters needed no change: the reduction that they ignore decays, and is taken from others.
+
+We built a filter that clipped a lone reading to what its own and unobserved power can explain, so
+that a false one would not zero its cell. It left a true lone reading, among frozen ones, at 1.105 pu,
+and was removed. The anomaly list names such a home instead.

@@ -1,0 +1,33 @@
+# Weights from past curtailment
+
+## Problem
+
+Each round is fair by itself, but the same homes are at the end of the line every day: 8% of solar
+homes lost over 30% of a day's energy, while 79% lost under 10%.
+
+## Method
+
+`town`, seed 14, 06:00 to 18:00 in virtual time, with no dispatch, and 30 s rounds and physics steps. A
+home that has lost the share `s` so far has the weight `exp(gain * s)`. Each row is one run from no history.
+
+| weights | gain | curtailed | lose over 30% | lose over 50% | lose under 10% |
+| --- | --- | --- | --- | --- | --- |
+| none | | 8.14% | 8.2% | 1.3% | 78.7% |
+| inside each cell (chosen) | 8 | 8.28% | 6.6% | 0.4% | 72.9% |
+| | 16 | 8.66% | 6.5% | 0.1% | 69.9% |
+| also between cells | 4 | 8.39% | 6.3% | 0.6% | 74.7% |
+| | 8 | 9.66% | 5.0% | 0.2% | 66.5% |
+| | 12 | 11.34% | 3.8% | 0.1% | 56.8% |
+
+A first grid of 20 cells misled us: there, a gain of 16 inside cells took the share from 7.9% to 3.7%
+for 0.5 points. On `town`, whole cells lose 33 to 44%, and moving power among their homes cannot help.
+
+## Choice
+
+Halving the share needs weights between cells, and costs 3.2 points: 39% more curtailment in all, while
+the worst cell only goes from 44% to 39%. Weights inside cells remove two thirds of the losses above
+50% for 0.14 points. `benchmarks/alternatives/cell-weights.patch` has the other design, in which a cell's
+curve carries its homes' mean weight.
+
+The shares are logged every 15 minutes if they have changed, at a byte per home. The memory of three
+days was not tuned.
