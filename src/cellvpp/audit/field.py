@@ -235,8 +235,10 @@ class FieldAudit:
         for slot, index in enumerate(selected):
             corner, power_flow = corners.build_corner(index, held_w), self._corner_flows[slot]
             for feeders in self._slices:
+                solution = corners.solve_corner(power_flow, corner, feeders)
+                corners.select_load_only_corners(index, solution, feeders)
                 for kind, count, detail in self._worst_case.find_violations(
-                    corners.solve_corner(power_flow, corner, feeders),
+                    solution,
                     feeders,
                     corner.source_pu,
                     partial(self._corners.solve_load_only, index, feeders),

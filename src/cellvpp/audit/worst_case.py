@@ -91,6 +91,7 @@ class Corners:
                 thresholds_mpu[0] > 0, self.grid.lv.connection_start[:-1]
             )
         self._load_only_pu: Float32Array | None = None
+        self._has_all_extremes = False
 
     def compute_load_only_extremes_pu(self) -> Float32Array:
         """Return the LV extremes over the corners of zero envelopes, of shape (2, buses * P)."""
@@ -99,7 +100,23 @@ class Corners:
             solutions = (self.solve_load_only(index, feeders) for index in range(self.count))
             voltage_pu = [np.abs(solution.lv.voltage_pu) for solution in solutions]
             self._load_only_pu = np.stack([np.min(voltage_pu, 0), np.max(voltage_pu, 0)])
+            self._has_all_extremes = True
         return self._load_only_pu
+
+    def select_load_only_corners(self, index: int, solution: Solution, feeders: range) -> None:
+        """Solve only corner `index` for the extremes, if that already excuses all of `solution`."""
+        limits = self._limits
+        if self._has_all_extremes or not (limits.compute_excess_pu(solution.extremes_pu) > 0).any():
+            return
+        lv, cell_start = self.grid.lv, self.grid.mv.connection_start
+        buses = lv.bus_start[cell_start[[feeders.start, feeders.stop]]]
+        nodes = slice(*buses * lv.resistance_pu.shape[1])
+        own_pu = np.abs(self.solve_load_only(index, feeders).lv.voltage_pu)
+        voltage_pu = np.abs(solution.lv.voltage_pu[nodes])
+        below_pu = np.minimum(own_pu[nodes], limits.voltage_min_pu) - voltage_pu
+        above_pu = voltage_pu - np.maximum(own_pu[nodes], limits.voltage_max_pu)
+        is_excused = np.maximum(below_pu, above_pu).max() <= TOLERANCE_PU
+        self._load_only_pu = np.stack([own_pu, own_pu]) if is_excused else None
 
     def solve_load_only(self, index: int, feeders: range) -> Solution:
         """Solve corner `index` of zero envelopes."""

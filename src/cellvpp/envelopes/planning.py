@@ -74,7 +74,8 @@ class Planning(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     default_import_kw: float = 1.5
     policy: str = "proportional"  # a `Policy`; msgspec's own error would not list the values
     thermal_limits: bool = True
-    # False: leases keep to the planning bounds, as defaults always do.
+    # False: leases keep to the planning bounds, as defaults always do. Set that where gateways
+    # report no true load. See journal/measured-state.md for the gains of both switches.
     measured_state: bool = True
     # False: no home gets credit for the export of other phases, or voltage thresholds.
     voltage_credit: bool = True
