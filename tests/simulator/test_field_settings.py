@@ -59,7 +59,6 @@ def failover_result(tmp_path_factory):
     return audit_run(run_virtual(load_scenario(path), None, lambda _: None))
 
 
-@pytest.mark.xfail(strict=True, reason="open-loop reports omit unresponsive devices' shortfall")
 def test_reports_are_accurate_in_the_realistic_field_through_a_failover(failover_result):
     assert failover_result.findings == []
 

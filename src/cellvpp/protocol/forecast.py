@@ -4,7 +4,8 @@
 
 An estimate refers to the end of a dispatch interval. A lapse is *certain* once the newest lease
 that was sent has expired. It is *in doubt* if the newest lease that the holder confirmed expires
-before the interval ends: the holder may have a newer one, or reconnect in time.
+before the interval ends: the holder may have a newer one, or reconnect in time. A lapse takes
+effect at a time that is assumed to be uniform within `settle_s` of the expiry.
 """
 
 from typing import Final, NamedTuple
@@ -51,6 +52,7 @@ class Horizon(NamedTuple):
     baseline_memory_s: float
     # Reports include the error of a certain lapse in their range. Plans offset its expected size.
     includes_errors: bool
+    settle_s: float = 0.0
 
 
 def create_holders(holder_count: int) -> Holders:
@@ -66,7 +68,8 @@ def create_report_horizon(timing: Timing, start_s: float) -> Horizon:
     drift_s = timing.envelope_lease_s * (timing.margins.rate_ratio - 1)
     end_s = start_s + timing.dispatch_interval_s
     memory_s = float(timing.baseline_memory_s)
-    return Horizon(start_s + drift_s, end_s - drift_s, end_s + drift_s, memory_s, True)
+    settle_s = float(timing.margins.settle_s)
+    return Horizon(start_s + drift_s, end_s - drift_s, end_s + drift_s, memory_s, True, settle_s)
 
 
 def create_plan_horizon(timing: Timing, offered_s: float, step: int) -> Horizon:
@@ -86,11 +89,15 @@ def estimate_holder(holders: Holders, index: int, horizon: Horizon) -> tuple[int
     """Return the estimate of one unreachable holder, as EXPECTED, LOW, HIGH and FALLBACK."""
     lapse_w, expiry_s = int(holders.lapse_change_w[index]), holders.sent_lease_expiry_s[index]
     earliest_lapse_s = holders.confirmed_lease_expiry_s[index]
+    elapsed_s, settled_w = max(horizon.earliest_end_s - expiry_s, 0), lapse_w
+    if elapsed_s < horizon.settle_s:
+        settled_w = round(lapse_w * elapsed_s / horizon.settle_s)
     if expiry_s <= horizon.start_s:
         is_recent = expiry_s + horizon.baseline_memory_s > horizon.earliest_end_s
-        fallback_w = least_w = most_w = lapse_w * is_recent
+        fallback_w = least_w = most_w = settled_w * is_recent
         if horizon.includes_errors:
             must_count = earliest_lapse_s + horizon.baseline_memory_s > horizon.latest_end_s
+            must_count &= elapsed_s >= horizon.settle_s
             least_w = round(lapse_w * (1 - LAPSE_CHANGE_ERROR)) * must_count
             most_w = round(lapse_w * (1 + LAPSE_CHANGE_ERROR)) * is_recent
         return fallback_w, min(least_w, most_w), max(least_w, most_w), fallback_w
@@ -98,7 +105,7 @@ def estimate_holder(holders: Holders, index: int, horizon: Horizon) -> tuple[int
         holders.setpoint_expiry_s[index] > horizon.latest_end_s
     )
     if expiry_s < horizon.earliest_end_s:
-        expected_w = lapse_w
+        expected_w = settled_w
     lapse_w = round(lapse_w * (1 + LAPSE_CHANGE_ERROR * horizon.includes_errors))
     possible_lapse_w = lapse_w * (earliest_lapse_s < horizon.latest_end_s)
     has_setpoints = holders.range_expiry_s[index] > horizon.start_s
@@ -120,8 +127,9 @@ def sum_estimates(
         sums_w[row, LOW] += low_w
         sums_w[row, HIGH] += high_w
         sums_w[row, FALLBACK] += fallback_w
-        if holders.sent_lease_expiry_s[index] <= horizon.start_s:
-            sums_w[row, EXPIRED] += holders.lapse_change_w[index] - fallback_w
+        expired_by_s = min(horizon.start_s, horizon.earliest_end_s - horizon.baseline_memory_s)
+        if holders.sent_lease_expiry_s[index] <= expired_by_s:
+            sums_w[row, EXPIRED] += holders.lapse_change_w[index]
     return sums_w
 
 

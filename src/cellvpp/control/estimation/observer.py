@@ -24,14 +24,17 @@ _MAX_EXTRAPOLATION: Final = 1.5  # from the homes with usable readings to all of
 _WHITENING: Final = 0.8
 _HOME_NOISE_W: Final = 10.0  # of one home's reading; independent between homes
 _RELATIVE_NOISE: Final = 0.005  # of a kind's change
+_SHAPE_NOISE: Final = 0.15  # of its movement since the previous reading
+_GAIN_ADAPTATION: Final = 0.2  # of a reading's relative error
+_GAIN_FLOOR_HOME_W: Final = 30.0  # a smaller change says little about the gain
 _HOME_TIMING_ERROR_W: Final = 3.0  # at which a reading has half of its weight in the residual
 
 # Terms of the error bound:
-_MODEL_DEVIATION_COUNT: Final = 2.5
-_TRANSIENT_ERROR: Final = 0.15  # of the movement that no reading has shown yet
+_MODEL_DEVIATION_COUNT: Final = 2.0
+_TRANSIENT_ERROR: Final = 0.08  # of the movement that no reading has shown yet
 _RELATIVE_ERROR: Final = 0.01
-_HOME_BIAS_W: Final = 2.0
-_HOME_ERROR_W: Final = 150.0  # independent between homes
+_HOME_BIAS_W: Final = 1.5
+_HOME_ERROR_W: Final = 100.0  # independent between homes
 
 
 class _Sample(NamedTuple):
@@ -172,8 +175,13 @@ class PlantObserver:
             measured_w += weight * term.kind_change_w[cells].sum(axis=0)
         change_w = reading.kind_change_w[cells].sum(axis=0)
         noise_w = _RELATIVE_NOISE * np.abs(change_w)
-        noise_w += timing_errors_w + _TRANSIENT_ERROR * np.abs(
-            measured_w - (1 - _WHITENING) * change_w
-        )
+        noise_w += timing_errors_w + _SHAPE_NOISE * np.abs(measured_w - (1 - _WHITENING) * change_w)
         noise_w += _HOME_NOISE_W * reading.home_count[cells].sum() ** 0.5
+        # Whitening hides a lasting error, which shows that devices have stopped or resumed.
+        level_w = self._compute_regressors_w(reading.time_s, age_s, cells)
+        predicted_w = (level_w * self.model.values).sum(axis=1)
+        scale_w = np.abs(predicted_w) + _GAIN_FLOOR_HOME_W * reading.home_count[cells].sum()
+        self.model.widen_gains(
+            _GAIN_ADAPTATION * (np.abs(change_w - predicted_w) / scale_w).clip(max=1)
+        )
         self.model.update_values(regressors_w, measured_w, noise_w)

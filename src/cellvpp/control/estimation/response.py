@@ -13,7 +13,7 @@ import numpy as np
 from cellvpp.arrays import KIND_COUNT, Float64Array
 
 KNOTS_S: Final = np.array([0, 0.5, 1, 1.5, 2, 3, 4, 6, 8, 11, 15, 20, 28, 40, 60])
-MIN_GAIN: Final = 0.75  # bounds the effect of a wrong meter on the commands
+MIN_GAIN: Final = 0.6  # bounds the effect of a wrong meter on the commands
 
 # Only mean delays are known. Those of the homes are assumed to be uniform within 70% of the mean.
 _DELAY_FACTORS: Final = np.linspace(0.35, 1.65, 13)
@@ -88,8 +88,13 @@ class ResponseModel:
         self.covariance -= cross[:, :, None] * cross[:, None, :] / variance[:, None, None]
         self._set_values(self.values + cross * (innovation_w / variance)[:, None])
 
+    def widen_gains(self, deviations: Float64Array) -> None:
+        """Add relative standard `deviations` (kinds,) to the gains, and none to the shapes."""
+        scaled = self.values * deviations[:, None]
+        self.covariance += scaled[:, :, None] * scaled[:, None, :]
+
     def scale_gains(self, factors: Float64Array) -> None:
-        self._set_values(self.values * np.minimum(factors, 1 / self.gains)[:, None])
+        self._set_values(self.values * factors[:, None])
 
     def _set_values(self, values: Float64Array) -> None:
         """Make each response non-decreasing, with a gain from `MIN_GAIN` to 1."""
