@@ -17,6 +17,7 @@ from cellvpp.control.cell.revision import (
     compute_clipped_w,
     find_cells_above_ceilings,
     plan_revision,
+    replace_fallback,
 )
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
@@ -68,6 +69,7 @@ class ActiveDispatch:
     correction: int  # the dispatcher's newest
     total_share_w: int  # as of that correction
     is_revised: BoolArray | bool = False  # (homes,) those that a revision gave setpoints
+    returned_w: Int64Array | None = None  # (cells,) what revisions ask in place of ended lapses
     revision: int = 0
     is_revising: bool = False  # the next revision is being committed
 
@@ -236,6 +238,7 @@ class DispatchLoop:
             active.is_revised |= self._offering.is_offering & telemetry.expand_to_homes(
                 revision.addressed
             )
+            self._report_returned_homes(active, offering.estimator.share_correction_w.copy())
             self._offering.estimator.clear_share_correction()
             self._commit_revision(active, revision)
 
@@ -277,6 +280,11 @@ class DispatchLoop:
         clipped_w = compute_clipped_w(self._telemetry.table, self._offering, confirmed_w)
         if (clipped_w != active.clipped_w).any():
             active.clipped_w = clipped_w
+            self._send_outcome(active)
+
+    def _report_returned_homes(self, active: ActiveDispatch, returned_w: Int64Array) -> None:
+        if returned_w.any() and self._context.now_s < active.deadlines.start_s:
+            active.returned_w = returned_w + (0 if active.returned_w is None else active.returned_w)
             self._send_outcome(active)
 
     def _actuate_shares(self, shares: AcceptedShares, deadlines: Deadlines) -> None:
@@ -360,6 +368,8 @@ class DispatchLoop:
             power_w[gateway.cells] += active.tallies[gateway.id].power_w
             has_failed[gateway.cells] &= active.tallies[gateway.id].has_failed
         power_w[:, ACCEPTED] = active.shares.share_w
+        if active.returned_w is not None:
+            replace_fallback(power_w, active.returned_w)
         if active.sent.is_closed_loop:
             end_s = active.started_s + self._context.timing.dispatch_interval_s
             self._tracker.apply_prediction(power_w, has_failed, end_s)

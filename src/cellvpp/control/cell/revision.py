@@ -10,7 +10,9 @@ from cellvpp.control.cell.offering import CellOffering
 from cellvpp.market.devices import DeviceTable
 from cellvpp.market.offers import DOWN, UP, sum_spans
 from cellvpp.market.setpoints import compute_remainder_w
+from cellvpp.protocol.forecast import FALLBACK, HIGH, LOW
 from cellvpp.protocol.gateway_frames import NO_ANSWER
+from cellvpp.protocol.messages import DELIVERED, ESTIMATE
 from cellvpp.vectorisation import get_span
 
 # A revision must restore this fraction of the power that was asked of the shard's homes.
@@ -61,6 +63,17 @@ def find_cells_above_ceilings(
     requested_w, allowed_w = _sum_shares(table, is_capped, offering.setpoints_w, flexibility_w)
     is_above: BoolArray = requested_w != allowed_w
     return is_above
+
+
+def replace_fallback(power_w: Int64Array, returned_w: Int64Array) -> None:
+    """Move `returned_w` from the outcome's fallback to setpoints that no home has confirmed."""
+    estimate_w = power_w[:, ESTIMATE]
+    fallback_w = estimate_w[:, FALLBACK]
+    moved_w = returned_w.clip(np.minimum(fallback_w, 0), np.maximum(fallback_w, 0))
+    fallback_w -= moved_w
+    power_w[:, DELIVERED] += moved_w
+    estimate_w[:, LOW] -= np.maximum(moved_w, 0)
+    estimate_w[:, HIGH] -= np.minimum(moved_w, 0)
 
 
 def compute_clipped_w(

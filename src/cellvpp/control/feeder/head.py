@@ -1,5 +1,7 @@
 """The head of a shard's feeders: routes each message, and sums the cells' offers."""
 
+from collections import deque
+
 import numpy as np
 from msgspec.structs import replace
 
@@ -40,6 +42,7 @@ class FeederHead:
         )
         self._inspector = FeederInspector(context, state, model, self.grants, self.dispatch.offers)
         self._cell_start = model.grid.mv.connection_start
+        self._meterings: deque[Metering] = deque(maxlen=2)  # an old parent may not have logged them
         self._cell_health = HealthTable(len(model.shard.cells), context.timing)
 
     def handle_message(self, message: RoleMessage) -> None:
@@ -66,6 +69,8 @@ class FeederHead:
                 self.context.commit(entry, lambda: respond(self._answer_derate(entry)))
 
     def handle_new_parent(self) -> None:
+        for metering in self._meterings:
+            self.context.send_to_head(metering)
         request = self.dispatch.link.request
         if (
             request
@@ -96,9 +101,9 @@ class FeederHead:
     def _forward_metering(self, message: Metering) -> None:
         present = self.dispatch.all_feeders
         power_w = sum_by_parent(message.power_w * message.present[:, None], self._cell_start)
-        self.context.send_to_head(
-            Metering(DISPATCHER_GROUP, message.shard, message.sequence, present, power_w)
-        )
+        metering = Metering(DISPATCHER_GROUP, message.shard, message.sequence, present, power_w)
+        self._meterings.append(metering)
+        self.context.send_to_head(metering)
 
     def _send_summary(self) -> None:
         context, cell_start = self.context, self._cell_start
