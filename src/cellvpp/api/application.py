@@ -27,6 +27,7 @@ from cellvpp.api.routes import (
     model,
     monitoring,
     operations,
+    unresponsive,
 )
 from cellvpp.api.schemas import ErrorBody
 from cellvpp.api.validation import parse_body, parse_parameters
@@ -40,6 +41,7 @@ ENDPOINTS: Final = (
     *operations.ENDPOINTS,
     *model.ENDPOINTS,
     *limits.ENDPOINTS,
+    *unresponsive.ENDPOINTS,
     *history.ENDPOINTS,
     *anomalies.ENDPOINTS,
 )

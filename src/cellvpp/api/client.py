@@ -21,6 +21,7 @@ from cellvpp.protocol import views
 from cellvpp.protocol.anomalies import AnomalyList
 from cellvpp.protocol.limits import LimitList, LimitView
 from cellvpp.protocol.model_change import ChangeOptions, ModelView
+from cellvpp.protocol.unresponsive import UnresponsivePage
 from cellvpp.runtime.credentials import ClientConfig
 
 HEAD_LOOKUP_DELAY_S: Final = 1.0  # after a report, so that the lookup falls between dispatches
@@ -187,6 +188,12 @@ class Client:
     async def list_anomalies(self, limit: int = 100, feeder: int | None = None) -> AnomalyList:
         query = {"limit": limit} if feeder is None else {"limit": limit, "feeder": feeder}
         return await self._get(f"/v1/anomalies?{urlencode(query)}", AnomalyList)
+
+    async def list_unresponsive_devices(
+        self, limit: int = 100, cursor: int = 0
+    ) -> UnresponsivePage:
+        query = urlencode({"limit": limit, "cursor": cursor})
+        return await self._get(f"/v1/unresponsive-devices?{query}", UnresponsivePage)
 
     async def find_ids(self, axis: str, name: str) -> list[int]:
         """Return the ids of the "feeders", "cells" or "homes" that have `name`, ignoring case."""

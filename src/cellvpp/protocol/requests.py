@@ -86,6 +86,13 @@ class ListAnomalies(BaseRequest, frozen=True):
     feeder: int | None = None
 
 
+class ListUnresponsive(BaseRequest, frozen=True):
+    """Answered by an `UnresponsivePage` of the shard that `cursor` names."""
+
+    limit: int
+    cursor: int = 0
+
+
 class ConfirmDisconnection(BaseRequest, frozen=True):
     """Releases the defaults that an offline home has not replaced. Answered by a `HomeView`."""
 
@@ -156,7 +163,7 @@ WriteRequest = (
     | DeleteLimit
 )
 # A derate starts with `GetFeeder`, which therefore does not queue behind these.
-BackgroundRead = ListFeeders | ListAnomalies | GetCell | GetHome
+BackgroundRead = ListFeeders | ListUnresponsive | ListAnomalies | GetCell | GetHome
 OperatorRequest = DrainNode | RecoverGroups
 HeadRequest = (
     PostTarget
@@ -170,6 +177,7 @@ HeadRequest = (
     | GetHome
     | ListAnomalies
     | ConfirmDisconnection
+    | ListUnresponsive
     | ModelRequest
     | LimitRequest
 )

@@ -13,6 +13,7 @@ from cellvpp.control.cell.polling import Poller
 from cellvpp.control.cell.register_sender import RegisterSender
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
+from cellvpp.control.cell.tracking.listing import list_unresponsive
 from cellvpp.control.cell.tracking.tracker import Tracker
 from cellvpp.control.cell.validation import FrameValidator
 from cellvpp.control.estimation.meters import MeterCollector
@@ -40,7 +41,14 @@ from cellvpp.protocol.messages import (
     RoleMessage,
     Shares,
 )
-from cellvpp.protocol.requests import ConfirmDisconnection, GetCell, GetHome, ListAnomalies, Refusal
+from cellvpp.protocol.requests import (
+    ConfirmDisconnection,
+    GetCell,
+    GetHome,
+    ListAnomalies,
+    ListUnresponsive,
+    Refusal,
+)
 
 
 class CellHead:
@@ -130,6 +138,12 @@ class CellHead:
                 respond(list_anomalies(monitor, self.model.grid, request, now_s))
             case ConfirmDisconnection(home):
                 self._confirm_disconnection(home, respond)
+            case ListUnresponsive() as query:
+                devices, topology = (
+                    self.envelopes.offering.compliance.unresponsive,
+                    self.context.topology,
+                )
+                respond(list_unresponsive(self.model, devices, query, len(topology.shards)))
 
     def handle_new_parent(self) -> None:
         self.envelopes.resend_summary()

@@ -18,12 +18,14 @@ from cellvpp.protocol.requests import (
     GetFeeder,
     GetHome,
     ListAnomalies,
+    ListUnresponsive,
     PostTarget,
     Refusal,
     Request,
     Response,
     WriteRequest,
 )
+from cellvpp.protocol.unresponsive import CURSOR_SHARD_STRIDE
 
 
 @dataclass
@@ -118,6 +120,10 @@ def _find_group(topology: Topology, request: Request) -> int | Refusal:
             axis = "feeders"
         case ListAnomalies(shard=shard_id):
             return topology.shards[shard_id].cell_group
+        case ListUnresponsive(cursor=cursor):
+            if cursor >= len(topology.shards) * CURSOR_SHARD_STRIDE:
+                return Refusal("not_found", f"cursor {cursor} is beyond the last page")
+            return topology.shards[cursor // CURSOR_SHARD_STRIDE].cell_group
         case GetCell(index):
             axis = "cells"
         case GetHome(index) | ConfirmDisconnection(index):

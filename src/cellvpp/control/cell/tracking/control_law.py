@@ -17,10 +17,10 @@ from cellvpp.market.offers import DOWN, UP
 _HORIZON_FRACTIONS: Final = np.array([0.7, 0.9, 0.5])
 _SHARE_WINDOW_S: Final = 120.0
 # Feedback is bounded by this fraction of the largest share in the window, plus a power per home.
-_MAX_FEEDBACK_FRACTION: Final = 0.5
+_MAX_FEEDBACK_FRACTION: Final = 0.35
 _MAX_FEEDBACK_HOME_W: Final = 20.0
 # Charging headroom covers the share's mean movement in this many horizons of solar.
-_HEADROOM_HORIZON_COUNT: Final = 4.0
+_HEADROOM_HORIZON_COUNT: Final = 2.5
 _MAX_HEADROOM_FRACTION: Final = 0.03  # of the solar power on offer
 _PROBE_FRACTION: Final = 0.05  # of the batteries' upward offer, which covers the probe
 

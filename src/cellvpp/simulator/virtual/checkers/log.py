@@ -1,13 +1,19 @@
 """P3: a share is on a majority of disks before it reaches a home, and no replica ever loses it."""
 
+from typing import Final
+
 from cellvpp.audit.replica_logs import parse_replica_logs
+from cellvpp.codec import create_decoder
 from cellvpp.control.cell.state import CellState
 from cellvpp.errors import SafetyError
 from cellvpp.model.topology import Shard
+from cellvpp.protocol.entries import AcceptedRevision, AcceptedShares, CellEntry
 from cellvpp.protocol.gateway_frames import Setpoints
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.network import Packet
 from cellvpp.simulator.virtual.node import VirtualNode
+
+_ENTRY_DECODER: Final = create_decoder(CellEntry)
 
 
 class LogChecker:
@@ -21,6 +27,7 @@ class LogChecker:
         self._durable_sequence = 0
         cluster.environment.step_observers.append(self._check_history)
         cluster.network.add_observer(Setpoints, self._check_disks)
+        cluster.network.add_observer(Setpoints, self._check_revision)
 
     def _check_history(self, address: int, _output: object) -> None:
         state = self._cluster.get_replicated_state(address, self._group)
@@ -47,6 +54,33 @@ class LogChecker:
                 f"while it was on {copy_count} disks"
             )
         self._durable_sequence = sequence
+
+    def _check_revision(self, packet: Packet) -> None:
+        frame, cluster = packet.message, self._cluster
+        if frame.shard != self._shard_id or not frame.revision:
+            return
+        key = frame.lease_id.sequence, frame.revision
+        copy_count = sum(self._could_have_logged_revision(node, key) for node in cluster.nodes)
+        if copy_count <= cluster.scenario.cluster.replicas // 2:
+            raise SafetyError(
+                f"P3: group {self._group} sent (sequence, revision) = {key} to homes "
+                f"while it was on {copy_count} disks"
+            )
+
+    def _could_have_logged_revision(self, node: VirtualNode, key: tuple[int, int]) -> bool:
+        """A snapshot that includes the dispatch may have replaced its revisions."""
+        stored = node.read_durable_state().groups.get(self._group)
+        entries = (
+            [_ENTRY_DECODER.decode(data) for *_, data in stored.list_commands()] if stored else []
+        )
+        keys = {
+            (entry.sequence, getattr(entry, "revision", 0))
+            for entry in entries
+            if isinstance(entry, AcceptedShares | AcceptedRevision)
+        }
+        if (key[0], 0) in keys and not node.has_lost_disk:
+            return key in keys
+        return self._could_have_logged(node, key[0])
 
     def _could_have_logged(self, node: VirtualNode, sequence: int) -> bool:
         """A disk that the run has damaged may have held the share when it was accepted."""

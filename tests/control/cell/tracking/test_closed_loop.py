@@ -1,0 +1,131 @@
+"""The closed loop on 3,000 homes in one shard, where 1 kW stands for 1 MW at Ruvela's size."""
+
+import numpy as np
+import pytest
+
+from cellvpp.arrays import BATTERY, SOLAR
+from cellvpp.audit.false_report import check_reports
+from cellvpp.audit.true_power import list_true_intervals
+from cellvpp.grid.spec import GridSpec
+from cellvpp.protocol.gateway_frames import Setpoints
+from cellvpp.protocol.requests import ListUnresponsive
+from cellvpp.protocol.unresponsive import UnresponsivePage
+from cellvpp.simulator.field_events import CloudEdge, FieldLink, MeterFault, UnresponsiveDevices
+from cellvpp.simulator.field_settings import FieldSettings
+from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.targets import DeskTable, Target
+from cellvpp.simulator.virtual.checkers.log import LogChecker
+from cellvpp.simulator.virtual.cluster import VirtualCluster
+from cellvpp.simulator.virtual.run import VirtualRun
+
+HELD_TARGET = (Target(0, -1.2),)  # more than batteries and chargers offer
+
+
+def start_run(duration_s, targets=HELD_TARGET, events=(), model="realistic", **field):
+    scenario = Scenario(
+        seed=11,
+        duration_s=duration_s,
+        grid=GridSpec(homes=3000, cells=15, feeders=3),
+        field=FieldSettings(model, battery_state_of_charge=0.6, **field),
+        desk=DeskTable(targets=targets),
+        events=list(events),
+    )
+    return VirtualRun(VirtualCluster(scenario, shard_count=1))
+
+
+def get_cell_head(run):
+    (head,) = run.cluster.list_heads(run.cluster.topology.shards[0].cell_group)
+    return head
+
+
+def compute_errors_kw(records, from_s):
+    intervals = list_true_intervals(records)[from_s // 4 :]
+    return np.array([abs(item.tracking.true_w - item.target_w) for item in intervals]) / 1000
+
+
+@pytest.mark.parametrize(("factor", "settling_s"), [(0.5, 12), (1, 12), (2, 24)])
+def test_step_settles_and_stays_settled(factor, settling_s):
+    records = start_run(120, (Target(60, -0.8),), response_time_factor=factor).play_to_end()
+    assert compute_errors_kw(records, from_s=60 + settling_s - 4).max() < 50
+    assert list(check_reports(records)) == []
+
+
+@pytest.mark.parametrize(
+    ("event", "recovery_s"),
+    [
+        (UnresponsiveDevices(at_s=60, fraction=0.3), 40),
+        (MeterFault(at_s=60), 0),
+        (MeterFault(at_s=60, factor=0.5), 0),
+    ],
+    ids=["unresponsive", "frozen", "halved"],
+)
+def test_field_fault_leaves_the_target_held(event, recovery_s):
+    records = start_run(128, events=[event]).play_to_end()
+    assert compute_errors_kw(records, from_s=60 + recovery_s).max() < 50
+
+
+def test_infeasible_target_causes_no_windup():
+    records = start_run(100, (Target(0, 50), Target(60, 0.3))).play_to_end()
+    assert compute_errors_kw(records, from_s=72).max() < 40
+
+
+def test_corrections_hold_an_absolute_target_under_cloud_and_are_logged_first():
+    cloud = CloudEdge(at_s=40, solar_systems=400)
+    run = start_run(88, (Target(0, net_export_mw=7.0),), [cloud])
+    LogChecker(run.cluster, run.cluster.topology.shards[0])
+    revisions = []
+    run.cluster.network.add_observer(
+        Setpoints, lambda item: revisions.append(item.message.revision)
+    )
+    assert compute_errors_kw(run.play_to_end(), from_s=40).mean() < 60
+    assert max(revisions) >= 3
+
+
+def test_new_cell_head_continues_with_the_learnt_state():
+    run = start_run(100)
+    run.cluster.run_for(61)
+    old = get_cell_head(run)
+    run.cluster.kill_node(old.context.settings.node_id)
+    run.cluster.run_for(4)
+    new = get_cell_head(run)
+    old_model, new_model = (head.tracker.observer.model for head in (old, new))
+    assert new_model.compute_rise_times_s(0.5)[SOLAR] == pytest.approx(8.5, abs=1.5)
+    assert new_model.values == pytest.approx(old_model.values, abs=0.05)
+    old_count, new_count = (len(h.envelopes.offering.compliance.unresponsive) for h in (old, new))
+    assert new_count == pytest.approx(old_count, rel=0.1) and new_count > 200
+    assert compute_errors_kw(run.play_to_end(), from_s=60).max() < 40
+
+
+def test_unresponsive_devices_are_listed_tested_and_readmitted():
+    failure = UnresponsiveDevices(at_s=0, duration_s=100, fraction=0.2)
+    run = start_run(200, (Target(0, 0.8),), [failure], model="ideal")
+    cluster = run.cluster
+    cluster.run_for(98)
+    first = cluster.send_request(ListUnresponsive(10), UnresponsivePage)
+    rest = cluster.send_request(ListUnresponsive(1000, first.next_cursor), UnresponsivePage)
+    assert (len(first.devices), rest.next_cursor) == (10, None)
+    batteries = cluster.fleet.machine.simulations[0].homes.actuators._responses[BATTERY].devices
+    failed_homes = set(batteries.home[~batteries.is_responsive])
+    listed_homes = {device.home for device in first.devices + rest.devices}
+    assert listed_homes <= failed_homes and len(listed_homes) > 0.7 * len(failed_homes)
+    head, device = get_cell_head(run), first.devices[0]
+    assert (device.home_name, device.kind) == (
+        head.model.grid.get_home_name(device.home),
+        "battery",
+    )
+    offering = head.envelopes.offering
+    test_setpoints_w = offering.setpoints_w[offering.compliance.unresponsive]
+    assert np.count_nonzero(test_setpoints_w) < 0.15 * len(listed_homes)
+
+    assert compute_errors_kw(run.play_to_end(), from_s=60).max() < 16
+    assert len(offering.compliance.unresponsive) < len(listed_homes)
+
+
+def test_loop_opens_again_once_the_links_are_fast():
+    targets = (Target(0, -0.3), Target(32, 0.3), Target(44, -0.2))
+    run = start_run(48, targets, [FieldLink(at_s=2, duration_s=14, delay_s=2)], model="ideal")
+    run.cluster.run_for(14)
+    assert get_cell_head(run).tracker.is_closed_loop
+    report = run.play_to_end().desk[-1].report
+    assert report.expected_range_mw == (-0.2, -0.2)
+    assert get_cell_head(run).state.tracking is None

@@ -1,0 +1,26 @@
+import numpy as np
+import pytest
+
+from cellvpp.control.cell.tracking.control_law import ControlLaw
+from cellvpp.control.estimation.observer import PlantObserver
+from cellvpp.control.estimation.readings import ShardReading
+
+HOME_COUNT, SHARE_W = 1000, 100_000
+STEADY_BOUND_W, MAX_OVERDRIVE = 2.25 * SHARE_W + 34 * HOME_COUNT, 1 / 0.7
+AVAILABLE_W = np.array([[10**7, 0, 0], [10**7, 0, 0]])
+
+
+@pytest.mark.parametrize("meter_gain", [0, -1])
+def test_undetected_meter_fault_has_a_bounded_effect(meter_gain):
+    observer = PlantObserver(np.array([False]))
+    law, zeros = ControlLaw(observer, HOME_COUNT), np.zeros(1)
+    for now_s in range(200):
+        law.record_share(SHARE_W, now_s)
+        band_w = law.compute_commands_w(SHARE_W, AVAILABLE_W, now_s, now_s + 4)[None]
+        assert abs(band_w.sum()) <= STEADY_BOUND_W * (MAX_OVERDRIVE if now_s < 150 else 1.01)
+        observer.commands.record_command(band_w, now_s)
+        change_w = meter_gain * band_w
+        reading = ShardReading(
+            now_s + 1, change_w.sum(axis=1), zeros, zeros + HOME_COUNT, zeros, change_w, change_w
+        )
+        observer.record_reading(reading, np.array([True]), 0.0, HOME_COUNT)
