@@ -4,12 +4,13 @@ import pytest
 from msgspec.structs import replace
 
 from cellvpp.model.topology import DISPATCHER_GROUP
+from cellvpp.protocol.forecast import FALLBACK
 from cellvpp.protocol.gateway_frames import Envelopes
-from cellvpp.protocol.messages import Summary
+from cellvpp.protocol.messages import ESTIMATE, Outcome, Summary
 from cellvpp.protocol.requests import GetReport
 from cellvpp.protocol.views import Report
 from cellvpp.simulator.field_events import CloudEdge, CutCells, FieldLink
-from tests.control.support import restart_every_node, start_cluster
+from tests.control.support import hold_messages, restart_every_node, start_cluster
 
 LOAD_NOISE_MW = 0.06
 
@@ -176,3 +177,16 @@ def test_cells_hold_homes_whose_return_the_plan_did_not_know_of():
     cluster.run_for(0.1)
     assert report.unconfirmed_mw < report.fallback_mw - 0.1
     assert measure_change_mw(cluster) == pytest.approx(-2.0, abs=0.03)
+
+
+def test_open_report_moves_the_fallback_of_returned_homes_to_their_setpoints():
+    cluster = start_cluster([CutCells(at_s=0, duration_s=20, cells=3)])
+    cluster.run_for(21.5)
+    stale_report = cluster.post_target(-2.0)
+    outcomes = hold_messages(cluster, Outcome)
+    cluster.post_target(-2.0)
+    fallbacks_w = {
+        item.message.shard: item.message.power_w[:, ESTIMATE][:, FALLBACK].sum()
+        for item in outcomes
+    }
+    assert stale_report.fallback_mw + 0.1 < sum(fallbacks_w.values()) / 1e6

@@ -6,7 +6,6 @@ from cellvpp.control.estimation.observer import PlantObserver
 from cellvpp.control.estimation.readings import ShardReading
 
 HOME_COUNT, SHARE_W = 1000, 100_000
-STEADY_BOUND_W, MAX_OVERDRIVE = 2.25 * SHARE_W + 34 * HOME_COUNT, 1 / 0.7
 AVAILABLE_W = np.array([[10**7, 0, 0], [10**7, 0, 0]])
 
 
@@ -17,7 +16,7 @@ def test_undetected_meter_fault_has_a_bounded_effect(meter_gain):
     for now_s in range(200):
         law.record_share(SHARE_W, now_s)
         band_w = law.compute_commands_w(SHARE_W, AVAILABLE_W, now_s, now_s + 4)[None]
-        assert abs(band_w.sum()) <= STEADY_BOUND_W * (MAX_OVERDRIVE if now_s < 150 else 1.01)
+        assert abs(band_w.sum()) <= 2 * SHARE_W + 20 * HOME_COUNT
         observer.commands.record_command(band_w, now_s)
         change_w = meter_gain * band_w
         reading = ShardReading(

@@ -19,6 +19,7 @@ _SHARE_WINDOW_S: Final = 120.0
 # Feedback is bounded by this fraction of the largest share in the window, plus a power per home.
 _MAX_FEEDBACK_FRACTION: Final = 0.35
 _MAX_FEEDBACK_HOME_W: Final = 20.0
+_MAX_COMMAND_RATIO: Final = 2.0  # of one kind's command to that share, whatever the meters say
 # Charging headroom covers the share's mean movement in this many horizons of solar.
 _HEADROOM_HORIZON_COUNT: Final = 2.5
 _MAX_HEADROOM_FRACTION: Final = 0.03  # of the solar power on offer
@@ -45,6 +46,7 @@ class ControlLaw:
         horizons_s = observer.model.compute_rise_times_s(_HORIZON_FRACTIONS)
         goal_w = share_w - self._compute_feedback_w(share_w, now_s)
         headroom_w = self._compute_headroom_w(horizons_s, available_w)
+        probe_w = self._compute_probe_w(available_w)
         goals_w = _split_goal(goal_w, available_w * observer.model.gains, headroom_w)
         horizons_s = np.maximum(horizons_s, due_s - now_s)
         fractions = observer.model.compute_fractions(horizons_s)  # (horizons, kinds)
@@ -56,7 +58,7 @@ class ControlLaw:
             predicted_w += fractions[kind] * (commands_w - previous_w)
             if kind == BATTERY:
                 error_w = goal_w - predicted_w.sum()
-            elif goals_w[SOLAR] < (probe_w := self._compute_probe_w(available_w)):
+            elif goals_w[SOLAR] < probe_w:
                 error_w = (goals_w - predicted_w)[[EV_CHARGER, SOLAR]].sum()
             else:
                 error_w = probe_w - predicted_w[SOLAR]
@@ -64,16 +66,21 @@ class ControlLaw:
             commands_w[kind] = np.clip(
                 previous_w[kind] + step_w, -available_w[DOWN, kind], available_w[UP, kind]
             )
-        return commands_w
+        bound_w = _MAX_COMMAND_RATIO * (self._find_largest_share_w(share_w) + headroom_w - probe_w)
+        bound_w += _MAX_FEEDBACK_HOME_W * self._home_count
+        return commands_w.clip(-bound_w, bound_w)
+
+    def _find_largest_share_w(self, share_w: float) -> float:
+        return max([abs(share_w), *(abs(recent_w) for _, recent_w in self.recent_shares)])
 
     def _compute_probe_w(self, available_w: Int64Array) -> float:
         """Curtail a little solar until its response is known, so that the first step is met."""
         is_unknown = not self._observer.model.is_learnt(SOLAR)
-        return float(-_PROBE_FRACTION * available_w[UP, BATTERY] * is_unknown)
+        probe_w = min(_PROBE_FRACTION * available_w[UP, BATTERY], available_w[DOWN, SOLAR])
+        return float(-probe_w * is_unknown)
 
     def _compute_feedback_w(self, share_w: float, now_s: float) -> float:
-        largest_w = max((abs(recent_w) for _, recent_w in self.recent_shares), default=0)
-        bound_w = _MAX_FEEDBACK_FRACTION * max(largest_w, abs(share_w))
+        bound_w = _MAX_FEEDBACK_FRACTION * self._find_largest_share_w(share_w)
         bound_w += _MAX_FEEDBACK_HOME_W * self._home_count
         return min(max(self._observer.compute_residual_w(now_s), -bound_w), bound_w)
 
