@@ -27,6 +27,7 @@ from cellvpp.api.routes import (
     model,
     monitoring,
     operations,
+    rankings,
     unresponsive,
 )
 from cellvpp.api.schemas import ErrorBody
@@ -38,6 +39,7 @@ ENDPOINTS: Final = (
     *dispatches.ENDPOINTS,
     *monitoring.ENDPOINTS,
     *grid.ENDPOINTS,
+    *rankings.ENDPOINTS,
     *operations.ENDPOINTS,
     *model.ENDPOINTS,
     *limits.ENDPOINTS,

@@ -39,6 +39,7 @@ def format_csv_rows(reports: Iterable[Report]) -> str:
         range_mw = report.expected_range_mw or (None, None)
         fields["expected_low_mw"], fields["expected_high_mw"] = range_mw
         fields["request_id"] = escape_formula(report.request_id)
+        fields["client_id"] = escape_formula(report.client_id or "")
         fields["affected_feeders"] = " ".join(map(str, report.affected_feeders))
         writer.writerow([fields[name] for name in COLUMNS])
     return output.getvalue()

@@ -5,8 +5,10 @@ from typing import Literal
 
 import msgspec
 
+from cellvpp.grid.ids import Axis
 from cellvpp.protocol.limits import OperatorLimit
 from cellvpp.protocol.model_change import ChangeOptions
+from cellvpp.protocol.rankings import Criterion
 
 
 class BaseRequest(msgspec.Struct, frozen=True, tag=True):
@@ -99,6 +101,15 @@ class ConfirmDisconnection(BaseRequest, frozen=True):
     id: int
 
 
+class RankElements(BaseRequest, frozen=True):
+    """Answered by the `Ranking` of one shard."""
+
+    shard: int
+    axis: Axis
+    criterion: Criterion
+    limit: int
+
+
 class DrainNode(BaseRequest, frozen=True):
     """Moves a node's heads and replicas away, or lets them return. Answered by a `Status`."""
 
@@ -163,7 +174,7 @@ WriteRequest = (
     | DeleteLimit
 )
 # A derate starts with `GetFeeder`, which therefore does not queue behind these.
-BackgroundRead = ListFeeders | ListUnresponsive | ListAnomalies | GetCell | GetHome
+BackgroundRead = ListFeeders | ListUnresponsive | ListAnomalies | GetCell | GetHome | RankElements
 OperatorRequest = DrainNode | RecoverGroups
 HeadRequest = (
     PostTarget
@@ -178,6 +189,7 @@ HeadRequest = (
     | ListAnomalies
     | ConfirmDisconnection
     | ListUnresponsive
+    | RankElements
     | ModelRequest
     | LimitRequest
 )

@@ -46,6 +46,7 @@ class Report(View, frozen=True):
     confirmed_mw: float | None = None  # the sum of the homes' acknowledgements
     expected_mw: float | None = None  # the estimated change of all homes at the interval's end
     expected_range_mw: tuple[float, float] | None = None
+    client_id: str | None = None  # of the request
 
 
 class ReportPage(View, frozen=True):
@@ -186,6 +187,8 @@ class HomeView(View, frozen=True):
     voltage_pu: float | None
     path_resistance_ohm: float  # from the cell's terminal: the x axis of a voltage profile
     load_w: int
+    net_export_w: int | None  # measured, or else derived from its envelope and setpoints
+    curtailed_w: int | None  # solar power, by any cause
     envelope: EnvelopeView
     default: EnvelopeView  # the largest that it may have stored
     lease: LeaseView | None

@@ -1,7 +1,10 @@
+from collections import defaultdict
+
 import pytest
 from msgspec.structs import replace
 
-from cellvpp.protocol.requests import GetCell, GetHome
+from cellvpp.protocol.rankings import SORT_KEYS, Ranking
+from cellvpp.protocol.requests import GetCell, GetHome, RankElements
 from cellvpp.protocol.views import CellView, HomeView
 from tests.control.support import start_cluster
 
@@ -24,3 +27,28 @@ def test_cell_inside_a_shard_agrees_with_its_homes_and_has_only_its_own_alarms()
     head.telemetry.voltage_mpu[shard.homes.index(home.id)] = 1200
     alarms = [cluster.send_request(GetCell(index), CellView).alarms for index in shard.cells[:2]]
     assert alarms == [[], ["voltage is above the limit"]]
+
+
+@pytest.mark.parametrize("criterion", ["high_voltage", "low_voltage", "curtailment"])
+def test_rankings_agree_with_the_views_of_all_homes(criterion):
+    cluster = start_cluster()
+    cluster.post_target(-1000)
+    shard = cluster.topology.shards[-1]
+    homes = [
+        home for cell in shard.cells for home in cluster.send_request(GetCell(cell), CellView).homes
+    ]
+    field, sign = SORT_KEYS[criterion]
+    home_field, combine = {
+        "high_voltage": ("voltage_pu", max),
+        "low_voltage": ("voltage_pu", min),
+        "curtailment": ("curtailed_w", sum),
+    }[criterion]
+    for axis, id_field in {"homes": "id", "cells": "cell", "feeders": "feeder"}.items():
+        members = defaultdict(list)
+        for home in homes:
+            members[getattr(home, id_field)].append(getattr(home, home_field))
+        expected = sorted(filter(None, map(combine, members.values())), reverse=sign < 0)
+        ranking = cluster.send_request(RankElements(shard.id, axis, criterion, 5), Ranking)
+        assert ranking.element_count == len(expected) > 0
+        assert [getattr(element, field) for element in ranking.elements] == expected[:5]
+        assert [combine(members[element.id]) for element in ranking.elements] == expected[:5]

@@ -32,6 +32,9 @@ async def start_simulation_event(call: Call[Input, SimulationEvent]) -> Response
     """Start a cloud, kill a head or cut cells off. Outside a simulation this is a 404."""
     if call.services.inject_event is None:
         raise ApiError("not_found", "this cluster is not a simulation")
+    states = {node.state for node in call.services.backend.get_status().nodes}
+    if call.body.kind == "kill_head" and states & {"down", "catching_up"}:
+        raise ApiError("conflict", "a node is down or catching up; wait until it is up again")
     description = await call.services.inject_event(call.body.kind)
     return create_json_response(Acknowledgement(description))
 

@@ -47,6 +47,7 @@ from cellvpp.protocol.requests import (
     GetHome,
     ListAnomalies,
     ListUnresponsive,
+    RankElements,
     Refusal,
 )
 
@@ -86,7 +87,7 @@ class CellHead:
             self.tracker,
         )
         self._inspector = CellInspector(
-            context, model, self.telemetry, self.envelopes, self.dispatch
+            context, model, self.telemetry, self.envelopes, self.dispatch, self._history
         )
         self._meters = MeterCollector(
             context, len(self.telemetry.gateways), context.timing.retry_s, self._send_metering
@@ -129,6 +130,8 @@ class CellHead:
 
     def handle_call(self, call: Call, respond: Respond) -> None:
         match call.request:
+            case RankElements() as request:
+                respond(self._inspector.describe_ranking(request))
             case GetCell(cell):
                 respond(self._inspector.describe_cell(self.model.shard.cells.index(cell)))
             case GetHome(home):

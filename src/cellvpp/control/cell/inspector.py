@@ -1,11 +1,23 @@
 """Describes a cell or a home to users. Indices are local to the shard unless they are ids."""
 
+from typing import Final
+
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, KIND_COUNT, UNKNOWN, Float64Array, Int32Array
+from cellvpp.arrays import (
+    EXPORT,
+    IMPORT,
+    KIND_COUNT,
+    UNKNOWN,
+    Float32Array,
+    Float64Array,
+    Int32Array,
+)
 from cellvpp.control.cell.dispatch_loop import ActiveDispatch, DispatchLoop
 from cellvpp.control.cell.envelope_loop import EnvelopeLoop
 from cellvpp.control.cell.health import assess_cells
+from cellvpp.control.cell.history.recorder import HistoryRecorder
+from cellvpp.control.cell.ranking import rank_elements
 from cellvpp.control.cell.register_views import describe_register, list_bus_names, list_phase_labels
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.formatting import describe_grant
@@ -16,7 +28,17 @@ from cellvpp.leases.horizons import Horizon
 from cellvpp.leases.terms import LeaseId
 from cellvpp.market.offers import BAND_NAMES
 from cellvpp.protocol.gateway_frames import LEASED, NO_ANSWER, OFFLINE
+from cellvpp.protocol.history import Column
+from cellvpp.protocol.rankings import Ranking
+from cellvpp.protocol.requests import RankElements
 from cellvpp.protocol.views import CellView, EnvelopeView, HomeView, LeaseView
+
+# By (is_online, is_leased). Only a home with both has a constraint of the network.
+_FALLBACK_CONSTRAINTS: Final = {
+    (True, False): "no lease: the default applies",
+    (False, False): "unreachable: the default applies",
+    (False, True): "unreachable: the last lease may still apply",
+}
 
 
 class CellInspector:
@@ -29,6 +51,7 @@ class CellInspector:
         telemetry: TelemetryStore,
         envelopes: EnvelopeLoop,
         dispatch: DispatchLoop,
+        history: HistoryRecorder,
     ) -> None:
         self._context = context
         self._model = model
@@ -36,6 +59,7 @@ class CellInspector:
         self._envelopes = envelopes
         self._issuer = envelopes.issuer
         self._dispatch = dispatch
+        self._history = history
 
     def describe_cell(self, cell: int) -> CellView:
         context, grants, ledger = self._context, self._issuer.grants, self._issuer.ledger
@@ -72,6 +96,14 @@ class CellInspector:
         cell = int(np.searchsorted(self._telemetry.table.home_start, home, side="right")) - 1
         return self._describe_homes(cell, slice(home, home + 1))[0]
 
+    def describe_ranking(self, request: RankElements) -> Ranking:
+        grid = self._model.grid
+        return rank_elements(grid, self._sample_homes(range(grid.cell_count)), request)
+
+    def _sample_homes(self, cells: range) -> Float32Array:
+        is_in_force = self._get_active_dispatch() is not None
+        return self._history.sample_homes(self._envelopes.offering.setpoints_w * is_in_force, cells)
+
     def _describe_homes(self, cell: int, homes: slice) -> list[HomeView]:
         """Convert whole columns first, because indexing an array for each home is much slower."""
         model, telemetry, issuer = self._model, self._telemetry, self._issuer
@@ -83,16 +115,26 @@ class CellInspector:
         feeder_id, feeder_name = grid.ids.feeders[feeder], grid.get_feeder_name(feeder)
         buses, phases = list_bus_names(grid, cell, homes), list_phase_labels(grid.lv, homes)
         registers = describe_register(model.register, homes)
-        expiries_s = issuer.expiry_s[homes].tolist()
+        is_offline = telemetry.status[homes] == OFFLINE
+        last_expiry_s = np.where(
+            is_offline,
+            self._envelopes.estimator.get_lease_expiries_s(homes),
+            issuer.expiry_s[homes],
+        )
+        expiries_s = last_expiry_s.tolist()
         leases = {
             expiry_s: self._describe_lease(issuer.ledger.lease_id, expiry_s)
             for expiry_s in set(expiries_s)
         }
-        is_leased = [False] * len(ids)
+        may_hold_lease = is_offline
         if issuer.is_leased is not None:
-            is_live = issuer.is_leased[homes] & (issuer.expiry_s[homes] > self._context.now_s)
-            is_leased = (is_live & (telemetry.status[homes] == LEASED)).tolist()
-        is_online = (telemetry.status[homes] != OFFLINE).tolist()
+            is_confirmed = issuer.is_leased[homes] & (telemetry.status[homes] == LEASED)
+            may_hold_lease = is_offline | is_confirmed
+        is_leased = (may_hold_lease & (last_expiry_s > self._context.now_s)).tolist()
+        is_online = (~is_offline).tolist()
+        sample = self._sample_homes(range(cell, cell + 1))[homes].astype(np.int64)
+        net_export_w = sample[:, Column.NET_EXPORT_WH].tolist()
+        curtailed_w = sample[:, Column.CURTAILED_NETWORK_WH :].sum(axis=1).tolist()
         voltage_pu = (telemetry.voltage_mpu[homes] / 1000).tolist()
         has_voltage = (telemetry.voltage_mpu[homes] != UNKNOWN).tolist()
         load_w = telemetry.load_w[homes].tolist()
@@ -102,7 +144,9 @@ class CellInspector:
         path_ohm = _sum_path_resistance(model.grid.lv, cell, nominal_v)
         resistance_ohm = path_ohm[model.grid.lv.connection_bus[homes]].round(5).tolist()
         defaults = _describe_envelopes(issuer.ledger.default_charges[:, homes])
-        envelopes = _describe_envelopes(issuer.ledger.limits[:, homes])
+        charges_w = issuer.ledger.compute_charges(self._context.now_s, homes)
+        limits_w = np.where(is_offline, charges_w, issuer.ledger.limits[:, homes])
+        envelopes = _describe_envelopes(limits_w)
         constraints = self._list_constraints(cell, homes)
         setpoints_w, confirmed_w = self._list_setpoints(cell, homes), self._list_confirmed_w(homes)
         return [
@@ -120,10 +164,14 @@ class CellInspector:
                 voltage_pu=voltage_pu[index] if is_online[index] and has_voltage[index] else None,
                 path_resistance_ohm=resistance_ohm[index],
                 load_w=load_w[index],
+                net_export_w=net_export_w[index] if is_online[index] else None,
+                curtailed_w=curtailed_w[index] if is_online[index] else None,
                 envelope=envelopes[index] if is_leased[index] else defaults[index],
                 default=defaults[index],
                 lease=leases[expiries_s[index]] if is_leased[index] else None,
-                binding_constraint=constraints[index],
+                binding_constraint=_FALLBACK_CONSTRAINTS.get(
+                    (is_online[index], is_leased[index]), constraints[index]
+                ),
                 setpoints_w=setpoints_w[index],
                 confirmed_w=None if confirmed_w[index] == NO_ANSWER else confirmed_w[index],
             )

@@ -42,6 +42,7 @@ def build_report(
     return Report(
         sequence=plan.sequence,
         request_id=request.request_id,
+        client_id=request.client_id,
         issued_at=request.issued_at,
         valid_for_s=context.timing.target_validity_s,
         target_mw=convert_to_mega(plan.target_w),

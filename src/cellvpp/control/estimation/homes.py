@@ -87,6 +87,10 @@ class HomeEstimator:
         # an absolute target, it also undoes what new envelopes have done to the baseline.
         self.share_correction_w = np.zeros(cell_count, np.int64)
 
+    def get_lease_expiries_s(self, homes: slice) -> Float64Array:
+        """Return the expiry of the last lease that each of `homes` was sent."""
+        return self._holders.sent_lease_expiry_s[homes]
+
     def record_round(self, state: RoundState, totals: Int64Array, now_s: float) -> None:
         """Update the forecast, and add the unreachable homes to the cells' offer `totals`."""
         self._store_answers()

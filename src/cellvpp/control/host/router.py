@@ -20,6 +20,7 @@ from cellvpp.protocol.requests import (
     ListAnomalies,
     ListUnresponsive,
     PostTarget,
+    RankElements,
     Refusal,
     Request,
     Response,
@@ -128,6 +129,8 @@ def _find_group(topology: Topology, request: Request) -> int | Refusal:
             axis = "cells"
         case GetHome(index) | ConfirmDisconnection(index):
             axis = "homes"
+        case RankElements(shard_id):
+            return topology.shards[shard_id].cell_group
         case _:
             return DISPATCHER_GROUP
     if shard := topology.find_shard(axis, index):

@@ -1,9 +1,11 @@
 """Events that a user starts from the console. A node passes each to the launcher as a file."""
 
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Final
 
+from cellvpp.api.errors import ApiError
 from cellvpp.api.schemas import SimulationEventKind
 from cellvpp.arrays import SOLAR
 from cellvpp.grid.model import Layout
@@ -12,6 +14,7 @@ from cellvpp.simulator.node_events import KillNode
 from cellvpp.simulator.scenario import ScenarioEvent
 
 _SUFFIX: Final = ".event"
+_MIN_KILL_INTERVAL_S: Final = 15  # after that, the status shows the killed node as down
 _DESCRIPTIONS: Final[dict[SimulationEventKind, str]] = {
     "start_cloud": "A cloud covers a sixth of the solar systems in 30 s, and clears after 60 s.",
     "kill_head": "The node that heads the most cells is killed, and restarts after 20 s.",
@@ -21,6 +24,11 @@ _DESCRIPTIONS: Final[dict[SimulationEventKind, str]] = {
 
 async def request_event(data_directory: Path, kind: SimulationEventKind) -> str:
     """The API's `EventInjector`, once `data_directory` is bound. Pending duplicates coalesce."""
+    if kind == "kill_head":
+        marker = data_directory / "kill_head.last"
+        if marker.exists() and abs(time.time() - marker.stat().st_mtime) < _MIN_KILL_INTERVAL_S:
+            raise ApiError("conflict", "a node has just been killed; wait until it is up again")
+        marker.touch()
     (data_directory / f"{kind}{_SUFFIX}").touch()
     return _DESCRIPTIONS[kind]
 

@@ -7,7 +7,7 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import Float32Array, Int32Array
+from cellvpp.arrays import KIND_COUNT, Float32Array, Int32Array
 from cellvpp.control.cell.envelope_loop import EnvelopeLoop
 from cellvpp.control.cell.history.rows import aggregate_rows, convert_sums, round_rows
 from cellvpp.control.cell.history.sampling import Sample, add_sample
@@ -52,6 +52,16 @@ class HistoryRecorder:
         since_s = max(since_s, now_s - now_s % PERIOD_S)
         add_sample(table, sample, max(now_s - since_s, 0.0), self._sums)
         self._sampled_until_s = now_s
+
+    def sample_homes(self, setpoints_w: Int32Array, cells: range) -> Float32Array:
+        """Return the sums of one second, whose energies equal watts. Only `cells` are filled."""
+        table, sums = self._telemetry.table, np.zeros(self._sums.shape, np.float32)
+        table = table._replace(
+            home_start=table.home_start[cells.start : cells.stop + 1],
+            band_start=table.band_start[cells.start * KIND_COUNT : cells.stop * KIND_COUNT + 1],
+        )
+        add_sample(table, self._create_sample(setpoints_w), 1.0, sums)
+        return sums
 
     def _create_sample(self, setpoints_w: Int32Array) -> Sample:
         telemetry, envelopes = self._telemetry, self._envelopes

@@ -1,0 +1,39 @@
+"""The route that merges every shard's ranking."""
+
+from typing import Annotated, Final
+
+import msgspec
+from starlette.responses import Response
+
+from cellvpp.api.endpoint import Call, Endpoint, create_json_response
+from cellvpp.api.schemas import Input
+from cellvpp.api.shard_reads import read_all_shards
+from cellvpp.grid.ids import Axis
+from cellvpp.protocol.rankings import MAX_RANKING_LENGTH, SORT_KEYS, Criterion, Ranking
+from cellvpp.protocol.requests import RankElements
+
+
+class RankingParameters(Input, frozen=True):
+    axis: Axis
+    by: Criterion
+    limit: Annotated[int, msgspec.Meta(ge=1, le=MAX_RANKING_LENGTH)] = 50
+
+
+async def get_ranking(call: Call[RankingParameters, None]) -> Response:
+    """Return the feeders, cells or homes that are now the worst by one criterion."""
+    axis, criterion, limit = msgspec.structs.astuple(call.parameters)
+    parts, unreported_count = await read_all_shards(
+        call, lambda shard: RankElements(shard, axis, criterion, limit), Ranking
+    )
+    field, sign = SORT_KEYS[criterion]
+    elements = [element for part in parts for element in part.elements]
+    elements.sort(key=lambda element: (sign * getattr(element, field), element.id))
+    ranking = Ranking(
+        element_count=sum(part.element_count for part in parts),
+        unreported_shard_count=unreported_count,
+        elements=elements[:limit],
+    )
+    return create_json_response(ranking)
+
+
+ENDPOINTS: Final = (Endpoint("GET", "/v1/rankings/{axis}", get_ranking, Ranking),)
