@@ -2,6 +2,7 @@
 
 const HEDGE_DELAY_MS = 1000;
 const REQUEST_TIMEOUT_MS = 5000;
+const DOWNLOAD_TIMEOUT_MS = 120_000;
 
 export class ApiError extends Error {
   constructor(status, { message, outcome_unknown }) {
@@ -32,14 +33,25 @@ export class ClusterApi {
     return this.#sendHedged(path, { headers: { "cache-control": "max-stale" } }, this.#urls);
   }
 
-  /** Post `body` and return the response. Only an idempotent request goes to several nodes. */
-  post(path, body, { isIdempotent }) {
-    const urls = isIdempotent ? this.#urls : this.#urls.slice(0, 1);
-    return this.#sendHedged(path, { method: "POST", body: JSON.stringify(body) }, urls);
+  /** Return the JSON at `path` from its head, bypassing the cache. */
+  getFresh(path) {
+    return this.#sendHedged(path, {}, this.#urls);
+  }
+
+  /** Post an idempotent request, which may reach several nodes. */
+  post(path, body) {
+    return this.#sendHedged(path, { method: "POST", body: JSON.stringify(body) }, this.#urls);
+  }
+
+  /** Send to one node with no retry, because a late duplicate could undo a newer command. */
+  sendOnce(method, path, body) {
+    return this.#sendHedged(path, { method, body: JSON.stringify(body) }, this.#urls.slice(0, 1));
   }
 
   async download(path) {
-    return (await this.#send(this.#urls[0] + path, {})).blob();
+    await this.get("/v1/status"); // selects a node that answers
+    const signal = AbortSignal.timeout(DOWNLOAD_TIMEOUT_MS);
+    return (await this.#send(this.#urls[0] + path, { signal })).blob();
   }
 
   async #send(url, options) {
@@ -59,7 +71,7 @@ export class ClusterApi {
         return { url, content: await response.json() };
       } catch (error) {
         // Another node may accept the token, or may already have taken a posted target.
-        const isFinal = options.body ? error.status === 409 : error.status !== 401;
+        const isFinal = options.method ? error.status === 409 : error.status !== 401;
         if (error.status < 500 && isFinal) return { url, refusal: error };
         throw error;
       }
@@ -79,7 +91,7 @@ export class ClusterApi {
     });
     const { url, content, refusal } = await Promise.any(attempts).catch(({ errors }) => ({
       url: urls[0],
-      refusal: combineFailures(errors, Boolean(options.body)),
+      refusal: combineFailures(errors, Boolean(options.method)),
     }));
     clearTimeout(timer);
     controller.abort();

@@ -2,6 +2,7 @@
 // that a report can inline it.
 
 const AXIS_FONT = "11px Inter, system-ui, sans-serif";
+const LEGEND_HEIGHT_PX = 26;
 const INTEGER_TICKS = { incrs: [1, 2, 5, 10, 20, 50, 100, 200, 500, 1000] };
 
 function getColor(name) {
@@ -12,7 +13,8 @@ function formatNumber(value) {
   return (value + 0).toLocaleString("en-US", { maximumSignificantDigits: 6 }).replace("-", "−");
 }
 
-function createSeries({ label, color, style = "line" }, unit) {
+/** A series with `isClipped` does not widen the y axis. */
+function createSeries({ label, color, style = "line", isClipped = false }, unit) {
   const stroke = getColor(color);
   const stepped = uPlot.paths.stepped({ align: 1 });
   const optionsByStyle = {
@@ -23,7 +25,8 @@ function createSeries({ label, color, style = "line" }, unit) {
     points: { paths: () => null, points: { show: true, size: 5, width: 0, fill: stroke } },
   };
   const value = (_, number) => (number == null ? "" : `${formatNumber(number)} ${unit}`);
-  return { label, stroke, value, points: { show: false }, ...optionsByStyle[style] };
+  const defaults = { label, stroke, value, auto: !isClipped, points: { show: false } };
+  return { ...defaults, ...optionsByStyle[style] };
 }
 
 function createAxis(formatTick, size) {
@@ -53,6 +56,20 @@ function drawMarkers(plot, markers) {
   context.restore();
 }
 
+function drawLimits(plot, limits) {
+  const { ctx: context, bbox: area } = plot;
+  context.save();
+  context.fillStyle = getColor("red");
+  for (const limit of limits) {
+    context.fillRect(area.left, plot.valToPos(limit, "y", true), area.width, devicePixelRatio);
+  }
+  context.restore();
+}
+
+function isZoomed({ data: [xValues], scales: { x } }) {
+  return x.min !== null && (x.min > xValues[0] || x.max < xValues.at(-1));
+}
+
 /**
  * Return `{element, setData}` for a chart that follows the width of its element.
  * Without `xUnit`, x values are Unix times in seconds; with an empty one, they are ids.
@@ -71,16 +88,25 @@ export function createChart({
   element.className = "chart";
   const isTimeAxis = xUnit === undefined;
   const isIdAxis = xUnit === "";
-  let smallestMaximum = 0;
-  const getRangeWithZero = (_, minimum, maximum) =>
-    uPlot.rangeNum(Math.min(minimum, 0), Math.max(maximum, smallestMaximum), 0.1, true);
-  const options = {
-    width: 300,
+  let plot = null;
+  let content = { columns: [[], ...series.map(() => [])], visibleValues: [], limits: [] };
+
+  function getXRange({ data: [xValues] }, minimum, maximum) {
+    if (xValues.length === 1) return [xValues[0] - 0.5, xValues[0] + 0.5];
+    return isIdAxis ? [minimum - 0.5, maximum + 0.5] : [minimum, maximum];
+  }
+
+  function getYRange(_, minimum, maximum) {
+    const values = [minimum, maximum, ...content.visibleValues, ...content.limits];
+    const known = [...values, unit === "pu" ? null : 0].filter(Number.isFinite);
+    if (known.length === 0) return [null, null];
+    return uPlot.rangeNum(Math.min(...known), Math.max(...known), 0.1, true);
+  }
+
+  const createOptions = () => ({
+    width: element.clientWidth,
     height,
-    scales: {
-      x: { time: isTimeAxis, range: isIdAxis ? (_, low, high) => [low - 0.5, high + 0.5] : null },
-      y: unit === "pu" ? {} : { range: getRangeWithZero },
-    },
+    scales: { x: { time: isTimeAxis, range: getXRange }, y: { range: getYRange } },
     axes: [
       { ...createAxis(formatX, 30), space: 80, ...(isIdAxis && INTEGER_TICKS) },
       createAxis(createFormatter(unit), 78),
@@ -89,20 +115,31 @@ export function createChart({
       { label: xLabel, value: (_, x) => (x == null ? "" : formatX(x)) },
       ...series.map((definition) => createSeries(definition, unit)),
     ],
-    legend: { markers: { width: 0, fill: (plot, index) => plot.series[index].stroke() } },
-    hooks: { draw: [(plot) => drawMarkers(plot, markers)] },
-  };
-  const plot = new uPlot(options, [[], ...series.map(() => [])], element);
-  const observer = new ResizeObserver(() => {
-    if (element.isConnected) return plot.setSize({ width: element.clientWidth, height });
-    observer.disconnect();
-    plot.destroy();
+    legend: { markers: { width: 0, fill: (self, index) => self.series[index].stroke() } },
+    hooks: {
+      draw: [(self) => drawMarkers(self, markers), (self) => drawLimits(self, content.limits)],
+    },
   });
-  observer.observe(element);
-  /** Plot `columns`, x values first. The y axis reaches at least `axisMaximum`. */
-  function setData(columns, axisMaximum = 0) {
-    smallestMaximum = axisMaximum;
-    plot.setData(columns);
+
+  // A plot listens on the window, so it exists only while its element is in the document.
+  new ResizeObserver(() => {
+    if (element.isConnected) {
+      plot ??= new uPlot(createOptions(), content.columns, element);
+      plot.setSize({ width: element.clientWidth, height });
+    } else {
+      plot?.destroy();
+      plot = null;
+    }
+  }).observe(element.appendChild(document.createElement("div")));
+  element.style.minHeight = `${height + LEGEND_HEIGHT_PX}px`;
+
+  /** Plot `columns`, x values first, and keep the zoom. `limits` are horizontal lines. */
+  function setData(columns, { visibleValues = [], limits = [] } = {}) {
+    content = { columns, visibleValues, limits };
+    if (!plot) return;
+    const keepsZoom = isZoomed(plot);
+    plot.setData(columns, !keepsZoom);
+    if (keepsZoom) plot.redraw();
   }
   return { element, setData };
 }

@@ -2,8 +2,6 @@
 
 import { formatLabel } from "./format.js";
 
-const ROWS_PER_BATCH = 250; // laying out all rows of a 5,000-home cell takes 2 s
-
 export function createElement(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
   element.append(...children);
@@ -41,43 +39,25 @@ export function createTile(title, className = "") {
   };
 }
 
-/**
- * Return a table that adds rows as the user scrolls. `columns` maps each heading to a function
- * from an item to a cell's content.
- */
-export function createTable(columns) {
-  const createRow = (tag, contents) =>
-    createElement("tr", {}, ...contents.map((content) => createElement(tag, {}, content)));
-  const head = createElement("thead", {}, createRow("th", Object.keys(columns)));
-  const body = createElement("tbody", {});
-  const getContents = (item) => Object.values(columns).map((getContent) => getContent(item));
-  const table = createElement("table", {}, head, body);
-  const element = createElement("div", { className: "scroll", onscroll: extendRows }, table);
-  let items = [];
-  let rowLimit = ROWS_PER_BATCH;
-
-  function setItems(newItems) {
-    items = newItems;
-    while (body.rows.length > items.length) body.deleteRow(-1);
-    const rows = items.slice(0, rowLimit).map((item) => createRow("td", getContents(item)));
-    rows.forEach((row, index) => mergeRow(body, index, row));
-  }
-
-  function extendRows() {
-    const isNearEnd = element.scrollHeight - element.scrollTop < 2 * element.clientHeight;
-    if (!isNearEnd || rowLimit >= items.length) return;
-    rowLimit += ROWS_PER_BATCH;
-    setItems(items);
-  }
-
-  return { element, setItems };
+export function createButton(label, onclick, className = "") {
+  return createElement("button", { type: "button", className, onclick }, label);
 }
 
-/** Replace only the cells that changed, so that a refresh keeps the focus and the selection. */
-function mergeRow(body, rowIndex, row) {
-  const oldCells = body.rows[rowIndex]?.cells;
-  if (!oldCells) return body.append(row);
-  [...row.cells].forEach((cell, index) => {
-    if (!cell.isEqualNode(oldCells[index])) oldCells[index].replaceWith(cell);
-  });
+export function createSelect(ariaLabel, labelsByValue, onchange = null) {
+  const options = Object.entries(labelsByValue).map(([value, label]) => new Option(label, value));
+  return createElement("select", { ariaLabel, onchange }, ...options);
+}
+
+export const createToolbar = (...children) =>
+  createElement("div", { className: "controls" }, ...children);
+
+export const createNote = (...children) => createElement("p", { className: "note" }, ...children);
+
+/** Return tiles. `describers` maps each title to a function that returns `setValue`'s arguments. */
+export function createTiles(describers) {
+  const entries = Object.entries(describers).map(([name, describe]) => [createTile(name), describe]);
+  return {
+    elements: entries.map(([tile]) => tile.element),
+    render: (data) => entries.forEach(([tile, describe]) => tile.setValue(...describe(data))),
+  };
 }

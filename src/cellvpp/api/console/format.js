@@ -12,18 +12,35 @@ function formatQuantity(value, unit) {
   return `${digits.replace("-", "−")}\u00a0${unit}`;
 }
 
-export const formatMw = (powerMw) => formatQuantity(powerMw, "MW");
-export const formatMwh = (energyMwh) => formatQuantity(energyMwh, "MWh");
+/** Format `value`, in W or Wh, with the prefix k or M. */
+function formatWithPrefix(value, unit) {
+  if (value == null) return MISSING;
+  const [prefix, scale] = Math.abs(value) >= 1e6 ? ["M", 1e6] : ["k", 1e3];
+  return formatQuantity(value / scale, prefix + unit);
+}
+
+export const formatWatts = (powerW) => formatWithPrefix(powerW, "W");
+export const formatWattHours = (energyWh) => formatWithPrefix(energyWh, "Wh");
+export const formatMw = (powerMw) => formatWatts(powerMw == null ? null : 1e6 * powerMw);
+export const formatMwh = (energyMwh) => formatWattHours(1e6 * energyMwh);
 export const formatMs = (durationMs) => formatQuantity(durationMs, "ms");
-export const formatWattsAsKw = (powerW) =>
-  formatQuantity(powerW == null ? null : powerW / 1e3, "kW");
 export const formatVoltage = (pu) => (pu == null ? MISSING : `${pu.toFixed(3)}\u00a0pu`);
 export const formatTime = (time) => new Date(time).toLocaleTimeString("en-GB");
+export const formatDateTime = (time) =>
+  new Date(time).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "medium" });
+export const formatInteger = (count) => INTEGER.format(count);
 export const formatIdentifier = (identifier) => identifier.replaceAll("_", " ");
 export const formatDeviceKind = (kind) => DEVICE_LABELS[kind] ?? kind;
 
 export function formatCount(count, noun) {
   return `${INTEGER.format(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+export function formatDuration(durationS) {
+  const minutes = Math.floor(durationS / 60);
+  if (minutes < 2) return `${Math.floor(durationS)}\u00a0s`;
+  if (minutes < 60) return `${minutes}\u00a0min`;
+  return `${Math.floor(minutes / 60)}\u00a0h${minutes % 60 ? ` ${minutes % 60}\u00a0min` : ""}`;
 }
 
 export function formatVoltageRange({ voltage_min_pu, voltage_max_pu }) {

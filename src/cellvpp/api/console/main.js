@@ -1,30 +1,25 @@
 // Signs in, shows the view that the URL fragment names, refreshes it, and marks stale data.
 
 import { ClusterApi, sleep } from "./api.js";
+import { TargetController } from "./desk/target_controller.js";
 import { formatTime } from "./format.js";
+import { Router } from "./router.js";
 import { connectSearchForm } from "./search.js";
 import { ClusterStore } from "./store.js";
-import { createCellView } from "./views/cell.js";
-import { createClusterView } from "./views/cluster.js";
-import { createControls } from "./views/controls.js";
-import { createDispatchesView } from "./views/dispatches.js";
-import { createFeederView } from "./views/feeder.js";
-import { createHomeView } from "./views/home.js";
-import { createOverview } from "./views/overview.js";
 
 const REFRESH_INTERVAL_MS = 2000;
 const STALE_AGE_MS = 5000;
-const GRID_VIEWS = { feeders: createFeederView, cells: createCellView, homes: createHomeView };
 
 const main = document.querySelector("main");
 const banner = document.querySelector("#banner");
+const notice = document.querySelector("#notice");
 const signInForm = document.querySelector("#sign-in");
+const signOutButton = document.querySelector("#sign-out");
 
 const api = new ClusterApi(sessionStorage.getItem("token") ?? "");
 const store = new ClusterStore(api);
-const controls = createControls(api); // outlives the views, so that a target keeps renewing
-
-// A view has `elements` and `render(store, resource)`. One with a `path` also gets that resource.
+const controller = new TargetController(store, showNotice); // renews in every view
+const router = new Router(main, store, controller);
 let view;
 
 function setToken(token) {
@@ -32,23 +27,18 @@ function setToken(token) {
   sessionStorage.setItem("token", token);
 }
 
-function createView(route) {
-  const [, collection, id] = route.match(/^\/(feeders|cells|homes)\/(\d+)$/) ?? [];
-  if (collection) return { ...GRID_VIEWS[collection](), path: `/v1/${collection}/${id}` };
-  if (route === "/cluster") return createClusterView();
-  if (route === "/dispatches") return createDispatchesView(api);
-  return createOverview(controls);
+function showNotice(text) {
+  notice.firstElementChild.textContent = text;
+  notice.hidden = !text;
 }
 
 function showRoute() {
   const token = new URLSearchParams(location.hash.slice(1)).get("token");
   if (token) setToken(token);
   if (token || !location.hash) history.replaceState(null, "", "#/");
-  view = { ...createView(location.hash.slice(1)), receivedAtMs: Date.now() };
-  main.replaceChildren(...view.elements);
-  scrollTo(0, 0);
+  view = router.showView(location.hash.slice(1));
   for (const link of document.querySelectorAll("nav a")) {
-    link.ariaCurrent = link.hash === location.hash;
+    link.ariaCurrent = link.hash === location.hash.split("?")[0];
   }
   renderView();
   refreshResource(view);
@@ -56,7 +46,8 @@ function showRoute() {
 
 function renderView() {
   main.hidden = !signInForm.hidden || Boolean(view.path && !view.resource);
-  if (store.status && !main.hidden) view.render(store, view.resource);
+  signOutButton.hidden = !signInForm.hidden;
+  if (store.status && !main.hidden) view.render?.(store, view.resource);
   renderFreshness();
 }
 
@@ -87,6 +78,7 @@ function renderFreshness() {
 }
 
 async function refreshResource(targetView) {
+  if (signInForm.hidden && !document.hidden) targetView.queries?.forEach((query) => query.poll());
   if (!targetView.path) return;
   try {
     const resource = await api.get(targetView.path);
@@ -97,12 +89,17 @@ async function refreshResource(targetView) {
   renderView();
 }
 
+function showSignInForm() {
+  signInForm.hidden = false;
+  signInForm.querySelector(".bad").textContent = api.token && "The cluster refused this token.";
+}
+
 async function refreshStore() {
   try {
     await store.refresh();
     signInForm.hidden = true;
   } catch (error) {
-    if (error.status === 401) signInForm.hidden = false; // any other failure shows as stale data
+    if (error.status === 401) showSignInForm(); // any other failure shows as stale data
   }
   renderView();
 }
@@ -114,16 +111,26 @@ async function refreshPeriodically(refresh) {
   }
 }
 
-signInForm.addEventListener("submit", (event) => {
+signInForm.addEventListener("submit", async (event) => {
   event.preventDefault();
-  setToken(signInForm.elements.token.value);
-  refreshStore();
+  setToken(signInForm.elements.token.value.trim());
+  signInForm.reset();
+  await refreshStore();
   refreshResource(view);
 });
-connectSearchForm(document.querySelector("#search"), document.querySelector("#search-result"), api);
+signOutButton.addEventListener("click", () => {
+  if (controller.renewedTarget) return showNotice("Stop the renewed target before you sign out.");
+  sessionStorage.clear();
+  location.reload();
+});
+notice.querySelector("button").addEventListener("click", () => showNotice(""));
+connectSearchForm(document.forms.search, document.querySelector("#search-result"), store);
 addEventListener("hashchange", showRoute);
 setInterval(renderFreshness, 500);
 
 showRoute();
-refreshStore().finally(() => refreshPeriodically(refreshStore));
+refreshStore().finally(() => {
+  controller.resumeRenewal();
+  refreshPeriodically(refreshStore);
+});
 refreshPeriodically(() => refreshResource(view));

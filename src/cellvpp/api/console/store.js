@@ -2,6 +2,8 @@
 
 const HISTORY_LENGTH = 225; // 15 minutes at one dispatch every 4 s
 
+export const getExpiryMs = (report) => Date.parse(report.issued_at) + 1000 * report.valid_for_s;
+
 export class ClusterStore {
   status = null;
   capacity = null;
@@ -30,6 +32,12 @@ export class ClusterStore {
     this.feeders = overview.feeders;
     await this.#mergeReports(overview.reports);
     this.dataReceivedAtMs = Date.now();
+  }
+
+  /** Return the newest report, unless its target has expired. */
+  getActiveReport() {
+    const report = this.reports.at(-1);
+    return report && getExpiryMs(report) >= this.serverTimeMs ? report : null;
   }
 
   /** Merge a descending page of the newest reports. Load the history if it leaves a gap. */

@@ -62,6 +62,7 @@ function createMap(title, legend, describeFeeder) {
         const id = feeders.id[row];
         const link = links[row] ?? squares.appendChild(createLink("Feeder", id, ""));
         const { level, text } = describeFeeder(feeders, row);
+        link.tabIndex = -1; // the table of feeders has the same links and values
         link.className = `level-${isFresh ? level : "stale"}`;
         const label = formatLabel("Feeder", id, feeders.name[row]);
         link.title = `${label}: ${isFresh ? text : "stale"}`;

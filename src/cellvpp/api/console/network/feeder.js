@@ -1,14 +1,12 @@
 // One feeder: its headroom, and each cell's grant and voltage range.
 
 import { createChart } from "../charts.js";
-import { createCard, createHeading, createNamedLink, createTable } from "../elements.js";
-import { formatLabel, formatMw, formatVoltageRange, formatWattsAsKw } from "../format.js";
-import {
-  LIMIT_SERIES,
-  createLimitColumns,
-  createLinkState,
-  createResourceView,
-} from "./resource.js";
+import { createCard, createHeading, createNamedLink, createText } from "../elements.js";
+import { formatLabel, formatMw, formatVoltageRange, formatWatts } from "../format.js";
+import { createSortableColumn, createTable } from "../table.js";
+import { VOLTAGE_COLUMNS, createLinkState, createResourceView } from "./resource.js";
+
+const createAlarmState = (hasAlarm) => (hasAlarm ? createText("warning", "raised") : "none");
 
 function describeHeadroom(feeder, direction) {
   const headroom = formatMw(feeder[`${direction}_headroom_mw`]);
@@ -19,12 +17,11 @@ function describeHeadroom(feeder, direction) {
   return [headroom, `${formatMw(feeder[`default_${direction}_mw`])} is reserved for defaults.`];
 }
 
-export function createFeederView() {
+export function createFeederView(context) {
   const chart = createChart({
     series: [
       { label: "Highest home", color: "amber", style: "points" },
       { label: "Lowest home", color: "blue", style: "points" },
-      ...LIMIT_SERIES,
     ],
     unit: "pu",
     xLabel: "Cell",
@@ -32,14 +29,15 @@ export function createFeederView() {
   });
   const table = createTable({
     Cell: (cell) => createNamedLink("Cell", cell.id, cell.name),
-    Link: (cell) => createLinkState(cell.is_reachable),
-    Homes: (cell) => cell.home_count,
-    "Export budget": (cell) => formatWattsAsKw(cell.grant.export_budget_w),
-    "Import budget": (cell) => formatWattsAsKw(cell.grant.import_budget_w),
+    Link: createSortableColumn((cell) => cell.is_reachable, createLinkState),
+    Alarm: createSortableColumn((cell) => cell.has_alarm, createAlarmState),
+    Homes: createSortableColumn((cell) => cell.home_count),
+    ...VOLTAGE_COLUMNS,
+    "Export budget": createSortableColumn((cell) => cell.grant.export_budget_w, formatWatts),
+    "Import budget": createSortableColumn((cell) => cell.grant.import_budget_w, formatWatts),
     "Granted terminal voltage": (cell) => formatVoltageRange(cell.grant),
-    "Voltage at homes": formatVoltageRange,
   });
-  return createResourceView({
+  return createResourceView(context, {
     getBreadcrumb: (feeder) => [formatLabel("Feeder", feeder.id, feeder.name)],
     tiles: {
       "Export headroom": (feeder) => describeHeadroom(feeder, "export"),
@@ -54,11 +52,11 @@ export function createFeederView() {
       createCard("", createHeading("Voltage profile", "by cell"), chart.element),
       createCard("", createHeading("Cells and their grants"), table.element),
     ],
-    renderCards(store, feeder) {
+    renderCards(feeder, limits) {
       const cells = feeder.cells.toSorted((left, right) => left.id - right.id);
       const fields = ["id", "voltage_max_pu", "voltage_min_pu"];
       const columns = fields.map((field) => cells.map((cell) => cell[field]));
-      chart.setData([...columns, ...createLimitColumns(store, cells)]);
+      chart.setData(columns, { limits });
       table.setItems(cells);
     },
   });

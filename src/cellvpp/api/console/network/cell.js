@@ -1,60 +1,43 @@
 // One cell: its grant, its voltage profile, and each home's envelope.
 
 import { createChart } from "../charts.js";
-import {
-  createCard,
-  createElement,
-  createHeading,
-  createLink,
-  createNamedLink,
-  createTable,
-} from "../elements.js";
-import {
-  formatCount,
-  formatLabel,
-  formatVoltage,
-  formatVoltageRange,
-  formatWattsAsKw,
-} from "../format.js";
-import {
-  LIMIT_SERIES,
-  createLimitColumns,
-  createLinkState,
-  createResourceView,
-  describeConstraint,
-  describeLease,
-} from "./resource.js";
+import { createCard, createElement, createHeading, createLink, createNamedLink, createNote } from "../elements.js";
+import { formatCount, formatLabel, formatVoltage, formatVoltageRange, formatWatts } from "../format.js";
+import { createSortableColumn, createTable } from "../table.js";
+import { createLinkState, createResourceView, describeConstraint, describeLease } from "./resource.js";
 
 function describeBudget(cell, direction) {
-  const charged = formatWattsAsKw(cell[`${direction}_charged_w`]);
-  return [formatWattsAsKw(cell.grant[`${direction}_budget_w`]), `Live envelopes hold ${charged}.`];
+  const charged = formatWatts(cell[`${direction}_charged_w`]);
+  return [formatWatts(cell.grant[`${direction}_budget_w`]), `Live envelopes hold ${charged}.`];
 }
 
 function describeHead({ head, epoch, share_w, dispatch_sequence }) {
-  const share = `share ${formatWattsAsKw(share_w)} of dispatch ${dispatch_sequence}`;
+  const share = `share ${formatWatts(share_w)} of dispatch ${dispatch_sequence}`;
   return [`Node ${head}`, `Epoch ${epoch}; ${dispatch_sequence ? share : "no target"}.`];
 }
 
-export function createCellView() {
+export function createCellView(context) {
   const chart = createChart({
-    series: [{ label: "Home", color: "blue", style: "points" }, ...LIMIT_SERIES],
+    series: [{ label: "Home", color: "blue", style: "points" }],
     unit: "pu",
     xLabel: "Path resistance",
     xUnit: "Ω",
   });
   const table = createTable({
     Home: (home) => createLink("Home", home.id, home.name),
-    Link: (home) => createLinkState(home.is_online),
-    Voltage: (home) => formatVoltage(home.voltage_pu),
-    "Export limit": (home) => formatWattsAsKw(home.envelope.export_limit_w),
-    "Import limit": (home) => formatWattsAsKw(home.envelope.import_limit_w),
-    "Confirmed change": (home) => formatWattsAsKw(home.confirmed_w),
+    Link: createSortableColumn((home) => home.is_online, createLinkState),
+    Phases: createSortableColumn((home) => home.phases),
+    Voltage: createSortableColumn((home) => home.voltage_pu, formatVoltage),
+    "Net export": createSortableColumn((home) => home.net_export_w, formatWatts),
+    Curtailed: createSortableColumn((home) => home.curtailed_w, formatWatts),
+    "Export limit": createSortableColumn((home) => home.envelope.export_limit_w, formatWatts),
+    "Import limit": createSortableColumn((home) => home.envelope.import_limit_w, formatWatts),
     "Binding constraint": describeConstraint,
   });
-  const band = createElement("p", { className: "note" });
+  const band = createNote();
   const alarms = createElement("p", { className: "warning" });
   const chartHeading = createHeading("Voltage profile", "by resistance from the cell's terminal");
-  return createResourceView({
+  return createResourceView(context, {
     getBreadcrumb: (cell) => [
       createNamedLink("Feeder", cell.feeder, cell.feeder_name),
       formatLabel("Cell", cell.id, cell.name),
@@ -69,15 +52,13 @@ export function createCellView() {
       createCard("", chartHeading, chart.element, band, alarms),
       createCard("", createHeading("Homes and their envelopes"), table.element),
     ],
-    renderCards(store, cell) {
+    renderCards(cell, limits) {
       const homes = cell.homes.toSorted(
         (left, right) => left.path_resistance_ohm - right.path_resistance_ohm,
       );
-      chart.setData([
-        homes.map((home) => home.path_resistance_ohm),
-        homes.map((home) => home.voltage_pu),
-        ...createLimitColumns(store, homes),
-      ]);
+      const fields = ["path_resistance_ohm", "voltage_pu"];
+      const columns = fields.map((field) => homes.map((home) => home[field]));
+      chart.setData(columns, { limits });
       band.textContent =
         `${formatCount(homes.length, "home")}. ` +
         `The feeder guarantees ${formatVoltageRange(cell.grant)} ` +

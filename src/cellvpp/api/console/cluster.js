@@ -1,7 +1,8 @@
 // Nodes and Raft groups.
 
-import { createCard, createElement, createHeading, createTable, createText } from "../elements.js";
-import { formatCount, formatIdentifier } from "../format.js";
+import { createCard, createHeading, createText } from "./elements.js";
+import { formatCount, formatIdentifier } from "./format.js";
+import { createTable } from "./table.js";
 
 const SEVERITY_BY_STATE = { up: "good", healthy: "good", down: "bad", waiting: "bad" };
 
@@ -9,25 +10,18 @@ const getSeverity = (state) => SEVERITY_BY_STATE[state] ?? "warning";
 const createStateLabel = ({ state }) => createText(getSeverity(state), formatIdentifier(state));
 const formatNodeName = ({ id }, status) => `Node ${id}${id === status.dispatcher_head ? " ★" : ""}`;
 
-function createNodeCard(className, content) {
-  const heading = createHeading("Nodes", "★ heads the dispatcher");
-  return createCard(`from-status ${className}`, heading, content);
-}
-
-export function createNodeSummary() {
-  const element = createElement("div", { className: "nodes scroll" });
-  function createNode(node, status) {
-    const detail = node.state === "up" ? formatCount(node.head_count, "head") : node.state;
-    return createElement(
-      "div",
-      { className: `node ${getSeverity(node.state)}` },
-      createElement("b", {}, formatNodeName(node, status)),
-      createText("note", formatIdentifier(detail)),
-    );
+export function describeCluster({ status: { nodes, groups } }) {
+  const upCount = nodes.filter((node) => node.state === "up").length;
+  const healthyCount = groups.filter((group) => group.state === "healthy").length;
+  const detail =
+    `${upCount} of ${nodes.length} nodes up; ` +
+    `${healthyCount} of ${groups.length} groups healthy.`;
+  const headlessCount = groups.filter((group) => group.head === null).length;
+  if (headlessCount) {
+    return [`${formatCount(headlessCount, "group")} without a head`, detail, "bad"];
   }
-  const render = (status) =>
-    element.replaceChildren(...status.nodes.map((node) => createNode(node, status)));
-  return { element: createNodeCard("span-4", element), render };
+  const isDegraded = healthyCount < groups.length || nodes.some((node) => node.state === "down");
+  return isDegraded ? ["Degraded", detail, "warning"] : ["Healthy", detail, "good"];
 }
 
 export function createClusterView() {
@@ -52,7 +46,7 @@ export function createClusterView() {
   const isHealthy = (group) => group.state === "healthy";
   return {
     elements: [
-      createNodeCard("", nodes.element),
+      createCard("from-status", createHeading("Nodes", "★ heads the dispatcher"), nodes.element),
       createCard("from-status", createHeading("Groups", "unhealthy first"), groups.element),
     ],
     render({ status }) {

@@ -1,0 +1,71 @@
+// The desk's screen: who controls the plant, how it tracks the target, and what it offers.
+
+import { describeCluster } from "../cluster.js";
+import { createCard, createElement, createHeading, createTile, createTiles } from "../elements.js";
+import { formatDeviceKind, formatMw } from "../format.js";
+import { describeGrid } from "../network/headlines.js";
+import { createTable } from "../table.js";
+import { describeCapacity, describeControl, describeEndurance, describeTarget, describeTracking } from "./headlines.js";
+import { createReportCharts } from "./report_charts.js";
+import { createSimulationCard } from "./simulation.js";
+import { createTargetForm } from "./target_form.js";
+
+function createCapacityBar(direction, row) {
+  const powerMw = row[`${direction}_mw`];
+  const fill = createElement("div", {});
+  fill.style.width = `${(100 * powerMw) / row.scaleMw || 0}%`;
+  const bar = createElement("div", { className: `bar ${direction}` }, fill);
+  return createElement("div", {}, formatMw(powerMw), bar);
+}
+
+function createCapacityTable(heading, getLabel) {
+  const table = createTable({
+    [heading]: getLabel,
+    "More export": (row) => createCapacityBar("up", row),
+    "Less export": (row) => createCapacityBar("down", row),
+  });
+  function setItems(rows) {
+    const scaleMw = Math.max(...rows.flatMap((row) => [row.up_mw, row.down_mw]));
+    table.setItems(rows.map((row) => ({ ...row, scaleMw })));
+  }
+  return { element: table.element, setItems };
+}
+
+export function createDeskView({ store, controller }) {
+  const dispatchTiles = createTiles({
+    "Controlled by": () => describeControl(store, controller),
+    Target: describeTarget,
+    Tracking: describeTracking,
+    "Can be held for": describeEndurance,
+  });
+  const plantTiles = createTiles({
+    "Capacity on offer": describeCapacity,
+    "Grid voltage": describeGrid,
+  });
+  const clusterTile = createTile("Cluster", "from-status");
+  const targetForm = createTargetForm(store, controller);
+  const simulation = createSimulationCard(store.api);
+  targetForm.hidden = simulation.hidden = true;
+  const charts = createReportCharts();
+  const bands = createCapacityTable("Price band", ({ band }) => formatDeviceKind(band));
+  const capacityHeading = createHeading("Capacity", "cheapest first");
+
+  return {
+    elements: [
+      ...dispatchTiles.elements,
+      createCard("span-4", targetForm, capacityHeading, bands.element),
+      createCard("span-8", ...charts.elements),
+      ...plantTiles.elements,
+      clusterTile.element,
+      simulation,
+    ],
+    render() {
+      clusterTile.setValue(...describeCluster(store));
+      targetForm.hidden = !store.permissions.includes("dispatch");
+      simulation.hidden = !(store.isSimulation && store.permissions.includes("operate"));
+      if (!store.capacity) return;
+      for (const part of [dispatchTiles, plantTiles, charts]) part.render(store);
+      bands.setItems(store.capacity.bands);
+    },
+  };
+}
