@@ -29,7 +29,8 @@ def list_routes(data_directory):
     layout = ClusterDirectory(data_directory).load_index().layout
     feeder, cell = np.diff(layout.cell_start).argmax(), np.diff(layout.home_start).argmax()
     home = layout.home_start[cell]
-    return ["", f"feeders/{feeder}", f"cells/{cell}", f"homes/{home}", "dispatches", "cluster"]
+    resources = [f"feeders/{feeder}", f"cells/{cell}", f"homes/{home}"]
+    return ["", "network", *resources, "dispatches", "cluster"]
 
 
 def time_page_load(browser, config, route):

@@ -12,7 +12,7 @@ from cellvpp.api.client import Client
 from cellvpp.cli.api_client import run_with_client
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.runtime.credentials import read_client_config
-from tests.api.browser import open_page
+from tests.api.browser import click_button, get_card, open_page, open_view, type_text
 from tests.live_cluster import start_cluster
 
 UP_ARGUMENTS = ("--preset", "town", "--nodes", "3")
@@ -35,12 +35,104 @@ def freeze_process(pid):
 
 
 def post_target(page, target_mw):
-    page.get_by_label("Target in MW").fill(str(target_mw))
-    page.get_by_label("renew every 4 s").check()
-    page.get_by_role("button", name="Post target").click()
+    """Type a target, and confirm it if the console asks."""
+    type_text(page.get_by_label("Target in MW"), str(target_mw))
+    if page.get_by_role("button", name="Post anyway").is_visible():
+        click_button(page, "Post anyway")
+
+
+def expect_post(page, target_mw):
+    def is_match(response):
+        return (response.request.post_data_json or {}).get("export_change_mw") == target_mw
+
+    return page.expect_response(is_match)
+
+
+def check_renewal_survives(page):
+    """It starts when ticked late, and continues through a refused target and a reload."""
+    page.get_by_label("Renew every 4 s").uncheck()
+    post_target(page, -2)
+    expect(page.get_by_text("Posted")).to_be_visible()
+    with expect_post(page, -2):
+        page.get_by_label("Renew every 4 s").check()
+    refusal = {"message": "mock refusal", "outcome_unknown": False}
+    with expect_post(page, -2):
+        pass  # the next renewal is 4 s away, so the mock answers the typed target
+    page.route("**/v1/dispatches", lambda route: route.fulfill(status=409, json=refusal), times=1)
+    post_target(page, -1)
+    expect(page.get_by_text("Refused: mock refusal")).to_be_visible()
+    with expect_post(page, -2):
+        pass
+    page.reload()
+    expect(get_card(page, "Controlled by")).to_contain_text("Renewing")
+    expect(get_card(page, "Tracking")).to_contain_text(re.compile(r"On target.*metered .[12]"))
+
+
+def check_second_console_takes_control_and_stops(page, console_url):
+    second = page.context.new_page()
+    second.goto(console_url)
+    second.get_by_label("Kind of target").select_option("Net export")
+    type_text(second.get_by_label("Target in MW"), "5000")
+    expect(second.locator(".confirmation")).to_contain_text(
+        re.compile("following console-.*exceeds")
+    )
+    click_button(second, "Post anyway")
+    expect(page.locator("#notice")).to_contain_text("took control")
+    expect(get_card(page, "Controlled by")).to_contain_text("Another client")
+    expect(get_card(page, "Target")).to_contain_text("5,000 MWNet export")
+    expect(get_card(page, "Tracking")).to_contain_text(re.compile("short.*Cause: capacity"))
+    click_button(page, "Stop")
+    expect(get_card(page, "Tracking")).to_contain_text("At baseline")
+    expect(second.locator("#notice")).to_contain_text("took control")
+    second.close()
+
+
+def check_rankings_and_sorting(page):
+    open_view(page, "Network")
+    page.get_by_label("Rank", exact=True).select_option("Homes")
+    page.get_by_label("Rank by").select_option("Most curtailed")
+    get_card(page, "Ranking").get_by_role("link", name=re.compile("^home-")).first.click()
+    expect(get_card(page, "Net export")).to_contain_text(re.compile(r"[1-9]\d*\skW of solar"))
+    page.go_back()
+    expect(page.get_by_label("Rank by")).to_have_value("curtailment")
+
+    type_text(page.get_by_label("Id or name"), "Feeder-2")
+    table = get_card(page, "Cells and their grants")
+    table.get_by_role("button", name="Highest voltage").press("Enter")
+    voltages = table.locator("td:nth-child(6)").all_inner_texts()
+    assert voltages == sorted(voltages, reverse=True) and voltages[0] != voltages[-1]
+    table.get_by_role("link").last.press("Enter")
+    expect(get_card(page, "Grant lease")).to_be_visible()
+    page.go_back()
+    expect(table.get_by_role("link").last).to_be_focused()
+    expect(table.get_by_role("link").last).to_be_in_viewport()
+
+
+def check_dispatch_pages(page):
+    open_view(page, "Dispatches")
+    expect(page.locator("tbody tr")).to_have_count(100)
+    click_button(page, "Older")
+    expect(page.get_by_role("cell", name=MARKUP)).to_be_visible()
+    assert MARKUP in download_csv(page)
+    page.get_by_label("Issued before").fill("2020-01-01T00:00")
+    expect(page.get_by_text("no dispatch before this time")).to_be_visible()
+
+
+def download_csv(page):
+    with page.expect_download() as download:
+        page.get_by_role("button", name="CSV").click()
+    return download.value.path().read_text()
+
+
+async def post_two_pages_of_targets(client):
+    await client.post_target(-1, request_id=MARKUP)
+    for _ in range(100):
+        await client.post_target(-1)
 
 
 def check_drill_down(page):
+    open_view(page, "Network")
+    expect(page.locator(".feeder-map a")).to_have_count(2 * 9)
     page.get_by_title(re.compile("^Feeder 2:")).first.click()
     page.get_by_role("link", name=re.compile("^Cell ")).first.click()
     expect(page.locator(".tile", has_text="Grant lease")).to_contain_text("s left")
@@ -54,7 +146,7 @@ def check_drill_down(page):
 
 def check_long_table_grows_on_scroll(page):
     page.evaluate("""async () => {
-        const { createTable } = await import("/console/elements.js");
+        const { createTable } = await import("/console/table.js");
         const table = createTable({ Index: String });
         table.element.id = "long";
         document.querySelector("main").append(table.element);
@@ -77,7 +169,7 @@ def check_unauthorized_hedge_does_not_hide_a_report(page):
                 if (!url.endsWith("/mock")) return realFetch(url, options);
                 return url.includes("rekeyed") ? rejectToken() : answerFirstAttempt();
             };
-            const response = api.post("/mock", {}, { isIdempotent: true });
+            const response = api.post("/mock", {});
             return response.catch((error) => [error.status, error.isOutcomeUnknown]);
         };
         const rejectToken = () => Response.json({ outcome_unknown: false }, { status: 401 });
@@ -106,37 +198,43 @@ def check_renewal_without_page_timers(page):
         post_target(page, -3)
 
 
-def test_user_dispatches_drills_down_and_starts_an_event(data_directory):
+def test_desk_renews_yields_and_stops(data_directory):
     config = read_client_config(data_directory)
-    run_with_client(data_directory, lambda client: client.post_target(-1, request_id=MARKUP))
-    with open_page(config.urls[0]) as page:
-        page.get_by_label("API token").fill(ClusterDirectory(data_directory).load_tokens().read)
-        page.get_by_role("button", name="Sign in").click()
-        expect(page.locator(".feeder-map a")).to_have_count(2 * 9)
-        expect(page.get_by_role("button")).to_have_count(0)
-
-        page.goto(config.get_console_url())
-        post_target(page, -5000)
-        expect(page.locator(".tile").first).to_contain_text("MW short")
-        post_target(page, -2)
-        expect(page.locator(".tile").first).to_contain_text("On target")
+    run_with_client(data_directory, post_two_pages_of_targets)
+    with open_page(config.get_console_url()) as page:
+        check_renewal_survives(page)
         assert config.token not in page.url
-
-        check_drill_down(page)
-
-        page.get_by_role("link", name="Dispatches").click()
-        expect(page.get_by_role("cell", name=MARKUP)).to_be_visible()
-        with page.expect_download() as download:
-            page.get_by_role("button", name="CSV").click()
-        assert MARKUP in download.value.path().read_text()
+        check_second_console_takes_control_and_stops(page, config.get_console_url())
+        check_dispatch_pages(page)
         check_long_table_grows_on_scroll(page)
         check_unauthorized_hedge_does_not_hide_a_report(page)
 
-        page.get_by_role("link", name="Overview").click()
-        page.get_by_role("button", name="Cut cells").click()
-        expect(page.locator(".tile", has_text="Grid voltage")).to_contain_text(
-            "10 cells unavailable"
+
+def test_engineer_signs_in_ranks_and_finds_cut_cells(data_directory):
+    config = read_client_config(data_directory)
+    with open_page(config.urls[0]) as page:
+        type_text(page.get_by_label("API token"), "wrong")
+        expect(page.get_by_text("refused this token")).to_be_visible()
+        type_text(
+            page.get_by_label("API token"), ClusterDirectory(data_directory).load_tokens().read
         )
+        expect(get_card(page, "Controlled by")).to_contain_text("Nobody")
+        expect(page.get_by_role("button")).to_have_text(["Sign out"])
+        check_rankings_and_sorting(page)
+        check_drill_down(page)
+        page.goto(f"{config.urls[0]}/#/homes/abc")
+        expect(page.get_by_text("Page not found")).to_be_visible()
+        click_button(page, "Sign out")
+        expect(page.get_by_label("API token")).to_be_visible()
+
+        page.goto(config.get_console_url())
+        click_button(page, "Cut cells")
+        expect(get_card(page, "Grid voltage")).to_contain_text("10 cells unavailable")
+        open_view(page, "Network")
+        expect(get_card(page, "Unreachable cells").get_by_role("link")).to_have_count(10)
+        open_view(page, "Desk")
+        with page.expect_response(lambda response: response.status == 409):
+            page.get_by_role("button", name="Kill a head").dblclick()
 
 
 def test_console_outlives_its_node_and_marks_stale_data(data_directory):
@@ -145,11 +243,18 @@ def test_console_outlives_its_node_and_marks_stale_data(data_directory):
         connection, banner = page.locator("#connection"), page.get_by_role("alert")
         expect(connection).to_contain_text("Live from node")
 
-        os.kill(pids[0], signal.SIGKILL)
+        open_view(page, "Dispatches")
+        os.kill(pids[0], signal.SIGSTOP)
+        try:
+            assert download_csv(page).startswith("sequence,")
+        finally:
+            os.kill(pids[0], signal.SIGKILL)
         expect(connection).to_have_text(re.compile("Live from node [12]"))
-        expect(page.locator(".node", has_text="Node 0")).to_contain_text("down")
+        open_view(page, "Cluster")
+        expect(page.locator("tbody tr").first).to_contain_text("down")
+        open_view(page, "Desk")
         post_target(page, -2)
-        expect(page.locator(".tile").first).to_contain_text("On target")
+        expect(get_card(page, "Tracking")).to_contain_text("On target")
 
         with freeze_process(pids[1]):
             expect(banner).to_contain_text("Stale data: no answer from the dispatcher")

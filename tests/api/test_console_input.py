@@ -1,12 +1,18 @@
-"""Keystrokes and pastes in Chromium, against a cluster whose homes have street names."""
+"""Keystrokes and pastes in browsers, against a cluster whose homes have street names."""
 
 import re
+from datetime import UTC, datetime
 
+import msgspec
 import pytest
+from marionette_driver import By
+from marionette_driver.keys import Keys
 from playwright.sync_api import expect
 
+from cellvpp.protocol.history import HistoryRow, HistoryView
 from cellvpp.runtime.credentials import read_client_config
-from tests.api.browser import open_page
+from tests.api.browser import click_button, get_card, open_page, open_view, type_text
+from tests.api.firefox import open_firefox, wait_for_text
 from tests.live_cluster import start_cluster, write_scenario
 
 HOME_NAMES = [*(f"{number} Hill Road" for number in range(1, 20)), "3", "<b>A&B #1</b>"]
@@ -26,6 +32,7 @@ POSTED_MW = {
 }
 REFUSAL_CAUSES = {
     "1,500": "is ambiguous. Write 1500 or 1.500",
+    "1e7": "is too large",
     **dict.fromkeys(["8-", "1 5", "5 MWh", "1,234.5", "0x10", "1e999", "(8)"], "is not a power"),
 }
 
@@ -40,12 +47,6 @@ def console_url(tmp_path_factory):
         yield read_client_config(directory / "cluster").get_console_url()
 
 
-def type_text(field, text):
-    field.clear()
-    field.press_sequentially(text)
-    field.press("Enter")
-
-
 def paste_text(field, text):
     field.page.context.grant_permissions(["clipboard-write"])
     field.clear()
@@ -57,6 +58,7 @@ def paste_text(field, text):
 def check_targets(page, enter_text):
     field, posts = page.get_by_label("Target in MW"), []
     page.on("request", lambda request: request.method == "POST" and posts.append(request))
+    page.get_by_label("Renew every 4 s").uncheck()
     for text, cause in REFUSAL_CAUSES.items():
         enter_text(field, text)
         expect(page.get_by_text("Not posted")).to_contain_text(f'"{text}" {cause}')
@@ -64,6 +66,7 @@ def check_targets(page, enter_text):
     for text, expected_mw in POSTED_MW.items():
         with page.expect_response(lambda response: response.request.method == "POST") as response:
             enter_text(field, text)
+            click_button(page, "Post anyway")
         assert response.value.json()["target_mw"] == expected_mw
         expect(page.get_by_text("Not posted")).to_have_count(0)
 
@@ -90,6 +93,61 @@ def check_home_search(page, enter_text):
 
 def test_typed_and_pasted_text_is_understood_or_refused(console_url):
     for enter_text in (type_text, paste_text):
-        with open_page(console_url) as page:
+        with open_page(console_url, locale="de-DE") as page:
             check_targets(page, enter_text)
             check_home_search(page, enter_text)
+
+
+def test_engineer_sets_and_lifts_a_limit_on_a_phone(console_url):
+    with open_page(console_url, locale="de-DE", viewport={"width": 375, "height": 700}) as page:
+        open_view(page, "Limits")
+        page.get_by_label("Name of the limit").press_sequentially("<b>storm #1?")
+        page.get_by_label("Applies to").select_option("Homes")
+        members, export_limit = page.get_by_label("Ids or names"), page.get_by_label("export limit")
+        type_text(members, "3")
+        type_text(export_limit, "1,5 kW")
+        expect(page.get_by_text("Not set")).to_contain_text("ambiguous. Write id:3 or id:19")
+        type_text(members, "8 hill road\n\nname:3")
+        export_limit.press("Enter")
+        with page.expect_response(lambda response: response.request.method == "PUT") as response:
+            click_button(page, "Confirm limit")
+        limit = response.value.json()
+        assert (limit["homes"], limit["export_limit_mw"]) == ([7, 19], 0.0015)
+        expect(page.get_by_role("cell", name="met", exact=True)).to_be_visible()
+        assert page.evaluate("document.documentElement.scrollWidth") <= 375
+        click_button(page, "Lift <b>storm #1?")
+        click_button(page, "Confirm lift")
+        expect(page.get_by_text("No limit is in force")).to_be_visible()
+
+
+def test_history_requests_the_local_day_and_names_the_cause(console_url):
+    starts = [datetime(2026, 7, 1, 10, minute, tzinfo=UTC) for minute in (0, 5)]
+    observed = HistoryRow(starts[0], 300, 0, 0, "operator_limit", "none", 1, 1.1, 0, 0, 400, 0, 0)
+    body = msgspec.json.encode(HistoryView([observed, HistoryRow(starts[1])], []))
+    with open_page(console_url, timezone_id="Europe/Berlin") as page:
+        page.get_by_label("Kind", exact=True).select_option("Home")
+        type_text(page.get_by_label("Id or name"), "8 Hill Road")
+        local_day = re.compile("homes/7/history.since=2026-06-30T22:00.*until=2026-07-01T22:00")
+        page.route(local_day, lambda route: route.fulfill(body=body))
+        page.get_by_label("Day").press_sequentially("07012026")
+        history = get_card(page, "History")
+        expect(history).to_contain_text("0.4 kWh by limits")
+        expect(history.locator("tbody tr")).to_contain_text(["an operator's limit"])
+        expect(history.locator("canvas")).to_have_count(2)
+
+
+def test_firefox_posts_stops_and_searches(console_url, tmp_path):
+    with open_firefox(console_url, tmp_path, locale="de-DE") as browser:
+        wait_for_text(browser, "main", "Post a target")
+        browser.find_element(By.CSS_SELECTOR, "main input").send_keys("-8,5", Keys.ENTER)
+        browser.find_element(By.XPATH, "//button[.='Post anyway']").click()
+        wait_for_text(browser, ".tile:nth-child(2)", "\N{MINUS SIGN}8.5")
+        browser.find_element(By.XPATH, "//button[.='Stop']").click()
+        wait_for_text(browser, "main", "At baseline")
+        assert len(browser.find_elements(By.TAG_NAME, "canvas")) == 3
+        browser.find_element(By.LINK_TEXT, "Network").click()
+        browser.find_element(By.XPATH, "//option[.='Homes']").click()
+        wait_for_text(browser, "main", "Hill Road")
+        browser.find_element(By.XPATH, "//option[.='Home']").click()
+        browser.find_element(By.NAME, "text").send_keys("8 hill road", Keys.ENTER)
+        wait_for_text(browser, "h1", "8 Hill Road")

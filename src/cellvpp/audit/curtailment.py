@@ -16,6 +16,7 @@ class CurtailmentMeter:
         self._home_start = home_start
         self.available_wh = np.zeros(home_start[-1], np.float32)
         self.curtailed_wh = np.zeros(home_start[-1], np.float32)
+        self.dispatch_curtailed_wh = np.zeros(home_start[-1], np.float32)
         self._network_wh = self._dispatch_wh = self._lapse_wh = 0.0
 
     def accumulate_energy(
@@ -28,7 +29,9 @@ class CurtailmentMeter:
         """`solar_limit_w`, of shape (homes,), is what the inverters' voltage response allows."""
         elapsed_h = elapsed_s / 3600
         _accumulate_curtailment(powers, np.float32(elapsed_h), self.available_wh, self.curtailed_wh)
-        network_w, dispatch_w, lapse_w = _sum_by_cause(powers, state, solar_limit_w)
+        network_w, dispatch_w, lapse_w = _sum_by_cause(
+            powers, state, solar_limit_w, np.float32(elapsed_h), self.dispatch_curtailed_wh
+        )
         self._network_wh += network_w * elapsed_h
         self._dispatch_wh += dispatch_w * elapsed_h
         self._lapse_wh += lapse_w * elapsed_h
@@ -65,9 +68,13 @@ def _accumulate_curtailment(
 
 @kernel
 def _sum_by_cause(
-    powers: HomePowers, state: ControllerState, solar_limit_w: Int32Array
+    powers: HomePowers,
+    state: ControllerState,
+    solar_limit_w: Int32Array,
+    elapsed_h: np.float32,
+    dispatch_wh: Float32Array,
 ) -> tuple[int, int, int]:
-    """Return the curtailed power for each of `CURTAILMENT_CAUSES`.
+    """Return the curtailed power for each of `CURTAILMENT_CAUSES`, and add to `dispatch_wh`.
 
     Undispatched, a home generates up to its export limit plus its load and its fastest charging.
     It loses the rest to the network if it has a lease, and otherwise to the lapse.
@@ -81,5 +88,6 @@ def _sum_by_cause(
         undispatched_w = max(min(usable_w, inverter_w), actual_w)
         total_w += available_w - actual_w
         forced_total_w += available_w - undispatched_w
+        dispatch_wh[home] += np.float32(narrow_int32(undispatched_w - actual_w)) * elapsed_h
         lapse_w += (max(inverter_w, actual_w) - undispatched_w) * (not state.is_leased[home])
     return forced_total_w - lapse_w, total_w - forced_total_w, lapse_w

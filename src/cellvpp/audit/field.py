@@ -204,6 +204,7 @@ class FieldAudit:
                 voltage_max_pu=self._steps.network.voltages.maximum_pu.copy(),
                 solar_available_wh=np.add.reduceat(meter.available_wh, starts, dtype=np.float64),
                 curtailed_wh=np.add.reduceat(meter.curtailed_wh, starts, dtype=np.float64),
+                dispatch_curtailed_wh=np.add.reduceat(meter.dispatch_curtailed_wh, starts).tolist(),
                 most_curtailed_home=grid.ids.homes.select_ids(homes),
                 most_curtailed_wh=meter.curtailed_wh[homes],
                 binding_element=find_binding_elements(grid, self._limits, solution, get_bus_name),

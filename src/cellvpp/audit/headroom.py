@@ -168,6 +168,7 @@ def _compare_sums(
             "headroom",
             f"at {at_s:.2f} s, feeder {feeder_ids[feeder]}: "
             f"{('export', 'import')[direction]} {claim}, "
-            f"{value_w[direction, feeder]:,.0f} W > {limit_w[direction, feeder]:,.0f} W",
+            f"{value_w[direction, feeder] / 1000:,.3f} kW > "
+            f"{limit_w[direction, feeder] / 1000:,.3f} kW",
             int((excess_w > 0).any(axis=0).sum()),
         )

@@ -145,6 +145,7 @@ class CellSummary(ShardRecord, frozen=True):
     curtailed_wh_by_cause: dict[str, float] = {}  # of the whole shard
     load_window_count: int = 0  # lease horizons, times cells
     change_bound_exit_count: int = 0  # those in which the load left the change bound
+    dispatch_curtailed_wh: list[float] = []  # the part of `curtailed_wh` that dispatch caused
 
 
 class FeederSample(ShardRecord, frozen=True):

@@ -28,6 +28,7 @@ CELL_COLUMNS: Final = (
     "binding_element",
     "cell_name",
     "feeder_name",
+    "dispatch_curtailed_kwh",
 )
 
 
@@ -80,5 +81,6 @@ def _write_cells(path: Path, records: RunRecords) -> None:
                 map(escape_formula, part.binding_element),
                 map(escape_formula, part.cells.names),
                 map(escape_formula, part.cells.feeder_names),
+                np.char.mod("%.4f", np.divide(part.dispatch_curtailed_wh, 1000)),
             )
             writer.writerows(zip(*columns, strict=True))

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from cellvpp.protocol.rankings import SORT_KEYS, Ranking
 from cellvpp.protocol.requests import GetCell, GetHome, RankElements
 from cellvpp.protocol.views import CellView, HomeView
+from cellvpp.simulator.field_events import CutCells
 from tests.control.support import start_cluster
 
 
@@ -52,3 +53,26 @@ def test_rankings_agree_with_the_views_of_all_homes(criterion):
         assert ranking.element_count == len(expected) > 0
         assert [getattr(element, field) for element in ranking.elements] == expected[:5]
         assert [combine(members[element.id]) for element in ranking.elements] == expected[:5]
+
+
+def test_cut_cell_is_ranked_and_its_homes_show_their_lease_until_it_expires():
+    cluster = start_cluster([CutCells(at_s=0, cells=1, link="devices")])
+
+    def list_unreachable_cells():
+        requests = [
+            RankElements(shard.id, "cells", "unreachable", 5) for shard in cluster.topology.shards
+        ]
+        rankings = [cluster.send_request(request, Ranking) for request in requests]
+        return [cell for ranking in rankings for cell in ranking.elements]
+
+    cluster.run_for(6)
+    (cell,) = list_unreachable_cells()
+    assert (cell.unreachable_fraction, cell.voltage_max_pu) == (1, None)
+    home = cluster.send_request(GetCell(cell.id), CellView).homes[0]
+    assert home.binding_constraint == "unreachable: the last lease may still apply"
+    assert home.net_export_w is None
+
+    cluster.run_for(home.lease.remaining_s + 0.1)
+    home = cluster.send_request(GetHome(home.id), HomeView)
+    assert home.binding_constraint == "unreachable: the default applies"
+    assert (home.lease, home.envelope) == (None, home.default)

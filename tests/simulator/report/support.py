@@ -42,6 +42,12 @@ def write_run(output_directory, **summary_overrides):
     encoder = msgspec.json.Encoder()
     (output_directory / "summary.json").write_bytes(encoder.encode(summary | summary_overrides))
     (output_directory / "dispatches.jsonl").write_bytes(encoder.encode_lines(intervals))
-    rows = [",".join(CellRow.__struct_fields__), "0,0,5,9,1,2,1,line", f"1,0,5,9,3,7,2,{MARKUP}"]
+    rows = [
+        ",".join(CellRow.__struct_fields__),
+        "0,0,5,9,1,2,1,line,0.95,1.11,north,main,0.9",
+        f"1,0,5,9,3,7,2,{MARKUP},0.9,1.0,south,main,0",
+        "2,0,5,9,0,9,0,line,0.94,1.1,east,main,0",
+        "3,0,5,9,0,9,0,line,inf,-inf,west,main,0",
+    ]
     (output_directory / "cells.csv").write_text("\n".join(rows))
     return output_directory

@@ -1,8 +1,9 @@
 import pytest
 from playwright.sync_api import expect
 
+from cellvpp.simulator.report.charts import list_charts, list_times_s
 from cellvpp.simulator.report.figures import PROMISES, judge_promise
-from cellvpp.simulator.report.page import write_run_report
+from cellvpp.simulator.report.page import render_page, write_run_report
 from cellvpp.simulator.report.run import read_run
 from tests.api.browser import open_page
 from tests.simulator.report.support import MARKUP, write_run
@@ -16,6 +17,23 @@ def test_report_draws_its_charts_from_one_file_and_keeps_names_as_text(tmp_path)
         expect(page.locator(".tile", has_text="PJM-style score")).to_contain_text("0.750")
         cell_rows = page.locator(".card", has_text="Most curtailed cells").get_by_role("row")
         expect(cell_rows.nth(1)).to_contain_text(MARKUP)
+        expect(cell_rows.nth(2).get_by_role("cell").last).to_have_text("dispatch")
+        expect(cell_rows.nth(2)).to_contain_text("900.00 Wh")
+        violations = page.locator(".card", has_text="Cells that left their voltage limits")
+        expect(violations.locator("td:first-child")).to_have_text(["south", "north"])
+
+
+def test_results_are_plotted_at_the_end_of_their_interval(tmp_path):
+    run = read_run(write_run(tmp_path))
+    values = {series.label: series.values for series in list_charts(run)[0].series}
+    assert list_times_s(run) == [0, 4, 8, 12]
+    assert (values["Target"], values["True"]) == ([-8] * 4, [None, -6, -6, -6])
+
+
+def test_comparison_labels_every_card_with_its_run(tmp_path):
+    page = render_page([read_run(write_run(tmp_path, name="town"))] * 2)
+    labels = [page.count(f"<small>{letter}: town</small></h2>") for letter in "AB"]
+    assert labels == [page.count("<h2>") / 2] * 2
 
 
 @pytest.mark.parametrize(

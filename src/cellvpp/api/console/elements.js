@@ -55,7 +55,10 @@ export const createNote = (...children) => createElement("p", { className: "note
 
 /** Return tiles. `describers` maps each title to a function that returns `setValue`'s arguments. */
 export function createTiles(describers) {
-  const entries = Object.entries(describers).map(([name, describe]) => [createTile(name), describe]);
+  const entries = Object.entries(describers).map(([name, describe]) => [
+    createTile(name),
+    describe,
+  ]);
   return {
     elements: entries.map(([tile]) => tile.element),
     render: (data) => entries.forEach(([tile, describe]) => tile.setValue(...describe(data))),

@@ -119,7 +119,7 @@ def _find_group(topology: Topology, request: Request) -> int | Refusal:
             axis = "feeders"
         case ListAnomalies(feeder=int(index)):
             axis = "feeders"
-        case ListAnomalies(shard=shard_id):
+        case ListAnomalies(shard=shard_id) | RankElements(shard_id):
             return topology.shards[shard_id].cell_group
         case ListUnresponsive(cursor=cursor):
             if cursor >= len(topology.shards) * CURSOR_SHARD_STRIDE:
@@ -129,8 +129,6 @@ def _find_group(topology: Topology, request: Request) -> int | Refusal:
             axis = "cells"
         case GetHome(index) | ConfirmDisconnection(index):
             axis = "homes"
-        case RankElements(shard_id):
-            return topology.shards[shard_id].cell_group
         case _:
             return DISPATCHER_GROUP
     if shard := topology.find_shard(axis, index):

@@ -1,14 +1,17 @@
 """The charts of a run, as the data that the console's `createChart` takes."""
 
 from collections.abc import Sequence
+from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
+from cellvpp.simulator.report.figures import select_unit
 from cellvpp.simulator.report.run import Run
 
 
 class Series(msgspec.Struct, frozen=True):
-    """One value per interval. `color` names a variable of the console's theme."""
+    """One value per entry of `list_times_s`. `color` names a variable of the console's theme."""
 
     label: str
     color: str
@@ -20,35 +23,50 @@ class Chart(msgspec.Struct, frozen=True):
     title: str
     unit: str
     series: list[Series]
+    limits: list[float] = []
 
 
-def _get_field(run: Run, name: str) -> list[float | None]:
-    return [getattr(interval, name) for interval in run.intervals]
+def list_times_s(run: Run) -> list[float]:
+    """Return the bounds of the intervals. A target is drawn from its start, a result at its end."""
+    starts_s = [interval.at_s for interval in run.intervals]
+    return [*starts_s, starts_s[-1] + run.summary.interval_s] if starts_s else [0.0]
+
+
+def _create_scaled_chart(title: str, base_unit: str, series: list[Series]) -> Chart:
+    """Convert values in mega-units to the unit that suits the largest."""
+    largest = max(abs(value or 0) for line in series for value in line.values)
+    factor, unit = select_unit(largest, base_unit)
+    scaled = [
+        replace(line, values=[value and round(factor * value, 4) for value in line.values])
+        for line in series
+    ]
+    return Chart(title, unit, scaled)
+
+
+def _get_field(run: Run, name: str) -> list[Any]:
+    return [None, *(getattr(interval, name) for interval in run.intervals)]
 
 
 def _get_device_total(run: Run, name: str, sign: int = 1) -> list[float | None]:
     """Return a field of `DeviceTotals`, converted from W to MW or from Wh to MWh."""
-    return [
-        round(sign * getattr(interval.devices, name) / 1e6, 4) if interval.devices else None
-        for interval in run.intervals
-    ]
+    totals = _get_field(run, "devices")
+    return [sign * getattr(devices, name) / 1e6 if devices else None for devices in totals]
 
 
 def list_charts(run: Run) -> list[Chart]:
     limits_pu = run.summary.voltage_limits_pu
-    off_target_mw = [None if row.on_target else row.target_mw for row in run.intervals]
+    targets_mw = [interval.target_mw for interval in run.intervals]
+    off_target_mw = [None, *(None if row.on_target else row.true_mw for row in run.intervals)]
     tracking = [
-        Series("True", "blue", "area", _get_field(run, "true_mw")),
-        Series("True mean", "amber", "steps", _get_field(run, "true_mean_mw")),
-        Series("Feasible", "teal", "steps", _get_field(run, "feasible_mw")),
-        Series("Target", "text", "dashed", _get_field(run, "target_mw")),
+        Series("True", "blue", "line", _get_field(run, "true_mw")),
+        Series("True mean", "amber", "line", _get_field(run, "true_mean_mw")),
+        Series("Feasible", "teal", "points", _get_field(run, "feasible_mw")),
+        Series("Target", "text", "dashed", [*targets_mw, targets_mw[-1] if targets_mw else None]),
         Series("Off target", "red", "points", off_target_mw),
     ]
     voltage = [
         Series("Highest", "amber", "line", _get_field(run, "voltage_max_pu")),
         Series("Lowest", "blue", "line", _get_field(run, "voltage_min_pu")),
-        Series("Upper limit", "red", "dashed", [limits_pu["max"]] * len(run.intervals)),
-        Series("Lower limit", "red", "dashed", [limits_pu["min"]] * len(run.intervals)),
     ]
     latency = [Series("Post to report", "blue", "points", _get_field(run, "desk_latency_ms"))]
     power = [
@@ -62,9 +80,9 @@ def list_charts(run: Run) -> list[Chart]:
         Series("Needed by EVs", "teal", "line", _get_device_total(run, "ev_required_wh")),
     ]
     return [
-        Chart("Tracking", "MW", tracking),
-        Chart("Voltage at homes", "pu", voltage),
+        _create_scaled_chart("True tracking", "W", tracking),
+        Chart("Voltage at homes", "pu", voltage, list(limits_pu.values())),
         Chart("Latency", "ms", latency),
-        Chart("Export by device kind", "MW", power),
-        Chart("Energy", "MWh", energy),
+        _create_scaled_chart("Export by device kind", "W", power),
+        _create_scaled_chart("Energy", "Wh", energy),
     ]

@@ -72,6 +72,28 @@ def _format_number(value: float | None, template: str) -> str:
     return MISSING if value is None else template.format(value)
 
 
+def select_unit(value: float, base_unit: str) -> tuple[float, str]:
+    """Return the factor from mega-units to the unit that suits `value`, and that unit."""
+    if abs(value) >= 1 or value == 0:
+        return 1.0, f"M{base_unit}"
+    return (1e3, f"k{base_unit}") if abs(value) >= 1e-3 else (1e6, base_unit)
+
+
+def _format_quantity(value: float | None, base_unit: str) -> str:
+    if value is None:
+        return MISSING
+    factor, unit = select_unit(value, base_unit)
+    return f"{factor * value:,.2f} {unit}" if value else f"0 {unit}"
+
+
+def format_power(power_mw: float | None) -> str:
+    return _format_quantity(power_mw, "W")
+
+
+def format_energy(energy_mwh: float) -> str:
+    return _format_quantity(energy_mwh, "Wh")
+
+
 def _format_range(range_pu: Mapping[str, float | None]) -> str:
     minimum_pu, maximum_pu = range_pu["min"], range_pu["max"]
     return MISSING if minimum_pu is None else f"{minimum_pu:.3f} to {maximum_pu:.3f} pu"
@@ -80,7 +102,8 @@ def _format_range(range_pu: Mapping[str, float | None]) -> str:
 def _format_errors(errors_mw: Statistics | None) -> str:
     if errors_mw is None:
         return MISSING
-    return f"{errors_mw.mean:,.3f} MW (p95 {errors_mw.p95:,.3f}, max {errors_mw.max:,.3f})"
+    mean, p95, maximum = map(format_power, (errors_mw.mean, errors_mw.p95, errors_mw.max))
+    return f"{mean} (p95 {p95}, max {maximum})"
 
 
 def _format_settling(summary: Summary) -> str:
@@ -95,16 +118,18 @@ def _format_settling(summary: Summary) -> str:
 
 def _format_curtailment(summary: Summary) -> str:
     causes = summary.curtailed_mwh_by_cause.items()
-    details = ", ".join(f"{cause} {energy_mwh:,.3f}" for cause, energy_mwh in causes)
-    total = f"{summary.curtailed_mwh:,.3f} of {summary.solar_available_mwh:,.3f} MWh"
+    details = ", ".join(f"{cause} {format_energy(energy_mwh)}" for cause, energy_mwh in causes)
+    total = (
+        f"{format_energy(summary.curtailed_mwh)} of {format_energy(summary.solar_available_mwh)}"
+    )
     return f"{total} ({details})" if details else total
 
 
 def list_tracking_figures(summary: Summary) -> dict[str, str]:
     """Return the figures that lead the terminal's summary and the report, by label."""
     of_all = f"of {summary.dispatch_count:,}"
-    near_mw = _format_number(summary.near_target_error_mw, "{:,.3g} MW")
-    width_mw = _format_number(summary.expected_range_width_mw, "{:,.3f} MW")
+    near_mw = format_power(summary.near_target_error_mw)
+    width_mw = format_power(summary.expected_range_width_mw)
     return {
         "Mean error": _format_errors(summary.tracking_error_mw),
         "Settling time": _format_settling(summary),
@@ -118,7 +143,7 @@ def list_tracking_figures(summary: Summary) -> dict[str, str]:
             summary.feasible_delivered_fraction,
             f"{summary.infeasible_count:,} {of_all} ({{:.1%}} of the feasible power delivered)",
         ),
-        "Shortfall": f"{summary.shortfall_mwh:,.3f} MWh",
+        "Shortfall": format_energy(summary.shortfall_mwh),
         "Report error": _format_errors(summary.report_error_mw),
         "Range coverage": _format_number(
             summary.expected_range_coverage, f"{{:.1%}} (mean width {width_mw})"

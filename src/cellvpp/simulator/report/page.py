@@ -3,15 +3,23 @@
 import heapq
 from collections.abc import Sequence
 from pathlib import Path
+from string import ascii_uppercase
 from typing import Any, Final
 
 import jinja2
 import msgspec
 
 from cellvpp.api.console_files import CONSOLE_DIRECTORY
-from cellvpp.simulator.report.charts import list_charts
-from cellvpp.simulator.report.figures import PROMISES, judge_promise, judge_run, list_figures
-from cellvpp.simulator.report.run import Run, read_run
+from cellvpp.audit.voltage import TOLERANCE_PU
+from cellvpp.simulator.report.charts import list_charts, list_times_s
+from cellvpp.simulator.report.figures import (
+    PROMISES,
+    format_energy,
+    judge_promise,
+    judge_run,
+    list_figures,
+)
+from cellvpp.simulator.report.run import CellRow, Run, read_run
 
 LISTED_CELL_COUNT: Final = 10
 
@@ -31,28 +39,44 @@ def render_page(runs: Sequence[Run]) -> str:
         undefined=jinja2.StrictUndefined,
     )
     return environment.get_template("report.html.jinja").render(
-        runs=[_create_context(run) for run in runs],
+        runs=[
+            _create_context(run, f"{ascii_uppercase[index]}: " if len(runs) > 1 else "")
+            for index, run in enumerate(runs)
+        ],
+        format_energy=format_energy,
         read_console_file=lambda name: (CONSOLE_DIRECTORY / name).read_text(encoding="utf-8"),
     )
 
 
-def _create_context(run: Run) -> dict[str, Any]:
+def _list_violating_cells(run: Run) -> list[tuple[float, CellRow]]:
+    """Return each cell that left the voltage limits with its excess, the largest first."""
+    limits_pu = run.summary.voltage_limits_pu
+    rows = [
+        (max(cell.voltage_max_pu - limits_pu["max"], limits_pu["min"] - cell.voltage_min_pu), cell)
+        for cell in run.cells
+    ]
+    return sorted((row for row in rows if row[0] > TOLERANCE_PU), key=lambda row: -row[0])
+
+
+def _create_context(run: Run, label: str) -> dict[str, Any]:
     curtailed_cells = (cell for cell in run.cells if cell.curtailed_kwh > 0)
     events = sorted(run.summary.events, key=lambda event: event["at_s"])
     numbers_by_time: dict[float, list[str]] = {}
     for number, event in enumerate(events, start=1):
         numbers_by_time.setdefault(event["at_s"], []).append(str(number))
     return {
-        "title": run.title,
+        "title": label + run.title,
+        "violating_cells": _list_violating_cells(run),
         "summary": run.summary,
         "figures": list_figures(run),
         "verdict": judge_run(run.summary),
         "verdicts": [(promise, judge_promise(run.summary, promise)) for promise in PROMISES],
         "cells": heapq.nlargest(LISTED_CELL_COUNT, curtailed_cells, lambda row: row.curtailed_kwh),
+        "cell_count": len(run.cells),
         "events": events,
         "plot": {
             "start_time": run.summary.start_time,
-            "times_s": [interval.at_s for interval in run.intervals],
+            "times_s": list_times_s(run),
             "markers": [
                 {"x": at_s, "label": ", ".join(numbers)}
                 for at_s, numbers in numbers_by_time.items()

@@ -25,6 +25,17 @@ class CellRow(msgspec.Struct, frozen=True):
     most_curtailed_home: int
     most_curtailed_kwh: float
     binding_element: str
+    voltage_min_pu: float
+    voltage_max_pu: float
+    # The output of 0.2.0 lacks the following.
+    cell_name: str = ""
+    feeder_name: str = ""
+    dispatch_curtailed_kwh: float = 0.0
+
+    @property
+    def main_cause(self) -> str:
+        is_dispatch = 2 * self.dispatch_curtailed_kwh > self.curtailed_kwh
+        return "dispatch" if is_dispatch else f"envelopes; tightest: {self.binding_element}"
 
 
 class Run(NamedTuple):

@@ -1,7 +1,13 @@
 // The archive of reports, one page at a time. A page changes only when the user asks.
 
 import { createDownloadButton } from "../actions.js";
-import { createButton, createCard, createElement, createHeading, createToolbar } from "../elements.js";
+import {
+  createButton,
+  createCard,
+  createElement,
+  createHeading,
+  createToolbar,
+} from "../elements.js";
 import { formatDateTime, formatIdentifier, formatMs, formatMw } from "../format.js";
 import { Query } from "../query.js";
 import { createTable } from "../table.js";
@@ -41,7 +47,10 @@ export function createDispatchesView({ store: { api } }) {
     until.value = "";
     showPage([]);
   });
-  const query = new Query({ load: loadPage, render: renderPage, intervalMs: Infinity }, table.element);
+  const query = new Query(
+    { load: loadPage, render: renderPage, intervalMs: Infinity },
+    table.element,
+  );
 
   async function loadPage() {
     const parameters = new URLSearchParams({ descending: true, limit: PAGE_LENGTH });
@@ -69,7 +78,12 @@ export function createDispatchesView({ store: { api } }) {
     return `/v1/dispatches.csv?${new URLSearchParams(period)}`;
   }
 
-  const download = createDownloadButton(api, "Export 24 hours as CSV", "dispatches.csv", getExportPath);
+  const download = createDownloadButton(
+    api,
+    "Export 24 hours as CSV",
+    "dispatches.csv",
+    getExportPath,
+  );
   const toolbar = createToolbar(newest, newer, older, "Issued before", until, download);
   const heading = createHeading("Dispatches", "newest first, in this browser's time zone");
   return {

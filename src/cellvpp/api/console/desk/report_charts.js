@@ -45,7 +45,11 @@ function sampleReports({ reports, serverTimeMs }) {
   });
   const recent = samples.filter(([timeS]) => timeS > nowS - MAX_SPAN_S);
   const timesS = recent.map(([timeS]) => timeS);
-  return [[Math.min(nowS - MIN_SPAN_S, ...timesS), null], ...recent, [Math.max(nowS, ...timesS), null]];
+  return [
+    [Math.min(nowS - MIN_SPAN_S, ...timesS), null],
+    ...recent,
+    [Math.max(nowS, ...timesS), null],
+  ];
 }
 
 /** `getVisibleValues` returns the values of a report that the y axis must include. */
@@ -73,7 +77,11 @@ function createCauseList() {
 
 export function createReportCharts() {
   const change = createReportChart(CHANGE_SERIES, 190, (report) => report.target_mw);
-  const netExport = createReportChart(NET_EXPORT_SERIES, 130, (report) => report.target_net_export_mw);
+  const netExport = createReportChart(
+    NET_EXPORT_SERIES,
+    130,
+    (report) => report.target_net_export_mw,
+  );
   const shortfall = createReportChart(SHORTFALL_SERIES, 110, (report) => [
     report.shortfall_mw,
     RELATIVE_TOLERANCE * Math.abs(report.target_mw),

@@ -88,7 +88,12 @@ export class TargetController {
 
   #storeRenewal() {
     const { clientId, renewedTarget: target } = this;
-    const renewal = { clientId, target, sequence: this.#supersededSequence, expiryMs: this.#expiryMs };
+    const renewal = {
+      clientId,
+      target,
+      sequence: this.#supersededSequence,
+      expiryMs: this.#expiryMs,
+    };
     sessionStorage.setItem(STORAGE_KEY, JSON.stringify(target && renewal));
   }
 

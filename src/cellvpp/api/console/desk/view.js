@@ -5,7 +5,13 @@ import { createCard, createElement, createHeading, createTile, createTiles } fro
 import { formatDeviceKind, formatMw } from "../format.js";
 import { describeGrid } from "../network/headlines.js";
 import { createTable } from "../table.js";
-import { describeCapacity, describeControl, describeEndurance, describeTarget, describeTracking } from "./headlines.js";
+import {
+  describeCapacity,
+  describeControl,
+  describeEndurance,
+  describeTarget,
+  describeTracking,
+} from "./headlines.js";
 import { createReportCharts } from "./report_charts.js";
 import { createSimulationCard } from "./simulation.js";
 import { createTargetForm } from "./target_form.js";

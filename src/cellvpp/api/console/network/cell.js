@@ -1,10 +1,28 @@
 // One cell: its grant, its voltage profile, and each home's envelope.
 
 import { createChart } from "../charts.js";
-import { createCard, createElement, createHeading, createLink, createNamedLink, createNote } from "../elements.js";
-import { formatCount, formatLabel, formatVoltage, formatVoltageRange, formatWatts } from "../format.js";
+import {
+  createCard,
+  createElement,
+  createHeading,
+  createLink,
+  createNamedLink,
+  createNote,
+} from "../elements.js";
+import {
+  formatCount,
+  formatLabel,
+  formatVoltage,
+  formatVoltageRange,
+  formatWatts,
+} from "../format.js";
 import { createSortableColumn, createTable } from "../table.js";
-import { createLinkState, createResourceView, describeConstraint, describeLease } from "./resource.js";
+import {
+  createLinkState,
+  createResourceView,
+  describeConstraint,
+  describeLease,
+} from "./resource.js";
 
 function describeBudget(cell, direction) {
   const charged = formatWatts(cell[`${direction}_charged_w`]);

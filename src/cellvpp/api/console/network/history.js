@@ -2,8 +2,20 @@
 
 import { createDownloadButton } from "../actions.js";
 import { createChart } from "../charts.js";
-import { createCard, createElement, createHeading, createNote, createToolbar } from "../elements.js";
-import { formatDateTime, formatDuration, formatVoltageRange, formatWattHours, formatWatts } from "../format.js";
+import {
+  createCard,
+  createElement,
+  createHeading,
+  createNote,
+  createToolbar,
+} from "../elements.js";
+import {
+  formatDateTime,
+  formatDuration,
+  formatVoltageRange,
+  formatWattHours,
+  formatWatts,
+} from "../format.js";
 import { Query } from "../query.js";
 import { createTable } from "../table.js";
 
@@ -24,12 +36,32 @@ const sumCurtailedWh = (row) =>
 const convertToMeanKw = (energyWh, row) => (3.6 * energyWh) / row.observed_s;
 
 const POWER_SERIES = [
-  { label: "Net export", color: "blue", style: "area", getValue: (row) => convertToMeanKw(row.net_export_wh, row) },
-  { label: "Curtailed", color: "amber", style: "area", getValue: (row) => convertToMeanKw(sumCurtailedWh(row), row) },
-  { label: "Export limit", color: "text", style: "dashed", getValue: (row) => row.export_limit_w / 1000 },
+  {
+    label: "Net export",
+    color: "blue",
+    style: "area",
+    getValue: (row) => convertToMeanKw(row.net_export_wh, row),
+  },
+  {
+    label: "Curtailed",
+    color: "amber",
+    style: "area",
+    getValue: (row) => convertToMeanKw(sumCurtailedWh(row), row),
+  },
+  {
+    label: "Export limit",
+    color: "text",
+    style: "dashed",
+    getValue: (row) => row.export_limit_w / 1000,
+  },
 ];
 const VOLTAGE_SERIES = [
-  { label: "Highest voltage", color: "amber", style: "steps", getValue: (row) => row.voltage_max_pu },
+  {
+    label: "Highest voltage",
+    color: "amber",
+    style: "steps",
+    getValue: (row) => row.voltage_max_pu,
+  },
   { label: "Lowest voltage", color: "blue", style: "steps", getValue: (row) => row.voltage_min_pu },
 ];
 const COLUMNS = {
@@ -63,12 +95,22 @@ function describeTotals(rows) {
 }
 
 export function createHistory({ store, collection, id }) {
-  const day = createElement("input", { type: "date", ariaLabel: "Day", onchange: () => query.reload() });
+  const day = createElement("input", {
+    type: "date",
+    ariaLabel: "Day",
+    onchange: () => query.reload(),
+  });
   const totals = createNote();
   const warning = createElement("p", { className: "warning" });
   const powerChart = createChart({ series: POWER_SERIES, unit: "kW", height: 180 });
   const voltageChart = createChart({ series: VOLTAGE_SERIES, unit: "pu", height: 150 });
-  const charts = createElement("div", { hidden: true }, totals, powerChart.element, voltageChart.element);
+  const charts = createElement(
+    "div",
+    { hidden: true },
+    totals,
+    powerChart.element,
+    voltageChart.element,
+  );
   const table = createTable(COLUMNS, "No finished period of this day was observed.");
 
   function getPath(suffix) {
@@ -93,9 +135,16 @@ export function createHistory({ store, collection, id }) {
   }
 
   const load = async () => store.api.get(getPath(""));
-  const query = new Query({ load, render, intervalMs: REFRESH_INTERVAL_MS }, warning, charts, table.element);
+  const query = new Query(
+    { load, render, intervalMs: REFRESH_INTERVAL_MS },
+    warning,
+    charts,
+    table.element,
+  );
   const fileName = `${collection.slice(0, -1)}-${id}.csv`;
-  const download = createDownloadButton(store.api, "Export as CSV", fileName, () => getPath(".csv"));
+  const download = createDownloadButton(store.api, "Export as CSV", fileName, () =>
+    getPath(".csv"),
+  );
   const heading = createHeading("History", "the last 24 hours, or one day");
   const element = createCard("", heading, createToolbar("Day", day, download), query.element);
   return { element, query };

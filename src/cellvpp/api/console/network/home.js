@@ -3,7 +3,12 @@
 import { createCard, createHeading, createNamedLink } from "../elements.js";
 import { formatDeviceKind, formatVoltage, formatWattHours, formatWatts } from "../format.js";
 import { createTable } from "../table.js";
-import { createLinkState, createResourceView, describeConstraint, describeLease } from "./resource.js";
+import {
+  createLinkState,
+  createResourceView,
+  describeConstraint,
+  describeLease,
+} from "./resource.js";
 
 function describeExport({ is_online, net_export_w, curtailed_w, register }) {
   if (!is_online) return ["Unknown", "The home is unreachable.", "warning"];

@@ -8,7 +8,13 @@ import { findMatches } from "../search.js";
 
 export const COLLECTIONS = { feeders: "Feeders", cells: "Cells", homes: "Homes" };
 const DIRECTIONS = ["export", "import"];
-const DURATIONS_S = { 0: "Until lifted", 900: "15 minutes", 3600: "1 hour", 14400: "4 hours", 86400: "24 hours" };
+const DURATIONS_S = {
+  0: "Until lifted",
+  900: "15 minutes",
+  3600: "1 hour",
+  14400: "4 hours",
+  86400: "24 hours",
+};
 
 export const getLimitPath = (name) => `/v1/limits/${encodeURIComponent(name)}`;
 
@@ -18,8 +24,10 @@ async function resolveIds(store, collection, text) {
   for (const line of text.split("\n").map((untrimmed) => untrimmed.trim())) {
     if (!line) continue;
     const matches = [...(await findMatches(store, collection, line)).keys()];
-    if (matches.length === 0) throw new RangeError(`no ${collection.slice(0, -1)} is named "${line}".`);
-    if (matches.length > 1) throw new RangeError(`"${line}" is ambiguous. Write id:${matches.join(" or id:")}.`);
+    if (matches.length === 0)
+      throw new RangeError(`no ${collection.slice(0, -1)} is named "${line}".`);
+    if (matches.length > 1)
+      throw new RangeError(`"${line}" is ambiguous. Write id:${matches.join(" or id:")}.`);
     ids.add(Number(matches[0]));
   }
   return [...ids];
@@ -36,7 +44,8 @@ function parseLimits(fields) {
 }
 
 function createFields(parameters) {
-  const createInput = (properties) => createElement("input", { type: "text", autocomplete: "off", ...properties });
+  const createInput = (properties) =>
+    createElement("input", { type: "text", autocomplete: "off", ...properties });
   const fields = {
     name: createInput({ required: true, maxLength: 64 }),
     collection: createSelect("Applies to", COLLECTIONS),
@@ -90,6 +99,11 @@ export function createLimitForm({ store, parameters }, onChange) {
     Duration: fields.duration,
   }).map((children) => createElement("label", {}, ...children));
   const button = createElement("button", { className: "primary" }, "Set limit");
-  const form = createElement("form", { className: "fields", onsubmit: handleSubmit }, ...labels, button);
+  const form = createElement(
+    "form",
+    { className: "fields", onsubmit: handleSubmit },
+    ...labels,
+    button,
+  );
   return createCard("span-4", createHeading("Set a limit"), form, outcome.element);
 }

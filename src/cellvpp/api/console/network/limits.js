@@ -1,7 +1,15 @@
 // The operator limits in force, and how far each is met.
 
 import { createOutcome } from "../actions.js";
-import { createButton, createCard, createElement, createHeading, createLink, createNote, createText } from "../elements.js";
+import {
+  createButton,
+  createCard,
+  createElement,
+  createHeading,
+  createLink,
+  createNote,
+  createText,
+} from "../elements.js";
 import { formatDateTime, formatInteger, formatMw } from "../format.js";
 import { Query } from "../query.js";
 import { createTable } from "../table.js";

@@ -16,7 +16,11 @@ function createAlarmText(alarm) {
 
 export function createAlarmCard() {
   const table = createTable({ Alarm: createAlarmText }, "None.");
-  const element = createProblemCard("Alarms", "the first 20; a cell lists all its own", table.element);
+  const element = createProblemCard(
+    "Alarms",
+    "the first 20; a cell lists all its own",
+    table.element,
+  );
   return { element, setAlarms: table.setItems };
 }
 
@@ -26,7 +30,10 @@ export function createUnreachableCard(api) {
       `${formatInteger(unreachable_fraction * home_count)} of ${formatInteger(home_count)}`,
   };
   const query = createRankingQuery(api, () => ["cells", "unreachable"], columns, "None.");
-  return { element: createProblemCard("Unreachable cells", "wholly or in part", query.element), query };
+  return {
+    element: createProblemCard("Unreachable cells", "wholly or in part", query.element),
+    query,
+  };
 }
 
 export function createAnomalyCard(api) {
@@ -48,7 +55,11 @@ export function createAnomalyCard(api) {
     note.textContent = describeCoverage(anomalies.length, totalCount, unreported_shard_count);
   }
   const load = () => api.get("/v1/anomalies");
-  const query = new Query({ load, render, intervalMs: SHARD_READ_INTERVAL_MS }, table.element, note);
+  const query = new Query(
+    { load, render, intervalMs: SHARD_READ_INTERVAL_MS },
+    table.element,
+    note,
+  );
   const subtitle = "homes above their limits, and cells that contradict their records";
   return { element: createProblemCard("Anomalies", subtitle, query.element), query };
 }

@@ -1,6 +1,13 @@
 // The feeders, cells or homes that are now the worst by one criterion.
 
-import { createCard, createHeading, createLink, createNote, createSelect, createToolbar } from "../elements.js";
+import {
+  createCard,
+  createHeading,
+  createLink,
+  createNote,
+  createSelect,
+  createToolbar,
+} from "../elements.js";
 import { formatCount, formatInteger, formatVoltage, formatWatts } from "../format.js";
 import { Query } from "../query.js";
 import { createTable } from "../table.js";
@@ -18,8 +25,11 @@ const CRITERIA = {
 export function describeCoverage(shownCount, totalCount, unreportedShardCount) {
   return [
     shownCount < totalCount && `The first ${shownCount} of ${formatInteger(totalCount)}.`,
-    unreportedShardCount && `Incomplete: ${formatCount(unreportedShardCount, "shard")} did not answer.`,
-  ].filter(Boolean).join(" ");
+    unreportedShardCount &&
+      `Incomplete: ${formatCount(unreportedShardCount, "shard")} did not answer.`,
+  ]
+    .filter(Boolean)
+    .join(" ");
 }
 
 /** `getSelection` returns the collection and the criterion. */
@@ -29,7 +39,10 @@ export function createRankingQuery(api, getSelection, columns, emptyText) {
   const note = createNote();
   async function load() {
     const [collection, criterion] = getSelection();
-    return { collection, ...(await api.get(`/v1/rankings/${collection}?by=${criterion}&limit=100`)) };
+    return {
+      collection,
+      ...(await api.get(`/v1/rankings/${collection}?by=${criterion}&limit=100`)),
+    };
   }
   function render({ collection, elements, element_count, unreported_shard_count }) {
     table.setItems(elements.map((element) => ({ ...element, collection })));
@@ -54,6 +67,11 @@ export function createRankingCard(api) {
   const getSelection = () => [collection.value, criterion.value];
   const query = createRankingQuery(api, getSelection, columns, "None.");
   const toolbar = createToolbar(collection, criterion);
-  const element = createCard("compact", createHeading("Ranking", "at present"), toolbar, query.element);
+  const element = createCard(
+    "compact",
+    createHeading("Ranking", "at present"),
+    toolbar,
+    query.element,
+  );
   return { element, query };
 }

@@ -1,10 +1,21 @@
 // The network engineer's screen: what is wrong, what is worst, and every feeder.
 
-import { createCard, createHeading, createNamedLink, createText, createTiles } from "../elements.js";
+import {
+  createCard,
+  createHeading,
+  createNamedLink,
+  createText,
+  createTiles,
+} from "../elements.js";
 import { formatMw } from "../format.js";
 import { createSortableColumn, createTable } from "../table.js";
 import { createFeederMaps } from "./feeder_map.js";
-import { describeAlarms, describeGrid, describeLapses, describeUnavailableCells } from "./headlines.js";
+import {
+  describeAlarms,
+  describeGrid,
+  describeLapses,
+  describeUnavailableCells,
+} from "./headlines.js";
 import { createAlarmCard, createAnomalyCard, createUnreachableCard } from "./problems.js";
 import { createRankingCard } from "./rankings.js";
 import { VOLTAGE_COLUMNS } from "./resource.js";
