@@ -24,7 +24,7 @@ function createSeries({ label, color, style = "line", isClipped = false }, unit)
     area: { width: 1.75, fill: `${stroke}22`, paths: stepped },
     points: { paths: () => null, points: { show: true, size: 5, width: 0, fill: stroke } },
   };
-  const value = (_, number) => (number == null ? "" : `${formatNumber(number)} ${unit}`);
+  const value = (_, number) => (number == null ? "" : createFormatter(unit)(number));
   const defaults = { label, stroke, value, auto: !isClipped, points: { show: false } };
   return { ...defaults, ...optionsByStyle[style] };
 }
@@ -37,7 +37,10 @@ function createAxis(formatTick, size) {
 
 function createFormatter(unit) {
   if (unit === undefined) return (timeS) => new Date(1000 * timeS).toLocaleTimeString("en-GB");
-  return (value) => `${formatNumber(value)} ${unit}`;
+  return (value) =>
+    unit === "MW" && value && Math.abs(value) < 1
+      ? `${formatNumber(1000 * value)} kW`
+      : `${formatNumber(value)} ${unit}`;
 }
 
 function drawMarkers(plot, markers) {
