@@ -8,13 +8,15 @@ export function describeFailure(error) {
 
 /** Return an element for the outcome of an action. `confirm()` would block a target's renewal. */
 export function createOutcome() {
-  const element = createElement("div", { role: "status" });
+  const element = createElement("div", { className: "outcome", role: "status" });
   const showText = (className, text) =>
     element.replaceChildren(createElement("p", { className }, text));
 
   /** Show the text that `performAction` returns, or its failure. */
   async function runAction(performAction) {
-    element.replaceChildren();
+    // If the page shrank, the second click of a double-click could reach another button.
+    element.style.minHeight = element.querySelector("p") ? `${element.offsetHeight}px` : "";
+    element.replaceChildren(createElement("p", {}));
     try {
       showText("note", (await performAction()) ?? "");
     } catch (error) {
