@@ -1,7 +1,7 @@
 // Calls the cluster's API, and fails over to the other nodes that its status lists.
 
-const HEDGE_DELAY_MS = 1000;
-const REQUEST_TIMEOUT_MS = 5000;
+const DEFAULT_TIMING = { hedgeDelayMs: 1000, timeoutMs: 5000 };
+const SHARD_READ_TIMING = { hedgeDelayMs: 20_000, timeoutMs: 40_000 };
 const DOWNLOAD_TIMEOUT_MS = 120_000;
 
 export class ApiError extends Error {
@@ -29,8 +29,18 @@ export class ClusterApi {
   }
 
   /** Return the JSON at `path`, which may come from the node's cache. */
-  get(path) {
-    return this.#sendHedged(path, { headers: { "cache-control": "max-stale" } }, this.#urls);
+  get(path, timing) {
+    return this.#sendHedged(
+      path,
+      { headers: { "cache-control": "max-stale" } },
+      this.#urls,
+      timing,
+    );
+  }
+
+  /** Like `get`, for a route that reads every shard. An early hedge would multiply that load. */
+  getFromShards(path) {
+    return this.get(path, SHARD_READ_TIMING);
   }
 
   /** Return the JSON at `path` from its head, bypassing the cache. */
@@ -61,10 +71,10 @@ export class ClusterApi {
     return response;
   }
 
-  /** Try each node once its predecessor has failed or has been silent for `HEDGE_DELAY_MS`. */
-  async #sendHedged(path, options, urls) {
+  /** Try each node once its predecessor has failed or has been silent for `hedgeDelayMs`. */
+  async #sendHedged(path, options, urls, { hedgeDelayMs, timeoutMs } = DEFAULT_TIMING) {
     const controller = new AbortController();
-    const timer = setTimeout(() => controller.abort(), REQUEST_TIMEOUT_MS);
+    const timer = setTimeout(() => controller.abort(), timeoutMs);
     const sendAttempt = async (url) => {
       try {
         const response = await this.#send(url + path, { ...options, signal: controller.signal });
@@ -79,7 +89,7 @@ export class ClusterApi {
     let started = Promise.resolve();
     const attempts = urls.map((url) => {
       const attempt = started.then(() => sendAttempt(url));
-      const delay = started.then(() => sleep(HEDGE_DELAY_MS));
+      const delay = started.then(() => sleep(hedgeDelayMs));
       started = Promise.race([
         delay,
         attempt.then(

@@ -86,6 +86,7 @@ export function createChart({
   formatX = createFormatter(xUnit),
   height = 220,
   markers = [],
+  includesZero = unit !== "pu",
 }) {
   const element = document.createElement("div");
   element.className = "chart";
@@ -101,7 +102,7 @@ export function createChart({
 
   function getYRange(_, minimum, maximum) {
     const values = [minimum, maximum, ...content.visibleValues, ...content.limits];
-    const known = [...values, unit === "pu" ? null : 0].filter(Number.isFinite);
+    const known = [...values, includesZero ? 0 : null].filter(Number.isFinite);
     if (known.length === 0) return [null, null];
     return uPlot.rangeNum(Math.min(...known), Math.max(...known), 0.1, true);
   }

@@ -15,6 +15,13 @@ import { listCauses } from "./shortfall.js";
 
 const PAGE_LENGTH = 100;
 const EXPORT_PERIOD_MS = 24 * 3600 * 1000;
+const NEGLIGIBLE_FRACTION = 0.001;
+
+function formatCauses(report) {
+  if (report.shortfall_mw <= NEGLIGIBLE_FRACTION * Math.abs(report.target_mw)) return "";
+  return listCauses(report).map(formatIdentifier).join(", ");
+}
+
 const COLUMNS = {
   Sequence: (report) => report.sequence,
   Issued: (report) => formatDateTime(report.issued_at),
@@ -24,7 +31,7 @@ const COLUMNS = {
   "Net target": (report) => formatMw(report.target_net_export_mw),
   "Net metered": (report) => formatMw(report.metered_net_export_mw),
   Shortfall: (report) => formatMw(report.shortfall_mw),
-  Cause: (report) => listCauses(report).map(formatIdentifier).join(", "),
+  Cause: formatCauses,
   "Cells unavailable": (report) => report.unavailable_cell_count,
   Latency: (report) => formatMs(report.latency_ms),
   Request: (report) => report.request_id,

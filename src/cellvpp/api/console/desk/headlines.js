@@ -70,6 +70,8 @@ export function describeTracking(store) {
     return [`${formatMw(shortfall_mw)} short`, `${detail} ${explanation}`, "warning"];
   }
   if (overshoot_mw > toleranceMw) return [`${formatMw(overshoot_mw)} over`, detail, "warning"];
+  const doubtMw = Math.abs(report.expected_mw - report.target_mw); // from unreachable homes
+  if (doubtMw > toleranceMw) return [`${formatMw(doubtMw)} in doubt`, detail, "warning"];
   return isBaseline(report) ? ["At baseline", detail] : ["On target", detail, "good"];
 }
 
@@ -77,9 +79,9 @@ export function describeEndurance(store) {
   const report = store.getActiveReport();
   const { stored_mwh, storable_mwh } = store.capacity;
   const detail = `${formatMwh(stored_mwh)} stored; room for ${formatMwh(storable_mwh)}.`;
-  const durationS = report?.time_to_exhaustion_s;
+  const durationS = report?.exhaustion_s;
   if (isBaseline(report) || durationS === undefined) return ["–", detail];
-  if (durationS === null) return ["No energy limit", detail];
+  if (durationS === null) return ["Over 2 h", detail];
   return [formatDuration(durationS), detail, durationS < SHORT_ENDURANCE_S ? "warning" : ""];
 }
 

@@ -53,8 +53,8 @@ function sampleReports({ reports, serverTimeMs }) {
 }
 
 /** `getVisibleValues` returns the values of a report that the y axis must include. */
-function createReportChart(series, height, getVisibleValues) {
-  const chart = createChart({ series, unit: "MW", height });
+function createReportChart(series, options, getVisibleValues) {
+  const chart = createChart({ series, unit: "MW", ...options });
   const createColumn = (samples, { getValue }) =>
     samples.map(([, report]) => report && getValue(report));
   return {
@@ -76,13 +76,13 @@ function createCauseList() {
 }
 
 export function createReportCharts() {
-  const change = createReportChart(CHANGE_SERIES, 190, (report) => report.target_mw);
+  const change = createReportChart(CHANGE_SERIES, { height: 190 }, (report) => report.target_mw);
   const netExport = createReportChart(
     NET_EXPORT_SERIES,
-    130,
+    { height: 130, includesZero: false },
     (report) => report.target_net_export_mw,
   );
-  const shortfall = createReportChart(SHORTFALL_SERIES, 110, (report) => [
+  const shortfall = createReportChart(SHORTFALL_SERIES, { height: 110 }, (report) => [
     report.shortfall_mw,
     RELATIVE_TOLERANCE * Math.abs(report.target_mw),
   ]);

@@ -2,10 +2,13 @@
 // a renewal first reads the newest report, and yields if another client has posted since.
 
 import { describeFailure } from "../actions.js";
+import { sleep } from "../api.js";
 import { formatTime } from "../format.js";
 import { getExpiryMs } from "../store.js";
 
 const RENEWAL_INTERVAL_MS = 4000;
+const READ_TIMEOUT_MS = 2500;
+const MAX_SUSPENSION_MS = 12_000;
 const STORAGE_KEY = "renewal";
 
 export const getClientName = (report) => report.client_id || "an unnamed client";
@@ -17,6 +20,7 @@ export class TargetController {
   #target = null;
   #supersededSequence = 0; // reports up to this one do not end the renewal
   #expiryMs = 0;
+  #attemptedAtMs = 0;
   #pendingPostCount = 0;
   #hasRenewalFailed = false;
   // Created now, because the node that serves its script may fail before the first post.
@@ -82,6 +86,7 @@ export class TargetController {
   #setTarget(target, supersededSequence = 0) {
     this.#target = target;
     this.#supersededSequence = supersededSequence;
+    this.#attemptedAtMs = Date.now();
     this.#timer.postMessage(RENEWAL_INTERVAL_MS);
     this.#storeRenewal();
   }
@@ -116,13 +121,26 @@ export class TargetController {
     return report;
   }
 
+  /** A slow or refused read must not let the target expire, so the store is the fallback. */
+  #readNewestReport() {
+    const getStoredReport = () => this.store.reports.at(-1);
+    const page = this.store.api.getFresh("/v1/dispatches?descending=true&limit=1");
+    return Promise.race([
+      page.then(({ dispatches }) => dispatches[0], getStoredReport),
+      sleep(READ_TIMEOUT_MS).then(getStoredReport),
+    ]);
+  }
+
   async #renewTarget(ownClientId = this.clientId) {
     const target = this.renewedTarget;
     if (!target) return;
+    if (Date.now() - this.#attemptedAtMs > MAX_SUSPENSION_MS) {
+      return this.#endRenewal("the tab was suspended");
+    }
+    this.#attemptedAtMs = Date.now();
     try {
-      const page = await this.store.api.getFresh("/v1/dispatches?descending=true&limit=1");
+      const newest = await this.#readNewestReport();
       if (target !== this.renewedTarget || this.#pendingPostCount) return;
-      const [newest] = page.dispatches;
       if (newest?.sequence > this.#supersededSequence && newest.client_id !== ownClientId) {
         const time = formatTime(newest.issued_at);
         return this.#endRenewal(`${getClientName(newest)} took control at ${time}`);

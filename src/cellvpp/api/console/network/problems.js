@@ -54,7 +54,7 @@ export function createAnomalyCard(api) {
     const totalCount = home_count + cell_count;
     note.textContent = describeCoverage(anomalies.length, totalCount, unreported_shard_count);
   }
-  const load = () => api.get("/v1/anomalies");
+  const load = () => api.getFromShards("/v1/anomalies");
   const query = new Query(
     { load, render, intervalMs: SHARD_READ_INTERVAL_MS },
     table.element,

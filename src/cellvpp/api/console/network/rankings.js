@@ -12,7 +12,7 @@ import { formatCount, formatInteger, formatVoltage, formatWatts } from "../forma
 import { Query } from "../query.js";
 import { createTable } from "../table.js";
 
-export const SHARD_READ_INTERVAL_MS = 6000; // such a read costs every cell head some time
+export const SHARD_READ_INTERVAL_MS = 10_000; // such a read costs every cell head some time
 
 const COLLECTIONS = { cells: "Cells", feeders: "Feeders", homes: "Homes" };
 const CRITERIA = {
@@ -41,7 +41,7 @@ export function createRankingQuery(api, getSelection, columns, emptyText) {
     const [collection, criterion] = getSelection();
     return {
       collection,
-      ...(await api.get(`/v1/rankings/${collection}?by=${criterion}&limit=100`)),
+      ...(await api.getFromShards(`/v1/rankings/${collection}?by=${criterion}&limit=100`)),
     };
   }
   function render({ collection, elements, element_count, unreported_shard_count }) {
