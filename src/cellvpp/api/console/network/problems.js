@@ -1,7 +1,7 @@
 // What needs an engineer's attention: alarms, unreachable cells, and devices or records at fault.
 
 import { createCard, createElement, createHeading, createLink, createNote } from "../elements.js";
-import { formatDuration, formatInteger } from "../format.js";
+import { formatDeviceKind, formatDuration, formatInteger } from "../format.js";
 import { Query } from "../query.js";
 import { createTable } from "../table.js";
 import { SHARD_READ_INTERVAL_MS, createRankingQuery, describeCoverage } from "./rankings.js";
@@ -62,4 +62,26 @@ export function createAnomalyCard(api) {
   );
   const subtitle = "homes above their limits, and cells that contradict their records";
   return { element: createProblemCard("Anomalies", subtitle, query.element), query };
+}
+
+export function createUnresponsiveCard(api) {
+  const columns = {
+    Home: (device) => createLink("Home", device.home, device.home_name),
+    Device: (device) => formatDeviceKind(device.kind),
+    Cell: (device) => createLink("Cell", device.cell),
+  };
+  const table = createTable(columns, "None.");
+  const note = createNote();
+  function render({ devices, next_cursor }) {
+    table.setItems(devices);
+    note.textContent = next_cursor === null ? "" : `The first ${devices.length}.`;
+  }
+  const load = () => api.getFromShards("/v1/unresponsive-devices");
+  const query = new Query(
+    { load, render, intervalMs: SHARD_READ_INTERVAL_MS },
+    table.element,
+    note,
+  );
+  const subtitle = "they acknowledge setpoints and do not follow them";
+  return { element: createProblemCard("Unresponsive devices", subtitle, query.element), query };
 }

@@ -16,7 +16,12 @@ import {
   describeLapses,
   describeUnavailableCells,
 } from "./headlines.js";
-import { createAlarmCard, createAnomalyCard, createUnreachableCard } from "./problems.js";
+import {
+  createAlarmCard,
+  createAnomalyCard,
+  createUnreachableCard,
+  createUnresponsiveCard,
+} from "./problems.js";
 import { createRankingCard } from "./rankings.js";
 import { VOLTAGE_COLUMNS } from "./resource.js";
 
@@ -49,7 +54,11 @@ export function createNetworkView({ store }) {
   });
   const alarms = createAlarmCard();
   const ranking = createRankingCard(store.api);
-  const problems = [createUnreachableCard(store.api), createAnomalyCard(store.api)];
+  const problems = [
+    createUnreachableCard(store.api),
+    createAnomalyCard(store.api),
+    createUnresponsiveCard(store.api),
+  ];
   const maps = createFeederMaps();
   const feeders = createTable(FEEDER_COLUMNS);
   return {
