@@ -41,6 +41,7 @@ class Shard(NamedTuple):
     gateway_ids: tuple[int, ...] = ()
     bundle_digest: str = ""
     input_digest: str = ""  # of everything that the bundle was compiled from
+    physics_digests: tuple[str, ...] = ()  # by feeder
 
     @property
     def feeder_group(self) -> int:

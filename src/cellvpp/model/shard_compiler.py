@@ -17,6 +17,7 @@ from cellvpp.model.bundle import Bundle, BundleSource
 from cellvpp.model.container import encode_container
 from cellvpp.model.directory import NameTable, create_name_table
 from cellvpp.model.index import COMPILER_VERSION, GatewayRange, Shard
+from cellvpp.model.physics_digest import compute_physics_digests
 from cellvpp.model.store import ModelStore, compute_digest, load_record, save_record
 
 
@@ -58,6 +59,7 @@ def compile_shard(job: ShardJob) -> CompiledShard:
         gateway_ids=tuple(np.flatnonzero(np.bincount(contracts.gateway)).tolist()),
         bundle_digest=bundle_digest,
         input_digest=input_digest,
+        physics_digests=compute_physics_digests(grid, job.planning),
     )
     return CompiledShard(
         shard,

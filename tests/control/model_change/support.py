@@ -16,8 +16,10 @@ from cellvpp.simulator.virtual.model_player import upload_model
 GRID = GridSpec(homes=120, cells=6, feeders=2)
 
 
-def start_cluster(*events, is_watched=True):
-    scenario = Scenario(grid=GRID, cluster=ClusterTable(separate_heads=True), events=events)
+def start_cluster(*events, is_watched=True, grid=GRID, **tables):
+    scenario = Scenario(
+        grid=grid, cluster=ClusterTable(separate_heads=True), events=events, **tables
+    )
     cluster = VirtualCluster(
         scenario, consensus_timing=ConsensusTiming(heartbeat_s=0.2), shard_count=2
     )

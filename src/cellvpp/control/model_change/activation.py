@@ -17,21 +17,18 @@ from cellvpp.codec import ENCODER
 from cellvpp.consensus.host import ReplicaHost
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.dispatcher.state import DispatcherState
+from cellvpp.control.feeder.state import FeederState
 from cellvpp.control.host.outbox import Outbox
 from cellvpp.control.host.replica import RoleReplica
 from cellvpp.control.host.scheduler import Scheduler
 from cellvpp.control.model_change.catalog import ModelCatalog
-from cellvpp.control.model_change.next_model import compute_needed_grants
+from cellvpp.control.model_change.grant_ledger import derive_grant_ledger, merge_grant_ledgers
 from cellvpp.control.model_change.state import find_old_positions
-from cellvpp.control.shard_model import ShardModel
 from cellvpp.errors import InputError
 from cellvpp.grid.ids import ABSENT, GridIds
 from cellvpp.leases.image import (
-    LedgerImage,
-    compute_total_charges,
-    create_empty_image,
+    decode_image,
     encode_image,
-    is_empty,
 )
 from cellvpp.model.index import ModelIndex
 from cellvpp.model.topology import DISPATCHER_GROUP, get_role, get_shard_id
@@ -201,14 +198,17 @@ class ModelActivator:
             is_prepared = state.pending and state.pending.model == self.newest
             reserved = state.pending.arrivals if state.pending and is_prepared else None
             arrivals = reserved or _assume_arrivals(old, new, get_shard_id(group))
-        elif get_role(group) == "feeder":
+        elif isinstance(feeder_state := self._role_replicas[group].state, FeederState):
             message = self._inherited_grants.get(group)
             if message is None or message.model != self.newest:
                 cell_group = new.shards[get_shard_id(group)].cell_group
                 if (node_id := self._outbox.get_head(cell_group)) is not None:
                     self._outbox.send_to_node(node_id, GrantQuery(self.newest, cell_group))
                 return None
-            grant_ledger = message.ledger
+            shard = new.shards[get_shard_id(group)]
+            derived = decode_image(message.ledger, (GRANT_ROW_COUNT, len(shard.cells)))
+            image = merge_grant_ledgers(feeder_state.ledger, derived, old, new, shard.id)
+            grant_ledger = encode_image(image)
         old_lease_s = 0.0 if old.timing == new.timing else old.timing.lease_expiry_s
         ids = _get_ids(old, group), _get_ids(new, group)
         return ActivateModel(self.newest, *ids, old_lease_s, arrivals, grant_ledger)
@@ -223,24 +223,6 @@ class ModelActivator:
             ledger = encode_image(derive_grant_ledger(model, state.ledger))
             message = InheritedGrants(self.newest, model.shard.feeder_group, ledger)
             self._outbox.send_to_node(node_id, message)
-
-
-def derive_grant_ledger(model: ShardModel, envelopes: LedgerImage) -> LedgerImage:
-    """Return a feeder ledger that is charged the least grants that cover `envelopes`."""
-    cells = np.arange(len(model.shard.cells), dtype=np.int32)
-    image = create_empty_image((GRANT_ROW_COUNT, len(cells)))
-    if is_empty(envelopes):
-        return image
-    grants = compute_needed_grants(model.cells, compute_total_charges(envelopes), cells)
-    image = image._replace(limits=grants, charges=grants)
-    if envelopes.default_charges is not None:
-        grants = compute_needed_grants(model.cells, envelopes.default_charges, cells)
-        image = image._replace(defaults=model.feeders.default_grants, default_charges=grants)
-    if envelopes.default_charges is not None and envelopes.slow_charges is not None:
-        slow_w = np.maximum(envelopes.slow_charges, envelopes.default_charges)
-        grants = compute_needed_grants(model.cells, slow_w, cells)
-        image = image._replace(slow_limits=grants, slow_charges=grants)
-    return image
 
 
 def _get_ids(index: ModelIndex, group: int) -> GridIds:

@@ -1,7 +1,8 @@
 """Compares a shard's envelopes with its next model, in both tiers at once.
 
 Envelopes fit the next model if its feeders can honour the least grants that they need there. A cell
-head has every cell of those feeders, so it needs no grant of that model to know this.
+head has every cell of those feeders, so it needs no grant of that model to know this. A feeder
+with unchanged physics always fits, because the active model's ledgers already keep it safe.
 """
 
 from collections.abc import Generator
@@ -25,6 +26,7 @@ from cellvpp.leases.transition import (
     plan_transition,
 )
 from cellvpp.model.index import ModelIndex
+from cellvpp.model.physics_digest import mark_unchanged_feeders
 from cellvpp.protocol.model_change import MAX_NAMED_HOME_COUNT, BlockingHome, MovedHomes
 
 # Above any grant that a feeder can honour. Limits that no grant makes safe need this one.
@@ -78,7 +80,11 @@ class NextModel:
         self._cells_by_feeder = LimitScaler(cell_start)
         self._homes_by_cell = LimitScaler(home_start)
         self._homes_by_feeder = LimitScaler(home_start[cell_start])
-        self._largest_w = model.register.cap_w * model.cells.withholding.is_allowed
+        self._is_unchanged = mark_unchanged_feeders(old, new)
+        unchanged = self._cells_by_feeder.parents[self._is_unchanged]
+        self._changed_cells = self._list_cells(self._cells_by_feeder.parents[~self._is_unchanged])
+        is_exempt = self._homes_by_feeder.mark_holders(unchanged)
+        self._largest_w = model.register.cap_w * (model.cells.withholding.is_allowed | is_exempt)
         self._rating_factor = np.ones(len(new.feeders), np.float32)
         self.requested_defaults = MovedHomes(
             new.homes.select_ids(self._arriving), model.cells.default_limits_w[:, self._arriving]
@@ -120,10 +126,15 @@ class NextModel:
             _name_homes(self._active, removed, True) + _name_homes(self._model, kept, False),
         )
 
+    def _list_cells(self, feeders: Int32Array) -> Int32Array:
+        return self._homes_by_cell.parents[self._cells_by_feeder.mark_holders(feeders)]
+
     def _check_feeders(self, limits_w: Int32Array, feeders: Int32Array) -> BoolArray:
-        cells = np.flatnonzero(self._cells_by_feeder.mark_holders(feeders)).astype(np.int32)
-        grants = compute_needed_grants(self._model.cells, limits_w, cells)
-        return self._model.feeders.check_fit(grants, self._rating_factor, feeders)
+        fits = self._is_unchanged[feeders]
+        if len(changed := feeders[~fits]):
+            grants = compute_needed_grants(self._model.cells, limits_w, self._list_cells(changed))
+            fits[~fits] = self._model.feeders.check_fit(grants, self._rating_factor, changed)
+        return fits
 
     def _fit_cells(self, desired: Caps, fixed_w: Int32Array) -> Generator[None, None, Caps]:
         """Keep each cell to the grant that it needs now, so that its change spares its feeder."""
@@ -137,7 +148,7 @@ class NextModel:
             return model.check_fit(limits_w, grants, cells)
 
         yield
-        cells = scaler.parents[check_cells(fixed_w, scaler.parents)]
+        cells = self._changed_cells[check_cells(fixed_w, self._changed_cells)]
         defaults_w, limits_w = (remap_array(array, self._old_homes, axis=1) for array in desired)
         defaults_w = np.minimum(defaults_w, model.default_limits_w)
         reserved_w = np.maximum(fixed_w, defaults_w)
