@@ -1,10 +1,13 @@
 """The periods and timeouts of replication."""
 
 import math
+from typing import Final
 
 import msgspec
 
 from cellvpp.errors import InputError
+
+_DEFAULT_MISSED_HEARTBEAT_LIMIT: Final = 5
 
 
 class ConsensusTiming(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -15,7 +18,8 @@ class ConsensusTiming(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """
 
     heartbeat_s: float = 0.05
-    missed_heartbeat_limit: int = 5  # a peer that misses more in a row is unreachable
+    # A peer that misses more in a row is unreachable.
+    missed_heartbeat_limit: int = _DEFAULT_MISSED_HEARTBEAT_LIMIT
     election_timeout_s: float = 0.75  # doubles after each failed election
     disk_timeout_s: float = 10.0  # a node whose write takes longer withdraws until it completes
     head_return_s: float = 5.0  # how long a node must be reachable before heads move to it
@@ -29,6 +33,12 @@ class ConsensusTiming(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
                 raise InputError(f"{name} must be above 0 and at most 86400, not {value}")
         if self.missed_heartbeat_limit < 2:
             raise InputError("missed_heartbeat_limit must be at least 2, not 1")
+
+    @property
+    def stall_allowance_s(self) -> float:
+        """What a raised `missed_heartbeat_limit` adds to every timeout that moves a head."""
+        extra_count = self.missed_heartbeat_limit - _DEFAULT_MISSED_HEARTBEAT_LIMIT
+        return max(extra_count, 0) * self.heartbeat_s
 
     def count_ticks(self, duration_s: float) -> int:
         return math.ceil(duration_s / self.heartbeat_s)

@@ -124,7 +124,9 @@ class ControlNode:
         )
         self.cluster = Cluster(settings, self.replicas, self._scheduler)
         self._recovery = RecoveryGuard(self.replicas, self.role_replicas.values())
-        overload = OverloadMonitor(self._scheduler, settings.timing)
+        overload = OverloadMonitor(
+            self._scheduler, settings.timing, settings.consensus_timing.stall_allowance_s
+        )
         self._connectivity = Connectivity(settings.topology, self.replicas, overload)
         self._outbox = Outbox(
             settings.node_id, self.cluster.nodes, self.replicas.get_leader, self.replicas.list_nodes

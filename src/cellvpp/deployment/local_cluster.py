@@ -5,6 +5,7 @@ from contextlib import ExitStack, contextmanager
 
 from msgspec.structs import replace
 
+from cellvpp.consensus.timing import ConsensusTiming
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.cluster_file import ClusterConfig, ClusterSpec
 from cellvpp.deployment.hosts import Host, create_cluster_config, import_network
@@ -23,6 +24,7 @@ def prepare_local_cluster(
     site_count: int = 1,
     api_port: int | None = None,
     keeps_grid: bool = False,
+    consensus_timing: ConsensusTiming | None = None,
 ) -> Iterator[ClusterConfig]:
     """Create or resume a cluster, and hold its directory and ports until the context exits.
 
@@ -56,6 +58,7 @@ def prepare_local_cluster(
                 hosts = [create_host(index) for index in range(node_count)]
                 resources.enter_context(directory.lock())
                 config = create_cluster_config(spec, hosts, tls=False, store=directory.store)
+                config = replace(config, consensus_timing=consensus_timing or ConsensusTiming())
                 directory.save_tokens(generate_tokens())
                 directory.save_config(config)
         yield directory.load_config()

@@ -3,7 +3,13 @@ import sys
 import pytest
 
 from cellvpp.errors import InputError
-from cellvpp.simulator.live.sizing import Machine, choose_process_counts, measure_machine
+from cellvpp.simulator.live.sizing import (
+    Machine,
+    Workload,
+    choose_consensus_timing,
+    choose_process_counts,
+    measure_machine,
+)
 from cellvpp.simulator.scenario import ClusterTable
 
 GIB = 2**30
@@ -12,22 +18,37 @@ GIB = 2**30
 @pytest.mark.parametrize(
     ("table", "home_count", "machine", "expected"),
     [
-        ({}, 3_000_000, Machine(2, 4 * GIB), (3, 1)),
+        ({}, 3_000_000, Machine(2, 5 * GIB), (3, 1)),
         ({}, 3_000_000, Machine(32, 128 * GIB), (6, 12)),
         ({}, 30_000_000, Machine(32, 128 * GIB), (8, 16)),
-        ({}, 3_000_000, Machine(32, 4 * GIB), (3, 3)),
+        ({}, 3_000_000, Machine(32, 5 * GIB), (3, 3)),
         ({}, 30_000, Machine(32, 128 * GIB), (3, 1)),
         ({"replicas": 5}, 30_000, Machine(1, 4 * GIB), (5, 1)),
         ({"nodes": 7, "fleets": 2}, 30_000, Machine(1, 4 * GIB), (7, 2)),
     ],
 )
 def test_process_counts(table, home_count, machine, expected):
-    assert choose_process_counts(ClusterTable(**table), home_count, machine) == expected
+    assert choose_process_counts(ClusterTable(**table), Workload(home_count), machine) == expected
 
 
 def test_grid_larger_than_memory_is_refused():
     with pytest.raises(InputError, match=r"30,000,000 homes .* 8\.0 GiB is available"):
-        choose_process_counts(ClusterTable(), 30_000_000, Machine(4, 8 * GIB))
+        choose_process_counts(ClusterTable(), Workload(30_000_000), Machine(4, 8 * GIB))
+
+
+@pytest.mark.parametrize("options", [("realistic", 1), ("ideal", 3)])
+def test_realistic_field_and_three_phases_need_more_memory(options):
+    with pytest.raises(InputError, match=r"5\.0 GiB is available"):
+        choose_process_counts(ClusterTable(), Workload(3_000_000, *options), Machine(2, 5 * GIB))
+
+
+@pytest.mark.parametrize(
+    ("home_count", "core_count", "expected_s"),
+    [(30_000, 2, 0), (3_000_000, 32, 0), (3_000_000, 2, 2.75)],
+)
+def test_only_crowded_cores_get_a_longer_failure_timeout(home_count, core_count, expected_s):
+    timing = choose_consensus_timing(home_count, 1, Machine(core_count, 8 * GIB))
+    assert timing.stall_allowance_s == pytest.approx(expected_s)
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="only Linux has cgroups")

@@ -17,9 +17,11 @@ DECLINE_DURATION_S: Final = 60.0
 class OverloadMonitor:
     """A group is overloaded once one of its tasks has used half the time that a renewal has."""
 
-    def __init__(self, scheduler: Scheduler, timing: Timing) -> None:
+    def __init__(
+        self, scheduler: Scheduler, timing: Timing, stall_allowance_s: float = 0.0
+    ) -> None:
         self._scheduler = scheduler
-        self._task_timeout_s = (timing.envelope_lease_s - timing.renewal_s) / 2
+        self._task_timeout_s = (timing.envelope_lease_s - timing.renewal_s) / 2 + stall_allowance_s
         self._overloaded_at_s: dict[int, float] = {}
 
     def find_overloaded_groups(self, now_s: float) -> Collection[int]:

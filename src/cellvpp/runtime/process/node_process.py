@@ -98,6 +98,7 @@ async def _serve_node(
             clean_model_store(runtime, directory.store, config.model_digest),
             runtime.history.pipe.run(),
             runtime.adapt_keepalives(),
+            runtime.free_stopped_heads(),
             runtime.metrics.sample_loop_lag(),
             serve_api(runtime, api_socket, tokens, endpoint.tls.api if endpoint.tls else None),
         ]

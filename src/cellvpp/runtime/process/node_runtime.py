@@ -21,6 +21,7 @@ from cellvpp.protocol.views import NodeStatus, Status
 from cellvpp.runtime.clock import Clock
 from cellvpp.runtime.driver import Driver
 from cellvpp.runtime.process.metrics import NodeMetrics
+from cellvpp.runtime.process.tuning import release_memory
 from cellvpp.runtime.records import RecordWriter
 from cellvpp.runtime.transport.endpoint import Endpoint
 from cellvpp.runtime.transport.handshake import Hello, Peer
@@ -32,6 +33,8 @@ _GATEWAY_POLL_INTERVAL_S: Final = 0.1
 _KEEPALIVE_REVIEW_INTERVAL_S: Final = 0.5
 _KEEPALIVE_TO_HEARTBEAT_RATIO: Final = 1.25  # above 1, so that a heartbeat replaces the keepalive
 _HAND_OFF_POLL_INTERVAL_S: Final = 0.02
+_HEAD_POLL_INTERVAL_S: Final = 0.5
+_START_ALLOWANCE_FACTOR: Final = 10  # where processes stall, they also start slowly
 
 
 _logger = logging.getLogger(__name__)
@@ -122,11 +125,16 @@ class NodeRuntime(Driver):
     async def monitor_gateways(self) -> None:
         """Report a silent gateway to the node well before its connection times out."""
         reported_ids: set[int] = set()
+        allowance_s = self.node.settings.consensus_timing.stall_allowance_s
+        first_deadline_s = self.clock() + _START_ALLOWANCE_FACTOR * allowance_s
+        deadlines_s: dict[int, float] = {}
         while True:
-            peers = [
-                Peer("gateway", gateway.id) for gateway in self.node.settings.topology.gateways
-            ]
-            silent_ids = {peer.id for peer in peers if not self.transport.is_responsive(peer)}
+            now_s, silent_ids = self.clock(), set()
+            for gateway in self.node.settings.topology.gateways:
+                if self.transport.is_responsive(Peer("gateway", gateway.id)):
+                    deadlines_s[gateway.id] = now_s + allowance_s
+                elif now_s >= deadlines_s.get(gateway.id, first_deadline_s):
+                    silent_ids.add(gateway.id)
             for gateway_id in silent_ids ^ reported_ids:
                 is_connected = gateway_id not in silent_ids
                 self.deliver_input(self.node.report_gateway_connection, gateway_id, is_connected)
@@ -142,6 +150,18 @@ class NodeRuntime(Driver):
                 interval_s = _KEEPALIVE_TO_HEARTBEAT_RATIO * period_s
                 self.transport.set_keepalive_interval(Peer("node", node_id), interval_s)
             await asyncio.sleep(_KEEPALIVE_REVIEW_INTERVAL_S)
+
+    async def free_stopped_heads(self) -> None:
+        """A stopped head is a reference cycle with several hundred bytes per home."""
+        previous: set[tuple[int, int | None]] = set()
+        while True:
+            replicas = self.node.role_replicas.items()
+            running = {(group, replica.term) for group, replica in replicas if replica.head}
+            if stopped := sorted(group for group, _ in previous - running):
+                _logger.info("heads stopped", extra={"groups": stopped})
+                release_memory()
+            previous = running
+            await asyncio.sleep(_HEAD_POLL_INTERVAL_S)
 
     def handle_connect(self, hello: Hello) -> None:
         if hello.kind == "node":

@@ -3,6 +3,7 @@
 `journal/process-tuning.md` gives the gain of each.
 """
 
+import ctypes
 import gc
 import resource
 import sys
@@ -20,6 +21,16 @@ TUNED_ENVIRONMENT: Final = {
 
 _SWITCH_INTERVAL_S: Final = 50e-6
 _DESCRIPTOR_LIMIT: Final = 8192
+
+
+def release_memory() -> None:
+    """Free unreachable reference cycles, and return the free heap pages to the system.
+
+    The collector counts objects and not bytes, so it would keep a few large arrays for minutes.
+    """
+    gc.collect()
+    if malloc_trim := getattr(ctypes.CDLL(None), "malloc_trim", None):  # only glibc has it
+        malloc_trim(0)
 
 
 def tune_interpreter() -> None:

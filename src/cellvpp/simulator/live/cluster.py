@@ -17,6 +17,7 @@ from cellvpp.grid.model import Layout
 from cellvpp.runtime.audit_clock import AuditClock
 from cellvpp.runtime.credentials import ClientConfig
 from cellvpp.runtime.process.supervisor import Supervisor
+from cellvpp.runtime.process.tuning import release_memory
 from cellvpp.runtime.records import RecordWriter
 from cellvpp.simulator.fault_state import NodeOptions
 from cellvpp.simulator.field_plan import create_field_plan, write_field_plan
@@ -24,6 +25,7 @@ from cellvpp.simulator.live.compilation import compile_kernels
 from cellvpp.simulator.live.desk import DESK_RECORD_NAME
 from cellvpp.simulator.live.plan import LaunchPlan
 from cellvpp.simulator.live.processes import ClusterProcesses
+from cellvpp.simulator.live.sizing import choose_consensus_timing, measure_machine
 from cellvpp.simulator.live.waiting import POLL_INTERVAL_S, wait_until_ready
 from cellvpp.simulator.node_events import KillNode
 from cellvpp.simulator.scenario import Scenario
@@ -73,13 +75,23 @@ async def launch_cluster(
     discards_writes = any(
         isinstance(event, KillNode) and event.discard_unsynced for event in scenario.events
     )
+    consensus_timing = choose_consensus_timing(
+        int(plan.layout.home_start[-1]), plan.phase_count, measure_machine()
+    )
     async with AsyncExitStack() as resources:
         spec = replace(scenario.create_cluster_spec(), external_home_count=plan.external_home_count)
         config = resources.enter_context(
             prepare_local_cluster(
-                directory, spec, *counts, scenario.cluster.sites, plan.api_port, plan.keeps_grid
+                directory,
+                spec,
+                *counts,
+                scenario.cluster.sites,
+                plan.api_port,
+                plan.keeps_grid,
+                consensus_timing,
             )
         )
+        release_memory()  # of the model's compilation
         directory.client_file.unlink(missing_ok=True)
         resources.callback(directory.client_file.unlink, missing_ok=True)
         await compile_kernels(plan.phase_count, directory.logs, report_progress)

@@ -16,6 +16,7 @@ from cellvpp.simulator.fleet.profiles import read_field_profiles
 from cellvpp.simulator.fleet.settings import FleetSettings
 from cellvpp.simulator.live.sizing import (
     ProcessCounts,
+    Workload,
     check_memory,
     choose_process_counts,
     measure_machine,
@@ -49,7 +50,7 @@ def plan_launch(
     machine = measure_machine()
     if stored or scenario.grid.network is None:
         homes = len(stored.ids.homes) if stored else scenario.grid.resolve_counts().homes
-        check_memory(homes, 1 + scenario.cluster.replicas, machine)
+        check_memory(Workload(homes, scenario.field.model), 1 + scenario.cluster.replicas, machine)
     with tempfile.TemporaryDirectory() as directory:
         grid, planning = prepare_grid(
             scenario.grid, scenario.planning, Path(directory), report_progress
@@ -59,13 +60,20 @@ def plan_launch(
         home_count = int(layout.home_start[-1])
         if scenario.trace:
             check_trace_size(home_count, scenario.duration_s, physics_step_s)
-        counts = choose_process_counts(scenario.cluster, home_count, machine)
+        workload = Workload(home_count, scenario.field.model, source.phase_count)
+        counts = choose_process_counts(scenario.cluster, workload, machine)
         scenario.check_events(layout, counts.nodes)
         scenario.field.check_phase_count(source.phase_count)
         read_field_profiles(scenario.field)
         if not stored:
             check_preset_planning(grid, planning)
         report_progress(f"{scenario.name}: {_describe_layout(layout)}")
+        if workload.core_count > machine.core_count:
+            report_progress(
+                f"warning: real time needs about {workload.core_count} cores, but "
+                f"{machine.core_count} are available, so expect missed deadlines and lapses; "
+                "choose a smaller grid, or `simulate --virtual-time true`"
+            )
         if scenario.desk.lets_targets_lapse(scenario.timing):
             report_progress(
                 f"warning: desk.interval_s = {scenario.desk.interval_s:g}, but each target lapses "

@@ -9,15 +9,24 @@ from typing import Final, NamedTuple
 
 import psutil
 
+from cellvpp.consensus.timing import ConsensusTiming
 from cellvpp.errors import InputError
+from cellvpp.simulator.field_settings import FieldModelName
 from cellvpp.simulator.scenario import ClusterTable
 
 HOMES_PER_PROCESS: Final = 250_000  # per fleet; a node takes twice as many
 MAX_DEFAULT_NODE_COUNT: Final = 12
 
-# A fit to measured resident sets; see `journal/process-counts.md`.
-PROCESS_BYTES: Final = 200e6
-HOME_BYTES: Final = 650
+# Fits to measured peaks through a failover; see `journal/process-counts.md`.
+PROCESS_BYTES: Final = 150e6
+HOME_BYTES: Final = {"ideal": 1300, "realistic": 1800}
+THREE_PHASE_HOME_BYTES: Final = 1100  # in addition
+HOME_CORES: Final = {"ideal": 0.4e-6, "realistic": 1.0e-6}
+THREE_PHASE_HOME_CORES: Final = 1.0e-6
+
+# Processes that share cores stall, and each needless election adds load; see `journal/overload.md`.
+_STALL_S_PER_HOME_AND_CORE: Final = 2e-6
+_MAX_FAILURE_TIMEOUT_S: Final = 3.0
 
 _CGROUP_ROOT: Final = Path("/sys/fs/cgroup")
 _CGROUP_MEMBERSHIP: Final = Path("/proc/self/cgroup")
@@ -28,6 +37,22 @@ class Machine(NamedTuple):
 
     core_count: int
     memory_bytes: int
+
+
+class Workload(NamedTuple):
+    home_count: int
+    field_model: FieldModelName = "ideal"
+    phase_count: int = 1
+
+    @property
+    def memory_bytes(self) -> int:
+        extra_bytes = THREE_PHASE_HOME_BYTES * (self.phase_count > 1)
+        return self.home_count * (HOME_BYTES[self.field_model] + extra_bytes)
+
+    @property
+    def core_count(self) -> int:
+        extra_cores = THREE_PHASE_HOME_CORES * (self.phase_count > 1)
+        return math.ceil(self.home_count * (HOME_CORES[self.field_model] + extra_cores))
 
 
 class ProcessCounts(NamedTuple):
@@ -67,25 +92,35 @@ def _read_limits(group: Path, *names: str) -> list[int]:
 
 
 def choose_process_counts(
-    cluster: ClusterTable, home_count: int, machine: Machine
+    cluster: ClusterTable, workload: Workload, machine: Machine
 ) -> ProcessCounts:
     """Fill in the counts that `cluster` leaves out. Raise `InputError` if memory is too small."""
-    spare_bytes = machine.memory_bytes - HOME_BYTES * home_count
-    limit = min(math.ceil(home_count / HOMES_PER_PROCESS), int(spare_bytes / PROCESS_BYTES / 3))
+    spare_bytes = machine.memory_bytes - workload.memory_bytes
+    limit = min(
+        math.ceil(workload.home_count / HOMES_PER_PROCESS), int(spare_bytes / PROCESS_BYTES / 3)
+    )
     node_count = min(limit // 2, machine.core_count // 4, MAX_DEFAULT_NODE_COUNT)
     counts = ProcessCounts(
         cluster.nodes or max(node_count, cluster.replicas, cluster.sites),
-        cluster.fleets or max(min(limit, machine.core_count // 2), 1),
+        cluster.fleets or max(min(limit, (machine.core_count + 1) // 2), 1),
     )
-    check_memory(home_count, 1 + sum(counts), machine)
+    check_memory(workload, 1 + sum(counts), machine)
     return counts
 
 
-def check_memory(home_count: int, process_count: int, machine: Machine) -> None:
-    required_bytes = HOME_BYTES * home_count + PROCESS_BYTES * process_count
+def choose_consensus_timing(home_count: int, phase_count: int, machine: Machine) -> ConsensusTiming:
+    """Return the default timing, with a longer failure timeout where each core has many homes."""
+    default = ConsensusTiming()
+    stall_s = _STALL_S_PER_HOME_AND_CORE * home_count * phase_count / machine.core_count
+    tick_count = default.count_ticks(min(stall_s, _MAX_FAILURE_TIMEOUT_S))
+    return ConsensusTiming(missed_heartbeat_limit=max(tick_count, default.missed_heartbeat_limit))
+
+
+def check_memory(workload: Workload, process_count: int, machine: Machine) -> None:
+    required_bytes = workload.memory_bytes + PROCESS_BYTES * process_count
     if required_bytes > machine.memory_bytes:
         raise InputError(
-            f"{home_count:,} homes in {process_count} processes need about "
+            f"{workload.home_count:,} homes in {process_count} processes need about "
             f"{required_bytes / 2**30:,.1f} GiB of memory, but {machine.memory_bytes / 2**30:,.1f} "
-            "GiB is available; choose a smaller grid or fewer nodes"
+            "GiB is available; choose fewer nodes, or a smaller grid such as the scenario `city`"
         )

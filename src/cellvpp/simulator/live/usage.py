@@ -17,14 +17,18 @@ class UsageMonitor:
 
     def sample_processes(self, pids: Mapping[str, int]) -> None:
         """Sample this process and those in `pids`, which is keyed by name."""
-        rss_bytes = 0
+        private_bytes = shared_bytes = 0
         for name, pid in {"launcher": os.getpid(), **pids}.items():
             with suppress(psutil.NoSuchProcess):
                 process = psutil.Process(pid)
                 times = process.cpu_times()
                 self._cpu_s[name, pid] = times.user + times.system
-                rss_bytes += process.memory_info().rss
-        self.peak_rss_bytes = max(self.peak_rss_bytes, rss_bytes)
+                memory = process.memory_info()
+                # The processes map the same libraries and model files. Only Linux reports them.
+                mapped_bytes = getattr(memory, "shared", 0)
+                private_bytes += memory.rss - mapped_bytes
+                shared_bytes = max(shared_bytes, mapped_bytes)
+        self.peak_rss_bytes = max(self.peak_rss_bytes, private_bytes + shared_bytes)
         self._initial_cpu_s = self._initial_cpu_s or self._cpu_s.copy()
 
     def sum_cpu_s(self, name_prefix: str) -> float:
