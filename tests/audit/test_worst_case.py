@@ -55,7 +55,7 @@ def test_undervoltage_from_load_alone_is_excused_only_if_no_envelope_worsens_it(
     grid = open_grid(GridSpec(homes=90, cells=1, feeders=1)).build(range(1))
     limits = derive_network_limits(grid, Planning(load_kw=5))
     corners = Corners(grid, limits)
-    checker, counts = VoltageChecker(grid, limits, corners.compute_load_only_extremes_pu), []
+    checker, counts = VoltageChecker(grid, limits, corners.iterate_load_only_pu), []
 
     for limit_w in (0, 20):
         _, corner = corners.iterate_injections(np.full((2, 90), limit_w, np.int32))
@@ -69,7 +69,7 @@ def test_undervoltage_from_load_alone_excuses_no_other_bus_of_its_cell():
     grid = build_single_cell([-1, 0, 0], [0, 1.5e-5, 5e-6], home_bus=[1, 2])
     limits = derive_network_limits(grid, Planning())
     corners = Corners(grid, limits)
-    checker = VoltageChecker(grid, limits, corners.compute_load_only_extremes_pu)
+    checker = VoltageChecker(grid, limits, corners.iterate_load_only_pu)
 
     _, corner = corners.iterate_injections(np.int32([[0, 0], [0, 12_000]]))
     solution = PowerFlow(grid, TOLERANCE_PU).solve_feeders(corner, range(1))

@@ -54,14 +54,14 @@ class FieldAudit:
         self._thresholds_mpu = thresholds_mpu
         self._loads = LoadHistory(grid, limits.change, powers.load_w) if limits.change else None
         self._check_count = 0
-        compute_load_only_pu = self._corners.compute_load_only_extremes_pu
-        self._steps = StepChecker(grid, world, limits, powers, compute_load_only_pu)
+        iterate_load_only_pu = self._corners.iterate_load_only_pu
+        self._steps = StepChecker(grid, world, limits, powers, iterate_load_only_pu)
         self.curtailment = CurtailmentMeter(grid.lv.connection_start)
         self.dispatches = DispatchObserver(devices, recorder)
         self._tracking = TrackingMeter(powers, state)
         self._is_impaired = np.zeros(grid.home_count, np.bool_)
         self._rating_factor = np.zeros(grid.feeder_count, np.float32)
-        self._worst_case = NetworkChecker(grid, limits, compute_load_only_pu)
+        self._worst_case = NetworkChecker(grid, limits, iterate_load_only_pu)
         # A corner can lie exactly on a limit, so its error must be well below the tolerance.
         self._corner_flows: dict[int, PowerFlow] = defaultdict(
             lambda: PowerFlow(self._corners.grid, change_pu=TOLERANCE_PU)
@@ -105,13 +105,12 @@ class FieldAudit:
 
     def observe_held_envelopes(self) -> None:
         """Record the sums if they changed, and keep the envelopes for a check if any grew."""
-        held_w = self._state.held_w.copy()
-        if (held_w > self._previous_held_w).any():
-            unchecked_w = self._unchecked_held_w
-            self._unchecked_held_w = (
-                held_w if unchecked_w is None else np.maximum(unchecked_w, held_w)
-            )
-        self._previous_held_w = held_w
+        held_w = self._state.held_w
+        if _copy_and_detect_growth(held_w.ravel(), self._previous_held_w.ravel()):
+            if self._unchecked_held_w is None:
+                self._unchecked_held_w = held_w.copy()
+            else:
+                np.maximum(self._unchecked_held_w, held_w, out=self._unchecked_held_w)
         sums_w = _sum_by_feeder(held_w, self._feeder_home_start)
         if (sums_w != self._held_sums_w).any():
             self._held_sums_w = sums_w
@@ -237,7 +236,7 @@ class FieldAudit:
             corner, power_flow = corners.build_corner(index, held_w), self._corner_flows[slot]
             for feeders in self._slices:
                 solution = corners.solve_corner(power_flow, corner, feeders)
-                corners.select_load_only_corners(index, solution, feeders)
+                corners.first_index = index
                 for kind, count, detail in self._worst_case.find_violations(
                     solution,
                     feeders,
@@ -263,6 +262,15 @@ def _label_cells(grid: Grid) -> records.CellLabels:
         list(map(grid.get_feeder_name, feeders.tolist())),
         np.diff(grid.lv.connection_start),
     )
+
+
+@kernel
+def _copy_and_detect_growth(limits_w: Int32Array, previous_w: Int32Array) -> bool:
+    has_grown = False
+    for index in range(len(limits_w)):
+        has_grown |= limits_w[index] > previous_w[index]
+        previous_w[index] = limits_w[index]
+    return has_grown
 
 
 @kernel

@@ -147,9 +147,10 @@ class LeaseChecker:
         """Count the homes beyond their default and every limit that they held within `settle_s`."""
         self._replaced = {key: item for key, item in self._replaced.items() if item[0] >= now_s}
         unpermitted_w = _find_unpermitted_w(self._permissions, powers, now_s)
+        homes = np.flatnonzero((unpermitted_w[EXPORT] | unpermitted_w[IMPORT]) != 0)
         for _, replaced in reversed(self._replaced.values()):
-            _clear_permitted(replaced, now_s, unpermitted_w)
-        return int(np.count_nonzero(unpermitted_w[EXPORT] | unpermitted_w[IMPORT]))
+            homes = homes[: _clear_permitted(replaced, now_s, unpermitted_w, homes)]
+        return len(homes)
 
 
 @kernel
@@ -236,14 +237,20 @@ def _keep_excess_w(
 
 
 @kernel
-def _clear_permitted(replaced: _ReplacedLimits, now_s: float, unpermitted_w: Int32Array) -> None:
-    elapsed_s = np.float32(now_s - replaced.origin_s)
-    for direction in range(2):
-        for home in range(len(replaced.settled_after_s)):
+def _clear_permitted(
+    replaced: _ReplacedLimits, now_s: float, unpermitted_w: Int32Array, homes: Int64Array
+) -> int:
+    """Move the `homes` that are still beyond their limits to the front, and count them."""
+    elapsed_s, count = np.float32(now_s - replaced.origin_s), 0
+    for home in homes:
+        has_settled = elapsed_s > replaced.settled_after_s[home]
+        for direction in range(2):
             power_w = unpermitted_w[direction, home]
-            has_settled = elapsed_s > replaced.settled_after_s[home]
             is_excess = has_settled | (power_w > replaced.limits_w[direction, home])
             unpermitted_w[direction, home] = power_w * is_excess
+        homes[count] = home
+        count += (unpermitted_w[EXPORT, home] | unpermitted_w[IMPORT, home]) != 0
+    return count
 
 
 @kernel

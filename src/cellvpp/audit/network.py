@@ -12,7 +12,7 @@ from cellvpp.audit.power_flow import Solution
 from cellvpp.audit.ratings import RatingChecker, scale_reverse_currents
 from cellvpp.audit.records import ViolationKind
 from cellvpp.audit.sweeps import ComplexArray
-from cellvpp.audit.voltage import NetworkLimits, VoltageChecker
+from cellvpp.audit.voltage import LoadOnlyVoltages, NetworkLimits, VoltageChecker
 from cellvpp.grid.model import Grid
 
 _CELLS: Final = 0
@@ -28,10 +28,10 @@ class AssumedStep(NamedTuple):
 
 class NetworkChecker:
     def __init__(
-        self, grid: Grid, limits: NetworkLimits, compute_load_only_pu: Callable[[], Float32Array]
+        self, grid: Grid, limits: NetworkLimits, iterate_load_only_pu: LoadOnlyVoltages
     ) -> None:
         self._grid, self._limits = grid, limits
-        self.voltages = VoltageChecker(grid, limits, compute_load_only_pu)
+        self.voltages = VoltageChecker(grid, limits, iterate_load_only_pu)
         self.diverged_count = 0  # of feeder solutions
         self._ratings = [
             RatingChecker(grid.lv, partial(grid.describe_element, "cells")),

@@ -13,7 +13,7 @@ from cellvpp.audit.network import AssumedStep, NetworkChecker
 from cellvpp.audit.power_flow import Injections, PowerFlow, Solution
 from cellvpp.audit.records import ViolationKind
 from cellvpp.audit.true_state import HomePowers
-from cellvpp.audit.voltage import NetworkLimits
+from cellvpp.audit.voltage import LoadOnlyVoltages, NetworkLimits
 from cellvpp.grid.model import Grid
 
 
@@ -33,13 +33,13 @@ class StepChecker:
         world: TrueWorld,
         limits: NetworkLimits,
         powers: HomePowers,
-        compute_load_only_pu: Callable[[], Float32Array],
+        iterate_load_only_pu: LoadOnlyVoltages,
     ) -> None:
         self._world, self._powers = world, powers
         self._solve_load_only: Callable[[], Solution]
         if limits.change:  # the worst load is no excuse where leases rest on the measured one
-            compute_load_only_pu = self._compute_load_only_pu
-        self.network = NetworkChecker(world.grid, limits, compute_load_only_pu)
+            iterate_load_only_pu = self._iterate_load_only_pu
+        self.network = NetworkChecker(world.grid, limits, iterate_load_only_pu)
         self.excursions = ExcursionChecker(world.grid, limits, powers.load_w, self._limit_export)
         self._assumed_world: AssumedWorld | None = None
         if world.may_break_assumptions:
@@ -67,9 +67,10 @@ class StepChecker:
         )
         yield "voltage", *self.excursions.check_feeders(solution, injections, feeders, time_s)
 
-    def _compute_load_only_pu(self) -> Float32Array:
-        voltage_pu = np.abs(self._solve_load_only().lv.voltage_pu)
-        return np.broadcast_to(voltage_pu, (2, len(voltage_pu)))
+    def _iterate_load_only_pu(self, cell: int) -> Iterator[Float32Array]:
+        lv = self._world.grid.lv
+        nodes = slice(*lv.bus_start[cell : cell + 2] * lv.resistance_pu.shape[1])
+        yield np.abs(self._solve_load_only().lv.voltage_pu[nodes])
 
     def _limit_export(self, active_w: Float32Array) -> Float32Array:
         """Return the net export under zero export limits, which noncompliant solar ignores."""

@@ -1,6 +1,6 @@
 """Checks voltages against the planning limits, and keeps each cell's extremes."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -11,6 +11,9 @@ from cellvpp.audit.power_flow import MAXIMUM, MINIMUM, Solution
 from cellvpp.grid.model import Grid
 
 TOLERANCE_PU: Final = 1e-4
+
+# Yields the voltages of a cell's buses and phases, in each case of uncontrolled power alone.
+LoadOnlyVoltages = Callable[[int], Iterator[Float32Array]]
 
 
 class LoadChange(NamedTuple):
@@ -40,9 +43,9 @@ class NetworkLimits(NamedTuple):
 
 class VoltageChecker:
     def __init__(
-        self, grid: Grid, limits: NetworkLimits, compute_load_only_pu: Callable[[], Float32Array]
+        self, grid: Grid, limits: NetworkLimits, iterate_load_only_pu: LoadOnlyVoltages
     ) -> None:
-        self._compute_load_only_pu = compute_load_only_pu
+        self._iterate_load_only_pu = iterate_load_only_pu
         self._grid = grid
         self._limits = limits
         self.minimum_pu = np.full(grid.cell_count, np.inf, np.float32)
@@ -81,8 +84,7 @@ class VoltageChecker:
         is_guaranteed &= ~solution.is_tap_pending[cells]
         for index in np.flatnonzero(is_beyond & is_guaranteed):
             assumed = solve_assumed() if solve_assumed else solution
-            worsening_pu = self._measure_worsening_pu(assumed, cells.start + index)
-            is_guaranteed[index] = not worsening_pu <= TOLERANCE_PU
+            is_guaranteed[index] = self._is_worse_than_load(assumed, cells.start + index)
         self.excused_count += int(np.count_nonzero(is_beyond & ~is_guaranteed))
         worst = int(np.where(is_guaranteed, excess_pu, -np.inf).argmax())
         return int(np.count_nonzero(is_beyond & is_guaranteed)), (
@@ -96,12 +98,16 @@ class VoltageChecker:
             self._reported_pu, self._recent_pu = self._recent_pu, (np.inf, -np.inf)
         return self._reported_pu
 
-    def _measure_worsening_pu(self, solution: Solution, cell: int) -> float:
-        """Return how far a bus and phase of `cell` is beyond both its limit and load alone."""
+    def _is_worse_than_load(self, solution: Solution, cell: int) -> bool:
+        """Return whether a bus and phase of `cell` is beyond both its limit and load alone."""
         lv, limits = self._grid.lv, self._limits
         nodes = slice(*lv.bus_start[cell : cell + 2] * lv.resistance_pu.shape[1])
         voltage_pu = np.abs(solution.lv.voltage_pu[nodes])
-        load_only_pu = self._compute_load_only_pu()[:, nodes]
-        floor_pu = np.minimum(load_only_pu[MINIMUM], limits.voltage_min_pu)
-        ceiling_pu = np.maximum(load_only_pu[MAXIMUM], limits.voltage_max_pu)
-        return float(np.maximum(floor_pu - voltage_pu, voltage_pu - ceiling_pu).max())
+        floor_pu = np.full_like(voltage_pu, limits.voltage_min_pu)
+        ceiling_pu = np.full_like(voltage_pu, limits.voltage_max_pu)
+        for load_only_pu in self._iterate_load_only_pu(cell):
+            np.minimum(floor_pu, load_only_pu, out=floor_pu)
+            np.maximum(ceiling_pu, load_only_pu, out=ceiling_pu)
+            if np.maximum(floor_pu - voltage_pu, voltage_pu - ceiling_pu).max() <= TOLERANCE_PU:
+                return False
+        return True

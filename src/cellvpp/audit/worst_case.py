@@ -33,6 +33,7 @@ from cellvpp.audit.sweeps import ComplexArray
 from cellvpp.audit.voltage import TOLERANCE_PU, NetworkLimits
 from cellvpp.compiler import kernel
 from cellvpp.grid.model import Grid
+from cellvpp.grid.selection import select_feeders
 
 # All-export and all-import. The other corners can exceed the load bound on a feeder's branches.
 UNIFORM_CORNER_COUNT: Final = 2
@@ -48,14 +49,22 @@ class _Pattern(NamedTuple):
     is_idle: bool = False  # the exporting classes export nothing
 
 
+class _LoadOnlyCorners(NamedTuple):
+    """The corners of one feeder, and the LV voltages of those solved since `set_state`."""
+
+    corners: "Corners"
+    voltages_pu: dict[int, Float32Array]
+
+
 class Corners:
     """`set_state` gives the recent load and the thresholds. Until then, planning bounds apply."""
 
     def __init__(self, grid: Grid, limits: NetworkLimits) -> None:
-        lv = grid.lv
+        self._recorded_grid, lv = grid, grid.lv
         if limits.change and lv.metered_power.size:  # readings replace it
             grid = grid._replace(lv=lv._replace(fixed_power=lv.fixed_power - lv.metered_power))
         self.grid, self._limits = grid, limits
+        self._feeder_corners: dict[int, _LoadOnlyCorners] = {}
         home_counts, ranks = np.diff(lv.connection_start), _rank_homes(grid)
         self._order = np.empty(grid.home_count, np.int32)
         self._order[ranks + lv.connection_start[:-1].repeat(home_counts)] = np.arange(len(ranks))
@@ -80,6 +89,7 @@ class Corners:
             ]
         self._load_only_flows: dict[int, PowerFlow] = {}
         self.count = len(self._patterns)
+        self.first_index = 0  # of `iterate_load_only_pu`; a corner's own load usually excuses it
         self.set_state(None, None)
 
     def set_state(self, load_w: Int32Array | None, thresholds_mpu: Int32Array | None) -> None:
@@ -90,33 +100,23 @@ class Corners:
             self._has_credit = np.logical_or.reduceat(
                 thresholds_mpu[0] > 0, self.grid.lv.connection_start[:-1]
             )
-        self._load_only_pu: Float32Array | None = None
-        self._has_all_extremes = False
+        for feeder_corners in self._feeder_corners.values():
+            feeder_corners.voltages_pu.clear()
 
-    def compute_load_only_extremes_pu(self) -> Float32Array:
-        """Return the LV extremes over the corners of zero envelopes, of shape (2, buses * P)."""
-        if self._load_only_pu is None:
-            feeders = range(self.grid.feeder_count)
-            solutions = (self.solve_load_only(index, feeders) for index in range(self.count))
-            voltage_pu = [np.abs(solution.lv.voltage_pu) for solution in solutions]
-            self._load_only_pu = np.stack([np.min(voltage_pu, 0), np.max(voltage_pu, 0)])
-            self._has_all_extremes = True
-        return self._load_only_pu
+    def iterate_load_only_pu(self, cell: int) -> Iterator[Float32Array]:
+        """Yield the voltages of `cell`, of shape (buses * P,), in each corner of zero envelopes.
 
-    def select_load_only_corners(self, index: int, solution: Solution, feeders: range) -> None:
-        """Solve only corner `index` for the extremes, if that already excuses all of `solution`."""
-        limits = self._limits
-        if self._has_all_extremes or not (limits.compute_excess_pu(solution.extremes_pu) > 0).any():
-            return
-        lv, cell_start = self.grid.lv, self.grid.mv.connection_start
-        buses = lv.bus_start[cell_start[[feeders.start, feeders.stop]]]
-        nodes = slice(*buses * lv.resistance_pu.shape[1])
-        own_pu = np.abs(self.solve_load_only(index, feeders).lv.voltage_pu)
-        voltage_pu = np.abs(solution.lv.voltage_pu[nodes])
-        below_pu = np.minimum(own_pu[nodes], limits.voltage_min_pu) - voltage_pu
-        above_pu = voltage_pu - np.maximum(own_pu[nodes], limits.voltage_max_pu)
-        is_excused = np.maximum(below_pu, above_pu).max() <= TOLERANCE_PU
-        self._load_only_pu = np.stack([own_pu, own_pu]) if is_excused else None
+        It solves only that feeder, and only as many corners as the caller needs.
+        """
+        cell_start = self.grid.mv.connection_start
+        feeder = int(cell_start.searchsorted(cell, "right")) - 1
+        corners, voltages_pu = self._prepare_feeder(feeder)
+        lv = corners.grid.lv
+        nodes = slice(*lv.bus_start[cell - cell_start[feeder] :][:2] * lv.resistance_pu.shape[1])
+        for index in (self.first_index, *range(self.count)):
+            if index not in voltages_pu:
+                voltages_pu[index] = np.abs(corners.solve_load_only(index, range(1)).lv.voltage_pu)
+            yield voltages_pu[index][nodes]
 
     def solve_load_only(self, index: int, feeders: range) -> Solution:
         """Solve corner `index` of zero envelopes."""
@@ -159,6 +159,23 @@ class Corners:
             solution = power_flow.try_solve_feeders(corner._replace(active_w=active_w), feeders)
         return solution
 
+    def _prepare_feeder(self, feeder: int) -> _LoadOnlyCorners:
+        if feeder not in self._feeder_corners:
+            band_pu = self._limits.source_band_pu[:, feeder : feeder + 1].copy()
+            grid = select_feeders(self._recorded_grid, [feeder])
+            corners = Corners(grid, self._limits._replace(source_band_pu=band_pu))
+            corners._patterns = self._patterns
+            self._feeder_corners[feeder] = _LoadOnlyCorners(corners, {})
+        prepared = self._feeder_corners[feeder]
+        if not prepared.voltages_pu:
+            cells = self.grid.mv.connection_start[feeder : feeder + 2]
+            homes = slice(*self.grid.lv.connection_start[cells])
+            state = self._recent_w, self._thresholds_mpu
+            prepared.corners.set_state(
+                *(None if array is None else array[..., homes] for array in state)
+            )
+        return prepared
+
     def _compute_load_w(
         self, is_loaded: BoolArray, has_change: BoolArray
     ) -> tuple[Float32Array, ComplexArray]:
@@ -190,11 +207,12 @@ def _limit_to_change(
         drift_w, step_w = changes_w[cell]
         total_w = 0.0
         for home in order[home_start[cell] : home_start[cell + 1]]:
-            drifted_w = min(recent_w[home] + drift_w, load_w[home])
-            added_w = min(load_w[home] - drifted_w, step_w)
-            load_w[home] = drifted_w + added_w
-            step_w -= added_w
-            total_w += drifted_w + added_w
+            limited_w = min(recent_w[home] + drift_w, load_w[home])
+            if step_w > 0:
+                added_w = min(load_w[home] - limited_w, step_w)
+                limited_w, step_w = limited_w + added_w, step_w - added_w
+            load_w[home] = limited_w
+            total_w += limited_w
         totals_w[:, cell] = total_w, changes_w[cell, 1] - step_w
     return totals_w
 

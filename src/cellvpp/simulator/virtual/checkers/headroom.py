@@ -75,7 +75,7 @@ class HeadroomChecker:
             return
         feeders = range(grid.feeder_count)
         self._live.homes.audit.update_corners(self._corners)
-        checker = VoltageChecker(grid, self._limits, self._corners.compute_load_only_extremes_pu)
+        checker = VoltageChecker(grid, self._limits, self._corners.iterate_load_only_pu)
         for corner in self._corners.iterate_injections(limits_w):
             solution = self._corners.solve_corner(PowerFlow(self._corners.grid), corner, feeders)
             if solution.has_diverged.any():
