@@ -165,9 +165,12 @@ def _compute_rounding_w(powers: HomePowers, limits_w: Int32Array, home: int) -> 
 
 @borrowing_kernel
 def _round_baselines(powers: HomePowers, state: ControllerState, ev_homes: Int32Array) -> None:
-    powers.rounding_w.fill(0)
+    for home in ev_homes:
+        powers.rounding_w[APPLIED, home] = powers.rounding_w[REMEMBERED, home] = 0
     for home in ev_homes:
         if powers.minimum_w[EV_CHARGER, home]:  # a vehicle is connected
-            powers.rounding_w[APPLIED, home] = _compute_rounding_w(powers, state.applied_w, home)
-            rounding_w = _compute_rounding_w(powers, state.remembered_w, home)
+            rounding_w = _compute_rounding_w(powers, state.applied_w, home)
+            powers.rounding_w[APPLIED, home] = rounding_w
+            if not state.is_leased[home]:  # a leased home remembers its applied limits
+                rounding_w = _compute_rounding_w(powers, state.remembered_w, home)
             powers.rounding_w[REMEMBERED, home] = rounding_w

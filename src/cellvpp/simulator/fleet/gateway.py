@@ -68,7 +68,8 @@ class ShardGateway:
         self._scope = scope
         self._settings, self._homes, self._scheduler, self._send = settings, homes, scheduler, send
         self._home_start = homes.equipment.table.home_start
-        self.link = Link(scheduler, np.random.default_rng([settings.seed, shard.cells[0], 2]))
+        generator = np.random.default_rng([settings.seed, shard.cells[0], 2])
+        self.link = Link(scheduler, generator, settings.physics_step_s)
         self.telemetry = TelemetryCollector(homes, self.link, scope.homes)
         self.meters = Meters(
             homes.sensors.powers, homes.leases.state, self._home_start, homes.polled.is_direct
@@ -78,7 +79,7 @@ class ShardGateway:
         self._every_home = np.ones(len(shard.homes), np.bool_)
         self._polling_node: int | None = None
         # A repeat joins the exchange in progress, or each retry would slow a slow gateway further.
-        self._is_polling = False
+        self._polling_until_s, self._was_poll_repeated = -math.inf, False
         self._dispatch: _Dispatch | None = None
         self._unmetered: _Dispatch | None = None
         self._acknowledgement: Acknowledgement | None = None  # of the highest lease id
@@ -112,7 +113,8 @@ class ShardGateway:
         def deliver(is_delivered: BoolArray) -> None:
             self._homes.deliver_envelopes(frame, is_delivered & self._homes.polled.is_direct)
 
-        self.link.create_transfer(Exchange(deliver, lambda *_: None, self._every_home, 0.0)).start()
+        exchange = Exchange(deliver, lambda *_: None, self._every_home, 0.0, is_urgent=True)
+        self.link.create_transfer(exchange).start()
         self._homes.schedule_worst_case_check(self.link.max_delivery_s)
 
     def _serve_polled_homes(self) -> None:
@@ -133,15 +135,18 @@ class ShardGateway:
             self.telemetry.select_readings(frame)
             self.meters.has_kind_sums = frame.meter_period_s > 0
             self._schedule_periodic_reading()
-        if self._is_polling and node_id == self._polling_node:
+        if self._scheduler.now_s < self._polling_until_s and node_id == self._polling_node:
+            self._was_poll_repeated = True
             return
-        self._polling_node, self._is_polling = node_id, True
+        self._polling_node, self._polling_until_s = node_id, math.inf
         # A slow home that is reported offline makes the dispatcher compensate for its lapse.
         timeout_s = self._settings.timing.renewal_s / 4
         self.telemetry.start_poll(timeout_s, partial(self._send_telemetry, node_id))
 
     def _send_telemetry(self, node_id: int) -> None:
-        self._is_polling = False
+        # The head's last repeat can cross the answer.
+        crossing_s = self._was_poll_repeated * self._settings.timing.retry_s / 2
+        self._polling_until_s, self._was_poll_repeated = self._scheduler.now_s + crossing_s, False
         token = Token(self._settings.boot_id, self._scheduler.now_s)
         self._send(node_id, self.telemetry.create_telemetry(self._scope.header, token))
 

@@ -118,13 +118,15 @@ class HomeLeases:
     def accept_envelopes(
         self, frame: Envelopes, is_delivered: BoolArray, now_s: float
     ) -> BoolArray:
-        self.report_leases()  # records the lease that this one replaces
+        _record_settled_ids(self._settled, self._envelopes, self._settled_ids)  # of the old leases
         is_offered = is_delivered & (frame.export_limit_w >= 0) & (frame.import_limit_w >= 0)
         is_accepted, _ = self._offer_lease(
             self._envelopes, frame, frame.duration_s, is_offered, now_s
         )
-        limits_w = np.array((frame.export_limit_w, frame.import_limit_w))
-        _copy_accepted(limits_w, is_accepted, self.state.held_w)
+        for row_w, limit_w in zip(
+            self.state.held_w, (frame.export_limit_w, frame.import_limit_w), strict=True
+        ):
+            _copy_accepted(limit_w[None], is_accepted, row_w[None])
         for row_w, new_w in zip(
             self.state.default_w, (frame.default_export_w, frame.default_import_w), strict=True
         ):
@@ -169,9 +171,9 @@ class HomeLeases:
         if now_s >= self.next_lapse_s:
             self._next_forget_s = min(self._next_forget_s, self.next_lapse_s + BASELINE_MEMORY_S)
             has_lapsed = state.is_leased & (self._envelopes.expiry_s <= now_s)
-            state.is_leased[:] &= ~has_lapsed
-            state.setpoint_w[:] *= state.is_leased
-            _copy_accepted(state.default_w, has_lapsed, state.held_w)
+            homes = np.flatnonzero(has_lapsed)
+            state.is_leased[homes] = state.setpoint_w[:, homes] = 0
+            state.held_w[:, homes] = state.default_w[:, homes]
             self.next_lapse_s = _find_earliest_s(self._envelopes.expiry_s, now_s)
             self._is_settling = True
         self._expire_setpoints(now_s)
@@ -183,7 +185,8 @@ class HomeLeases:
 
     def report_leases(self) -> tuple[UInt8Array, Int32Array, Int32Array]:
         """Return each home's status, and the epoch and sequence of its newest settled lease."""
-        return _report_leases(self._settled, self._envelopes, self._settled_ids)
+        _record_settled_ids(self._settled, self._envelopes, self._settled_ids)
+        return _report_leases(self.state.is_leased, self._settled_ids)
 
     def _offer_lease(
         self,
@@ -313,14 +316,19 @@ def _find_oldest_token_s(tokens_s: Float64Array, is_leased: BoolArray) -> float:
 
 
 @kernel
+def _record_settled_ids(state: ControllerState, holders: Holders, settled_ids: Int64Array) -> None:
+    for home in range(len(settled_ids)):
+        is_settled = state.is_leased[home] & (not is_settling(state, home))
+        settled_ids[home] = max(holders.lease_id[home] * is_settled, settled_ids[home])
+
+
+@kernel
 def _report_leases(
-    state: ControllerState, holders: Holders, settled_ids: Int64Array
+    is_leased: BoolArray, settled_ids: Int64Array
 ) -> tuple[UInt8Array, Int32Array, Int32Array]:
     statuses = np.empty(len(settled_ids), np.uint8)
     epochs, sequences = np.empty(len(statuses), np.int32), np.empty(len(statuses), np.int32)
     for home in range(len(statuses)):
-        is_settled = state.is_leased[home] & (not is_settling(state, home))
-        settled_ids[home] = settled_id = max(holders.lease_id[home] * is_settled, settled_ids[home])
-        statuses[home] = LEASED if state.is_leased[home] else LAPSED
-        epochs[home], sequences[home] = settled_id >> 32, settled_id & 0x7FFF_FFFF
+        statuses[home] = LEASED if is_leased[home] else LAPSED
+        epochs[home], sequences[home] = settled_ids[home] >> 32, settled_ids[home] & 0x7FFF_FFFF
     return statuses, epochs, sequences

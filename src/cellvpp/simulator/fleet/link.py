@@ -13,7 +13,7 @@ from typing import Any, Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import BoolArray
+from cellvpp.arrays import BoolArray, UInt8Array
 from cellvpp.compiler import kernel
 from cellvpp.simulator.fleet.arrivals import (
     ANSWER,
@@ -24,8 +24,10 @@ from cellvpp.simulator.fleet.arrivals import (
 )
 from cellvpp.simulator.fleet.scheduler import ScenarioScheduler
 
-# The longest that a message waits for its delivery, if the physics steps are slow or skipped.
+# The longest that a message waits for its delivery, if the physics steps are longer than this.
 _DELIVERY_TIMEOUT_S: Final = 0.7
+# The same if steps are skipped. An overloaded process must also merge its deliveries to recover.
+_OVERLOAD_TIMEOUT_S: Final = 2.5
 _ANSWER_TIMEOUT_S: Final = 5.0  # after which a home is offline, however slow its link is
 
 
@@ -37,6 +39,7 @@ class Exchange(NamedTuple):
     collect: Callable[[BoolArray, bool], None]
     is_awaited: BoolArray
     timeout_s: float
+    is_urgent: bool = False  # its delivery does not wait for skipped physics steps
 
 
 class Transfer:
@@ -94,18 +97,31 @@ class _ImpairedTransfer(Transfer):
         for time_s in self._due_s[self._has_timer].tolist():
             self._scheduler.call_at(time_s, None, self._collect_answers)
 
+    def _schedule_delivery(self) -> None:
+        tick_count = self._delivered_tick_count
+
+        def deliver_if_overdue() -> None:
+            if self._delivered_tick_count == tick_count:
+                self.deliver_due()
+
+        self._scheduler.call_at(
+            self._scheduler.now_s + _DELIVERY_TIMEOUT_S, None, deliver_if_overdue
+        )
+
     def deliver_due(self) -> None:
         start, stop = self._delivered_tick_count, self._count_due_ticks()
         if start < stop and not self.is_delivered:
             self._delivered_tick_count = stop
-            is_due = (start <= self._ticks[:ANSWER]) & (self._ticks[:ANSWER] < stop)
-            if (is_delivered := is_due[0] | is_due[1]).any():
+            if self._exchange.is_urgent and self.delay_s is not None:
+                self._schedule_delivery()
+            if (is_delivered := _find_deliveries(self._ticks, start, stop)).any():
                 self._exchange.deliver(is_delivered)
 
     def pop_answers(self) -> tuple[BoolArray, BoolArray]:
         ticks, elapsed_s = self._ticks[ANSWER], self._scheduler.now_s - self.started_s
         start, stop = self._popped_tick_count, self._count_due_ticks()
         is_overdue = ticks >= stop
+        self._deliver_answered(~is_overdue)
         if self.delay_s is not None and elapsed_s < _ANSWER_TIMEOUT_S:
             # The gateway knows each home's usual round trip.
             expected_s = 2 * self.delay_s + np.float32(ATTEMPT_OFFSETS_S[-1])
@@ -116,6 +132,10 @@ class _ImpairedTransfer(Transfer):
         self.is_complete = stop == len(self._due_s)
         return (start <= ticks) & (ticks < stop), is_overdue
 
+    def _deliver_answered(self, has_answered: BoolArray) -> None:
+        if (has_answered & (self._ticks[0] >= self._delivered_tick_count)).any():
+            self.deliver_due()
+
     def _count_due_ticks(self) -> int:
         return int(self._due_s.searchsorted(self._scheduler.now_s, side="right"))
 
@@ -125,14 +145,19 @@ class _ImpairedTransfer(Transfer):
             self._collected_tick_count = stop
             has_answered = self._ticks[ANSWER] < stop
             is_prompt = self._scheduler.now_s < self.started_s + _DELIVERY_TIMEOUT_S
-            is_undelivered = self._ticks[0] >= self._delivered_tick_count
-            if is_prompt or self.delay_s is None or (has_answered & is_undelivered).any():
+            if is_prompt or self.delay_s is None:
                 self.deliver_due()
+            else:
+                self._deliver_answered(has_answered)
             self._exchange.collect(has_answered, start <= self._final_tick < stop)
 
 
 class Link:
-    def __init__(self, scheduler: ScenarioScheduler, generator: np.random.Generator) -> None:
+    def __init__(
+        self, scheduler: ScenarioScheduler, generator: np.random.Generator, physics_step_s: float
+    ) -> None:
+        has_long_steps = physics_step_s > _DELIVERY_TIMEOUT_S
+        self._timeout_s = _DELIVERY_TIMEOUT_S if has_long_steps else _OVERLOAD_TIMEOUT_S
         self._scheduler, self._generator = scheduler, generator
         self.impairments: Impairments | None = None
         self._in_flight: list[_ImpairedTransfer] = []
@@ -174,7 +199,18 @@ class Link:
             if self._delivered_s == started_s:
                 self.deliver_due()
 
-        self._scheduler.call_at(started_s + _DELIVERY_TIMEOUT_S, None, deliver_if_overdue)
+        self._scheduler.call_at(started_s + self._timeout_s, None, deliver_if_overdue)
+
+
+@kernel
+def _find_deliveries(ticks: UInt8Array, start: int, stop: int) -> BoolArray:
+    """Mark the homes that receive a copy of the request in ticks `start` to `stop`."""
+    is_delivered = np.zeros(ticks.shape[1], np.bool_)
+    first, last = np.uint8(start), np.uint8(stop - 1)
+    for row in range(ANSWER):
+        for home in range(len(is_delivered)):
+            is_delivered[home] |= (first <= ticks[row, home]) & (ticks[row, home] <= last)
+    return is_delivered
 
 
 @kernel

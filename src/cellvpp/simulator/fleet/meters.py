@@ -15,7 +15,7 @@ from cellvpp.audit.true_state import (
 from cellvpp.compiler import kernel
 from cellvpp.simulator.fleet.actuation import compute_baseline
 from cellvpp.simulator.fleet.arrivals import Impairments
-from cellvpp.simulator.fleet.uplink import Uplink
+from cellvpp.simulator.fleet.uplink import Sample, Uplink
 
 CHANGE_THRESHOLD_W: Final = 100
 
@@ -81,7 +81,7 @@ class Meters:
         if self.has_delay:
             self._send_readings(now_s)
         has_changed = _find_changes(self._measured, self._is_reachable, self._noticed_w)
-        self._changes.send_sample(has_changed, self._is_reachable, now_s)
+        self._changes.send_sample(tuple(has_changed), self._is_reachable, now_s)
         counts: Int32Array = self._changes.pop_arrivals(now_s)[0]
         return counts
 
@@ -90,7 +90,8 @@ class Meters:
         columns = np.flatnonzero(is_due[self._polled_homes])
         homes = self._polled_homes[columns]
         totals, kinds = (
-            read(self._measured, self._state)[:, homes] for read in (_read_meters, _read_devices)
+            [row[homes] for row in read(self._measured, self._state)]
+            for read in (_read_meters, _read_devices)
         )
         reports = np.vstack([totals, np.full(len(homes), now_s), kinds]) * is_served[homes]
         cells = self._polled_start.searchsorted(columns, side="right") - 1
@@ -122,28 +123,32 @@ class Meters:
             self._kind_readings.send_sample(readings, self._is_reachable, now_s)
 
 
+def _read_devices(measured: HomePowers, state: ControllerState) -> Sample:
+    """Return each kind's power, and then its change."""
+    return (*measured.actual_w.astype(np.int32, copy=False), *_measure_changes(measured, state))
+
+
 @kernel
-def _read_devices(measured: HomePowers, state: ControllerState) -> Int32Array:
-    """Return each kind's power, and then its change, in shape (2 * KIND_COUNT, homes)."""
-    readings = np.empty((2 * KIND_COUNT, len(measured.load_w)), np.int32)
+def _measure_changes(measured: HomePowers, state: ControllerState) -> Int32Array:
+    change_w = np.empty(measured.actual_w.shape, np.int32)
     for home in range(len(measured.load_w)):
         baseline_w = compute_baseline(measured, state.remembered_w, home).power_w
-        for kind in range(KIND_COUNT):
-            readings[kind, home] = measured.actual_w[kind, home]
-            readings[KIND_COUNT + kind, home] = measured.actual_w[kind, home] - baseline_w[kind]
-        readings[KIND_COUNT + EV_CHARGER, home] -= measured.rounding_w[REMEMBERED, home]
-    return readings
+        rounding_w = measured.rounding_w[REMEMBERED, home]
+        change_w[0, home] = measured.actual_w[0, home] - baseline_w[0]
+        change_w[1, home] = measured.actual_w[1, home] - baseline_w[1] - rounding_w
+        change_w[2, home] = measured.actual_w[2, home] - baseline_w[2]
+    return change_w
 
 
 @kernel
-def _read_meters(measured: HomePowers, state: ControllerState) -> Int32Array:
+def _read_meters(measured: HomePowers, state: ControllerState) -> Sample:
     readings = np.empty((_ROW_COUNT, len(measured.load_w)), np.int32)
     for home in range(len(measured.load_w)):
         total_w = sum_devices(measured.actual_w, home)
         readings[_CHANGE, home] = total_w - compute_baseline_w(measured, state, home)
         readings[_NET_EXPORT, home] = total_w - measured.load_w[home]
         readings[_HOME_COUNT, home] = 1
-    return readings
+    return readings[_CHANGE], readings[_NET_EXPORT], readings[_HOME_COUNT]
 
 
 @kernel

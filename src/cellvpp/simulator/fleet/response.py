@@ -110,9 +110,11 @@ def _sample_commands(
     devices: _Devices, change_w: Int32Array, unit_w: np.float32, row: NDArray[np.int16]
 ) -> None:
     scale = np.float32(1) / unit_w
+    commands = np.empty(len(change_w), np.int16)  # small enough to be gathered from the cache
+    for home in range(len(change_w)):
+        commands[home] = np.int32(np.rint(np.float32(change_w[home]) * scale))
     for device in range(len(row)):
-        command = np.rint(np.float32(change_w[np.uint32(devices.home[device])]) * scale)
-        row[device] = np.int32(command) * devices.is_responsive[device]
+        row[device] = commands[np.uint32(devices.home[device])] * devices.is_responsive[device]
 
 
 @kernel

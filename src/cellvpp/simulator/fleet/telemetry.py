@@ -10,7 +10,8 @@ from typing import Any, Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import BoolArray, Selection
+from cellvpp.arrays import BoolArray, Int32Array, Selection
+from cellvpp.compiler import kernel
 from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.protocol.gateway_frames import ARRAY_AXES, OFFLINE, VOLTAGE_RESPONSE, Poll, Telemetry
 from cellvpp.simulator.fleet.equipment import gather_devices
@@ -73,7 +74,6 @@ class TelemetryCollector:
         self._merge_answers(self._reports, self._read_homes(), is_served)
 
     def create_telemetry(self, header: tuple[int, int, int], token: Token) -> Telemetry:
-        self._link.deliver_due()
         self._receive_answers(token.time_s)
         if not self._link.max_delay_s:
             self._received = {}
@@ -155,8 +155,16 @@ class TelemetryCollector:
         table = self._homes.equipment.table
         masks = {
             "homes": is_new,
-            "devices": is_new.take(table.home),
+            "devices": _mark_devices(table.home, is_new),
             "cells": np.full(len(table.home_start) - 1, has_new_sums),
         }
         for name, values in source.items():
             target[name] = select_answers(masks[_AXES[name]], values, target.get(name, values))
+
+
+@kernel
+def _mark_devices(device_home: Int32Array, is_home_marked: BoolArray) -> BoolArray:
+    is_marked = np.empty(len(device_home), np.bool_)
+    for device in range(len(device_home)):
+        is_marked[device] = is_home_marked[np.uint32(device_home[device])]
+    return is_marked

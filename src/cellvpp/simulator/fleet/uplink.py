@@ -12,11 +12,14 @@ from typing import Final
 import numpy as np
 
 from cellvpp.arrays import BoolArray, Float32Array, Float64Array, Int32Array, UInt8Array
-from cellvpp.compiler import kernel
+from cellvpp.compiler import inline_kernel, kernel
 from cellvpp.vectorisation import get_span
 
 _BUCKET_S: Final = 0.1  # link delays are rounded up to multiples of this
 _MAX_BUCKET_COUNT: Final = 100  # the gateway discards a sample that takes longer
+
+# Rows of shape (homes,). Numba specialises on a tuple's length, which unrolls the loop over rows.
+Sample = tuple[Int32Array, ...]
 
 
 class Uplink:
@@ -39,7 +42,7 @@ class Uplink:
             self._buckets = buckets.astype(np.uint8)
             self._bucket_count = int(buckets.max()) + 1
 
-    def send_sample(self, values: Int32Array, is_reachable: BoolArray, now_s: float) -> None:
+    def send_sample(self, values: Sample, is_reachable: BoolArray, now_s: float) -> None:
         sums = _sum_by_bucket(
             values, is_reachable, self._home_start, self._buckets, self._bucket_count
         )
@@ -82,7 +85,7 @@ def _count_arrived_buckets(age_s: float) -> int:
 
 @kernel
 def _sum_by_bucket(
-    values: Int32Array,
+    values: Sample,
     is_reachable: BoolArray,
     home_start: Int32Array,
     buckets: UInt8Array,
@@ -90,17 +93,28 @@ def _sum_by_bucket(
 ) -> Int32Array:
     """Return the sums of the reachable homes' `values`, of shape (buckets, rows, cells)."""
     sums = np.empty((bucket_count, len(values), len(home_start) - 1), np.int32)
-    totals = np.zeros(bucket_count, np.int32)
-    for row in range(len(values)):
-        for cell in range(len(home_start) - 1):
-            if bucket_count == 1:  # this loop vectorises
+    totals = np.zeros(bucket_count * len(values), np.int32)
+    for cell in range(len(home_start) - 1):
+        if bucket_count == 1:
+            for row in range(len(values)):
                 total = 0
-                for home in get_span(home_start, cell):
-                    total += values[row, home] * is_reachable[home]
-                totals[0] = total
-            else:
-                for home in get_span(home_start, cell):
-                    totals[buckets[home]] += values[row, home] * is_reachable[home]
-            for bucket in range(bucket_count):
-                sums[bucket, row, cell], totals[bucket] = totals[bucket], 0
+                for home in get_span(home_start, cell):  # this loop vectorises
+                    total += values[row][home] * is_reachable[home]
+                totals[row] = total
+        else:
+            _add_homes(values, is_reachable, buckets, get_span(home_start, cell), totals)
+        for bucket in range(bucket_count):
+            for row in range(len(values)):
+                index = bucket * len(values) + row
+                sums[bucket, row, cell], totals[index] = totals[index], 0
     return sums
+
+
+@inline_kernel
+def _add_homes(
+    values: Sample, is_reachable: BoolArray, buckets: UInt8Array, homes: range, totals: Int32Array
+) -> None:
+    for home in homes:
+        start, weight = buckets[home] * len(values), is_reachable[home]
+        for row in range(len(values)):
+            totals[np.uint32(start + row)] += values[row][home] * weight
