@@ -9,7 +9,6 @@ from cellvpp.model.bundle import load_bundle
 from cellvpp.model.index import ModelIndex, Shard
 from cellvpp.model.register import Register, get_register
 from cellvpp.model.store import ModelStore
-from cellvpp.model.valid_ranges import ValidRanges, build_valid_ranges
 
 
 class ShardModel(NamedTuple):
@@ -22,7 +21,6 @@ class ShardModel(NamedTuple):
     feeders: FeederModel
     cells: CellModel
     devices: DeviceTable
-    valid_ranges: ValidRanges
 
 
 def load_shard_model(index: ModelIndex, shard_id: int, store: ModelStore) -> ShardModel:
@@ -39,5 +37,4 @@ def load_shard_model(index: ModelIndex, shard_id: int, store: ModelStore) -> Sha
         get_register(grid),
         *bundle.create_models(),
         devices,
-        build_valid_ranges(homes, devices),
     )

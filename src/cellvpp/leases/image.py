@@ -102,7 +102,10 @@ def apply_change(image: LedgerImage, change: bytes) -> LedgerImage:
         array = np.full(image.limits.shape, _fill_absent(getattr(image, name)), np.int32)
         array.ravel()[indices[is_in_block]] += differences[is_in_block]
         arrays[name] = None if name != "ceilings" and (array == _NO_LIMIT).all() else array
-    return image._replace(**arrays)
+    image = image._replace(**arrays)
+    if arrays.keys() & {"defaults", "default_charges"} and np.array_equal(*image[3:5]):  # type: ignore[arg-type]
+        return image._replace(default_charges=image.defaults)  # one copy, on every replica
+    return image
 
 
 def encode_image(image: LedgerImage) -> bytes:

@@ -15,6 +15,8 @@ from cellvpp.vectorisation import get_span
 BoundCheck = Callable[[Int32Array, Int32Array], BoolArray]
 
 _BISECTION_STEP_COUNT: Final = 6
+# A parent's bisection ends early once less than this fraction of each row's total is undecided.
+_RESOLUTION: Final = 0.005
 _DIRECTION_COUNT: Final = 2  # rows alternate between export and import
 
 
@@ -40,12 +42,16 @@ class LimitScaler:
         if not len(parents):
             return
         fitting_fraction = np.zeros(len(parents))
+        growth = _measure_growth(lower, upper, self._holder_start, parents)
         trial = upper.copy()
-        for step in range(1, _BISECTION_STEP_COUNT + 1):
+        for step in range(_BISECTION_STEP_COUNT):
+            if not len(indices := np.flatnonzero(growth * 0.5**step > _RESOLUTION)):
+                break
             yield
-            fraction = fitting_fraction + 0.5**step
-            _interpolate(lower, upper, self._holder_start, parents, fraction, trial)
-            fitting_fraction = np.where(check_fit(trial, parents), fraction, fitting_fraction)
+            fraction = fitting_fraction[indices] + 0.5 ** (step + 1)
+            _interpolate(lower, upper, self._holder_start, parents[indices], fraction, trial)
+            fits = check_fit(trial, parents[indices])
+            fitting_fraction[indices[fits]] = fraction[fits]
         _interpolate(lower, upper, self._holder_start, parents, fitting_fraction, upper)
 
     def scale_directions_to_fit(
@@ -75,6 +81,22 @@ class LimitScaler:
 
 
 @kernel
+def _measure_growth(
+    lower: Int32Array, upper: Int32Array, holder_start: Int32Array, parents: Int32Array
+) -> Float64Array:
+    """Return each parent's largest sum(|upper - lower|) / max(sum(lower), 1) over the rows."""
+    growth = np.zeros(len(parents))
+    for index in range(len(parents)):
+        for row in range(len(lower)):
+            span = total = 0
+            for holder in get_span(holder_start, parents[index]):
+                span += abs(upper[row, holder] - lower[row, holder])
+                total += lower[row, holder]
+            growth[index] = max(growth[index], span / max(total, 1))
+    return growth
+
+
+@kernel
 def _interpolate(
     lower: Int32Array,
     upper: Int32Array,
@@ -85,7 +107,8 @@ def _interpolate(
 ) -> None:
     """result = lower + floor(fraction * (upper - lower)), for the holders of `parents`."""
     for index in range(len(parents)):
+        parent_fraction = fraction[index]
         for row in range(len(lower)):
             for holder in get_span(holder_start, parents[index]):
                 span = upper[row, holder] - lower[row, holder]
-                result[row, holder] = lower[row, holder] + int(fraction[index] * span)
+                result[row, holder] = lower[row, holder] + int(parent_fraction * span)

@@ -1,11 +1,22 @@
 """The range of each value that a gateway may report, from the devices' registered ratings."""
 
+from functools import cached_property
 from typing import Any, Final, NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from cellvpp.arrays import BATTERY, EV_CHARGER, KIND_COUNT, MAX_HOME_POWER_W, SOLAR, Selection
+from cellvpp.arrays import (
+    BATTERY,
+    EV_CHARGER,
+    EXPORT,
+    IMPORT,
+    KIND_COUNT,
+    MAX_HOME_POWER_W,
+    SOLAR,
+    Int32Array,
+    Selection,
+)
 from cellvpp.grid.model import Homes
 from cellvpp.market.devices import DeviceTable
 
@@ -28,13 +39,9 @@ class ValidRange(NamedTuple):
         return ValidRange(*(bounds[rows] for bounds in self))
 
 
-class ValidRanges(NamedTuple):
-    """The valid ranges of one shard."""
+class SumRanges(NamedTuple):
+    """The valid ranges of the sums over a cell's homes."""
 
-    device_w: ValidRange  # (devices,)
-    device_energy_wh: ValidRange
-    home_change_w: ValidRange  # (homes,)
-    home_net_export_w: ValidRange
     band_power_w: ValidRange  # (cells * KIND_COUNT,)
     band_change_w: ValidRange
     cell_change_w: ValidRange  # (cells,)
@@ -43,35 +50,70 @@ class ValidRanges(NamedTuple):
     cell_home_count: ValidRange
 
 
-def build_valid_ranges(homes: Homes, table: DeviceTable) -> ValidRanges:
-    export_w = np.array([homes.battery_w, homes.ev_charger_w, homes.solar_w], np.int64)
-    np.minimum(export_w, MAX_HOME_POWER_W, out=export_w)
-    import_w = export_w.copy()
-    export_w[EV_CHARGER] = import_w[SOLAR] = 0
-    bands = np.arange(len(table.band_start) - 1)
-    devices = np.repeat(bands % KIND_COUNT, np.diff(table.band_start)), table.home
-    span_w = (export_w + import_w).sum(axis=0)
-    device_export_w, device_import_w = export_w[devices], import_w[devices]
-    device_wh = homes.battery_wh[table.home] * (devices[0] == BATTERY)
-    device_totals = np.array([device_export_w, device_import_w, device_wh])
-    running_totals = np.cumulative_sum(device_totals, axis=1, include_initial=True)
-    band_export_w, band_import_w, _ = band_totals = np.diff(running_totals[:, table.band_start])
-    cell_export_w, cell_import_w, capacity_wh = band_totals.reshape(3, -1, KIND_COUNT).sum(axis=2)
-    band_span_w, cell_span_w = band_export_w + band_import_w, cell_export_w + cell_import_w
-    counts = np.diff(table.home_start).astype(np.int64)
-    zeros = np.zeros_like(counts)
-    return ValidRanges(
-        _create_range(-device_import_w, device_export_w),
-        _create_range(np.zeros_like(device_wh), device_wh),
-        _create_range(-span_w, span_w),
-        _create_range(-import_w.sum(axis=0) - MAX_LOAD_W, export_w.sum(axis=0), scale=span_w),
-        _create_range(-band_import_w, band_export_w, np.diff(table.band_start)),
-        _create_range(-band_span_w, band_span_w, np.diff(table.band_start)),
-        _create_range(-cell_span_w, cell_span_w, counts),
-        _create_range(-cell_import_w - MAX_LOAD_W * counts, cell_export_w, counts, cell_span_w),
-        _create_range(zeros, capacity_wh, counts),
-        ValidRange(*np.array([zeros, counts, zeros, counts], np.int32)),
-    )
+class ValidRanges:
+    """The valid ranges of one shard. Each is built on first use, because it is large."""
+
+    def __init__(self, homes: Homes, table: DeviceTable) -> None:
+        self._homes, self._table = homes, table
+
+    @cached_property
+    def device_w(self) -> ValidRange:
+        export_w, import_w = map(self._select_devices, self._compute_ratings_w())
+        return _create_range(-import_w, export_w)
+
+    @cached_property
+    def device_energy_wh(self) -> ValidRange:
+        capacity_wh = self._compute_capacities_wh()
+        return _create_range(np.zeros_like(capacity_wh), capacity_wh)
+
+    @cached_property
+    def home_net_export_w(self) -> ValidRange:
+        export_w, import_w = self._compute_ratings_w().sum(axis=1)
+        return _create_range(-import_w - MAX_LOAD_W, export_w, scale=export_w + import_w)
+
+    @cached_property
+    def home_change_threshold_w(self) -> Int32Array:
+        return self.build_home_change_range().high_threshold.copy()
+
+    @cached_property
+    def sums(self) -> SumRanges:
+        table, device_w = self._table, self.device_w
+        totals = np.array([device_w.maximum, -device_w.minimum, self._compute_capacities_wh()])
+        totals = np.cumulative_sum(totals, axis=1, dtype=np.int64, include_initial=True)
+        band_export_w, band_import_w, _ = totals = np.diff(totals[:, table.band_start])
+        cell_export_w, cell_import_w, capacity_wh = totals.reshape(3, -1, KIND_COUNT).sum(axis=2)
+        band_span_w, cell_span_w = band_export_w + band_import_w, cell_export_w + cell_import_w
+        counts = np.diff(table.home_start).astype(np.int64)
+        zeros = np.zeros_like(counts)
+        return SumRanges(
+            _create_range(-band_import_w, band_export_w, np.diff(table.band_start)),
+            _create_range(-band_span_w, band_span_w, np.diff(table.band_start)),
+            _create_range(-cell_span_w, cell_span_w, counts),
+            _create_range(-cell_import_w - MAX_LOAD_W * counts, cell_export_w, counts, cell_span_w),
+            _create_range(zeros, capacity_wh, counts),
+            ValidRange(*np.array([zeros, counts, zeros, counts], np.int32)),
+        )
+
+    def build_home_change_range(self) -> ValidRange:
+        span_w = self._compute_ratings_w().sum(axis=(0, 1))
+        return _create_range(-span_w, span_w)
+
+    def _compute_ratings_w(self) -> Int32Array:
+        """Return the rated export and import, of shape (2, KIND_COUNT, homes)."""
+        homes = self._homes
+        ratings_w = np.array([[homes.battery_w, homes.ev_charger_w, homes.solar_w]] * 2, np.int32)
+        ratings_w[EXPORT, EV_CHARGER] = ratings_w[IMPORT, SOLAR] = 0
+        return ratings_w.clip(max=MAX_HOME_POWER_W, out=ratings_w)
+
+    def _compute_capacities_wh(self) -> Int32Array:
+        capacity_wh = np.zeros((KIND_COUNT, len(self._homes.battery_wh)), np.int32)
+        capacity_wh[BATTERY] = self._homes.battery_wh
+        return self._select_devices(capacity_wh)
+
+    def _select_devices(self, by_kind: Int32Array) -> Int32Array:
+        table = self._table
+        kinds = np.arange(len(table.band_start) - 1) % KIND_COUNT
+        return by_kind[kinds.repeat(np.diff(table.band_start)), table.home]
 
 
 def _create_range(

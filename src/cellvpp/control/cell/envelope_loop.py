@@ -54,6 +54,7 @@ class EnvelopeLoop:
         self._has_inherited = not is_empty(state.ledger)
         self._summary_sent_s = -math.inf
         self._granted_token_s = -math.inf
+        self._refresh_duration_s = 0.0
         self.alarms = AlarmTable(context, model)
         self.measured = MeasuredState(context, model, telemetry)
         self.issuer = EnvelopeIssuer(
@@ -84,9 +85,16 @@ class EnvelopeLoop:
         grants.accept(message)
         if self._context.is_own_token(message.token):
             self._granted_token_s = max(self._granted_token_s, message.token.time_s)
-        is_urgent = self.planner.claim_extra_pass(grants.get_grants(self._context.now_s))
+        # A node that needs longer for one round cannot afford a second in the same period.
+        now_s = self._context.now_s
+        has_time = self._refresh_duration_s < self._context.timing.retry_s
+        is_urgent = has_time and self.planner.claim_extra_pass(grants.get_grants(now_s))
         if is_urgent or (grants.is_valid_at(deadline_s) & ~was_valid).any():
             self.refresh.request()
+
+    def republish_offers(self) -> None:
+        """Update the offers' forecast, without a round of leases."""
+        self.refresh.start_if_idle(self._publish_offers())
 
     def resend_summary(self) -> None:
         if self._summary_sent_s > -math.inf:
@@ -155,6 +163,7 @@ class EnvelopeLoop:
         self._send_summary()
         if digest := self.estimator.pop_changed_digest():
             self._context.commit(digest, lambda: None)
+        self._refresh_duration_s = now_s - self.refresh.requested_s
         self.refresh.finish()
         yield
         self._on_offers()

@@ -72,7 +72,11 @@ class CellHead:
         self._history = HistoryRecorder(context, model, self.telemetry, self.envelopes)
         self._monitor = GatewayMonitor(context, self._handle_responsiveness)
         self._poller = Poller(
-            context, self.telemetry, self.envelopes.alarms, self.envelopes.refresh.request
+            context,
+            self.telemetry,
+            self.envelopes.alarms,
+            self.envelopes.refresh.request,
+            self.envelopes.republish_offers,
         )
         self.tracker = Tracker(
             context, state, model, self.telemetry, self.envelopes.offering, self._poller
@@ -93,9 +97,7 @@ class CellHead:
             context, len(self.telemetry.gateways), context.timing.retry_s, self._send_metering
         )
         alarms, ledger = self.envelopes.alarms, self.envelopes.issuer.ledger
-        self._validator = FrameValidator(
-            model.valid_ranges, self.telemetry, alarms, lambda: ledger.lease_id
-        )
+        self._validator = FrameValidator(model, self.telemetry, alarms, lambda: ledger.lease_id)
         self._poller.needs_home_readings |= self.envelopes.measured.needs_home_readings
         self._poller.is_assessment_due = self.envelopes.anomalies.needs_readings
         self._poller.start(shard.stagger)

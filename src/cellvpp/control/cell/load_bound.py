@@ -26,6 +26,12 @@ def find_excess_load(
     set_count = network.branches[0].resistance_pu.shape[1]
     is_over = np.zeros(cell_range[1] - cell_range[0], np.bool_)
     for index, cell in enumerate(range(*cell_range)):
+        # By Cauchy-Schwarz, any n homes exceed n * load_kw by at most sqrt(n * squared_excess).
+        squared_excess, mean_w = 0, int(1000 * bound_kw[0])
+        for home in get_span(network.connection_start, cell):
+            squared_excess += max(load_w[home] - mean_w, 0) ** 2
+        if squared_excess <= (1000 * bound_kw[1]) ** 2:
+            continue
         branches = network.branches[network.bus_start[cell] : network.bus_start[cell + 1]]
         below_w = np.zeros((len(branches) + 1, set_count), np.int64)
         below_count = np.zeros_like(below_w)

@@ -14,10 +14,15 @@ _EARLY_POLL_FRACTION: Final = 0.25
 _CONFIRMATION_POLL_FRACTION: Final = 0.01
 # A new head has no older telemetry, so a timeout of its first poll withdraws the gateway's offers.
 _FIRST_POLL_ATTEMPT_COUNT: Final = 2
+# In closed loop the links are slow, and a timeout before the first answer only repeats a round.
+_SLOW_FIELD_ATTEMPT_COUNT: Final = 4
 
 
 class Poller:
-    """Calls `on_telemetry` when a poll is answered or has timed out, and for each late answer."""
+    """Calls `on_telemetry` when a poll is answered or has timed out, and for each late answer.
+
+    In closed loop the timeout is longer, and `on_delay` is called at the time of the usual one.
+    """
 
     def __init__(
         self,
@@ -25,11 +30,12 @@ class Poller:
         telemetry: TelemetryStore,
         alarms: AlarmTable,
         on_telemetry: Callable[[], None],
+        on_delay: Callable[[], None],
     ) -> None:
         self._context = context
         self._telemetry = telemetry
         self._alarms = alarms
-        self._on_telemetry = on_telemetry
+        self._on_telemetry, self._on_delay = on_telemetry, on_delay
         # The fields of each `Poll`:
         self.needs_device_readings = self.needs_home_readings = False
         self.meter_period_s = 0.0
@@ -109,9 +115,13 @@ class Poller:
             return
         self._send_polls(poll_number, attempt_number + 1)
         last_attempt_number = _FIRST_POLL_ATTEMPT_COUNT if poll_number == 1 else 1
+        if self.meter_period_s and len(self._unanswered) == len(self._telemetry.gateways):
+            if attempt_number == last_attempt_number:
+                self._on_delay()
+            last_attempt_number = _SLOW_FIELD_ATTEMPT_COUNT
         for gateway in self._unanswered.values():
             if attempt_number >= last_attempt_number and not gateway.request:
                 self._alarms.set_gateway_alarm(gateway, "Poll", "sends no valid telemetry")
-        if self._unanswered and not self._is_overdue and attempt_number == last_attempt_number:
+        if self._unanswered and not self._is_overdue and attempt_number >= last_attempt_number:
             self._is_overdue = True
             self._on_telemetry()

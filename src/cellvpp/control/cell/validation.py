@@ -15,6 +15,7 @@ An `UNKNOWN` value is no fault. Where the head needs a value, it gets one that o
 
 import math
 from collections.abc import Callable, Iterator
+from itertools import pairwise
 from typing import Any, Final
 
 import numpy as np
@@ -25,6 +26,7 @@ from cellvpp.arrays import KIND_COUNT, MAX_HOME_POWER_W, UNKNOWN, BoolArray, Int
 from cellvpp.compiler import kernel
 from cellvpp.control.cell.alarms import AlarmTable
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
+from cellvpp.control.shard_model import ShardModel
 from cellvpp.errors import ProtocolError
 from cellvpp.leases.terms import LeaseId
 from cellvpp.market.devices import DeviceRanges
@@ -65,12 +67,12 @@ class FrameValidator:
 
     def __init__(
         self,
-        ranges: ValidRanges,
+        model: ShardModel,
         telemetry: TelemetryStore,
         alarms: AlarmTable,
         get_lease_id: Callable[[], LeaseId],
     ) -> None:
-        self._ranges = ranges
+        self._ranges = ValidRanges(model.grid.homes, model.devices)
         self._telemetry = telemetry
         self._alarms = alarms
         self._get_lease_id = get_lease_id
@@ -94,7 +96,7 @@ class FrameValidator:
             case RegisterRequest():
                 return frame
             case ChangeNotice():
-                valid = self._ranges.cell_home_count.select_rows(gateway.cells)
+                valid = self._ranges.sums.cell_home_count.select_rows(gateway.cells)
                 counts = self._clip_values(gateway, frame, "changed_home_count", valid)
                 return replace(frame, changed_home_count=counts)
 
@@ -103,7 +105,7 @@ class FrameValidator:
         for name, valid in (("status", _STATUS), ("voltage_mpu", _VOLTAGE_MPU)):
             status[self._report_faults(gateway, frame, name, valid, status != OFFLINE)] = OFFLINE
         is_online = status != OFFLINE
-        energy_wh = self._ranges.cell_energy_wh.select_rows(gateway.cells)
+        energy_wh = self._ranges.sums.cell_energy_wh.select_rows(gateway.cells)
         load_w = self._clip_values(gateway, frame, "load_w", _LOAD_W, is_online)
         if load_w is not frame.load_w:  # a load of zero would release capacity
             load_w = np.where(frame.load_w < 0, UNKNOWN, load_w)
@@ -170,8 +172,11 @@ class FrameValidator:
     def _validate_powers(
         self, gateway: Gateway, frame: Telemetry, is_online: BoolArray
     ) -> DeviceRanges:
-        frame = _replace_unknown_powers(frame)
         rated_w = self._ranges.device_w.select_rows(gateway.devices)
+        powers_w = frame.minimum_w, frame.preferred_w, frame.maximum_w
+        if all((low <= high).all() for low, high in pairwise((rated_w[0], *powers_w, rated_w[1]))):
+            return DeviceRanges(frame.preferred_w, frame.minimum_w, frame.maximum_w)
+        frame = _replace_unknown_powers(frame)
         offered_w = ValidRange(frame.minimum_w, frame.maximum_w, frame.minimum_w, frame.maximum_w)
         self._report_faults(gateway, frame, "preferred_w", offered_w, is_online)
         preferred_w = _clip_to_range(frame.preferred_w, rated_w)
@@ -184,23 +189,24 @@ class FrameValidator:
     def _validate_acknowledgement(
         self, gateway: Gateway, frame: Acknowledgement
     ) -> Acknowledgement:
-        valid = self._ranges.home_change_w.select_rows(gateway.homes)
-        if not _count_larger(frame.confirmed_w, valid.high_threshold):
+        thresholds_w = self._ranges.home_change_threshold_w[gateway.homes]
+        if not _count_larger(frame.confirmed_w, thresholds_w):
             return frame
+        valid = self._ranges.build_home_change_range().select_rows(gateway.homes)
         return replace(
             frame, confirmed_w=self._discard_faults(gateway, frame, "confirmed_w", valid)
         )
 
     def _validate_meter_reading(self, gateway: Gateway, frame: MeterReading) -> MeterReading:
         required = {
-            "change_w": self._ranges.cell_change_w,
-            "net_export_w": self._ranges.cell_net_export_w,
-            "home_count": self._ranges.cell_home_count,
+            "change_w": self._ranges.sums.cell_change_w,
+            "net_export_w": self._ranges.sums.cell_net_export_w,
+            "home_count": self._ranges.sums.cell_home_count,
         }
         optional = {
             "mean_age_ms": _AGE_MS,
-            "kind_power_w": self._ranges.band_power_w,
-            "kind_change_w": self._ranges.band_change_w,
+            "kind_power_w": self._ranges.sums.band_power_w,
+            "kind_change_w": self._ranges.sums.band_change_w,
         }
         sums = {
             name: self._discard_faults(gateway, frame, name, valid)

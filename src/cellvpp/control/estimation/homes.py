@@ -246,7 +246,9 @@ class HomeEstimator:
         return sums_w.astype(np.int64)
 
     def _find_cells(self, homes: Int64Array) -> Int64Array:
-        return np.searchsorted(self._table.home_start, homes, side="right") - 1
+        """`homes` must be sorted."""
+        counts = np.diff(homes.searchsorted(self._table.home_start))
+        return np.arange(len(counts)).repeat(counts)
 
 
 @borrowing_kernel

@@ -57,8 +57,6 @@ class LapseModel:
 
     def __init__(self, table: DeviceTable, solar_w: Int32Array) -> None:
         self._table, self._solar_w = table, solar_w
-        bands = np.repeat(np.arange(len(table.band_start) - 1), np.diff(table.band_start))
-        self._batteries = np.flatnonzero(bands % KIND_COUNT == BATTERY)
         self._solar_yield = NeighbourMean(len(table.home_start) - 1)
         # (homes,) preferred net export and leased export limit, both less the default limit.
         self._surplus_w, self._margin_w = np.zeros((2, len(solar_w)), np.int32)
@@ -73,13 +71,10 @@ class LapseModel:
         self, limits: HomeLimits, powers: DeviceRanges, surplus_w: Int32Array
     ) -> None:
         is_reachable = limits.is_offering
-        margin_w = limits.limits_w[EXPORT] - limits.default_limits_w[EXPORT]
-        np.copyto(self._surplus_w, surplus_w, where=is_reachable)
-        np.copyto(self._margin_w, margin_w, where=is_reachable)
-        batteries = self._batteries[is_reachable[self._table.home[self._batteries]]]
-        homes, power_w = self._table.home[batteries], powers.preferred_w[batteries].astype(np.int32)
-        self._battery_low_w[homes] = np.minimum(powers.minimum_w[batteries] - power_w, 0)
-        self._battery_high_w[homes] = np.maximum(powers.maximum_w[batteries] - power_w, 0)
+        _store_margins(limits, surplus_w, self._surplus_w, self._margin_w)
+        _store_battery_ranges(
+            self._table, powers, is_reachable, self._battery_low_w, self._battery_high_w
+        )
         self._solar_yield.update_values(
             *_sum_solar_power(self._table, powers.preferred_w, self._solar_w, is_reachable)
         )
@@ -109,6 +104,32 @@ class LapseModel:
         surplus_w, margin_w = self._surplus_w[homes], self._margin_w[homes]
         change_w: Int32Array = np.minimum(surplus_w, 0) - np.minimum(surplus_w, margin_w)
         return change_w
+
+
+@kernel
+def _store_margins(
+    limits: HomeLimits, new_surplus_w: Int32Array, surplus_w: Int32Array, margin_w: Int32Array
+) -> None:
+    for home in range(len(surplus_w)):
+        if limits.is_offering[home]:
+            surplus_w[home] = new_surplus_w[home]
+            margin_w[home] = limits.limits_w[EXPORT, home] - limits.default_limits_w[EXPORT, home]
+
+
+@kernel
+def _store_battery_ranges(
+    table: DeviceTable,
+    powers: DeviceRanges,
+    is_reachable: BoolArray,
+    low_w: Int32Array,
+    high_w: Int32Array,
+) -> None:
+    for cell in range(len(table.home_start) - 1):
+        for device in get_span(table.band_start, cell * KIND_COUNT + BATTERY):
+            home, power_w = np.uint32(table.home[device]), powers.preferred_w[device]
+            if is_reachable[home]:
+                low_w[home] = min(powers.minimum_w[device] - power_w, 0)
+                high_w[home] = max(powers.maximum_w[device] - power_w, 0)
 
 
 @kernel

@@ -20,9 +20,14 @@ class Repeater:
         if self._is_running:
             self._is_requested = True
         else:
+            self.start_if_idle(self._create_task())
+
+    def start_if_idle(self, task: Task) -> None:
+        """Start `task` as a run, unless one is active."""
+        if not self._is_running:
             self._is_running, self._is_requested = True, False
             self.requested_s = self._context.now_s
-            self._context.start_task(self._create_task())
+            self._context.start_task(task)
 
     def finish(self) -> None:
         self._is_running = False

@@ -37,9 +37,13 @@ class HistoryRecorder:
         self._telemetry, self._envelopes = telemetry, envelopes
         self._sums = np.zeros((len(model.shard.homes), len(Column)), np.float32)
         self._sampled_until_s = context.settings.read_wall_clock().timestamp()
+        self._requests = telemetry.list_requests()
 
     def record_sample(self, setpoints_w: Int32Array) -> None:
         """Count the present state for the time since the previous sample, while that is recent."""
+        previous, self._requests = self._requests, self._telemetry.list_requests()
+        if previous and previous == self._requests:
+            return  # a second round for the same telemetry
         now_s = self._context.settings.read_wall_clock().timestamp()
         since_s = max(self._sampled_until_s, now_s - self._context.timing.offer_validity_s)
         start_s = int(self._sampled_until_s // PERIOD_S) * PERIOD_S
