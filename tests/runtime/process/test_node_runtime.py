@@ -1,9 +1,12 @@
 import asyncio
+import gc
+import weakref
 from datetime import UTC, datetime
 from unittest.mock import MagicMock
 
 import pytest
 
+from cellvpp.control.host.replica import RoleReplica
 from cellvpp.protocol.requests import GetCapacity, PostTarget
 from cellvpp.runtime.clock import read_monotonic_s
 from cellvpp.runtime.process.node_runtime import NodeRuntime
@@ -25,3 +28,34 @@ def test_requests_are_refused_once_the_node_has_stopped(tmp_path):
 
     responses = asyncio.run(asyncio.wait_for(collect_responses(), 10))
     assert [response.reason for response in responses] == ["outcome_unknown", "unavailable"]
+
+
+def test_stopped_head_is_freed_without_an_automatic_collection(tmp_path):
+    class CyclicHead:
+        def __init__(self, epoch):
+            self.context, self.cycle = MagicMock(), self
+
+    async def stop_head():
+        node, endpoint, write_batch, records = (MagicMock() for _ in range(4))
+        runtime = NodeRuntime(node, endpoint, write_batch, records, tmp_path, read_monotonic_s)
+        replica = RoleReplica(MagicMock(), CyclicHead)
+        node.role_replicas = {1: replica}
+        replica.start_leading(1)
+        get_head = weakref.ref(replica.head)
+        service = asyncio.create_task(runtime.free_stopped_heads())
+        try:
+            await asyncio.sleep(0)
+            replica.stop_leading()
+            replica.start_leading(2)
+            assert get_head()
+            while get_head():
+                await asyncio.sleep(0.05)
+        finally:
+            service.cancel()
+            runtime.close()
+
+    gc.disable()
+    try:
+        asyncio.run(asyncio.wait_for(stop_head(), 10))
+    finally:
+        gc.enable()

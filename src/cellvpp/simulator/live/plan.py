@@ -72,7 +72,7 @@ def plan_launch(
             report_progress(
                 f"warning: real time needs about {workload.core_count} cores, but "
                 f"{machine.core_count} are available, so expect missed deadlines and lapses; "
-                "choose a smaller grid, or `simulate --virtual-time true`"
+                "choose a smaller grid, or `simulate --virtual-time`"
             )
         if scenario.desk.lets_targets_lapse(scenario.timing):
             report_progress(
