@@ -136,7 +136,8 @@ class DispatchLoop:
         if frame.is_final and (is_slow or self._tracker.is_closed_loop):
             self._tracker.record_answers(gateway, frame.confirmed_w, waited_s)
         if self._tracker.is_closed_loop:
-            active.sent = active.sent._replace(is_closed_loop=True)
+            is_metered = self._tracker.find_metered_cells()
+            active.sent = active.sent._replace(is_closed_loop=True, is_metered=is_metered)
         self._tally_answers(active, gateway, frame.confirmed_w, is_slow or not frame.is_final)
         self._send_outcome(active)
         if not active.awaited_gateways and self._offering.estimator.share_correction_w.any():
@@ -304,6 +305,7 @@ class DispatchLoop:
             deadlines.expiry_s,
             offering.estimator.start_dispatch(shares.terms, now_s),
             self._tracker.is_closed_loop,
+            self._tracker.find_metered_cells(),
         )
         self.active = ActiveDispatch(
             shares,

@@ -36,7 +36,8 @@ class SentSetpoints(NamedTuple):
     is_addressed: BoolArray  # (cells,)
     expiry_s: float
     horizon: Horizon
-    is_closed_loop: bool = False
+    is_closed_loop: bool
+    is_metered: BoolArray  # (cells,) has a fresh periodic reading, so it is reachable
 
 
 class Allowances(NamedTuple):
@@ -94,6 +95,7 @@ def tally_acknowledgement(
             continue
         while table.home_start[cell + 1] <= answers.home_indices[start]:
             cell += 1
+        has_failed[row] &= not (is_waiting and sent.is_metered[cell])
         _sum_by_home(table, cell, sent.offered_w, offered_w)
         if sent.has_allowance:
             _sum_by_home(table, cell, sent.setpoints_w, requested_w)

@@ -79,6 +79,7 @@ class Tracker:
         self._expiry_s = context.now_s + context.timing.target_validity_s  # of the newest command
         self._pending_frames: dict[int, tuple[Gateway, MeterReading, float]] = {}  # by gateway id
         self._reading: ShardReading | None = None
+        self._is_usable: BoolArray = np.zeros(len(home_counts), np.bool_)  # in that reading
         self._compared_s = -np.inf  # when device readings were last compared with setpoints
         self._totals = CellTotals(*np.zeros((4, len(home_counts)), np.int64))
 
@@ -156,6 +157,12 @@ class Tracker:
         self._update_estimates(merge_readings(frames.values(), len(self._shard.cells), now_s))
         return True
 
+    def find_metered_cells(self) -> BoolArray:
+        """Mark the cells whose newest periodic reading is fresh and usable."""
+        oldest_s = self._context.now_s - 2 * _METER_PERIOD_S
+        is_fresh = self._reading is not None and self._reading.time_s > oldest_s
+        return self._is_usable & (self.is_closed_loop and is_fresh)
+
     def apply_prediction(self, power_w: Int64Array, has_failed: BoolArray, end_s: float) -> None:
         """Replace the reachable homes' part of the outcome `power_w` with that at `end_s`."""
         observer, now_s = self.observer, self._context.now_s
@@ -177,7 +184,7 @@ class Tracker:
         self._record_expiry()
         offering_counts, now_s = self._totals.offering_count, reading.time_s
         is_usable = find_usable_cells(reading, self._reading, self._totals)
-        self._reading = reading
+        self._reading, self._is_usable = reading, is_usable
         if self._detector.detect_instant_response(reading, self.observer.commands.band_w):
             self._reset_response()
             return
