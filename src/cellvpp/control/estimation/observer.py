@@ -30,7 +30,7 @@ _GAIN_FLOOR_HOME_W: Final = 30.0  # a smaller change says little about the gain
 _HOME_TIMING_ERROR_W: Final = 3.0  # at which a reading has half of its weight in the residual
 
 # Terms of the error bound:
-_MODEL_DEVIATION_COUNT: Final = 2.0
+_MODEL_DEVIATION_COUNT: Final = 1.25
 _TRANSIENT_ERROR: Final = 0.08  # of the movement that no reading has shown yet
 _RELATIVE_ERROR: Final = 0.01
 _HOME_BIAS_W: Final = 1.5
