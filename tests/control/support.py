@@ -1,7 +1,8 @@
 """A small cluster in virtual time, for directed tests of the roles."""
 
+from cellvpp.deployment.settings import ClusterTable
 from cellvpp.grid.spec import GridSpec
-from cellvpp.simulator.scenario import ClusterTable, Scenario
+from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from tests.simulator.virtual.clusters import hold_packets
 

@@ -4,13 +4,14 @@ import pytest
 
 from cellvpp.audit.run import audit_run
 from cellvpp.control.node import PRODUCTION_ROLES
+from cellvpp.deployment.settings import ClusterTable
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.spec import GridSpec
 from cellvpp.protocol.messages import Summary
 from cellvpp.simulator.field_events import CloudEdge, FieldLink
 from cellvpp.simulator.flaws import FLAWS
 from cellvpp.simulator.node_events import KillNode
-from cellvpp.simulator.scenario import ClusterTable, Scenario
+from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import run_virtual

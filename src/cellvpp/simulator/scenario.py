@@ -3,18 +3,15 @@
 import math
 import tomllib
 from pathlib import Path
-from typing import Annotated, Final, Literal, TypeGuard
+from typing import Annotated, Final, TypeGuard
 
 import msgspec
 from msgspec.structs import force_setattr, replace
 
-from cellvpp.deployment.cluster_file import ClusterSpec, Table
-from cellvpp.envelopes.planning import Planning
+from cellvpp.deployment.cluster_file import ClusterSpec
+from cellvpp.deployment.settings import ClusterSettings, resolve_network
 from cellvpp.errors import InputError
 from cellvpp.grid.model import Layout
-from cellvpp.grid.spec import GridSpec
-from cellvpp.model.sharding import DEFAULT_CELLS_PER_GROUP
-from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import CutCells, FieldEvent, check_event
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.limit_events import OperatorLimitEvent, check_limit_events
@@ -34,32 +31,12 @@ def acts_on_nodes(event: ScenarioEvent) -> TypeGuard[NodeEvent | CutCells]:
     return isinstance(event, NodeFault) or (isinstance(event, CutCells) and event.link == "feeder")
 
 
-class ClusterTable(Table, frozen=True):
-    """`nodes` and `fleets` are process counts. Their defaults depend on the machine."""
-
-    nodes: Annotated[int, msgspec.Meta(ge=3, le=1000)] | None = None
-    replicas: Literal[3, 5] = 3
-    sites: Annotated[int, msgspec.Meta(ge=1, le=1000)] = 1
-    fleets: Annotated[int, msgspec.Meta(ge=1, le=1000)] | None = None
-    cells_per_group: Annotated[int, msgspec.Meta(ge=1)] = DEFAULT_CELLS_PER_GROUP
-    separate_heads: bool = False  # a feeder's head runs on another node than its cells' head
-
-    def __post_init__(self) -> None:
-        for key in ("replicas", "sites"):
-            if self.nodes is not None and getattr(self, key) > self.nodes:
-                raise InputError(f"{key} = {getattr(self, key)} exceeds nodes = {self.nodes}")
-
-
-class Scenario(Table, frozen=True):
+class Scenario(ClusterSettings, frozen=True):
     name: str = "scenario"
     seed: Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)] = 0
     start_time: Annotated[str, msgspec.Meta(pattern=r"^([01]?\d|2[0-3])(:[0-5]\d){1,2}$")] = "12:00"
     duration_s: Annotated[float, msgspec.Meta(gt=0, le=MAX_DURATION_S)] = 60.0
-    grid: GridSpec = GridSpec()
     field: FieldSettings = FieldSettings()
-    planning: Planning = Planning()
-    timing: Timing = Timing()
-    cluster: ClusterTable = ClusterTable()
     desk: DeskTable = DeskTable()
     events: tuple[ScenarioEvent, ...] = ()
     sampled_feeders: tuple[int, ...] = ()  # whose homes the fleet records in full
@@ -101,15 +78,7 @@ class Scenario(Table, frozen=True):
         return self.desk.list_dispatch_targets(self.dispatch_count, self.seed)
 
     def create_cluster_spec(self) -> ClusterSpec:
-        return ClusterSpec(
-            self.grid,
-            self.planning,
-            self.timing,
-            self.cluster.replicas,
-            cells_per_group=self.cluster.cells_per_group,
-            polled_fraction=self.field.polled_fraction,
-            separate_heads=self.cluster.separate_heads,
-        )
+        return replace(super().create_cluster_spec(), polled_fraction=self.field.polled_fraction)
 
     def check_events(self, layout: Layout, node_count: int) -> None:
         """Raise `InputError` if an event or a sample does not fit the grid or the cluster."""
@@ -152,8 +121,7 @@ def load_scenario(name_or_path: str | Path) -> Scenario:
         )
     if "seed" not in table.get("grid", {}):
         grid = replace(grid, seed=scenario.seed)
-    if grid.network is not None:
-        grid = replace(grid, network=str((path.parent / grid.network).resolve()))
+    grid = resolve_network(grid, path.parent)
     events = tuple(
         replace(event, network=str((path.parent / event.network).resolve()))
         if isinstance(event, ApplyModelEvent) and event.network

@@ -2,13 +2,14 @@
 
 from cellvpp.audit.records import Lapses, Violation
 from cellvpp.consensus.timing import ConsensusTiming
+from cellvpp.deployment.settings import ClusterTable
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.index import load_index
 from cellvpp.protocol.model_change import ChangeOptions, ModelView
 from cellvpp.protocol.requests import ApplyModel, GetModel
 from cellvpp.simulator.model_edits import compile_event
 from cellvpp.simulator.model_events import ApplyModelEvent
-from cellvpp.simulator.scenario import ClusterTable, Scenario
+from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.checkers.promises import watch_promises
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.model_player import upload_model

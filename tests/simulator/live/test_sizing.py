@@ -2,6 +2,7 @@ import sys
 
 import pytest
 
+from cellvpp.deployment.settings import ClusterTable
 from cellvpp.errors import InputError
 from cellvpp.simulator.live.sizing import (
     Machine,
@@ -10,7 +11,6 @@ from cellvpp.simulator.live.sizing import (
     choose_process_counts,
     measure_machine,
 )
-from cellvpp.simulator.scenario import ClusterTable
 
 GIB = 2**30
 

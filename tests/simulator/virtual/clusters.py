@@ -1,7 +1,8 @@
 """A watched cluster of one shard, whose feeder head and cell head are on different nodes."""
 
+from cellvpp.deployment.settings import ClusterTable
 from cellvpp.grid.spec import GridSpec
-from cellvpp.simulator.scenario import ClusterTable, Scenario
+from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.checkers.promises import watch_promises
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 

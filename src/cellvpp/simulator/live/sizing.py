@@ -10,9 +10,9 @@ from typing import Final, NamedTuple
 import psutil
 
 from cellvpp.consensus.timing import ConsensusTiming
+from cellvpp.deployment.settings import ClusterTable
 from cellvpp.errors import InputError
 from cellvpp.simulator.field_settings import FieldModelName
-from cellvpp.simulator.scenario import ClusterTable
 
 HOMES_PER_PROCESS: Final = 250_000  # per fleet; a node takes twice as many
 MAX_DEFAULT_NODE_COUNT: Final = 12

@@ -6,12 +6,13 @@ from typing import Final, NamedTuple
 from msgspec.structs import replace
 
 from cellvpp.consensus.timing import ConsensusTiming
+from cellvpp.deployment.settings import ClusterTable
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.spec import GridCounts, GridSpec
 from cellvpp.simulator import field_events as events
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.limit_events import OperatorLimitEvent
-from cellvpp.simulator.scenario import ClusterTable, Scenario
+from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.checkers.recovery import FINAL_PERIOD_S
 from cellvpp.simulator.virtual.seeds.model_changes import draw_model_events

@@ -1,0 +1,32 @@
+import shutil
+from pathlib import Path
+
+import pytest
+
+from cellvpp.deployment.cluster_directory import ClusterDirectory
+from tests.support import run_cli
+
+
+def run_init(directory, settings_text, *arguments):
+    hosts_path, settings_path = directory / "hosts.toml", directory / "settings.toml"
+    hosts_path.write_text('hosts = [{ name = "a", address = "127.0.0.1", nodes = 3, fleets = 1 }]')
+    settings_path.write_text(settings_text)
+    return run_cli(
+        "init", hosts_path, "--settings", settings_path, "--output", directory / "out", *arguments
+    )
+
+
+def test_settings_file_gives_the_network_and_the_timing(tmp_path):
+    shutil.copytree(Path(__file__).parents[2] / "examples" / "network", tmp_path / "tables")
+    assert run_init(tmp_path, 'grid.network = "tables"\ntiming.grant_lease_s = 25') == 0
+    index = ClusterDirectory(tmp_path / "out").load_index()
+    assert (len(index.ids.homes), index.timing.grant_lease_s) == (30, 25)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [((), "needs a [grid] table"), (("--scenario", "town"), "exactly one")],
+)
+def test_missing_or_ambiguous_grid_is_refused(tmp_path, capsys, arguments, message):
+    assert run_init(tmp_path, "", *arguments) == 2
+    assert message in capsys.readouterr().err and not (tmp_path / "out").exists()
