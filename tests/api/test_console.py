@@ -87,6 +87,35 @@ def check_second_console_takes_control_and_stops(page, console_url):
     second.close()
 
 
+def check_suspended_tab_does_not_post_again(page):
+    with expect_post(page, -1):
+        post_target(page, -1)
+    expect(page.get_by_text("Posted")).to_be_visible()
+    page.evaluate("() => { const getTime = Date.now; Date.now = () => getTime() + 60000; }")
+    expect(page.locator("#notice")).to_contain_text("the tab was suspended")
+
+
+def check_chart_keeps_its_zoom_and_scale(page):
+    page.evaluate("""async () => {
+        const { createChart } = await import("/console/charts.js");
+        const construct = (Plot, options) => (window.plot = new Plot(...options));
+        window.uPlot = new Proxy(uPlot, { construct });
+        const series = [{ color: "blue" }, { color: "red", isClipped: true }];
+        window.chart = createChart({ series, unit: "MW", xUnit: "" });
+        chart.setData([[0], [1], [999999]]);
+        document.querySelector("main").replaceChildren(chart.element);
+    }""")
+    area = page.locator(".u-over")
+    area.hover()
+    read_scales = "[plot.scales.x.min, plot.scales.x.max, plot.scales.y.max]"
+    assert page.evaluate(read_scales) == pytest.approx([-0.5, 0.5, 1.1])
+    page.evaluate("chart.setData([[0, 100], [1, 1], [1, 1]])")
+    area.drag_to(area, source_position={"x": 100, "y": 50})
+    zoomed_scales = page.evaluate(read_scales)
+    page.evaluate("chart.setData([[0, 200], [1, 1], [1, 1]])")
+    assert page.evaluate(read_scales) == zoomed_scales and zoomed_scales[1] < 60
+
+
 def check_rankings_and_sorting(page):
     open_view(page, "Network")
     page.get_by_label("Rank", exact=True).select_option("Homes")
@@ -205,9 +234,11 @@ def test_desk_renews_yields_and_stops(data_directory):
         check_renewal_survives(page)
         assert config.token not in page.url
         check_second_console_takes_control_and_stops(page, config.get_console_url())
+        check_suspended_tab_does_not_post_again(page)
         check_dispatch_pages(page)
         check_long_table_grows_on_scroll(page)
         check_unauthorized_hedge_does_not_hide_a_report(page)
+        check_chart_keeps_its_zoom_and_scale(page)
 
 
 def test_engineer_signs_in_ranks_and_finds_cut_cells(data_directory):

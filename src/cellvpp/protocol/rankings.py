@@ -39,3 +39,11 @@ class Ranking(View, frozen=True, kw_only=True):
     element_count: int  # before the request's `limit`
     unreported_shard_count: int = 0
     elements: list[RankedElement]
+
+
+def merge_rankings(parts: list[Ranking], criterion: Criterion, limit: int) -> Ranking:
+    field, sign = SORT_KEYS[criterion]
+    elements = [element for part in parts for element in part.elements]
+    elements.sort(key=lambda element: (sign * getattr(element, field), element.id))
+    element_count = sum(part.element_count for part in parts)
+    return Ranking(element_count=element_count, elements=elements[:limit])

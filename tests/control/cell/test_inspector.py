@@ -3,10 +3,13 @@ from collections import defaultdict
 import pytest
 from msgspec.structs import replace
 
+from cellvpp.grid.spec import GridSpec
 from cellvpp.protocol.rankings import SORT_KEYS, Ranking
 from cellvpp.protocol.requests import GetCell, GetHome, RankElements
 from cellvpp.protocol.views import CellView, HomeView
 from cellvpp.simulator.field_events import CutCells
+from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.virtual.cluster import VirtualCluster
 from tests.control.support import start_cluster
 
 
@@ -31,10 +34,12 @@ def test_cell_inside_a_shard_agrees_with_its_homes_and_has_only_its_own_alarms()
 
 
 @pytest.mark.parametrize("criterion", ["high_voltage", "low_voltage", "curtailment"])
-def test_rankings_agree_with_the_views_of_all_homes(criterion):
-    cluster = start_cluster()
+def test_rankings_agree_with_the_views_of_all_homes(criterion, monkeypatch):
+    monkeypatch.setattr("cellvpp.control.cell.ranking._FEEDERS_PER_SLICE", 1)
+    cluster = VirtualCluster(Scenario(grid=GridSpec(homes=1800, cells=12, feeders=6)))
+    cluster.wait_until_ready()
     cluster.post_target(-1000)
-    shard = cluster.topology.shards[-1]
+    shard = next(shard for shard in cluster.topology.shards if len(shard.feeders) > 1)
     homes = [
         home for cell in shard.cells for home in cluster.send_request(GetCell(cell), CellView).homes
     ]

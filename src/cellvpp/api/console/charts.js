@@ -97,7 +97,7 @@ export function createChart({
 
   function getXRange({ data: [xValues] }, minimum, maximum) {
     if (xValues.length === 1) return [xValues[0] - 0.5, xValues[0] + 0.5];
-    return isIdAxis ? [minimum - 0.5, maximum + 0.5] : [minimum, maximum];
+    return isIdAxis ? [Math.ceil(minimum) - 0.5, Math.floor(maximum) + 0.5] : [minimum, maximum];
   }
 
   function getYRange(_, minimum, maximum) {

@@ -3,13 +3,14 @@
 from typing import Annotated, Final
 
 import msgspec
+from msgspec.structs import astuple, replace
 from starlette.responses import Response
 
 from cellvpp.api.endpoint import Call, Endpoint, create_json_response
 from cellvpp.api.schemas import Input
 from cellvpp.api.shard_reads import read_all_shards
 from cellvpp.grid.ids import Axis
-from cellvpp.protocol.rankings import MAX_RANKING_LENGTH, SORT_KEYS, Criterion, Ranking
+from cellvpp.protocol.rankings import MAX_RANKING_LENGTH, Criterion, Ranking, merge_rankings
 from cellvpp.protocol.requests import RankElements
 
 
@@ -21,19 +22,12 @@ class RankingParameters(Input, frozen=True):
 
 async def get_ranking(call: Call[RankingParameters, None]) -> Response:
     """Return the feeders, cells or homes that are now the worst by one criterion."""
-    axis, criterion, limit = msgspec.structs.astuple(call.parameters)
+    axis, criterion, limit = astuple(call.parameters)
     parts, unreported_count = await read_all_shards(
         call, lambda shard: RankElements(shard, axis, criterion, limit), Ranking
     )
-    field, sign = SORT_KEYS[criterion]
-    elements = [element for part in parts for element in part.elements]
-    elements.sort(key=lambda element: (sign * getattr(element, field), element.id))
-    ranking = Ranking(
-        element_count=sum(part.element_count for part in parts),
-        unreported_shard_count=unreported_count,
-        elements=elements[:limit],
-    )
-    return create_json_response(ranking)
+    ranking = merge_rankings(parts, criterion, limit)
+    return create_json_response(replace(ranking, unreported_shard_count=unreported_count))
 
 
 ENDPOINTS: Final = (Endpoint("GET", "/v1/rankings/{axis}", get_ranking, Ranking),)

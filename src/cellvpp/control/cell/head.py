@@ -10,6 +10,7 @@ from cellvpp.control.cell.history.recorder import HistoryRecorder
 from cellvpp.control.cell.inspector import CellInspector
 from cellvpp.control.cell.leasing.unlogged_defaults import charge_unlogged_defaults
 from cellvpp.control.cell.polling import Poller
+from cellvpp.control.cell.ranking import Ranker
 from cellvpp.control.cell.register_sender import RegisterSender
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
@@ -93,6 +94,7 @@ class CellHead:
         self._inspector = CellInspector(
             context, model, self.telemetry, self.envelopes, self.dispatch, self._history
         )
+        self._ranker = Ranker(context, model.grid, self._inspector.create_sampler)
         self._meters = MeterCollector(
             context, len(self.telemetry.gateways), context.timing.retry_s, self._send_metering
         )
@@ -133,7 +135,7 @@ class CellHead:
     def handle_call(self, call: Call, respond: Respond) -> None:
         match call.request:
             case RankElements() as request:
-                respond(self._inspector.describe_ranking(request))
+                self._ranker.handle_request(request, respond)
             case GetCell(cell):
                 respond(self._inspector.describe_cell(self.model.shard.cells.index(cell)))
             case GetHome(home):

@@ -1,5 +1,6 @@
 """Describes a cell or a home to users. Indices are local to the shard unless they are ids."""
 
+from collections.abc import Callable
 from typing import Final
 
 import numpy as np
@@ -17,7 +18,6 @@ from cellvpp.control.cell.dispatch_loop import ActiveDispatch, DispatchLoop
 from cellvpp.control.cell.envelope_loop import EnvelopeLoop
 from cellvpp.control.cell.health import assess_cells
 from cellvpp.control.cell.history.recorder import HistoryRecorder
-from cellvpp.control.cell.ranking import rank_elements
 from cellvpp.control.cell.register_views import describe_register, list_bus_names, list_phase_labels
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.formatting import describe_grant
@@ -29,8 +29,6 @@ from cellvpp.leases.terms import LeaseId
 from cellvpp.market.offers import BAND_NAMES
 from cellvpp.protocol.gateway_frames import LEASED, NO_ANSWER, OFFLINE
 from cellvpp.protocol.history import Column
-from cellvpp.protocol.rankings import Ranking
-from cellvpp.protocol.requests import RankElements
 from cellvpp.protocol.views import CellView, EnvelopeView, HomeView, LeaseView
 
 # By (is_online, is_leased). Only a home with both has a constraint of the network.
@@ -96,13 +94,9 @@ class CellInspector:
         cell = int(np.searchsorted(self._telemetry.table.home_start, home, side="right")) - 1
         return self._describe_homes(cell, slice(home, home + 1))[0]
 
-    def describe_ranking(self, request: RankElements) -> Ranking:
-        grid = self._model.grid
-        return rank_elements(grid, self._sample_homes(range(grid.cell_count)), request)
-
-    def _sample_homes(self, cells: range) -> Float32Array:
+    def create_sampler(self) -> Callable[[range], Float32Array]:
         is_in_force = self._get_active_dispatch() is not None
-        return self._history.sample_homes(self._envelopes.offering.setpoints_w * is_in_force, cells)
+        return self._history.create_sampler(self._envelopes.offering.setpoints_w * is_in_force)
 
     def _describe_homes(self, cell: int, homes: slice) -> list[HomeView]:
         """Convert whole columns first, because indexing an array for each home is much slower."""
@@ -132,7 +126,8 @@ class CellInspector:
             may_hold_lease = is_offline | is_confirmed
         is_leased = (may_hold_lease & (last_expiry_s > self._context.now_s)).tolist()
         is_online = (~is_offline).tolist()
-        sample = self._sample_homes(range(cell, cell + 1))[homes].astype(np.int64)
+        first_row = homes.start - telemetry.table.home_start[cell]
+        sample = self.create_sampler()(range(cell, cell + 1))[first_row:].astype(np.int64)
         net_export_w = sample[:, Column.NET_EXPORT_WH].tolist()
         curtailed_w = sample[:, Column.CURTAILED_NETWORK_WH :].sum(axis=1).tolist()
         voltage_pu = (telemetry.voltage_mpu[homes] / 1000).tolist()

@@ -1,38 +1,75 @@
 """Ranks a shard's feeders, cells or homes for users."""
 
+from collections.abc import Callable
+from typing import Final
+
 import numpy as np
 
 from cellvpp.arrays import Float32Array, Float64Array, Int32Array
-from cellvpp.grid.ids import Axis
+from cellvpp.control.host.context import HeadContext, Respond
+from cellvpp.control.host.scheduler import Task
 from cellvpp.grid.model import Grid
 from cellvpp.protocol.history import Column
-from cellvpp.protocol.rankings import SORT_KEYS, RankedElement, Ranking
-from cellvpp.protocol.requests import RankElements
+from cellvpp.protocol.rankings import SORT_KEYS, RankedElement, Ranking, merge_rankings
+from cellvpp.protocol.requests import RankElements, Refusal
+
+_FEEDERS_PER_SLICE: Final = 5
+_MAX_TASK_COUNT: Final = 8
 
 
-def rank_elements(grid: Grid, sample: Float32Array, request: RankElements) -> Ranking:
-    """`sample`, of shape (homes, columns), is the result of `HistoryRecorder.sample_homes`."""
-    columns = _aggregate_homes(sample, _get_home_start(grid, request.axis))
+class Ranker:
+    """Works in slices as a background task, so that a dispatch waits for one slice at most."""
+
+    def __init__(
+        self,
+        context: HeadContext,
+        grid: Grid,
+        create_sampler: Callable[[], Callable[[range], Float32Array]],
+    ) -> None:
+        self._context, self._grid, self._create_sampler = context, grid, create_sampler
+        self._task_count = 0
+
+    def handle_request(self, request: RankElements, respond: Respond) -> None:
+        if self._task_count >= _MAX_TASK_COUNT:
+            respond(Refusal("overloaded", f"{_MAX_TASK_COUNT} rankings are in progress"))
+            return
+        self._task_count += 1
+        self._context.start_task(self._rank_shard(request, respond))
+
+    def _rank_shard(self, request: RankElements, respond: Respond) -> Task:
+        grid, sample_cells, parts = self._grid, self._create_sampler(), []
+        for feeder in range(0, grid.feeder_count, _FEEDERS_PER_SLICE):
+            yield
+            cell_start = grid.mv.connection_start[feeder : feeder + _FEEDERS_PER_SLICE + 1]
+            cells = range(cell_start[0], cell_start[-1])
+            home_start = grid.lv.connection_start[cells.start : cells.stop + 1]
+            first_index, element_start = {
+                "feeders": (feeder, grid.lv.connection_start[cell_start]),
+                "cells": (cells.start, home_start),
+                "homes": (int(home_start[0]), np.arange(home_start[0], home_start[-1] + 1)),
+            }[request.axis]
+            columns = _aggregate_homes(sample_cells(cells), element_start - home_start[0])
+            parts.append(_rank_slice(grid, first_index, columns, request))
+        self._task_count -= 1
+        respond(merge_rankings(parts, request.criterion, request.limit))
+
+
+def _rank_slice(
+    grid: Grid, first_index: int, columns: dict[str, np.ndarray], request: RankElements
+) -> Ranking:
     field, sign = SORT_KEYS[request.criterion]
     indices = np.flatnonzero(columns[field] > 0)
     element_count, keys = len(indices), sign * columns[field][indices]
     worst = keys.argpartition(min(request.limit, element_count) - 1)[: request.limit]
-    indices = indices[worst[keys[worst].argsort()]]
-    ids = getattr(grid.ids, request.axis).select_ids(indices).tolist()
+    indices = indices[worst]
+    ids = getattr(grid.ids, request.axis).select_ids(first_index + indices).tolist()
     get_name = getattr(grid, f"get_{request.axis[:-1]}_name")
     rows = zip(*(column[indices].tolist() for column in columns.values()), strict=True)
     elements = [
         RankedElement(id=element_id, name=get_name(index), **dict(zip(columns, row, strict=True)))
-        for element_id, index, row in zip(ids, indices.tolist(), rows, strict=True)
+        for element_id, index, row in zip(ids, (first_index + indices).tolist(), rows, strict=True)
     ]
     return Ranking(element_count=element_count, elements=elements)
-
-
-def _get_home_start(grid: Grid, axis: Axis) -> Int32Array:
-    if axis == "homes":
-        return np.arange(grid.home_count + 1, dtype=np.int32)
-    home_start = grid.lv.connection_start
-    return home_start if axis == "cells" else home_start[grid.mv.connection_start]
 
 
 def _aggregate_homes(sample: Float32Array, home_start: Int32Array) -> dict[str, np.ndarray]:

@@ -3,6 +3,7 @@
 Nothing is logged, so a new head starts with empty sums, and that period shows less observed time.
 """
 
+from collections.abc import Callable
 from typing import Final
 
 import numpy as np
@@ -57,15 +58,23 @@ class HistoryRecorder:
         add_sample(table, sample, max(now_s - since_s, 0.0), self._sums)
         self._sampled_until_s = now_s
 
-    def sample_homes(self, setpoints_w: Int32Array, cells: range) -> Float32Array:
-        """Return the sums of one second, whose energies equal watts. Only `cells` are filled."""
+    def create_sampler(self, setpoints_w: Int32Array) -> Callable[[range], Float32Array]:
+        """Return a function from cells to their homes' sums of one second, where joules are watts.
+
+        It may be called once for each cell.
+        """
         table, sums = self._telemetry.table, np.zeros(self._sums.shape, np.float32)
-        table = table._replace(
-            home_start=table.home_start[cells.start : cells.stop + 1],
-            band_start=table.band_start[cells.start * KIND_COUNT : cells.stop * KIND_COUNT + 1],
-        )
-        add_sample(table, self._create_sample(setpoints_w), 1.0, sums)
-        return sums
+        sample = self._create_sample(setpoints_w)
+
+        def sample_cells(cells: range) -> Float32Array:
+            part = table._replace(
+                home_start=table.home_start[cells.start : cells.stop + 1],
+                band_start=table.band_start[cells.start * KIND_COUNT : cells.stop * KIND_COUNT + 1],
+            )
+            add_sample(part, sample, 1.0, sums)
+            return sums[part.home_start[0] : part.home_start[-1]]
+
+        return sample_cells
 
     def _create_sample(self, setpoints_w: Int32Array) -> Sample:
         telemetry, envelopes = self._telemetry, self._envelopes
