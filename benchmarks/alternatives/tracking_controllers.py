@@ -96,6 +96,9 @@ VARIANTS: dict[str, Callable[[], object]] = {
     "integral-0.5": lambda: use_integral_controller(0.5),
     "integral-0.8": lambda: use_integral_controller(0.8),
     "cell-corrections": use_cell_corrections,
+    "every-reading": lambda: patch.object(
+        DispatchLoop, "handle_feedback", DispatchLoop.correct_setpoints
+    ).start(),
     "no-corrections": remove_corrections,
     "no-learning": lambda: replace_method(ResponseModel, "update_values"),
     "no-residual": lambda: replace_method(ControlLaw, "_compute_feedback_w", 0.0),

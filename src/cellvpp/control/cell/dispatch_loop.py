@@ -50,6 +50,7 @@ from cellvpp.protocol.messages import (
 _METERING_POINT: Final = 0.9  # of the dispatch interval
 # A gateway that waited this fraction of `report_cutoff_s` has slow links: missing homes are late.
 _SLOW_LINK_FRACTION: Final = 0.5
+_MIN_RETURNED_HOME_W: Final = 10  # of ended lapses, at which a correction precedes the next target
 _CORRECTION_TIMEOUT_S: Final = 1.2  # after which no correction from the dispatcher is expected
 
 
@@ -96,7 +97,7 @@ class DispatchLoop:
         self._monitor = monitor
         self._proposed_sequence = state.last_sequence
         self.active: ActiveDispatch | None = None
-        self._planned_s = -np.inf  # when the dispatcher last cleared an absolute target
+        self._shares_due_s = -np.inf
         self._all_cells = np.ones(len(shard.cells), np.bool_)
 
     def handle_shares(self, message: Shares) -> None:
@@ -106,7 +107,7 @@ class DispatchLoop:
         accepted = self._state.shares
         if message.sequence > self._proposed_sequence:
             self._proposed_sequence = message.sequence
-            self._planned_s = self._context.now_s if message.terms.is_absolute else -np.inf
+            self._expect_shares(message.terms)
             entry = self._create_entry(message)
             self._context.commit(entry, lambda: self._actuate_shares(entry, deadlines))
             if entry.band_w is None:
@@ -114,7 +115,8 @@ class DispatchLoop:
                 self._context.call_during_write(lambda: self._offering.prepare_setpoints(share_w))
         elif (active := self.active) and active.shares.sequence == message.sequence:
             if message.terms.correction > active.correction:
-                active.correction, self._planned_s = message.terms.correction, self._context.now_s
+                active.correction = message.terms.correction
+                self._expect_shares(message.terms)
                 active.total_share_w = int(message.share_w @ message.present)
                 self.correct_setpoints()
             else:
@@ -168,8 +170,8 @@ class DispatchLoop:
             self._revise_setpoints(active)
 
     def handle_feedback(self) -> None:
-        """Correct after a reading, unless the dispatcher's next correction will."""
-        if self._context.now_s >= self._planned_s + _CORRECTION_TIMEOUT_S:
+        """Correct after a reading, if the dispatcher's next target or correction is overdue."""
+        if self._context.now_s >= self._shares_due_s:
             self.correct_setpoints()
 
     def correct_setpoints(self, is_required: bool = False) -> None:
@@ -200,6 +202,12 @@ class DispatchLoop:
         active = self.active
         return active if active and self._context.now_s < active.deadlines.expiry_s else None
 
+    def _expect_shares(self, terms: PlanTerms) -> None:
+        timing = self._context.timing
+        target_timeout_s = timing.dispatch_interval_s + timing.retry_s
+        timeout_s = _CORRECTION_TIMEOUT_S if terms.is_absolute else target_timeout_s
+        self._shares_due_s = self._context.now_s + timeout_s
+
     def _compute_due_s(self, terms: PlanTerms, started_s: float) -> float:
         """An absolute target's share changes every second, so it is due at once."""
         return started_s + (0 if terms.is_absolute else self._context.timing.dispatch_interval_s)
@@ -226,7 +234,9 @@ class DispatchLoop:
         telemetry, offering = self._telemetry, self._offering
         if self._tracker.is_closed_loop:
             is_above = find_cells_above_ceilings(telemetry.table, offering, offering.is_offering)
-            if is_above.any():
+            returned_w = abs(offering.estimator.share_correction_w.sum())
+            has_returns = returned_w > _MIN_RETURNED_HOME_W * len(self._shard.homes)
+            if is_above.any() or (has_returns and not active.shares.terms.is_absolute):
                 self.correct_setpoints(is_required=True)
             return
         confirmed_w = self.collect_answers(active)
