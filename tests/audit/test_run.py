@@ -189,6 +189,16 @@ def test_held_envelopes_must_fit_the_computed_headroom_of_a_live_round(run, dela
     assert set(count_violations(run)) == expected
 
 
+@pytest.mark.parametrize(("held_w", "expected"), [(4_500_000, set()), (4_500_001, {"headroom"})])
+def test_headroom_binds_between_a_model_switch_and_its_first_round(run, held_w, expected):
+    switch = 5.0, field.ModelSwitch(0, 5.0, 2, np.int32([0]))
+    run.field.extend([switch, create_ratings(5.0, 1), create_held(5.0, held_w)])
+    run.field.append(create_held(6.0, 4_500_000))
+    time_s, record = create_headroom(7.0, 2, 4_500_000)
+    run.headroom.append((time_s, replace(record, model_version=2)))
+    assert set(count_violations(run)) == expected
+
+
 def test_late_record_of_an_old_round_raises_no_headroom(run):
     run.headroom.append(create_headroom(5.0, 0, RATING_W))
     run.field.append(create_held(6.0, RATING_W))

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from cellvpp.arrays import Float64Array, Int32Array
 from cellvpp.audit.model_versions import ShardVersions
+from cellvpp.audit.records import FeederRatings
 from cellvpp.audit.run_records import DerateDelay, Finding, RunRecords
 from cellvpp.protocol.records import HeadroomRecord
 from cellvpp.protocol.timing import Timing
@@ -76,10 +77,23 @@ def _list_charge_times_s(history: list[Publication], pending_s: float) -> list[f
     return times_s
 
 
+def _trace_version_headroom(
+    versions: ShardVersions, history: list[Publication], version: int, ratings: FeederRatings
+) -> StepFunction:
+    """Return the headroom published in `version`, or its defaults if there was no round."""
+    steps = [(time_s, item.headroom_w) for time_s, item in history if item.model_version == version]
+    return StepFunction(
+        [
+            (time_s, versions.expand_values(version, sums_w))
+            for time_s, sums_w in steps or [(-np.inf, ratings.default_w)]
+        ]
+    )
+
+
 def _check_shard(
     records: RunRecords, versions: ShardVersions, history: list[Publication]
 ) -> Iterator[Finding]:
-    """Sums are compared only within one model version, because a cell may change feeder."""
+    """A cell may change feeder, so homes in another model version may use that one's headroom."""
     if not versions.ratings:
         return  # `find_missing_records` fails the run
     expand, feeder_ids = versions.expand_values, versions.all_feeder_ids
@@ -114,6 +128,10 @@ def _check_shard(
     published_version = StepFunction(
         [initial, *((time_s, record.model_version) for time_s, record in history)]
     )
+    by_version = {
+        version: _trace_version_headroom(versions, history, version, record)
+        for _, version, record in reversed(versions.ratings)
+    }
     error_s, pending_s = records.clock_error_s, compute_pending_time_s(records.timing)
     delays = [delay for delay in records.derate_delays if delay.feeder in feeder_ids]
 
@@ -151,8 +169,11 @@ def _check_shard(
         if has_one_version(time_s, pending_s):
             live_w = computed.get_values(time_s - pending_s - error_s, time_s + error_s)
             headroom_w = np.minimum(headroom_w, live_w.max(axis=0))
-        if has_one_version(time_s):
-            yield from compare("held envelopes exceed the headroom", time_s, held_w, headroom_w)
+        elif not has_one_version(time_s):
+            for version in held_version.get_values(time_s - error_s, time_s + error_s):
+                own_w = by_version[version].get_values(time_s - error_s, time_s + error_s)
+                headroom_w = np.maximum(headroom_w, own_w.max(axis=0))
+        yield from compare("held envelopes exceed the headroom", time_s, held_w, headroom_w)
         rating_w = get_rating_w(time_s, time_s)
         yield from compare("held envelopes exceed the rating", time_s, held_w, rating_w)
 
