@@ -40,6 +40,9 @@ def test_desk_and_audit_work_on_a_provisioned_cluster(tmp_path):
     assert run_cli("audit", scenario, tmp_path / "desk", hosts_directory, "--output", output) == 0
     summary = json.loads((output / "summary.json").read_text())
     assert (summary["on_target_count"], summary["events"]) == (3, [])
+    assert summary["unforced_lapse_count"] == 0
+    for row in map(json.loads, (output / "dispatches.jsonl").read_text().splitlines()):
+        assert row["delivered_mw"] == pytest.approx(row["true_mw"], rel=0.02)
 
 
 @pytest.mark.parametrize(

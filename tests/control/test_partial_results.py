@@ -152,6 +152,15 @@ def test_report_omits_power_that_envelopes_clipped_while_it_waited_for_another_s
     assert report.delivered_mw == pytest.approx(metered_mw, rel=0.02)
 
 
+def test_metered_power_of_a_zero_target_does_not_cover_a_shard_that_has_just_failed():
+    cluster = start_cluster()
+    cluster.post_target(-2.0)
+    drop_frames_of_first_shard(cluster, GatewayFrame)
+    report = read_metered_report(cluster, cluster.post_target(0))
+    expected_fraction = 1 - len(cluster.topology.shards[0].homes) / 1800
+    assert report.metered_home_fraction == pytest.approx(expected_fraction, abs=1e-6)
+
+
 def test_share_of_a_gateway_that_missed_one_dispatch_moves_to_other_cells():
     cluster = start_cluster()
     drop_frames_of_first_shard(cluster, GatewayFrame)

@@ -116,6 +116,7 @@ def undo_drain(cluster, node_id):
 def retire_host(cluster, node_id):
     cluster.check_command("drain", node_id, "--timeout-s", 120)
     cluster.stop_host(f"host-{node_id}")
+    cluster.check_command("wait", "--timeout-s", 120)
 
 
 def replace_host_at_new_address(cluster):

@@ -1,6 +1,6 @@
 import numpy as np
 
-from cellvpp.audit.scoring import score_intervals
+from cellvpp.audit.scoring import count_unforced_lapses, score_intervals
 from cellvpp.control.cell.revision import plan_revision
 from cellvpp.grid.spec import GridSpec
 from cellvpp.protocol.gateway_frames import NO_ANSWER, Setpoints
@@ -19,8 +19,12 @@ def test_reported_power_stays_in_force_through_a_derate():
         desk=DeskTable(targets=(Target(0, -2.4),)),
         events=(DerateFeeders(at_s=20.1, feeders=3, factor=0.4),),
     )
-    scores = score_intervals(run_virtual(scenario, None, lambda _: None))
+    records = run_virtual(scenario, None, lambda _: None)
+    scores = score_intervals(records)
     assert [(score.at_s, score.true_mw) for score in scores if not score.on_target] == []
+    delivered_mw = [post.report.delivered_mw for post in records.desk]
+    np.testing.assert_allclose(delivered_mw, [score.true_mw for score in scores], rtol=0.02)
+    assert count_unforced_lapses(records) == 0
 
 
 def test_steady_envelopes_cause_no_revision():

@@ -28,6 +28,11 @@ def play_event(event, duration_s=24):
     return records, result
 
 
+def check_on_target(post, score):
+    assert score.on_target
+    assert post.report.delivered_mw == pytest.approx(score.true_mw, rel=0.02)
+
+
 @pytest.mark.parametrize(
     "event",
     [
@@ -40,14 +45,18 @@ def play_event(event, duration_s=24):
 def test_fault_of_a_majority_stops_dispatch_until_it_ends(event):
     records, result = play_event(event)
     assert [post.index for post in records.desk if post.report is None] == [2]
-    assert result.scores[-1].on_target
+    check_on_target(records.desk[-1], result.scores[-1])
+    lapses = records.list_field_records(Lapses)
+    assert not any(result.scores[-1].at_s <= item.time_s < records.duration_s for item in lapses)
 
 
 @pytest.mark.parametrize("one_way", [False, True])
 def test_partition_of_the_dispatcher_head_only_delays_one_report(one_way):
     records, result = play_event(PartitionNode(at_s=8, node="dispatcher_head", one_way=one_way))
     assert records.desk[2].latency_s > 0.2
-    assert all(score.on_target for score in result.scores)
+    assert result.unforced_lapse_count == 0
+    for post, score in zip(records.desk, result.scores, strict=True):
+        check_on_target(post, score)
 
 
 def test_slow_disks_delay_a_dispatch_by_its_commits():
