@@ -2,13 +2,15 @@
 
 import pytest
 
+from cellvpp.audit.records import IntervalSample
 from cellvpp.audit.run import audit_run
+from cellvpp.control.cell.backstop.regulator import VoltageBackstop
 from cellvpp.control.node import PRODUCTION_ROLES
 from cellvpp.deployment.settings import ClusterTable
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.spec import GridSpec
 from cellvpp.protocol.messages import Summary
-from cellvpp.simulator.field_events import CloudEdge, FieldLink
+from cellvpp.simulator.field_events import CloudEdge, FieldLink, SourceVoltage
 from cellvpp.simulator.flaws import FLAWS
 from cellvpp.simulator.node_events import KillNode
 from cellvpp.simulator.scenario import Scenario
@@ -21,23 +23,39 @@ from tests.support import run_cli
 FAILOVER = (FieldLink(at_s=9, offline=0.5), KillNode(at_s=9, node="cell_head"))
 
 
-@pytest.mark.parametrize(
-    ("flaw", "events", "counters"),
-    [("forget-leases", FAILOVER, {"voltage", "headroom"}), ("nominal-neighbours", (), {"voltage"})],
-)
-def test_ordinary_audit_fails_only_with_the_flaw(flaw, events, counters):
-    scenario = Scenario(
+def create_export_scenario(events):
+    return Scenario(
         duration_s=20,
         grid=GridSpec(homes=3400, feeders=1),
         planning=Planning(voltage_max_pu=1.09),
         desk=DeskTable(targets=(Target(at_s=0, export_change_mw=5),)),
         events=events,
     )
+
+
+@pytest.mark.parametrize(
+    ("flaw", "events", "counters"),
+    [("forget-leases", FAILOVER, {"voltage", "headroom"}), ("nominal-neighbours", (), {"voltage"})],
+)
+def test_ordinary_audit_fails_only_with_the_flaw(flaw, events, counters):
+    scenario = create_export_scenario(events)
     flawed, sound = (
         audit_run(run_virtual(scenario, name, lambda _: None)) for name in (flaw, None)
     )
     assert {finding.counter for finding in flawed.findings} >= counters
     assert sound.findings == []
+
+
+def test_forgotten_leases_raise_the_true_voltage_without_the_backstop(monkeypatch):
+    monkeypatch.setattr(VoltageBackstop, "update_ceilings", lambda *_: iter(()))
+    scenario = create_export_scenario((SourceVoltage(at_s=0, feeders=1, step_pu=0.005), *FAILOVER))
+    flawed_pu, sound_pu = (
+        max(sample.voltage_max_pu for sample in records.list_field_records(IntervalSample))
+        for records in (
+            run_virtual(scenario, name, lambda _: None) for name in ("forget-leases", None)
+        )
+    )
+    assert sound_pu < scenario.planning.voltage_max_pu < flawed_pu
 
 
 def count_summaries_under_a_cloud(roles):
