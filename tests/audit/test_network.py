@@ -9,7 +9,9 @@ from cellvpp.audit.excursions import ExcursionChecker
 from cellvpp.audit.power_flow import Injections, PowerFlow
 from cellvpp.audit.ratings import RatingChecker
 from cellvpp.audit.records import CellSummary, Violation
+from cellvpp.audit.worst_case import Corners
 from cellvpp.envelopes.planning import Planning
+from cellvpp.grid.spec import GridSpec
 from cellvpp.simulator.field_events import SourceVoltage
 from cellvpp.simulator.fleet.shard import derive_network_limits
 from tests.envelopes.model_support import build_single_cell
@@ -117,6 +119,24 @@ def test_neutral_is_overloaded_by_opposed_phases_unless_load_alone_does_as_much(
     assert (count, detail[:42]) == (1, "the neutral of branch 0 of cell 0 is at 14")
     assert checker.check_trees(aligned_pu, range(1), lambda: 0 * aligned_pu)[0] == 0
     assert checker.check_trees(opposed_pu, range(1), lambda: opposed_pu)[0] == 0
+
+
+def test_large_shard_is_checked_in_every_corner_of_one_round(monkeypatch):
+    head = ScriptedHead(grid=GridSpec(homes=2400, cells=12, feeders=1, phases=3))
+    solve_corner, corner_counts = Corners.solve_corner, []
+
+    def record_corner(corners, *arguments):
+        corner_counts.append(corners.count)
+        return solve_corner(corners, *arguments)
+
+    monkeypatch.setattr(Corners, "solve_corner", record_corner)
+    head.renew_leases(extra_w=1)
+    head.run_for(1)
+    corner_counts.clear()
+    head.renew_leases(extra_w=2)
+    head.run_for(1)
+
+    assert len(corner_counts) == corner_counts[0] > 16
 
 
 def test_envelopes_that_allow_a_voltage_collapse_are_a_violation():

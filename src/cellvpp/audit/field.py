@@ -223,12 +223,12 @@ class FieldAudit:
         )
 
     def _check_corners(self, held_w: Int32Array) -> Iterator[None]:
-        """A large shard takes the corners that mix export and import in turns."""
-        corners, stride = self._corners, 1 + self._grid.home_count // _HOMES_PER_FULL_CHECK
+        """A shard with regulators checks only every `stride`-th corner of mixed directions."""
+        corners, stride = self._corners, 1
         self.update_corners(corners)
         self._check_count += 1
         if self._grid.regulators.tap_step.size:
-            stride *= _TAP_COST_FACTOR
+            stride = _TAP_COST_FACTOR * (1 + self._grid.home_count // _HOMES_PER_FULL_CHECK)
         mixed = range(UNIFORM_CORNER_COUNT, corners.count)
         stride = max(min(stride, len(mixed)), 1)
         selected = *range(UNIFORM_CORNER_COUNT), *mixed[self._check_count % stride :: stride]
