@@ -80,13 +80,14 @@ def test_high_reading_stops_export_and_dispatch_in_its_cell_only():
     assert plant.get_limits_w()[:, other_homes].sum() >= 0.99 * other_limits_w.sum()
 
 
-def test_low_reading_stops_curtailment_before_the_next_target():
-    plant = Plant(planning=Planning(measured_state=False))  # so that every cell reads low
+@pytest.mark.parametrize(("measured_state", "voltage_pu"), [(False, 0.935), (True, 0.9)])
+def test_low_reading_stops_curtailment_before_the_next_target(measured_state, voltage_pu):
+    plant = Plant(planning=Planning(measured_state=measured_state))
     baseline_w = plant.network.net_export_w[-1].sum()
     plant.cluster.post_target(-5.0)
     plant.cluster.run_for(1)
     assert plant.network.net_export_w[-1].sum() < 0
-    plant.step_source_to(0.935)
+    plant.step_source_to(voltage_pu)  # so that every cell reads low
     plant.cluster.run_for(5)
     assert plant.network.net_export_w[-1].sum() >= 0.98 * baseline_w
 

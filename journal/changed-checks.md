@@ -1,0 +1,76 @@
+# Review of the checks that changed since 0.2.0
+
+A fault test may be replaced only by one as strict, and no goal may be reached by weakening the audit. I wrote
+none of these changes. I read the diff from 5bc7626 to 6c578df of the existing tests, `checks/`, the audit and the
+virtual cluster, and searched the history of the new tests for changed limits. Each figure is one run.
+
+## Weakened, and restored
+
+| check | what it missed | now |
+| --- | --- | --- |
+| Shards of over 2,000 homes solved a fraction of the mixed corners per round | an envelope that grew once was never solved in the other corners | every corner. 40 s of three-phase `town` at 19:00 take 13.7 CPU-seconds instead of 11.9, with no new finding |
+| Held envelopes were not compared with the headroom while homes and feeder ran different model versions | any excess, for as long as the feeder group had no head | they must fit the headroom of one of the two versions |
+| "On target" stopped including an accurate report and no unforced lapse | four fault and desk tests became weaker without an edit | each asserts both |
+| The tutorial lost the true overvoltage of `forget-leases` | the backstop hides it | `test_flaws.py` disables the backstop: 1.0925 pu, against 1.0837 without the flaw and a limit of 1.09 |
+| The runbook test did not `wait` after stopping a drained host | a cluster that never becomes healthy | it does; the rest is a superset of the operations test that it replaced |
+| The metering test for a zero target and a failed shard was deleted | partial readings that claim to be complete | it asserts `metered_home_fraction` |
+| The backstop's undervoltage test set `measured_state = false` | the default setting | both settings; the default one passes at 0.90 pu and not at 0.92 |
+
+My first attempt at the headroom simply removed the exemption. That failed 38 of 200 seeds, mostly for a new
+feeder, which has no headroom in the old version. With each version's own headroom, all 38 pass.
+
+## Still weaker than in 0.2.0
+
+- **Overshoot and shortfall no longer bound the true power;** only `expected_range_mw` does. That is the specified
+  interface, but it has a cost. After lost acknowledgements of -2 MW and a lost link, a target of 0 gets
+  `overshoot_mw = 0`, where 0.2.0 gave 2. I restored that assertion, and it failed.
+- **One false report no longer fails a run.** The audit compares with true power instead of acknowledgements, and
+  allows 30 s in a row, or that plus 5% of the reports. The seeds still compare `confirmed_mw` with
+  acknowledgements. They accept a `delivered_mw` that was only sent, and skip it once any shard closes its loop (17
+  of 200 seeds).
+- **With polled homes, a derate may be pending for a slow grant** on every feeder, because the records do not
+  separate the classes. Only `test_lease_classes.py` shows that direct homes follow at once.
+- **The floor under a derate includes the stored defaults,** which the controller can raise.
+- **Published headroom is not compared with the rating while the model versions differ.** Held envelopes are.
+- **A corner is skipped if it also diverges with zero envelopes.** The summary warns. A physics step that diverges
+  fails the run, which is stricter.
+- **CSIRO's Q and CIGRE's LV network lose their large loads** in some corner and optimality tests, because those loads
+  are now reserved. Melbourne has capacity only under a stated bound. The tests still use the files' own engines.
+- **`checks/promises` reads the defaults from telemetry,** because manifests no longer have them.
+
+## New checks with exemptions
+
+- **The seeds ignore statistical `false_report` findings.** Of seeds 0 to 199, 13 have them: 7, 51, 54, 61, 70, 91, 94,
+  104, 107, 120, 140, 161 and 172. In eight the quoted range has no width, and in 94 and 120 it has the wrong sign.
+- **`after-infeasible` bounds only the sign of the true power.** For -5 MW it is -10.9, -8.1, -6.9 and -5.9 MW, with
+  no overshoot reported. `cut-7s` bounds the mean error, and has one interval at -6.3 MW for -8.
+  `absolute-target-cut` measures from 24 s; before that it has 61.7 MW for 50, reported as a shortfall.
+- Shards with regulators still solve a fraction of the mixed corners per round. 0.2.0 refused such networks.
+- A cell that waits for a tap is exempt in that step, but not from the 30 s limit on excursions.
+- The backstop may settle within 0.03 pu of a limit with three phases and measured state. It settles at 1.091 and
+  0.967 pu, which is inside both limits.
+
+## As strict, or changed by the design
+
+| change | verdict |
+| --- | --- |
+| Copied scenarios and network files | equal to the originals, apart from whitespace, empty tables and `std_types`. `after-infeasible` has its 8 s delay again |
+| Separate excursions are 32 s apart instead of 2 | the rule became stricter: a gap under 30 s joins them, and a test covers that |
+| `overload` in the whole-day test | a new kind of violation, under deliberate 25 kW envelopes |
+| `feasible_target_met` in the recovery checker and `test_simulate.py` | the old meaning of "on target", with the report and the lapses checked beside it |
+| Setpoints may exceed the target by an opposing fallback; `metered_mw` may be partial | by design, and both are bounded |
+| The deleted tests of the offer board | `test_children.py` covers its successor |
+| The lease model's tier | keeps the invariant, and adds defaults, classes and ceilings |
+| Two weakenings with new configurations | not vacuous: the unweakened rules are safe in both, over 6,566 and 1,826,085 states |
+| The voltage slack's test uses a stored box | as strict: it still needs the box to exceed the unpadded bound |
+| `checks/importers` suppresses engine exceptions | only for script commands and unsettled controls; a diverged corner counts as unsafe |
+| Added fixed seeds | none was removed. New draws change what an old regression seed plays |
+| A disk error ends the process | by design, and the virtual disk now also loses the data of a failed fsync |
+| Corners use the recent load, the change bound and the voltage response | by design |
+| The bundled `ruvela` scenario | realistic devices, but one step instead of three, so its scores are not comparable with 0.2.0's |
+
+## Regression tests
+
+Every known defect of 0.2.0 that gave wrong power, a false report, an unsafe limit, an outage, a leak or a misread
+console input has a test. I matched most of them by name, and did not run them on 0.2.0. The reference to an
+unpublished tag is gone from the docs, and has no test.
