@@ -148,14 +148,17 @@ class Corners:
         solution = power_flow.try_solve_feeders(corner, feeders)
         if self._thresholds_mpu is None:
             return solution
-        (reduce_pu, stop_pu), active_w = self._thresholds_mpu / 1000, corner.active_w
+        cells = self.grid.mv.connection_start[[feeders.start, feeders.stop]]
+        homes = slice(*self.grid.lv.connection_start[cells])
+        reduce_pu, stop_pu = self._thresholds_mpu[:, homes] / 1000
+        limit_w, active_w = corner.active_w[homes], corner.active_w.copy()
         for _ in range(_MAX_RESPONSE_STEP_COUNT):
             if solution.extremes_pu[MAXIMUM].max() <= self._limits.voltage_max_pu:
                 break
-            below_pu = stop_pu - power_flow.measure_home_voltages_pu()
-            allowed_w = corner.active_w * (below_pu / (stop_pu - reduce_pu).clip(1e-4)).clip(0, 1)
-            excess_w = (active_w - allowed_w).clip(0) * (stop_pu > 0)
-            active_w = (active_w - _RESPONSE_GAIN * excess_w).astype(np.float32)
+            below_pu = stop_pu - power_flow.measure_home_voltages_pu()[homes]
+            allowed_w = limit_w * (below_pu / (stop_pu - reduce_pu).clip(1e-4)).clip(0, 1)
+            excess_w = (active_w[homes] - allowed_w).clip(0) * (stop_pu > 0)
+            active_w[homes] -= _RESPONSE_GAIN * excess_w
             solution = power_flow.try_solve_feeders(corner._replace(active_w=active_w), feeders)
         return solution
 

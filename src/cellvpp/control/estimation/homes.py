@@ -93,7 +93,7 @@ class HomeEstimator:
 
     def record_round(self, state: RoundState, totals: Int64Array, now_s: float) -> None:
         """Update the forecast, and add the unreachable homes to the cells' offer `totals`."""
-        self._store_answers()
+        self.store_answers()
         self._updated_s, is_reachable = now_s, state.limits.is_offering
         returned = np.flatnonzero(is_reachable & ~self._is_reachable)
         if now_s > self._returned_s + self._timing.offer_validity_s:
@@ -119,7 +119,7 @@ class HomeEstimator:
 
     def start_dispatch(self, terms: PlanTerms, now_s: float) -> forecast.Horizon:
         """Return the horizon of a new dispatch. The same lapses are certain as in its plan."""
-        self._store_answers()
+        self.store_answers()
         self.clear_share_correction()
         self._terms = terms
         step = int(forecast.find_forecast_steps(self._timing, np.array(now_s - self._updated_s)))
@@ -157,7 +157,7 @@ class HomeEstimator:
             return self._digest
         return None
 
-    def _store_answers(self) -> None:
+    def store_answers(self) -> None:
         while self._pending_answers:
             _, answers = self._pending_answers.popitem()
             record_answers(self._holders, self._allowances, *answers)
