@@ -3,7 +3,7 @@
 import asyncio
 import secrets
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from typing import Final
 
 from cellvpp.api.client import Client
@@ -14,12 +14,33 @@ from cellvpp.protocol.model_change import ChangeOptions, ChangeView, ModelView
 
 POLL_INTERVAL_S: Final = 0.25
 OUTAGE_TIMEOUT_S: Final = 60.0
+# Each file goes to a random node. One connection between lossy sites carries only about 12 MB/s.
+CONCURRENT_TRANSFER_COUNT: Final = 8
+
+
+async def _transfer_files(
+    digests: Iterable[str], transfer_file: Callable[[str], Awaitable[None]]
+) -> None:
+    """The first error cancels the other transfers, and is raised."""
+    remaining = iter(digests)
+
+    async def transfer_remaining() -> None:
+        for digest in remaining:
+            await transfer_file(digest)
+
+    try:
+        async with asyncio.TaskGroup() as tasks:
+            for _ in range(CONCURRENT_TRANSFER_COUNT):
+                tasks.create_task(transfer_remaining())
+    except ExceptionGroup as group:
+        raise group.exceptions[0] from None
 
 
 async def fetch_files(client: Client, digests: Iterable[str], store: ModelStore) -> None:
-    for digest in digests:
-        if digest not in store:
-            await asyncio.to_thread(store.put, await client.get_model_file(digest))
+    async def fetch_file(digest: str) -> None:
+        await asyncio.to_thread(store.put, await client.get_model_file(digest))
+
+    await _transfer_files({digest for digest in digests if digest not in store}, fetch_file)
 
 
 async def fetch_index(client: Client, digest: str, store: ModelStore) -> ModelIndex:
@@ -38,9 +59,12 @@ async def start_change(
     client: Client, active: ModelIndex, index: ModelIndex, store: ModelStore, options: ChangeOptions
 ) -> ModelView:
     """Start the change to `index`, or join it if it is in progress."""
-    new_digests = set(index.list_digests()) - set(active.list_digests())
-    for digest in (*new_digests, save_index(store, index)):
+
+    async def upload_file(digest: str) -> None:
         await client.store_model_file(await asyncio.to_thread(store.read, digest))
+
+    new_digests = set(index.list_digests()) - set(active.list_digests())
+    await _transfer_files([*new_digests, save_index(store, index)], upload_file)
     return await client.start_model_change(index.digest, secrets.token_hex(16), options)
 
 
