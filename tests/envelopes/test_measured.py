@@ -15,6 +15,7 @@ from cellvpp.model.build.assembly import build_models
 
 STEP_W, DRIFT_W = 5000, 200
 PLANNING = Planning(thermal_limits=False, direct_change=ChangeBound(load_step_kw=STEP_W / 1000))
+LARGE_STEP = Planning(thermal_limits=False)  # the step alone can reach the lower limit
 
 
 @cache
@@ -34,10 +35,12 @@ class Feeder:
         request_w = np.stack([3 * self.grid.homes.solar_w, np.full_like(self.load_w, import_w)])
         self.demand, self.limits_w = Demand(request_w, request_w), np.zeros_like(request_w)
         self.has_response = np.full(self.grid.home_count, has_response)
+        self.excess_w = np.zeros_like(self.load_w)  # export above the limits
         self.power_flow, self.source_step_pu = PowerFlow(self.grid, 1e-4), 0.0
 
     def solve_extremes_pu(self, device_w, load_w, source_step_pu=0.0):
-        net_w = np.minimum(device_w - load_w, self.limits_w[EXPORT]).astype(np.float32)
+        net_w = np.minimum(device_w - load_w, self.limits_w[EXPORT] + self.excess_w)
+        net_w = net_w.astype(np.float32)
         source_pu = self.grid.source_voltage_pu + np.float32(self.source_step_pu + source_step_pu)
         net_var = np.float32(-PLANNING.reactive_ratio * load_w)
         injections = Injections(net_w, net_var, source_pu, (0.0, 0.0))
@@ -48,7 +51,7 @@ class Feeder:
         solar_w = self.demand.request_w[EXPORT]
         for _ in range(8):
             self.solve_extremes_pu(solar_w, self.load_w)
-            net_w = np.minimum(solar_w - self.load_w, self.limits_w[EXPORT])
+            net_w = np.minimum(solar_w - self.load_w, self.limits_w[EXPORT] + self.excess_w)
             voltage_mpu = self.power_flow.measure_home_voltages_mpu()
             for home, reading_mpu in false_readings_mpu:
                 voltage_mpu[home] = reading_mpu
@@ -57,7 +60,8 @@ class Feeder:
                 net_w,
                 net_var,
                 voltage_mpu,
-                net_w + self.load_w,
+                np.minimum(net_w, self.limits_w[EXPORT]) + self.load_w,
+                (solar_w // 4 - self.demand.request_w[IMPORT]).clip(0),
                 self.has_response,
                 solar_w > 0,
                 self.limits_w,
@@ -97,7 +101,52 @@ def test_credit_releases_more_and_no_single_change_needs_the_response():
         feeder.solve_extremes_pu(solar_w, feeder.load_w + DRIFT_W),
         feeder.solve_extremes_pu(solar_w, feeder.load_w, 0.005),
     ]
+    for phase_bit in (1, 2, 4):
+        is_exporting = feeder.grid.lv.connection_phases == phase_bit
+        device_w = np.where(is_exporting, solar_w, np.minimum(solar_w, feeder.load_w))
+        extremes_pu.append(feeder.solve_extremes_pu(device_w, feeder.load_w))
     assert np.min(extremes_pu) >= 0.94 and 1.09 < np.max(extremes_pu) <= 1.10
+
+
+@pytest.mark.parametrize("stopped_bits", range(1, 7))
+def test_credit_covers_whole_phases_that_stop_exporting(stopped_bits):
+    feeder = Feeder(3, has_response=True)
+    feeder.converge()
+    is_stopped = feeder.grid.lv.connection_phases & stopped_bits > 0
+    feeder.limits_w[EXPORT, is_stopped] = 0
+    solar_w = feeder.demand.request_w[EXPORT]
+    assert feeder.solve_extremes_pu(solar_w, feeder.load_w)[1] <= 1.10
+    device_w = np.minimum(solar_w, feeder.limits_w[EXPORT] + feeder.load_w + DRIFT_W)
+    for load_w in feeder.iterate_stepped_loads(DRIFT_W * is_stopped):
+        assert feeder.solve_extremes_pu(device_w, load_w, -0.005)[0] >= 0.94
+
+
+def test_cell_without_a_response_leaves_its_neighbour_its_export():
+    feeder = Feeder(3, LARGE_STEP, has_response=True)
+    feeder.converge()
+    expected_w = feeder.grants[EXPORT, 1]
+    feeder.has_response[feeder.grid.homes.solar_w.nonzero()[0][0]] = False
+    feeder.converge()
+    assert feeder.grants[EXPORT, 0] == 0 and feeder.grants[EXPORT, 1] > 0.9 * expected_w > 50_000
+    check_fit, arguments = feeder.hierarchy.feeders.check_fit, (np.float32([1]), np.int32([0]))
+    assert check_fit(feeder.grants, *arguments).all()
+    feeder.grants[EXPORT] = 1000, 0
+    assert not check_fit(feeder.grants, *arguments).any()
+
+
+def test_export_above_the_limits_holds_back_a_neighbour_only_near_the_voltage_limit():
+    feeder = Feeder(3, LARGE_STEP, has_response=True)
+    feeder.converge()
+    expected_w, budgets_w, highest_pu = feeder.grants[EXPORT, 1], [], []
+    for excess_w in range(1500, 4500, 500):
+        feeder.excess_w[: feeder.grid.lv.connection_start[1]] = excess_w
+        feeder.converge()
+        budgets_w.append(feeder.grants[EXPORT, 1])
+        highest_pu.append(
+            feeder.solve_extremes_pu(feeder.demand.request_w[EXPORT], feeder.load_w)[1]
+        )
+    shares, highest_pu = np.array(budgets_w) / expected_w, np.array(highest_pu)
+    assert shares[highest_pu < 1.09].min() > 0.8 and shares[highest_pu > 1.10].max() < 0.1
 
 
 def test_one_exporting_home_without_a_response_ends_its_cells_credit():

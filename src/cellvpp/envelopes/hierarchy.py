@@ -10,7 +10,7 @@ from typing import Final, Self
 
 import numpy as np
 
-from cellvpp.arrays import GRANT_ROW_COUNT, IMPORT, BoolArray, Float32Array, Int32Array, Int64Array
+from cellvpp.arrays import GRANT_ROW_COUNT, BoolArray, Float32Array, Int32Array, Int64Array
 from cellvpp.envelopes.allocation import cells as cell_kernels
 from cellvpp.envelopes.allocation import feeders as feeder_kernels
 from cellvpp.envelopes.allocation.cells import CellArrays
@@ -121,7 +121,7 @@ class FeederModel:
         self.arrays = arrays
         self.method = _FEEDER_METHODS[planning.policy]
         self.default_grants = arrays.default_grants
-        self.is_import_withheld: BoolArray | None = None  # by cell: it keeps its default budget
+        self.is_withheld: BoolArray | None = None  # (2, cells) keeps its default budget
 
     def replace_arrays(self, arrays: FeederArrays) -> Self:
         """Return a copy of the model that uses `arrays`."""
@@ -137,9 +137,9 @@ class FeederModel:
         grants: Int32Array,
     ) -> None:
         """Write grants that fit, each at least the default grant."""
-        if self.is_import_withheld is not None:
+        if self.is_withheld is not None:
             curves = curves.copy()
-            curves[self.is_import_withheld, HALF_SIZE:] = 0
+            curves[self.is_withheld.T.repeat(HALF_SIZE, axis=1)] = 0
         feeder_kernels.allocate_grants(
             self.arrays, self.method, curves, rating_factor, feeders, grants
         )
@@ -161,8 +161,8 @@ class FeederModel:
     ) -> BoolArray:
         """Return whether each feeder can honour all its `grants` at once."""
         fits = self.compute_loading(grants, rating_factor, feeders).fits
-        if self.is_import_withheld is not None:
-            is_over = self.is_import_withheld & (grants[IMPORT] > self.default_grants[IMPORT])
+        if self.is_withheld is not None:
+            is_over = (self.is_withheld & (grants > self.default_grants)[:BAND]).any(axis=0)
             fits &= ~np.logical_or.reduceat(is_over, self.arrays.network.connection_start[:-1])
         return fits[feeders]
 

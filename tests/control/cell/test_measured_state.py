@@ -39,7 +39,7 @@ def test_homes_with_zero_defaults_get_leases_and_keep_them_through_a_failover():
     assert not [record for _, record in records if isinstance(record, Violation)]
 
 
-def test_homes_end_the_overvoltage_of_two_lapsed_phases_without_a_message(tmp_path):
+def test_two_lapsed_phases_cause_no_overvoltage_and_homes_end_one_from_a_second_change(tmp_path):
     (path := tmp_path / "cable.dss").write_text(CABLE_SCRIPT)
     spec = GridSpec(network=str(path), solar_penetration=1.0)
     spec, planning = prepare_grid(spec, Planning(thermal_limits=False), tmp_path)
@@ -50,6 +50,9 @@ def test_homes_end_the_overvoltage_of_two_lapsed_phases_without_a_message(tmp_pa
     phases = plant.grid.lv.connection_phases
     highest_phase = phases[plant.network.measure_home_voltages_mpu().argmax()]
     plant.shard.homes.reboot_homes(np.flatnonzero(phases != highest_phase))
+    plant.cluster.run_for(1)
+    assert max(highest_pu for _, highest_pu in plant.network.extremes_pu) <= 1.10
+    plant.step_source_to(1.11)
     plant.cluster.run_for(0.5)
     assert plant.network.extremes_pu[-1][1] > 1.10
     plant.cluster.run_for(1)

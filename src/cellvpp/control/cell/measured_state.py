@@ -1,10 +1,11 @@
 """The model of each lease horizon of a shard's cells, kept up to date with their telemetry."""
 
 import math
+from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, UNKNOWN, Int32Array
+from cellvpp.arrays import EXPORT, KIND_COUNT, SOLAR, UNKNOWN, Int32Array
 from cellvpp.control.cell.leasing.fit_cache import FitCache
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.host.context import HeadContext
@@ -17,6 +18,9 @@ from cellvpp.leases.horizons import Horizon
 from cellvpp.leases.ledger import Ledger
 from cellvpp.leases.terms import LeaseRequest
 from cellvpp.protocol.gateway_frames import OFFLINE, VOLTAGE_RESPONSE
+
+# Of the available solar power. Under a darker cloud, the other phases have little left to export.
+_FIRM_SOLAR_FRACTION: Final = 0.25
 
 
 class MeasuredState:
@@ -110,12 +114,21 @@ class MeasuredState:
                 telemetry.net_export_var.copy(),
                 np.where(is_stale, UNKNOWN, telemetry.voltage_mpu),
                 np.minimum(baseline_w, self._sum_devices(telemetry.powers.preferred_w)),
+                self._compute_firm_power_w() * (is_known & ~is_stale),
                 telemetry.capabilities & VOLTAGE_RESPONSE > 0,
                 (telemetry.status != OFFLINE)
                 & (self._sum_devices(telemetry.powers.maximum_w.clip(0)) > 0),
                 ledger.compute_charges(self._context.now_s),
             ),
         )
+
+    def _compute_firm_power_w(self) -> Int32Array:
+        """Return each home's device power under cloud, with its battery and its EV charging."""
+        table, powers = self._telemetry.table, self._telemetry.powers
+        band_sizes = np.diff(table.band_start)
+        is_solar = (np.arange(len(band_sizes)) % KIND_COUNT == SOLAR).repeat(band_sizes)
+        solar_w = (_FIRM_SOLAR_FRACTION * powers.maximum_w).astype(np.int32)
+        return self._sum_devices(np.where(is_solar, solar_w, powers.minimum_w)).clip(0)
 
     def _sum_devices(self, power_w: Int32Array) -> Int32Array:
         telemetry = self._telemetry

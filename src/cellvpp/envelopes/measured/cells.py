@@ -267,7 +267,7 @@ def _add_measured_margins(bounds: loads.LoadBounds, planned: CellModel) -> loads
 def _create_unknown_readings(home_count: int) -> ConnectionReadings:
     unknown, zeros = np.full(home_count, UNKNOWN, np.int32), np.zeros((2, home_count), np.int32)
     nobody = np.zeros(home_count, np.bool_)
-    return ConnectionReadings(unknown, unknown, unknown, zeros[0], nobody, nobody, zeros)
+    return ConnectionReadings(unknown, unknown, unknown, zeros[0], zeros[1], nobody, nobody, zeros)
 
 
 @kernel

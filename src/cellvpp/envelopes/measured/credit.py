@@ -5,9 +5,11 @@ because any home may stop. In a cell whose exporting homes all reduce their own 
 threshold, the rise of a bus is instead
 
     its AC rise at the readings + 2 sum of R (limit - net export) over the homes with R > 0
-    + the largest, not the sum, of the effects of the load step, the drift and the source step.
+    + the largest, not the sum, of the effects of the load step, the drift, the source step, and
+      the end of all export on the other phases.
 
-Its drop counts the larger of the load step and the other phases' export, if its own phase exports.
+Its drop takes no credit for export. It counts only on self-supply: the solar power that covers a
+home's own load, which neither a lapse nor a lower limit removes.
 Both are stored as a `credit` against the bound without them. That is a constant of the round, so
 the check stays monotone in the limits.
 """
@@ -33,6 +35,7 @@ class HomeState(NamedTuple):
     # What the home may stop exporting or start drawing, beside its import limit and the change.
     uncredited_w: Int32Array
     credited_w: Int32Array  # device export that needs no dispatch
+    firm_w: Int32Array  # as in `ConnectionReadings`
     import_limit_w: Int32Array
     is_responsive: BoolArray  # exports, and follows voltage thresholds
 
@@ -46,14 +49,20 @@ def create_credit_scratch(network: Network) -> RecordArray:
         "limited_w",
         "uncredited_w",
         "credited_w",
+        "self_supply_w",
+        "lapsing_w",
+        "excess_w",  # export above the limits
         "import_w",
     )
     by_phase = (
         "credit",  # of the rise, before the AC solution and the change
         "step_rise",
         "drift_rise",
+        "lapse_rise",  # if the homes that lower this phase keep only their self-supply
+        "drop_credit",
+        "excess_rise",
+        "default_rise",  # from the readings to self-supply and excess export alone
         "change_drop",
-        "export_rise",
         "idle_rise",  # with no credit, plus the drop from the other phases' export
         "unguarded_rise",  # to the highest bus of a lateral with no responsive home
         "branch_rise",
@@ -64,13 +73,15 @@ def create_credit_scratch(network: Network) -> RecordArray:
 
 
 @inner_kernel
-def sum_home_states(network: Network, cell: int, homes: HomeState, buses: RecordArray) -> None:
+def sum_home_states(bounds: LoadBounds, cell: int, homes: HomeState, buses: RecordArray) -> None:
     """Set the fields of `buses` that are by phase set to their sums at and below each bus."""
+    network = bounds.network
     branches = network.branches[network.bus_start[cell] : network.bus_start[cell + 1]]
     for bus in buses[: len(branches)]:
         for k in range(len(bus.home_count)):
             bus.home_count[k] = bus.load_w[k] = bus.limited_w[k] = bus.uncredited_w[k] = 0.0
             bus.credited_w[k] = bus.import_w[k] = bus.guard_count[k] = 0.0
+            bus.self_supply_w[k] = bus.lapsing_w[k] = bus.excess_w[k] = 0.0
     for home in range(network.connection_start[cell], network.connection_start[cell + 1]):
         bus, k = buses[network.connection_bus[home]], network.connection_set[home]
         bus.home_count[k] += 1.0
@@ -78,6 +89,10 @@ def sum_home_states(network: Network, cell: int, homes: HomeState, buses: Record
         bus.limited_w[k] += homes.limited_w[home]
         bus.uncredited_w[k] += homes.uncredited_w[home]
         bus.credited_w[k] += homes.credited_w[home]
+        firm_w, load_w = homes.firm_w[home], homes.load_w[home]
+        bus.self_supply_w[k] += min(firm_w, load_w + bounds.change.drift_w)
+        bus.lapsing_w[k] += max(homes.credited_w[home] - min(firm_w, load_w), 0)
+        bus.excess_w[k] += homes.net_export_w[home] - homes.limited_w[home]
         bus.import_w[k] += homes.import_limit_w[home]
         bus.guard_count[k] += homes.is_responsive[home]
     for index in range(len(branches) - 1, 0, -1):
@@ -88,6 +103,9 @@ def sum_home_states(network: Network, cell: int, homes: HomeState, buses: Record
             above.limited_w[k] += bus.limited_w[k]
             above.uncredited_w[k] += bus.uncredited_w[k]
             above.credited_w[k] += bus.credited_w[k]
+            above.self_supply_w[k] += bus.self_supply_w[k]
+            above.lapsing_w[k] += bus.lapsing_w[k]
+            above.excess_w[k] += bus.excess_w[k]
             above.import_w[k] += bus.import_w[k]
             above.guard_count[k] += bus.guard_count[k]
 
@@ -113,7 +131,8 @@ def write_credit(
     span = slice(bounds.network.bus_start[cell], bounds.network.bus_start[cell + 1])
     branches, planned = bounds.network.branches[span], bounds.planned[span]
     no_load, source_step, min_margin = squares
-    idle_rise, drop_headroom = 0.0, no_load - source_step - bounds.network.min_squared_pu
+    idle_rise, coupling = 0.0, bounds.network.unbalance_margin[cell, EXPORT]
+    drop_headroom = no_load - source_step - bounds.network.min_squared_pu
     for index in range(len(branches)):
         branch, bus = branches[index], buses[index]
         for phase in range(len(bus.credit)):
@@ -123,16 +142,25 @@ def write_credit(
                 bus.credit[phase] += above.credit[phase]
                 bus.step_rise[phase] += above.step_rise[phase]
                 bus.drift_rise[phase] += above.drift_rise[phase]
-                bus.change_drop[phase] += above.change_drop[phase]
-                bus.export_rise[phase] += above.export_rise[phase]
+                bus.lapse_rise[phase] += above.lapse_rise[phase]
+                bus.drop_credit[phase] += above.drop_credit[phase]
                 bus.idle_rise[phase] += above.idle_rise[phase]
-            margin = max(bus.step_rise[phase], bus.drift_rise[phase], source_step, min_margin)
+                bus.excess_rise[phase] += above.excess_rise[phase]
+                bus.default_rise[phase] += above.default_rise[phase]
+                bus.change_drop[phase] += above.change_drop[phase]
+            margin = max(bus.step_rise[phase], bus.drift_rise[phase], source_step)
+            solved_rise = square_magnitude(voltage_pu[index, phase]) - no_load
+            # Export above the limits is a change of its own. The backstop covers it plus another.
+            rise = bus.idle_rise[phase] - bus.credit[phase] + margin - bus.excess_rise[phase]
+            rise = solved_rise + get_larger(rise, bus.default_rise[phase] + source_step)
             # The terminal's voltage band already includes the source step.
-            rise = square_magnitude(voltage_pu[index, phase]) - no_load + margin - source_step
-            idle_rise = get_larger(idle_rise, bus.idle_rise[phase] - bus.credit[phase] + rise)
+            idle_rise = get_larger(idle_rise, rise - source_step)
+            rise = solved_rise + get_larger(margin, min_margin)
+            lapsed_rise = solved_rise + bus.lapse_rise[phase]
+            rise = get_larger(rise, lapsed_rise + coupling * lapsed_rise**2) - source_step
             branch.credit[phase, EXPORT] = get_larger(bus.credit[phase] - rise, 0.0)
             branch.credit[phase, IMPORT] = get_smaller(
-                bus.change_drop[phase], bus.export_rise[phase]
+                bus.drop_credit[phase], bus.change_drop[phase]
             )
             # Beyond this, the other phases' export would pass the limit with no change of load.
             uncredited = bus.change_drop[phase] - branch.credit[phase, IMPORT]
@@ -162,26 +190,32 @@ def _set_branch_terms(
     credit = _get_metered_deviation(branch, planned, (phase, EXPORT))
     # Where the planning bound caps a branch's drop, that includes only a part of the step.
     change_drop = _get_metered_deviation(branch, planned, (phase, IMPORT))
-    step_rise = drift_rise = step_drop = drift_drop = export_rise = 0.0
+    step_rise = drift_rise = step_drop = drift_drop = lapse_rise = supplied_drop = 0.0
     bus.idle_rise[phase] = branch.deviation[phase, EXPORT]
+    bus.excess_rise[phase] = bus.default_rise[phase] = 0.0
     for k in range(len(bus.home_count)):
         if not bus.home_count[k]:
             continue
         per_w, per_var = 2.0 * branch.resistance_pu[phase, k], 2.0 * branch.reactance_pu[phase, k]
         credit += per_w * (bus.limited_w[k] if per_w >= 0.0 else bus.uncredited_w[k])
-        export_rise += get_larger(per_w, 0.0) * bus.credited_w[k]
+        lapse_rise += get_larger(-per_w, 0.0) * bus.lapsing_w[k]
         bus.idle_rise[phase] += get_larger(-per_w, 0.0) * bus.credited_w[k]
+        bus.excess_rise[phase] += get_larger(per_w, 0.0) * bus.excess_w[k]
+        removed_w = bus.uncredited_w[k] + bus.lapsing_w[k] - bus.excess_w[k]
+        bus.default_rise[phase] -= per_w * removed_w
         rise = get_load_effect(-per_w, -per_var, bounds.reactive_ratio)
         step_rise, drift_rise = get_larger(step_rise, rise), drift_rise + rise * bus.home_count[k]
         drop = get_load_effect(per_w, per_var, bounds.reactive_ratio)
         step_drop, drift_drop = get_larger(step_drop, drop), drift_drop + drop * bus.home_count[k]
         change_drop -= drop * bus.load_w[k]
+        supplied_drop += get_smaller(get_larger(per_w, 0.0), drop) * bus.self_supply_w[k]
     step_w, drift_w = bounds.change
-    bus.credit[phase], bus.export_rise[phase] = credit, export_rise
+    bus.credit[phase], bus.lapse_rise[phase] = credit, lapse_rise
     bus.step_rise[phase], bus.drift_rise[phase] = step_w * step_rise, drift_w * drift_rise
-    full_drop = (step_w + bounds.slack.step_w) * step_drop
-    full_drop += (drift_w + bounds.slack.drift_w) * drift_drop
+    full_drop = step_w * step_drop + drift_w * drift_drop
     bus.change_drop[phase] = get_smaller(full_drop, get_larger(change_drop, 0.0))
+    omitted_drop = full_drop - bus.change_drop[phase]
+    bus.drop_credit[phase] = get_larger(supplied_drop - omitted_drop, 0.0)
 
 
 @inner_kernel

@@ -16,10 +16,11 @@ from cellvpp.envelopes.measured.conditions import (
 )
 from cellvpp.envelopes.planning import ChangeBound, Planning
 from cellvpp.envelopes.safety.grants import BAND, BAND_UNIT_PU
-from cellvpp.envelopes.safety.network import sum_subtrees
+from cellvpp.envelopes.safety.network import sum_paths, sum_subtrees
 
 _LOSS_BAND: Final = 5000  # 0.005 pu, as in `withholding`
 _PROBE_EXPORT_W: Final = 500_000  # per cell: a large connection, or a hundred solar systems
+_MIN_SHARED_EXPORT_W: Final = 50_000  # a branch that admits less counts as blocked
 _SIGNS: Final = np.array([[1], [-1]])
 _SOURCE_SLACK_PU: Final = 0.001
 _EXEMPT_BAND: Final = 40  # by which other cells may move a terminal beyond its required band
@@ -40,6 +41,8 @@ class MeasuredFeeders:
             arrays.network, planning, change, may_exceed_planning=False
         )
         self._feeders = np.arange(len(arrays.root_rating_va), dtype=np.int32)
+        roots = arrays.network.bus_start[:-1].repeat(np.diff(arrays.network.connection_start))
+        self._cell_buses = roots + arrays.network.connection_bus
         self._imbalance = np.zeros((2, 1), np.int32) - 1
         self._full_ratings = np.ones(len(self._feeders), np.float32)
         self.model = planned.replace_arrays(
@@ -61,7 +64,7 @@ class MeasuredFeeders:
         if (is_moved := (imbalance != self._imbalance).any(axis=0)).any():
             is_changed |= np.logical_or.reduceat(is_moved, arrays.network.connection_start[:-1])
             self._imbalance = imbalance
-            self._mark_balanced_branches(conditions[IS_UNRESPONSIVE])
+            self._mark_balanced_branches(conditions[IS_UNRESPONSIVE] > 0)
         loads.update_bounds(self._bounds, power, feeders, is_changed, exceeds)
         is_changed |= self._update_source_band(conditions[TERMINAL_RANGE], charges)
         required = conditions[REQUIRED_BANDS]
@@ -71,25 +74,51 @@ class MeasuredFeeders:
         loading = self.model.compute_loading(defaults, self._full_ratings, feeders)
         arrays.default_root_va[:] = loading.root_va
         bands = np.minimum(required, loading.narrowest_bands - _EXEMPT_BAND).clip(defaults[BAND:])
-        self._exchange_import_for_export(bands, required, loading.narrowest_bands)
+        is_violated, was_withheld = (
+            required[IMPORT] > loading.narrowest_bands[IMPORT],
+            self.model.is_withheld,
+        )
+        self.model.is_withheld = is_withheld = np.zeros(bands.shape, np.bool_)
+        if arrays.network.buses["loss_w"].shape[1] > 1:
+            is_unresponsive = conditions[IS_UNRESPONSIVE] > 0
+            is_withheld[EXPORT] = self._find_blocking_cells(is_unresponsive, is_violated)
+            self._mark_balanced_branches(is_unresponsive & ~is_withheld[EXPORT])
+        elif is_violated.any():
+            is_withheld[IMPORT] = self._exchange_import_for_export(
+                bands, is_violated, loading.narrowest_bands
+            )
         has_new_band = (bands != arrays.default_grants[BAND:]).any(axis=0)
+        has_new_band |= (is_withheld != was_withheld).any(axis=0)
         arrays.default_grants[BAND:] = bands
         return is_changed | np.logical_or.reduceat(
             has_new_band, arrays.network.connection_start[:-1]
         )
 
+    def _find_blocking_cells(self, is_unresponsive: BoolArray, is_violated: BoolArray) -> BoolArray:
+        """Return the cells whose export, all on one phase, would lower a violated import band.
+
+        They can get almost none. With none, their neighbours' export still counts as balanced.
+        """
+        network = self._bounds.network
+        drop_per_w = network.branches["imbalance_pu"][:, 1] * self._mark_paths(is_violated)
+        sum_paths(network.bus_start, network.branches["parent"].astype(np.int32), drop_per_w)
+        drop_pu = drop_per_w[self._cell_buses] * _MIN_SHARED_EXPORT_W / 2
+        is_blocking: BoolArray = is_unresponsive & (drop_pu > _EXEMPT_BAND * BAND_UNIT_PU)
+        is_blocking &= self._planned.default_grants[EXPORT] == 0
+        has_responsive_cell = np.logical_or.reduceat(
+            ~is_unresponsive, network.connection_start[:-1]
+        )
+        is_blocking &= has_responsive_cell.repeat(np.diff(network.connection_start))
+        return is_blocking
+
     def _exchange_import_for_export(
-        self, bands: Int32Array, required: Int32Array, narrowest: Int32Array
-    ) -> None:
+        self, bands: Int32Array, is_violated: BoolArray, narrowest: Int32Array
+    ) -> BoolArray:
         """Widen a feeder's import `bands` if export's reactive losses would reach a violated one.
 
-        As in `withholding`, the cells whose import could use that allowance then get none.
+        Return the cells whose import could use that allowance. As in `withholding`, they get none.
         """
-        self.model.is_import_withheld = None
-        is_violated = required[IMPORT] > narrowest[IMPORT]
         network, defaults = self._bounds.network, self._planned.default_grants
-        if network.buses["loss_w"].shape[1] > 1 or not is_violated.any():
-            return
         probe = defaults.copy()
         probe[EXPORT] += _PROBE_EXPORT_W
         probed = self.model.compute_loading(probe, self._full_ratings, self._feeders)
@@ -102,7 +131,7 @@ class MeasuredFeeders:
         is_affected = is_affected.repeat(np.diff(network.connection_start))
         widest = np.maximum(narrowest[IMPORT] - _LOSS_BAND, defaults[BAND + IMPORT])
         np.minimum(bands[IMPORT], widest, out=bands[IMPORT], where=is_affected)
-        self.model.is_import_withheld = is_affected & (defaults[IMPORT] == 0)
+        return np.asarray(is_affected & (defaults[IMPORT] == 0))
 
     def check_fit(
         self, grants: Int32Array, rating_factor: Float32Array, feeders: Int32Array
@@ -111,14 +140,17 @@ class MeasuredFeeders:
             np.maximum(grants, self.model.default_grants), rating_factor, feeders
         )
 
-    def _mark_balanced_branches(self, is_unresponsive: Int32Array) -> None:
+    def _mark_balanced_branches(self, is_unresponsive: BoolArray) -> None:
         """Export has its measured imbalance only where every exporting home responds to voltage."""
+        self._bounds.network.branches["is_export_balanced"] = ~self._mark_paths(is_unresponsive)
+
+    def _mark_paths(self, is_selected: BoolArray) -> BoolArray:
+        """Return whether each branch has a selected cell below it."""
         network = self._bounds.network
-        roots = network.bus_start[:-1].repeat(np.diff(network.connection_start))
         counts = np.zeros((1, len(network.branches), 1), np.float32)
-        np.add.at(counts[0, :, 0], roots + network.connection_bus, is_unresponsive)
+        counts[0, self._cell_buses[is_selected], 0] = 1
         sum_subtrees(network.bus_start, network.branches["parent"].astype(np.int32), counts)
-        network.branches["is_export_balanced"] = counts[0, :, 0] == 0
+        return counts[0, :, 0] > 0
 
     def _update_source_band(self, terminal_range: Int32Array, charges: Int32Array) -> BoolArray:
         """Narrow each source's band to what every cell's terminal voltage admits, plus the step.

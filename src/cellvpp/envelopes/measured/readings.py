@@ -22,6 +22,7 @@ class ConnectionReadings(NamedTuple):
     net_export_var: Int32Array
     voltage_mpu: Int32Array
     baseline_w: Int32Array  # the sum of the device powers inside the envelope, with no dispatch
+    firm_w: Int32Array  # the least device power that a home has for its own load, at any limit
     has_voltage_response: BoolArray
     may_export: BoolArray  # is online, and has a device that exports
     charges_w: Int32Array  # (2, homes) the largest limits that the home may have been following
@@ -76,6 +77,7 @@ def derive_home_states(
         limited_w,
         uncredited_w,
         credited_w,
+        readings.firm_w,
         import_limit_w,
         is_responsive,
     )

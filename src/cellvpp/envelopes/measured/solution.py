@@ -83,7 +83,7 @@ def solve_cells(
             continue
         voltage_pu = solutions.phasors[1]
         if is_solved:
-            credit.sum_home_states(network, cell, homes, buses)
+            credit.sum_home_states(bounds, cell, homes, buses)
             credit.write_threshold_margins(
                 network, cell, buses, voltage_pu, solutions.threshold_margins
             )
