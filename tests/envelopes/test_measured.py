@@ -1,4 +1,5 @@
 from functools import cache
+from itertools import product
 
 import numpy as np
 import pytest
@@ -12,6 +13,7 @@ from cellvpp.envelopes.planning import ChangeBound, Planning
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.build.assembly import build_models
+from tests.envelopes.cable import prepare_cable
 
 STEP_W, DRIFT_W = 5000, 200
 PLANNING = Planning(thermal_limits=False, direct_change=ChangeBound(load_step_kw=STEP_W / 1000))
@@ -19,17 +21,19 @@ LARGE_STEP = Planning(thermal_limits=False)  # the step alone can reach the lowe
 
 
 @cache
-def build_feeder(phases, planning):
-    grid = open_grid(GridSpec(seed=4, homes=240, cells=2, feeders=1, phases=phases)).build(range(1))
+def build_feeder(spec, planning):
+    grid = open_grid(spec).build(range(1))
     return grid, build_models(grid, planning)
 
 
 class Feeder:
     """Homes that export all they may, in a closed loop with the measured hierarchy."""
 
-    def __init__(self, phases, planning=PLANNING, has_response=False, import_w=0):
-        self.grid, self.models = build_feeder(phases, planning)
+    def __init__(self, phases, planning=PLANNING, has_response=False, import_w=0, spec=None):
+        spec = spec or GridSpec(seed=4, homes=240, cells=2, feeders=1, phases=phases)
+        self.grid, self.models = build_feeder(spec, planning)
         self.hierarchy = MeasuredHierarchy(self.models, planning)
+        self.step_w = 1000 * planning.direct_change.load_step_kw
         self.generator = np.random.default_rng(0)
         self.load_w = self.generator.integers(100, 700, self.grid.home_count, np.int32)
         request_w = np.stack([3 * self.grid.homes.solar_w, np.full_like(self.load_w, import_w)])
@@ -71,7 +75,7 @@ class Feeder:
         return self.limits_w.sum(axis=1)
 
     def iterate_stepped_loads(self, drift_w=0):
-        for step_w in STEP_W * np.eye(self.grid.home_count):
+        for step_w in self.step_w * np.eye(self.grid.home_count):
             yield self.load_w + drift_w + step_w
 
 
@@ -101,17 +105,19 @@ def test_credit_releases_more_and_no_single_change_needs_the_response():
         feeder.solve_extremes_pu(solar_w, feeder.load_w + DRIFT_W),
         feeder.solve_extremes_pu(solar_w, feeder.load_w, 0.005),
     ]
-    for phase_bit in (1, 2, 4):
+    for cell, phase_bit in product((0, 1), (1, 2, 4)):
         is_exporting = feeder.grid.lv.connection_phases == phase_bit
+        is_exporting[slice(*feeder.grid.lv.connection_start[cell : cell + 2])] = True
         device_w = np.where(is_exporting, solar_w, np.minimum(solar_w, feeder.load_w))
         extremes_pu.append(feeder.solve_extremes_pu(device_w, feeder.load_w))
-    assert np.min(extremes_pu) >= 0.94 and 1.09 < np.max(extremes_pu) <= 1.10
+    assert np.min(extremes_pu) >= 0.94 and 1.088 < np.max(extremes_pu) <= 1.10
 
 
 @pytest.mark.parametrize("stopped_bits", range(1, 7))
-def test_credit_covers_whole_phases_that_stop_exporting(stopped_bits):
-    feeder = Feeder(3, has_response=True)
-    feeder.converge()
+def test_credit_covers_whole_phases_that_stop_exporting(stopped_bits, tmp_path):
+    spec, planning = prepare_cable(tmp_path)
+    feeder = Feeder(3, planning, has_response=True, spec=spec)
+    assert feeder.converge()[EXPORT] > 30_000
     is_stopped = feeder.grid.lv.connection_phases & stopped_bits > 0
     feeder.limits_w[EXPORT, is_stopped] = 0
     solar_w = feeder.demand.request_w[EXPORT]

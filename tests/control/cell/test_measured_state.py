@@ -4,20 +4,11 @@ from cellvpp.arrays import EXPORT
 from cellvpp.audit.records import Violation
 from cellvpp.envelopes.planning import ChangeBound, Planning
 from cellvpp.grid.spec import GridSpec
-from cellvpp.model.build.preparation import prepare_grid
 from tests.control.cell.backstop.support import CELL_GROUP, Plant
+from tests.envelopes.cable import prepare_cable
 
 WEAK_CELL = GridSpec(seed=3, homes=150, cells=1, feeders=1, phases=3, batteries=0, ev_chargers=0)
 SMALL_STEP = Planning(direct_change=ChangeBound(load_step_kw=5))
-CABLE_SCRIPT = """
-new circuit.cable basekv=11 isc3=3000 isc1=2500
-new transformer.t buses=[sourcebus b0] conns=[delta wye] kvs=[11 0.416] kvas=[800 800] xhl=1
-new linecode.main r1=0.3 x1=0.07 r0=1.2 x0=0.09 c1=0 c0=0 units=km
-""" + "".join(
-    f"new line.l{index} bus1=b{index} bus2=b{index + 1} linecode=main length=6 units=m\n"
-    f"new load.h{index} phases=1 bus1=b{index + 1}.{index % 3 + 1} kv=0.23 kw=1 pf=0.95\n"
-    for index in range(75)
-)
 
 
 def start_weak_cell():
@@ -40,9 +31,7 @@ def test_homes_with_zero_defaults_get_leases_and_keep_them_through_a_failover():
 
 
 def test_two_lapsed_phases_cause_no_overvoltage_and_homes_end_one_from_a_second_change(tmp_path):
-    (path := tmp_path / "cable.dss").write_text(CABLE_SCRIPT)
-    spec = GridSpec(network=str(path), solar_penetration=1.0)
-    spec, planning = prepare_grid(spec, Planning(thermal_limits=False), tmp_path)
+    spec, planning = prepare_cable(tmp_path)
     plant = Plant(3, spec, start_time="12:00", planning=planning)
     assert plant.run_for(40) == 0
     for node_id in range(len(plant.cluster.nodes)):
