@@ -170,8 +170,9 @@ class Client:
                 _check_stream_errors(errors_by_url.values(), len(set(urls)))
             await asyncio.sleep(RETRY_DELAY_S)
 
-    async def get_capacity(self) -> views.Capacity:
-        return await self._get("/v1/capacity", views.Capacity)
+    async def get_capacity(self, horizon_s: float = 0.0) -> views.Capacity:
+        query = f"?{urlencode({'horizon_s': horizon_s})}" if horizon_s else ""
+        return await self._get(f"/v1/capacity{query}", views.Capacity)
 
     async def list_feeders(self) -> views.FeederTable:
         return await self._get("/v1/feeders", views.FeederTable)

@@ -7,7 +7,7 @@ from typing import Final
 
 import msgspec
 
-from cellvpp.protocol.views import Report, ShortfallByCause
+from cellvpp.protocol.views import PowerByKind, Report, ShortfallByCause
 
 # New columns go last, so that a reader may address the others by index.
 _FIELD_COUNT_BEFORE_CAUSES: Final = Report.__struct_fields__.index("metered_home_fraction")
@@ -18,8 +18,9 @@ COLUMNS: Final = tuple(
         *(f"shortfall_{cause}_mw" for cause in ShortfallByCause.__struct_fields__),
         *Report.__struct_fields__[_FIELD_COUNT_BEFORE_CAUSES:],
         *("expected_low_mw", "expected_high_mw"),
+        *(f"planned_{kind}_mw" for kind in PowerByKind.__struct_fields__),
     )
-    if name not in ("shortfall_by_cause_mw", "expected_range_mw")
+    if name not in ("shortfall_by_cause_mw", "expected_range_mw", "planned_by_kind_mw")
 )
 CSV_HEADER: Final = ",".join(COLUMNS) + "\r\n"
 
@@ -36,6 +37,8 @@ def format_csv_rows(reports: Iterable[Report]) -> str:
         fields = msgspec.to_builtins(report)
         for cause, part_mw in fields["shortfall_by_cause_mw"].items():
             fields[f"shortfall_{cause}_mw"] = part_mw
+        for kind in PowerByKind.__struct_fields__:
+            fields[f"planned_{kind}_mw"] = (fields["planned_by_kind_mw"] or {}).get(kind)
         range_mw = report.expected_range_mw or (None, None)
         fields["expected_low_mw"], fields["expected_high_mw"] = range_mw
         fields["request_id"] = escape_formula(report.request_id)

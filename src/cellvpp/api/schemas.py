@@ -6,6 +6,7 @@ from typing import Annotated, Final, Literal
 import msgspec
 from msgspec import Meta
 
+from cellvpp.market.offers import HORIZONS_S
 from cellvpp.protocol.model_change import Activation
 
 MAX_TARGET_MW: Final = 1e6
@@ -35,6 +36,10 @@ class Target(Input, frozen=True):
     def __post_init__(self) -> None:
         if (self.export_change_mw is None) == (self.net_export_mw is None):
             raise ValueError("exactly one of `export_change_mw` and `net_export_mw` is required")
+
+
+class CapacityParameters(Input, frozen=True):
+    horizon_s: Annotated[float, Meta(ge=0, le=HORIZONS_S[-1])] = 0.0
 
 
 class Derate(Input, frozen=True):

@@ -10,6 +10,7 @@ UP: Final = 0  # more export
 DOWN: Final = 1
 
 BAND_NAMES: Final = ("battery", "ev_charger", "solar")
+HORIZONS_S: Final = (300, 600, 1200, 2400, 4200, 7200)
 
 # Columns of `Offers.totals`. Log entries store them, so new ones go last.
 BASELINE_W: Final = 0  # net export without a dispatch, of all but the unknown homes
@@ -24,7 +25,8 @@ STORABLE_WH: Final = 8
 LEASED_HOME_COUNT: Final = 9
 UNAVAILABLE_CELL_COUNT: Final = 10
 UNKNOWN_HOME_COUNT: Final = 11  # homes without a baseline
-TOTAL_COUNT: Final = 12
+SUSTAINED_W: Final = slice(12, 24)  # battery power, up and then down, for each of `HORIZONS_S`
+TOTAL_COUNT: Final = 24
 
 
 class Offers(NamedTuple):

@@ -46,6 +46,8 @@ class ListReports(BaseRequest, frozen=True):
 class GetCapacity(BaseRequest, frozen=True):
     """Answered by a `Capacity`."""
 
+    horizon_s: float = 0.0
+
 
 class ListFeeders(BaseRequest, frozen=True):
     """Answered by a `FeederTable`."""

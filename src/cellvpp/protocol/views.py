@@ -19,6 +19,14 @@ class ShortfallByCause(View, frozen=True):
     unconfirmed: float = 0.0  # power that may have moved, but that no home confirmed
 
 
+class PowerByKind(View, frozen=True):
+    """Changes in MW. Export is positive."""
+
+    battery: float
+    ev_charger: float
+    solar: float
+
+
 class Report(View, frozen=True):
     """The outcome of one dispatch. Export is positive."""
 
@@ -46,6 +54,9 @@ class Report(View, frozen=True):
     confirmed_mw: float | None = None  # the sum of the homes' acknowledgements
     expected_mw: float | None = None  # the estimated change of all homes at the interval's end
     expected_range_mw: tuple[float, float] | None = None
+    planned_by_kind_mw: PowerByKind | None = None  # as the market cleared it
+    exhaustion_s: float | None = None  # for which the plan can be held; null from 2 hours
+    recovery_mwh: float | None = None  # net energy that earlier dispatches took from batteries
     client_id: str | None = None  # of the request
 
 
@@ -78,6 +89,7 @@ class Capacity(View, frozen=True):
     lapsed_home_count: int  # online, and on their default limits
     unavailable_cell_count: int
     alarm_cell_count: int
+    horizon_s: float = 0.0  # for which `up_mw`, `down_mw` and `bands` can be held
 
 
 class FeederTable(View, frozen=True):

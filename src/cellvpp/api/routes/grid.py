@@ -9,6 +9,7 @@ from starlette.responses import Response
 from cellvpp.api.backend import fetch_view_json
 from cellvpp.api.endpoint import Call, Endpoint, create_json_response, forward_read, forward_request
 from cellvpp.api.schemas import (
+    CapacityParameters,
     CellList,
     Derate,
     HomeList,
@@ -21,9 +22,9 @@ from cellvpp.model.directory import NamedAxis
 from cellvpp.protocol import requests, views
 
 
-async def get_capacity(call: Call[Input, None]) -> Response:
-    """Return the baseline, the power on offer by price band, and the stored energy behind it."""
-    return await forward_read(call, requests.GetCapacity())
+async def get_capacity(call: Call[CapacityParameters, None]) -> Response:
+    """Return the baseline, the power that can be held for `horizon_s`, and the stored energy."""
+    return await forward_read(call, requests.GetCapacity(call.parameters.horizon_s))
 
 
 async def list_feeders(call: Call[Input, None]) -> Response:

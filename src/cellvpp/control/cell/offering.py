@@ -3,6 +3,7 @@
 import numpy as np
 
 from cellvpp.arrays import BoolArray, Float64Array, Int32Array, Int64Array
+from cellvpp.control.cell.battery_energy import EnduranceEstimator
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.estimation.compliance import ComplianceMonitor
 from cellvpp.control.estimation.homes import HomeEstimator, RoundState
@@ -38,6 +39,7 @@ class CellOffering:
         self.flexibility = create_flexibility(telemetry.table)
         self.estimator = estimator
         self.compliance = ComplianceMonitor(telemetry.table)
+        self._endurance = EnduranceEstimator(telemetry, register)
         self._mean_offer_w = np.zeros((2, len(telemetry.home_counts)))  # per home, up and down
         self.offers = create_offers(len(telemetry.home_counts))
         self.setpoints_w: Int32Array = np.zeros(len(telemetry.table.home), np.int32)  # the newest
@@ -73,6 +75,7 @@ class CellOffering:
         compute_flexibility(telemetry.table, telemetry.powers, homes, self.flexibility, self.offers)
         self.compliance.choose_test_setpoints(self.flexibility, now_s)
         self.withdraw_unresponsive()
+        self._endurance.update_offers(self.offers, self.flexibility, is_offering, now_s)
         totals = self.offers.totals
         totals[:, column.STORED_WH] = telemetry.stored_wh
         totals[:, column.STORABLE_WH] = telemetry.storable_wh

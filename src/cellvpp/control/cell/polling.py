@@ -14,6 +14,8 @@ _EARLY_POLL_FRACTION: Final = 0.25
 _CONFIRMATION_POLL_FRACTION: Final = 0.01
 # A new head has no older telemetry, so a timeout of its first poll withdraws the gateway's offers.
 _FIRST_POLL_ATTEMPT_COUNT: Final = 2
+# In open loop, one poll in this many asks for device readings, for the batteries' energy.
+_ENERGY_POLL_PERIOD: Final = 4
 # In closed loop the links are slow, and a timeout before the first answer only repeats a round.
 _SLOW_FIELD_ATTEMPT_COUNT: Final = 4
 
@@ -107,7 +109,9 @@ class Poller:
 
     def _send_poll(self, gateway: Gateway) -> None:
         needs_home_readings = self.needs_home_readings or self.is_assessment_due()
-        options = self.needs_device_readings, needs_home_readings, self.meter_period_s
+        is_energy_due = self._poll_count % _ENERGY_POLL_PERIOD == 0
+        needs_device_readings = self.needs_device_readings or is_energy_due
+        options = needs_device_readings, needs_home_readings, self.meter_period_s
         self._context.send_to_gateway(gateway.id, Poll(*gateway.header, *options))
 
     def _retry_poll(self, poll_number: int, attempt_number: int) -> None:

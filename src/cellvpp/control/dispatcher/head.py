@@ -92,8 +92,8 @@ class DispatcherHead:
         match call.request:
             case PostTarget() as request:
                 self.sequencer.submit(call, request, respond)
-            case GetCapacity():
-                self._read_offers(lambda: respond(self.market.describe_capacity()))
+            case GetCapacity(horizon_s):
+                self._read_offers(lambda: respond(self.market.describe_capacity(horizon_s)))
             case ListFeeders():
                 self._read_offers(lambda: respond(self.market.describe_feeders()))
             case GetReport(sequence):

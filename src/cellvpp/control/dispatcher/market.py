@@ -11,6 +11,7 @@ from cellvpp.control.host.context import HeadContext
 from cellvpp.control.share_link import ShareLink
 from cellvpp.market import offers as column
 from cellvpp.market.clearing import clear_offers, compute_allowance_w
+from cellvpp.market.endurance import limit_to_horizon
 from cellvpp.market.offers import BAND_NAMES, DOWN, UP
 from cellvpp.market.shortfall import PlanTerms, compute_doubt_fraction, compute_offset_w
 from cellvpp.model.topology import Shard
@@ -93,12 +94,11 @@ class Market:
             int(fallback_w[self.feeders[shard]].sum()) if sequence == plan.sequence else None,
         )
 
-    def describe_capacity(self) -> Capacity:
+    def describe_capacity(self, horizon_s: float = 0.0) -> Capacity:
         offers = self.offers.get_offers(self._context.now_s)
-        available_w, totals = (
-            offers.available_w.sum(axis=0),
-            self._sum_totals(offers.totals).tolist(),
-        )
+        sums = self._sum_totals(offers.totals)
+        available_w = limit_to_horizon(offers.available_w.sum(axis=0), sums, horizon_s)
+        totals = sums.tolist()
         health = self._health.get_health(self._context.now_s)
         return Capacity(
             baseline_mw=convert_to_mega(totals[column.BASELINE_W]),
@@ -115,6 +115,7 @@ class Market:
             stored_mwh=convert_to_mega(totals[column.STORED_WH]),
             storable_mwh=convert_to_mega(totals[column.STORABLE_WH]),
             home_count=self.home_count,
+            horizon_s=horizon_s,
             leased_home_count=int(health.leased_home_count.sum()),
             lapsed_home_count=int(health.lapsed_home_count.sum()),
             alarm_cell_count=int(health.alarm_cell_count.sum()),

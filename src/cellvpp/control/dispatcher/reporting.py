@@ -1,13 +1,18 @@
 """Builds the report of a dispatch, with its shortfall by cause."""
 
+from datetime import datetime
+
 import numpy as np
 
+from cellvpp.arrays import Int64Array
 from cellvpp.control.dispatcher.execution import Execution
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.formatting import convert_to_mega
 from cellvpp.control.host.context import HeadContext
 from cellvpp.market import offers as column
-from cellvpp.market.offers import Offers
+from cellvpp.market.endurance import compute_exhaustion_s
+from cellvpp.market.offers import BAND_NAMES, Offers
+from cellvpp.market.setpoints import split_shares
 from cellvpp.market.shortfall import attribute_shortfall, compute_deviation, compute_offset_w
 from cellvpp.protocol.forecast import EXPECTED, FALLBACK, HIGH, LOW
 from cellvpp.protocol.messages import (
@@ -19,11 +24,16 @@ from cellvpp.protocol.messages import (
     UNREACHABLE,
 )
 from cellvpp.protocol.requests import PostTarget
-from cellvpp.protocol.views import Report, ShortfallByCause
+from cellvpp.protocol.views import PowerByKind, Report, ShortfallByCause
 
 
 def build_report(
-    context: HeadContext, market: Market, execution: Execution, request: PostTarget, posted_s: float
+    context: HeadContext,
+    market: Market,
+    execution: Execution,
+    request: PostTarget,
+    posted_s: float,
+    previous: Report | None,
 ) -> Report:
     plan = execution.plan
     offers = market.offers.get_offers(context.now_s)
@@ -39,6 +49,7 @@ def build_report(
     deviation = compute_deviation(plan.target_w, counted_w, estimate_w[EXPECTED])
     causes_w = _find_causes(context, market, execution, offers, deviation.shortfall_w)
     affected_feeders = context.topology.index.ids.feeders.select_ids(unavailable_count.nonzero()[0])
+    kind_w = split_shares(execution.share_w, offers.available_w).sum(axis=0)
     return Report(
         sequence=plan.sequence,
         request_id=request.request_id,
@@ -65,7 +76,28 @@ def build_report(
         confirmed_mw=convert_to_mega(power_w[CONFIRMED]),
         expected_mw=convert_to_mega(estimate_w[EXPECTED]),
         expected_range_mw=(convert_to_mega(estimate_w[LOW]), convert_to_mega(estimate_w[HIGH])),
+        planned_by_kind_mw=PowerByKind(
+            **dict(zip(BAND_NAMES, map(convert_to_mega, kind_w), strict=True))
+        ),
+        exhaustion_s=compute_exhaustion_s(
+            offers.available_w.sum(axis=0), offers.totals.sum(axis=0), int(kind_w.sum())
+        ),
+        recovery_mwh=compute_recovery_mwh(previous, request.issued_at, plan.totals),
     )
+
+
+def compute_recovery_mwh(previous: Report | None, issued_at: datetime, totals: Int64Array) -> float:
+    """Integrate the batteries' planned power. Full or empty batteries have nothing to recover."""
+    if previous is None or previous.planned_by_kind_mw is None:
+        return 0.0
+    elapsed_s = min(max((issued_at - previous.issued_at).total_seconds(), 0), previous.valid_for_s)
+    added_mwh = previous.planned_by_kind_mw.battery * elapsed_s / 3600
+    recovery_mwh = (previous.recovery_mwh or 0) + added_mwh
+    if not totals[column.UNAVAILABLE_CELL_COUNT]:  # otherwise the energy totals are incomplete
+        stored_mwh = convert_to_mega(totals[column.STORED_WH])
+        storable_mwh = convert_to_mega(totals[column.STORABLE_WH])
+        recovery_mwh = min(max(recovery_mwh, -stored_mwh), storable_mwh)
+    return round(recovery_mwh, 9)
 
 
 def _find_causes(

@@ -148,8 +148,9 @@ class Sequencer:
             self._corrector = Corrector(self._context, self._market, self.execution, expiry_s)
 
     def _commit_report(self, execution: Execution, target: _Target) -> None:
+        previous = self._state.archive.get(execution.plan.sequence - 1)
         report = build_report(
-            self._context, self._market, execution, target.request, target.received_s
+            self._context, self._market, execution, target.request, target.received_s, previous
         )
 
         def answer() -> None:
