@@ -2,13 +2,14 @@
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float64Array, Int32Array, Int64Array
+from cellvpp.arrays import EV_CHARGER, BoolArray, Float64Array, Int32Array, Int64Array
 from cellvpp.control.cell.battery_energy import EnduranceEstimator
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.estimation.compliance import ComplianceMonitor
 from cellvpp.control.estimation.homes import HomeEstimator, RoundState
 from cellvpp.leases.image import NO_CEILING
 from cellvpp.market import offers as column
+from cellvpp.market.charger_rotation import rotate_setpoints
 from cellvpp.market.flexibility import HomeLimits, compute_flexibility, create_flexibility
 from cellvpp.market.offers import create_offers
 from cellvpp.market.setpoints import (
@@ -40,6 +41,7 @@ class CellOffering:
         self.estimator = estimator
         self.compliance = ComplianceMonitor(telemetry.table)
         self._endurance = EnduranceEstimator(telemetry, register)
+        self._updated_s = 0.0
         self._mean_offer_w = np.zeros((2, len(telemetry.home_counts)))  # per home, up and down
         self.offers = create_offers(len(telemetry.home_counts))
         self.setpoints_w: Int32Array = np.zeros(len(telemetry.table.home), np.int32)  # the newest
@@ -61,7 +63,7 @@ class CellOffering:
         for gateway in telemetry.gateways.values():
             if not gateway.is_responsive:
                 is_offering[gateway.homes] = False
-        self.is_offering = is_offering
+        self.is_offering, self._updated_s = is_offering, now_s
         self.offers, self._prepared = create_offers(len(telemetry.home_counts)), None
         dispatch_limits_w = np.minimum(limits_w, self.ceilings_w)
         homes = HomeLimits(
@@ -101,6 +103,9 @@ class CellOffering:
         setpoints_w = divide_bands(
             band_w.astype(np.int64), available_w, band_start, self.flexibility.device_w
         )
+        if band_w[:, EV_CHARGER].any():
+            table, baseline_w = self._telemetry.table, self.flexibility.device_baseline_w
+            setpoints_w = rotate_setpoints(table, setpoints_w, baseline_w, self._updated_s)
         self.compliance.add_test_setpoints(setpoints_w)
         return setpoints_w
 
