@@ -26,6 +26,7 @@ def create_report(sequence, **overrides):
         "issued_at": START_TIME + timedelta(seconds=4 * sequence),
         "valid_for_s": 12.0,
         "shortfall_by_cause_mw": views.ShortfallByCause(),
+        "planned_by_kind_mw": views.PowerByKind(battery=0.0, ev_charger=0.0, solar=0.0),
         "unavailable_cell_count": 0,
         "affected_feeders": [],
         "latency_ms": 10.0,
