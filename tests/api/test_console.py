@@ -63,6 +63,8 @@ def check_renewal_survives(page):
     expect(page.get_by_text("Refused: mock refusal")).to_be_visible()
     with expect_post(page, -2):
         pass
+    expect(get_card(page, "Can be held for").locator("strong")).to_contain_text(re.compile(r"\d"))
+    expect(page.get_by_role("row", name="30 min")).to_contain_text("MW")
     page.reload()
     expect(get_card(page, "Controlled by")).to_contain_text("Renewing")
     expect(get_card(page, "Tracking")).to_contain_text(re.compile(r"On target.*metered .[12]"))

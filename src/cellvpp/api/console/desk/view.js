@@ -2,8 +2,9 @@
 
 import { describeCluster } from "../cluster.js";
 import { createCard, createElement, createHeading, createTile, createTiles } from "../elements.js";
-import { formatDeviceKind, formatMw } from "../format.js";
+import { formatDeviceKind, formatDuration, formatMw } from "../format.js";
 import { describeGrid } from "../network/headlines.js";
+import { Query } from "../query.js";
 import { createTable } from "../table.js";
 import {
   describeCapacity,
@@ -15,6 +16,8 @@ import {
 import { createReportCharts } from "./report_charts.js";
 import { createSimulationCard } from "./simulation.js";
 import { createTargetForm } from "./target_form.js";
+
+const HORIZONS_S = [300, 1800, 3600, 7200];
 
 function createCapacityBar(direction, row) {
   const powerMw = row[`${direction}_mw`];
@@ -37,6 +40,13 @@ function createCapacityTable(heading, getLabel) {
   return { element: table.element, setItems };
 }
 
+function createHorizonQuery(api) {
+  const table = createCapacityTable("Held for", ({ horizon_s }) => formatDuration(horizon_s));
+  const load = () =>
+    Promise.all(HORIZONS_S.map((horizonS) => api.get(`/v1/capacity?horizon_s=${horizonS}`)));
+  return new Query({ load, render: table.setItems, intervalMs: 5000 }, table.element);
+}
+
 export function createDeskView({ store, controller }) {
   const dispatchTiles = createTiles({
     "Controlled by": () => describeControl(store, controller),
@@ -54,17 +64,26 @@ export function createDeskView({ store, controller }) {
   targetForm.hidden = simulation.hidden = true;
   const charts = createReportCharts();
   const bands = createCapacityTable("Price band", ({ band }) => formatDeviceKind(band));
+  const horizons = createHorizonQuery(store.api);
   const capacityHeading = createHeading("Capacity", "cheapest first");
 
   return {
     elements: [
       ...dispatchTiles.elements,
-      createCard("span-4", targetForm, capacityHeading, bands.element),
+      createCard(
+        "span-4",
+        targetForm,
+        capacityHeading,
+        bands.element,
+        createHeading("Capacity by duration"),
+        horizons.element,
+      ),
       createCard("span-8", ...charts.elements),
       ...plantTiles.elements,
       clusterTile.element,
       simulation,
     ],
+    queries: [horizons],
     render() {
       clusterTile.setValue(...describeCluster(store));
       targetForm.hidden = !store.permissions.includes("dispatch");
