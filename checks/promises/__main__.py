@@ -9,28 +9,31 @@ from pathlib import Path
 import uvloop
 
 from checks.promises.deployment import Deployment
-from checks.promises.record import Record, encode_record
+from checks.promises.record import Record, RunSettings, encode_record
 from checks.promises.recording import record_run
 from checks.promises.verdicts import check_record
 
 RECORD_NAME = "record.msgpack"
 
 
-def write_record(output_directory: Path, preset: str, seed: int) -> None:
+def write_record(output_directory: Path, settings: RunSettings) -> None:
     output_directory.mkdir(parents=True)
-    deployment = Deployment(output_directory, preset, seed)
+    deployment = Deployment(output_directory, settings)
     wall_clock_offset_s = time.time() - time.monotonic()
-    record = Record(deployment.grid_table, wall_clock_offset_s)
+    record = Record(settings, deployment.grid_table, wall_clock_offset_s)
     gc.disable()  # a collection of the record would stall the proxy, and so the heartbeats
     try:
-        uvloop.run(record_run(deployment, record, seed))
+        uvloop.run(record_run(deployment, record))
     finally:
+        record.true_samples = deployment.read_true_samples(wall_clock_offset_s)
         (output_directory / RECORD_NAME).write_bytes(encode_record(record))
 
 
 def main() -> None:
     parser = argparse.ArgumentParser("python -m checks.promises", description=__doc__)
-    parser.add_argument("--preset", choices=["city", "ruvela"], default="city")
+    parser.add_argument("--preset", choices=["town", "city", "ruvela"], default="city")
+    parser.add_argument("--field", choices=["ideal", "realistic"], default="realistic")
+    parser.add_argument("--short", action="store_true", help="inject only three faults")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--output", type=Path, default=time.strftime("runs/promises-%Y%m%d-%H%M%S"))
     parser.add_argument("--recheck", action="store_true", help="check the record in --output again")
@@ -38,7 +41,8 @@ def main() -> None:
     if options.output.exists() != options.recheck:
         parser.error(f"{options.output} must exist with --recheck, and must not exist without it")
     if not options.recheck:
-        write_record(options.output, options.preset, options.seed)
+        settings = RunSettings(options.preset, options.field, options.seed, options.short)
+        write_record(options.output, settings)
     has_passed = check_record(options.output / RECORD_NAME)
     print(f"Output: {options.output}")
     sys.exit(0 if has_passed else 1)

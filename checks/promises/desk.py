@@ -7,12 +7,15 @@ import time
 
 import aiohttp
 
-from checks.promises.deployment import NODES
+from checks.promises.deployment import LIMIT_NAME, NODES
+from checks.promises.promise import INTERVAL_S
 from checks.promises.record import Exchange
 
 RESPONSE_TIMEOUT = aiohttp.ClientTimeout(total=20)  # longer than any pause
 HEDGE_DELAY_S = 0.4
 TARGETS_W_PER_HOME = (-270, -130, -60, 0, 60, 130, 5000, -9000)  # the last two are infeasible
+HELD_INTERVAL_COUNT = 5
+LIMIT_PATH = f"/v1/limits/{LIMIT_NAME}"
 
 
 class Desk:
@@ -38,10 +41,11 @@ class Desk:
         node: int | None = None,
         token: str = "operate",
         expected_status: int | None = None,
+        method: str | None = None,
     ) -> Exchange:
-        """Send a GET, or a POST if there is a `body`, to `node` or else to a random node."""
+        """`method` defaults to POST with a `body` and GET without, and `node` to a random one."""
         node = self._rng.choice(NODES) if node is None else node
-        method, started_s = "GET" if body is None else "POST", time.monotonic()
+        method, started_s = method or ("GET" if body is None else "POST"), time.monotonic()
         headers = {"Authorization": f"Bearer {self._tokens[token]}"}
         result = 0, None
         try:
@@ -73,14 +77,25 @@ class Desk:
         async with asyncio.TaskGroup() as tasks:
             for sequence in itertools.count():
                 target_w = self._rng.choice(TARGETS_W_PER_HOME) * self._rng.uniform(0.8, 1.2)
-                body = {
-                    "request_id": f"{client_id}-{sequence}",
-                    "client_id": client_id,
-                    "client_sequence": sequence,
-                    "export_change_mw": round(target_w * home_count / 1e6, 3),
-                }
-                tasks.create_task(self._post_with_retries(body))
+                target = {"export_change_mw": round(target_w * home_count / 1e6, 3)}
+                tasks.create_task(self._post_with_retries(client_id, sequence, target))
                 await asyncio.sleep(self._rng.uniform(0, 3))
+
+    async def post_held_targets(self, client_id: str, home_count: int) -> None:
+        """Post every `INTERVAL_S`. Absolute and relative targets alternate, and each is held."""
+        async with asyncio.TaskGroup() as tasks:
+            baseline_mw = (await self.send_request("/v1/capacity")).response["baseline_mw"]
+            for sequence in itertools.count():
+                step_index, interval_index = divmod(sequence, HELD_INTERVAL_COUNT)
+                if interval_index == 0:
+                    change_mw = self._rng.choice(TARGETS_W_PER_HOME) * home_count / 1e6
+                    target = {"export_change_mw": change_mw}
+                    if step_index % 2 == 0:
+                        target = {"net_export_mw": round(baseline_mw + change_mw, 3)}
+                tasks.create_task(self._post_with_retries(client_id, sequence, target))
+                await asyncio.sleep(INTERVAL_S)
+                if self._answered_posts:
+                    baseline_mw = self._answered_posts[-1].response["baseline_mw"]
 
     async def send_other_requests(self, counts: dict[str, int]) -> None:
         """Read the views and the reports, and repeat old posts with the same or another target."""
@@ -88,14 +103,15 @@ class Desk:
         async with asyncio.TaskGroup() as tasks:
             while True:
                 await asyncio.sleep(0.25)
-                paths = ["/v1/capacity", "/v1/status"]
+                paths = ["/v1/capacity", "/v1/status", LIMIT_PATH]
                 paths += [f"/v1/{name}/{rng.randrange(count)}" for name, count in counts.items()]
                 if self._answered_posts:
                     newest = self._answered_posts[-1].response
                     paths.append(f"/v1/dispatches/{newest['sequence']}")
                     paths.append(f"/v1/dispatches?request_id={newest['request_id']}")
                     body = dict(rng.choice(self._answered_posts).body)
-                    body["export_change_mw"] += rng.choice([0, 1])
+                    key = "net_export_mw" if "net_export_mw" in body else "export_change_mw"
+                    body[key] += rng.choice([0, 1])
                     tasks.create_task(self.send_request("/v1/dispatches", body))
                 for path in paths:
                     tasks.create_task(self.send_request(path))
@@ -105,8 +121,13 @@ class Desk:
             await asyncio.sleep(6)
             await self.send_request(f"/v1/feeders/{feeder}/derate", {"factor": 0.3})
 
-    async def _post_with_retries(self, body: dict) -> None:
-        """Send `body` to one more node after each `HEDGE_DELAY_S` without a report."""
+    async def _post_with_retries(self, client_id: str, sequence: int, target: dict) -> None:
+        """Send `target` to one more node after each `HEDGE_DELAY_S` without a report."""
+        body = target | {
+            "request_id": f"{client_id}-{sequence}",
+            "client_id": client_id,
+            "client_sequence": sequence,
+        }
         is_answered = False
 
         async def post_once(node: int) -> None:

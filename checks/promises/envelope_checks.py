@@ -9,15 +9,19 @@ from checks.promises.promise import (
     ENVELOPE_LEASE_S,
     GRANT_LEASE_S,
     LEASED,
+    NEW_PLANNING,
+    OFFLINE,
     SETTLE_S,
     Results,
 )
 from checks.promises.record import Record, get_token_key
 
-VOLTAGE_LIMITS_PU = 0.94, 1.10
+VOLTAGE_MIN_PU = 0.94
+VOLTAGE_MAX_PU = 1.10
 SOURCE_TOLERANCE_PU = 0.005
-LOAD_VA = 1700 * (1 + 1j * np.tan(np.arccos(0.95)))  # per home, inside the planning bound
-DERATE_PENDING_S = (GRANT_LEASE_S + SETTLE_S) * (1 + 2 * CLOCK_DRIFT)
+LOAD_VA_PER_W = 1 + 1j * np.tan(np.arccos(0.95))
+PLANNING_LOAD_W = 1700  # per home, inside the planning bound
+LOAD_DRIFT_W = 200  # per home, inside the change bound
 
 
 def check_lease_terms(record: Record) -> Results:
@@ -49,17 +53,32 @@ def check_homes_obey_expiry(record: Record) -> Results:
             yield count == 0, f"{count} homes of shard {shard.id} at {frame.sent_s:.2f} s"
 
 
-def check_voltages(record: Record) -> Results:
-    """P1, P2: the defaults and all live envelopes together keep every AC voltage within limits."""
+def check_default_voltages(record: Record) -> Results:
+    """P1: all defaults that homes may hold keep every AC voltage within limits at planned load."""
     for shard in iterate_shards(record):
-        for time_s in [0, *(frame.sent_s for frame in shard.rounds)]:
-            export_w, import_w = shard.compute_live_limits(time_s, time_s)
-            highest_pu = solve_voltages(shard.grid, export_w, SOURCE_TOLERANCE_PU).max()
-            lowest_pu = solve_voltages(shard.grid, -import_w - LOAD_VA, -SOURCE_TOLERANCE_PU).min()
-            yield (
-                VOLTAGE_LIMITS_PU[0] <= lowest_pu and highest_pu <= VOLTAGE_LIMITS_PU[1],
-                f"{lowest_pu:.4f} to {highest_pu:.4f} pu in shard {shard.id} at {time_s:.2f} s",
-            )
+        end_times_s = [time_s for time_s, _ in shard.default_history[1:]] + [np.inf]
+        for (_, defaults_w), end_s in zip(shard.default_history, end_times_s, strict=True):
+            yield _compare_voltages(shard, defaults_w, PLANNING_LOAD_W, np.nextafter(end_s, 0))
+
+
+def check_voltages(record: Record) -> Results:
+    """P1, P2: all live envelopes together keep every AC voltage within limits at measured load."""
+    for shard in iterate_shards(record):
+        load_w = np.zeros(shard.grid.home_count)
+        for frame in sorted(shard.rounds + shard.telemetry, key=lambda frame: frame.sent_s):
+            if frame["type"] == "Telemetry":
+                load_w = np.where(frame["status"] == OFFLINE, load_w, frame["load_w"].clip(0))
+            else:
+                limits_w = shard.compute_live_limits(frame.sent_s, frame.sent_s)
+                yield _compare_voltages(shard, limits_w, load_w + LOAD_DRIFT_W, frame.sent_s)
+
+
+def check_model_activation(record: Record) -> Results:
+    """Every shard activates the new model, and only once its live envelopes and defaults fit it."""
+    for shard in iterate_shards(record):
+        yield shard.activated_s < np.inf, f"shard {shard.id} never polled with the new version"
+        limits_w = shard.compute_live_limits(shard.activated_s, shard.activated_s)
+        yield _compare_voltages(shard, limits_w, 0, shard.activated_s)
 
 
 def check_published_headroom(record: Record) -> Results:
@@ -80,8 +99,10 @@ def check_published_headroom(record: Record) -> Results:
 
 def check_feeder_ratings(record: Record) -> Results:
     """P2: the live envelopes fit the feeder's rating, and a derate after one grant lease."""
+    field_model = record.settings.field_model
+    pending_s = (GRANT_LEASE_S[field_model] + SETTLE_S[field_model]) * (1 + 2 * CLOCK_DRIFT)
     derates = [
-        (each.finished_s + DERATE_PENDING_S, each.response["id"], each.body["factor"])
+        (each.finished_s + pending_s, each.response["id"], each.body["factor"])
         for each in record.exchanges
         if each.path.endswith("/derate") and each.status == 200
     ]
@@ -94,9 +115,24 @@ def check_feeder_ratings(record: Record) -> Results:
             yield not is_over.any(), f"feeders {feeders} at {time_s:.2f} s"
 
 
+def _compare_voltages(
+    shard: ShardEnvelopes, limits_w: np.ndarray, load_w: np.ndarray | int, time_s: float
+) -> tuple[bool, str]:
+    """Solve both corners of `limits_w`, against the limits of the model active at `time_s`."""
+    export_w, import_w = limits_w
+    import_va = import_w + load_w * LOAD_VA_PER_W
+    highest_pu = solve_voltages(shard.grid, export_w, SOURCE_TOLERANCE_PU).max()
+    lowest_pu = solve_voltages(shard.grid, -import_va, -SOURCE_TOLERANCE_PU).min()
+    limit_pu = VOLTAGE_MAX_PU if time_s < shard.activated_s else NEW_PLANNING["voltage_max_pu"]
+    return (
+        lowest_pu >= VOLTAGE_MIN_PU and highest_pu <= limit_pu,
+        f"{lowest_pu:.4f} to {highest_pu:.4f} pu in shard {shard.id} at {time_s:.2f} s",
+    )
+
+
 def _compute_ratings_w(shard: ShardEnvelopes, factors: dict[int, float]) -> np.ndarray:
     """No derate goes below the defaults."""
     grid, mv = shard.grid, shard.grid.mv
     rating_w = np.add.reduceat(mv.rating_va * (mv.parent < 0), mv.bus_start[:-1])
     rating_w *= [factors.get(grid.first_feeder + index, 1) for index in range(grid.feeder_count)]
-    return np.maximum(rating_w, shard.sum_by_feeder(shard.defaults_w))
+    return np.maximum(rating_w, shard.sum_by_feeder(shard.default_history[0][1]))

@@ -6,6 +6,7 @@ from checks.promises.promise import ROUNDING_MW, Results
 from checks.promises.record import Frame, Record
 
 MAX_UNMETERED_FRACTION = 0.05
+DEFAULT_LIMIT_MW = 0.0015  # an unmetered home counts as an average home on its defaults
 
 
 def check_net_export_estimate(record: Record) -> Results:
@@ -17,11 +18,10 @@ def check_net_export_estimate(record: Record) -> Results:
             fraction = 1 - sum(int(frame["home_count"].sum()) for frame in frames) / home_count
             metered_mw = sum(int(frame["net_export_w"].sum()) for frame in frames) / 1e6
             estimate_mw = abs(report["metered_net_export_mw"] - metered_mw)
-            baseline_mw = abs(sum(map(_compute_baseline_mw, frames)))
             yield (
                 fraction <= MAX_UNMETERED_FRACTION
                 and (estimate_mw > ROUNDING_MW) == (fraction > 0)
-                and estimate_mw <= baseline_mw * fraction / (1 - fraction) + ROUNDING_MW,
+                and estimate_mw <= DEFAULT_LIMIT_MW * fraction * home_count + ROUNDING_MW,
                 f"report {report['sequence']}: {estimate_mw:.6f} MW for {fraction:.4%} of homes",
             )
 

@@ -4,16 +4,20 @@ import asyncio
 import itertools
 import signal
 import time
+from collections.abc import Awaitable, Callable
 from functools import partial
 
 from checks.promises.deployment import GATEWAYS, NODES, Deployment
-from checks.promises.desk import Desk
+from checks.promises.desk import LIMIT_PATH, Desk
 from checks.promises.proxy import Link, Peer, Proxy
 from checks.promises.record import Phase, Record
 
 RECOVERY_TIMEOUT_S = 60
 LONG_FAULT_S = 15  # longer than an envelope lease
 HEAD_RETURN_S = 8
+POLL_INTERVAL_S = 0.1
+
+Fault = Callable[[], Awaitable[Phase]]
 
 
 def list_links(sources: list[Peer], nodes: list[int], is_one_way: bool = False) -> set[Link]:
@@ -34,7 +38,28 @@ class FaultPlayer:
     async def play_faults(self) -> None:
         for node in NODES:
             self._deployment.back_up_disk(node)
-        for play_fault in (
+        await asyncio.sleep(self._deployment.start_at.timestamp() - time.time())
+        limit = self._deployment.limit
+        await self._desk.send_request(LIMIT_PATH, limit, expected_status=200, method="PUT")
+        first_fault, *other_faults = self._list_cluster_faults()
+        await self._play_fault(first_fault)
+        async with asyncio.timeout(RECOVERY_TIMEOUT_S):
+            await self._wait_for_view(LIMIT_PATH, lambda view: view["is_met"])
+        for fault in other_faults:
+            await self._play_fault(fault)
+        await self._desk.send_request(LIMIT_PATH, expected_status=200, method="DELETE")
+        if not self._record.settings.is_short:
+            # Simulated homes lose their stored defaults with their process, so none is lowered now.
+            await self._play_fault(self._restart_gateway)
+        await self._play_fault(self._restart_node_in_model_change)
+
+    def _list_cluster_faults(self) -> list[Fault]:
+        if self._record.settings.is_short:
+            return [
+                partial(self._restart_nodes, ["stale"], 1),
+                partial(self._partition_nodes, 1, 5),
+            ]
+        return [
             partial(self._restart_nodes, ["intact"], 3),
             partial(self._restart_nodes, ["empty"], 1),
             partial(self._restart_nodes, ["stale"], 1),
@@ -48,16 +73,37 @@ class FaultPlayer:
             partial(self._restart_nodes, ["empty", "intact"], 5),
             partial(self._restart_nodes, ["stale", "intact", "intact"], 1),
             partial(self._pause_nodes, 3, LONG_FAULT_S),
-            self._restart_gateway,
-        ):
-            self._proxy.setpoints_sent.clear()
-            await asyncio.wait_for(self._proxy.setpoints_sent.wait(), RECOVERY_TIMEOUT_S)
-            phase = await play_fault()
-            self._record.phases.append(phase)
+        ]
+
+    async def _play_fault(self, inject_fault: Fault) -> None:
+        self._proxy.setpoints_sent.clear()
+        await asyncio.wait_for(self._proxy.setpoints_sent.wait(), RECOVERY_TIMEOUT_S)
+        phase = await inject_fault()
+        self._record.phases.append(phase)
+        await asyncio.wait_for(self.wait_until_healthy(), RECOVERY_TIMEOUT_S)
+        phase.recovered_s = time.monotonic()
+        print(f"{phase.name}: healthy after {phase.recovered_s - phase.ended_s:.1f} s")
+        await asyncio.sleep(4)
+
+    async def _wait_for_view(self, path: str, predicate: Callable[[dict], bool]) -> None:
+        while True:
+            exchange = await self._desk.send_request(path)
+            if exchange.status == 200 and predicate(exchange.response):
+                return
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def _restart_node_in_model_change(self) -> Phase:
+        """Kill the dispatcher's head once the new model is distributed, and empty its disk."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(asyncio.to_thread(self._deployment.apply_model))
+            await self._wait_for_view(
+                "/v1/model",
+                lambda view: view["change"] and view["change"]["stage"] != "distributing",
+            )
             await asyncio.wait_for(self.wait_until_healthy(), RECOVERY_TIMEOUT_S)
-            phase.recovered_s = time.monotonic()
-            print(f"{phase.name}: healthy after {phase.recovered_s - phase.ended_s:.1f} s")
-            await asyncio.sleep(4)
+            phase = await self._restart_nodes(["empty"], 1)
+        phase.name += " in a model change"
+        return phase
 
     async def wait_until_healthy(self) -> None:
         while True:

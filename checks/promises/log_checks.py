@@ -5,7 +5,7 @@ from collections import defaultdict
 from itertools import pairwise
 
 from checks.promises.promise import Results
-from checks.promises.record import Exchange, Record, get_token_key
+from checks.promises.record import Exchange, LogAcknowledgement, Record, get_token_key
 
 
 def group_posts(record: Record) -> dict[str, list[Exchange]]:
@@ -44,6 +44,33 @@ def check_quorum(record: Record) -> Results:
             yield count == 0, f"{count} effects of node {faulty_node} during {phase.name!r}"
 
 
+def check_setpoints_are_logged(record: Record) -> Results:
+    """P3: a follower has stored each dispatch and each correction before a home is sent it."""
+    entries = {
+        (entry.group, entry.setpoints_id, entry.term if entry.setpoints_id[1] else None): entry
+        for entry in sorted(record.log_entries, key=lambda entry: entry.term)
+        if entry.setpoints_id
+    }
+    acknowledgements = _group_acknowledgements(record)
+    for frame in record.list_frames("Setpoints"):
+        (epoch, sequence), revision = frame["lease_id"], frame.fields.get("revision", 0)
+        cell_group = 2 * frame["shard"] + 2
+        # A head may actuate the share of an earlier term, but only its own revisions.
+        entry = entries.get((cell_group, (sequence, revision), epoch if revision else None))
+        is_stored = entry is not None and any(
+            each.match_index >= entry.index and each.delivered_s < frame.sent_s
+            for each in acknowledgements[frame.node, cell_group, epoch]
+        )
+        yield is_stored, f"shard {frame['shard']} sent {frame['lease_id']}, revision {revision}"
+
+
+def _group_acknowledgements(record: Record) -> dict[tuple, list[LogAcknowledgement]]:
+    acknowledgements = defaultdict(list)
+    for each in record.log_acknowledgements:
+        acknowledgements[each.node, each.group, each.term].append(each)
+    return acknowledgements
+
+
 def check_one_head_per_epoch(record: Record) -> Results:
     """P3: all leases of one epoch come from one node."""
     heads: dict[tuple[int, int], int] = {}
@@ -53,11 +80,12 @@ def check_one_head_per_epoch(record: Record) -> Results:
 
 
 def check_cell_order(record: Record) -> Results:
-    """P3: a cell applies sequences in order, within an epoch and from one epoch to the next."""
+    """P3: a cell applies sequences in order across epochs, and revisions in order within one."""
     for cell, frames in record.group_frames("Setpoints").items():
-        lease_ids = sorted((frame["lease_id"] for frame in frames), key=lambda each: each[0])
-        for earlier, later in pairwise(lease_ids):
-            yield earlier[1] <= later[1], f"cell {cell} sent {later} after {earlier}"
+        ids = [(*frame["lease_id"], frame.fields.get("revision", 0)) for frame in frames]
+        for earlier, later in pairwise(sorted(ids, key=lambda each: each[0])):
+            is_ordered = earlier <= later and earlier[1] <= later[1]
+            yield is_ordered, f"cell {cell} sent {later} after {earlier}"
 
 
 def check_desk_order(record: Record) -> Results:
@@ -115,7 +143,10 @@ def check_idempotence(record: Record) -> Results:
         yield request_id not in seen_ids, f"{request_id} was dispatched twice"
         seen_ids.add(request_id)
         for post in attempts[request_id]:
-            is_repetition = post.body["export_change_mw"] == report["target_mw"]
+            if "net_export_mw" in post.body:
+                is_repetition = post.body["net_export_mw"] == report["target_net_export_mw"]
+            else:
+                is_repetition = post.body["export_change_mw"] == report["target_mw"]
             is_same = post.status == 200 and post.response["sequence"] == report["sequence"]
             if post.status in (200, 409):
                 is_correct = is_same if is_repetition else post.status == 409

@@ -1,6 +1,7 @@
 """Every check, with an edit of the record that it must detect."""
 
 from collections.abc import Callable
+from itertools import pairwise
 
 import numpy as np
 from msgspec.structs import replace
@@ -8,9 +9,11 @@ from msgspec.structs import replace
 from checks.promises import (
     envelope_checks,
     estimate_checks,
+    limit_checks,
     log_checks,
     report_checks,
     service_checks,
+    true_power_checks,
 )
 from checks.promises.promise import Check
 from checks.promises.record import Exchange, Record
@@ -32,6 +35,35 @@ def shorten_leases(record: Record) -> None:
 def raise_export_limits(record: Record) -> None:
     for frame in record.list_frames("Envelopes"):
         frame["export_limit_w"][frame["export_limit_w"] > 0] += 200
+
+
+def raise_sent_defaults(record: Record) -> None:
+    for frame in record.list_frames("Envelopes"):
+        if "default_export_w" in frame.fields:
+            frame["default_export_w"][frame["default_export_w"] >= 0] += 3000
+
+
+def activate_model_early(record: Record) -> None:
+    for frame in record.list_frames("Poll"):
+        frame.fields["model_version"] += frame.sent_s > record.phases[0].started_s
+
+
+def report_limit_met_early(record: Record) -> None:
+    for exchange in list_successes(record, "/v1/limits/"):
+        exchange.response["is_met"] = True
+
+
+def send_correction_early(record: Record) -> None:
+    """Send the newest revision at the time of its predecessor, which is before its commit."""
+    for frames in record.group_frames("Setpoints").values():
+        pairs = [pair for pair in pairwise(frames) if "revision" in pair[1].fields]
+        for previous, frame in pairs[-1:]:
+            frame.sent_s = previous.sent_s
+
+
+def invent_fallback(record: Record) -> None:
+    for report in record.history:
+        report["fallback_mw"] -= 0.1 * abs(report["baseline_mw"])
 
 
 def deepen_derates(record: Record) -> None:
@@ -60,7 +92,7 @@ def swap_requests(record: Record) -> None:
 
 
 def lose_report(record: Record) -> None:
-    del record.history[20]
+    del record.history[4]
 
 
 def forget_derate(record: Record) -> None:
@@ -81,7 +113,8 @@ def misstate_cause(record: Record) -> None:
 
 
 def overstate_delivery(record: Record) -> None:
-    record.history[-1]["confirmed_mw"] *= 1.0001
+    for report in record.history:
+        report["confirmed_mw"] *= 1.0001
 
 
 def narrow_ranges(record: Record) -> None:
@@ -107,9 +140,10 @@ def deliver_for_zero_target(record: Record) -> None:
             report["delivered_mw"] += 0.001
 
 
-def omit_net_export_estimate(record: Record) -> None:
-    for frame in record.list_frames("MeterReading"):
-        frame["home_count"][0] -= 1
+def overstate_net_export(record: Record) -> None:
+    for report in record.history:
+        if report["metered_net_export_mw"] is not None:
+            report["metered_net_export_mw"] *= 1.02
 
 
 def halve_baselines(record: Record) -> None:
@@ -150,9 +184,14 @@ MUTATIONS: dict[Check, Callable[[Record], None]] = {
     envelope_checks.check_lease_terms: extend_lease,
     envelope_checks.check_homes_obey_expiry: shorten_leases,
     envelope_checks.check_voltages: raise_export_limits,
+    envelope_checks.check_default_voltages: raise_sent_defaults,
+    envelope_checks.check_model_activation: activate_model_early,
     envelope_checks.check_published_headroom: raise_export_limits,
     envelope_checks.check_feeder_ratings: deepen_derates,
+    limit_checks.check_limit_bounds_envelopes: report_limit_met_early,
+    limit_checks.check_limit_bounds_true_power: report_limit_met_early,
     log_checks.check_quorum: remove_quorum,
+    log_checks.check_setpoints_are_logged: send_correction_early,
     log_checks.check_one_head_per_epoch: add_second_head,
     log_checks.check_cell_order: replay_older_sequence,
     log_checks.check_desk_order: swap_requests,
@@ -165,9 +204,11 @@ MUTATIONS: dict[Check, Callable[[Record], None]] = {
     report_checks.check_shortfall_is_explicit: narrow_ranges,
     report_checks.check_metered_power: misstate_metered_power,
     report_checks.check_setpoints_fit_target: exceed_infeasible_targets,
+    report_checks.check_fallback_has_lapses: invent_fallback,
+    true_power_checks.check_reports_match_true_power: narrow_ranges,
     report_checks.check_zero_targets: deliver_for_zero_target,
     report_checks.check_target_expiry: extend_setpoints,
-    estimate_checks.check_net_export_estimate: omit_net_export_estimate,
+    estimate_checks.check_net_export_estimate: overstate_net_export,
     estimate_checks.check_baseline_estimate: halve_baselines,
     service_checks.check_reports_continue: drop_responses,
     service_checks.check_leases_continue: shorten_leases,

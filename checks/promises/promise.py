@@ -5,13 +5,20 @@ from collections.abc import Callable, Iterator
 from checks.promises.record import Record
 
 ENVELOPE_LEASE_S = 12.0
-GRANT_LEASE_S = 20.0
-SETTLE_S = 1.0
+GRANT_LEASE_S = {"ideal": 20.0, "realistic": 35.0}
+SETTLE_S = {"ideal": 1.0, "realistic": 15.0}
 CLOCK_DRIFT = 0.01
 INTERVAL_S = 4.0
 ROUNDING_MW = 1e-5
-LEASED = 2  # a value of `Telemetry.status`
+TRACKING_FRACTION = 0.02
+TRACKING_MW_PER_HOME = 2e-6
+OFFLINE, LAPSED, LEASED = 0, 1, 2  # the values of `Telemetry.status`
+NEW_PLANNING = {"voltage_max_pu": 1.09, "default_export_kw": 1.0}  # of the run's model change
 
 # A check yields one result per case: whether the promise held, and a description of the case.
 Results = Iterator[tuple[bool, str]]
 Check = Callable[[Record], Results]
+
+
+def compute_tolerance_mw(power_mw: float, home_count: int) -> float:
+    return max(TRACKING_FRACTION * abs(power_mw), TRACKING_MW_PER_HOME * home_count)

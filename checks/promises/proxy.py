@@ -1,4 +1,4 @@
-"""A TCP proxy in front of every node, which partitions links and records the gateways' frames."""
+"""A TCP proxy in front of every node, which partitions links and records the frames on them."""
 
 import asyncio
 import contextlib
@@ -7,12 +7,23 @@ import time
 import msgspec
 import numpy as np
 
-from checks.promises.record import UNKNOWN, Frame, decode_array
+from checks.promises.record import (
+    UNKNOWN,
+    Frame,
+    LogAcknowledgement,
+    LogEntry,
+    Record,
+    decode_array,
+)
 
 Peer = tuple[str, int]  # kind and id
 Link = tuple[Peer, Peer]  # source and destination
+Message = Frame | LogAcknowledgement
 
 STREAM_BUFFER_BYTES = 1 << 22
+ROUND_TAG, SHARES_TAG, REVISION_TAG = 1, 2, 14  # of log entries
+UNUSED_TELEMETRY_FIELDS = """voltage_mpu preferred_w minimum_w maximum_w reading_age_ms measured_w
+    battery_energy_wh net_export_w net_export_var capabilities"""
 
 
 async def read_payload(reader: asyncio.StreamReader) -> bytes:
@@ -28,8 +39,8 @@ def decode_fields(payload: bytes) -> dict:
     fields = msgspec.msgpack.decode(payload, ext_hook=decode_array)
     match fields["type"]:
         case "Telemetry":
-            for key in ("load_w", "voltage_mpu", "preferred_w", "minimum_w", "maximum_w"):
-                del fields[key]
+            for key in UNUSED_TELEMETRY_FIELDS.split():
+                fields.pop(key, None)
         case "Setpoints" | "MeterReading":
             fields["total_w"] = int(fields.pop("change_w").sum())
         case "Acknowledgement":
@@ -40,13 +51,28 @@ def decode_fields(payload: bytes) -> dict:
     return fields
 
 
+async def relay_bytes(
+    address: tuple[str, int], reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+) -> None:
+    """Relay a connection to `address` unrecorded. The fleets fetch a new model through it."""
+
+    async def copy_stream(source: asyncio.StreamReader, destination: asyncio.StreamWriter) -> None:
+        with contextlib.closing(destination), contextlib.suppress(OSError):
+            while (data := await source.read(STREAM_BUFFER_BYTES)) and not destination.is_closing():
+                destination.write(data)
+
+    with contextlib.closing(writer), contextlib.suppress(OSError):
+        node_reader, node_writer = await asyncio.open_connection(*address)
+        await asyncio.gather(copy_stream(reader, node_writer), copy_stream(node_reader, writer))
+
+
 class Proxy:
     """A link in `blocked_links` buffers its frames and its close, as TCP does in a partition."""
 
-    def __init__(self, frames: list[Frame]) -> None:
+    def __init__(self, record: Record) -> None:
         self.blocked_links: set[Link] = set()
         self.setpoints_sent = asyncio.Event()
-        self._frames = frames
+        self._record = record
 
     async def relay_connection(
         self,
@@ -73,13 +99,13 @@ class Proxy:
     async def _relay_link(
         self, link: Link, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
-        queue: asyncio.Queue[tuple[bytes | None, Frame | None]] = asyncio.Queue()
+        queue: asyncio.Queue[tuple[bytes | None, Message | None]] = asyncio.Queue()
 
         async def receive_frames() -> None:
             with contextlib.suppress(OSError, EOFError):
                 while True:
                     payload = await read_payload(reader)
-                    queue.put_nowait((payload, self._record_frame(link, payload)))
+                    queue.put_nowait((payload, self._record_message(link, payload)))
             queue.put_nowait((None, None))
 
         async def deliver_frames() -> None:
@@ -96,12 +122,34 @@ class Proxy:
 
         await asyncio.gather(receive_frames(), deliver_frames())
 
-    def _record_frame(self, link: Link, payload: bytes) -> Frame | None:
+    def _record_message(self, link: Link, payload: bytes) -> Message | None:
         ids = dict(link)
-        if "gateway" not in ids or not payload:
+        if not payload:
             return None
+        if "gateway" not in ids:
+            return self._record_replication(link[1][1], payload)
         frame = Frame(ids["node"], time.monotonic(), decode_fields(payload))
-        self._frames.append(frame)
+        self._record.frames.append(frame)
         if frame["type"] == "Setpoints":
             self.setpoints_sent.set()
         return frame
+
+    def _record_replication(self, receiver: int, payload: bytes) -> LogAcknowledgement | None:
+        match msgspec.msgpack.decode(payload):
+            case ["Append", group, _, _, previous_index, entries, *_]:
+                for index, (term, command, *_) in enumerate(entries, start=previous_index + 1):
+                    if command and isinstance(command, bytes):
+                        self._record_entry(group, term, index, command)
+            case ["AppendAccepted", group, term, _, match_index]:
+                acknowledgement = LogAcknowledgement(receiver, group, term, match_index)
+                self._record.log_acknowledgements.append(acknowledgement)
+                return acknowledgement
+        return None
+
+    def _record_entry(self, group: int, term: int, index: int, command: bytes) -> None:
+        tag, *fields = msgspec.msgpack.decode(command)
+        if tag == ROUND_TAG:
+            self._record.log_entries.append(LogEntry(group, term, index, None))
+        elif tag in (SHARES_TAG, REVISION_TAG):
+            revision = fields[1] if tag == REVISION_TAG else 0
+            self._record.log_entries.append(LogEntry(group, term, index, (fields[0], revision)))

@@ -36,6 +36,45 @@ class Frame(msgspec.Struct):
         return self.fields[key]
 
 
+class LogEntry(msgspec.Struct):
+    """A lease round, share or revision that a head sent to a follower."""
+
+    group: int
+    term: int
+    index: int
+    setpoints_id: tuple[int, int] | None  # sequence and revision; None for a lease round
+
+
+class LogAcknowledgement(msgspec.Struct):
+    """A follower has stored the log of the head on `node` up to `match_index`."""
+
+    node: int
+    group: int
+    term: int
+    match_index: int
+    delivered_s: float = float("inf")
+
+
+class TrueSample(msgspec.Struct):
+    """The simulator's true power in one physics step of a shard."""
+
+    shard: int
+    time_s: float
+    net_export_w: int
+    change_w: int | None  # None if the sample covers only the homes under the operator limit
+
+
+class RunSettings(msgspec.Struct):
+    preset: str
+    field_model: str
+    seed: int
+    is_short: bool
+
+    @property
+    def is_ideal(self) -> bool:
+        return self.field_model == "ideal"
+
+
 class Phase(msgspec.Struct):
     """A fault, which is fully in force from `started_s` to `ended_s`."""
 
@@ -51,10 +90,14 @@ class Phase(msgspec.Struct):
 class Record(msgspec.Struct):
     """`history` is the list of all reports, read after the last fault."""
 
+    settings: RunSettings
     grid_table: dict[str, Any]
     wall_clock_offset_s: float
     exchanges: list[Exchange] = []
     frames: list[Frame] = []
+    log_entries: list[LogEntry] = []
+    log_acknowledgements: list[LogAcknowledgement] = []
+    true_samples: list[TrueSample] = []
     phases: list[Phase] = []
     history: list[dict[str, Any]] = []
     crashed_processes: list[str] = []
@@ -80,6 +123,11 @@ class Record(msgspec.Struct):
             for exchange in self.exchanges
             if (exchange.method, exchange.path) == ("POST", "/v1/dispatches")
         ]
+
+    def get_answer_times(self) -> dict[int, float]:
+        """Return when a desk first received each report, by sequence."""
+        posts = [post for post in reversed(self.list_posts()) if post.status == 200]
+        return {post.response["sequence"]: post.finished_s for post in posts}
 
     def get_gateway_outage(self) -> Phase:
         """Return the phase in which one gateway is cut from every node."""

@@ -5,11 +5,16 @@ from collections import defaultdict
 import numpy as np
 
 from checks.promises.estimate_checks import group_readings
-from checks.promises.promise import CLOCK_DRIFT, ROUNDING_MW, Results
+from checks.promises.live_envelopes import DIRECTIONS, iterate_shards
+from checks.promises.promise import (
+    CLOCK_DRIFT,
+    INTERVAL_S,
+    LAPSED,
+    ROUNDING_MW,
+    Results,
+    compute_tolerance_mw,
+)
 from checks.promises.record import Frame, Record, get_token_key
-
-TRACKING_FRACTION = 0.02
-TRACKING_MW_PER_HOME = 2e-6
 
 
 def check_report_arithmetic(record: Record) -> Results:
@@ -56,11 +61,7 @@ def check_shortfall_is_explicit(record: Record) -> Results:
     """P4: the setpoints in force, older ones included, plus the fallback are in its range."""
     acknowledgements, expiries_s = record.group_frames("Acknowledgement"), _get_expiries_s(record)
     home_count = record.count_elements("status")
-    answered_s = {
-        post.response["sequence"]: post.finished_s
-        for post in reversed(record.list_posts())
-        if post.status == 200
-    }
+    answered_s = record.get_answer_times()
     for report in record.history:
         sequence = report["sequence"]
         issued_s = record.get_issue_time_s(report)
@@ -71,7 +72,7 @@ def check_shortfall_is_explicit(record: Record) -> Results:
             for frames in acknowledgements.values()
         )
         lowest_mw, highest_mw = report["expected_range_mw"]
-        tolerance_mw = max(TRACKING_FRACTION * abs(in_force_mw), TRACKING_MW_PER_HOME * home_count)
+        tolerance_mw = compute_tolerance_mw(in_force_mw, home_count)
         yield (
             lowest_mw - tolerance_mw <= in_force_mw <= highest_mw + tolerance_mw,
             (
@@ -111,6 +112,35 @@ def check_setpoints_fit_target(record: Record) -> Results:
                 total_w / 1e6 <= abs(target_mw) + opposing_mw + ROUNDING_MW,
                 f"dispatch {report['sequence']}: {total_w} W of setpoints for {target_mw} MW",
             )
+
+
+def check_fallback_has_lapses(record: Record) -> Results:
+    """P4: `fallback_mw` is at most the former limits of the homes without a live lease."""
+    ends_s = [
+        record.get_issue_time_s(report) + report["latency_ms"] / 1e3 + INTERVAL_S
+        for report in record.history
+    ]
+    bounds_w = np.zeros((len(ends_s), 2))
+    for shard in iterate_shards(record):
+        limits_w = [
+            np.maximum.reduce([frame[f"{name}_limit_w"] for frame in shard.rounds]).clip(0)
+            for name in DIRECTIONS
+        ]
+        for report, end_s, bound_w in zip(record.history, ends_s, bounds_w, strict=True):
+            # A head learns that a lapse has ended only from the next telemetry.
+            known_s = record.get_issue_time_s(report) - INTERVAL_S
+            is_lapsed = ~shard.find_leased_homes(known_s, known_s)
+            is_lapsed |= ~shard.find_leased_homes(end_s - INTERVAL_S, end_s)
+            for frame in shard.telemetry:
+                if known_s - INTERVAL_S < frame.sent_s < end_s:
+                    is_lapsed |= frame["status"] == LAPSED
+            bound_w += [row_w[is_lapsed].sum() for row_w in limits_w]
+    for report, (export_w, import_w) in zip(record.history, bounds_w, strict=True):
+        fallback_w = round(1e6 * report["fallback_mw"])
+        yield (
+            -export_w <= fallback_w <= import_w,
+            f"report {report['sequence']}: {fallback_w} W, not -{export_w} to {import_w} W",
+        )
 
 
 def check_zero_targets(record: Record) -> Results:

@@ -5,12 +5,41 @@ from functools import partial
 from multiprocessing import get_context
 from pathlib import Path
 
+from checks.promises import (
+    envelope_checks,
+    estimate_checks,
+    report_checks,
+    service_checks,
+    true_power_checks,
+)
 from checks.promises.mutations import MUTATIONS
 from checks.promises.promise import Check
-from checks.promises.record import decode_record
+from checks.promises.record import RunSettings, decode_record
 
 WORKER_COUNT = 4
 MAX_PRINTED_VIOLATIONS = 8
+
+# These take setpoints and acknowledgements for power, which holds only for ideal devices.
+IDEAL_FIELD_CHECKS = {
+    report_checks.check_shortfall_is_explicit,
+    report_checks.check_setpoints_fit_target,
+    report_checks.check_zero_targets,
+}
+REALISTIC_FIELD_CHECKS = {true_power_checks.check_reports_match_true_power}
+# A short run has no gateway outage, and ends before a derate is due.
+FULL_RUN_CHECKS = {
+    envelope_checks.check_feeder_ratings,
+    estimate_checks.check_baseline_estimate,
+    service_checks.check_heads_are_stable,
+    service_checks.check_dead_gateway_delay,
+}
+
+
+def select_checks(settings: RunSettings) -> list[Check]:
+    excluded = REALISTIC_FIELD_CHECKS if settings.is_ideal else IDEAL_FIELD_CHECKS
+    if settings.is_short:
+        excluded = excluded | FULL_RUN_CHECKS
+    return [check for check in MUTATIONS if check not in excluded]
 
 
 def run_check(record_file: Path, check: Check) -> tuple[bool, str]:
@@ -28,7 +57,8 @@ def run_check(record_file: Path, check: Check) -> tuple[bool, str]:
 
 
 def check_record(record_file: Path) -> bool:
+    checks = select_checks(decode_record(record_file.read_bytes()).settings)
     with ProcessPoolExecutor(WORKER_COUNT, get_context("spawn")) as pool:
-        outcomes = list(pool.map(partial(run_check, record_file), MUTATIONS))
+        outcomes = list(pool.map(partial(run_check, record_file), checks))
     print(*(summary for _, summary in outcomes), sep="\n")
     return all(has_passed for has_passed, _ in outcomes)

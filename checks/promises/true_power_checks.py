@@ -1,0 +1,50 @@
+"""P4: reports against the simulator's true power at the end of their interval."""
+
+from bisect import bisect_right
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import groupby, pairwise
+
+from checks.promises.promise import INTERVAL_S, Results, compute_tolerance_mw
+from checks.promises.record import Record
+
+# The documented thresholds above which inaccurate reports are false.
+MAX_CONSECUTIVE_COUNT = 7
+MAX_INACCURATE_FRACTION = 0.05
+
+
+def check_reports_match_true_power(record: Record) -> Results:
+    """P4: true power is not persistently outside `expected_range_mw`."""
+    home_count, results = record.count_elements("status"), []
+    for report, true_mw in iterate_true_changes(record):
+        lowest_mw, highest_mw = report["expected_range_mw"]
+        tolerance_mw = compute_tolerance_mw(report["target_mw"], home_count)
+        is_accurate = lowest_mw - tolerance_mw <= true_mw <= highest_mw + tolerance_mw
+        results.append((is_accurate, report["sequence"]))
+    for is_accurate, group in groupby(results, key=lambda result: result[0]):
+        sequences = [sequence for _, sequence in group]
+        yield is_accurate or len(sequences) <= MAX_CONSECUTIVE_COUNT, f"consecutive: {sequences}"
+    sequences = [sequence for is_accurate, sequence in results if not is_accurate]
+    yield (
+        len(sequences) <= MAX_INACCURATE_FRACTION * len(results) + MAX_CONSECUTIVE_COUNT,
+        f"{len(sequences)} of {len(results)} reports are inaccurate: {sequences}",
+    )
+
+
+def iterate_true_changes(record: Record) -> Iterator[tuple[dict, float]]:
+    """Yield each timely report whose target lasted an interval, and the true change at its end."""
+    steps_by_shard = defaultdict(list)
+    for sample in record.true_samples:
+        if sample.change_w is not None:
+            steps_by_shard[sample.shard].append(sample)
+    answer_times = record.get_answer_times()
+    for report, next_report in pairwise(record.history):
+        issued_s, replaced_s = map(record.get_issue_time_s, (report, next_report))
+        end_s = min(issued_s + INTERVAL_S, replaced_s)
+        samples = [
+            steps[bisect_right(steps, end_s, key=lambda step: step.time_s) - 1]
+            for steps in steps_by_shard.values()
+        ]
+        earliest_s = max(answer_times.get(report["sequence"], end_s), issued_s + 0.75 * INTERVAL_S)
+        if all(earliest_s < sample.time_s <= end_s for sample in samples):
+            yield report, sum(sample.change_w for sample in samples) / 1e6
