@@ -164,8 +164,8 @@ def test_fallback_follows_a_cloud_that_arrives_after_the_lapse(event):
     assert measure_change_mw(cluster) == pytest.approx(0, abs=0.1 * -before.fallback_mw)
 
 
-def test_cells_hold_homes_whose_return_the_plan_did_not_know_of():
-    cluster = start_cluster([CutCells(at_s=0, duration_s=20, cells=3)])
+def post_target_after_unreported_return(cell_count):
+    cluster = start_cluster([CutCells(at_s=0, duration_s=20, cells=cell_count)])
     cluster.run_for(20)
     cluster.network.drop_rules.append(
         lambda packet: (
@@ -175,6 +175,17 @@ def test_cells_hold_homes_whose_return_the_plan_did_not_know_of():
     cluster.run_for(2.9)
     report = cluster.post_target(-2.0)
     cluster.run_for(0.1)
+    return cluster, report
+
+
+def test_report_covers_the_revision_for_homes_that_returned_in_every_shard():
+    cluster, report = post_target_after_unreported_return(cell_count=7)
+    check_range(report, measure_change_mw(cluster))
+    assert report.expected_mw == pytest.approx(measure_change_mw(cluster), rel=0.1)
+
+
+def test_cells_hold_homes_whose_return_the_plan_did_not_know_of():
+    cluster, report = post_target_after_unreported_return(cell_count=3)
     assert report.unconfirmed_mw < report.fallback_mw - 0.1
     assert measure_change_mw(cluster) == pytest.approx(-2.0, abs=0.03)
 

@@ -143,9 +143,9 @@ class DispatchLoop:
             is_metered = self._tracker.find_metered_cells()
             active.sent = active.sent._replace(is_closed_loop=True, is_metered=is_metered)
         self._tally_answers(active, gateway, frame.confirmed_w, is_slow or not frame.is_final)
-        self._send_outcome(active)
         if not active.awaited_gateways and self._offering.estimator.share_correction_w.any():
-            self._revise_setpoints(active)
+            self._revise_setpoints(active)  # first, because a final outcome can close the report
+        self._send_outcome(active)
 
     def is_reading_due(self, sequence: int) -> bool:
         """An early reading would end the collection before the other gateways' readings arrive."""
@@ -383,7 +383,7 @@ class DispatchLoop:
             has_failed[gateway.cells] &= active.tallies[gateway.id].has_failed
         power_w[:, ACCEPTED] = active.shares.share_w
         if active.returned_w is not None:
-            replace_fallback(power_w, active.returned_w)
+            replace_fallback(power_w, active.returned_w, active.shares.terms.is_absolute)
         if active.sent.is_closed_loop:
             end_s = active.started_s + self._context.timing.dispatch_interval_s
             self._tracker.apply_prediction(power_w, has_failed, end_s)

@@ -10,7 +10,7 @@ from cellvpp.control.cell.offering import CellOffering
 from cellvpp.market.devices import DeviceTable
 from cellvpp.market.offers import DOWN, UP, sum_spans
 from cellvpp.market.setpoints import compute_remainder_w
-from cellvpp.protocol.forecast import FALLBACK, HIGH, LOW
+from cellvpp.protocol.forecast import EXPECTED, FALLBACK, HIGH, LOW
 from cellvpp.protocol.gateway_frames import NO_ANSWER
 from cellvpp.protocol.messages import DELIVERED, ESTIMATE
 from cellvpp.vectorisation import get_span
@@ -65,8 +65,12 @@ def find_cells_above_ceilings(
     return is_above
 
 
-def replace_fallback(power_w: Int64Array, returned_w: Int64Array) -> None:
-    """Move `returned_w` from the outcome's fallback to setpoints that no home has confirmed."""
+def replace_fallback(power_w: Int64Array, returned_w: Int64Array, is_absolute: bool) -> None:
+    """Move `returned_w` from the outcome's fallback to setpoints that no home has confirmed.
+
+    The part beyond that fallback is for homes that returned before the outcome, so it adds power.
+    For an absolute target it may instead undo a change of the baseline, and only widens the range.
+    """
     estimate_w = power_w[:, ESTIMATE]
     fallback_w = estimate_w[:, FALLBACK]
     moved_w = returned_w.clip(np.minimum(fallback_w, 0), np.maximum(fallback_w, 0))
@@ -74,6 +78,12 @@ def replace_fallback(power_w: Int64Array, returned_w: Int64Array) -> None:
     power_w[:, DELIVERED] += moved_w
     estimate_w[:, LOW] -= np.maximum(moved_w, 0)
     estimate_w[:, HIGH] -= np.minimum(moved_w, 0)
+    added_w = returned_w - moved_w
+    estimate_w[:, LOW] += np.minimum(added_w, 0)
+    estimate_w[:, HIGH] += np.maximum(added_w, 0)
+    if not is_absolute:
+        power_w[:, DELIVERED] += added_w
+        estimate_w[:, EXPECTED] += added_w
 
 
 def compute_clipped_w(
