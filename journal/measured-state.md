@@ -23,7 +23,7 @@ curtail 15% of solar there.
 
 - **The lower limit binds export.** We expected only the upper one to. If one phase lapses while two export, and
   a shower starts on it, that phase falls below 0.94 pu, and no exporting home can see that. Covering both at once
-  leaves credit almost nothing (row 3). The guarantee therefore covers either one, and says so.
+  leaves credit almost nothing (row 3). We first covered either one, and [later both](lost-credit.md).
 - **The step is 12 kW** because single homes of the one-minute profiles step by 10.6 kW by day and 11.8 kW at
   most. A planning diversity of 7.2 kW is too small for them.
 - **Reactive power is not in the product.** Through the neutral's resistance, a var lowers another phase, and it too
