@@ -9,7 +9,7 @@ import numpy as np
 from cellvpp.arrays import Int64Array
 from cellvpp.control.formatting import convert_to_mega
 from cellvpp.control.host.context import HeadContext
-from cellvpp.market.offers import LAPSE_CHANGE_W, LEASED_HOME_COUNT
+from cellvpp.market.offers import BASELINE_W, FALLBACK_W, LAPSE_CHANGE_W, UNKNOWN_HOME_COUNT
 from cellvpp.protocol.entries import Metered
 from cellvpp.protocol.messages import (
     METERED_CHANGE,
@@ -63,9 +63,10 @@ def sum_readings(
     sums = np.concatenate([reading.power_w for reading in readings]).sum(axis=0).tolist()
     change_w, metered_count = sums[METERED_CHANGE], sums[METERED_HOME_COUNT]
     unmetered_count, net_export_mw = home_count - metered_count, math.nan
-    if unmetered_count <= MAX_UNMETERED_FRACTION * home_count:
-        lapse_change_w = int(totals[LAPSE_CHANGE_W]) / max(int(totals[LEASED_HOME_COUNT]), 1)
-        home_w = (sums[METERED_NET_EXPORT] - change_w) / metered_count + lapse_change_w
+    known_count = home_count - int(totals[UNKNOWN_HOME_COUNT])
+    if unmetered_count <= min(MAX_UNMETERED_FRACTION * home_count, known_count):
+        # From the offers alone, because the meters follow a new envelope only as devices settle.
+        home_w = int(totals[[BASELINE_W, LAPSE_CHANGE_W, FALLBACK_W]].sum()) / max(known_count, 1)
         net_export_mw = convert_to_mega(sums[METERED_NET_EXPORT] + round(unmetered_count * home_w))
     home_fraction = round(metered_count / home_count, 6)
     return Metered(sequence, convert_to_mega(change_w), net_export_mw, home_fraction)
