@@ -49,6 +49,9 @@ def check_homes_obey_expiry(record: Record) -> Results:
                     each for each in setpoints[shard.id] if each["lease_id"] == frame["lease_id"]
                 ]
             asked_s = max(each.delivered_s for each in requests if each.delivered_s < frame.sent_s)
+            if not record.settings.is_ideal and "reading_age_ms" in frame.fields:
+                # Over a slow link, a home's newest answer can be to an earlier poll.
+                asked_s = np.minimum(asked_s, frame.sent_s - frame["reading_age_ms"] / 1e3)
             count = (is_acting & ~shard.find_leased_homes(frame.sent_s, asked_s)).sum()
             yield count == 0, f"{count} homes of shard {shard.id} at {frame.sent_s:.2f} s"
 

@@ -2,6 +2,7 @@
 
 from bisect import bisect_right
 from collections.abc import Iterator
+from functools import cached_property
 from itertools import accumulate
 
 import numpy as np
@@ -13,6 +14,8 @@ from checks.promises.promise import CLOCK_DRIFT, OFFLINE, SETTLE_S
 from checks.promises.record import UNKNOWN, Frame, Record, get_token_key
 
 DIRECTIONS = ("export", "import")
+
+HomeTimes = float | np.ndarray  # one time for all homes, or one for each
 
 
 class ShardEnvelopes:
@@ -27,7 +30,6 @@ class ShardEnvelopes:
         new_polls_s = [poll.sent_s for poll in polls if poll["model_version"] > first_version]
         self.activated_s = min(new_polls_s, default=np.inf)
         self._settled_ids = list(accumulate(map(_get_settled_ids, self.telemetry), np.maximum))
-        self.default_history = list(self._iterate_default_changes())
         self._settle_s = SETTLE_S[record.settings.field_model]
         self._home_counts = np.diff(grid.lv.connection_start)
         token_times = record.get_token_times()
@@ -35,6 +37,10 @@ class ShardEnvelopes:
             token_times[get_token_key(frame)] + frame["duration_s"] / np.float64(1 - CLOCK_DRIFT)
             for frame in self.rounds
         ]
+
+    @cached_property
+    def default_history(self) -> list[tuple[float, np.ndarray]]:
+        return list(self._iterate_default_changes())
 
     def compute_live_limits(self, start_s: float, end_s: float) -> np.ndarray:
         """Return the (2, homes) limits that are live throughout `start_s` to `end_s`."""
@@ -50,7 +56,7 @@ class ShardEnvelopes:
                 np.maximum(row, frame[f"{name}_limit_w"] * is_live, out=row)
         return limits_w
 
-    def find_leased_homes(self, delivered_by_s: float, unexpired_at_s: float) -> np.ndarray:
+    def find_leased_homes(self, delivered_by_s: float, unexpired_at_s: HomeTimes) -> np.ndarray:
         is_leased = np.zeros(self.grid.home_count, bool)
         for frame, is_unexpired in self._iterate_unexpired(delivered_by_s, unexpired_at_s):
             is_leased |= is_unexpired & (frame.delivered_s <= delivered_by_s)
@@ -91,11 +97,12 @@ class ShardEnvelopes:
                 yield frame.sent_s, held_w
 
     def _iterate_unexpired(
-        self, sent_by_s: float, unexpired_at_s: float
+        self, sent_by_s: float, unexpired_at_s: HomeTimes
     ) -> Iterator[tuple[Frame, np.ndarray]]:
+        earliest_s = np.min(unexpired_at_s)
         for frame, expiries_s in zip(self.rounds, self._cell_expiries_s, strict=True):
-            if frame.sent_s <= sent_by_s and expiries_s.max() > unexpired_at_s:
-                is_unexpired = np.repeat(expiries_s > unexpired_at_s, self._home_counts)
+            if frame.sent_s <= sent_by_s and expiries_s.max() > earliest_s:
+                is_unexpired = np.repeat(expiries_s, self._home_counts) > unexpired_at_s
                 yield frame, is_unexpired & (frame["export_limit_w"] >= 0)
 
 

@@ -22,7 +22,7 @@ Message = Frame | LogAcknowledgement
 
 STREAM_BUFFER_BYTES = 1 << 22
 ROUND_TAG, SHARES_TAG, REVISION_TAG = 1, 2, 14  # of log entries
-UNUSED_TELEMETRY_FIELDS = """voltage_mpu preferred_w minimum_w maximum_w reading_age_ms measured_w
+UNUSED_TELEMETRY_FIELDS = """voltage_mpu preferred_w minimum_w maximum_w measured_w
     battery_energy_wh net_export_w net_export_var capabilities"""
 
 

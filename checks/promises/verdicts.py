@@ -19,8 +19,9 @@ from checks.promises.record import RunSettings, decode_record
 WORKER_COUNT = 4
 MAX_PRINTED_VIOLATIONS = 8
 
-# These take setpoints and acknowledgements for power, which holds only for ideal devices.
+# These assume devices that answer at once and follow their setpoints exactly.
 IDEAL_FIELD_CHECKS = {
+    service_checks.check_dead_gateway_delay,
     report_checks.check_shortfall_is_explicit,
     report_checks.check_setpoints_fit_target,
     report_checks.check_zero_targets,
