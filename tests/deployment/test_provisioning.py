@@ -53,6 +53,14 @@ def test_heads_start_in_the_sites_of_their_gateways_and_of_the_desk(tmp_path):
     assert (dispatcher_site, set(shard_sites)) == ("south", {"west"})
 
 
+@pytest.mark.parametrize(("sites", "expected_s"), [("aaa", 0.25), ("abc", 1.0)])
+def test_peer_timeout_outlasts_tcp_retransmissions_only_between_sites(tmp_path, sites, expected_s):
+    hosts = [host | {"site": site} for host, site in zip(NODE_HOSTS, sites, strict=True)]
+    assert run_init(tmp_path, [*hosts, HOSTS[-1]]) == 0
+    timing = ClusterDirectory(tmp_path / "operator").load_config().consensus_timing
+    assert timing.missed_heartbeat_limit * timing.heartbeat_s == pytest.approx(expected_s)
+
+
 def test_imported_network_is_private_on_every_host(tmp_path):
     scenario = write_scenario(tmp_path, grid={"network": str(copy_example(tmp_path))})
     assert run_init(tmp_path, HOSTS, scenario) == 0

@@ -12,6 +12,7 @@ from typing import Annotated, Final
 import msgspec
 from msgspec.structs import replace
 
+from cellvpp.consensus.timing import ConsensusTiming
 from cellvpp.control.cluster.placement import place_groups
 from cellvpp.deployment.cluster_file import (
     ClusterConfig,
@@ -34,6 +35,8 @@ from cellvpp.runtime.transport.sockets import Port
 
 DEFAULT_PORT: Final = 7400
 DEFAULT_API_PORT: Final = 8400
+# Between sites, one TCP retransmission outlasts the default 0.25 s. See journal/lossy-sites.md.
+_MULTI_SITE_TIMING: Final = ConsensusTiming(missed_heartbeat_limit=20)
 
 Name = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,62}\Z")]
 Address = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9:][A-Za-z0-9.:-]{0,252}\Z")]
@@ -129,6 +132,7 @@ def create_cluster_config(
         replicas=spec.replicas,
         placement=tuple(placement[group] for group in sorted(placement)),
         head_sites=head_sites,
+        consensus_timing=_MULTI_SITE_TIMING if head_sites else ConsensusTiming(),
         nodes=nodes,
         gateways=gateways,
     )
