@@ -11,13 +11,13 @@ from typing import get_args
 
 import msgspec
 
-from benchmarks.reference.ac_corners import get_limits_w, measure_excess
-from benchmarks.reference.ac_optimum import find_widest_box_w
-from benchmarks.reference.ac_solvers import open_solver
-from benchmarks.workloads.public_networks import DEFAULT_NAMES, SOURCE_VOLTAGES_PU, export_network
 from cellvpp.envelopes.planning import Policy
 from cellvpp.envelopes.study import DEFAULT_PLANNING, study_network
 from cellvpp.errors import InputError
+from checks.reference.ac_corners import get_limits_w, measure_excess
+from checks.reference.ac_optimum import find_widest_box_w
+from checks.reference.ac_solvers import open_solver
+from checks.workloads.public_networks import DEFAULT_NAMES, SOURCE_VOLTAGES_PU, export_network
 
 HEADER = """\
 | network | policy | thermal | export kW | import kW | min pu | max pu | max loading | of LP |

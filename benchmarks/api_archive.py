@@ -10,7 +10,7 @@ from benchmarks.timing.percentiles import print_percentiles
 from cellvpp.control.dispatcher.report_archive import RETAINED_REPORT_COUNT, ReportArchive
 from cellvpp.protocol.requests import ListReports
 from cellvpp.protocol.views import ShortfallByCause
-from tests.api.support import START_TIME, create_report
+from checks.harness.api import START_TIME, create_report
 
 
 def create_random_report(sequence, rng):

@@ -16,12 +16,12 @@ import msgspec
 import numpy as np
 import psutil
 
-from benchmarks.reference.released_capacity import compute_released_shares
 from benchmarks.workloads import cluster_cases
 from cellvpp.audit.records import FeederSample
 from cellvpp.grid.source import open_grid
 from cellvpp.simulator.live.collection import collect_records
 from cellvpp.simulator.scenario import load_scenario
+from checks.reference.released_capacity import compute_released_shares
 
 SUMMARY_KEYS = (
     *("node_count", "dispatch_count", "on_target_count", "missed_deadline_count"),

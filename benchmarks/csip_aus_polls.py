@@ -24,7 +24,7 @@ from cellvpp.gateways.csip_aus.server import HttpServer, create_tls_context
 from cellvpp.gateways.csip_aus.trial import issue_client_certificate
 from cellvpp.runtime.process.tuning import tune_interpreter
 from cellvpp.runtime.transport.sockets import LOOPBACK_ADDRESS
-from tests.gateways.csip_aus.support import Gateway, encode_readings, encode_response
+from checks.harness.csip_aus import Gateway, encode_readings, encode_response
 
 HOME_COUNT: Final = 90_000
 PROCESS_COUNT: Final = 3

@@ -18,15 +18,15 @@ from tempfile import TemporaryDirectory
 import msgspec
 import numpy as np
 
-from benchmarks.reference.ac_solvers import open_solver
-from benchmarks.reference.perfect_information import DenseNetwork
-from benchmarks.workloads.public_networks import DATA_DIRECTORY, FEEDER_PATHS, OPENDSS_PATHS
-from benchmarks.workloads.quality_runs import run_live
 from cellvpp.audit.records import CellSummary, TraceStep
 from cellvpp.audit.run import audit_run
 from cellvpp.model.build.network_import import import_cluster_grid
 from cellvpp.simulator.scenario import load_scenario
 from cellvpp.simulator.virtual.run import run_virtual
+from checks.reference.ac_solvers import open_solver
+from checks.reference.perfect_information import DenseNetwork
+from checks.workloads.public_networks import DATA_DIRECTORY, FEEDER_PATHS, OPENDSS_PATHS
+from checks.workloads.quality_runs import run_live
 
 PATHS = OPENDSS_PATHS | FEEDER_PATHS
 STEPS_PER_MINUTE = 120

@@ -6,14 +6,14 @@ from typing import get_args
 
 import numpy as np
 
-from benchmarks.reference.central_lp import solve_central_lp
-from benchmarks.workloads.envelope_demand import CASES, draw_demand
 from cellvpp.arrays import EXPORT
 from cellvpp.envelopes.models import allocate_hierarchy
 from cellvpp.envelopes.planning import Planning, Policy
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.build.assembly import build_models
+from checks.reference.central_lp import solve_central_lp
+from checks.workloads.envelope_demand import CASES, draw_demand
 
 FIXED_LIMIT_W = 1500
 

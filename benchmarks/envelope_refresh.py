@@ -11,9 +11,6 @@ import time
 import highspy
 import numpy as np
 
-from benchmarks.reference.balanced_ac import BalancedAcModel
-from benchmarks.reference.central_lp import TreeProgram
-from benchmarks.workloads.envelope_demand import CASES, draw_demand
 from cellvpp.arrays import EXPORT, IMPORT
 from cellvpp.envelopes.allocation.curves import POINT_FRACTIONS
 from cellvpp.envelopes.models import CURVE_SIZE, allocate_hierarchy
@@ -23,6 +20,9 @@ from cellvpp.grid.model import FIXED_LOAD_W
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.build.assembly import build_models
+from checks.reference.balanced_ac import BalancedAcModel
+from checks.reference.central_lp import TreeProgram
+from checks.workloads.envelope_demand import CASES, draw_demand
 
 SAMPLE_COUNT = 100
 BISECTION_STEP_COUNT = 7  # to 1% of the largest request

@@ -22,7 +22,7 @@ from cellvpp.grid.spec import PRESETS
 from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.protocol.gateway_frames import ChangeNotice, Telemetry
 from cellvpp.runtime.transport.framing import KEEPALIVE_FRAME, encode_frames
-from tests.runtime.live_cluster import LiveCluster
+from checks.harness.live_cluster import LiveCluster
 
 NODE_COUNT = 3
 DURATION_S = 15

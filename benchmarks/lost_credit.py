@@ -21,12 +21,12 @@ import msgspec
 import numpy as np
 
 from benchmarks.curtailment import PATHS, create_scenario_table
-from benchmarks.reference.perfect_information import DenseNetwork
-from benchmarks.workloads.public_networks import FEEDER_PATHS
 from cellvpp.audit.records import TraceStep
 from cellvpp.model.build.network_import import import_cluster_grid
 from cellvpp.simulator.scenario import load_scenario
 from cellvpp.simulator.virtual.run import run_virtual
+from checks.reference.perfect_information import DenseNetwork
+from checks.workloads.public_networks import FEEDER_PATHS
 
 PERIOD_S, LIMIT_DURATION_S, STEP_S = 60, 20, 0.5
 TOLERANCE_PU = 0.0005

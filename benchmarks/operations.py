@@ -16,7 +16,7 @@ import numpy as np
 
 from cellvpp.deployment.provisioning import get_host_directory
 from cellvpp.grid.spec import PRESETS
-from tests.runtime.live_cluster import LiveCluster
+from checks.harness.live_cluster import LiveCluster
 
 INTERVAL_S = 1.0
 TARGET_W_PER_HOME = -200

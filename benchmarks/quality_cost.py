@@ -11,14 +11,14 @@ from unittest.mock import patch
 
 import numpy as np
 
-from benchmarks.quality_response import TrueState
-from benchmarks.workloads.quality_runs import create_scenario, require_no_violation
 from cellvpp.control.cell.planning.planner import EnvelopePlanner
 from cellvpp.control.host.context import HeadContext
 from cellvpp.envelopes.models import FeederModel
 from cellvpp.leases.ledger import Ledger, finish_round
 from cellvpp.protocol.entries import LeaseRound
 from cellvpp.simulator.virtual.disk import VirtualDisk
+from checks.envelopes.quality_response import TrueState
+from checks.workloads.quality_runs import create_scenario, require_no_violation
 
 WARM_UP_S = 40
 DURATION_S = 240

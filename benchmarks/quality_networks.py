@@ -15,9 +15,6 @@ from tempfile import TemporaryDirectory
 import numpy as np
 from msgspec.structs import replace
 
-from benchmarks.reference.ac_solvers import open_solver
-from benchmarks.workloads.public_networks import SIMBENCH_CODE, export_network
-from benchmarks.workloads.quality_runs import create_scenario, require_no_violation, run_live
 from cellvpp.audit.power_flow import Injections, PowerFlow
 from cellvpp.audit.records import FeederSample, IntervalSample
 from cellvpp.envelopes.safety.network import PHASE_SHARE, get_connection_buses
@@ -28,6 +25,9 @@ from cellvpp.model.build.network_import import import_network
 from cellvpp.model.build.preparation import prepare_grid
 from cellvpp.simulator.fleet.shard import derive_network_limits, derive_source_setpoint_pu
 from cellvpp.simulator.targets import DeskTable, Target
+from checks.reference.ac_solvers import open_solver
+from checks.workloads.public_networks import SIMBENCH_CODE, export_network
+from checks.workloads.quality_runs import create_scenario, require_no_violation, run_live
 
 # The simulated fleet runs fixed loads and generators at this share of their size.
 FIXED_SHARE = 0.5

@@ -17,8 +17,6 @@ from tempfile import TemporaryDirectory
 import msgspec
 import numpy as np
 
-from benchmarks.reference.perfect_information import DenseNetwork
-from benchmarks.workloads.quality_runs import run_live
 from cellvpp.audit.power_flow import Injections, PowerFlow
 from cellvpp.audit.records import TraceStep
 from cellvpp.audit.run import audit_run
@@ -26,7 +24,9 @@ from cellvpp.grid.selection import select_tree
 from cellvpp.simulator.scenario import load_scenario
 from cellvpp.simulator.virtual.run import run_virtual
 from checks.importers.agreement import SHUNT_SHARES, import_grid
+from checks.reference.perfect_information import DenseNetwork
 from checks.replay.circuit import Circuit
+from checks.workloads.quality_runs import run_live
 
 DURATION_S, SOURCE_STEP_AT_S = 80, 28
 TAP_SETTLING_S = 30  # a delay of 15 s, then up to 7 steps of 2 s

@@ -15,7 +15,7 @@ from cellvpp.consensus.log import ORIGIN, Entry
 from cellvpp.consensus.storage import EntriesRecord, TombstoneRecord, WriteBatch
 from cellvpp.control.cluster.placement import adapt_placement, place_groups
 from cellvpp.runtime.wal.store import LogStore
-from tests.consensus.cluster import create_node_info, create_shards, start_cluster
+from checks.harness.consensus import create_node_info, create_shards, start_cluster
 
 
 def measure_host_cpu_s(cluster, duration_s):

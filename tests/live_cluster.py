@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from tests.support import START_TIMEOUT_S, block_until
+from checks.harness.processes import START_TIMEOUT_S, block_until
 
 SMALL_GRID = {"homes": 3000, "cells": 15, "feeders": 3}
 

@@ -25,7 +25,7 @@ from cellvpp.api.admission import ApiLimits
 from cellvpp.api.client import Client
 from cellvpp.api.server import serve_api
 from cellvpp.runtime.credentials import ClientConfig
-from tests.api.support import TOKENS, create_report
+from checks.harness.api import TOKENS, create_report
 
 REPORT_JSON = msgspec.json.encode(create_report(1))
 BODY = b'{"request_id": "a", "export_change_mw": -800}'

@@ -13,14 +13,14 @@ from unittest.mock import patch
 import numpy as np
 import zstandard
 
-from benchmarks.quality_response import CLOUD
-from benchmarks.workloads.quality_runs import create_scenario, require_no_violation
 from cellvpp.control.cell import state as cell_state
 from cellvpp.control.cell.leasing import issuer
 from cellvpp.control.feeder import grant_loop
 from cellvpp.control.feeder import state as feeder_state
 from cellvpp.leases.image import apply_change, encode_change
 from cellvpp.simulator.virtual.run import run_virtual
+from checks.envelopes.quality_response import CLOUD
+from checks.workloads.quality_runs import create_scenario, require_no_violation
 
 DURATION_S = 400
 FAILOVER = {"kind": "kill_node", "node": "cell_head", "at_s": 100, "duration_s": 10}

@@ -11,11 +11,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from benchmarks.reference.perfect_information import DenseNetwork
-from benchmarks.workloads.public_networks import DATA_DIRECTORY, FEEDER_PATHS
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.build.network_import import import_cluster_grid
+from checks.reference.perfect_information import DenseNetwork
+from checks.workloads.public_networks import DATA_DIRECTORY, FEEDER_PATHS
 
 PLANNING = Planning(thermal_limits=False)
 RATIO = PLANNING.reactive_ratio

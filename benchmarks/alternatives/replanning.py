@@ -11,7 +11,6 @@ import numba
 import numpy as np
 
 from benchmarks.quality_cost import measure_cost
-from benchmarks.quality_response import CASES, measure_case
 from cellvpp.arrays import EXPORT, IMPORT
 from cellvpp.control.cell.planning import demand
 from cellvpp.control.cell.planning import planner as cell_planner
@@ -19,6 +18,7 @@ from cellvpp.control.cell.planning.planner import EnvelopePlanner
 from cellvpp.control.feeder import planner as feeder_planner
 from cellvpp.control.feeder.planner import GrantPlanner
 from cellvpp.leases.scaling import LimitScaler
+from checks.envelopes.quality_response import CASES, measure_case
 
 
 def wrap_method(owner, name, wrapper):

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from unittest import mock
 
 from cellvpp.control.cluster import placement
-from tests.consensus.cluster import Cluster, start_cluster
+from checks.harness.consensus import Cluster, start_cluster
 
 CLUSTER_SIZE = 12
 SEED_COUNT = 2

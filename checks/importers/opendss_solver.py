@@ -9,7 +9,7 @@ from contextlib import suppress
 import numpy as np
 import opendssdirect
 
-from benchmarks.reference.ac_solvers import MAX_LOW_VOLTAGE_V, DivergenceError, Solution
+from checks.reference.ac_solvers import MAX_LOW_VOLTAGE_V, DivergenceError, Solution
 
 DEVICE_CLASSES = ("PVSystem.", "Storage.", "Generator.")
 OTHER_CONTROL_CLASSES = ["capcontrol", "expcontrol", "fuse", "invcontrol", "recloser", "relay"]

@@ -6,7 +6,7 @@ import warnings
 import numpy as np
 import pandapower
 
-from benchmarks.reference.ac_solvers import DivergenceError, Solution
+from checks.reference.ac_solvers import DivergenceError, Solution
 
 SOLVER_OPTIONS = ("algorithm", "init", "max_iteration", "tolerance_mva", "run_control")
 CONSUMPTION_SIGNS = {

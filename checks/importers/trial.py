@@ -12,11 +12,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from benchmarks.reference.ac_corners import get_limits_w, measure_excess
-from benchmarks.reference.ac_solvers import DivergenceError
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.study import study_network
 from cellvpp.errors import InputError
+from checks.reference.ac_corners import get_limits_w, measure_excess
+from checks.reference.ac_solvers import DivergenceError
 
 STATE_COUNT = 4
 REQUEST_KW = 30  # enough for a constraint to bind

@@ -11,8 +11,8 @@ from cellvpp.api.errors import ApiError
 from cellvpp.deployment.certificates import create_authority, extract_certificate, issue_certificate
 from cellvpp.errors import InputError
 from cellvpp.protocol.requests import Refusal
-from tests.api.support import create_report, start_fake_cluster
-from tests.support import run_async
+from checks.harness.api import create_report, start_fake_cluster
+from checks.harness.processes import run_async
 
 
 @run_async

@@ -8,8 +8,8 @@ import pytest
 
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.history.store import HistoryStore
+from checks.harness.processes import block_until
 from tests.history.support import create_rows
-from tests.support import block_until
 
 START_S = (int(time.time()) // 300 - 100) * 300
 PERIOD = {

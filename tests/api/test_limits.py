@@ -7,8 +7,8 @@ from cellvpp.api.errors import ApiError
 from cellvpp.api.read_cache import ReadCache
 from cellvpp.api.read_throttle import ReadThrottle
 from cellvpp.protocol.requests import GetCapacity, GetHome
-from tests.api.support import TOKENS, start_fake_cluster
-from tests.support import run_async
+from checks.harness.api import TOKENS, start_fake_cluster
+from checks.harness.processes import run_async
 
 HEALTH_REQUEST = b"GET /healthz HTTP/1.1\r\nhost: a\r\n\r\n"
 DRAIN_REQUEST = (

@@ -9,8 +9,8 @@ from prometheus_client import Gauge
 
 from cellvpp.api.application import ENDPOINTS
 from cellvpp.protocol import requests
-from tests.api.support import TOKENS, start_fake_cluster
-from tests.support import run_async
+from checks.harness.api import TOKENS, start_fake_cluster
+from checks.harness.processes import run_async
 
 TARGET = {"request_id": "a", "export_change_mw": -800}
 

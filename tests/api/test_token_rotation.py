@@ -17,9 +17,9 @@ from cellvpp.deployment.endpoints import load_tls_contexts
 from cellvpp.deployment.provisioning import get_host_directory
 from cellvpp.protocol.requests import Refusal
 from cellvpp.runtime.credentials import ClientConfig
-from tests.api.support import TOKENS, start_fake_cluster
+from checks.harness.api import TOKENS, start_fake_cluster
+from checks.harness.processes import run_async, run_cli
 from tests.runtime.support import run_init
-from tests.support import run_async, run_cli
 
 OTHER_TOKENS = replace(TOKENS, operate="other-token")
 

@@ -4,10 +4,10 @@ import csv
 
 import pytest
 
+from checks.harness.processes import run_cli
 from checks.replay.__main__ import main
 from checks.replay.replay import Conditions, replay_trace
 from tests.live_cluster import write_scenario
-from tests.support import run_cli
 
 NETWORK = """
 new circuit.street basekv=11 pu=1 mvasc3=200 mvasc1=200

@@ -8,8 +8,8 @@ import msgspec
 import pytest
 
 from cellvpp.protocol.requests import Refusal
-from tests.api.support import start_fake_cluster
-from tests.support import run_async, run_cli
+from checks.harness.api import start_fake_cluster
+from checks.harness.processes import run_async, run_cli
 
 
 @contextlib.asynccontextmanager

@@ -1,7 +1,7 @@
 import re
 
+from checks.harness.processes import run_cli
 from tests.simulator.report.support import MARKUP, write_run
-from tests.support import run_cli
 
 
 def test_runs_appear_side_by_side(tmp_path, capsys):

@@ -10,9 +10,9 @@ from cellvpp.deployment.provisioning import get_host_directory
 from cellvpp.grid.spec import GridSpec
 from cellvpp.simulator.field_plan import create_field_plan, write_field_plan
 from cellvpp.simulator.scenario import load_scenario
+from checks.harness.live_cluster import LiveCluster
+from checks.harness.processes import run_cli
 from tests.live_cluster import SMALL_GRID, write_scenario
-from tests.runtime.live_cluster import LiveCluster
-from tests.support import run_cli
 
 
 def test_desk_and_audit_work_on_a_provisioned_cluster(tmp_path):

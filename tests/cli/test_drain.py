@@ -3,8 +3,8 @@ import asyncio
 import msgspec
 
 from cellvpp.protocol.requests import Refusal
-from tests.api.support import start_fake_cluster
-from tests.support import run_async, run_cli, wait_until
+from checks.harness.api import start_fake_cluster
+from checks.harness.processes import run_async, run_cli, wait_until
 
 
 @run_async

@@ -2,8 +2,8 @@ import csv
 
 import pytest
 
+from checks.harness.processes import run_cli
 from tests.grid.support import EXAMPLE_DIRECTORY, copy_example
-from tests.support import run_cli
 
 
 @pytest.fixture(autouse=True)

@@ -4,7 +4,7 @@ from pathlib import Path
 import pytest
 
 from cellvpp.deployment.cluster_directory import ClusterDirectory
-from tests.support import run_cli
+from checks.harness.processes import run_cli
 
 
 def run_init(directory, settings_text, *arguments):

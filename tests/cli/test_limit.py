@@ -5,7 +5,7 @@ import json
 
 import pytest
 
-from tests.support import block_until, run_cli
+from checks.harness.processes import block_until, run_cli
 
 TERMS = {"feeders": [0], "export_limit_mw": 0}
 

@@ -5,7 +5,7 @@ from importlib import metadata
 import pytest
 
 from cellvpp.cli.main import COMMAND_SUMMARIES
-from tests.support import run_cli
+from checks.harness.processes import run_cli
 
 
 @pytest.mark.parametrize("command", COMMAND_SUMMARIES)

@@ -1,7 +1,7 @@
 import shutil
 
+from checks.harness.processes import block_until, run_cli
 from tests.cli.test_up import call_api
-from tests.support import block_until, run_cli
 
 
 def test_exported_tables_are_edited_compared_held_and_applied(running_cluster, tmp_path, capsys):

@@ -11,8 +11,8 @@ import pytest
 
 from cellvpp.cli.simulate import Flaw
 from cellvpp.simulator.flaws import FLAWS
+from checks.harness.processes import run_cli
 from tests.live_cluster import SMALL_GRID, create_command, run_command, write_scenario
-from tests.support import run_cli
 
 TARGETS_MW = [-100, -0.8, 100, 0.2]
 EVENT = '[[events]]\nat_s = 1\nkind = "{}"\n{}'

@@ -6,8 +6,8 @@ import psutil
 
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.simulator.field_plan import read_field_plan
+from checks.harness.processes import block_until, has_exited, run_cli
 from tests.live_cluster import start_cluster
-from tests.support import block_until, has_exited, run_cli
 
 
 def call_api(cluster, path, body=None):

@@ -8,7 +8,7 @@ from cellvpp.consensus import checkpoints, progress, snapshots
 from cellvpp.errors import InputError
 from cellvpp.runtime.wal import store as log_store
 from cellvpp.simulator.virtual.disk import VirtualDisk
-from tests.consensus.cluster import start_cluster
+from checks.harness.consensus import start_cluster
 
 SHAPES = [(3, 3), (5, 5), (5, 3), (6, 5)]  # nodes and replicas
 FIRST_THREE_SITE_SEED = 100_000  # from here on, 9 nodes, all of which replicate the dispatcher

@@ -26,7 +26,7 @@ from cellvpp.consensus.membership import (
 from cellvpp.consensus.outbox import Outbox
 from cellvpp.consensus.replica import Replica
 from cellvpp.consensus.storage import RecoveredState, StoredGroup
-from tests.consensus.cluster import ViolationError
+from checks.harness.consensus import ViolationError
 
 
 class Bounds(NamedTuple):

@@ -4,7 +4,7 @@ import pytest
 
 from cellvpp.consensus import checkpoints, snapshots
 from cellvpp.runtime.wal import store as log_store
-from tests.consensus.cluster import start_cluster
+from checks.harness.consensus import start_cluster
 
 ENTRY_BYTES = 10_000
 
@@ -15,7 +15,7 @@ def cluster(monkeypatch):
     monkeypatch.setattr(checkpoints, "MIN_LOG_BYTES", 200_000)
     monkeypatch.setattr(snapshots, "CHUNK_BYTES", 40_000)
     monkeypatch.setattr(log_store, "SEGMENT_BYTES", 100_000)
-    machine = "tests.consensus.cluster.Machine"
+    machine = "checks.harness.consensus.Machine"
     monkeypatch.setattr(f"{machine}.create_snapshot", lambda _: [bytes(100_000)])
     return start_cluster()
 

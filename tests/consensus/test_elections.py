@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.consensus.cluster import start_cluster
+from checks.harness.consensus import start_cluster
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -3,7 +3,7 @@
 import pytest
 
 from cellvpp.consensus.group_commit import MAX_WRITE_DELAY_S, GroupCommit
-from tests.consensus.cluster import start_cluster
+from checks.harness.consensus import start_cluster
 
 CELL_GROUPS = (2, 4, 6)
 

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from cellvpp.consensus import reconfiguration
 from cellvpp.consensus.membership import Membership
-from tests.consensus.cluster import ViolationError
+from checks.harness.consensus import ViolationError
 from tests.consensus.model_check import Bounds, Model
 
 SEALING = Bounds(3, 2, 1, 1, down_nodes=(2,), max_log_length=3)

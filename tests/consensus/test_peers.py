@@ -1,6 +1,6 @@
 """Heartbeats between nodes that share no group."""
 
-from tests.consensus.cluster import start_cluster
+from checks.harness.consensus import start_cluster
 
 
 def test_idle_peers_get_few_heartbeats_but_the_hub_notices_their_loss_early():

@@ -5,7 +5,7 @@ import pytest
 from cellvpp.consensus.messages import Append
 from cellvpp.errors import ProtocolError, SafetyError
 from cellvpp.simulator.virtual.disk import VirtualDisk
-from tests.consensus.cluster import Cluster, start_cluster
+from checks.harness.consensus import Cluster, start_cluster
 
 
 @pytest.mark.parametrize(("node_count", "replica_count"), [(3, 3), (7, 5)])

@@ -7,7 +7,7 @@ from cellvpp.consensus.membership import Member, Membership
 from cellvpp.consensus.outbox import Outbox
 from cellvpp.consensus.reconfiguration import list_steps
 from cellvpp.simulator.virtual.disk import VirtualDisk
-from tests.consensus.cluster import ViolationError, start_cluster
+from checks.harness.consensus import ViolationError, start_cluster
 
 
 def lose_power_after_commit():
@@ -66,7 +66,7 @@ def test_trusting_the_disk_after_a_restart_is_detected(monkeypatch):
     def create_host(node_id, incarnation, *arguments):
         return ReplicaHost(node_id, 1, *arguments)
 
-    monkeypatch.setattr("tests.consensus.cluster.ReplicaHost", create_host)
+    monkeypatch.setattr("checks.harness.consensus.ReplicaHost", create_host)
     with pytest.raises(ViolationError, match="a commit was lost"):
         erase_follower_and_isolate_leader()
 

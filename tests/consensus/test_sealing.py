@@ -3,7 +3,7 @@
 import pytest
 
 from cellvpp.simulator.virtual.disk import VirtualDisk
-from tests.consensus.cluster import start_cluster
+from checks.harness.consensus import start_cluster
 
 
 def start_sealed_cluster(replica_count=3):

@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
-from benchmarks.quality import compare_limits, sample_feeders
-from benchmarks.quality_response import CASES, measure_cell_delays, trace_case
-from benchmarks.workloads.quality_runs import create_scenario
 from cellvpp.arrays import EXPORT
+from checks.envelopes.quality import compare_limits, sample_feeders
+from checks.envelopes.quality_response import CASES, measure_cell_delays, trace_case
+from checks.workloads.quality_runs import create_scenario
 
 
 @pytest.mark.parametrize(("policy", "minimum_share"), [("proportional", 0.92), ("max-total", 0.97)])

@@ -4,8 +4,8 @@ from msgspec.structs import replace
 
 from cellvpp.deployment.announced_nodes import AnnouncedNodes
 from cellvpp.deployment.cluster_directory import ClusterDirectory
+from checks.harness.processes import run_async, wait_until
 from tests.runtime.support import GATEWAY, run_init
-from tests.support import run_async, wait_until
 
 
 @run_async

@@ -10,7 +10,7 @@ from cellvpp.envelopes.planning import Planning
 from cellvpp.errors import InputError
 from cellvpp.grid.spec import GridSpec
 from cellvpp.runtime.transport.sockets import LOOPBACK_ADDRESS, bind_socket
-from tests.support import read_tree, run_cli
+from checks.harness.processes import read_tree, run_cli
 
 SPEC = ClusterSpec(GridSpec(homes=240, cells=12, feeders=6))
 

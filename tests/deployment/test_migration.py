@@ -15,8 +15,8 @@ from cellvpp.errors import InputError
 from cellvpp.runtime.transport.sockets import reserve_port
 from cellvpp.runtime.wal.file_system import LocalFileSystem
 from cellvpp.runtime.wal.store import LogStore
+from checks.harness.processes import read_tree, run_cli
 from tests.live_cluster import start_cluster
-from tests.support import read_tree, run_cli
 
 NAMES = ["preset-0.1.0", "network-0.1.0", "preset-0.2.0", "network-0.2.0"]
 

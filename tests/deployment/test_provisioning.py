@@ -10,10 +10,10 @@ from cellvpp.deployment.provisioning import get_host_directory
 from cellvpp.model.compiler import compile_next_version, export_grid
 from cellvpp.runtime.transport.handshake import NodeAddress, Peer
 from cellvpp.runtime.transport.sockets import LOOPBACK_ADDRESS, bind_socket
+from checks.harness.processes import read_tree, run_async, run_cli, wait_until
 from tests.grid.support import copy_example
 from tests.live_cluster import write_scenario
 from tests.runtime.support import Process, run_init, write_hosts
-from tests.support import read_tree, run_async, run_cli, wait_until
 
 NODE_HOSTS = [{"name": site, "site": site, "nodes": 2} for site in ("north", "south", "west")]
 HOSTS = [*NODE_HOSTS, {"name": "field", "nodes": 0, "fleets": 2}]

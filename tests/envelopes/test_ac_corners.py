@@ -5,9 +5,9 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from benchmarks.reference.ac_corners import compute_excess, subtract_load_only_excess
-from benchmarks.reference.ac_solvers import Solution
 from cellvpp.envelopes.planning import Planning
+from checks.reference.ac_corners import compute_excess, subtract_load_only_excess
+from checks.reference.ac_solvers import Solution
 
 
 @pytest.mark.parametrize(

@@ -1,8 +1,6 @@
 import numpy as np
 import pytest
 
-from benchmarks.reference.central_lp import solve_central_lp
-from benchmarks.workloads.envelope_demand import draw_demand
 from cellvpp.arrays import EXPORT, IMPORT
 from cellvpp.envelopes.models import CURVE_SIZE, Demand, allocate_hierarchy
 from cellvpp.envelopes.planning import Planning
@@ -10,6 +8,8 @@ from cellvpp.envelopes.safety.grants import BAND
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.build.assembly import build_models
+from checks.reference.central_lp import solve_central_lp
+from checks.workloads.envelope_demand import draw_demand
 from tests.envelopes.model_support import (
     build_preset,
     build_single_cell,

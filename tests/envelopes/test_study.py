@@ -2,17 +2,17 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from benchmarks.reference.ac_corners import find_extremes, get_limits_w, measure_excess
-from benchmarks.reference.ac_optimum import find_widest_box_w
-from benchmarks.reference.ac_solvers import open_solver
-from benchmarks.workloads.public_networks import (
+from cellvpp.envelopes.study import DEFAULT_PLANNING, study_network
+from cellvpp.errors import InputError
+from checks.reference.ac_corners import find_extremes, get_limits_w, measure_excess
+from checks.reference.ac_optimum import find_widest_box_w
+from checks.reference.ac_solvers import open_solver
+from checks.workloads.public_networks import (
     OPENDSS_PATHS,
     SIMBENCH_CODE,
     export_network,
     export_without_large_loads,
 )
-from cellvpp.envelopes.study import DEFAULT_PLANNING, study_network
-from cellvpp.errors import InputError
 from tests.grid.support import LIGHT_LOAD, copy_example
 
 # The default load can violate a limit by itself on every phase, so all capacity is withheld.

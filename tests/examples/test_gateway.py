@@ -11,9 +11,9 @@ import pytest
 from cellvpp.deployment.provisioning import get_host_directory
 from cellvpp.protocol.gateway_frames import LEASED, OFFLINE, ChangeNotice
 from cellvpp.runtime.transport.framing import encode_frames
+from checks.harness.live_cluster import LiveCluster
+from checks.harness.processes import block_until, run_async
 from examples import gateway
-from tests.runtime.live_cluster import LiveCluster
-from tests.support import block_until, run_async
 
 TARGET_MW = -0.01
 

@@ -6,8 +6,6 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from benchmarks.reference.ac_corners import CornerSearch
-from benchmarks.reference.ac_solvers import open_solver
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.importers.formats import read_network
 from cellvpp.grid.importers.network import ImportOptions
@@ -15,6 +13,8 @@ from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.build.network_import import import_network
 from cellvpp.study.sensitivities import compute_sensitivities
+from checks.reference.ac_corners import CornerSearch
+from checks.reference.ac_solvers import open_solver
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "network"
 LIGHT_LOAD = Planning(load_kw=1.0, load_diversity_kw=0.0, source_tolerance_pu=0.0)

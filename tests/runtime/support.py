@@ -11,7 +11,7 @@ from cellvpp.runtime.transport import transport
 from cellvpp.runtime.transport.endpoint import Endpoint
 from cellvpp.runtime.transport.handshake import Hello, NodeAddress, Peer
 from cellvpp.runtime.transport.sockets import LOOPBACK_ADDRESS, bind_socket
-from tests.support import TIMEOUT_S, run_cli
+from checks.harness.processes import TIMEOUT_S, run_cli
 
 SERVER, NODE, GATEWAY = Peer("node", 0), Peer("node", 1), Peer("gateway", 0)
 

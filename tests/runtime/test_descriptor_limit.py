@@ -9,9 +9,9 @@ import psutil
 from msgspec.structs import replace
 
 from cellvpp.api.client import Client
-from tests.api.support import start_fake_cluster
+from checks.harness.api import start_fake_cluster
+from checks.harness.processes import run_async, wait_until
 from tests.runtime.support import NODE, SERVER, create_client, create_server
-from tests.support import run_async, wait_until
 
 # A separate process, because the client sockets must not count against the lowered limit.
 HOLD_CONNECTIONS_SCRIPT = """

@@ -10,7 +10,7 @@ from cellvpp.errors import ProtocolError, SafetyError
 from cellvpp.runtime.clock import read_monotonic_s
 from cellvpp.runtime.driver import MAX_BACKGROUND_DELAY_S, STALL_THRESHOLD_S, Driver
 from cellvpp.runtime.wal.writer import LogWriter
-from tests.support import run_async, wait_until
+from checks.harness.processes import run_async, wait_until
 
 
 class TracingDriver(Driver):

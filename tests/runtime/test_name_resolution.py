@@ -10,8 +10,8 @@ from cellvpp.runtime.transport.endpoint import Endpoint
 from cellvpp.runtime.transport.handshake import NodeAddress
 from cellvpp.runtime.transport.listen_address import find_listen_address
 from cellvpp.runtime.transport.sockets import bind_socket, is_local_address
+from checks.harness.processes import run_async, run_cli, wait_until
 from tests.runtime.support import NODE, SERVER, Process, create_hello, run_init
-from tests.support import run_async, run_cli, wait_until
 
 HOST = "north.invalid"
 needs_ipv6 = pytest.mark.skipif(not is_local_address("::1"), reason="no IPv6 loopback")

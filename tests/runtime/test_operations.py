@@ -3,8 +3,8 @@
 import psutil
 import pytest
 
-from tests.runtime.live_cluster import LiveCluster
-from tests.support import block_until
+from checks.harness.live_cluster import LiveCluster
+from checks.harness.processes import block_until
 
 SCENARIO = {"grid": {"homes": 600, "cells": 6, "feeders": 3}}
 NODE_HOSTS = ["host-0", "host-1", "host-2"]

@@ -8,7 +8,7 @@ import pytest
 from cellvpp.errors import InputError
 from cellvpp.runtime.audit_clock import AuditClock
 from cellvpp.runtime.records import SYNC_INTERVAL_S, RecordReader, RecordWriter, list_record_names
-from tests.support import TIMEOUT_S
+from checks.harness.processes import TIMEOUT_S
 
 
 def read_values(reader):

@@ -7,8 +7,8 @@ import psutil
 import pytest
 
 from cellvpp.deployment.provisioning import get_host_directory
-from tests.runtime.live_cluster import LiveCluster
-from tests.support import block_until
+from checks.harness.live_cluster import LiveCluster
+from checks.harness.processes import block_until
 
 SCENARIO = {
     "grid": {"homes": 600, "cells": 6, "feeders": 3},

@@ -15,8 +15,8 @@ from cellvpp.deployment.certificates import read_expiry_s
 from cellvpp.deployment.provisioning import get_host_directory
 from cellvpp.protocol.messages import Reply
 from cellvpp.runtime.transport.framing import HEADER, MAX_FRAME_BYTES, encode_frames
-from tests.runtime.live_cluster import LiveCluster
-from tests.support import TIMEOUT_S, block_until, has_exited
+from checks.harness.live_cluster import LiveCluster
+from checks.harness.processes import TIMEOUT_S, block_until, has_exited
 
 SCENARIO = {"grid": {"homes": 600, "cells": 6, "feeders": 3}}
 FIRST_HOSTS = ["host-0", "host-1", "host-2"]

@@ -17,8 +17,8 @@ from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import run_virtual
+from checks.harness.processes import run_cli
 from tests.simulator.virtual.clusters import record_messages
-from tests.support import run_cli
 
 FAILOVER = (FieldLink(at_s=9, offline=0.5), KillNode(at_s=9, node="cell_head"))
 

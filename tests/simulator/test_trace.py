@@ -3,8 +3,8 @@ import json
 import numpy as np
 import pytest
 
+from checks.harness.processes import run_cli
 from tests.live_cluster import SMALL_GRID, write_scenario
-from tests.support import run_cli
 
 
 def test_trace_has_the_true_state_of_every_home_and_step_and_changes_no_result(tmp_path):

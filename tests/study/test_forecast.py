@@ -7,8 +7,8 @@ import pytest
 from cellvpp.audit.power_flow import Injections, PowerFlow
 from cellvpp.envelopes.study import DEFAULT_PLANNING, study_network
 from cellvpp.simulator.fleet.true_network import FIXED_SHARES
+from checks.harness.processes import run_cli
 from tests.grid.support import EXAMPLE_DIRECTORY
-from tests.support import run_cli
 
 
 @pytest.fixture(scope="module")

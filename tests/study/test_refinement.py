@@ -1,9 +1,9 @@
 import numpy as np
 
-from benchmarks.reference.balanced_ac import BalancedAcModel
 from cellvpp.arrays import EXPORT, IMPORT
 from cellvpp.study.joining import join_feeder
 from cellvpp.study.refinement import allocate_study
+from checks.reference.balanced_ac import BalancedAcModel
 from tests.envelopes.model_support import create_demand, create_planning
 from tests.grid.support import build_whole_grid
 

@@ -4,7 +4,7 @@ import pytest
 
 from cellvpp.errors import InputError
 from cellvpp.simulator.virtual.disk import VirtualDisk
-from tests.consensus.cluster import start_cluster
+from checks.harness.consensus import start_cluster
 
 
 def describe_nodes(cluster, node=0):

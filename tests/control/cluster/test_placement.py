@@ -6,7 +6,7 @@ import pytest
 from cellvpp.control.cluster.placement import adapt_placement, extend_dispatcher_group, place_groups
 from cellvpp.control.host.settings import NodeInfo
 from cellvpp.errors import InputError
-from tests.consensus.cluster import create_node_info, create_shards
+from checks.harness.consensus import create_node_info, create_shards
 
 RANDOM = Random(0)
 SHARDS = create_shards([RANDOM.randint(50_000, 80_000) for _ in range(48)])

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from cellvpp.control.dispatcher import report_archive
 from cellvpp.control.dispatcher.report_archive import SEQUENCES_PER_SEGMENT, ReportArchive
 from cellvpp.protocol.requests import ListReports
-from tests.api.support import START_TIME, create_report
+from checks.harness.api import START_TIME, create_report
 
 
 def create_archive(reports, **options):

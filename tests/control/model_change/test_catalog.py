@@ -13,7 +13,7 @@ from cellvpp.control.node import ControlNode
 from cellvpp.control.shard_model import load_shard_model
 from cellvpp.control.warm_up import create_node
 from cellvpp.errors import InputError, ProtocolError
-from tests.support import TIMEOUT_S, block_until
+from checks.harness.processes import TIMEOUT_S, block_until
 
 DISPATCHER_GROUP, FEEDER_GROUP, CELL_GROUP, UNKNOWN_GROUP = range(4)
 TICK_TIMES_S = itertools.count(0.0)

@@ -3,12 +3,12 @@
 import numpy as np
 import pytest
 
-from benchmarks.reference.balanced_ac import BalancedAcModel
-from benchmarks.reference.central_lp import JoinedTree
 from cellvpp.arrays import EXPORT, IMPORT
 from cellvpp.envelopes.models import allocate_hierarchy
 from cellvpp.envelopes.safety.extremes import compute_extremes
 from cellvpp.model.build.assembly import build_models
+from checks.reference.balanced_ac import BalancedAcModel
+from checks.reference.central_lp import JoinedTree
 from tests.envelopes.model_support import (
     build_preset,
     build_single_cell,

@@ -7,7 +7,7 @@ from cellvpp.arrays import UNKNOWN
 from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.protocol.gateway_frames import LAPSED, LEASED, NO_ANSWER, OFFLINE, Setpoints
 from cellvpp.protocol.timing import Timing
-from tests.gateways.csip_aus.support import TERMS, UNIX_OFFSET_S, Gateway
+from checks.harness.csip_aus import TERMS, UNIX_OFFSET_S, Gateway
 
 
 @pytest.fixture

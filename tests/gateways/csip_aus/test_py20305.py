@@ -10,8 +10,8 @@ import time
 
 import httpx
 
+from checks.harness.processes import block_until
 from tests.live_cluster import create_command, run_command, start_cluster, write_scenario
-from tests.support import block_until
 
 LEASE_S, CLOCK_ALLOWANCE_S = 30, 2
 

@@ -3,7 +3,7 @@ import pytest
 from cellvpp.errors import InputError
 from cellvpp.gateways.csip_aus.access import ClientAccess, compute_sfdi, read_client_table
 from cellvpp.gateways.csip_aus.errors import RequestError
-from tests.gateways.csip_aus.support import (
+from checks.harness.csip_aus import (
     CLIENT,
     OTHER_CLIENT,
     Gateway,

@@ -8,7 +8,7 @@ import pytest
 from cellvpp.deployment.certificates import create_authority, extract_certificate, issue_certificate
 from cellvpp.gateways.csip_aus.server import MAX_REQUEST_BYTES, HttpServer, create_tls_context
 from cellvpp.gateways.csip_aus.trial import issue_client_certificate
-from tests.gateways.csip_aus.support import Gateway
+from checks.harness.csip_aus import Gateway
 
 GET_TIME = ("GET", "/tm", None)
 

@@ -5,7 +5,6 @@ import pandapower
 import pytest
 from pandapower.control import DiscreteTapControl
 
-from benchmarks.reference.ac_corners import get_limits_w
 from cellvpp.arrays import EXPORT, IMPORT
 from cellvpp.audit.power_flow import Injections, PowerFlow
 from cellvpp.audit.ratings import scale_reverse_currents
@@ -25,6 +24,7 @@ from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.fleet.tap_changers import TapChangers
 from checks.importers.agreement import CASES, compare_case, import_grid
 from checks.importers.trial import STATED_BOUND, study_file
+from checks.reference.ac_corners import get_limits_w
 
 RURAL_FEEDER = Path(__file__).parent / "cases" / "opendss" / "rural-feeder.dss"
 AUTOTRANSFORMER = """

@@ -3,10 +3,10 @@ from pathlib import Path
 
 import pytest
 
-from benchmarks.reference.ac_corners import get_limits_w, measure_excess
 from cellvpp.errors import InputError
 from checks.importers.opendss_solver import StateSolver
 from checks.importers.trial import STATED_BOUND, study_file
+from checks.reference.ac_corners import get_limits_w, measure_excess
 
 CASE_DIRECTORY = Path(__file__).parent / "cases" / "opendss"
 EXPECTED = tomllib.loads((CASE_DIRECTORY / "expected.toml").read_text())

@@ -5,10 +5,10 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from benchmarks.reference.ac_corners import get_limits_w, measure_excess
 from cellvpp.envelopes.study import study_network
 from cellvpp.errors import InputError
 from checks.importers.pandapower_files import open_solver
+from checks.reference.ac_corners import get_limits_w, measure_excess
 
 DIRECTORY = Path(__file__).parent / "cases" / "pandapower"
 CASES = tomllib.loads((DIRECTORY / "expected.toml").read_text())

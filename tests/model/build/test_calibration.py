@@ -6,8 +6,6 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from benchmarks.ac_admitted import check_admitted_boxes, draw_admitted_box
-from benchmarks.workloads.public_networks import OPENDSS_PATHS, export_without_large_loads
 from cellvpp.arrays import EXPORT
 from cellvpp.envelopes.ac.corners import CornerSearch, Target
 from cellvpp.envelopes.models import allocate_hierarchy
@@ -19,6 +17,8 @@ from cellvpp.model.build import calibration
 from cellvpp.model.build.assembly import build_models
 from cellvpp.model.build.network_import import import_network
 from cellvpp.study.refinement import allocate_study
+from checks.envelopes.ac_admitted import check_admitted_boxes, draw_admitted_box
+from checks.workloads.public_networks import OPENDSS_PATHS, export_without_large_loads
 from tests.envelopes.model_support import (
     build_single_cell,
     create_demand,

@@ -7,7 +7,7 @@ import psutil
 import pytest
 
 from cellvpp.runtime.process.supervisor import MAX_LOG_BYTES, Supervisor
-from tests.support import block_until, has_exited
+from checks.harness.processes import block_until, has_exited
 
 BLOCKING_MODULE = "json.tool"  # waits for its standard input
 

@@ -4,6 +4,7 @@ import pytest
 
 from cellvpp.runtime.transport import connection, transport
 from cellvpp.runtime.transport.framing import KEEPALIVE_FRAME, encode_frames
+from checks.harness.processes import run_async, wait_until
 from tests.runtime.support import (
     GATEWAY,
     NODE,
@@ -15,7 +16,6 @@ from tests.runtime.support import (
     create_server,
     exchange_bytes,
 )
-from tests.support import run_async, wait_until
 
 BURST_FRAME_COUNT = 50
 

@@ -12,6 +12,7 @@ from cellvpp.runtime.transport.endpoint import Endpoint
 from cellvpp.runtime.transport.framing import HEADER, MAX_FRAME_BYTES, encode_frames
 from cellvpp.runtime.transport.handshake import MAX_HELLO_BYTES, Hello, NodeAddress, Peer
 from cellvpp.runtime.transport.sockets import LOOPBACK_ADDRESS
+from checks.harness.processes import TIMEOUT_S, run_async, wait_until
 from tests.runtime.support import (
     GATEWAY,
     NODE,
@@ -24,7 +25,6 @@ from tests.runtime.support import (
     create_server,
     exchange_bytes,
 )
-from tests.support import TIMEOUT_S, run_async, wait_until
 
 
 @pytest.mark.parametrize("uses_tls", [False, True])

@@ -17,7 +17,7 @@ from cellvpp.simulator.live.disk import FaultyFileSystem
 from cellvpp.simulator.live.processes import ClusterProcesses
 from cellvpp.simulator.live.waiting import RunError
 from cellvpp.simulator.node_events import KillNode, PartitionNode, PauseNode
-from tests.support import block_until
+from checks.harness.processes import block_until
 
 
 class IdleSupervisor(Supervisor):

@@ -10,7 +10,7 @@ from cellvpp.simulator.node_events import FailDisk, KillNode, PartitionNode, Pau
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.run import run_virtual
-from tests.support import run_cli
+from checks.harness.processes import run_cli
 
 PERIOD = {"at_s": 7.0, "duration_s": 6.0}  # covers dispatches 2 and 3
 

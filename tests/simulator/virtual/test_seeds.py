@@ -5,8 +5,8 @@ from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.simulator.flaws import FLAWS
 from cellvpp.simulator.virtual.seeds.coverage import COUNTER_NAMES, CoverageCounter
 from cellvpp.simulator.virtual.seeds.runner import run_seed
+from checks.harness.processes import run_cli
 from tests.simulator.virtual.clusters import CELL_GROUP, start_cluster
-from tests.support import run_cli
 
 # These once failed; see `journal/simulation-testing.md`.
 REGRESSION_SEEDS = (14, 25, 551, 560, 2364, 4206, 4865)

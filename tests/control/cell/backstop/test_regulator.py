@@ -17,10 +17,10 @@ from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
+from checks.harness.processes import run_cli
 from tests.control.cell.backstop.support import CELL_GROUP, SLOW_TIMING, Plant
 from tests.control.support import restart_every_node
 from tests.simulator.virtual.clusters import record_messages
-from tests.support import run_cli
 
 
 def test_town_is_inside_the_limits_within_30_s_of_a_source_step(tmp_path):

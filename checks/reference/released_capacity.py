@@ -4,12 +4,12 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from benchmarks.reference.central_lp import solve_central_lp
 from cellvpp.arrays import BATTERY, EV_CHARGER, MAX_HOME_POWER_W, SOLAR
 from cellvpp.audit.records import FeederSample
 from cellvpp.envelopes.models import Demand
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.source import GridSource
+from checks.reference.central_lp import solve_central_lp
 
 
 def compute_true_demand(powers) -> Demand:

@@ -9,10 +9,10 @@ from itertools import count
 import numpy as np
 from scipy.optimize import linprog
 
-from benchmarks.reference.ac_corners import NO_LOAD, CornerSearch, find_extremes
-from benchmarks.reference.ac_solvers import DivergenceError
-from benchmarks.reference.central_lp import JoinedTree
 from cellvpp.model.build.assembly import build_models
+from checks.reference.ac_corners import NO_LOAD, CornerSearch, find_extremes
+from checks.reference.ac_solvers import DivergenceError
+from checks.reference.central_lp import JoinedTree
 
 MAX_ROUND_COUNT = 16
 LINEARISATION_PERIOD = 4  # rounds for which the corner search reuses its sensitivities under load

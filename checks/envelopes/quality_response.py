@@ -1,6 +1,6 @@
 """How long headroom takes to follow a cloud edge or a new EV, on the running hierarchy.
 
-Run: python -m benchmarks.quality_response
+Run: python -m checks.envelopes.quality_response
 
 The reference is the allocation that the same optimiser would give with no delay: it is computed
 from the homes' true demand and load at every step.
@@ -11,14 +11,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from benchmarks.reference.released_capacity import compute_true_demand
-from benchmarks.workloads.quality_runs import create_scenario, require_no_violation
 from cellvpp.arrays import EXPORT, IMPORT
 from cellvpp.envelopes.measured.offline import MeasuredHierarchy
 from cellvpp.envelopes.measured.readings import Readings
 from cellvpp.model.build.assembly import build_models
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
+from checks.reference.released_capacity import compute_true_demand
+from checks.workloads.quality_runs import create_scenario, require_no_violation
 
 STEP_S = 0.5
 EVENT_START_S = 40

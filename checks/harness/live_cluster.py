@@ -21,7 +21,7 @@ from cellvpp.runtime.transport.handshake import Peer
 from cellvpp.runtime.transport.sockets import LOOPBACK_ADDRESS, reserve_port
 from cellvpp.simulator.field_settings import IDEAL_FIELD
 from cellvpp.simulator.live.waiting import wait_until_ready
-from tests.support import START_TIMEOUT_S, TIMEOUT_S, run_cli
+from checks.harness.processes import START_TIMEOUT_S, TIMEOUT_S, run_cli
 
 
 class LiveCluster(contextlib.ExitStack):

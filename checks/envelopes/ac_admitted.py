@@ -1,6 +1,8 @@
-"""Check boxes that a three-phase cluster admits: python -m benchmarks.ac_admitted [NETWORK ...]
+"""Check boxes that a three-phase cluster admits.
 
-Random boxes are scaled up until `check_fit` just passes. Hill climbs that are longer than those of
+    python -m checks.envelopes.ac_admitted [NETWORK ...]
+
+Random boxes are scaled up until they only just fit. Hill climbs that are longer than those of
 the calibration, and have another seed, add the hardest boxes. All are solved in the user's file.
 """
 
@@ -11,15 +13,15 @@ from itertools import product
 import numpy as np
 from msgspec.structs import replace
 
-from benchmarks.reference.ac_corners import find_extremes
-from benchmarks.reference.ac_solvers import PandapowerSolver, open_solver
-from benchmarks.workloads.public_networks import OPENDSS_PATHS, SOURCE_VOLTAGES_PU, export_network
 from cellvpp.arrays import MAX_HOUSEHOLD_POWER_W
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.build.assembly import build_models
 from cellvpp.model.build.calibration import Calibration
 from cellvpp.model.build.network_import import import_cluster_grid
+from checks.reference.ac_corners import find_extremes
+from checks.reference.ac_solvers import PandapowerSolver, open_solver
+from checks.workloads.public_networks import OPENDSS_PATHS, SOURCE_VOLTAGES_PU, export_network
 
 
 def check_fit(models, limits_w):

@@ -1,6 +1,6 @@
 """The envelopes that homes hold under the running hierarchy, against three other kinds of limit.
 
-Run: python -m benchmarks.quality [--live --preset city]
+Run: python -m checks.envelopes.quality [--live --preset city]
 """
 
 import argparse
@@ -12,14 +12,14 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from benchmarks.reference.central_lp import solve_central_lp
-from benchmarks.reference.released_capacity import compute_true_demand, find_equal_limits
-from benchmarks.workloads.quality_runs import create_scenario, require_no_violation, run_live
 from cellvpp.arrays import BATTERY, EV_CHARGER, EXPORT, SOLAR
 from cellvpp.audit.records import FeederSample
 from cellvpp.grid.source import open_grid
 from cellvpp.model.build.assembly import build_models
 from cellvpp.simulator.virtual.run import run_virtual
+from checks.reference.central_lp import solve_central_lp
+from checks.reference.released_capacity import compute_true_demand, find_equal_limits
+from checks.workloads.quality_runs import create_scenario, require_no_violation, run_live
 
 FIXED_LIMIT_W = 1500
 DURATION_S = 60
