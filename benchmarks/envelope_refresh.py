@@ -157,7 +157,7 @@ def main():
         "power-grid-model bisection": lambda: (
             scale * sum(measure_cpu_s(peer.bisect_with_power_flows) for peer in peers)
         ),
-        "one check_fit": lambda: measure_cpu_s(cell_model.check_fit, limits_w, grants, cells),
+        "one evaluate_fit": lambda: measure_cpu_s(cell_model.evaluate_fit, limits_w, grants, cells),
         f"reading {traffic.nbytes / 1e6:.0f} MB": lambda: measure_cpu_s(traffic.sum),
         "build_models": lambda: measure_cpu_s(build_models, grid, planning),
     }

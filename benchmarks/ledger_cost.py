@@ -19,7 +19,7 @@ RENEWAL_S = 4.0
 ROUND_COUNT = 200
 
 
-def check_fit(horizon, limits, parents):
+def evaluate_fit(horizon, limits, parents):
     return np.ones(len(parents), np.bool_)
 
 
@@ -40,7 +40,7 @@ def measure_ledger(lifetime_s, polled_fraction):
         held_ids = ledger.lease_id.pack() * (is_online & (has_polled | ~is_polled))
         start_s = time.thread_time()
         ledger.release(held_ids)
-        image = ledger.issue_round(requests, check_fit, index * RENEWAL_S).image
+        image = ledger.issue_round(requests, evaluate_fit, index * RENEWAL_S).image
         change = encode_change(replica, image)
         durations_ms.append(1000 * (time.thread_time() - start_s))
         replica = apply_change(replica, change)

@@ -68,7 +68,7 @@ def adopt_both_directions():
     def check_gain(original, planner, candidate):
         return np.tile(original(planner, candidate).any(axis=0), (2, 1))
 
-    yield wrap_method(GrantPlanner, "_check_material_gain", check_gain)
+    yield wrap_method(GrantPlanner, "_has_material_gain", check_gain)
 
 
 def adopt_import_every_round():
@@ -78,13 +78,13 @@ def adopt_import_every_round():
 def grow_directions_separately():
     """Bisect the import rows first, so that a blocked export does not hold them back."""
 
-    def scale_to_fit(original, scaler, lower, upper, parents, check_fit):
-        if check_fit.func.__name__ != "_fits_with_shorter_horizons":
-            return (yield from original(scaler, lower, upper, parents, check_fit))
+    def scale_to_fit(original, scaler, lower, upper, parents, evaluate_fit):
+        if evaluate_fit.func.__name__ != "_fits_with_shorter_horizons":
+            return (yield from original(scaler, lower, upper, parents, evaluate_fit))
         for direction in (IMPORT, EXPORT):
             trial = lower.copy()
             trial[direction::2] = upper[direction::2]
-            yield from original(scaler, lower, trial, parents, check_fit)
+            yield from original(scaler, lower, trial, parents, evaluate_fit)
             lower = trial
         return np.copyto(upper, lower)
 

@@ -24,12 +24,12 @@ from checks.reference.ac_solvers import PandapowerSolver, open_solver
 from checks.workloads.public_networks import OPENDSS_PATHS, SOURCE_VOLTAGES_PU, export_network
 
 
-def check_fit(models, limits_w):
+def evaluate_fit(models, limits_w):
     """Return whether one feeder can grant what `limits_w` need."""
     feeder_model, cell_model = models
     cells = np.arange(cell_model.default_grants.shape[1], dtype=np.int32)
     grants = cell_model.compute_least_grants(limits_w, cells).astype(np.int32)
-    return feeder_model.check_fit(grants, np.ones(1, np.float32), np.zeros(1, np.int32))[0]
+    return feeder_model.evaluate_fit(grants, np.ones(1, np.float32), np.zeros(1, np.int32))[0]
 
 
 def draw_admitted_box(grid, models, rng):
@@ -45,7 +45,7 @@ def draw_admitted_box(grid, models, rng):
 
     scale_w = 0
     for step_w in 2 ** np.arange(17)[::-1]:
-        scale_w += step_w * check_fit(models, scale_box(scale_w + step_w))
+        scale_w += step_w * evaluate_fit(models, scale_box(scale_w + step_w))
     return scale_box(scale_w)
 
 
@@ -56,7 +56,7 @@ def climb_admitted_boxes(grid, planning, models, climb_count, step_count):
     boxes_w = []
     for direction in climb_count * [0, 1]:
         box_w = search.find_worst_box(direction, step_count).limits_w
-        while not check_fit(models, box_w):
+        while not evaluate_fit(models, box_w):
             box_w = (0.99 * box_w).astype(np.int32)
         boxes_w.append(box_w)
     return boxes_w

@@ -47,7 +47,7 @@ def find_equal_limits(models, request_w):
     def check_safety(limits_w):
         grants = cell_model.compute_least_grants(limits_w, cells)
         grants = grants.clip(cell_model.default_grants, np.iinfo(np.int32).max).astype(np.int32)
-        return feeder_model.check_fit(grants, np.ones(1, np.float32), np.zeros(1, np.int32))[0]
+        return feeder_model.evaluate_fit(grants, np.ones(1, np.float32), np.zeros(1, np.int32))[0]
 
     cap_w = np.zeros(2, np.int32)
     for bit in reversed(range(MAX_HOME_POWER_W.bit_length())):

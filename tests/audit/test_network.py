@@ -114,11 +114,11 @@ def test_neutral_is_overloaded_by_opposed_phases_unless_load_alone_does_as_much(
         solve_cell(grid, [first_w, 7000, 7000])[0].lv.current_pu for first_w in (-7000, 7000)
     )
 
-    count, detail = checker.check_trees(opposed_pu, range(1), lambda: 0 * opposed_pu)
+    count, detail = checker.evaluate_trees(opposed_pu, range(1), lambda: 0 * opposed_pu)
 
     assert (count, detail[:42]) == (1, "the neutral of branch 0 of cell 0 is at 14")
-    assert checker.check_trees(aligned_pu, range(1), lambda: 0 * aligned_pu)[0] == 0
-    assert checker.check_trees(opposed_pu, range(1), lambda: opposed_pu)[0] == 0
+    assert checker.evaluate_trees(aligned_pu, range(1), lambda: 0 * aligned_pu)[0] == 0
+    assert checker.evaluate_trees(opposed_pu, range(1), lambda: opposed_pu)[0] == 0
 
 
 def test_large_shard_is_checked_in_every_corner_of_one_round(monkeypatch):

@@ -62,7 +62,7 @@ def test_undervoltage_from_load_alone_is_excused_only_if_no_envelope_worsens_it(
         solution = PowerFlow(grid, TOLERANCE_PU).solve_feeders(corner, range(1))
         counts.append(checker.check_feeders(solution, range(1), corner.source_pu)[0])
 
-    assert (counts, checker.excused_count) == ([0, 1], 1)
+    assert (counts, checker.exempt_count) == ([0, 1], 1)
 
 
 def test_undervoltage_from_load_alone_excuses_no_other_bus_of_its_cell():

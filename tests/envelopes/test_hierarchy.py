@@ -50,8 +50,8 @@ def test_any_demand_gets_limits_that_fit_between_default_and_request(policy, the
         request_w = rng.uniform(0, 32_000, shape) * (rng.random(shape) < rng.random((2, 1)) ** 2)
         demand = create_demand(grid, request_w, request_w * (rng.random(shape) < rng.random()))
         limits_w, grants = allocate_hierarchy(feeder_model, cell_model, demand)
-        assert feeder_model.check_fit(grants, FULL_RATING, FEEDERS).all()
-        assert cell_model.check_fit(limits_w, grants, CELLS).all()
+        assert feeder_model.evaluate_fit(grants, FULL_RATING, FEEDERS).all()
+        assert cell_model.evaluate_fit(limits_w, grants, CELLS).all()
         assert (grants >= feeder_model.default_grants).all()
         assert (limits_w >= cell_model.default_limits_w).all()
         assert (limits_w <= np.maximum(cell_model.default_limits_w, demand.request_w)).all()
@@ -101,16 +101,16 @@ def test_check_fit_is_monotone(grid, models):
         smaller = np.where(
             rng.random(grants.shape) < probability, feeder_model.default_grants, grants
         )
-        assert feeder_model.check_fit(smaller, FULL_RATING, FEEDERS).all()
+        assert feeder_model.evaluate_fit(smaller, FULL_RATING, FEEDERS).all()
 
 
 @pytest.mark.parametrize("direction", [EXPORT, IMPORT])
 def test_check_fit_refuses_growth_beyond_a_full_allocation(grid, models, direction):
     limits_w, grants = allocate_hierarchy(*models, create_demand(grid, 20_000))
     limits_w[direction] += limits_w[direction] // 10
-    assert not models[1].check_fit(limits_w, grants, CELLS).any()
+    assert not models[1].evaluate_fit(limits_w, grants, CELLS).any()
     grants[direction] += grants[direction] // 10
-    assert not models[0].check_fit(grants, FULL_RATING, FEEDERS).any()
+    assert not models[0].evaluate_fit(grants, FULL_RATING, FEEDERS).any()
 
 
 def test_zero_curves_get_the_default_grants(models):
@@ -120,7 +120,7 @@ def test_zero_curves_get_the_default_grants(models):
         np.zeros((len(CELLS), CURVE_SIZE), np.float32), FULL_RATING, FEEDERS, grants
     )
     assert (grants == feeder_model.default_grants).all()
-    assert cell_model.check_fit(cell_model.default_limits_w, grants, CELLS).all()
+    assert cell_model.evaluate_fit(cell_model.default_limits_w, grants, CELLS).all()
 
 
 @pytest.mark.parametrize("thermal_limits", [True, False])
@@ -129,9 +129,9 @@ def test_derate_limits_budgets_but_not_defaults(grid, factor, thermal_limits):
     feeder_model, cell_model = build_models(grid, Planning(thermal_limits=thermal_limits))
     demand = draw_demand(grid.homes, "noon", seed=1)
     _, grants = allocate_hierarchy(feeder_model, cell_model, demand)
-    assert not feeder_model.check_fit(grants, factor * FULL_RATING, FEEDERS).any()
+    assert not feeder_model.evaluate_fit(grants, factor * FULL_RATING, FEEDERS).any()
     feeder_model.allocate(compute_curves(cell_model, demand), factor * FULL_RATING, FEEDERS, grants)
-    assert feeder_model.check_fit(grants, factor * FULL_RATING, FEEDERS).all()
+    assert feeder_model.evaluate_fit(grants, factor * FULL_RATING, FEEDERS).all()
     total_w, default_w = np.add.reduceat(
         [grants[EXPORT], feeder_model.default_grants[EXPORT]], grid.mv.connection_start[:-1], axis=1
     )

@@ -134,10 +134,13 @@ def test_cell_without_a_response_leaves_its_neighbour_its_export():
     feeder.has_response[feeder.grid.homes.solar_w.nonzero()[0][0]] = False
     feeder.converge()
     assert feeder.grants[EXPORT, 0] == 0 and feeder.grants[EXPORT, 1] > 0.9 * expected_w > 50_000
-    check_fit, arguments = feeder.hierarchy.feeders.check_fit, (np.float32([1]), np.int32([0]))
-    assert check_fit(feeder.grants, *arguments).all()
+    evaluate_fit, arguments = (
+        feeder.hierarchy.feeders.evaluate_fit,
+        (np.float32([1]), np.int32([0])),
+    )
+    assert evaluate_fit(feeder.grants, *arguments).all()
     feeder.grants[EXPORT] = 1000, 0
-    assert not check_fit(feeder.grants, *arguments).any()
+    assert not evaluate_fit(feeder.grants, *arguments).any()
 
 
 def test_export_above_the_limits_holds_back_a_neighbour_only_near_the_voltage_limit():
@@ -166,7 +169,7 @@ def test_check_with_credit_is_monotone_in_the_limits():
     feeder = Feeder(3, has_response=True, import_w=5000)
     feeder.converge()
     model, cells = feeder.hierarchy.cells.model, np.arange(2, dtype=np.int32)
-    assert model.check_fit(feeder.limits_w, feeder.grants, cells).all()
+    assert model.evaluate_fit(feeder.limits_w, feeder.grants, cells).all()
     least_grants = model.compute_least_grants(feeder.limits_w, cells)
     for share in feeder.generator.random(100):
         smaller_w = feeder.limits_w * (feeder.generator.random(feeder.limits_w.shape) < share)

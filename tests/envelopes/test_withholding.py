@@ -24,9 +24,9 @@ def test_import_is_withheld_and_export_is_kept(load_kw, rating_va):
     assert limits_w[EXPORT].min() > 1000
     assert not limits_w[IMPORT].any()
     assert not cell_model.default_limits_w[IMPORT].any()
-    assert cell_model.check_fit(limits_w, grants, list_indices(1)).all()
+    assert cell_model.evaluate_fit(limits_w, grants, list_indices(1)).all()
     limits_w[IMPORT, 0] = 1
-    assert not cell_model.check_fit(limits_w, grants, list_indices(1)).any()
+    assert not cell_model.evaluate_fit(limits_w, grants, list_indices(1)).any()
 
 
 @pytest.mark.parametrize(

@@ -30,7 +30,7 @@ CELL = Configuration(
     demands=(((2,), (0,)), ((0,), (2,)), ((2,), (2,))),
     default_grant=(2, 3),
     grants=((3, 6), (4, 6)),
-    check_fit=check_cell_fit,
+    evaluate_fit=check_cell_fit,
     has_leased_parent=True,
 )
 
@@ -40,7 +40,7 @@ FEEDER = Configuration(
     demands=(((2, -3), (0, -9)), ((0, -9), (2, -4)), ((2, -4), (2, -4))),
     default_grant=(3,),
     grants=((3,), (4,)),
-    check_fit=check_feeder_fit,
+    evaluate_fit=check_feeder_fit,
     has_leased_parent=False,
 )
 

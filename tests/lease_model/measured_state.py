@@ -61,7 +61,7 @@ class MeasuredTier:
                 return False
         return True
 
-    def check_fit(self, disturbance, limits, exports):
+    def evaluate_fit(self, disturbance, limits, exports):
         voltages = compute_voltages(disturbance, limits, exports)
         return disturbance + sum(limits) <= MAX_FLOW and max(voltages) <= MAX_VOLTAGE
 
@@ -70,11 +70,11 @@ class MeasuredTier:
         ledger.release(np.array([ledger.lease_id.pack() * is_new for _, is_new in state.leases]))
         bound = min(state.disturbance + self.change_bound, MAX_DISTURBANCE)
 
-        def check_fit(_horizon, limits, parents):
-            return np.full(len(parents), self.check_fit(bound, limits[0].tolist(), exports))
+        def evaluate_fit(_horizon, limits, parents):
+            return np.full(len(parents), self.evaluate_fit(bound, limits[0].tolist(), exports))
 
         requests = Requests(np.array([desired], np.int32), np.ones(2, np.bool_))
-        image = ledger.issue_round({Horizon.FAST: requests}, check_fit, 0.0).image
+        image = ledger.issue_round({Horizon.FAST: requests}, evaluate_fit, 0.0).image
         if is_failover:
             (ledger := create_ledger()).inherit(image, 1.0)
         ledger.compute_charges(1.0)  # expires rounds
@@ -119,5 +119,5 @@ class CreditWithoutResponse(MeasuredTier):
 class CreditForLimits(WithoutCredit):
     """The check is then not monotone: a larger limit makes room for the other."""
 
-    def check_fit(self, disturbance, limits, exports):
-        return super().check_fit(disturbance, limits, limits)
+    def evaluate_fit(self, disturbance, limits, exports):
+        return super().evaluate_fit(disturbance, limits, limits)

@@ -38,7 +38,7 @@ def create_network(capacity, defaults, demands, **options):
         demands=tuple(tuple((value,) for value in demand) for demand in demands),
         default_grant=capacity,
         grants=(capacity,),
-        check_fit=check_cell_fit,
+        evaluate_fit=check_cell_fit,
         has_leased_parent=False,
         slow_holders=(False,) * len(defaults),
         fast_holders=(True,) * len(defaults),
@@ -204,7 +204,7 @@ class ModelChange:
     def plan_round(self, image, demand, is_reachable, arrival):
         """Return the capped defaults and limits, and whether the committed `image` is ready."""
 
-        def check_fit(limits, parents):
+        def evaluate_fit(limits, parents):
             fits = check_cell_fit(to_tuple(limits), self.change.new.default_grant)
             return np.full(len(parents), fits)
 
@@ -220,7 +220,7 @@ class ModelChange:
                 desired,
                 np.array(self.reorder(is_reachable, False)),
                 LimitScaler(np.array([0, len(self.old_positions)], np.int32)),
-                check_fit,
+                evaluate_fit,
             )
         )
         caps, is_kept = (

@@ -65,7 +65,7 @@ class Configuration:
     demands: tuple
     default_grant: tuple
     grants: tuple
-    check_fit: Callable[[tuple, tuple], bool]
+    evaluate_fit: Callable[[tuple, tuple], bool]
     has_leased_parent: bool  # otherwise a grant is a rating, which holds until the next derate
     lease_ticks: int = 1
     grant_ticks: tuple = (2,)  # the possible remaining times of a grant when it arrives
@@ -177,7 +177,7 @@ class Tier:
             for index, holder in enumerate(state.holders)
         )
         grants = tuple(grant.value for grants in state.honoured for grant in grants)
-        return self.configuration.check_fit(acting, compute_maximum(grants))
+        return self.configuration.evaluate_fit(acting, compute_maximum(grants))
 
     def list_transitions(self, state):
         yield ("tick",), self.advance_time(state)
@@ -394,11 +394,11 @@ class Tier:
             if any(is_member)
         }
 
-        def check_fit(horizon, limits, parents):
-            fits = self.configuration.check_fit(to_tuple(limits), grants[horizon])
+        def evaluate_fit(horizon, limits, parents):
+            fits = self.configuration.evaluate_fit(to_tuple(limits), grants[horizon])
             return np.full(len(parents), fits)
 
-        _, image, fits = ledger.issue_round(requests, check_fit, 0.0)
+        _, image, fits = ledger.issue_round(requests, evaluate_fit, 0.0)
         return dump_ledger(ledger), LedgerImage(*map(to_tuple, image)), to_tuple(fits)[0]
 
     def run_release(self, state, held_id, index, longest):

@@ -99,9 +99,9 @@ class GrowsBeforeShrinking(Tier):
 
 
 class ChargeBoundedLedger(Ledger):
-    def issue_round(self, requests, check_fit, now_s):
+    def issue_round(self, requests, evaluate_fit, now_s):
         self._newest[FAST] = self._newest[FAST]._replace(limits=self.compute_charges(now_s))
-        return super().issue_round(requests, check_fit, now_s)
+        return super().issue_round(requests, evaluate_fit, now_s)
 
 
 class RegrowsBelowCharges(Tier):
@@ -161,10 +161,10 @@ class UsesInheritedGrant(Tier):
 class CeilingChargingLedger(Ledger):
     """Charges a holder that has no lease above its default at most its ceiling."""
 
-    def issue_round(self, requests, check_fit, now_s):
+    def issue_round(self, requests, evaluate_fit, now_s):
         def check_capped_fit(horizon, limits, parents):
             capped = np.where(limits > self.defaults, limits, np.minimum(limits, self.ceilings))
-            return check_fit(horizon, capped, parents)
+            return evaluate_fit(horizon, capped, parents)
 
         return super().issue_round(requests, check_capped_fit, now_s)
 
@@ -238,7 +238,7 @@ class ReplacesPlannerMethod(Tier):
 
 class GrowsWithoutShorterHorizons(ReplacesPlannerMethod):
     method_name = "_fits_with_shorter_horizons"
-    replacement = staticmethod(lambda planner, *arguments: planner._check_fit(*arguments))
+    replacement = staticmethod(lambda planner, *arguments: planner._evaluate_fit(*arguments))
 
 
 class RenewsWithoutLongerHorizons(GrowsWithoutShorterHorizons):

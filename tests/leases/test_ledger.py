@@ -15,12 +15,12 @@ def create_ledger(epoch=1, defaults=((10, 10),), holder_start=(0, 2)):
 
 
 def issue_round(ledger, desired, now_s, budget=100, is_requesting=(True, True)):
-    def check_fit(horizon, limits, parents):
+    def evaluate_fit(horizon, limits, parents):
         return np.full(len(parents), limits.sum() <= budget)
 
     desired = np.array([desired], np.int32)
     return ledger.issue_round(
-        {Horizon.FAST: Requests(desired, np.array(is_requesting))}, check_fit, now_s
+        {Horizon.FAST: Requests(desired, np.array(is_requesting))}, evaluate_fit, now_s
     )
 
 
@@ -124,13 +124,13 @@ def test_rule_9_new_head_keeps_to_the_inherited_round_while_charges_exceed_the_g
 def test_blocked_parent_does_not_hold_back_another():
     ledger = create_ledger(defaults=[[10] * 4], holder_start=[0, 2, 4])
 
-    def check_fit(horizon, limits, parents):
+    def evaluate_fit(horizon, limits, parents):
         return limits.reshape(2, 2).sum(axis=1)[parents] <= 100
 
     for desired in [[90, 10, 10, 10], [10, 90, 10, 90]]:
         desired = np.array([desired], np.int32)
         lease_round = ledger.issue_round(
-            {Horizon.FAST: Requests(desired, np.ones(4, bool))}, check_fit, 0.0
+            {Horizon.FAST: Requests(desired, np.ones(4, bool))}, evaluate_fit, 0.0
         )
     assert get_limits(lease_round) == [10, 10, 10, 90]
 

@@ -9,7 +9,7 @@ from itertools import pairwise
 from cellvpp.audit.run_records import Finding, RunRecords
 
 
-def check_order(records: RunRecords) -> Iterator[Finding]:
+def find_order_violations(records: RunRecords) -> Iterator[Finding]:
     details = [
         *_find_desk_inversions(records),
         *_find_log_inversions(records),

@@ -26,7 +26,7 @@ MAX_INACCURATE_S: Final = 30.0  # of consecutive reports
 MAX_INACCURATE_FRACTION: Final = 0.05  # of all reports, in addition to one such period
 
 
-def check_reports(records: RunRecords) -> Iterator[Finding]:
+def find_false_reports(records: RunRecords) -> Iterator[Finding]:
     for post, report in records.list_received_reports():
         if errors := list(_find_inconsistencies(post, report)):
             yield Finding("false_report", f"report {report.sequence}: {'; '.join(errors)}")

@@ -210,7 +210,7 @@ class FieldAudit:
                 curtailment_histogram=meter.compute_histogram(),
                 worst_case_min_pu=float(self._worst_case.voltages.minimum_pu.min()),
                 worst_case_max_pu=float(self._worst_case.voltages.maximum_pu.max()),
-                excused_voltage_count=self._steps.network.voltages.excused_count,
+                excused_voltage_count=self._steps.network.voltages.exempt_count,
                 longest_voltage_excursion_s=self._steps.excursions.longest_s,
                 peak_loading=self._steps.network.peak_loading,
                 diverged_step_count=self._steps.network.diverged_count,

@@ -43,7 +43,7 @@ def compute_pending_time_s(timing: Timing) -> float:
     return timing.renewal_s + grant_s * margins.rate_ratio + margins.settle_s
 
 
-def check_headroom(records: RunRecords) -> Iterator[Finding]:
+def find_headroom_violations(records: RunRecords) -> Iterator[Finding]:
     publications = sorted(records.headroom, key=lambda item: item[0])
     for shard in records.topology.shards:
         versions = ShardVersions(records, shard)

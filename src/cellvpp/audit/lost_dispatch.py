@@ -12,7 +12,7 @@ from cellvpp.model.topology import Shard
 from cellvpp.protocol.views import Report
 
 
-def check_durability(records: RunRecords) -> Iterator[Finding]:
+def find_lost_dispatches(records: RunRecords) -> Iterator[Finding]:
     details = [*_find_lost_reports(records), *_find_unlogged_power(records)]
     for shard in records.topology.shards:
         details += _find_lost_shares(records, shard)

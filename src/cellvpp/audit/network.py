@@ -94,14 +94,14 @@ class NetworkChecker:
     ) -> tuple[int, str]:
         ratings, timers = self._ratings[side], self._overload_timers[side]
         span = slice(trees.start, trees.stop)
-        check_trees = partial(
-            ratings.check_trees,
+        evaluate_trees = partial(
+            ratings.evaluate_trees,
             self._get_currents(solution, side),
             trees,
             lambda: self._get_currents(solve_load_only(), side),
         )
         if assumed is None:
-            return check_trees()
+            return evaluate_trees()
 
         def find_exempt() -> BoolArray:
             is_assumed_over = ratings.find_over_rating(
@@ -110,7 +110,7 @@ class NetworkChecker:
             return ~is_assumed_over & (timers.relievable_s[span] <= MAX_RELIEVABLE_S)
 
         timers.advance_to(span, assumed.time_s)
-        finding = check_trees(find_exempt)
+        finding = evaluate_trees(find_exempt)
         timers.is_beyond[span] = timers.is_relievable[span] = ratings.is_overloaded[span]
         return finding
 

@@ -23,7 +23,7 @@ class RatingChecker:
         self.peak_loading = 0.0
         self.is_overloaded = np.zeros(len(forest.bus_start) - 1, np.bool_)  # at its last check
 
-    def check_trees(
+    def evaluate_trees(
         self,
         current_pu: ComplexArray,
         trees: range,

@@ -3,10 +3,10 @@
 from typing import NamedTuple, get_args
 
 from cellvpp.audit.completeness import find_missing_records
-from cellvpp.audit.dispatch_order import check_order
-from cellvpp.audit.false_report import check_reports
-from cellvpp.audit.headroom import check_headroom
-from cellvpp.audit.lost_dispatch import check_durability
+from cellvpp.audit.dispatch_order import find_order_violations
+from cellvpp.audit.false_report import find_false_reports
+from cellvpp.audit.headroom import find_headroom_violations
+from cellvpp.audit.lost_dispatch import find_lost_dispatches
 from cellvpp.audit.operator_limits import find_limit_breaches
 from cellvpp.audit.records import Violation
 from cellvpp.audit.run_records import Counter, Finding, RunRecords
@@ -32,7 +32,12 @@ def audit_run(records: RunRecords) -> AuditResult:
         Finding(violation.kind, f"at {violation.time_s:.2f} s, {violation.detail}", violation.count)
         for violation in violations
     ]
-    for check in (check_headroom, check_durability, check_order, check_reports):
+    for check in (
+        find_headroom_violations,
+        find_lost_dispatches,
+        find_order_violations,
+        find_false_reports,
+    ):
         findings += check(records)
     findings += find_limit_breaches(records)
     return AuditResult(

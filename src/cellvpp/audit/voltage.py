@@ -50,7 +50,7 @@ class VoltageChecker:
         self._limits = limits
         self.minimum_pu = np.full(grid.cell_count, np.inf, np.float32)
         self.maximum_pu = np.full(grid.cell_count, -np.inf, np.float32)
-        self.excused_count = 0
+        self.exempt_count = 0
         self._recent_pu = self._reported_pu = (np.inf, -np.inf)
 
     def check_feeders(
@@ -62,7 +62,7 @@ class VoltageChecker:
     ) -> tuple[int, str]:
         """Return the number of cells of `feeders` that are beyond a limit, and the worst of them.
 
-        A cell whose source is outside the planning band counts in `excused_count` instead. So
+        A cell whose source is outside the planning band counts in `exempt_count` instead. So
         does one that waits for a tap, or where no bus and phase is further out than uncontrolled
         power alone can take it.
         If `solve_assumed` is given, its solution is the one compared with uncontrolled power.
@@ -85,7 +85,7 @@ class VoltageChecker:
         for index in np.flatnonzero(is_beyond & is_guaranteed):
             assumed = solve_assumed() if solve_assumed else solution
             is_guaranteed[index] = self._is_worse_than_load(assumed, cells.start + index)
-        self.excused_count += int(np.count_nonzero(is_beyond & ~is_guaranteed))
+        self.exempt_count += int(np.count_nonzero(is_beyond & ~is_guaranteed))
         worst = int(np.where(is_guaranteed, excess_pu, -np.inf).argmax())
         return int(np.count_nonzero(is_beyond & is_guaranteed)), (
             f"{self._grid.describe_element('cells', cells.start + worst)} spans "

@@ -10,7 +10,7 @@ from rich.table import Table
 from rich.text import Text
 
 from cellvpp.errors import InputError
-from cellvpp.simulator.report.figures import PROMISES, judge_promise, list_figures
+from cellvpp.simulator.report.figures import PROMISES, compute_promise_verdict, list_figures
 from cellvpp.simulator.report.page import render_page
 from cellvpp.simulator.report.run import Run, read_run
 
@@ -37,7 +37,7 @@ def run_command(
 def create_comparison_table(first: Run, second: Run) -> Table:
     table = Table("", f"A: {first.title}", f"B: {second.title}", box=None)
     for promise in PROMISES:
-        verdicts = (judge_promise(run.summary, promise) for run in (first, second))
+        verdicts = (compute_promise_verdict(run.summary, promise) for run in (first, second))
         cells = (Text(verdict.text, verdict.terminal_color) for verdict in verdicts)
         table.add_row(promise.name, *cells)
     second_figures = list_figures(second)

@@ -6,7 +6,7 @@ import typer
 
 from cellvpp.audit.run_records import DeskRecord
 from cellvpp.cli.output import format_report
-from cellvpp.simulator.report.figures import MISSING, judge_run, list_tracking_figures
+from cellvpp.simulator.report.figures import MISSING, compute_verdict, list_tracking_figures
 from cellvpp.simulator.summary import Summary
 
 
@@ -38,7 +38,7 @@ def print_summary(summary: Summary) -> None:
             typer.echo(f"{label:<23}{text}")
     for line in dict.fromkeys(summary.findings + summary.failures):
         typer.secho(f"  {line}", fg="red")
-    verdict = judge_run(summary)
+    verdict = compute_verdict(summary)
     typer.secho(verdict.text, fg=verdict.terminal_color, bold=True)
     for warning in summary.list_warnings():
         typer.secho(f"warning: {warning}", fg="yellow")

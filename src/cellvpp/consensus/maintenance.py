@@ -60,7 +60,7 @@ class Maintenance:
             if replica is None or replica.leader is None or self._is_settled(replica):
                 self.unsettled_groups.remove(group)
                 del self._ticks_without_quorum[group], self._declined_ticks[group]
-            elif self._check_quorum(replica) and replica.leader.is_membership_committed:
+            elif self._has_quorum(replica) and replica.leader.is_membership_committed:
                 self._approach_target(replica, replica.leader)
 
     def _repair_followers(self, replica: Replica, resume_counts: Counter[int]) -> bool:
@@ -91,7 +91,7 @@ class Maintenance:
             and len(self._peers.list_live_voters(membership)) == len(target)
         )
 
-    def _check_quorum(self, replica: Replica) -> bool:
+    def _has_quorum(self, replica: Replica) -> bool:
         """Step down once the quorum has been unreachable for a second failure timeout."""
         if self._peers.has_quorum(replica.log.membership):
             del self._ticks_without_quorum[replica.group]

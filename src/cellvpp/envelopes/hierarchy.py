@@ -79,7 +79,9 @@ class CellModel:
             grants[BAND:, is_unsafe[cells]] = np.iinfo(np.int32).max
         return grants
 
-    def check_fit(self, limits_w: Int32Array, grants: Int32Array, cells: Int32Array) -> BoolArray:
+    def evaluate_fit(
+        self, limits_w: Int32Array, grants: Int32Array, cells: Int32Array
+    ) -> BoolArray:
         """Return whether every combination of powers within `limits_w` is safe under `grants`."""
         rows_fit = self.compute_least_grants(limits_w, cells) <= grants.take(cells, axis=1)
         return np.asarray(rows_fit.all(axis=0))
@@ -156,7 +158,7 @@ class FeederModel:
         feeder_kernels.check_grants(self.arrays, grants, rating_factor, feeders, loading)
         return loading
 
-    def check_fit(
+    def evaluate_fit(
         self, grants: Int32Array, rating_factor: Float32Array, feeders: Int32Array
     ) -> BoolArray:
         """Return whether each feeder can honour all its `grants` at once."""

@@ -74,7 +74,7 @@ class UnsafeNetworkError(InputError):
         )
 
 
-def check_trees(
+def evaluate_trees(
     feeder_arrays: FeederArrays, cell_arrays: CellArrays, feeders: Int32Array
 ) -> Iterator[TreeCheck]:
     """Check `feeders` and their cells."""
@@ -82,15 +82,15 @@ def check_trees(
     for feeder in feeders.tolist():
         source_pu = np.sqrt(abs(feeder_arrays.source_squares[:, feeder]))
         extremes = compute_extremes(mv, feeder, feeder_arrays.default_grants, source_pu)
-        yield _check_tree("mv", feeder, mv, extremes)
+        yield _evaluate_tree("mv", feeder, mv, extremes)
         for cell in range(mv.connection_start[feeder], mv.connection_start[feeder + 1]):
             terminal_pu = abs(cell_arrays.narrowest_bands[:, cell]) * BAND_UNIT_PU
             no_load_pu = terminal_pu * np.sqrt(cell_arrays.squared_ratio[cell])
             extremes = compute_extremes(lv, cell, cell_arrays.default_limits_w, no_load_pu)
-            yield _check_tree("lv", cell, lv, extremes)
+            yield _evaluate_tree("lv", cell, lv, extremes)
 
 
-def _check_tree(level: Level, tree: int, network: Network, extremes: Extremes) -> TreeCheck:
+def _evaluate_tree(level: Level, tree: int, network: Network, extremes: Extremes) -> TreeCheck:
     branches = get_branches(network, tree)
     values = np.stack([extremes.voltage_pu, extremes.loading]).transpose(2, 0, 3, 1)
     excess = values**2 - 1

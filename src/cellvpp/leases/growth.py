@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from cellvpp.arrays import BoolArray, Int32Array
-from cellvpp.leases.horizons import FitCheck, Horizon
+from cellvpp.leases.horizons import FitEvaluator, Horizon
 from cellvpp.leases.scaling import LimitScaler
 
 
@@ -25,7 +25,7 @@ class RoundPlanner:
         self,
         scaler: LimitScaler,
         charges: dict[Horizon, Int32Array],
-        check_fit: FitCheck,
+        evaluate_fit: FitEvaluator,
         has_lasting_charges: bool,
     ) -> None:
         """`charges` has the horizons in use.
@@ -35,7 +35,7 @@ class RoundPlanner:
         """
         self._scaler = scaler
         self._charges = charges
-        self._check_fit = check_fit
+        self._evaluate_fit = evaluate_fit
         self._scale = scaler.scale_directions_to_fit if has_lasting_charges else scaler.scale_to_fit
         self._fits = np.ones((len(Horizon), len(scaler.parents)), np.bool_)
 
@@ -45,7 +45,9 @@ class RoundPlanner:
 
     def keep_limits(self, horizon: Horizon) -> None:
         """Record whether the charges of a horizon that this round does not change fit."""
-        self._fits[horizon] = self._check_fit(horizon, self._charges[horizon], self._scaler.parents)
+        self._fits[horizon] = self._evaluate_fit(
+            horizon, self._charges[horizon], self._scaler.parents
+        )
 
     def plan_limits(
         self, horizon: Horizon, target: Int32Array, previous: HorizonLimits, defaults: Int32Array
@@ -81,15 +83,15 @@ class RoundPlanner:
     def _fits_with_shorter_horizons(
         self, horizon: Horizon, charges: Int32Array, parents: Int32Array
     ) -> BoolArray:
-        fits = self._check_fit(horizon, charges, parents)
+        fits = self._evaluate_fit(horizon, charges, parents)
         for shorter, shorter_charges in self._charges.items():
             if shorter > horizon:
                 combined = np.maximum(charges, shorter_charges)
-                fits[fits] = self._check_fit(shorter, combined, parents[fits])
+                fits[fits] = self._evaluate_fit(shorter, combined, parents[fits])
         return fits
 
     def _fits_with_longer_horizons(
         self, horizon: Horizon, limits: Int32Array, parents: Int32Array
     ) -> BoolArray:
         outlasting = self._charges[max(other for other in self._charges if other < horizon)]
-        return self._check_fit(horizon, np.maximum(limits, outlasting), parents)
+        return self._evaluate_fit(horizon, np.maximum(limits, outlasting), parents)

@@ -16,4 +16,4 @@ class Horizon(IntEnum):
 
 # Says, for each of the given parents, whether the limits fit its newest grant of the horizon. It
 # must be monotone in the limits.
-FitCheck = Callable[[Horizon, Int32Array, Int32Array], BoolArray]
+FitEvaluator = Callable[[Horizon, Int32Array, Int32Array], BoolArray]

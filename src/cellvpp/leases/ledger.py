@@ -18,7 +18,7 @@ import numpy as np
 
 from cellvpp.arrays import BoolArray, Int32Array, Int64Array
 from cellvpp.leases.growth import HorizonLimits, RoundPlanner
-from cellvpp.leases.horizons import FitCheck, Horizon
+from cellvpp.leases.horizons import FitEvaluator, Horizon
 from cellvpp.leases.image import NO_CEILING, LedgerImage
 from cellvpp.leases.live_leases import LiveLeases
 from cellvpp.leases.scaling import LimitScaler
@@ -147,12 +147,12 @@ class Ledger:
         return charges
 
     def issue_round(
-        self, requests: dict[Horizon, Requests], check_fit: FitCheck, now_s: float
+        self, requests: dict[Horizon, Requests], evaluate_fit: FitEvaluator, now_s: float
     ) -> Round:
-        return finish_round(self.issue_round_in_steps(requests, check_fit, now_s))
+        return finish_round(self.issue_round_in_steps(requests, evaluate_fit, now_s))
 
     def issue_round_in_steps(
-        self, requests: dict[Horizon, Requests], check_fit: FitCheck, now_s: float
+        self, requests: dict[Horizon, Requests], evaluate_fit: FitEvaluator, now_s: float
     ) -> Generator[None, None, Round]:
         """Move toward `target_defaults` and `requests` as far as rule 6 allows, and charge that.
 
@@ -165,7 +165,7 @@ class Ledger:
         horizons = sorted((self._live.keys() | requests.keys()) - {Horizon.DEFAULT})
         charges = {horizon: self.compute_charges(now_s, horizon=horizon) for horizon in horizons}
         charges[Horizon.DEFAULT] = self.default_charges
-        planner = RoundPlanner(self._scaler, charges, check_fit, len(self._live) > 1)
+        planner = RoundPlanner(self._scaler, charges, evaluate_fit, len(self._live) > 1)
         planned = {Horizon.DEFAULT: (yield from self._plan_defaults(planner, requests, ceilings))}
         longer = defaults = planned[Horizon.DEFAULT].limits
         nobody = Requests(defaults, np.zeros(defaults.shape[1], np.bool_))
@@ -180,9 +180,9 @@ class Ledger:
         image = self._create_image(charges[Horizon.FAST], ceilings)
         return Round(self.lease_id, image, planner.find_releasable_grants())
 
-    def reduce_to_fit(self, limits: Int32Array, check_fit: FitCheck) -> Int32Array:
+    def reduce_to_fit(self, limits: Int32Array, evaluate_fit: FitEvaluator) -> Int32Array:
         """Return `limits`, moved toward the defaults for each parent that they do not fit."""
-        return self._scaler.reduce_to_fit(self.defaults, limits, Horizon.FAST, check_fit)
+        return self._scaler.reduce_to_fit(self.defaults, limits, Horizon.FAST, evaluate_fit)
 
     def _plan_defaults(
         self, planner: RoundPlanner, requests: dict[Horizon, Requests], ceilings: Int32Array

@@ -8,10 +8,10 @@ import numpy as np
 
 from cellvpp.arrays import BoolArray, Float64Array, Int32Array
 from cellvpp.compiler import kernel
-from cellvpp.leases.horizons import FitCheck, Horizon
+from cellvpp.leases.horizons import FitEvaluator, Horizon
 from cellvpp.vectorisation import get_span
 
-# A `FitCheck` whose horizons have been chosen.
+# A `FitEvaluator` whose horizons have been chosen.
 BoundCheck = Callable[[Int32Array, Int32Array], BoolArray]
 
 _BISECTION_STEP_COUNT: Final = 6
@@ -34,11 +34,11 @@ class LimitScaler:
         return is_marked.repeat(self._holder_counts)
 
     def scale_to_fit(
-        self, lower: Int32Array, upper: Int32Array, parents: Int32Array, check_fit: BoundCheck
+        self, lower: Int32Array, upper: Int32Array, parents: Int32Array, evaluate_fit: BoundCheck
     ) -> Iterator[None]:
         """Move `upper` toward `lower` until it fits each of `parents`, or equals `lower`."""
         yield
-        parents = parents[~check_fit(upper, parents)]
+        parents = parents[~evaluate_fit(upper, parents)]
         if not len(parents):
             return
         fitting_fraction = np.zeros(len(parents))
@@ -50,34 +50,34 @@ class LimitScaler:
             yield
             fraction = fitting_fraction[indices] + 0.5 ** (step + 1)
             _interpolate(lower, upper, self._holder_start, parents[indices], fraction, trial)
-            fits = check_fit(trial, parents[indices])
+            fits = evaluate_fit(trial, parents[indices])
             fitting_fraction[indices[fits]] = fraction[fits]
         _interpolate(lower, upper, self._holder_start, parents, fitting_fraction, upper)
 
     def scale_directions_to_fit(
-        self, lower: Int32Array, upper: Int32Array, parents: Int32Array, check_fit: BoundCheck
+        self, lower: Int32Array, upper: Int32Array, parents: Int32Array, evaluate_fit: BoundCheck
     ) -> Iterator[None]:
         """Like `scale_to_fit`, but keep the whole of a direction if it fits."""
         for direction in range(_DIRECTION_COUNT):
             yield
             trial = lower.copy()
             trial[direction::_DIRECTION_COUNT] = upper[direction::_DIRECTION_COUNT]
-            lower = self.select_fitting(trial, lower, parents, check_fit)
-        yield from self.scale_to_fit(lower, upper, parents, check_fit)
+            lower = self.select_fitting(trial, lower, parents, evaluate_fit)
+        yield from self.scale_to_fit(lower, upper, parents, evaluate_fit)
 
     def reduce_to_fit(
-        self, lower: Int32Array, upper: Int32Array, horizon: Horizon, check_fit: FitCheck
+        self, lower: Int32Array, upper: Int32Array, horizon: Horizon, evaluate_fit: FitEvaluator
     ) -> Int32Array:
         """Return the result of `scale_directions_to_fit` for all parents, without yielding."""
-        reduced, check_horizon = upper.copy(), partial(check_fit, horizon)
+        reduced, check_horizon = upper.copy(), partial(evaluate_fit, horizon)
         list(self.scale_directions_to_fit(lower, reduced, self.parents, check_horizon))
         return reduced
 
     def select_fitting(
-        self, trial: Int32Array, fallback: Int32Array, parents: Int32Array, check_fit: BoundCheck
+        self, trial: Int32Array, fallback: Int32Array, parents: Int32Array, evaluate_fit: BoundCheck
     ) -> Int32Array:
         """Return `trial` for those of `parents` that it fits, and `fallback` elsewhere."""
-        return np.where(self.mark_holders(parents[check_fit(trial, parents)]), trial, fallback)
+        return np.where(self.mark_holders(parents[evaluate_fit(trial, parents)]), trial, fallback)
 
 
 @kernel

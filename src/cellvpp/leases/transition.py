@@ -55,23 +55,23 @@ def plan_transition(
     desired: Caps,
     is_reachable: BoolArray,
     scaler: LimitScaler,
-    check_fit: BoundCheck,
+    evaluate_fit: BoundCheck,
 ) -> Generator[None, None, TransitionPlan]:
     """Lower `desired` for the round that follows the committed `image`."""
     charges, fixed = compute_total_charges(image), compute_fixed_charges(image, is_reachable)
-    fits = check_fit(charges, scaler.parents)
+    fits = evaluate_fit(charges, scaler.parents)
     yield
     is_feasible = fits.copy()
-    is_feasible[~fits] = check_fit(fixed, scaler.parents[~fits])
+    is_feasible[~fits] = evaluate_fit(fixed, scaler.parents[~fits])
     parents = scaler.parents[is_feasible]
 
     defaults = np.maximum(fixed, desired.defaults * is_reachable)
-    yield from _scale_unfit(scaler, fixed, defaults, parents, check_fit)
+    yield from _scale_unfit(scaler, fixed, defaults, parents, evaluate_fit)
     limits = np.maximum(defaults, desired.limits * is_reachable)
-    yield from _scale_unfit(scaler, defaults, limits, parents, check_fit)
+    yield from _scale_unfit(scaler, defaults, limits, parents, evaluate_fit)
 
     upper = np.maximum(charges, limits)
-    yield from _scale_unfit(scaler, charges, upper, scaler.parents[fits], check_fit)
+    yield from _scale_unfit(scaler, charges, upper, scaler.parents[fits], evaluate_fit)
     previous = image.limits if image.defaults is None else np.maximum(image.limits, image.defaults)
     np.copyto(upper, previous, where=scaler.mark_holders(scaler.parents[~fits]))
     caps = Caps(np.minimum.reduce([defaults, desired.defaults, upper]), np.minimum(limits, upper))
@@ -83,8 +83,8 @@ def _scale_unfit(
     lower: Int32Array,
     upper: Int32Array,
     parents: Int32Array,
-    check_fit: BoundCheck,
+    evaluate_fit: BoundCheck,
 ) -> Generator[None, None, None]:
     yield
-    if len(unfit := parents[~check_fit(upper, parents)]):
-        yield from scaler.scale_directions_to_fit(lower, upper, unfit, check_fit)
+    if len(unfit := parents[~evaluate_fit(upper, parents)]):
+        yield from scaler.scale_directions_to_fit(lower, upper, unfit, evaluate_fit)

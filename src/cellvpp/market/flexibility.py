@@ -58,11 +58,11 @@ def compute_flexibility(
     """
     home_count = len(homes.load_w)
     shift_w = np.zeros(home_count, np.int32)
-    up_room_w = np.empty(home_count, np.int32)
-    down_room_w = np.empty(home_count, np.int32)
+    up_headroom_w = np.empty(home_count, np.int32)
+    down_headroom_w = np.empty(home_count, np.int32)
     for device in range(len(table.home)):
         shift_w[np.uint32(table.home[device])] -= powers.preferred_w[device]
-    _compute_baselines(homes, (shift_w, up_room_w, down_room_w), result)
+    _compute_baselines(homes, (shift_w, up_headroom_w, down_headroom_w), result)
     _sum_homes(table.home_start, homes.is_offering, result, offers)
 
     device_up_w, device_down_w = result.device_w[UP], result.device_w[DOWN]
@@ -73,11 +73,11 @@ def compute_flexibility(
             minimum_w, maximum_w = powers.minimum_w[device], powers.maximum_w[device]
             step_w = clip_change(shift_w[home], powers.preferred_w[device], minimum_w, maximum_w)
             power_w = powers.preferred_w[device] + step_w
-            up_w = clip_change(up_room_w[home], power_w, minimum_w, maximum_w)
-            down_w = -clip_change(-down_room_w[home], power_w, minimum_w, maximum_w)
+            up_w = clip_change(up_headroom_w[home], power_w, minimum_w, maximum_w)
+            down_w = -clip_change(-down_headroom_w[home], power_w, minimum_w, maximum_w)
             shift_w[home] -= step_w
-            up_room_w[home] -= up_w
-            down_room_w[home] -= down_w
+            up_headroom_w[home] -= up_w
+            down_headroom_w[home] -= down_w
             device_up_w[device], device_down_w[device] = up_w, down_w
             result.device_baseline_w[device] = power_w
             band_up_w += up_w
@@ -91,7 +91,7 @@ def _compute_baselines(
     homes: HomeLimits, work: tuple[Int32Array, Int32Array, Int32Array], result: Flexibility
 ) -> None:
     """Turn `work` = (-S, unset, unset) into (B - S, room above B, room below B)."""
-    shift_w, up_room_w, down_room_w = work
+    shift_w, up_headroom_w, down_headroom_w = work
     export_w, import_w = homes.limits_w[EXPORT], homes.limits_w[IMPORT]
     up_limit_w, down_limit_w = homes.dispatch_limits_w[EXPORT], homes.dispatch_limits_w[IMPORT]
     default_export_w = homes.default_limits_w[EXPORT]
@@ -102,13 +102,17 @@ def _compute_baselines(
         lapsed_w = clip_to_envelope(
             preferred_w, load_w, default_export_w[home], default_import_w[home]
         )
-        min_room_w, max_room_w = narrow_int32(0), narrow_int32(MAX_HOME_POWER_W)
-        up_w = min(max(narrow_int32(up_limit_w[home] + load_w - power_w), min_room_w), max_room_w)
-        down_w = min(max(narrow_int32(power_w + down_limit_w[home]), min_room_w), max_room_w)
+        min_headroom_w, max_headroom_w = narrow_int32(0), narrow_int32(MAX_HOME_POWER_W)
+        up_w = min(
+            max(narrow_int32(up_limit_w[home] + load_w - power_w), min_headroom_w), max_headroom_w
+        )
+        down_w = min(
+            max(narrow_int32(power_w + down_limit_w[home]), min_headroom_w), max_headroom_w
+        )
         is_offering = homes.is_offering[home]
         shift_w[home] += power_w * is_offering
         has_room = is_offering & homes.is_dispatchable[home]
-        up_room_w[home], down_room_w[home] = up_w * has_room, down_w * has_room
+        up_headroom_w[home], down_headroom_w[home] = up_w * has_room, down_w * has_room
         result.baseline_w[home] = power_w - load_w
         result.lapse_change_w[home] = lapsed_w - power_w
         result.surplus_w[home] = preferred_w - load_w - default_export_w[home]

@@ -109,14 +109,14 @@ class _NominalNeighbourModel(FeederModel):
             super().allocate(own_curves, rating_factor, feeders[has_cell], own_grants)
             grants[:, cells] = own_grants[:, cells]
 
-    def check_fit(
+    def evaluate_fit(
         self, grants: Int32Array, rating_factor: Float32Array, feeders: Int32Array
     ) -> BoolArray:
         fits = np.ones(len(feeders), np.bool_)
         for has_cell, cells in self._iterate_cells(feeders):
             own_grants = self.default_grants.copy()
             own_grants[:, cells] = grants[:, cells]
-            fits[has_cell] &= super().check_fit(own_grants, rating_factor, feeders[has_cell])
+            fits[has_cell] &= super().evaluate_fit(own_grants, rating_factor, feeders[has_cell])
         return fits
 
     def _iterate_cells(self, feeders: Int32Array) -> Iterator[tuple[BoolArray, Int32Array]]:

@@ -88,7 +88,7 @@ def _refine_allocation(
         cell_model.default_grants[BAND:] = np.minimum(bands, cell_model.arrays.narrowest_bands)
         limits_w, grants = allocate_hierarchy(*models, demand)
         is_final = round_index >= _FREE_ROUND_COUNTS[grid.lv.resistance_pu.shape[1]]
-        unsafe = [each for each in feeders if not (is_final and each.check_box(limits_w, grants))]
+        unsafe = [each for each in feeders if not (is_final and each.is_box_safe(limits_w, grants))]
         if not unsafe:
             break
         for feeder in unsafe:
@@ -132,7 +132,7 @@ class _Correction:
         self._gain = np.full_like(self._headroom, _INITIAL_GAIN)
         self._final_gain = np.ones_like(self._headroom)
 
-    def check_box(self, limits_w: Int32Array, grants: Int32Array) -> bool:
+    def is_box_safe(self, limits_w: Int32Array, grants: Int32Array) -> bool:
         """Return whether no AC corner breaks a voltage limit or an LV rating."""
         if self._measure_excess(limits_w) > 0:
             return False
@@ -170,9 +170,9 @@ class _Correction:
         self._model_rating_va /= np.where(self._loading > 1, _RATING_MARGIN * self._loading, 1)
 
     def shrink_box(self, limits_w: Int32Array, grants: Int32Array) -> None:
-        """Scale down whichever direction gains more per watt, until `check_box` passes."""
+        """Scale down whichever direction gains more per watt, until `is_box_safe` passes."""
         box_w, fraction = limits_w[:, self._homes], _INITIAL_SHRINK
-        while box_w.any() and not self.check_box(limits_w, grants):
+        while box_w.any() and not self.is_box_safe(limits_w, grants):
             excess, rates = self._measure_excess(limits_w), []
             for row_w in box_w:
                 original_w = row_w.copy()

@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from cellvpp.audit.false_report import check_reports
+from cellvpp.audit.false_report import find_false_reports
 from cellvpp.audit.scoring import score_intervals
 from cellvpp.simulator.scenario import load_scenario
 from cellvpp.simulator.targets import Target
@@ -71,4 +71,4 @@ def test_case_gives_its_expected_values(directory):
     measures = compute_measures(records, **options)
     for name, (minimum, maximum) in expected.items():
         assert minimum <= measures[name]() <= maximum, name
-    assert list(check_reports(records)) == []
+    assert list(find_false_reports(records)) == []

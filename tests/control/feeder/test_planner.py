@@ -16,7 +16,7 @@ def plan_transfer(transfer, rating_factor=1.0, mix_fits=True):
     candidate = GRANTS.copy()
     model = SimpleNamespace(
         allocate=lambda _, __, ___, grants: np.copyto(grants, candidate),
-        check_fit=lambda _, __, feeders: np.full(len(feeders), mix_fits),
+        evaluate_fit=lambda _, __, feeders: np.full(len(feeders), mix_fits),
     )
     planner = GrantPlanner(model, np.int32([0, 2]), GRANTS, renewal_s=4.0)
     for index, factor in enumerate([1.0, rating_factor]):
@@ -54,7 +54,7 @@ def test_new_rating_is_adopted_without_a_gain():
 def test_new_import_grants_are_kept_for_two_periods_unless_released(is_releasing, expected_kw):
     model = SimpleNamespace(
         allocate=lambda curves, _, __, grants: np.copyto(grants[1], curves[:, 0], "unsafe"),
-        check_fit=lambda _, __, feeders: np.ones(len(feeders), bool),
+        evaluate_fit=lambda _, __, feeders: np.ones(len(feeders), bool),
     )
     planner, budgets_kw = GrantPlanner(model, np.int32([0, 2]), GRANTS, renewal_s=4.0), []
     for now_s, request_kw in [(0, 10), (4, 20), (4.1, 20), (8, 30), (12, 40), (16, 50), (20, 50)]:

@@ -2,7 +2,7 @@ import pytest
 from playwright.sync_api import expect
 
 from cellvpp.simulator.report.charts import list_charts, list_times_s
-from cellvpp.simulator.report.figures import PROMISES, judge_promise
+from cellvpp.simulator.report.figures import PROMISES, compute_promise_verdict
 from cellvpp.simulator.report.page import render_page, write_run_report
 from cellvpp.simulator.report.run import read_run
 from tests.api.browser import open_page
@@ -50,7 +50,9 @@ def test_comparison_labels_every_card_with_its_run(tmp_path):
 def test_each_violation_counter_breaks_one_promise(tmp_path, counter, expected_promise):
     summary = read_run(write_run(tmp_path, violations={counter: 1})).summary
     broken = [
-        promise.name for promise in PROMISES if judge_promise(summary, promise).text != "held"
+        promise.name
+        for promise in PROMISES
+        if compute_promise_verdict(summary, promise).text != "held"
     ]
     assert broken == [expected_promise]
 

@@ -23,7 +23,7 @@ from cellvpp.control.cell.planning.planner import EnvelopePlanner
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.estimation.homes import HomeEstimator
-from cellvpp.control.host.coalescing_task import Repeater
+from cellvpp.control.host.coalescing_task import CoalescingTask
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.scheduler import Task
 from cellvpp.control.limits.enforcement import LimitEnforcer
@@ -75,7 +75,7 @@ class EnvelopeLoop:
         self.anomalies = AnomalyMonitor(context, model, telemetry)
         self.limits = LimitEnforcer(context, state, model, telemetry, self.issuer)
         self.preparation = ModelPreparation(context, state, model)
-        self.refresh = Repeater(context, self._run_refresh)
+        self.refresh = CoalescingTask(context, self._run_refresh)
 
     def handle_grants(self, message: Grants) -> None:
         grants = self.issuer.grants
@@ -88,7 +88,7 @@ class EnvelopeLoop:
         # A node that needs longer for one round cannot afford a second in the same period.
         now_s = self._context.now_s
         has_time = self._refresh_duration_s < self._context.timing.retry_s
-        is_urgent = has_time and self.planner.claim_extra_pass(grants.get_grants(now_s))
+        is_urgent = has_time and self.planner.try_schedule_refresh(grants.get_grants(now_s))
         if is_urgent or (grants.is_valid_at(deadline_s) & ~was_valid).any():
             self.refresh.request()
 

@@ -8,7 +8,7 @@ import numpy as np
 from cellvpp.arrays import BoolArray, Int32Array, Int64Array
 from cellvpp.control.feeder.planner import GrantPlanner
 from cellvpp.control.feeder.state import FeederState
-from cellvpp.control.host.coalescing_task import Repeater
+from cellvpp.control.host.coalescing_task import CoalescingTask
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.scheduler import Task
 from cellvpp.control.shard_model import ShardModel
@@ -36,7 +36,7 @@ class GrantLoop:
         self._summary: Summary | None = None
         self._slow_grants: Int32Array | None = None  # as requested in `_summary`
         self._is_releasing: BoolArray = np.zeros(len(model.shard.cells), np.bool_)
-        self._rounds = Repeater(context, self._run_round)
+        self._rounds = CoalescingTask(context, self._run_round)
         lifetimes = Lifetimes(
             timing.margins.compute_expiry_s(0.0, timing.slow_grant_lease_s),
             timing.margins.compute_expiry_s(0.0, timing.grant_lease_s),
@@ -70,14 +70,14 @@ class GrantLoop:
         """Return each feeder's export and import total, with shape (feeders, 2)."""
         return sum_by_parent(grants[:BAND].T.astype(np.int64), self._cell_start)
 
-    def check_fit(self, horizon: Horizon, grants: Int32Array, feeders: Int32Array) -> BoolArray:
+    def evaluate_fit(self, horizon: Horizon, grants: Int32Array, feeders: Int32Array) -> BoolArray:
         """Default grants outlast any derate, so they must fit the least rating that one leaves."""
         model, rating_factor = self._model.feeders, self._state.rating_factor
         if horizon == Horizon.DEFAULT:
             if np.array_equal(grants, model.default_grants):
                 return np.ones(len(feeders), np.bool_)
             rating_factor = np.zeros_like(rating_factor)
-        return self._measured.get(horizon, model).check_fit(grants, rating_factor, feeders)
+        return self._measured.get(horizon, model).evaluate_fit(grants, rating_factor, feeders)
 
     def _get_measured(self, horizon: Horizon) -> MeasuredFeeders:
         if horizon not in self._measured:
@@ -121,7 +121,7 @@ class GrantLoop:
         requests = {Horizon.FAST: Requests(desired, summary.present)}
         if self._slow_grants is not None:
             requests[Horizon.SLOW] = Requests(self._slow_grants, summary.present)
-        lease_id, image, fits = ledger.issue_round(requests, self.check_fit, context.now_s)
+        lease_id, image, fits = ledger.issue_round(requests, self.evaluate_fit, context.now_s)
         computed_w = self._sum_fitting_budgets(fits[Horizon.FAST])
         message = Grants(
             shard.cell_group,

@@ -35,11 +35,11 @@ class FeederInspector:
             [convert_to_mega(total_w) for total_w in grants.sum_budgets(cell_grants)[feeder]]
             for cell_grants in (
                 charges,
-                grants.ledger.reduce_to_fit(grants.ledger.limits, grants.check_fit),
+                grants.ledger.reduce_to_fit(grants.ledger.limits, grants.evaluate_fit),
                 grants.ledger.default_charges,
             )
         )
-        is_pending = not grants.check_fit(Horizon.FAST, charges, np.array([feeder], np.int32))[0]
+        is_pending = not grants.evaluate_fit(Horizon.FAST, charges, np.array([feeder], np.int32))[0]
         is_reachable = self._offers.find_available(context.now_s)
         home_counts = np.diff(model.grid.lv.connection_start)
         return FeederView(

@@ -92,16 +92,16 @@ class GrantPlanner:
         if is_unfit.any():
             self.desired = np.maximum(self.desired, self._model.default_grants)
             feeders = np.flatnonzero(is_unfit).astype(np.int32)
-            is_unfit[feeders] = ~self._model.check_fit(self.desired, rating_factor, feeders)
+            is_unfit[feeders] = ~self._model.evaluate_fit(self.desired, rating_factor, feeders)
         return is_unfit
 
     def _adopt_gains(
         self, candidate: Int32Array, rating_factor: Float32Array, is_forced: BoolArray
     ) -> BoolArray:
         """Adopt each direction that gains materially, and the other too if the mix does not fit."""
-        is_adopted = is_forced | self._check_material_gain(candidate)
+        is_adopted = is_forced | self._has_material_gain(candidate)
         mixed = np.flatnonzero(is_adopted[EXPORT] != is_adopted[IMPORT]).astype(np.int32)
-        fits = self._model.check_fit(
+        fits = self._model.evaluate_fit(
             self._merge_grants(candidate, is_adopted), rating_factor, mixed
         )
         is_adopted[:, mixed[~fits]] = True
@@ -112,7 +112,7 @@ class GrantPlanner:
         is_new = np.concatenate((is_adopted, is_adopted)).repeat(self._cell_counts, axis=1)
         return np.where(is_new, candidate, self.desired)
 
-    def _check_material_gain(self, candidate: Int32Array) -> BoolArray:
+    def _has_material_gain(self, candidate: Int32Array) -> BoolArray:
         """Return an array of shape (2, feeders)."""
         first_cells = self._cell_start[:-1]
         budget_w = self.desired[:2]

@@ -6,7 +6,7 @@ from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.scheduler import Task
 
 
-class Repeater:
+class CoalescingTask:
     """Merges requests, so that no queue grows with their rate. A run ends by calling `finish`."""
 
     def __init__(self, context: HeadContext, create_task: Callable[[], Task]) -> None:

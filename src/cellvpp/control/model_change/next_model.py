@@ -133,7 +133,7 @@ class NextModel:
         fits = self._is_unchanged[feeders]
         if len(changed := feeders[~fits]):
             grants = compute_needed_grants(self._model.cells, limits_w, self._list_cells(changed))
-            fits[~fits] = self._model.feeders.check_fit(grants, self._rating_factor, changed)
+            fits[~fits] = self._model.feeders.evaluate_fit(grants, self._rating_factor, changed)
         return fits
 
     def _fit_cells(self, desired: Caps, fixed_w: Int32Array) -> Generator[None, None, Caps]:
@@ -145,7 +145,7 @@ class NextModel:
         np.maximum(grants, model.default_grants, out=grants)
 
         def check_cells(limits_w: Int32Array, cells: Int32Array) -> BoolArray:
-            return model.check_fit(limits_w, grants, cells)
+            return model.evaluate_fit(limits_w, grants, cells)
 
         yield
         cells = self._changed_cells[check_cells(fixed_w, self._changed_cells)]

@@ -26,7 +26,7 @@ from cellvpp.envelopes.safety.network import Record, RecordArray
 
 MAX_ITERATION_COUNT: Final = 200
 
-_INWARD: Final = 1.0 - 1e-9  # keeps a solution inside `check_fit`, whose rounding errors differ
+_INWARD: Final = 1.0 - 1e-9  # keeps a solution inside `evaluate_fit`, whose rounding errors differ
 _OFFSET_CLAIM_COUNT: Final = 4.0
 _MIN_OFFSET: Final = 0.01
 _MAX_GAIN: Final = 2.0

@@ -29,7 +29,7 @@ _EXEMPT_BAND: Final = 40  # by which other cells may move a terminal beyond its 
 class MeasuredFeeders:
     """`model` starts at the planning bounds, and is never more pessimistic about load or source.
 
-    Its default grants have the bands that the cells require now, which `check_fit` keeps.
+    Its default grants have the bands that the cells require now, which `evaluate_fit` keeps.
     """
 
     def __init__(
@@ -133,10 +133,10 @@ class MeasuredFeeders:
         np.minimum(bands[IMPORT], widest, out=bands[IMPORT], where=is_affected)
         return np.asarray(is_affected & (defaults[IMPORT] == 0))
 
-    def check_fit(
+    def evaluate_fit(
         self, grants: Int32Array, rating_factor: Float32Array, feeders: Int32Array
     ) -> BoolArray:
-        return self.model.check_fit(
+        return self.model.evaluate_fit(
             np.maximum(grants, self.model.default_grants), rating_factor, feeders
         )
 

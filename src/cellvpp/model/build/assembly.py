@@ -33,7 +33,12 @@ from cellvpp.envelopes.safety.network import (
     get_connection_buses,
 )
 from cellvpp.envelopes.safety.paths import compute_sensitivity_row
-from cellvpp.envelopes.violations import TreeCheck, UnsafeNetworkError, check_trees, list_violations
+from cellvpp.envelopes.violations import (
+    TreeCheck,
+    UnsafeNetworkError,
+    evaluate_trees,
+    list_violations,
+)
 from cellvpp.envelopes.withholding import (
     NO_WITHHOLDING,
     Withholding,
@@ -106,7 +111,7 @@ def _reserve_defaults(
     cell_arrays = cell_arrays._replace(
         default_limits_w=limits_w, default_grants=grants, narrowest_bands=bands
     )
-    checks = list(check_trees(feeder_arrays, cell_arrays, feeders[~fits]))
+    checks = list(evaluate_trees(feeder_arrays, cell_arrays, feeders[~fits]))
     return (feeder_arrays, cell_arrays), checks
 
 

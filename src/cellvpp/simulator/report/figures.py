@@ -43,7 +43,7 @@ class Verdict(NamedTuple):
         return {"good": "green", "warning": "yellow", "bad": "red"}[self.severity]
 
 
-def judge_run(summary: Summary) -> Verdict:
+def compute_verdict(summary: Summary) -> Verdict:
     if any(summary.violations.values()):
         return Verdict("A promise was broken.", "bad")
     if summary.failures:
@@ -53,7 +53,7 @@ def judge_run(summary: Summary) -> Verdict:
     return Verdict("All four promises held.", "good")
 
 
-def judge_promise(summary: Summary, promise: Promise) -> Verdict:
+def compute_promise_verdict(summary: Summary, promise: Promise) -> Verdict:
     counts = [
         f"{count:,} {counter.replace('_', ' ')}"
         for counter, count in summary.violations.items()

@@ -14,9 +14,9 @@ from cellvpp.audit.voltage import TOLERANCE_PU
 from cellvpp.simulator.report.charts import list_charts, list_times_s
 from cellvpp.simulator.report.figures import (
     PROMISES,
+    compute_promise_verdict,
+    compute_verdict,
     format_energy,
-    judge_promise,
-    judge_run,
     list_figures,
 )
 from cellvpp.simulator.report.run import CellRow, Run, read_run
@@ -69,8 +69,10 @@ def _create_context(run: Run, label: str) -> dict[str, Any]:
         "violating_cells": _list_violating_cells(run),
         "summary": run.summary,
         "figures": list_figures(run),
-        "verdict": judge_run(run.summary),
-        "verdicts": [(promise, judge_promise(run.summary, promise)) for promise in PROMISES],
+        "verdict": compute_verdict(run.summary),
+        "verdicts": [
+            (promise, compute_promise_verdict(run.summary, promise)) for promise in PROMISES
+        ],
         "cells": heapq.nlargest(LISTED_CELL_COUNT, curtailed_cells, lambda row: row.curtailed_kwh),
         "cell_count": len(run.cells),
         "events": events,

@@ -27,9 +27,9 @@ def test_cache_agrees_with_the_model_as_single_limits_and_grants_change():
         grants = model.compute_least_grants(limits_w, all_cells).astype(np.int32)
         grants[rng.integers(4), rng.integers(4)] -= 1
 
-        fits = cache.check_fit(limits_w, grants, cells).tolist()
+        fits = cache.evaluate_fit(limits_w, grants, cells).tolist()
 
-        assert fits == model.check_fit(limits_w, grants, cells).tolist()
+        assert fits == model.evaluate_fit(limits_w, grants, cells).tolist()
         results += fits
         limits_w[rng.integers(2), rng.integers(24)] = rng.integers(1000)
     assert 0.5 < np.mean(results) < 0.9
@@ -42,8 +42,8 @@ def test_cache_refuses_a_limit_in_a_withheld_direction():
     limits_w, grants = allocate_hierarchy(*models, create_demand(grid, 5000))
     grants[IMPORT] += 1000
     grants[BAND + IMPORT] = round(1 / BAND_UNIT_PU)
-    assert cache.check_fit(limits_w, grants, list_indices(1)).all()
+    assert cache.evaluate_fit(limits_w, grants, list_indices(1)).all()
 
     limits_w[IMPORT, 1] = 100
 
-    assert not cache.check_fit(limits_w, grants, list_indices(1)).any()
+    assert not cache.evaluate_fit(limits_w, grants, list_indices(1)).any()

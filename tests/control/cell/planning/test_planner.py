@@ -26,24 +26,24 @@ def scale_budgets(grants, factor):
 
 def test_only_a_large_change_of_grants_gets_an_extra_pass(planned_shard):
     planner, grants = planned_shard
-    assert not planner.claim_extra_pass(scale_budgets(grants, 0.999))
-    assert planner.claim_extra_pass(scale_budgets(grants, 0.99))
+    assert not planner.try_schedule_refresh(scale_budgets(grants, 0.999))
+    assert planner.try_schedule_refresh(scale_budgets(grants, 0.99))
 
 
 def test_import_change_of_one_cell_gets_an_extra_pass_in_a_large_shard(planned_shard, monkeypatch):
     monkeypatch.setattr("cellvpp.control.cell.planning.planner.URGENT_BUDGET_CHANGE", 1.0)
     planner, grants = planned_shard
     grants[IMPORT, 0] += URGENT_IMPORT_CHANGE_W - 1
-    assert not planner.claim_extra_pass(grants)
+    assert not planner.try_schedule_refresh(grants)
     grants[IMPORT, 0] += 1
-    assert planner.claim_extra_pass(grants)
+    assert planner.try_schedule_refresh(grants)
 
 
 def test_extra_pass_is_never_followed_by_another(planned_shard):
     planner, grants = planned_shard
     claims = []
     for _ in range(4):
-        claims.append(sum(planner.claim_extra_pass(scale_budgets(grants, 2)) for _ in range(3)))
+        claims.append(sum(planner.try_schedule_refresh(scale_budgets(grants, 2)) for _ in range(3)))
         run_pass(planner, grants)
     assert claims == [1, 0, 1, 0]
 
@@ -51,4 +51,4 @@ def test_extra_pass_is_never_followed_by_another(planned_shard):
 def test_overloaded_head_gets_no_extra_pass(planned_shard):
     planner, grants = planned_shard
     run_pass(planner, grants, is_overdue=True)
-    assert not planner.claim_extra_pass(scale_budgets(grants, 2))
+    assert not planner.try_schedule_refresh(scale_budgets(grants, 2))

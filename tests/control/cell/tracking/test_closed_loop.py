@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from cellvpp.arrays import BATTERY, SOLAR
-from cellvpp.audit.false_report import check_reports
+from cellvpp.audit.false_report import find_false_reports
 from cellvpp.audit.true_power import list_true_intervals
 from cellvpp.grid.spec import GridSpec
 from cellvpp.protocol.gateway_frames import Setpoints
@@ -47,7 +47,7 @@ def compute_errors_kw(records, from_s):
 def test_step_settles_and_stays_settled(factor, settling_s):
     records = start_run(120, (Target(60, -0.8),), response_time_factor=factor).play_to_end()
     assert compute_errors_kw(records, from_s=60 + settling_s - 4).max() < 50
-    assert list(check_reports(records)) == []
+    assert list(find_false_reports(records)) == []
 
 
 @pytest.mark.parametrize(

@@ -24,8 +24,10 @@ class FitCache:
         self._least_grants = np.zeros(model.default_grants.shape, np.int64)
         self._is_cached = np.zeros(len(home_start) - 1, np.bool_)
 
-    def check_fit(self, limits_w: Int32Array, grants: Int32Array, cells: Int32Array) -> BoolArray:
-        """Return the same as `CellModel.check_fit`."""
+    def evaluate_fit(
+        self, limits_w: Int32Array, grants: Int32Array, cells: Int32Array
+    ) -> BoolArray:
+        """Return the same as `CellModel.evaluate_fit`."""
         self._update_cells(limits_w, cells)
         return _compare_grants(self._least_grants, grants, cells)
 

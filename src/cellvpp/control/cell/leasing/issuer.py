@@ -156,7 +156,7 @@ class EnvelopeIssuer:
         for the next round, as if the network had delayed them.
         """
         context, telemetry = self._context, self._telemetry
-        check_fit = partial(self._check_fit, self.grants.nest_grants(context.now_s))
+        evaluate_fit = partial(self._evaluate_fit, self.grants.nest_grants(context.now_s))
         grant_expiry_s = self.grants.expiry_s.copy()
         requests = telemetry.list_requests()
         grant_id, holds_newest = self.grants.newest_id, self.grants.holds_newest()
@@ -165,7 +165,7 @@ class EnvelopeIssuer:
         lapsed_homes = np.flatnonzero(selected[Horizon.FAST] & (telemetry.status == LAPSED))
         lease_round = yield from self.ledger.issue_round_in_steps(
             {horizon: Requests(desired_w, homes) for horizon, homes in selected.items()},
-            check_fit,
+            evaluate_fit,
             context.now_s,
         )
         callbacks = [on_sent, *self._awaiting_commit]
@@ -209,14 +209,14 @@ class EnvelopeIssuer:
         )
         return np.not_equal(telemetry.status, OFFLINE) & has_grant & is_member
 
-    def _check_fit(
+    def _evaluate_fit(
         self, grants: Int32Array, horizon: Horizon, limits_w: Int32Array, cells: Int32Array
     ) -> BoolArray:
         if limits_w is self.ledger.default_charges:
             rows_fit = self._needs.compute_default_grants(limits_w) <= grants[horizon]
             return np.asarray(rows_fit.all(axis=0)[cells])
         anchored = self._measured.anchor_grants(horizon, grants[horizon])
-        return self._get_fit_cache(horizon).check_fit(limits_w, anchored, cells)
+        return self._get_fit_cache(horizon).evaluate_fit(limits_w, anchored, cells)
 
     def _build_frame(
         self,

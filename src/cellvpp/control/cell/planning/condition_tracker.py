@@ -37,7 +37,9 @@ class ConditionTracker:
             cells = np.flatnonzero(~is_outdated).astype(np.int32)
             for start in range(0, len(cells), _CELLS_PER_SLICE):
                 selected = cells[start : start + _CELLS_PER_SLICE]
-                is_outdated[selected] = ~self._measured.model.check_fit(desired_w, grants, selected)
+                is_outdated[selected] = ~self._measured.model.evaluate_fit(
+                    desired_w, grants, selected
+                )
                 yield
 
     def subtract_slack(self, grants: Int32Array) -> Int32Array:

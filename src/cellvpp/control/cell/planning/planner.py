@@ -63,7 +63,7 @@ class EnvelopePlanner:
         """Return a copy of the curves, once every cell has one."""
         return self._curves.copy() if self._planned_in_pass.all() else None
 
-    def claim_extra_pass(self, grants: Int32Array) -> bool:
+    def try_schedule_refresh(self, grants: Int32Array) -> bool:
         """Return whether `grants` need a pass before the next telemetry.
 
         There is never one after an extra pass or an overdue one, so the load at most doubles.
