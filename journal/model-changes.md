@@ -17,9 +17,37 @@ So it can test the next model alone: the envelopes fit if the new feeders can ho
 they need there. It lowers the desired limits before each round, from the committed ledger image, and the
 ledger is unchanged. The feeder group logs nothing until the activation, when it starts from those least grants.
 
-The cost: the test uses the planning bounds. Leases from measurements exceed those, so every feeder, changed or
-not, falls to its planning capacity while a change is prepared. That is safe, but it is zero on feeders whose
-planning load alone breaks a limit. The next step is to test the next model under the measured conditions.
+## Leases from measurements
+
+That test uses the planning bounds, which leases from measurements exceed. At first every feeder, changed or
+not, fell to its planning capacity during a preparation. That is zero where planning load alone breaks a limit,
+so one new solar system stopped a whole three-phase plant.
+
+Whether limits are safe depends on a feeder's network, homes and planning values, and not on its devices. Where
+those are the same in both versions, the active ledgers already prove the next model. The index has a digest of
+them per feeder. A feeder with the same digest gets no cap but its homes' new defaults and contracts, and keeps
+its columns of the grant ledger, so its activation is a failover.
+
+| way to find unchanged feeders | verdict |
+| --- | --- |
+| equal bundle digests | 1,000 solar systems touch every shard |
+| equal compiled arrays | a new device changes defaults and default grants |
+| compare both grids on the node | activation would need the old bundle, which may have been deleted |
+| a digest of the inputs, in the index | chosen: Ruvela's daily change leaves 713 of 900 feeders unchanged |
+
+Export limits in kW of four three-phase feeders with 600 homes, in the realistic field, sampled every 3 s:
+
+| change | before | least during it | active after |
+| --- | --- | --- | --- |
+| 30 solar systems | 127, 243, 278, 88 | 124, 235, 278, 84 | 9 s |
+| a home, or a transformer, on the last feeder | the same | 128, 242, 278, 0 | 33 s, of which 27 at zero |
+
+A changed feeder still falls to its planning capacity. Testing the next model under the measured state was
+considered and not built, because three parts have no safety argument yet:
+
+- Loads carry over to another network, but voltage readings do not, and credit and anchored bands rest on them.
+- Readiness is logged once. With readings it could end at any round, and a held change can last hours.
+- The feeder group would have to inherit grants under the cell head's conditions, which the activation discards.
 
 ## Activation: a new term
 
