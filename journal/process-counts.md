@@ -41,3 +41,19 @@ experiment explains only a part of the 900 MB. The hour was not repeated.
 Six minutes of the same case had 90 of 90 on target, but 4 feeder head changes. Four simultaneous runs of two
 minutes timed them: nodes stalled for up to 2.4 s before the first dispatch, and 4 to 8 heads returned 2.3 to
 4.1 s after it. No head changed later, and no interval was lost. The stalls were not traced.
+
+## The fit of version 0.3.0
+
+The peak now counts mapped files once. The model is 150 MB a process, and a home takes 1,300 B in the ideal field,
+1,800 B in the realistic one, and 800 B more with three phases.
+
+| run | processes | measured | model |
+| --- | --- | --- | --- |
+| ideal `ruvela`, 32 cores | 19 | 6.2 GB | 6.8 GB |
+| realistic `ruvela`, 4 cores | 6 | 6.2 GB | 6.3 GB |
+| realistic `ruvela`, 8 cores | 8 | 6.6 GB | 6.6 GB |
+| the same with three phases | 8 | 8.9 GB | 9.0 GB |
+| `national` | 25 | 41.2 GB | 42.8 GB |
+| realistic `ruvela`, overloaded on 2 cores | 5 | 7.9 GB | 6.2 GB |
+
+The estimate of cores is a sum, so it does not warn that each of `national`'s 8 nodes needs most of one core.
