@@ -137,13 +137,55 @@ waited 15 s for paused nodes then counted as timely, although its setpoints had 
 from the posts' start times, the four checks that convert `issued_at` pass on that record and catch their
 mutations. The other two runs of those commits had no step.
 
+## The check of 0.3.0
+
+The new promises needed new evidence:
+
+| promise | chosen | rejected, not built |
+| --- | --- | --- |
+| each correction is logged first | the proxy decodes `Append` and `AppendAccepted`, and matches every `Setpoints` frame to an earlier acknowledgement of its entry | counting corrections during a partition: a head steps down within a second, so few cases would arise |
+| acknowledged defaults | a home may hold its last reported default, or any sent after its settled lease | the first telemetry's defaults, which are no longer fixed |
+| limits and reports | the fleets' raw samples of true power | the audit's verdicts: the same code as the audit |
+| a model change | `voltage_max_pu` 1.09 and lower defaults, which keeps the array order | edits of the topology, which need a network per version in the checks |
+
+### Findings
+
+| # | found by | failure | fix |
+| --- | --- | --- | --- |
+| 11 | live, ideal city | After all nodes resumed, a plan offset a lapse that had just ended. A revision restored -108 MW, but the report of a -21.5 MW target said +71.3 with a range of no width. The meters read -25.9 | the outcome counts the revision, and is sent after it is planned |
+| 12 | reading a realistic record | An inherited plan that nobody retried was stored with the range [0, 0], between intervals with -35 and -25 MW of true change. No check sees it, because no desk received it in time | it is estimated like any unanswered dispatch |
+| 13 | live, realistic city | While a model change lowered envelopes, unmetered homes counted 1.9 kW each, on defaults of 1.5 kW. The meters lagged, and the offers' lapse change did not | the estimate uses the offers alone |
+
+The first fix of 11 only changed the order, and its test still reported -0.72 MW for a true -1.83. A revision
+replaced only the outcome's fallback, which is zero once the homes have returned.
+
+With one shard of three without a quorum, in virtual time, `fallback_mw` stayed 0 until the true lapse. The
+healthy shards still delivered 0 for the two intervals in doubt, which the reports gave as shortfall.
+
+### Checks that were wrong
+
+| check | failure | why | now |
+| --- | --- | --- | --- |
+| `voltages` | 310 of 326, such as 0.9298 pu | it put planning load on leases that rest on measured load | measured load plus the drift; `default_voltages` keeps the planning load |
+| `net_export_estimate` | 465 W a home under a cloud | its bound was the baseline, which a default's import limit can exceed | 1.5 kW a home, which is stricter at noon and found 13 |
+| `homes_obey_expiry` | 8 of 2,450 in the realistic field, 7 of them after a pause | the first telemetry repeats answers from before the pause | there, a status is dated by `reading_age_ms` |
+| `dead_gateway_delay` | 4 slow dispatches | nearly every realistic dispatch takes 1.8 s | ideal field only |
+| `shortfall_is_explicit` | none in these runs | it counted setpoints that a lapse had dropped | a shard's lapse ends them |
+
+`setpoints_fit_target` had been relaxed by the plan's opposing fallback. The design requires that offset, but
+the check took its size from the report, so an invented fallback would have excused any excess.
+`fallback_has_lapses` now bounds `fallback_mw` from the frames. The part in `unconfirmed_mw` is still trusted.
+
 ## Left open
 
+- Realistic ranges are wide, such as -354 to 87 MW for a target of -81. So `reports_match_true_power` is weak:
+  on a record of 22 reports it still passed with true power halved. Its mutation narrows the ranges instead.
+- A restarted fleet forgets its homes' defaults and baselines, so no limit is in force during that fault.
 - The check assumes that the wall clock does not step. The kernel's log shows that the virtual machine was
   suspended and resumed during that run.
 - The stall in finding 10 lasted about 5 s and was not injected. It resembles the backlog of ticks, but
   its record was not examined again.
 - `Driver._run_step` polls again, without a limit, whenever 50 ms have passed since its last call. By reading,
   a process whose every poll takes that long flushes no output. No run isolated this.
-- The two estimate checks use ratios, so a baseline near zero can fail them wrongly.
+- `baseline_estimate` uses a ratio, so a baseline near zero can fail it wrongly.
 - The omissions of the silent range that `docs/guarantees.md` lists.

@@ -62,6 +62,14 @@ class ShardEnvelopes:
             is_leased |= is_unexpired & (frame.delivered_s <= delivered_by_s)
         return is_leased
 
+    def has_lapsed(self, start_s: float, end_s: float) -> bool:
+        """Return whether every delivered lease had expired at some time in `start_s` to `end_s`."""
+        leased_until_s = start_s
+        for frame, expiries_s in zip(self.rounds, self._cell_expiries_s, strict=True):
+            if frame.delivered_s <= leased_until_s:
+                leased_until_s = max(leased_until_s, expiries_s.max())
+        return leased_until_s < end_s
+
     def sum_by_feeder(self, limits_w: np.ndarray) -> np.ndarray:
         first_homes = self.grid.lv.connection_start[self.grid.mv.connection_start[:-1]]
         return np.add.reduceat(limits_w, first_homes, axis=1, dtype=np.int64)

@@ -5,7 +5,7 @@ from collections import defaultdict
 import numpy as np
 
 from checks.promises.estimate_checks import group_readings
-from checks.promises.live_envelopes import DIRECTIONS, iterate_shards
+from checks.promises.live_envelopes import DIRECTIONS, ShardEnvelopes, iterate_shards
 from checks.promises.promise import (
     CLOCK_DRIFT,
     INTERVAL_S,
@@ -61,15 +61,17 @@ def check_shortfall_is_explicit(record: Record) -> Results:
     """P4: the setpoints in force, older ones included, plus the fallback are in its range."""
     acknowledgements, expiries_s = record.group_frames("Acknowledgement"), _get_expiries_s(record)
     home_count = record.count_elements("status")
-    answered_s = record.get_answer_times()
+    answered_s, shards = record.get_answer_times(), list(iterate_shards(record))
     for report in record.history:
         sequence = report["sequence"]
         issued_s = record.get_issue_time_s(report)
         if answered_s.get(sequence, float("inf")) > issued_s + 4:
             continue  # no desk received it within its interval
         in_force_mw = report["fallback_mw"] + 1e-6 * sum(
-            _find_change_in_force_w(frames, expiries_s, sequence, answered_s[sequence])
-            for frames in acknowledgements.values()
+            _find_change_in_force_w(
+                shard, acknowledgements[shard.id], expiries_s, sequence, answered_s[sequence]
+            )
+            for shard in shards
         )
         lowest_mw, highest_mw = report["expected_range_mw"]
         tolerance_mw = compute_tolerance_mw(in_force_mw, home_count)
@@ -197,10 +199,15 @@ def _get_expiries_s(record: Record) -> dict[tuple[int, int, int], float]:
 
 
 def _find_change_in_force_w(
-    acknowledgements: list[Frame], expiries_s: dict, sequence: int, time_s: float
+    shard: ShardEnvelopes,
+    acknowledgements: list[Frame],
+    expiries_s: dict,
+    sequence: int,
+    time_s: float,
 ) -> int:
     """Return a shard's newest confirmed change for a dispatch up to `sequence`, if unexpired."""
     for frame in sorted(acknowledgements, key=lambda each: each["lease_id"][1])[::-1]:
         if frame.sent_s <= time_s and frame["lease_id"][1] <= sequence:
-            return frame["total_w"] * (expiries_s[frame["shard"], *frame["lease_id"]] > time_s)
+            is_unexpired = expiries_s[shard.id, *frame["lease_id"]] > time_s
+            return frame["total_w"] * (is_unexpired and not shard.has_lapsed(frame.sent_s, time_s))
     return 0
