@@ -63,3 +63,18 @@ def test_baseline_of_zero_is_known():
     totals[:, column.BASELINE_W] = 600, 0, 0
     totals[2, column.UNKNOWN_HOME_COUNT] = 1
     assert estimate_baselines_w(totals, 3).tolist() == [600, 0, 300]
+
+
+def test_report_range_includes_the_error_of_an_unreachable_cells_earlier_fallback():
+    table = OfferTable(np.array([1]), np.array([10]), Timing())
+    table.inherit_estimates(np.array([[5000, 0, -2000]]), None, 0.0)
+    estimate_w = table.estimate_for_report(np.array([0]), 30.0)
+    assert estimate_w[0, :EXPIRED].tolist() == [-2000, -2100, -1900, -2000]
+
+
+def test_sampling_error_grows_with_the_square_root_of_the_unreachable_home_count():
+    def compute_error_w(home_counts):
+        table = OfferTable(np.ones(2, int), np.array(home_counts), Timing())
+        return table.compute_sampling_errors_w(np.zeros(2, bool), 0.0).sum()
+
+    assert compute_error_w([100, 300]) == 10 * compute_error_w([2, 2]) > 0

@@ -19,6 +19,7 @@ from cellvpp.protocol.messages import Summary
 from cellvpp.protocol.timing import Timing
 
 _BASELINE_COLUMNS: Final = slice(column.BASELINE_W, column.FALLBACK_W + 1)
+_HOME_ERROR_W: Final = 1500.0  # bounds the unobserved change in one home's load and solar power
 
 
 class OfferTable:
@@ -128,6 +129,14 @@ class OfferTable:
         horizon = forecast.create_report_horizon(self._timing, started_s)
         return self._estimate_children(children, horizon)
 
+    def compute_sampling_errors_w(self, has_answered: BoolArray, now_s: float) -> Int64Array:
+        """Return each child's part of the error that is independent between unreachable homes."""
+        is_known = has_answered & self.find_reachable(now_s)
+        leased_counts = self._offers.totals[:, column.LEASED_HOME_COUNT] * is_known
+        counts = np.maximum(self._home_counts - leased_counts, 0)
+        errors_w: Float64Array = _HOME_ERROR_W * counts / max(counts.sum(), 1) ** 0.5
+        return errors_w.astype(np.int64)
+
     def describe_unreachable(self, now_s: float) -> UnreachableChildren | None:
         """Return None unless a child that once offered is unreachable."""
         indices = np.flatnonzero(~self.find_reachable(now_s) & np.isfinite(self._received_s))
@@ -194,6 +203,9 @@ class OfferTable:
         fallback_w = self._offers.totals[children, column.FALLBACK_W]
         estimate_w[:, [EXPECTED, LOW, HIGH, FALLBACK]] += (fallback_w * is_recent)[:, None]
         estimate_w[:, EXPIRED] += fallback_w * ~is_recent
+        if horizon.includes_errors:
+            error_w = (forecast.LAPSE_CHANGE_ERROR * np.abs(fallback_w)).astype(np.int64)
+            estimate_w[:, [LOW, HIGH]] += np.outer(error_w * is_recent, (-1, 1))
         return estimate_w
 
     def _find_expired_baselines(self, children: Int64Array, now_s: float) -> BoolArray:
