@@ -40,6 +40,7 @@ def test_inherited_target_that_nobody_retries_is_reported_as_unconfirmed():
     cluster.run_for(5)
     report = cluster.send_request(GetReport(1), Report)
     assert (report.delivered_mw, report.unconfirmed_mw, report.shortfall_mw) == (0, -0.5, 0.5)
+    assert report.expected_range_mw[0] <= -0.5
     assert cluster.post_target(-0.2).sequence == 2
 
 

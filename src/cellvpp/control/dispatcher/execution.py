@@ -108,12 +108,12 @@ class Execution:
         if self._is_due:
             return
         self._is_due = True
-        self._complete_estimate()
+        self.complete_estimate()
         for shard in self._unanswered_shards:
             self._market.offers.withdraw_offers(self._market.feeders[shard])
         self._on_due(self)
 
-    def _complete_estimate(self) -> None:
+    def complete_estimate(self) -> None:
         """Store the feeders' own estimates, and estimate the feeders that gave none."""
         offers, estimate_w = self._market.offers, self.power_w[:, ESTIMATE]
         offers.record_outcome(estimate_w, self.has_answered, self._started_s)

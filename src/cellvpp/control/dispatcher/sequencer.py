@@ -126,7 +126,9 @@ class Sequencer:
         else:
             target = _Target(plan.request, now_s, now_s, {})
             target = self._targets.setdefault(plan.request.request_id, target)
-            self._commit_report(self._create_execution(plan, target), target)
+            execution = self._create_execution(plan, target)
+            execution.complete_estimate()
+            self._commit_report(execution, target)
 
     def _is_expired(self, target: _Target) -> bool:
         return self._context.now_s > target.posted_s + self._context.timing.request_timeout_s
