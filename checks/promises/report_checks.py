@@ -182,7 +182,8 @@ def _compute_deviation_mw(report: dict) -> tuple[float, float]:
         return 0, abs(expected_mw)
     sign = 1 if target_mw > 0 else -1
     missing_mw = target_mw - report["delivered_mw"] - report["fallback_mw"]
-    return max(sign * missing_mw, 0), max(sign * (expected_mw - target_mw), 0)
+    excess_mw = sign * (expected_mw - target_mw)
+    return max(sign * missing_mw, -excess_mw, 0), max(excess_mw, 0)
 
 
 def _get_expiries_s(record: Record) -> dict[tuple[int, int, int], float]:

@@ -35,8 +35,8 @@ def test_estimate_includes_the_previous_setpoints_of_a_shard_that_has_just_faile
     cluster.post_target(-2.0)
     drop_frames_of_first_shard(cluster, Setpoints)
     report = cluster.post_target(0.3)
-    assert report.shortfall_mw == pytest.approx(0.3 - report.delivered_mw)
-    assert report.shortfall_by_cause_mw.unconfirmed > 0.03
+    assert report.shortfall_mw == pytest.approx(0.3 - report.expected_mw)
+    assert report.shortfall_by_cause_mw.unconfirmed == report.shortfall_mw
     assert report.expected_mw < report.delivered_mw - 0.2
     assert report.expected_range_mw == pytest.approx((report.expected_mw, 0.3), abs=0.01)
 

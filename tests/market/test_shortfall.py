@@ -39,9 +39,10 @@ def test_plan_offsets_certain_lapses_and_helping_doubt(target_w, fallback_w, ran
         (200, 200, 500, (0, 300)),
         (-100, 0, -300, (100, 200)),
         (0, 40, -60, (0, 60)),
+        (100, 0, -300, (400, 0)),
     ],
 )
-def test_unreachable_setpoints_count_only_as_overshoot(target_w, counted_w, expected_w, expected):
+def test_unreachable_setpoints_never_lower_the_shortfall(target_w, counted_w, expected_w, expected):
     assert compute_deviation(target_w, counted_w, expected_w) == expected
 
 

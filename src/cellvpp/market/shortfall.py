@@ -45,11 +45,15 @@ def compute_doubt_fraction(target_w: int, totals: Int64Array) -> float:
 
 
 def compute_deviation(target_w: int, counted_w: int, expected_w: int) -> Deviation:
-    """`counted_w` is the delivered power plus the fallback: it omits unreachable setpoints."""
+    """`counted_w` is the delivered power plus the fallback: it omits unreachable setpoints.
+
+    Those never lower the shortfall, but they raise it if they oppose the target.
+    """
     if target_w == 0:
         return Deviation(0, abs(expected_w))
     sign = 1 if target_w > 0 else -1
-    return Deviation(max(sign * (target_w - counted_w), 0), max(sign * (expected_w - target_w), 0))
+    excess_w = sign * (expected_w - target_w)
+    return Deviation(max(sign * (target_w - counted_w), -excess_w, 0), max(excess_w, 0))
 
 
 def attribute_shortfall(

@@ -118,11 +118,13 @@ def _find_causes(
     uncleared_parts_w = attribute_shortfall(uncleared_w, missing_w, "capacity")
     in_doubt_w = offset_w - sign * int(plan.totals[column.FALLBACK_W])
     late_w = max(power_w[DELIVERED] - power_w[CONFIRMED], 0)
+    estimate_w = power_w[ESTIMATE]
+    opposing_w = max(power_w[DELIVERED] + estimate_w[FALLBACK] - estimate_w[EXPECTED], 0)
     limits_w = {
         "unreachable": power_w[UNREACHABLE] + uncleared_parts_w["unreachable"],
         "no_quorum": uncommitted_w + uncleared_parts_w["no_quorum"],
         "capacity": uncleared_parts_w["capacity"],
-        "unconfirmed": power_w[UNCONFIRMED] - late_w + in_doubt_w,
+        "unconfirmed": power_w[UNCONFIRMED] - late_w + in_doubt_w + opposing_w,
     }
     return attribute_shortfall(shortfall_w, limits_w, "stale")
 
