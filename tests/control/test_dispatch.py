@@ -156,7 +156,11 @@ def test_setpoints_follow_offers_that_change_while_the_shares_commit():
             [head] = cluster.list_heads(shard.cell_group)
             offering, issuer = head.envelopes.offering, head.envelopes.issuer
             offering.update(
-                issuer.ledger.limits, ~offering.is_offering, issuer.expiry_s, head.context.now_s
+                issuer.ledger.limits,
+                ~offering.is_offering,
+                issuer.expiry_s,
+                issuer.compute_lease_lags_s(),
+                head.context.now_s,
             )
 
     frames = record_messages(cluster, Setpoints)

@@ -46,6 +46,7 @@ def test_revision_leaves_out_the_power_of_unreachable_homes():
         head.envelopes.issuer.ledger.limits,
         is_offering,
         head.envelopes.issuer.expiry_s,
+        head.envelopes.issuer.compute_lease_lags_s(),
         head.context.now_s,
     )
     offering.setpoints_w = np.full_like(offering.setpoints_w, 100)  # only batteries can follow

@@ -159,7 +159,9 @@ class EnvelopeLoop:
         self.alarms.set_alarm(None, "home", issuer.find_unsafe_defaults(), text)
         self.offering.set_ceilings(issuer.ledger.ceilings)
         self.offering.set_defaults(issuer.ledger.default_charges)
-        self.offering.update(issuer.ledger.limits, is_offering, issuer.expiry_s, now_s)
+        self.offering.update(
+            issuer.ledger.limits, is_offering, issuer.expiry_s, issuer.compute_lease_lags_s(), now_s
+        )
         self._send_summary()
         if digest := self.estimator.pop_changed_digest():
             self._context.commit(digest, lambda: None)

@@ -33,7 +33,7 @@ class CellOffering:
         estimator: HomeEstimator,
     ) -> None:
         self._is_dispatchable = ~(register.is_polled | register.is_opted_out)
-        self._telemetry = telemetry
+        self._telemetry, self._is_polled = telemetry, register.is_polled
         self._default_limits_w = default_limits_w
         self.is_offering: BoolArray = np.zeros(len(telemetry.status), np.bool_)
         self.ceilings_w: Int32Array = np.full_like(default_limits_w, NO_CEILING)
@@ -56,10 +56,18 @@ class CellOffering:
         self._default_limits_w = default_limits_w
 
     def update(
-        self, limits_w: Int32Array, is_leased: BoolArray, lease_expiry_s: Float64Array, now_s: float
+        self,
+        limits_w: Int32Array,
+        is_leased: BoolArray,
+        lease_expiry_s: Float64Array,
+        lease_lag_s: Float64Array,
+        now_s: float,
     ) -> None:
         """Recompute the offers from the newest telemetry and the envelopes that homes hold."""
-        telemetry, is_offering = self._telemetry, is_leased.copy()
+        telemetry = self._telemetry
+        is_lapsed = telemetry.status == LAPSED
+        # A polled home stays on its default until it fetches the lease that it was sent.
+        is_offering = is_leased & ~(is_lapsed & self._is_polled)
         for gateway in telemetry.gateways.values():
             if not gateway.is_responsive:
                 is_offering[gateway.homes] = False
@@ -88,7 +96,8 @@ class CellOffering:
             self.flexibility,
             telemetry.powers,
             lease_expiry_s,
-            telemetry.status == LAPSED,
+            is_lapsed,
+            lease_lag_s,
         )
         self.estimator.record_round(state, totals, now_s)
         if not is_offering.all():

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import KIND_COUNT, BoolArray, Int32Array, Int64Array
+from cellvpp.arrays import KIND_COUNT, BoolArray, Float64Array, Int32Array, Int64Array
 from cellvpp.compiler import borrowing_kernel, inline_kernel
 from cellvpp.market.devices import DeviceTable
 from cellvpp.market.offers import DOWN, UP
@@ -45,6 +45,13 @@ class Allowances(NamedTuple):
 
     possible_w: Int32Array  # the largest setpoints, with allowance, that a home may hold
     rated_w: Int32Array  # the largest change that its devices' ratings allow
+
+
+class ReportedLeases(NamedTuple):
+    """The newest lease that each home has reported or answered under. Shapes are (homes,)."""
+
+    expiry_s: Float64Array
+    is_polled: BoolArray  # its gateway answers for it
 
 
 class Answers(NamedTuple):
@@ -105,9 +112,14 @@ def tally_acknowledgement(
                 continue
             home = answers.home_indices[start + position]
             index = home - table.home_start[cell]
+            probability = _compute_lapse_probability(holders, home, sent.horizon)
             if sent.is_closed_loop and has_offer[position] and not has_failed[row]:
                 _record_answer(holders, allowances, home, offered_w[index], sent.expiry_s)
                 outcome_w[messages.UNCONFIRMED] += offered_w[index]
+                change_w = (holders.lapse_change_w[home] - offered_w[index]) * (probability > 0)
+                estimate_w[EXPECTED] += int(probability * change_w)
+                estimate_w[LOW] += min(change_w, 0)
+                estimate_w[HIGH] += max(change_w, 0)
                 continue
             if not is_missing:
                 _record_answer(holders, allowances, home, 0, sent.expiry_s)  # it is in `total_w`
@@ -120,6 +132,7 @@ def tally_acknowledgement(
             if is_late and lease_expiry_s >= sent.horizon.earliest_end_s:
                 expected_w = offered_w[index]
                 outcome_w[messages.DELIVERED] += expected_w
+            expected_w += int(probability * (holders.lapse_change_w[home] - expected_w))
             if min(lease_expiry_s, holders.range_expiry_s[home]) > sent.horizon.start_s:
                 low_w = min(low_w, -allowances.possible_w[DOWN, home])
                 high_w = max(high_w, allowances.possible_w[UP, home])
@@ -131,15 +144,21 @@ def tally_acknowledgement(
 
 @borrowing_kernel
 def record_answers(
-    holders: Holders, allowances: Allowances, answers: Answers, expiry_s: float
+    holders: Holders,
+    allowances: Allowances,
+    leases: ReportedLeases,
+    answers: Answers,
+    expiry_s: float,
 ) -> None:
-    """Store each answer. Frames arrive in order, so it also confirms the lease sent before it."""
+    """Store each answer. Frames arrive in order, so it also confirms a direct home's lease."""
     confirmed_w, home_indices = answers
     for index in range(len(confirmed_w)):
         if confirmed_w[index] != NO_ANSWER:
             home = home_indices[index]
             _record_answer(holders, allowances, home, confirmed_w[index], expiry_s)
-            holders.confirmed_lease_expiry_s[home] = holders.sent_lease_expiry_s[home]
+            if not leases.is_polled[home]:
+                leases.expiry_s[home] = holders.sent_lease_expiry_s[home]
+                holders.confirmed_lease_expiry_s[home] = holders.sent_lease_expiry_s[home]
 
 
 @borrowing_kernel
@@ -152,6 +171,18 @@ def record_allowances(
         start = table.home_start[cell]
         for index in range(table.home_start[cell + 1] - start):
             _widen_allowance(allowances, start + index, work_w[index])
+
+
+@inline_kernel
+def _compute_lapse_probability(holders: Holders, home: int, horizon: Horizon) -> float:
+    """Return the probability that a home with an expired confirmed lease has missed the newer ones.
+
+    Its expiry is assumed to be uniform between the confirmed one and the sent one.
+    """
+    confirmed_s, sent_s = holders.confirmed_lease_expiry_s[home], holders.sent_lease_expiry_s[home]
+    if -np.inf < confirmed_s < horizon.start_s and sent_s >= horizon.earliest_end_s:
+        return float((horizon.earliest_end_s - confirmed_s) / (sent_s - confirmed_s))
+    return 0.0
 
 
 @inline_kernel

@@ -17,6 +17,7 @@ from cellvpp.control.cell.state import CellState
 from cellvpp.control.estimation.acknowledgements import (
     Allowances,
     Answers,
+    ReportedLeases,
     SentSetpoints,
     Tally,
     record_allowances,
@@ -50,6 +51,7 @@ class RoundState(NamedTuple):
     powers: DeviceRanges
     lease_expiry_s: Float64Array  # (homes,) -inf before this head's first lease
     is_lapsed: BoolArray  # (homes,) by its own telemetry
+    lease_lag_s: Float64Array  # (homes,) from the lease that it has reported to the newest round
 
 
 class HomeEstimator:
@@ -65,6 +67,7 @@ class HomeEstimator:
         self._allowances = Allowances(np.zeros_like(rated_w), rated_w)
         self._work_w = np.empty((2, self._home_counts.max()), np.int32)
         self._holders = forecast.create_holders(home_count)
+        self._reported = ReportedLeases(np.full(home_count, np.inf), shard.register.is_polled)
         self._lapse_model = LapseModel(self._table, ratings.solar_w)
         self._default_export_w = NeighbourMean(cell_count)
         self._is_reachable: BoolArray = np.zeros(home_count, np.bool_)
@@ -160,7 +163,7 @@ class HomeEstimator:
     def store_answers(self) -> None:
         while self._pending_answers:
             _, answers = self._pending_answers.popitem()
-            record_answers(self._holders, self._allowances, *answers)
+            record_answers(self._holders, self._allowances, self._reported, *answers)
         if self._pending_setpoints_w is not None:
             record_allowances(
                 self._table, self._allowances, self._pending_setpoints_w, self._work_w[0]
@@ -171,7 +174,7 @@ class HomeEstimator:
         is_reachable = state.limits.is_offering
         inherited_s = self._started_s + self._timing.envelope_lease_s
         expiry_s = np.where(state.lease_expiry_s > -np.inf, state.lease_expiry_s, inherited_s)
-        _store_leases(self._holders, state, expiry_s, self._updated_s)
+        _store_leases(self._holders, state, expiry_s, self._reported, self._updated_s)
         self._is_reachable = is_reachable
         self._was_ever_reachable |= is_reachable
 
@@ -256,14 +259,25 @@ def _store_leases(
     holders: forecast.Holders,
     state: RoundState,
     expiry_s: Float64Array,
+    reported: ReportedLeases,
     now_s: float,
 ) -> None:
-    """An offering home has confirmed its previous lease, and has been sent the newest."""
+    """An offering home has its previous lease, and has been sent the newest.
+
+    If it is polled, lapsed or offline, only the lease that it reported is certain.
+    """
+    confirmed_s = holders.confirmed_lease_expiry_s
     for home in range(len(expiry_s)):
         previous_s = holders.sent_lease_expiry_s[home]
         if state.limits.is_offering[home]:
-            holders.confirmed_lease_expiry_s[home] = min(previous_s, expiry_s[home])
+            reported_s = reported.expiry_s[home] = expiry_s[home] - state.lease_lag_s[home]
+            direct_s = min(previous_s, reported_s if state.is_lapsed[home] else expiry_s[home])
+            confirmed_s[home] = reported_s if reported.is_polled[home] else direct_s
             holders.sent_lease_expiry_s[home] = expiry_s[home]
             holders.lapse_change_w[home] = state.flexibility.lapse_change_w[home]
         elif state.is_lapsed[home]:
             holders.sent_lease_expiry_s[home] = min(previous_s, now_s)
+            # It is online and may accept a lease at any time, so its range includes zero.
+            confirmed_s[home] = -np.inf
+        else:
+            confirmed_s[home] = min(confirmed_s[home], reported.expiry_s[home])

@@ -1,6 +1,6 @@
 """Liveness: once every fault is repaired, the cluster must track its target again by itself."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 from typing import Final
 
 from cellvpp.audit.deadlines import has_timely_report
@@ -8,13 +8,41 @@ from cellvpp.audit.false_report import describe_inaccuracy
 from cellvpp.audit.records import Lapses
 from cellvpp.audit.run_records import DeskRecord, RunRecords
 from cellvpp.audit.scoring import IntervalScore
+from cellvpp.control.cell.head import CellHead
+from cellvpp.protocol.gateway_frames import LAPSED
 from cellvpp.protocol.views import Status
+from cellvpp.simulator.virtual.cluster import VirtualCluster
 
 FINAL_PERIOD_S: Final = 12.0
 
 
+class PendingLeaseMonitor:
+    """Finds the posts at which every home without an offer is online, polled and lapsed.
+
+    Such a home needs one poll to request a lease and another to fetch it, and until then
+    `unconfirmed_mw` includes its fallback. Add `record_post` to the observers of the desk.
+    """
+
+    def __init__(self, cluster: VirtualCluster) -> None:
+        self._cluster = cluster
+        self.post_indices: set[int] = set()
+
+    def record_post(self, post: DeskRecord) -> None:
+        is_pending: list[bool] = []
+        for shard in self._cluster.topology.shards:
+            for head in self._cluster.list_heads(shard.cell_group):
+                if isinstance(head, CellHead):
+                    is_lapsed = head.model.register.is_polled & (head.telemetry.status == LAPSED)
+                    is_pending += is_lapsed[~head.envelopes.offering.is_offering].tolist()
+        if is_pending and all(is_pending):
+            self.post_indices.add(post.index)
+
+
 def find_recovery_failures(
-    records: RunRecords, scores: Sequence[IntervalScore], status: Status
+    records: RunRecords,
+    scores: Sequence[IntervalScore],
+    status: Status,
+    pending_lease_posts: Container[int] = (),
 ) -> Iterator[str]:
     """Require full reports throughout the final period, and tracking in one of its intervals.
 
@@ -25,7 +53,9 @@ def find_recovery_failures(
     for post in posts:
         if post.report is None:
             yield f"post {post.index} has no report: {post.error}"
-        elif post.report.unavailable_cell_count or post.report.unconfirmed_mw:
+        elif post.report.unavailable_cell_count or (
+            post.report.unconfirmed_mw and post.index not in pending_lease_posts
+        ):
             yield f"post {post.index} did not reach every home: {post.report}"
     if not any(_is_tracking(records, post, scores[post.index]) for post in posts):
         yield f"none of the last {interval_count} intervals is on target: {scores[-1]}"

@@ -14,7 +14,7 @@ from cellvpp.control.node import PRODUCTION_ROLES, Roles
 from cellvpp.protocol.gateway_frames import ChangeNotice
 from cellvpp.protocol.messages import Beacon
 from cellvpp.simulator.virtual.checkers.promises import watch_promises
-from cellvpp.simulator.virtual.checkers.recovery import find_recovery_failures
+from cellvpp.simulator.virtual.checkers.recovery import PendingLeaseMonitor, find_recovery_failures
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.network import Packet
 from cellvpp.simulator.virtual.run import VirtualRun
@@ -59,6 +59,8 @@ def _play_trial(cluster: VirtualCluster, repair_at_s: float) -> list[str]:
     schedule_default_changes(cluster, repair_at_s)
     for desk in (run.desk, injector.second_desk):
         desk.observers.append(shortfall_checker.check_report)
+    pending_leases = PendingLeaseMonitor(cluster)
+    run.desk.observers.append(pending_leases.record_post)
     records = run.play_to_end()
     coverage.count_records(records)
     # The scenario does not list the faults that were drawn during the run.
@@ -69,7 +71,9 @@ def _play_trial(cluster: VirtualCluster, repair_at_s: float) -> list[str]:
     return [
         *(f"{finding.counter}: {finding.detail}" for finding in findings),
         *result.missing_records,
-        *find_recovery_failures(records, result.scores, cluster.get_status()),
+        *find_recovery_failures(
+            records, result.scores, cluster.get_status(), pending_leases.post_indices
+        ),
         *find_unfinished_changes(run),
     ]
 
