@@ -134,7 +134,9 @@ def test_setpoints_whose_acknowledgement_was_lost_count_in_later_reports():
     cluster.post_target(-2.0)
     hold_messages(cluster, GatewayFrame)
     for _ in range(5):
-        assert cluster.post_target(0).expected_range_mw[0] <= -1.99
+        report = cluster.post_target(0)
+        assert report.expected_range_mw[0] <= -1.99
+        assert report.overshoot_mw == -report.expected_mw == pytest.approx(0.8, abs=0.01)
         cluster.run_for(1)
 
 

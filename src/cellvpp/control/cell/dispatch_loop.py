@@ -379,6 +379,7 @@ class DispatchLoop:
             if gateway.id not in active.tallies:
                 no_answers_w = np.full(len(gateway.home_indices), NO_ANSWER, np.int32)
                 self._tally_answers(active, gateway, no_answers_w, is_waiting=False)
+                self._offering.estimator.record_missing_acknowledgement(active.sent, gateway)
             power_w[gateway.cells] += active.tallies[gateway.id].power_w
             has_failed[gateway.cells] &= active.tallies[gateway.id].has_failed
         power_w[:, ACCEPTED] = active.shares.share_w

@@ -1,6 +1,6 @@
 """A cell head's estimate of its shard's homes."""
 
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 import numpy as np
 
@@ -42,6 +42,9 @@ from cellvpp.protocol.entries import HomeDigest
 from cellvpp.protocol.messages import OUTCOME_COLUMN_COUNT
 from cellvpp.protocol.timing import Timing
 
+# That a gateway which sent no acknowledgement has received the setpoints; see the journal.
+_ARRIVAL_PROBABILITY: Final = 0.4
+
 
 class RoundState(NamedTuple):
     """A shard's homes after a round of envelopes. Those that do not offer are unreachable."""
@@ -74,6 +77,7 @@ class HomeEstimator:
         self._was_ever_reachable = np.zeros(home_count, np.bool_)
         # By gateway, with their expiry. They are stored later, off the critical path.
         self._pending_answers: dict[int | None, tuple[Answers, float]] = {}
+        self._unacknowledged: dict[int, tuple[SentSetpoints, Int64Array]] = {}  # with its homes
         self._pending_setpoints_w: Int32Array | None = None  # if they have an allowance
         self._dispatch_horizon: forecast.Horizon | None = None
         self._terms = PlanTerms()
@@ -143,6 +147,7 @@ class HomeEstimator:
     ) -> Tally:
         answers, cell_count = Answers(confirmed_w, gateway.home_indices), gateway.lengths["cells"]
         self._pending_answers[gateway.id] = answers, sent.expiry_s
+        self._unacknowledged.pop(gateway.id, None)
         if sent.has_allowance:
             self._pending_setpoints_w = sent.setpoints_w
         tally = Tally(
@@ -152,6 +157,10 @@ class HomeEstimator:
         homes = gateway.home_start, sent.is_offering[gateway.homes]
         tally_acknowledgement(*state, sent, answers, *homes, is_waiting, tally, self._work_w)
         return tally
+
+    def record_missing_acknowledgement(self, sent: SentSetpoints, gateway: GatewayScope) -> None:
+        """Count `sent` in later estimates, unless `tally_answers` for `gateway` comes first."""
+        self._unacknowledged[gateway.id] = sent, gateway.home_indices
 
     def pop_changed_digest(self) -> HomeDigest | None:
         """Return the newest digest if it must be logged."""
@@ -169,6 +178,19 @@ class HomeEstimator:
                 self._table, self._allowances, self._pending_setpoints_w, self._work_w[0]
             )
             self._pending_setpoints_w = None
+        while self._unacknowledged:
+            self._store_unacknowledged_setpoints(*self._unacknowledged.popitem()[1])
+
+    def _store_unacknowledged_setpoints(self, sent: SentSetpoints, homes: Int64Array) -> None:
+        """A holder has one expiry, so a home with older setpoints keeps those as its estimate."""
+        holders = self._holders
+        is_live = holders.setpoint_expiry_s[homes] > sent.horizon.start_s
+        homes = homes[sent.is_offering[homes] & (holders.setpoint_w[homes] * is_live == 0)]
+        if not len(homes):
+            return
+        sent_w = np.bincount(self._table.home, sent.offered_w, len(sent.is_offering))
+        holders.setpoint_w[homes] = _ARRIVAL_PROBABILITY * sent_w[homes]
+        holders.setpoint_expiry_s[homes] = sent.expiry_s
 
     def _record_leases(self, state: RoundState) -> None:
         is_reachable = state.limits.is_offering
