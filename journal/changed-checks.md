@@ -23,7 +23,7 @@ feeder, which has no headroom in the old version. With each version's own headro
 
 - **Overshoot and shortfall no longer bound the true power;** only `expected_range_mw` does. That is the specified
   interface, but it has a cost. After lost acknowledgements of -2 MW and a lost link, a target of 0 gets
-  `overshoot_mw = 0`, where 0.2.0 gave 2. I restored that assertion, and it failed.
+  `overshoot_mw = 0.8` ([false-reports.md](false-reports.md)), where 0.2.0 gave 2.
 - **One false report no longer fails a run.** The audit compares with true power instead of acknowledgements, and
   allows 30 s in a row, or that plus 5% of the reports. The seeds still compare `confirmed_mw` with
   acknowledgements. They accept a `delivered_mw` that was only sent, and skip it once any shard closes its loop (17

@@ -3,6 +3,7 @@
 from collections.abc import Container, Iterator, Sequence
 from typing import Final
 
+from cellvpp.arrays import BoolArray
 from cellvpp.audit.deadlines import has_timely_report
 from cellvpp.audit.false_report import describe_inaccuracy
 from cellvpp.audit.records import Lapses
@@ -17,25 +18,34 @@ FINAL_PERIOD_S: Final = 12.0
 
 
 class PendingLeaseMonitor:
-    """Finds the posts at which every home without an offer is online, polled and lapsed.
+    """Finds the posts at which every home without an offer is waiting for its next poll.
 
-    Such a home needs one poll to request a lease and another to fetch it, and until then
-    `unconfirmed_mw` includes its fallback. Add `record_post` to the observers of the desk.
+    A lapsed polled home needs one poll to request a lease and another to fetch it, and a new head
+    may not hear from it for one poll interval. Until then `unconfirmed_mw` includes its fallback.
+    Add `record_post` to the observers of the desk.
     """
 
     def __init__(self, cluster: VirtualCluster) -> None:
         self._cluster = cluster
         self.post_indices: set[int] = set()
+        self._first_seen_s: dict[CellHead, float] = {}
 
     def record_post(self, post: DeskRecord) -> None:
         is_pending: list[bool] = []
         for shard in self._cluster.topology.shards:
             for head in self._cluster.list_heads(shard.cell_group):
                 if isinstance(head, CellHead):
-                    is_lapsed = head.model.register.is_polled & (head.telemetry.status == LAPSED)
-                    is_pending += is_lapsed[~head.envelopes.offering.is_offering].tolist()
+                    is_waiting = self._find_waiting_homes(head)
+                    is_pending += is_waiting[~head.envelopes.offering.is_offering].tolist()
         if is_pending and all(is_pending):
             self.post_indices.add(post.index)
+
+    def _find_waiting_homes(self, head: CellHead) -> BoolArray:
+        now_s, polled = self._cluster.loop.now_s, head.context.timing.polled
+        age_s = now_s - self._first_seen_s.setdefault(head, now_s)
+        is_new_head = age_s < polled.renewal_s if polled else False
+        is_waiting: BoolArray = (head.telemetry.status == LAPSED) | is_new_head
+        return is_waiting & head.model.register.is_polled
 
 
 def find_recovery_failures(
