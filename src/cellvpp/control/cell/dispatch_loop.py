@@ -14,10 +14,10 @@ from cellvpp.control.cell.gateway_monitor import GatewayMonitor
 from cellvpp.control.cell.offering import CellOffering
 from cellvpp.control.cell.revision import (
     Revision,
+    add_returned_power,
     compute_clipped_w,
     find_cells_above_ceilings,
     plan_revision,
-    replace_fallback,
 )
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
@@ -71,6 +71,7 @@ class ActiveDispatch:
     total_share_w: int  # as of that correction
     is_revised: BoolArray | bool = False  # (homes,) those that a revision gave setpoints
     returned_w: Int64Array | None = None  # (cells,) what revisions ask in place of ended lapses
+    is_return_sent: bool = False  # the revision for all of `returned_w` has been sent
     revision: int = 0
     is_revising: bool = False  # the next revision is being committed
 
@@ -251,6 +252,7 @@ class DispatchLoop:
             active.is_revised |= self._offering.is_offering & telemetry.expand_to_homes(
                 revision.addressed
             )
+            active.is_return_sent = False
             self._report_returned_homes(active, offering.estimator.share_correction_w.copy())
             self._offering.estimator.clear_share_correction()
             self._commit_revision(active, revision)
@@ -267,6 +269,9 @@ class DispatchLoop:
             self._offering.setpoints_w = revision.setpoints_w
             self._send_frames(active, revision.addressed, self._telemetry.gateways)
             self._tracker.record_command(revision.band_w, active.deadlines.expiry_s)
+            if active.returned_w is not None and not active.is_return_sent:
+                active.is_return_sent = True
+                self._send_outcome(active)
             if self._offering.offers is not offers:
                 self._revise_setpoints(active)
 
@@ -384,7 +389,8 @@ class DispatchLoop:
             has_failed[gateway.cells] &= active.tallies[gateway.id].has_failed
         power_w[:, ACCEPTED] = active.shares.share_w
         if active.returned_w is not None:
-            replace_fallback(power_w, active.returned_w, active.shares.terms.is_absolute)
+            is_absolute, is_sent = active.shares.terms.is_absolute, active.is_return_sent
+            add_returned_power(power_w, active.returned_w, is_absolute, is_sent)
         if active.sent.is_closed_loop:
             end_s = active.started_s + self._context.timing.dispatch_interval_s
             self._tracker.apply_prediction(power_w, has_failed, end_s)

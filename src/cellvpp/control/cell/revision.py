@@ -12,7 +12,7 @@ from cellvpp.market.offers import DOWN, UP, sum_spans
 from cellvpp.market.setpoints import compute_remainder_w
 from cellvpp.protocol.forecast import EXPECTED, FALLBACK, HIGH, LOW
 from cellvpp.protocol.gateway_frames import NO_ANSWER
-from cellvpp.protocol.messages import DELIVERED, ESTIMATE
+from cellvpp.protocol.messages import DELIVERED, ESTIMATE, UNCONFIRMED
 from cellvpp.vectorisation import get_span
 
 # A revision must restore this fraction of the power that was asked of the shard's homes.
@@ -65,24 +65,26 @@ def find_cells_above_ceilings(
     return is_above
 
 
-def replace_fallback(power_w: Int64Array, returned_w: Int64Array, is_absolute: bool) -> None:
-    """Move `returned_w` from the outcome's fallback to setpoints that no home has confirmed.
+def add_returned_power(
+    power_w: Int64Array, returned_w: Int64Array, is_absolute: bool, is_sent: bool
+) -> None:
+    """Add a revision's `returned_w` to the outcome's estimate.
 
-    The part beyond that fallback is for homes that returned before the outcome, so it adds power.
-    For an absolute target it may instead undo a change of the baseline, and only widens the range.
+    The part that replaces the fallback counts as delivered once the revision is committed and sent.
+    The rest is for homes that returned before the outcome, and stays unconfirmed. For an absolute
+    target it may undo a change of the baseline instead, and only widens the range.
     """
     estimate_w = power_w[:, ESTIMATE]
     fallback_w = estimate_w[:, FALLBACK]
-    moved_w = returned_w.clip(np.minimum(fallback_w, 0), np.maximum(fallback_w, 0))
-    fallback_w -= moved_w
-    power_w[:, DELIVERED] += moved_w
-    estimate_w[:, LOW] -= np.maximum(moved_w, 0)
-    estimate_w[:, HIGH] -= np.minimum(moved_w, 0)
-    added_w = returned_w - moved_w
-    estimate_w[:, LOW] += np.minimum(added_w, 0)
-    estimate_w[:, HIGH] += np.maximum(added_w, 0)
+    replacing_w = returned_w.clip(np.minimum(fallback_w, 0), np.maximum(fallback_w, 0))
+    added_w = returned_w - replacing_w
+    estimate_w[:, LOW] += np.minimum(added_w, 0) - np.maximum(replacing_w, 0)
+    estimate_w[:, HIGH] += np.maximum(added_w, 0) - np.minimum(replacing_w, 0)
+    if is_sent:
+        fallback_w -= replacing_w
+        power_w[:, DELIVERED] += replacing_w
     if not is_absolute:
-        power_w[:, DELIVERED] += added_w
+        power_w[:, UNCONFIRMED] += added_w
         estimate_w[:, EXPECTED] += added_w
 
 
