@@ -40,7 +40,7 @@ virtual time, one run each.
 
 ## What remains
 
-The runner still skips these findings.
+The runner still skips these findings. Of seeds 200 to 399, three have one (273, 356 and 372; not diagnosed).
 
 - Seed 7: the lapse change comes from the newest limits that were sent, but polled homes hold older ones.
 - Seed 94: the second desk dispatches between the first desk's posts, which the audit does not know of. I inferred
