@@ -155,6 +155,7 @@ The new promises needed new evidence:
 | 11 | live, ideal city | After all nodes resumed, a plan offset a lapse that had just ended. A revision restored -108 MW, but the report of a -21.5 MW target said +71.3 with a range of no width. The meters read -25.9 | the outcome counts the revision, and is sent after it is planned |
 | 12 | reading a realistic record | An inherited plan that nobody retried was stored with the range [0, 0], between intervals with -35 and -25 MW of true change. No check sees it, because no desk received it in time | it is estimated like any unanswered dispatch |
 | 13 | live, realistic city | While a model change lowered envelopes, unmetered homes counted 1.9 kW each, on defaults of 1.5 kW. The meters lagged, and the offers' lapse change did not | the estimate uses the offers alone |
+| 14 | live, realistic city | A node crashed after a pause. An absolute target found no reachable shard and was reported at once, so its corrector was created without an execution | the corrector always gets its dispatch's execution |
 
 The first fix of 11 only changed the order, and its test still reported -0.72 MW for a true -1.83. A revision
 replaced only the outcome's fallback, which is zero once the homes have returned.

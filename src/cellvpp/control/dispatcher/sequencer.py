@@ -143,11 +143,11 @@ class Sequencer:
         )
 
     def _execute_plan(self, plan: Plan, target: _Target) -> None:
-        self.execution = self._create_execution(plan, target)
-        self.execution.start()
+        execution = self.execution = self._create_execution(plan, target)
+        execution.start()  # with no reachable shard, this reports and resets `self.execution`
         if plan.request.net_export_mw is not None:
             expiry_s = target.posted_s + self._context.timing.target_validity_s
-            self._corrector = Corrector(self._context, self._market, self.execution, expiry_s)
+            self._corrector = Corrector(self._context, self._market, execution, expiry_s)
 
     def _commit_report(self, execution: Execution, target: _Target) -> None:
         previous = self._state.archive.get(execution.plan.sequence - 1)
