@@ -55,3 +55,15 @@ the headroom that it had computed before the commit, although the grant had expi
 derate's pending time was over. No home held too much. The head now reads its charges when it publishes.
 
 Seed 4206 caught a pre-vote rule that delayed elections; see [partial-partitions.md](partial-partitions.md).
+
+## Failures around model changes
+
+| Seeds | Symptom | Cause | Fix |
+| --- | --- | --- | --- |
+| 884 | `gateway 1 has no home in shard 0` | a dispatcher on the old model sent a lease probe, which has no version, to a gateway that had left the shard | the simulated fleet ignores such a probe |
+| 2140 | `model version 2 has other homes` | the virtual fleet had received no frame of version 2 when the upload of version 3 replaced its successor | the upload first switches the fleet to the active version, as a live fleet does |
+| 1715, 1857 | unconfirmed power after the repair | the timeout for a report before activation was one dispatch interval, and expired about 25 ms before the next target | the timeout also includes `report_cutoff_s` |
+| 1737, 1979 | no interval on target | a change in preparation lowered the limits. The direct homes delivered their whole range (11,810 W and 1,120 W), but the audit's feasible range also counts polled homes (17,542 W and 1,979 W), which are not dispatched | none: both still fail |
+
+A target that arrives between an activation and an added home's first lease can still fall short, and its
+report says so: by 679 W of 9,000 W in seed 1857. The new head assumes that every home holds its cell's mean setpoint.

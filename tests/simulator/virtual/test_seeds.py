@@ -9,7 +9,7 @@ from checks.harness.processes import run_cli
 from tests.simulator.virtual.clusters import CELL_GROUP, start_cluster
 
 # These once failed; see `journal/simulation-testing.md`.
-REGRESSION_SEEDS = (14, 25, 551, 560, 2364, 4206, 4865)
+REGRESSION_SEEDS = (14, 25, 551, 560, 884, 1715, 1857, 2140, 2364, 4206, 4865)
 # Replica moves, a slow grant that is not released, and aborted and refused model changes.
 RARE_STATE_SEEDS = (26, 42, 53, 9, 112)
 # At most 2% of seeds reach these, and which ones changes with the code. A script reaches them all.

@@ -204,8 +204,9 @@ class ChangeCoordinator:
         reported_sequence = state.last_sequence - bool(state.open_plan)
         self._ready_since = self._ready_since or (context.now_s, reported_sequence)
         ready_s, sequence = self._ready_since
-        is_overdue = context.now_s > ready_s + context.timing.dispatch_interval_s
-        return reported_sequence > sequence or is_overdue
+        # A timeout of `dispatch_interval_s` alone can expire just before the next target arrives.
+        timeout_s = context.timing.dispatch_interval_s + context.timing.report_cutoff_s
+        return reported_sequence > sequence or context.now_s > ready_s + timeout_s
 
     def _is_overdue(self, change: ModelChange, default_timeout_s: float) -> bool:
         timeout_s = change.options.timeout_s or default_timeout_s

@@ -118,6 +118,8 @@ class Fleet:
             return
         simulation = self.simulations.get(frame.shard)
         if simulation is None or frame.gateway not in simulation.gateways.scopes:
+            if frame.model_version == ANY_VERSION:
+                return  # the sender's model version may assign this shard other gateways
             raise ProtocolError(f"gateway {frame.gateway} has no home in shard {frame.shard}")
         if isinstance(frame, Setpoints):
             _check_setpoints(frame)

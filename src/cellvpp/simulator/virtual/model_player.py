@@ -29,6 +29,9 @@ def upload_model(cluster: VirtualCluster, index: ModelIndex) -> None:
         for digest in digests:
             node.settings.store.put(bytes(store.read(digest)))
     fleet = cluster.fleet.machine
+    if fleet.successor and fleet.successor.index.digest == index.previous_digest:
+        fleet.switch_model(cluster.loop.now_s)  # no frame of the active version has arrived yet
+        cluster.fleet.run_step()
     fleet.successor = fleet.build_successor(index, cluster.loop.now_s)
 
 
