@@ -1,6 +1,6 @@
 # What would limit 300 million homes
 
-Nothing here ran at that size. It extrapolates the 10, 30 and 100-node runs of `docs/scale.md`, at one
+Nothing here ran at that size. It extrapolates the 10, 30 and 100-node runs in `docs/scale.md` of 0.2.0, at one
 dispatch a second with 3 replicas.
 
 ## Measured costs

@@ -52,5 +52,5 @@ all pass and 82 re-form a sealed group.
   frequent than permanent losses, so I accepted this.
 - A second failure before the seal, or a site lost while a node is down, still stops that node's shards
   until the site returns.
-- On separate machines (`docs/scale.md`) one shard was still unreplaced 90 s after the site's loss. I
+- On separate machines (`docs/scale.md` at `8657424`) one shard was still unreplaced 90 s after the site's loss. I
   suspected the seal. The logs showed that its head had restarted, which restarts its 60 s timeout.
