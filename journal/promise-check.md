@@ -163,6 +163,17 @@ replaced only the outcome's fallback, which is zero once the homes have returned
 With one shard of three without a quorum, in virtual time, `fallback_mw` stayed 0 until the true lapse. The
 healthy shards still delivered 0 for the two intervals in doubt, which the reports gave as shortfall.
 
+### Runs
+
+| grid | field | seed | code | result |
+| --- | --- | --- | --- | --- |
+| city | ideal | 3 | 6261aa8 | 36 of 36 |
+| city | realistic | 2 | dd30473, 6261aa8 | no verdict, twice: finding 14 |
+| town | realistic | 2 | fix 14; the source changed during the run | 32 of 33: `reports_continue`. The first report after all nodes restarted lacked 27 of 150 cells |
+| town | realistic | 2 | 67f66a6 | 32 of 33: `baseline_estimate`. After a step from 40 to 54 MW, `baseline_mw` read 40.2 and then 66.7, for a true 54 and 53. The trend's extrapolation is the suspect |
+
+Neither of the last two failures is fixed.
+
 ### Checks that were wrong
 
 | check | failure | why | now |
