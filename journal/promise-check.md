@@ -201,3 +201,19 @@ the check took its size from the report, so an invented fallback would have excu
   a process whose every poll takes that long flushes no output. No run isolated this.
 - `baseline_estimate` uses a ratio, so a baseline near zero can fail it wrongly.
 - The omissions of the silent range that `docs/guarantees.md` lists.
+
+## Open after the last runs of this version
+
+| run | checks passed |
+| --- | --- |
+| ideal `city`, 6261aa8 | 36 of 36 |
+| realistic `city`, 67f66a6 | 31 of 33 |
+| realistic `town`, 67f66a6 | 32 of 33 |
+
+`baseline_estimate` fails in both realistic runs: on `town`, `baseline_mw` read 66.7 for a true 53. On `city`,
+2 of 325 samples had 833,018 W of live envelopes under an operator limit of 831,000 W that was reported as met.
+True power stayed inside it. Neither cause is known.
+
+The fix for homes that return before a dispatch first counted their revision as delivered before it was
+committed, and 16 of about 2,300 seeds caught that. It now counts only once it is sent, and only as far as it
+replaces the fallback. Seed 496 still claims 835 W too much, probably because the offers clip that revision.
