@@ -180,10 +180,6 @@ class Grid(NamedTuple):
         name = get_stored_name(self.names.lv_branches, self.lv.bus_start[cell] + bus)
         return append_name(f"the branch to {self.get_bus_name(cell, bus)}", name)
 
-    def describe_mv_branch(self, feeder: int, bus: int) -> str:
-        name = get_stored_name(self.names.mv_branches, self.mv.bus_start[feeder] + bus)
-        return append_name(f"the branch to {self.get_mv_bus_name(feeder, bus)}", name)
-
     def describe_element(self, axis: Axis, position: int | np.integer) -> str:
         """Identify a feeder, cell or home in a message, as in `cell 4 (mill)`."""
         label = f"{axis.removesuffix('s')} {getattr(self.ids, axis)[position]}"

@@ -3,25 +3,19 @@
 import asyncio
 import logging
 import os
-import struct
 import sys
 from collections.abc import Callable
 from pathlib import Path
 from typing import Final, cast
 
-from cellvpp.codec import ENCODER, create_decoder
-from cellvpp.protocol.history import HistoryMessage, HistoryQuery, HistoryReply, HistoryRows
+from cellvpp.codec import create_decoder
+from cellvpp.protocol.history import HistoryQuery, HistoryReply, HistoryRows
+from cellvpp.runtime.transport.framing import HEADER, encode_frames
 
-LENGTH: Final = struct.Struct(">I")
 _MAX_QUEUED_COUNT: Final = 1024
 _REPLY_DECODER: Final = create_decoder(HistoryReply)
 
 _logger = logging.getLogger(__name__)
-
-
-def encode_frame(message: HistoryMessage) -> bytes:
-    payload = ENCODER.encode(message)
-    return LENGTH.pack(len(payload)) + payload
 
 
 class HistoryPipe:
@@ -57,7 +51,7 @@ class HistoryPipe:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._read_replies(cast(asyncio.StreamReader, process.stdout)))
                 while True:
-                    writer.write(encode_frame(message))
+                    writer.write(encode_frames([message]))
                     await writer.drain()
                     message = await self._queue.get()
         finally:
@@ -65,5 +59,5 @@ class HistoryPipe:
 
     async def _read_replies(self, reader: asyncio.StreamReader) -> None:
         while True:
-            (length,) = LENGTH.unpack(await reader.readexactly(LENGTH.size))
+            (length,) = HEADER.unpack(await reader.readexactly(HEADER.size))
             self._on_reply(_REPLY_DECODER.decode(await reader.readexactly(length)))

@@ -10,18 +10,18 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from cellvpp.codec import create_decoder
-from cellvpp.history.pipe import LENGTH, encode_frame
 from cellvpp.history.store import HistoryStore
 from cellvpp.protocol.history import HistoryQuery, HistoryRows
+from cellvpp.runtime.transport.framing import HEADER, encode_frames
 
 
 def serve_node(store: HistoryStore) -> None:
     decoder = create_decoder(HistoryRows | HistoryQuery)
     compactor, compacted_hour = ThreadPoolExecutor(1), None
-    while header := sys.stdin.buffer.read(LENGTH.size):
-        message = decoder.decode(sys.stdin.buffer.read(*LENGTH.unpack(header)))
+    while header := sys.stdin.buffer.read(HEADER.size):
+        message = decoder.decode(sys.stdin.buffer.read(*HEADER.unpack(header)))
         if isinstance(message, HistoryQuery):
-            sys.stdout.buffer.write(encode_frame(store.read_rows(message)))
+            sys.stdout.buffer.write(encode_frames([store.read_rows(message)]))
             sys.stdout.buffer.flush()
             continue
         store.write_rows(message)

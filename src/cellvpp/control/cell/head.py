@@ -197,9 +197,7 @@ class CellHead:
 
     def _handle_offers(self) -> None:
         self.dispatch.handle_new_offers()
-        active = self.dispatch.active
-        is_dispatched = active is not None and active.deadlines.expiry_s > self.context.now_s
-        self._history.record_sample(self.envelopes.offering.setpoints_w * is_dispatched)
+        self._history.record_sample(self.envelopes.offering.setpoints_w)
 
     def _handle_responsiveness(self, gateway: Gateway) -> None:
         self.envelopes.refresh.request()
