@@ -44,7 +44,7 @@ class LimitUsage(NamedTuple):
 class LimitView(OperatorLimit, frozen=True, kw_only=True):
     """A limit, and how far it is met. The powers are null while a shard has not reported."""
 
-    is_met: bool  # the permitted power is inside the limit
+    is_met: bool  # each shard's permitted power is inside its part of the limit
     home_count: int
     permitted_export_mw: float | None  # by every envelope and default that a home may act on
     permitted_import_mw: float | None  # likewise, plus `load_mw`

@@ -120,6 +120,20 @@ def test_offline_homes_are_named_and_the_others_make_room_for_them():
     assert view.is_met and not view.unacknowledged_homes
 
 
+def test_limit_is_not_met_while_a_shard_exceeds_its_part_and_the_others_can_still_rise():
+    cluster = start_cluster(FieldLink(at_s=0, cells=1, offline=1.0))
+    set_limit(cluster, "zero", feeders=FEEDERS, export_limit_mw=0)
+    cluster.run_for(32)
+    limit_mw = 1.2 * list_limits(cluster).limits[0].permitted_export_mw
+    set_limit(cluster, feeders=FEEDERS, export_limit_mw=limit_mw)
+    cluster.run_for(12)
+    view = list_limits(cluster).limits[0]
+    assert view.permitted_export_mw < limit_mw and not view.is_met
+    lift_limit(cluster, "zero")
+    cluster.run_for(12)
+    assert list_limits(cluster).limits[0].permitted_export_mw > limit_mw
+
+
 def test_limit_that_has_not_reached_a_shard_is_not_met():
     cluster = start_cluster()
     hold_messages(cluster, LimitCommand)

@@ -11,10 +11,10 @@ from collections.abc import Callable
 import numpy as np
 from msgspec.structs import asdict, replace
 
-from cellvpp.arrays import EXPORT, IMPORT, Int64Array
+from cellvpp.arrays import EXPORT, IMPORT
 from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.host.context import HeadContext, Respond
-from cellvpp.control.limits.scope import divide_limit
+from cellvpp.control.limits.scope import Division, divide_limit
 from cellvpp.grid.ids import ABSENT, AXES
 from cellvpp.leases.terms import LeaseId
 from cellvpp.protocol.entries import LimitTable
@@ -38,7 +38,7 @@ class LimitCoordinator:
         self._context, self._state = context, state
         self._proposed = state.limit_table  # the newest, which may not have committed yet
         self._progress: dict[int, tuple[LimitProgress, float]] = {}  # by shard, with its expiry
-        self._home_counts: dict[int, Int64Array] = {}  # (shards,) by the version of each limit
+        self._divisions: dict[int, Division] = {}  # by the version of each limit
         context.call_later(context.timing.retry_s, self._review_table)
 
     def handle_request(self, request: LimitRequest, respond: Respond) -> None:
@@ -115,8 +115,8 @@ class LimitCoordinator:
 
     def _commit_table(self, table: LimitTable, on_commit: Callable[[], None]) -> None:
         def distribute_table() -> None:
-            counts = self._home_counts
-            self._home_counts = {key: counts[key] for key in counts.keys() & table.limits.keys()}
+            for version in self._divisions.keys() - table.limits.keys():
+                del self._divisions[version]
             self._send_table()
             on_commit()
 
@@ -162,20 +162,20 @@ class LimitCoordinator:
             if limit and limit.import_limit_mw is not None:
                 usages, unreported_counts = self._collect_usages(version, limit)
                 if not unreported_counts:
-                    other_load_w[version] = sum(usage.load_w for usage in usages) - own_usage.load_w
+                    load_w = sum(usage.load_w for usage in usages.values())
+                    other_load_w[version] = load_w - own_usage.load_w
         return other_load_w
 
     def _collect_usages(
         self, version: int, limit: OperatorLimit
-    ) -> tuple[list[LimitUsage], list[int]]:
-        """Return the shards' usages, and the number of homes in each shard that has sent none."""
-        if version not in self._home_counts:
-            division = divide_limit(limit, self._context.topology.index)
-            self._home_counts[version] = division.home_counts
-        home_counts, usages, unreported_counts = self._home_counts[version], [], []
+    ) -> tuple[dict[int, LimitUsage], list[int]]:
+        """Return the usages by shard, and the number of homes in each shard that has sent none."""
+        if version not in self._divisions:
+            self._divisions[version] = divide_limit(limit, self._context.topology.index)
+        home_counts, usages, unreported_counts = self._divisions[version].home_counts, {}, []
         for shard_id in np.flatnonzero(home_counts).tolist():
             if shard_id in self._progress and version in self._progress[shard_id][0].usages:
-                usages.append(self._progress[shard_id][0].usages[version])
+                usages[shard_id] = self._progress[shard_id][0].usages[version]
             else:
                 unreported_counts.append(int(home_counts[shard_id]))
         return usages, unreported_counts
@@ -186,20 +186,29 @@ class LimitCoordinator:
         return LimitList(version=table.version, limits=sorted(views, key=lambda view: view.name))
 
     def _describe_limit(self, version: int, limit: OperatorLimit) -> LimitView:
-        usages, unreported_counts = self._collect_usages(version, limit)
-        export_mw = sum(int(usage.charged_w[EXPORT]) for usage in usages) / 1e6
-        import_mw = sum(int(usage.charged_w[IMPORT]) + usage.load_w for usage in usages) / 1e6
-        pairs_mw = (export_mw, limit.export_limit_mw), (import_mw, limit.import_limit_mw)
-        is_inside = all(limit_mw is None or used_mw <= limit_mw for used_mw, limit_mw in pairs_mw)
+        shard_usages, unreported_counts = self._collect_usages(version, limit)
+        usages, division = shard_usages.values(), self._divisions[version]
+        permitted_w = np.zeros(division.fractions.shape)
+        for shard_id, usage in shard_usages.items():
+            permitted_w[:, shard_id] = usage.charged_w
+        load_w = sum(usage.load_w for usage in usages)
+        permitted_w[IMPORT] += division.fractions[IMPORT] * load_w
+        export_mw, import_mw = (permitted_w.sum(axis=1) / 1e6).tolist()
+        # A total inside the limit is not enough, because each shard may rise to its own part.
+        is_inside = all(
+            (permitted_w[row] <= division.fractions[row] * (1e6 * limit_mw)).all()
+            for row, limit_mw in ((EXPORT, limit.export_limit_mw), (IMPORT, limit.import_limit_mw))
+            if limit_mw is not None
+        )
         pending_count = sum(usage.unacknowledged_home_count for usage in usages)
         pending_homes = [home for usage in usages for home in usage.unacknowledged_homes]
         return LimitView(
             **asdict(limit),
             is_met=is_inside and not unreported_counts,
-            home_count=int(self._home_counts[version].sum()),
+            home_count=int(division.home_counts.sum()),
             permitted_export_mw=None if unreported_counts else export_mw,
             permitted_import_mw=None if unreported_counts else import_mw,
-            load_mw=None if unreported_counts else sum(usage.load_w for usage in usages) / 1e6,
+            load_mw=None if unreported_counts else load_w / 1e6,
             unreported_shard_count=len(unreported_counts),
             unacknowledged_home_count=pending_count + sum(unreported_counts),
             unacknowledged_homes=pending_homes[:MAX_NAMED_HOME_COUNT],
