@@ -31,7 +31,7 @@ class Column(IntEnum):
     OBSERVED_S = 0
     EXPORT_LIMIT_W = 1  # the mean over the observed time
     IMPORT_LIMIT_W = 2
-    EXPORT_CAUSE = 3  # the last one in the period
+    EXPORT_CAUSE = 3  # the one that withheld over half of the energy, if any did
     IMPORT_CAUSE = 4
     VOLTAGE_MIN_MPU = 5  # 0 without a reading
     VOLTAGE_MAX_MPU = 6

@@ -5,6 +5,7 @@ from cellvpp.audit.scoring import score_intervals
 from cellvpp.grid.spec import GridSpec
 from cellvpp.protocol.history import Cause, Column
 from cellvpp.simulator.field_events import CutCells
+from cellvpp.simulator.limit_events import OperatorLimitEvent
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.cluster import VirtualCluster
@@ -68,6 +69,17 @@ def test_lapsed_cell_names_its_cause():
     is_lapsed = cells[Column.EXPORT_CAUSE] == Cause.LAPSED_LEASE
     assert is_lapsed.sum() == 1
     np.testing.assert_array_equal(cells[Column.CURTAILED_LAPSE_WH] > 0, is_lapsed)
+
+
+def test_short_lapse_at_the_end_of_a_period_does_not_replace_its_main_cause():
+    run, published = start_run(
+        OperatorLimitEvent(at_s=0, name="storm", feeders=(0,), export_limit_mw=0),
+        CutCells(at_s=240, cells=1, link="feeder"),
+    )
+    run.play_to_end()
+    cells = published[0, "cells"].values
+    assert cells[Column.CURTAILED_LAPSE_WH].any()
+    assert (cells[Column.EXPORT_CAUSE] == Cause.OPERATOR_LIMIT).all()
 
 
 def test_period_with_a_failover_shows_the_time_that_it_covers():

@@ -37,6 +37,7 @@ class HistoryRecorder:
         self._context, self._model = context, model
         self._telemetry, self._envelopes = telemetry, envelopes
         self._sums = np.zeros((len(model.shard.homes), len(Column)), np.float32)
+        self._leads_j = np.zeros((2, len(model.shard.homes)), np.float32)
         self._sampled_until_s = context.settings.read_wall_clock().timestamp()
         self._requests = telemetry.list_requests()
 
@@ -50,12 +51,12 @@ class HistoryRecorder:
         start_s = int(self._sampled_until_s // PERIOD_S) * PERIOD_S
         sample, table = self._create_sample(setpoints_w), self._telemetry.table
         if now_s >= (end_s := start_s + PERIOD_S):
-            add_sample(table, sample, max(end_s - since_s, 0.0), self._sums)
+            add_sample(table, sample, max(end_s - since_s, 0.0), self._sums, self._leads_j)
             self._context.start_task(self._publish_period(start_s, self._sums))
         if not self._sampled_until_s <= now_s < end_s:
             self._sums = np.zeros(self._sums.shape, np.float32)
         since_s = max(since_s, now_s - now_s % PERIOD_S)
-        add_sample(table, sample, max(now_s - since_s, 0.0), self._sums)
+        add_sample(table, sample, max(now_s - since_s, 0.0), self._sums, self._leads_j)
         self._sampled_until_s = now_s
 
     def create_sampler(self, setpoints_w: Int32Array) -> Callable[[range], Float32Array]:
@@ -64,14 +65,14 @@ class HistoryRecorder:
         It may be called once for each cell.
         """
         table, sums = self._telemetry.table, np.zeros(self._sums.shape, np.float32)
-        sample = self._create_sample(setpoints_w)
+        sample, leads_j = self._create_sample(setpoints_w), np.empty_like(self._leads_j)
 
         def sample_cells(cells: range) -> Float32Array:
             part = table._replace(
                 home_start=table.home_start[cells.start : cells.stop + 1],
                 band_start=table.band_start[cells.start * KIND_COUNT : cells.stop * KIND_COUNT + 1],
             )
-            add_sample(part, sample, 1.0, sums)
+            add_sample(part, sample, 1.0, sums, leads_j)
             return sums[part.home_start[0] : part.home_start[-1]]
 
         return sample_cells

@@ -44,10 +44,14 @@ class Sample(NamedTuple):
 
 
 @kernel
-def add_sample(table: DeviceTable, sample: Sample, duration_s: float, sums: Float32Array) -> None:
+def add_sample(
+    table: DeviceTable, sample: Sample, duration_s: float, sums: Float32Array, leads_j: Float32Array
+) -> None:
     """Add `duration_s` of `sample` to `sums`, of shape (homes, columns), in joules and seconds.
 
     A power without a reading is that of a home which follows its envelope and setpoints exactly.
+    Causes are chosen by a streaming majority vote on the withheld energy, and `leads_j`, of shape
+    (2, homes), is the lead of each present cause.
     """
     devices = np.full((len(sums), KIND_COUNT), _NO_DEVICE, np.int32)
     for band in range(len(table.band_start) - 1):
@@ -57,7 +61,7 @@ def add_sample(table: DeviceTable, sample: Sample, duration_s: float, sums: Floa
         for home in get_span(table.home_start, cell):
             if sample.status[home] != OFFLINE:
                 indices = devices[home, 0], devices[home, 1], devices[home, 2]
-                _add_home(sample, cell, home, indices, duration_s, sums)
+                _add_home(sample, cell, home, indices, duration_s, sums, leads_j)
 
 
 @inline_kernel
@@ -68,6 +72,7 @@ def _add_home(
     devices: DevicePowers,
     duration_s: float,
     sums: Float32Array,
+    leads_j: Float32Array,
 ) -> None:
     is_lapsed, load_w = sample.status[home] == LAPSED, sample.load_w[home]
     export_w = sample.default_w[EXPORT, home] if is_lapsed else sample.limits_w[EXPORT, home]
@@ -106,7 +111,12 @@ def _add_home(
     if shift_w:
         direction = EXPORT if shift_w < 0 else IMPORT
         cause = Cause.LAPSED_LEASE if is_lapsed else _find_cause(sample, cell, home, direction)
-        sums[home, Column.EXPORT_CAUSE.value + direction] = cause.value
+        column, withheld_j = Column.EXPORT_CAUSE.value + direction, duration_s * abs(shift_w)
+        lead_j = leads_j[direction, home] if sums[home, column] else 0.0
+        lead_j += withheld_j if sums[home, column] == cause.value else -withheld_j
+        if lead_j < 0:
+            sums[home, column] = cause.value
+        leads_j[direction, home] = abs(lead_j)
     voltage_mpu, low, high = (
         sample.voltage_mpu[home],
         Column.VOLTAGE_MIN_MPU.value,
