@@ -63,6 +63,8 @@ def test_client_follows_its_lease_through_a_failover_and_lapses_with_the_gateway
 
         block_until(lambda: any(limit_w for _, limit_w in read_limits(log, "export")), timeout_s=60)
         block_until(lambda: get_json(home_path)["voltage_pu"] == 1.02, 0.5, timeout_s=60)
+        # The first reading can arrive before the response that the control has started.
+        block_until(lambda: get_json(home_path)["lease"], 0.5, timeout_s=60)
         home = get_json(home_path)
         default_w = home["default"]["export_limit_w"]
         assert home["is_online"]
