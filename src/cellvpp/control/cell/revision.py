@@ -23,6 +23,8 @@ class Revision(NamedTuple):
     addressed: BoolArray  # (cells,)
     setpoints_w: Int32Array  # (devices,) unchanged where not addressed
     band_w: Int32Array  # (cells, kinds) their sums
+    # (2, cells) the share correction, and the part that the setpoints achieve. Open loop only.
+    returned_w: Int64Array = np.zeros((2, 0), np.int64)
 
 
 def plan_revision(
@@ -35,9 +37,10 @@ def plan_revision(
     """
     is_counted = offering.is_offering & has_setpoints
     flexibility_w = offering.flexibility.device_w
-    share_w, kept_w = _sum_shares(table, is_counted, offering.setpoints_w, flexibility_w)
-    share_w += offering.estimator.share_correction_w
-    remainder_w = compute_remainder_w(share_w, offering.offers.available_w)
+    available_w, correction_w = offering.offers.available_w, offering.estimator.share_correction_w
+    requested_w, kept_w = _sum_shares(table, is_counted, offering.setpoints_w, flexibility_w)
+    share_w = requested_w + correction_w
+    remainder_w = compute_remainder_w(share_w, available_w)
     recovered_w = np.abs(share_w - kept_w) - np.abs(remainder_w)
     addressed = recovered_w > 0
     if recovered_w[addressed].sum() <= MATERIAL_RECOVERY * np.abs(share_w).sum():
@@ -49,7 +52,9 @@ def plan_revision(
     is_new = np.repeat(addressed, np.diff(table.band_start[::KIND_COUNT]))
     setpoints_w = np.where(is_new, new_w, offering.setpoints_w)
     band_w = sum_spans(setpoints_w, table.band_start).astype(np.int32)
-    return Revision(addressed, setpoints_w, band_w.reshape(-1, KIND_COUNT))
+    clipped_w = remainder_w - compute_remainder_w(requested_w, available_w)
+    returned_w = np.array([correction_w, (correction_w - clipped_w) * addressed])
+    return Revision(addressed, setpoints_w, band_w.reshape(-1, KIND_COUNT), returned_w)
 
 
 def find_cells_above_ceilings(
@@ -70,22 +75,24 @@ def add_returned_power(
 ) -> None:
     """Add a revision's `returned_w` to the outcome's estimate.
 
-    The part that replaces the fallback counts as delivered once the revision is committed and sent.
+    Achieved power that replaces the ended fallback counts as delivered once the revision is sent.
     The rest is for homes that returned before the outcome, and stays unconfirmed. For an absolute
     target it may undo a change of the baseline instead, and only widens the range.
     """
     estimate_w = power_w[:, ESTIMATE]
     fallback_w = estimate_w[:, FALLBACK]
-    replacing_w = returned_w.clip(np.minimum(fallback_w, 0), np.maximum(fallback_w, 0))
-    added_w = returned_w - replacing_w
-    estimate_w[:, LOW] += np.minimum(added_w, 0) - np.maximum(replacing_w, 0)
-    estimate_w[:, HIGH] += np.maximum(added_w, 0) - np.minimum(replacing_w, 0)
+    returned_w = np.broadcast_to(returned_w, (2, len(power_w)))
+    ended_w, replacing_w = returned_w.clip(np.minimum(fallback_w, 0), np.maximum(fallback_w, 0))
+    added_w, unreplaced_w = returned_w[1] - replacing_w, ended_w - replacing_w
+    estimate_w[:, LOW] += np.minimum(added_w, 0) - np.maximum(ended_w, 0)
+    estimate_w[:, HIGH] += np.maximum(added_w, 0) - np.minimum(ended_w, 0)
     if is_sent:
         fallback_w -= replacing_w
         power_w[:, DELIVERED] += replacing_w
     if not is_absolute:
         power_w[:, UNCONFIRMED] += added_w
-        estimate_w[:, EXPECTED] += added_w
+        estimate_w[:, EXPECTED] += added_w - unreplaced_w
+        fallback_w -= unreplaced_w
 
 
 def compute_clipped_w(
