@@ -70,7 +70,7 @@ class ActiveDispatch:
     correction: int  # the dispatcher's newest
     total_share_w: int  # as of that correction
     is_revised: BoolArray | bool = False  # (homes,) those that a revision gave setpoints
-    returned_w: Int64Array | None = None  # (cells,) what revisions ask in place of ended lapses
+    returned_w: Int64Array | None = None  # the sum of its revisions' `returned_w`
     is_return_sent: bool = False  # the revision for all of `returned_w` has been sent
     revision: int = 0
     is_revising: bool = False  # the next revision is being committed
@@ -253,7 +253,7 @@ class DispatchLoop:
                 revision.addressed
             )
             active.is_return_sent = False
-            self._report_returned_homes(active, offering.estimator.share_correction_w.copy())
+            self._report_returned_homes(active, revision.returned_w)
             self._offering.estimator.clear_share_correction()
             self._commit_revision(active, revision)
 
