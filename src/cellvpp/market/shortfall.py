@@ -21,6 +21,7 @@ class PlanTerms(NamedTuple):
     is_absolute: bool = False  # the target is a net export
     fallback_w: int | None = None  # that the plan assumed of the shard, if its head remembers
     correction: int = 0  # orders the plans of one dispatch
+    cap_fraction: float = 0.0  # see `Plan`
 
 
 def compute_offset_w(target_w: int, totals: Int64Array) -> int:
