@@ -114,6 +114,13 @@ class Plan(Entry, frozen=True, tag=4):
     share_w: Int32Array  # (feeders,)
     totals: Int64Array  # (TOTAL_COUNT,) of the offers that it was cleared against
     allowance_w: int = 0  # per device: its part of the target that the offers could not cover
+    polled_w: int = 0  # the change expected from caps that polled homes have fetched
+    cap_fraction: float = 0.0  # of the polled homes' offers, for the next caps; negative is down
+
+    @property
+    def direct_target_w(self) -> int:
+        """The part of the target that is left for the direct homes."""
+        return self.target_w - self.polled_w
 
 
 class Reported(Entry, frozen=True, tag=5):
