@@ -65,6 +65,7 @@ class AcceptedShares(Entry, frozen=True, tag=2):
     offered_w: Int32Array | None = None  # (cells,) `share_w` without its allowance
     terms: PlanTerms = PlanTerms()
     band_w: Int32Array | None = None  # (cells, kinds) the closed loop's commands
+    added_homes: Int32Array | None = None  # positions of those that a later model brought in
 
 
 class AcceptedRevision(Entry, frozen=True, tag=14):

@@ -9,6 +9,7 @@ from cellvpp.control.model_change.state import (
     apply_model_entry,
     find_old_positions,
     remap_fields,
+    remap_shares,
     scatter_limits,
 )
 from cellvpp.errors import SafetyError
@@ -136,8 +137,7 @@ class CellState:
         if self.curtailment:
             self.curtailment = remap_fields(self.curtailment, homes, "shares")
         if self.shares:
-            names = "addressed", "share_w", "offered_w", "band_w"
-            self.shares = remap_fields(self.shares, cells, *names)
+            self.shares = remap_shares(self.shares, cells, homes)
         if self.unresponsive:
             self.unresponsive = remap_fields(self.unresponsive, homes, "home_flags")
         if self.digest:

@@ -11,6 +11,7 @@ from cellvpp.grid.ids import ABSENT, IdList
 from cellvpp.market.offers import Offers
 from cellvpp.protocol.entries import (
     AbortModel,
+    AcceptedShares,
     ActivateModel,
     Entry,
     ModelEntry,
@@ -61,6 +62,17 @@ def remap_fields(entry: _Entry, old_positions: Int32Array, *names: str) -> _Entr
     return replace(
         entry, **{name: remap_array(rows, old_positions) for name, rows in arrays.items()}
     )
+
+
+def remap_shares(
+    shares: AcceptedShares, old_cells: Int32Array, old_homes: Int32Array
+) -> AcceptedShares:
+    """Also list the homes that were not in the shard at the time of `shares`."""
+    is_added = old_homes == ABSENT
+    if shares.added_homes is not None:
+        is_added |= np.isin(old_homes, shares.added_homes)
+    shares = remap_fields(shares, old_cells, "addressed", "share_w", "offered_w", "band_w")
+    return replace(shares, added_homes=np.flatnonzero(is_added).astype(np.int32))
 
 
 def remap_unreachable(
