@@ -2,6 +2,8 @@
 
 from typing import NamedTuple
 
+import numpy as np
+
 from cellvpp.arrays import BoolArray, Int32Array, UInt8Array
 from cellvpp.grid.model import POLLED_CLASS, Grid
 
@@ -22,6 +24,11 @@ class Register(NamedTuple):
     def is_polled(self) -> BoolArray:
         is_polled: BoolArray = self.lease_class == POLLED_CLASS
         return is_polled
+
+    @property
+    def installed_w(self) -> Int32Array:
+        """The most that each home's devices can export and import, of shape (2, homes)."""
+        return self.battery_w + np.stack([self.solar_w, self.ev_charger_w])
 
 
 def get_register(grid: Grid) -> Register:

@@ -13,7 +13,6 @@ def charge_unlogged_defaults(
 ) -> None:
     """Charge the largest default that those releases could give, until a round has logged that."""
     if index.has_unlogged_defaults and inherited.defaults is None:
-        installed_w = register.battery_w + np.stack([register.solar_w, register.ev_charger_w])
         largest_kw = [[index.planning.default_export_kw], [index.planning.default_import_kw]]
         largest_w = np.rint(np.multiply(1000, largest_kw)).astype(np.int32)
-        ledger.charge_reported_defaults(np.minimum(installed_w, largest_w))
+        ledger.charge_reported_defaults(np.minimum(register.installed_w, largest_w))
