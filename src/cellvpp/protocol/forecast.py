@@ -22,7 +22,8 @@ LOW: Final = 1
 HIGH: Final = 2
 FALLBACK: Final = 3  # the part of EXPECTED that certain lapses make
 EXPIRED: Final = 4  # certain lapses that will have become part of the baseline
-ESTIMATE_COLUMN_COUNT: Final = 5
+POLLED: Final = 5  # the change that the caps of polled homes make
+ESTIMATE_COLUMN_COUNT: Final = 6
 
 # A *forecast* has an estimate for each step of an offer's validity in which a dispatch may start.
 FORECAST_STEP_COUNT: Final = 7
