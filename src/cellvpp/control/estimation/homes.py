@@ -88,7 +88,7 @@ class HomeEstimator:
             mean_w = state.digest.default_export_w / np.maximum(self._home_counts, 1)
             self._default_export_w.restore_values(mean_w)
         if state.shares and state.shares.offered_w is not None:
-            self._inherit_setpoints(state.shares.offered_w // np.maximum(self._home_counts, 1))
+            self._inherit_setpoints(state.shares.offered_w, state.shares.added_homes)
         self.forecast_w = self._compute_forecast(np.zeros(0, np.int64))
         # (cells,) the change that the newest plan assumed of homes that have since returned. For
         # an absolute target, it also undoes what new envelopes have done to the baseline.
@@ -200,9 +200,13 @@ class HomeEstimator:
         self._is_reachable = is_reachable
         self._was_ever_reachable |= is_reachable
 
-    def _inherit_setpoints(self, mean_setpoint_w: Int32Array) -> None:
+    def _inherit_setpoints(self, offered_w: Int32Array, added_homes: Int32Array | None) -> None:
         """Assume that the previous head's last dispatch has just started."""
-        setpoint_w = np.repeat(mean_setpoint_w, self._home_counts).astype(np.int32)
+        was_present = np.ones(len(self._solar_w), np.int32)
+        if added_homes is not None:
+            was_present[added_homes] = 0
+        counts = self._sum_by_cell(np.arange(len(was_present)), was_present).clip(1)
+        setpoint_w = (offered_w // counts).astype(np.int32).repeat(self._home_counts) * was_present
         answers = Answers(setpoint_w, np.arange(len(setpoint_w)))
         self._pending_answers[None] = answers, self._started_s + self._timing.target_validity_s
 
