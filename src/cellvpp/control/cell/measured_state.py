@@ -46,6 +46,7 @@ class MeasuredState:
         self.needs_home_readings = any(
             cells.needs_connection_readings for cells in self._horizons.values()
         )
+        self.readings = Readings(np.full(len(telemetry.status), UNKNOWN, np.int32))  # the newest
         self._requests: list[LeaseRequest] | None = None
         self._updated_s = -math.inf
 
@@ -85,9 +86,9 @@ class MeasuredState:
         self._updated_s = self._context.now_s
         requests = [request for _, request in self._telemetry.list_requests()]
         if self._horizons and requests != self._requests:
-            self._requests, readings = requests, self._collect_readings(ledger, setpoints_w)
+            self._requests, self.readings = requests, self._collect_readings(ledger, setpoints_w)
             for cells in self._horizons.values():
-                yield from cells.update_conditions_in_steps(readings)
+                yield from cells.update_conditions_in_steps(self.readings)
 
     def _collect_readings(self, ledger: Ledger, setpoints_w: Int32Array) -> Readings:
         """A stale load may have drifted as far as a polled home's, and has no usable voltage."""
