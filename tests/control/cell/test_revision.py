@@ -1,9 +1,12 @@
 import numpy as np
 
 from cellvpp.audit.scoring import count_unforced_lapses, score_intervals
-from cellvpp.control.cell.revision import plan_revision
+from cellvpp.control.cell.revision import add_returned_power, plan_revision
 from cellvpp.grid.spec import GridSpec
+from cellvpp.market.offers import DOWN
+from cellvpp.protocol.forecast import EXPECTED, FALLBACK, HIGH, LOW
 from cellvpp.protocol.gateway_frames import NO_ANSWER, Setpoints
+from cellvpp.protocol.messages import DELIVERED, ESTIMATE, OUTCOME_COLUMN_COUNT
 from cellvpp.simulator.field_events import DerateFeeders
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import DeskTable, Target
@@ -55,3 +58,20 @@ def test_revision_leaves_out_the_power_of_unreachable_homes():
 
     assert revision.setpoints_w.sum() == 100 * is_offering[table.home].sum()
     assert not revision.setpoints_w[~is_offering[table.home]].any()
+
+
+def test_returned_power_counts_as_delivered_only_up_to_the_offers():
+    cluster = start_cluster()
+    head = cluster.list_heads(cluster.topology.shards[0].cell_group)[-1]
+    offering = head.envelopes.offering
+    offering.offers.available_w[0] = 0
+    offered_w = offering.offers.available_w[:, DOWN].sum(axis=1)
+    fallback_w = offering.estimator.share_correction_w[:] = -offered_w - 1000
+    revision = plan_revision(head.telemetry.table, offering, offering.is_offering)
+    power_w = np.zeros((len(offered_w), OUTCOME_COLUMN_COUNT), np.int64)
+    estimate_w = power_w[:, ESTIMATE]
+    estimate_w[:, [EXPECTED, LOW, HIGH, FALLBACK]] = fallback_w[:, None]
+    add_returned_power(power_w, revision.returned_w, is_absolute=False, is_sent=True)
+    for column_w in (power_w[:, DELIVERED], estimate_w[:, EXPECTED]):
+        np.testing.assert_array_equal(column_w, -offered_w)
+    assert not estimate_w[:, FALLBACK].any()

@@ -81,7 +81,6 @@ def add_returned_power(
     """
     estimate_w = power_w[:, ESTIMATE]
     fallback_w = estimate_w[:, FALLBACK]
-    returned_w = np.broadcast_to(returned_w, (2, len(power_w)))
     ended_w, replacing_w = returned_w.clip(np.minimum(fallback_w, 0), np.maximum(fallback_w, 0))
     added_w, unreplaced_w = returned_w[1] - replacing_w, ended_w - replacing_w
     estimate_w[:, LOW] += np.minimum(added_w, 0) - np.maximum(ended_w, 0)
