@@ -9,25 +9,45 @@ from datetime import timedelta
 from benchmarks.timing.percentiles import print_percentiles
 from cellvpp.control.dispatcher.report_archive import RETAINED_REPORT_COUNT, ReportArchive
 from cellvpp.protocol.requests import ListReports
-from cellvpp.protocol.views import ShortfallByCause
+from cellvpp.protocol.views import PowerByKind, ShortfallByCause
 from checks.harness.api import START_TIME, create_report
 
 
 def create_random_report(sequence, rng):
     target_mw, shortfall_mw = round(rng.uniform(-800, 800), 3), round(rng.random(), 6)
+    expected_mw, fallback_mw = round(target_mw - shortfall_mw, 6), round(rng.uniform(-90, -70), 6)
+    battery_mw, ev_charger_mw = (round(rng.uniform(0, 0.5) * target_mw, 6) for _ in range(2))
+    accepted_mw = round(target_mw - fallback_mw, 6)
     return create_report(
         sequence,
         request_id=str(uuid.UUID(int=rng.getrandbits(128))),
         issued_at=START_TIME + timedelta(seconds=4 * sequence + rng.random()),
         target_mw=target_mw,
-        accepted_mw=target_mw,
-        delivered_mw=round(target_mw - shortfall_mw, 6),
+        target_net_export_mw=None,
+        accepted_mw=accepted_mw,
+        delivered_mw=round(expected_mw - fallback_mw, 6),
+        unconfirmed_mw=round(fallback_mw + rng.uniform(0, 0.5) * target_mw, 6),
+        fallback_mw=fallback_mw,
         shortfall_mw=shortfall_mw,
         shortfall_by_cause_mw=ShortfallByCause(stale=shortfall_mw),
         baseline_mw=round(rng.uniform(5000, 6000), 6),
         latency_ms=round(rng.uniform(8, 30), 3),
         metered_mw=round(target_mw + rng.gauss(0, 1), 6),
         metered_net_export_mw=round(rng.uniform(5000, 6000), 6),
+        metered_home_fraction=round(rng.gauss(0.97, 1e-4), 6),
+        confirmed_mw=round(rng.uniform(0.5, 1) * accepted_mw, 6),
+        expected_mw=expected_mw,
+        expected_range_mw=tuple(
+            round(expected_mw + sign * rng.uniform(5, 40), 6) for sign in (-1, 1)
+        ),
+        planned_by_kind_mw=PowerByKind(
+            battery=battery_mw,
+            ev_charger=ev_charger_mw,
+            solar=round(accepted_mw - battery_mw - ev_charger_mw, 6),
+        ),
+        exhaustion_s=float(rng.randrange(600, 7200)),
+        recovery_mwh=round(rng.uniform(-500, 500), 9),
+        client_id="desk",
     )
 
 
