@@ -92,8 +92,9 @@ def check_metered_power(record: Record) -> Results:
         if metered_mw is not None:
             frames = readings[report["sequence"]].values()
             rows = np.array([(frame["total_w"], frame["home_count"].sum()) for frame in frames])
+            rows = rows.reshape(-1, 2) / (1e6, home_count)
             yield (
-                _is_subset_sum(rows / (1e6, home_count), np.array([metered_mw, fraction])),
+                _is_subset_sum(rows, np.array([metered_mw, fraction])),
                 f"report {report['sequence']}: no sum is {metered_mw} MW from {fraction:.2%}",
             )
 

@@ -6,10 +6,10 @@ from typing import Final
 import numpy as np
 
 from cellvpp.control.dispatcher.market import Market
+from cellvpp.control.dispatcher.metering import MeteringLog
 from cellvpp.control.dispatcher.sequencer import Sequencer
 from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.estimation.lease_probe import LeaseProbe
-from cellvpp.control.estimation.meters import MeterCollector, sum_readings
 from cellvpp.control.host.context import HeadContext, Respond
 from cellvpp.control.limits.coordinator import LimitCoordinator
 from cellvpp.control.model_change.coordinator import ChangeCoordinator
@@ -52,12 +52,10 @@ class DispatcherHead:
         if plan := state.reported_plan:
             offers.inherit_shares(plan.share_w.astype(np.int64), context.now_s)
         self.lease_probe = LeaseProbe(context, offers, self.market.links)
-        self.sequencer = Sequencer(context, state, self.market)
+        self._metering = MeteringLog(context, state, self.market)
+        self.sequencer = Sequencer(context, state, self.market, self._metering.handle_report)
         self._changes = ChangeCoordinator(context, state, self.market)
         self._limits = LimitCoordinator(context, state)
-        self._meters = MeterCollector(
-            context, len(context.topology.shards), context.timing.report_cutoff_s, self._log_metered
-        )
         self._deferred_reads: list[Callable[[], None]] | None = []  # None once offers are complete
         context.call_later(context.timing.report_cutoff_s, self._resume_reads)
         self._send_beacons()
@@ -85,7 +83,7 @@ class DispatcherHead:
             case MeteredBaseline():
                 self.market.store_baseline(message)
             case Metering():
-                self._meters.add(message.sequence, message.shard, message)
+                self._metering.handle_metering(message)
 
     def handle_call(self, call: Call, respond: Respond) -> None:
         archive = self.state.archive
@@ -133,13 +131,6 @@ class DispatcherHead:
     def _get_report(self, sequence: int) -> Report | Refusal:
         report = self.state.archive.get(sequence)
         return report or Refusal("not_found", f"there is no report with sequence {sequence}")
-
-    def _log_metered(self, sequence: int, readings: dict[int, Metering]) -> None:
-        report = self.state.archive.get(sequence)
-        if report is None or report.metered_mw is None:
-            totals = self.market.offers.get_offers(self.context.now_s).totals.sum(axis=0)
-            entry = sum_readings(sequence, readings.values(), self.market.home_count, totals)
-            self.context.commit(entry, lambda: None)
 
     def _send_beacons(self) -> None:
         context = self.context

@@ -6,6 +6,7 @@ A new head may inherit a plan without a report. It cannot tell how old that targ
 the plan's shares again only if the desk retries. Otherwise it reports them as unconfirmed.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Final
 
@@ -39,10 +40,17 @@ class _Target:
 class Sequencer:
     """The first of `_targets` is the one that runs."""
 
-    def __init__(self, context: HeadContext, state: DispatcherState, market: Market) -> None:
+    def __init__(
+        self,
+        context: HeadContext,
+        state: DispatcherState,
+        market: Market,
+        on_report: Callable[[int], None],
+    ) -> None:
         self._context = context
         self._state = state
         self._market = market
+        self._on_report = on_report
         self._targets: dict[str, _Target] = {}
         self._is_busy = False
         # A new head waits for offers until the first time, and for a retry until the second.
@@ -157,6 +165,7 @@ class Sequencer:
 
         def answer() -> None:
             self._targets.pop(report.request_id).respond(report)
+            self._on_report(report.sequence)
             self._is_busy = False
             self.start_next()
 

@@ -63,9 +63,11 @@ class DispatcherState:
                 self.unreachable_feeders = unreachable_feeders
                 if baselines_w is not None:
                     self.baselines_w = baselines_w
-            case Metered(sequence, change_mw, net_export_mw, home_fraction):
-                known_mw = None if math.isnan(net_export_mw) else net_export_mw
-                self.archive.set_metered(sequence, change_mw, known_mw, home_fraction)
+            case Metered(sequence, change_mw, net_export_mw, home_fraction) as metered:
+                # A timeout can be proposed while the readings' entry is still being committed.
+                if home_fraction != 0 or self.accepts_metered(metered):
+                    known_mw = None if math.isnan(net_export_mw) else net_export_mw
+                    self.archive.set_metered(sequence, change_mw, known_mw, home_fraction)
             case LimitTable() as table:
                 self.limit_table = table
             case ModelChange() as change:
@@ -74,6 +76,13 @@ class DispatcherState:
                 self.model = apply_model_entry(self.model, entry)
                 if isinstance(entry, ActivateModel):
                     self._remap_arrays(entry)
+
+    def accepts_metered(self, entry: Metered) -> bool:
+        """Return whether `entry` is its report's first, or the first that covers any home."""
+        report = self.archive.get(entry.sequence)
+        if report and report.metered_home_fraction == 0:
+            return bool(entry.home_fraction)
+        return report is not None and report.metered_mw is None
 
     def create_snapshot(self) -> list[bytes]:
         client_segments = self.client_sequences.segments

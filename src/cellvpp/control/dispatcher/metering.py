@@ -1,0 +1,55 @@
+"""Adds the metered power to each report, once its interval has ended."""
+
+import math
+from functools import partial
+
+from cellvpp.control.dispatcher.market import Market
+from cellvpp.control.dispatcher.state import DispatcherState
+from cellvpp.control.estimation.meters import MAX_OPEN_COUNT, MeterCollector, sum_readings
+from cellvpp.control.host.context import HeadContext
+from cellvpp.protocol.entries import Metered
+from cellvpp.protocol.messages import Metering
+from cellvpp.protocol.requests import ListReports
+
+
+class MeteringLog:
+    """A report without readings times out with 0 MW from no homes. Late readings replace that."""
+
+    def __init__(self, context: HeadContext, state: DispatcherState, market: Market) -> None:
+        self._context, self._state, self._market = context, state, market
+        self._collector = MeterCollector(
+            context, len(context.topology.shards), context.timing.report_cutoff_s, self._sum_shards
+        )
+        self._deferred_entry: Metered | None = None  # of the open plan
+        newest = state.archive.list_page(ListReports(MAX_OPEN_COUNT, descending=True))
+        for report in newest.dispatches:
+            # A report without `expected_mw` is from before 0.3.0, and stays unchanged.
+            if report.metered_mw is None and report.expected_mw is not None:
+                self.handle_report(report.sequence)
+
+    def handle_metering(self, message: Metering) -> None:
+        self._collector.add(message.sequence, message.shard, message)
+
+    def handle_report(self, sequence: int) -> None:
+        """Log the readings that preceded the committed report `sequence`, or start its timeout."""
+        entry, self._deferred_entry = self._deferred_entry, None
+        if entry:
+            self._commit_entry(entry)
+        else:
+            timing = self._context.timing
+            timeout_s = timing.dispatch_interval_s + 2 * timing.report_cutoff_s
+            empty_entry = Metered(sequence, 0.0, math.nan, 0.0)
+            self._context.call_later(timeout_s, partial(self._commit_entry, empty_entry))
+
+    def _sum_shards(self, sequence: int, readings: dict[int, Metering]) -> None:
+        market, open_plan = self._market, self._state.open_plan
+        totals = market.offers.get_offers(self._context.now_s).totals.sum(axis=0)
+        entry = sum_readings(sequence, readings.values(), market.home_count, totals)
+        if open_plan and open_plan.sequence == sequence:
+            self._deferred_entry = entry
+        else:
+            self._commit_entry(entry)
+
+    def _commit_entry(self, entry: Metered) -> None:
+        if self._state.accepts_metered(entry):
+            self._context.commit(entry, lambda: None)
