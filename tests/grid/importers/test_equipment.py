@@ -157,12 +157,32 @@ def test_envelopes_follow_the_band_until_the_last_tap(tmp_path):
             EXPORT
         ].sum()
 
-    in_band_w = compute_export_w(1.0)
+    in_band_w = compute_export_w(1.01)
 
     assert compute_export_w(1.06) == pytest.approx(in_band_w, rel=0.02)
-    # The last tap leaves 1.09 * 0.95 pu in place of 1.01 pu, at a ratio of 1.0417.
-    headroom_ratio = (1.1**2 - (1.09 * 0.95 * 1.0417) ** 2) / (1.1**2 - (1.01 * 1.0417) ** 2)
+    # The last tap leaves 1.09 * 0.95 pu in place of 1.01 + 0.005 pu, at a ratio of 1.0417.
+    headroom_ratio = (1.1**2 - (1.09 * 0.95 * 1.0417) ** 2) / (1.1**2 - (1.015 * 1.0417) ** 2)
     assert compute_export_w(1.09) == pytest.approx(headroom_ratio * in_band_w, rel=0.03)
+
+
+@pytest.mark.parametrize("direction", [EXPORT, IMPORT])
+def test_limits_hold_while_a_tap_waits(tmp_path, direction):
+    settings = {"regulator_min_pu": 0.99, "regulator_max_pu": 1.01}
+    branches = write_substation(tmp_path, **settings) / "branches.csv"
+    branches.write_text(branches.read_text().replace("0.01,0.3", "40,1"))
+    study = study_file(tmp_path, Planning(load_kw=0.0, load_diversity_kw=0.0))
+    ends_w, sign = np.float32(get_limits_w(study) * [[1], [-1]]), 1 - 2 * direction
+    flow = PowerFlow(study.source.grid, change_pu=1e-6)
+    before = create_injections(study.source.grid, 1)._replace(active_w=ends_w[1 - direction])
+    for _ in range(10):
+        flow.solve_feeders(before._replace(taps=flow.tapped.taps), range(1))
+        flow.tapped.try_approach_target(sign, range(1))
+
+    flow.solve_feeders(before._replace(active_w=ends_w[direction], taps=flow.tapped.taps), range(1))
+
+    assert flow.tapped.find_pending_cells().all()
+    headroom_pu = sign * ((1.10, 0.94)[direction] - flow.measure_home_voltages_pu())
+    assert 0 < headroom_pu.min() < 0.02
 
 
 def test_feeders_share_the_reverse_rating_of_their_substation(tmp_path):

@@ -7,6 +7,7 @@ from cellvpp.compiler import inline_kernel, inner_kernel
 from cellvpp.envelopes.allocation.problem import IDLE_VOLTAGE, THERMAL, VOLTAGE, Problem
 from cellvpp.envelopes.safety.bounds import Tree, get_peak_deviation, get_smaller
 from cellvpp.envelopes.safety.network import PHASE_SHARE, Record, RecordArray
+from cellvpp.envelopes.safety.zones import compute_swing_per_w
 
 _MIN_PRICE: Final = 1e-30
 
@@ -23,7 +24,7 @@ def respond_to_prices(problem: Problem, equalise: bool, rate: float) -> None:
     for index in range(len(branches) - 1, 0, -1):
         bus, above = buses[index], buses[branches[index].parent]
         if len(tree.zones) and tree.zones[index].is_regulated:
-            _refer_prices_to_input(tree.zones[index], bus)
+            _refer_prices_to_input(tree, index)
         for phase in range(len(bus.deviation)):
             for direction in range(2):
                 above.deviation_price[phase, direction] += bus.deviation_price[phase, direction]
@@ -39,12 +40,22 @@ def respond_to_prices(problem: Problem, equalise: bool, rate: float) -> None:
         claim.power_w = get_smaller(power_w, claim.span_w)
 
 
-@inline_kernel
-def _refer_prices_to_input(zone: Record, bus: Record) -> None:
+@inner_kernel
+def _refer_prices_to_input(tree: Tree, index: int) -> None:
+    """Within its band, a regulated bus prices the flow on its path, in both directions."""
+    bus, zone, band_price = tree.buses[index], tree.zones[index], 0.0
     for phase in range(len(bus.deviation)):
         for direction in range(2):
-            bus.deviation_price[phase, direction] *= zone.price_gain[phase, direction]
-            bus.export_price[phase, direction] *= zone.price_gain[phase, direction]
+            node = phase, direction
+            band_price += bus.deviation_price[node] * (not zone.is_at_last_tap[node])
+            bus.deviation_price[node] *= zone.last_tap_gain[direction] * zone.is_at_last_tap[node]
+            bus.export_price[node] *= zone.last_tap_gain[direction] * zone.is_at_last_tap[node]
+    while index < len(tree.branches):
+        branch, flow_price = tree.branches[index], tree.buses[index].flow_price
+        for phase in range(len(flow_price)):
+            for direction in range(2):
+                flow_price[phase, direction] += band_price * compute_swing_per_w(branch, zone)
+        index = branch.parent + 0
 
 
 @inline_kernel

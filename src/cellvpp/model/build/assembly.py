@@ -305,4 +305,5 @@ def _build_mv_network(
     if phase_count > 1:
         imbalance[:] = add_cell_imbalance(network.branches, grid, planning)
     apply_reverse_ratings(network, grid)
-    return add_zones(network, grid, source_pu, imbalance)._replace(cell_losses=cell_losses)
+    network = add_zones(network, grid, planning, source_pu, imbalance)
+    return network._replace(cell_losses=cell_losses)

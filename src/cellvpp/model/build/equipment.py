@@ -4,20 +4,27 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import Float32Array, Float64Array
+from cellvpp.arrays import EXPORT, IMPORT, Float32Array, Float64Array
+from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.network import Network, sum_paths
 from cellvpp.envelopes.safety.zones import ZONE
 from cellvpp.grid.model import FIXED_GENERATION_W, Grid
+from cellvpp.model.build.imbalance import sum_cells_below
 
 # The most that a negative sequence at the input moves a cell's phase, relative to a sensed phase.
 # One tap for all phases doubles it. Three taps equalise the magnitudes, but not the angles.
 _GANGED_IMBALANCE_GAIN: Final = 2.0
 _PER_PHASE_IMBALANCE_GAIN: Final = 0.5
+_MAX_DIRECT_DELAY_S: Final = 30.0  # a slower tap gets the change bound of polled leases
 _SIGNS: Final = np.array([[1], [-1]])
 
 
 def add_zones(
-    network: Network, grid: Grid, source_pu: Float64Array, imbalance: Float32Array
+    network: Network,
+    grid: Grid,
+    planning: Planning,
+    source_pu: Float64Array,
+    imbalance: Float32Array,
 ) -> Network:
     """`imbalance` is each branch's deviation from unbalanced uncontrolled power."""
     mv, buses = grid.mv, np.flatnonzero(grid.regulators.tap_step)
@@ -34,12 +41,48 @@ def add_zones(
         np.sort(regulators.compute_ratio([regulators.min_tap, regulators.max_tap]), 0) ** 2
     )
     band_deviation = _SIGNS * (band_squares - source_squares) + gain * imbalance[buses]
+    band_deviation += _bound_delayed_change(network, grid, planning, source_pu[:, feeders])
     zones["is_regulated"][buses], zones["imbalance_gain"][buses] = 1, gain
     zones["band_deviation"][buses], zones["last_tap_gain"][buses] = band_deviation.T, tap_squares.T
     zones["last_tap_deviation"][buses] = (_SIGNS * (tap_squares - 1) * source_squares).T
     # No bound in a zone implies one at its input.
     network.branches["is_leaf"][mv.bus_start[feeders] + mv.parent[buses].clip(0)] = 1
     return network._replace(zones=zones)
+
+
+def _bound_delayed_change(
+    network: Network, grid: Grid, planning: Planning, source_pu: Float64Array
+) -> Float64Array:
+    """Return the change of squared voltage at each regulator that can arrive within its delay.
+
+    It comes from the load, from the source with the range `source_pu`, and from a tap upstream.
+    """
+    mv, buses = grid.mv, np.flatnonzero(grid.regulators.tap_step)
+    regulators = grid.regulators.select_buses(buses)
+    home_counts = sum_cells_below(mv, np.diff(grid.lv.connection_start)[:, None] * 1.0)[:, 0]
+    branches = network.branches
+    per_w = 2 * (branches["resistance_pu"] + planning.reactive_ratio * branches["reactance_pu"])
+    per_w = abs(per_w[:, 0, -1])
+    terms = np.array(
+        [per_w * (home_counts > 0), per_w * home_counts, abs(grid.regulators.tap_step)], np.float32
+    )
+    for term in terms:
+        sum_paths(mv.bus_start, mv.parent, term)
+    per_step_w, per_drift_w, tap_steps = terms[:, buses]
+    step_kw, drift_kw, source_step_pu = np.where(
+        regulators.delay_s[:, None] <= _MAX_DIRECT_DELAY_S,
+        *(
+            (change.load_step_kw, change.load_drift_kw, change.source_step_pu)
+            for change in (planning.direct_change, planning.polled_change)
+        ),
+    ).T
+    source_step_pu = np.minimum(source_step_pu, source_pu[EXPORT] - source_pu[IMPORT])
+    may_change = step_kw + drift_kw + source_step_pu + planning.compute_load_bound_w(1) > 0
+    upstream_step_pu = (tap_steps - abs(regulators.tap_step)) * may_change
+    factor = 1 + source_step_pu / source_pu[IMPORT] + upstream_step_pu
+    max_ratio = regulators.compute_ratio([regulators.min_tap, regulators.max_tap]).max(axis=0)
+    load_change = 1000 * (step_kw * per_step_w + drift_kw * per_drift_w) * max_ratio**2
+    return np.asarray((factor**2 - 1) * regulators.max_voltage_pu**2 + load_change)
 
 
 def apply_reverse_ratings(network: Network, grid: Grid) -> None:

@@ -40,7 +40,7 @@ def add_cell_imbalance(branches: RecordArray, grid: Grid, planning: Planning) ->
     sum_subtrees(mv.bus_start, mv.parent, charging_var.view(np.float32).reshape(1, -1, 2))
     feeder_va += abs(charging_var)
     by_cell = [np.ones(grid.cell_count), phase_counts.max(axis=1), cell_va]
-    cell_count, home_count, fixed_va = _sum_cells_below(mv, np.stack(by_cell, axis=1)).T
+    cell_count, home_count, fixed_va = sum_cells_below(mv, np.stack(by_cell, axis=1)).T
 
     _, positive_pu, negative_pu = compute_sequence_impedances(
         mv.resistance_pu + 1j * mv.reactance_pu
@@ -73,7 +73,7 @@ def _copy_unbalanced_power(forest: Forest) -> Float32Array:
     return np.asarray(forest.fixed_power - forest.fixed_power.min(axis=2, keepdims=True))
 
 
-def _sum_cells_below(mv: Forest, values: Float64Array) -> Float32Array:
+def sum_cells_below(mv: Forest, values: Float64Array) -> Float32Array:
     """Sum `values`, of shape (cells, N), over the cells below each branch."""
     totals = np.zeros((len(mv.parent), values.shape[1]), np.float32)
     np.add.at(totals, get_connection_buses(mv), values)

@@ -4,7 +4,7 @@ from typing import Final, NamedTuple
 
 from msgspec.structs import replace
 
-from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.planning import ChangeBound, Planning, PolledChangeBound
 
 _DEFAULT_BOUND_KW: Final = (Planning().load_kw, Planning().load_diversity_kw)
 _MEAN_LOAD_KW: Final = 0.5
@@ -41,7 +41,13 @@ def list_plausibility_checks(load: LoadAssumption) -> list[LoadAssumption]:
     The mean load may cause an overvoltage, because its worst case has whole phases at zero. It may
     cause a moderate undervoltage too, which leaves the export to allocate.
     """
-    no_load = replace(load.planning, load_kw=0.0, load_diversity_kw=0.0)
+    no_load = replace(
+        load.planning,
+        load_kw=0.0,
+        load_diversity_kw=0.0,
+        direct_change=ChangeBound(0.0, 0.0, 0.0),
+        polled_change=PolledChangeBound(0.0, 0.0, 0.0),
+    )
     mean_load = replace(
         no_load,
         load_kw=_MEAN_LOAD_KW,
