@@ -3,8 +3,8 @@
 Run: python -m benchmarks.regulated_feeders SCRIPT [--start-time 18:30] [--live]
 
 Steps outside a tap's delay are replayed in OpenDSS, whose own controls set the taps, with and
-without device power. The optimum gives each cell perfect information and the terminal voltage of
-load alone, so no controller can curtail less.
+without device power. The optimum is a linear program with perfect information, in which solar takes
+no node beyond both its limit and its voltage under load alone.
 """
 
 import argparse
@@ -16,10 +16,13 @@ from tempfile import TemporaryDirectory
 
 import msgspec
 import numpy as np
+from scipy import sparse
+from scipy.optimize import linprog
 
 from cellvpp.audit.power_flow import Injections, PowerFlow
 from cellvpp.audit.records import TraceStep
 from cellvpp.audit.run import audit_run
+from cellvpp.grid.importers.network import compute_sequence_impedances
 from cellvpp.grid.selection import select_tree
 from cellvpp.simulator.scenario import load_scenario
 from cellvpp.simulator.virtual.run import run_virtual
@@ -85,15 +88,50 @@ def compute_best_output_kw(grid, step, source_pu, planning):
         Injections(*powers, np.float32([source_pu]), SHUNT_SHARES), range(1)
     )
     terminal_pu = abs(solution.mv.voltage_pu).reshape(-1, 3).mean(axis=1)[grid.mv.connection_bus]
-    total_kw = 0
+    available_kw, home_start = step.solar_available_w / 1000, grid.lv.connection_start
+    constraints = []
     for cell, no_load_pu in enumerate(terminal_pu * flow.tapped.lv.voltage_ratio):
-        homes = slice(*grid.lv.connection_start[cell : cell + 2])
         ideal = grid.mv._replace(resistance_pu=np.zeros((1, 3, 3)), reactance_pu=0)
         network = DenseNetwork(grid._replace(mv=ideal, lv=select_tree(grid.lv, cell)))
         network.no_load_pu = no_load_pu
-        available_kw = step.solar_available_w[homes] / 1000
-        total_kw += network.compute_best_output_kw(available_kw, load_kva[homes], planning)
-    return total_kw
+        constraints.append(
+            network.list_constraints(load_kva[slice(*home_start[cell : cell + 2])], planning)
+        )
+        is_kept = ~constraints[-1][2]
+        is_kept[network.home_nodes] = True
+        constraints[-1] = [part[is_kept] for part in constraints[-1]]
+    rows, limits, is_voltage = zip(*constraints, strict=True)
+
+    # The variables are the homes' output, the cells' totals and the rise of their no-load voltages.
+    identity = sparse.eye(grid.cell_count)
+    totals = sparse.block_diag([np.ones((1, count)) for count in np.diff(home_start)])
+    rises = sparse.block_diag([1.0 * mask[:, None] for mask in is_voltage])
+    coupling = grid.lv.voltage_ratio[:, None] * compute_terminal_sensitivities(grid)
+    matrix = sparse.block_array(
+        [
+            [sparse.block_diag(rows), None, rises],
+            [totals, -identity, None],
+            [None, coupling, -identity],
+        ]
+    )
+    upper = np.r_[*limits, np.zeros(2 * grid.cell_count)]
+    bounds = [(0, power_kw) for power_kw in available_kw] + [(0, None)] * (2 * grid.cell_count)
+    cost = -1.0 * (np.arange(len(bounds)) < grid.home_count)
+    return -linprog(cost, 1000 * matrix, 1000 * upper, bounds=bounds, method="highs-ipm").fun
+
+
+def compute_terminal_sensitivities(grid):
+    """Return the rise of each terminal, in pu per kW of each cell. A regulator holds its bus."""
+    mv = grid.mv
+    is_regulated = np.resize(grid.regulators.tap_step, len(mv.parent)) != 0
+    is_on_path, is_in_zone = np.eye(len(mv.parent), dtype=bool), np.diag(~is_regulated)
+    for bus in range(1, len(mv.parent)):
+        is_on_path[bus] |= is_on_path[mv.parent[bus]]
+        is_in_zone[bus] |= is_in_zone[mv.parent[bus]] & ~is_regulated[bus]
+    impedance_pu = compute_sequence_impedances(mv.resistance_pu + 1j * mv.reactance_pu)[:, 1]
+    return (is_in_zone[mv.connection_bus] * 1000 * impedance_pu.real / 3) @ is_on_path[
+        mv.connection_bus
+    ].T
 
 
 def main():
@@ -121,9 +159,8 @@ def main():
             circuits, names, step, source_pu, planning
         )
         solar_kw = max(step.solar_available_w.sum() / 1000, 1e-9)
-        curtailed_kw = (step.solar_available_w - step.load_w - step.export_limit_w).clip(
-            0
-        ).sum() / 1000
+        usable_w = (step.load_w + step.export_limit_w).clip(0)
+        curtailed_kw = (step.solar_available_w - usable_w).clip(0).sum() / 1000
         best_kw = (
             compute_best_output_kw(grid, step, source_pu, planning) if solar_kw > 1 else solar_kw
         )

@@ -41,12 +41,17 @@ class DenseNetwork:
         return abs(self.no_load_pu + self.impedance_pu @ np.conj(export_kva / voltage_pu))
 
     def compute_best_output_kw(self, available_kw, load_kva, planning):
+        rows, limits, _ = self.list_constraints(load_kva, planning)
+        may_bind = rows.clip(0) @ available_kw > limits
+        bounds = np.c_[0 * available_kw, available_kw]
+        return -linprog(-np.ones(len(bounds)), rows[may_bind], limits[may_bind], bounds=bounds).fun
+
+    def list_constraints(self, load_kva, planning):
+        """Return `rows @ output_kw <= limits`, and which rows are voltages."""
         sensitivity = self.impedance_pu / self.no_load_pu
         voltage_pu = self.no_load_pu - (sensitivity @ load_kva.conj()).real
         rows, limits = sensitivity.real, (planning.voltage_max_pu - voltage_pu).clip(0)
         if planning.thermal_limits:
             rows = np.vstack([rows, self.is_carried])
             limits = np.r_[limits, self.rating_kw + self.is_carried @ load_kva.real]
-        may_bind = rows.clip(0) @ available_kw > limits
-        bounds = np.c_[0 * available_kw, available_kw]
-        return -linprog(-np.ones(len(bounds)), rows[may_bind], limits[may_bind], bounds=bounds).fun
+        return rows, limits, np.arange(len(limits)) < len(voltage_pu)
