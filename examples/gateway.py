@@ -162,7 +162,7 @@ class Home:
         ) or self.default_limits_w
         preferred_w = sum(self.preferred_w.values())
         return self.total_w - clamp_value(
-            preferred_w, -import_limit_w, export_limit_w + self.load_w
+            preferred_w, -import_limit_w, max(export_limit_w + self.load_w, 0)
         )
 
     def _apply_leases(self):
@@ -172,7 +172,7 @@ class Home:
             self.setpoints.value = None
         export_limit_w, import_limit_w = limits_w or self.default_limits_w
         self.read_devices()
-        self.bounds_w = -import_limit_w, export_limit_w + self.load_w
+        self.bounds_w = -import_limit_w, max(export_limit_w + self.load_w, 0)
         powers_w = dict(self.preferred_w)
         baseline_w = self._shift_total(powers_w, sum(powers_w.values()))
         changes_w = self.setpoints.get_live_value() or {}

@@ -83,7 +83,8 @@ def _sum_by_cause(
     for home in range(len(solar_limit_w)):
         available_w, actual_w = powers.maximum_w[SOLAR, home], powers.actual_w[SOLAR, home]
         charging_w = -powers.minimum_w[BATTERY, home] - powers.minimum_w[EV_CHARGER, home]
-        usable_w = narrow_int32(state.applied_w[EXPORT, home] + powers.load_w[home] + charging_w)
+        highest_w = narrow_int32(state.applied_w[EXPORT, home] + powers.load_w[home])
+        usable_w = narrow_int32(max(highest_w, narrow_int32(0)) + charging_w)
         inverter_w = min(solar_limit_w[home], available_w)
         undispatched_w = max(min(usable_w, inverter_w), actual_w)
         total_w += available_w - actual_w

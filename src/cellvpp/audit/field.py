@@ -106,6 +106,8 @@ class FieldAudit:
     def observe_held_envelopes(self) -> None:
         """Record the sums if they changed, and keep the envelopes for a check if any grew."""
         held_w = self._state.held_w
+        if held_w.min() < 0:  # a negative export limit still admits zero net export, at zero load
+            held_w = held_w.clip(0)
         if _copy_and_detect_growth(held_w.ravel(), self._previous_held_w.ravel()):
             if self._unchecked_held_w is None:
                 self._unchecked_held_w = held_w.copy()
@@ -191,7 +193,7 @@ class FieldAudit:
         self, get_bus_name: Callable[[int, int], str], skipped_step_count: int
     ) -> None:
         grid, meter = self._grid, self.curtailment
-        export_corner = next(self._corners.iterate_injections(self._state.held_w))
+        export_corner = next(self._corners.iterate_injections(self._state.held_w.clip(0)))
         solution = PowerFlow(grid).try_solve_feeders(export_corner, range(grid.feeder_count))
         starts = grid.lv.connection_start[:-1]
         homes = meter.find_most_curtailed_homes()

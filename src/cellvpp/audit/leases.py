@@ -72,7 +72,7 @@ class LeaseChecker:
         self, frame: Envelopes, is_accepted: BoolArray, home_start: Int32Array, now_s: float
     ) -> None:
         deadline_s = frame.token.time_s + frame.duration_s.astype(np.float64) / self._slowest_rate
-        limits_w = (frame.export_limit_w, frame.import_limit_w)
+        limits_w = (frame.export_limit_w.clip(0), frame.import_limit_w)
         held_w = self._permissions.limits_w
         highest_w = self._highest_w = max(self._highest_w, held_w.max())
         if (key := (frame.lease_id, highest_w > np.iinfo(np.int16).max)) in self._replaced:

@@ -54,7 +54,7 @@ def sum_devices(power_w: Int32Array, home: int) -> int:
 def clamp_total(power_w: Int32Array, limits_w: Int32Array, load_w: Int32Array, home: int) -> int:
     """Return the sum of device powers nearest to that of `power_w` that `limits_w` allow."""
     total_w = max(sum_devices(power_w, home), narrow_int32(-limits_w[IMPORT, home]))
-    return min(total_w, narrow_int32(limits_w[EXPORT, home] + load_w[home]))
+    return min(total_w, max(narrow_int32(limits_w[EXPORT, home] + load_w[home]), narrow_int32(0)))
 
 
 @inline_kernel

@@ -126,7 +126,7 @@ class Envelopes(GatewayFrame, frozen=True):
     """A lease for each home that asked. In an optional array, `UNKNOWN` means no such term.
 
     A home keeps the sum of its device powers between `-import_limit_w` and `export_limit_w` plus
-    its uncontrolled load.
+    its uncontrolled load, or zero if that is more: a direct home's export limit can be negative.
     """
 
     token: Token

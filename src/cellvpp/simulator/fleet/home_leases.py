@@ -26,6 +26,7 @@ from cellvpp.market.devices import DeviceTable
 from cellvpp.protocol.gateway_frames import (
     LAPSED,
     LEASED,
+    NO_LEASE,
     REVISION_COUNT,
     Envelopes,
     Setpoints,
@@ -119,7 +120,7 @@ class HomeLeases:
         self, frame: Envelopes, is_delivered: BoolArray, now_s: float
     ) -> BoolArray:
         _record_settled_ids(self._settled, self._envelopes, self._settled_ids)  # of the old leases
-        is_offered = is_delivered & (frame.export_limit_w >= 0) & (frame.import_limit_w >= 0)
+        is_offered = is_delivered & (frame.export_limit_w != NO_LEASE) & (frame.import_limit_w >= 0)
         is_accepted, _ = self._offer_lease(
             self._envelopes, frame, frame.duration_s, is_offered, now_s
         )

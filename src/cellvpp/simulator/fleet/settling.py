@@ -43,6 +43,7 @@ def _apply_limits(
         remaining_count += is_waiting
     for direction in range(2):
         for home in range(len(delay_s)):
-            previous_w = state.applied_w[direction, home] * (settled_at_s[home] < np.inf)
-            state.applied_w[direction, home] = max(state.held_w[direction, home], previous_w)
+            held_w = state.held_w[direction, home]
+            waiting_w = max(held_w, state.applied_w[direction, home])
+            state.applied_w[direction, home] = waiting_w if settled_at_s[home] < np.inf else held_w
     return remaining_count > 0

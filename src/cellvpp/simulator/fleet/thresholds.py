@@ -43,7 +43,7 @@ class ThresholdResponse:
         """After a lapse, the thresholds act only on what is left of the lease above the default."""
         state, settled_w = self._state, self.settled_w
         state.applied_w[:] = settled_w
-        if len(homes := np.flatnonzero(self._factor < 1)):
+        if len(homes := np.flatnonzero((self._factor < 1) & (settled_w[EXPORT] > 0))):
             floor_w = state.default_w[EXPORT, homes] * ~state.is_leased[homes]
             reduced_w = self._factor[homes] * settled_w[EXPORT, homes]
             state.applied_w[EXPORT, homes] = np.maximum(reduced_w, floor_w)
