@@ -116,6 +116,10 @@ class Telemetry(GatewayFrame, frozen=True):
     net_export_w: OptionalPerHome = None  # measured at the connection
     net_export_var: OptionalPerHome = None
     capabilities: Annotated[UInt8Array | None, "homes"] = None
+    # When a polled home last fetched its lease, and the caps that it got. Also if it is offline.
+    fetch_age_ms: OptionalPerHome = None
+    generation_cap_w: OptionalPerHome = None
+    load_cap_w: OptionalPerHome = None
 
     def pack_settled_ids(self) -> Int64Array:
         """Return each home's settled lease id, as `LeaseId.pack` does."""
@@ -141,6 +145,7 @@ class Envelopes(GatewayFrame, frozen=True):
     # A polled home's part of a dispatch, as magnitudes. It takes no `Setpoints`.
     generation_cap_w: OptionalPerHome = None
     load_cap_w: OptionalPerHome = None
+    cap_validity_s: float = 0.0  # from the token; a home that fetches the lease later gets no caps
     # A limit falls linearly to zero as the home's own voltage goes from `reduce` to `stop`.
     export_reduce_mpu: OptionalPerHome = None
     export_stop_mpu: OptionalPerHome = None
