@@ -5,7 +5,8 @@ from cellvpp.arrays import EXPORT
 from cellvpp.envelopes.models import UnsafeNetworkError, allocate_hierarchy
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.model import FIXED_GENERATION_W, FIXED_ROW_COUNT
-from cellvpp.model.build.assembly import assemble_arrays, build_models, compute_installed_w
+from cellvpp.model.build.assembly import assemble_arrays, build_models
+from cellvpp.model.register import get_register
 from tests.envelopes.model_support import (
     build_preset,
     build_single_cell,
@@ -17,7 +18,7 @@ from tests.envelopes.model_support import (
 def test_defaults_are_capped_by_the_planning_and_by_the_devices():
     grid = build_preset(seed=7)
     defaults_w = build_models(grid, Planning())[1].default_limits_w
-    assert (defaults_w <= np.minimum(compute_installed_w(grid.homes), 1500)).all()
+    assert (defaults_w <= np.minimum(get_register(grid).installed_w, 1500)).all()
     assert np.median(defaults_w[EXPORT]) == 1500
 
 

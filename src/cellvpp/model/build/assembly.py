@@ -45,13 +45,14 @@ from cellvpp.envelopes.withholding import (
     relax_constraints,
     withhold_capacity,
 )
-from cellvpp.grid.model import FIXED_LOAD_VAR, FIXED_LOAD_W, FIXED_ROW_COUNT, Forest, Grid, Homes
+from cellvpp.grid.model import FIXED_LOAD_VAR, FIXED_LOAD_W, FIXED_ROW_COUNT, Forest, Grid
 from cellvpp.model.build.calibration import CLIMB_COUNT, Calibration
 from cellvpp.model.build.cell_losses import bound_cell_losses
 from cellvpp.model.build.defaults import compute_defaults
 from cellvpp.model.build.equipment import add_zones, apply_reverse_ratings
 from cellvpp.model.build.imbalance import add_cell_imbalance
 from cellvpp.model.build.margin_cache import MarginCache
+from cellvpp.model.register import get_register
 
 ModelArrays = tuple[FeederArrays, CellArrays]
 
@@ -75,7 +76,7 @@ def build_models(
         grid, planning, climb_count, may_withhold=True, margins=margins
     )
     cap_w = grid.get_contracts().cap_w
-    installed_w = np.minimum(compute_installed_w(grid.homes), cap_w) * withholding.is_allowed
+    installed_w = np.minimum(get_register(grid).installed_w, cap_w) * withholding.is_allowed
     defaults_w = compute_defaults(planning, *arrays, installed_w)
     if withholding.violations and planning.measured_state:
         cell_arrays = _prepare_withheld_cells(
@@ -113,11 +114,6 @@ def _reserve_defaults(
     )
     checks = list(evaluate_trees(feeder_arrays, cell_arrays, feeders[~fits]))
     return (feeder_arrays, cell_arrays), checks
-
-
-def compute_installed_w(homes: Homes) -> Int32Array:
-    """Return the most that each home's devices can export and import, of shape (2, homes)."""
-    return homes.battery_w + np.stack([homes.solar_w, homes.ev_charger_w])
 
 
 def assemble_arrays(
@@ -194,7 +190,7 @@ def _calibrate_cells(
     """Threads gain only where the climbs are long: otherwise they contend for the interpreter."""
     source_pu = _get_source_band_pu(grid, planning) * grid.mv.voltage_ratio
     terminal_pu = np.repeat(source_pu, np.diff(grid.mv.connection_start), axis=1)
-    installed_w = compute_installed_w(grid.homes)
+    installed_w = get_register(grid).installed_w
 
     def calibrate_cell(cell: int) -> None:
         shared = model.arrays.network
