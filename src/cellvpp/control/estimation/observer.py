@@ -18,11 +18,13 @@ from cellvpp.control.estimation.response import ResponseModel, compute_knot_weig
 
 _RESIDUAL_TIME_CONSTANT_S: Final = 1.5
 _RESIDUAL_TIMEOUT_S: Final = 12.0  # without a usable reading, after which the residual is halved
+_CONFIRMED_INSTANT_PROBABILITY: Final = 0.99
 _SAMPLE_COUNT: Final = 12
 _MAX_EXTRAPOLATION: Final = 1.5  # from the homes with usable readings to all offering homes
 # The response is fitted to `reading - _WHITENING * previous reading`, which removes slow errors.
 _WHITENING: Final = 0.8
 _HOME_NOISE_W: Final = 10.0  # of one home's reading; independent between homes
+_HOME_DISTURBANCE_W: Final = 0.15  # the same in all homes, so it dominates in a large shard
 _RELATIVE_NOISE: Final = 0.005  # of a kind's change
 _SHAPE_NOISE: Final = 0.15  # of its movement since the previous reading
 _GAIN_ADAPTATION: Final = 0.2  # of a reading's relative error
@@ -85,7 +87,8 @@ class PlantObserver:
         )
 
     def reset_response(self) -> None:
-        self.model = ResponseModel()
+        """Assume an instant response, until readings contradict it."""
+        self.model = ResponseModel(_CONFIRMED_INSTANT_PROBABILITY)
         self._samples.clear()
 
     def restore_residual(self, residual_w: float, now_s: float) -> None:
@@ -176,12 +179,12 @@ class PlantObserver:
         change_w = reading.kind_change_w[cells].sum(axis=0)
         noise_w = _RELATIVE_NOISE * np.abs(change_w)
         noise_w += timing_errors_w + _SHAPE_NOISE * np.abs(measured_w - (1 - _WHITENING) * change_w)
-        noise_w += _HOME_NOISE_W * reading.home_count[cells].sum() ** 0.5
+        home_count = reading.home_count[cells].sum()
+        noise_w += _HOME_NOISE_W * home_count**0.5 + _HOME_DISTURBANCE_W * home_count
         # Whitening hides a lasting error, which shows that devices have stopped or resumed.
         level_w = self._compute_regressors_w(reading.time_s, age_s, cells)
         predicted_w = (level_w * self.model.values).sum(axis=1)
-        scale_w = np.abs(predicted_w) + _GAIN_FLOOR_HOME_W * reading.home_count[cells].sum()
-        self.model.widen_gains(
-            _GAIN_ADAPTATION * (np.abs(change_w - predicted_w) / scale_w).clip(max=1)
-        )
+        scale_w = np.abs(predicted_w) + _GAIN_FLOOR_HOME_W * home_count
+        errors = (np.abs(change_w - predicted_w) / scale_w).clip(max=1)
+        self.model.widen_gains(_GAIN_ADAPTATION * errors * np.abs(predicted_w) / scale_w)
         self.model.update_values(regressors_w, measured_w, noise_w)

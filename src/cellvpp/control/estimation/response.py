@@ -1,9 +1,12 @@
-"""The step response of each device kind, learnt from meter readings by a Kalman filter.
+"""The step response of each device kind, learnt from meter readings by Kalman filters.
 
 A response is piecewise linear over `KNOTS_S`, so it represents any gain, dead time and lag, and any
 mixture of them. A kind's power is linear in the knot values:
 
     power(t) = sum over commands of step_w * response(t - sent_s - link delay)
+
+The prior is a Gaussian mixture, with one component and one filter per rise time. The first readings
+select the components, which gives the end of a response long before any reading has shown it.
 """
 
 from typing import Final
@@ -21,12 +24,30 @@ _KNOT_INDICES: Final = np.arange(len(KNOTS_S))
 _RISE_TIMES_S: Final = np.arange(0, 30, 0.25)
 
 _LOG_TIMES: Final = np.log(KNOTS_S + 1)
-_CORRELATION: Final = np.exp(-np.abs(_LOG_TIMES[:, None] - _LOG_TIMES) / 1.0)
-_SHAPE_DEVIATION: Final = 0.5 / (1 + (KNOTS_S / 15) ** 2)
-_SHAPE_COVARIANCE: Final = _CORRELATION * np.outer(_SHAPE_DEVIATION, _SHAPE_DEVIATION)
-_PRIOR_COVARIANCE: Final = _SHAPE_COVARIANCE + 0.1**2
-_LEARNT_FRACTION: Final = 0.15  # of the prior variance
-_FORGETTING_RATE: Final = 1e-4  # per reading, towards `_PRIOR_COVARIANCE`
+_CORRELATION: Final = np.exp(-np.abs(_LOG_TIMES[:, None] - _LOG_TIMES))
+
+# The components of the prior are log-logistic curves. In the first, every kind is instant.
+_PRIOR_HALF_RISE_TIMES_S: Final = np.append(1e-9, np.geomspace(0.25, 27, 11))
+# By kind, the most likely half rise time. Measured home batteries have about 1 s of dead
+# time, and grid codes give inverters and chargers up to 15 s.
+_TYPICAL_HALF_RISE_TIMES_S: Final = np.array([1.5, 4, 4])
+_LOG_RISE_TIME_DEVIATION: Final = 1.0
+_PRIOR_STEEPNESS: Final = 2.5
+_PRIOR_GAIN: Final = 0.95
+# Standard deviations within a component:
+_TIME_DEVIATION: Final = 0.25  # relative, as are the next two
+_STEEPNESS_DEVIATION: Final = 0.25
+_GAIN_DEVIATION: Final = 0.07
+_SHAPE_DEVIATION: Final = 0.05  # at half of the rise
+
+# The largest standard deviation of a knot at which `is_learnt` is set, and at which it is cleared:
+_LEARNT_DEVIATION: Final = 0.05
+_FORGOTTEN_DEVIATION: Final = 0.15
+_DRIFT_DEVIATIONS: Final = 0.5 / (1 + (KNOTS_S / 15) ** 2)
+_DRIFT_COVARIANCE: Final = _CORRELATION * np.outer(_DRIFT_DEVIATIONS, _DRIFT_DEVIATIONS) + 0.1**2
+_FORGETTING_RATE: Final = 1e-5  # per reading, towards `_DRIFT_COVARIANCE`
+_MIN_WEIGHT: Final = 1e-9
+_DEGREES_OF_FREEDOM: Final = 4  # of the t-distribution by which innovations weight the components
 
 
 def compute_knot_weights(
@@ -44,20 +65,47 @@ def compute_knot_weights(
     return mean_weights
 
 
-class ResponseModel:
-    """It starts as an instant and complete response, with a wide covariance."""
+def _compute_outer_products(vectors: Float64Array) -> Float64Array:
+    return vectors[..., :, None] * vectors[..., None, :]
 
-    def __init__(self) -> None:
-        self.values = np.ones((KIND_COUNT, len(KNOTS_S)))
-        self.covariance = np.tile(_PRIOR_COVARIANCE, (KIND_COUNT, 1, 1))
+
+def _create_prior() -> tuple[Float64Array, Float64Array]:
+    """Return the components' means (components, knots) and covariances."""
+    logits = _PRIOR_STEEPNESS * np.log(KNOTS_S.clip(1e-3) / _PRIOR_HALF_RISE_TIMES_S[:, None])
+    values = 1 / (1 + np.exp(-logits))
+    slopes = values * (1 - values)  # by logit
+    covariances = _CORRELATION * _compute_outer_products(_SHAPE_DEVIATION * np.sqrt(4 * slopes))
+    covariances += _compute_outer_products(_TIME_DEVIATION * _PRIOR_STEEPNESS * slopes)
+    covariances += _compute_outer_products(_STEEPNESS_DEVIATION * logits * slopes)
+    covariances += _compute_outer_products(_GAIN_DEVIATION * values)
+    values[1:] *= _PRIOR_GAIN
+    return values, covariances
+
+
+class ResponseModel:
+    """`values` (kinds, knots) and `covariance` (kinds, knots, knots) are the mixture's moments."""
+
+    def __init__(self, instant_probability: float = 0.1) -> None:
+        means, covariances = _create_prior()
+        log_ratios = np.log(_PRIOR_HALF_RISE_TIMES_S[1:, None] / _TYPICAL_HALF_RISE_TIMES_S)
+        weights = np.exp(-((log_ratios / _LOG_RISE_TIME_DEVIATION) ** 2) / 2)
+        # The first axes are (components, kinds).
+        self._set_weights(instant_probability, weights)
+        self._means, self._covariances = (
+            np.repeat(array[:, None], KIND_COUNT, axis=1) for array in (means, covariances)
+        )
+        self.is_learnt = np.zeros(KIND_COUNT, np.bool_)
+        self._update_moments()
         self.link_delay_s = 0.0  # the mean, one way
 
     @property
     def gains(self) -> Float64Array:
         return self.values[:, -1]
 
-    def is_learnt(self, kind: int) -> bool:
-        return bool(self.covariance[kind].trace() < _LEARNT_FRACTION * _PRIOR_COVARIANCE.trace())
+    def restore_moments(self, values: Float64Array, covariance: Float64Array) -> None:
+        """Give every component the moments that a previous head logged."""
+        self._means[:], self._covariances[:], self.is_learnt[:] = values, covariance, True
+        self._update_moments()
 
     def compute_fractions(self, age_s: Float64Array) -> Float64Array:
         """Return the achieved fraction of commands of `age_s`, in shape (commands, kinds)."""
@@ -79,26 +127,47 @@ class ResponseModel:
         self, regressors_w: Float64Array, measured_w: Float64Array, noise_w: Float64Array
     ) -> None:
         """Apply one measurement per kind, with the standard deviation `noise_w`."""
-        self.covariance += _FORGETTING_RATE * (_PRIOR_COVARIANCE - self.covariance)
-        cross = np.einsum("kij,kj->ki", self.covariance, regressors_w)
-        variance = (cross * regressors_w).sum(axis=1) + noise_w**2
-        innovation_w = measured_w - (self.values * regressors_w).sum(axis=1)
+        self._covariances += _FORGETTING_RATE * (_DRIFT_COVARIANCE - self._covariances)
+        cross = np.einsum("ckij,kj->cki", self._covariances, regressors_w)
+        variance = (cross * regressors_w).sum(axis=2) + noise_w**2
+        innovation_w = measured_w - (self._means * regressors_w).sum(axis=2)
+        ratio = 1 + innovation_w**2 / (_DEGREES_OF_FREEDOM * variance)
+        self._update_weights((variance * ratio ** (_DEGREES_OF_FREEDOM + 1)) ** -0.5)
         # An innovation beyond 3 standard deviations is a disturbance, and counts as one of 3.
         variance = np.maximum(variance, (innovation_w / 3) ** 2)
-        self.covariance -= cross[:, :, None] * cross[:, None, :] / variance[:, None, None]
-        self._set_values(self.values + cross * (innovation_w / variance)[:, None])
+        self._covariances -= _compute_outer_products(cross) / variance[..., None, None]
+        self._set_means(self._means + cross * (innovation_w / variance)[..., None])
 
     def widen_gains(self, deviations: Float64Array) -> None:
         """Add relative standard `deviations` (kinds,) to the gains, and none to the shapes."""
-        scaled = self.values * deviations[:, None]
-        self.covariance += scaled[:, :, None] * scaled[:, None, :]
+        self._covariances += _compute_outer_products(self._means * deviations[:, None])
 
     def scale_gains(self, factors: Float64Array) -> None:
-        self._set_values(self.values * factors[:, None])
+        self._set_means(self._means * factors[:, None])
 
-    def _set_values(self, values: Float64Array) -> None:
+    def _update_weights(self, likelihoods: Float64Array) -> None:
+        weights, probability = self._weights[1:] * likelihoods[1:], self._weights[0, 0]
+        ratios = likelihoods[0] * (1 - probability) / weights.sum(axis=0)
+        odds = probability / (1 - probability) * ratios.prod()
+        self._set_weights(odds / (1 + odds), weights)
+
+    def _set_weights(self, instant_probability: float, weights: Float64Array) -> None:
+        """`weights` are those of the other components, in any scale."""
+        probability = min(max(instant_probability, _MIN_WEIGHT), 1 - _MIN_WEIGHT)
+        weights = (1 - probability) * (weights / weights.sum(axis=0)).clip(_MIN_WEIGHT)
+        self._weights = np.vstack([np.full(KIND_COUNT, probability), weights])
+
+    def _set_means(self, means: Float64Array) -> None:
         """Make each response non-decreasing, with a gain from `MIN_GAIN` to 1."""
-        upper = np.maximum.accumulate(values, axis=1)
-        lower = np.minimum.accumulate(values[:, ::-1], axis=1)[:, ::-1]
-        values = ((upper + lower) / 2).clip(1e-6, 1)
-        self.values = values * np.maximum(MIN_GAIN / values[:, -1:], 1)
+        upper = np.maximum.accumulate(means, axis=2)
+        lower = np.minimum.accumulate(means[..., ::-1], axis=2)[..., ::-1]
+        means = ((upper + lower) / 2).clip(1e-6, 1)
+        self._means = means * np.maximum(MIN_GAIN / means[..., -1:], 1)
+        self._update_moments()
+
+    def _update_moments(self) -> None:
+        self.values: Float64Array = np.einsum("ck,cki->ki", self._weights, self._means)
+        spreads = self._covariances + _compute_outer_products(self._means - self.values)
+        self.covariance: Float64Array = np.einsum("ck,ckij->kij", self._weights, spreads)
+        limits = np.where(self.is_learnt, _FORGOTTEN_DEVIATION, _LEARNT_DEVIATION)
+        self.is_learnt = self.covariance.diagonal(axis1=1, axis2=2).max(axis=1) < limits**2

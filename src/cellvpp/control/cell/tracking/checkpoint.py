@@ -60,7 +60,7 @@ class TrackingCheckpoints:
         if not (entry := self._state.tracking):
             return
         observer, logged_s = self._observer, self._context.now_s - _ASSUMED_AGE_S
-        observer.model.values, observer.model.covariance = entry.response, entry.covariance.copy()
+        observer.model.restore_moments(entry.response, entry.covariance)
         observer.model.link_delay_s = entry.link_delay_s
         observer.learns_from_s = self._context.now_s + _LEARNING_PAUSE_S
         observer.restore_residual(entry.residual_w, logged_s)

@@ -75,7 +75,7 @@ class ControlLaw:
 
     def _compute_probe_w(self, available_w: Int64Array) -> float:
         """Curtail a little solar until its response is known, so that the first step is met."""
-        is_unknown = not self._observer.model.is_learnt(SOLAR)
+        is_unknown = not self._observer.model.is_learnt[SOLAR]
         probe_w = min(_PROBE_FRACTION * available_w[UP, BATTERY], available_w[DOWN, SOLAR])
         return float(-probe_w * is_unknown)
 
