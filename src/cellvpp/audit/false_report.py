@@ -62,8 +62,7 @@ def describe_inaccuracy(report: Report, true_mw: float, home_count: int) -> str 
 def _check_accuracy(records: RunRecords) -> Iterator[Finding]:
     inaccuracies = [
         describe_inaccuracy(report, _get_predicted_w(records, interval) / 1e6, records.home_count)
-        for interval in list_true_intervals(records)
-        if (report := interval.post.report)
+        for interval, report in _match_reports(records)
     ]
     period_count = MAX_INACCURATE_S // min(records.interval_s, records.timing.dispatch_interval_s)
     periods = [list(group) for is_inaccurate, group in groupby(inaccuracies, bool) if is_inaccurate]
@@ -75,6 +74,18 @@ def _check_accuracy(records: RunRecords) -> Iterator[Finding]:
     if len(others) > period_count + MAX_INACCURATE_FRACTION * len(inaccuracies):
         detail = f"{len(others)} of {len(inaccuracies)} reports were inaccurate; {others[-1]}"
         yield Finding("false_report", detail, len(others), is_statistical=True)
+
+
+def _match_reports(records: RunRecords) -> Iterator[tuple[TrueInterval, Report]]:
+    """Pair each interval with the report of the dispatch that was in force at its end.
+
+    That is the desk's own, unless another client's newer dispatch had reached a gateway.
+    """
+    reports = {report.sequence: report for report in records.stored_reports or ()}
+    reports |= {report.sequence: report for _, report in records.list_received_reports()}
+    for interval in list_true_intervals(records):
+        if report := interval.post.report:
+            yield interval, reports.get(max(report.sequence, interval.sequence), report)
 
 
 def _get_predicted_w(records: RunRecords, interval: TrueInterval) -> float:

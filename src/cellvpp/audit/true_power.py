@@ -29,6 +29,7 @@ class TrueInterval(NamedTuple):
     """
 
     post: DeskRecord
+    sequence: int  # of the newest dispatch, from any client, that had reached a gateway by its end
     tracking: Tracking
     devices: DeviceTotals
     voltage_min_pu: float
@@ -61,6 +62,7 @@ def list_true_intervals(records: RunRecords) -> list[TrueInterval]:
     return [
         TrueInterval(
             post,
+            max(sample.sequence for sample in parts),
             _sum_fields([sample.tracking for sample in parts]),
             _sum_fields([sample.devices for sample in parts]),
             min(sample.voltage_min_pu for sample in parts),
