@@ -15,6 +15,7 @@ from cellvpp.protocol.messages import Reply, Shares, Summary
 from cellvpp.protocol.requests import DerateFeeder, GetReport, ListReports, Refusal
 from cellvpp.protocol.views import Report, ReportPage
 from cellvpp.simulator.field_events import CutCells
+from cellvpp.simulator.fleet.telemetry import TelemetryCollector
 from tests.control.support import hold_messages, release_packets, restart_every_node, start_cluster
 from tests.simulator.virtual.clusters import record_messages
 
@@ -128,7 +129,9 @@ def test_previous_setpoints_count_when_a_head_dies_just_after_the_gateway(killed
         cluster.run_for(1)
 
 
-def test_setpoints_whose_acknowledgement_was_lost_count_in_later_reports():
+def test_setpoints_whose_acknowledgement_was_lost_count_in_later_reports(monkeypatch):
+    """The gateway has no optional readings, so its telemetry cannot show what has arrived."""
+    monkeypatch.setattr(TelemetryCollector, "select_readings", lambda *_: None)
     cluster = start_cluster()
     hold_messages(cluster, Acknowledgement)
     cluster.post_target(-2.0)

@@ -42,6 +42,7 @@ class Holders(NamedTuple):
     lapse_change_w: Int32Array  # from its baseline to its default limits
     confirmed_lease_expiry_s: Float64Array
     sent_lease_expiry_s: Float64Array
+    return_s: Float64Array  # when a lapsed holder is expected to fetch its next lease, or inf
 
 
 class Horizon(NamedTuple):
@@ -60,9 +61,8 @@ def create_holders(holder_count: int) -> Holders:
     """Return holders that have no setpoints, and whose baseline is their default."""
     setpoint_w, low_w, high_w, lapse_change_w = np.zeros((4, holder_count), np.int32)
     setpoint_s, range_s, confirmed_s, sent_s = np.full((4, holder_count), -np.inf)
-    return Holders(
-        setpoint_w, setpoint_s, low_w, high_w, range_s, lapse_change_w, confirmed_s, sent_s
-    )
+    leases = confirmed_s, sent_s, np.full(holder_count, np.inf)
+    return Holders(setpoint_w, setpoint_s, low_w, high_w, range_s, lapse_change_w, *leases)
 
 
 def create_report_horizon(timing: Timing, start_s: float) -> Horizon:
@@ -101,6 +101,8 @@ def estimate_holder(holders: Holders, index: int, horizon: Horizon) -> tuple[int
             must_count &= elapsed_s >= horizon.settle_s
             least_w = round(lapse_w * (1 - LAPSE_CHANGE_ERROR)) * must_count
             most_w = round(lapse_w * (1 + LAPSE_CHANGE_ERROR)) * is_recent
+        if holders.return_s[index] < horizon.earliest_end_s:
+            fallback_w, least_w, most_w = 0, 0, most_w * horizon.includes_errors
         return fallback_w, min(least_w, most_w), max(least_w, most_w), fallback_w
     expected_w = holders.setpoint_w[index] * (
         holders.setpoint_expiry_s[index] > horizon.latest_end_s

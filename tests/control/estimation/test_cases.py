@@ -54,6 +54,7 @@ def compute_measures(records, net_export_mw=None, from_s=0):
         "target_met_count": lambda: sum(score.requested_target_met for score in scores),
         "median_true_mw": lambda: np.median(true_mw),
         "max_shortfall_mw": lambda: get_reported("shortfall_mw").max(),
+        "max_overshoot_mw": lambda: get_reported("overshoot_mw").max(),
         "mean_delivered_error_mw": lambda: np.abs(get_reported("delivered_mw") - true_mw).mean(),
         "mean_expected_error_mw": lambda: np.abs(get_reported("expected_mw") - true_mw).mean(),
         "max_range_error_mw": lambda: compute_range_errors_mw().max(),

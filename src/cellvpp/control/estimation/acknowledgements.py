@@ -3,6 +3,9 @@
 A home without an answer is *late* if the gateway was still waiting for it and a neighbour has
 answered. It is expected to follow its new setpoints. Any other is unreachable. The range of both
 covers the old setpoints and the new. In closed loop, the tracker estimates the late homes instead.
+
+A home is *lagging* if it has not confirmed the leases of several rounds. New leases keep its lapse
+from becoming certain, so the fallback counts that lapse with its probability.
 """
 
 from typing import NamedTuple
@@ -78,6 +81,7 @@ def tally_acknowledgement(
     home_start: Int32Array,
     is_offering: BoolArray,
     is_waiting: bool,
+    max_lease_lag_s: float,
     tally: Tally,
     work_w: Int32Array,
 ) -> None:
@@ -112,7 +116,10 @@ def tally_acknowledgement(
                 continue
             home = answers.home_indices[start + position]
             index = home - table.home_start[cell]
-            probability = _compute_lapse_probability(holders, home, sent.horizon)
+            lease_expiry_s = holders.sent_lease_expiry_s[home]
+            is_lagging = lease_expiry_s > holders.confirmed_lease_expiry_s[home] + max_lease_lag_s
+            probability = _compute_lapse_probability(holders, home, is_lagging, sent.horizon)
+            estimate_w[FALLBACK] += int(probability * holders.lapse_change_w[home]) * is_lagging
             if sent.is_closed_loop and has_offer[position] and not has_failed[row]:
                 _record_answer(holders, allowances, home, offered_w[index], sent.expiry_s)
                 outcome_w[messages.UNCONFIRMED] += offered_w[index]
@@ -127,7 +134,6 @@ def tally_acknowledgement(
                 _widen_range(holders, allowances, home, offered_w[index], requested_w[index], sent)
                 outcome_w[messages.UNCONFIRMED] += offered_w[index]
             expected_w, low_w, high_w, fallback_w = estimate_holder(holders, home, sent.horizon)
-            lease_expiry_s = holders.sent_lease_expiry_s[home]
             is_late = is_missing and is_waiting and not has_failed[row]
             if is_late and lease_expiry_s >= sent.horizon.earliest_end_s:
                 expected_w = offered_w[index]
@@ -136,9 +142,13 @@ def tally_acknowledgement(
             if min(lease_expiry_s, holders.range_expiry_s[home]) > sent.horizon.start_s:
                 low_w = min(low_w, -allowances.possible_w[DOWN, home])
                 high_w = max(high_w, allowances.possible_w[UP, home])
+            # A reboot ends a lease at once, and looks like the failure of that home's link.
+            may_have_rebooted = is_missing and not (is_late or has_failed[row])
+            may_have_rebooted &= lease_expiry_s > sent.horizon.start_s
+            reboot_w = holders.lapse_change_w[home] * may_have_rebooted
             estimate_w[EXPECTED] += expected_w
-            estimate_w[LOW] += low_w
-            estimate_w[HIGH] += high_w
+            estimate_w[LOW] += min(low_w, reboot_w) if reboot_w else low_w
+            estimate_w[HIGH] += max(high_w, reboot_w) if reboot_w else high_w
             estimate_w[FALLBACK] += fallback_w
 
 
@@ -174,14 +184,20 @@ def record_allowances(
 
 
 @inline_kernel
-def _compute_lapse_probability(holders: Holders, home: int, horizon: Horizon) -> float:
-    """Return the probability that a home with an expired confirmed lease has missed the newer ones.
+def _compute_lapse_probability(
+    holders: Holders, home: int, is_lagging: bool, horizon: Horizon
+) -> float:
+    """Return the probability that a home has missed the leases after its confirmed one, and lapses.
 
-    Its expiry is assumed to be uniform between the confirmed one and the sent one.
+    Its expiry is assumed to be uniform between the confirmed one and the sent one. Unless it is
+    lagging, it is assumed to hold the sent one until the confirmed one has expired.
     """
     confirmed_s, sent_s = holders.confirmed_lease_expiry_s[home], holders.sent_lease_expiry_s[home]
-    if -np.inf < confirmed_s < horizon.start_s and sent_s >= horizon.earliest_end_s:
-        return float((horizon.earliest_end_s - confirmed_s) / (sent_s - confirmed_s))
+    start_s, end_s = horizon.start_s, horizon.earliest_end_s
+    is_in_doubt = confirmed_s < start_s and sent_s >= end_s
+    is_in_doubt |= is_lagging and confirmed_s < end_s and sent_s > start_s
+    if is_in_doubt and confirmed_s > -np.inf:
+        return min(float((end_s - confirmed_s) / (sent_s - confirmed_s)), 1.0)
     return 0.0
 
 

@@ -7,6 +7,7 @@ import numpy as np
 from cellvpp.arrays import (
     EXPORT,
     MAX_HOME_POWER_W,
+    UNKNOWN,
     BoolArray,
     Float64Array,
     Int32Array,
@@ -14,6 +15,7 @@ from cellvpp.arrays import (
 )
 from cellvpp.compiler import borrowing_kernel
 from cellvpp.control.cell.state import CellState
+from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.estimation.acknowledgements import (
     Allowances,
     Answers,
@@ -30,6 +32,7 @@ from cellvpp.control.estimation.digest import (
     expand_digest,
     has_changed,
 )
+from cellvpp.control.estimation.unacknowledged import HomeSetpoints, UnacknowledgedSetpoints
 from cellvpp.control.estimation.weather import LapseModel, NeighbourMean
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.market import offers as column
@@ -39,11 +42,11 @@ from cellvpp.market.shortfall import PlanTerms
 from cellvpp.model.gateway_scope import GatewayScope
 from cellvpp.protocol import forecast
 from cellvpp.protocol.entries import HomeDigest
+from cellvpp.protocol.gateway_frames import LEASED
 from cellvpp.protocol.messages import OUTCOME_COLUMN_COUNT
 from cellvpp.protocol.timing import Timing
 
-# That a gateway which sent no acknowledgement has received the setpoints; see the journal.
-_ARRIVAL_PROBABILITY: Final = 0.4
+_MAX_UNCONFIRMED_ROUND_COUNT: Final = 1.5  # above which a home is lagging
 
 
 class RoundState(NamedTuple):
@@ -78,6 +81,8 @@ class HomeEstimator:
         # By gateway, with their expiry. They are stored later, off the critical path.
         self._pending_answers: dict[int | None, tuple[Answers, float]] = {}
         self._unacknowledged: dict[int, tuple[SentSetpoints, Int64Array]] = {}  # with its homes
+        self._awaiting_readings: dict[int, UnacknowledgedSetpoints] = {}  # once they are stored
+        self._has_slow_links: dict[int, bool] = {}  # as of its newest acknowledgement
         self._pending_setpoints_w: Int32Array | None = None  # if they have an allowance
         self._dispatch_horizon: forecast.Horizon | None = None
         self._terms = PlanTerms()
@@ -101,7 +106,8 @@ class HomeEstimator:
     def record_round(self, state: RoundState, totals: Int64Array, now_s: float) -> None:
         """Update the forecast, and add the unreachable homes to the cells' offer `totals`."""
         self.store_answers()
-        self._updated_s, is_reachable = now_s, state.limits.is_offering
+        self._updated_s, is_reachable = now_s, state.limits.is_offering.copy()
+        is_reachable[delayed := self._find_delayed_homes(state)] = False
         returned = np.flatnonzero(is_reachable & ~self._is_reachable)
         if now_s > self._returned_s + self._timing.offer_validity_s:
             self._returned_fallback_w[:] = 0
@@ -112,9 +118,11 @@ class HomeEstimator:
         if self._dispatch_horizon:
             self.share_correction_w += self._sum_offsets(returned, self._dispatch_horizon)
             if self._terms.is_absolute:
-                self.share_correction_w -= self._sum_baseline_changes(state, self._dispatch_horizon)
-        self._record_leases(state)
-        homes = np.flatnonzero(~is_reachable)
+                self.share_correction_w -= self._sum_baseline_changes(
+                    state, np.flatnonzero(is_reachable), self._dispatch_horizon
+                )
+        self._record_leases(state, is_reachable)
+        homes = np.flatnonzero(~state.limits.is_offering)
         # Gateways answer a new head one by one, so the set that the digest describes can shrink.
         if self._inherited_digest and now_s < self._started_s + self._timing.offer_validity_s:
             self._inherit_leases(self._inherited_digest)
@@ -122,6 +130,8 @@ class HomeEstimator:
         expiry_s = self._holders.sent_lease_expiry_s[homes] + self._timing.baseline_memory_s
         recent = homes[expiry_s > now_s]
         self.forecast_w = self._compute_forecast(recent)
+        if len(delayed):
+            self.forecast_w += self._compute_forecast(delayed)
         self._add_baselines(homes, recent, totals)
 
     def start_dispatch(self, terms: PlanTerms, now_s: float) -> forecast.Horizon:
@@ -148,6 +158,8 @@ class HomeEstimator:
         answers, cell_count = Answers(confirmed_w, gateway.home_indices), gateway.lengths["cells"]
         self._pending_answers[gateway.id] = answers, sent.expiry_s
         self._unacknowledged.pop(gateway.id, None)
+        self._awaiting_readings.pop(gateway.id, None)
+        self._has_slow_links[gateway.id] = is_waiting
         if sent.has_allowance:
             self._pending_setpoints_w = sent.setpoints_w
         tally = Tally(
@@ -155,12 +167,33 @@ class HomeEstimator:
         )
         state = self._table, self._holders, self._allowances
         homes = gateway.home_start, sent.is_offering[gateway.homes]
-        tally_acknowledgement(*state, sent, answers, *homes, is_waiting, tally, self._work_w)
+        max_lag_s = _MAX_UNCONFIRMED_ROUND_COUNT * self._timing.renewal_s
+        tally_acknowledgement(
+            *state, sent, answers, *homes, is_waiting, max_lag_s, tally, self._work_w
+        )
         return tally
 
     def record_missing_acknowledgement(self, sent: SentSetpoints, gateway: GatewayScope) -> None:
         """Count `sent` in later estimates, unless `tally_answers` for `gateway` comes first."""
         self._unacknowledged[gateway.id] = sent, gateway.home_indices
+
+    def needs_readings(self) -> bool:
+        """Return whether `record_telemetry` needs the homes' net export."""
+        return bool(self._unacknowledged or self._awaiting_readings)
+
+    def record_telemetry(
+        self, gateway_id: int, telemetry: TelemetryStore, baseline_w: Int32Array, now_s: float
+    ) -> None:
+        """Decide whether the setpoints that the gateway has not acknowledged are in force."""
+        if gateway_id in self._unacknowledged:
+            self.store_answers()
+        if setpoints := self._awaiting_readings.get(gateway_id):
+            homes = setpoints.homes
+            export_w = telemetry.net_export_w[homes].astype(np.float64)
+            is_known = (export_w != UNKNOWN) & (telemetry.status[homes] == LEASED)
+            is_known &= ~self._reported.is_polled[homes]  # their readings can precede the frame
+            change_w = np.where(is_known, export_w - baseline_w[homes], np.nan)
+            setpoints.record_readings(change_w, now_s)
 
     def pop_changed_digest(self) -> HomeDigest | None:
         """Return the newest digest if it must be logged."""
@@ -179,26 +212,42 @@ class HomeEstimator:
             )
             self._pending_setpoints_w = None
         while self._unacknowledged:
-            self._store_unacknowledged_setpoints(*self._unacknowledged.popitem()[1])
+            gateway_id, (sent, homes) = self._unacknowledged.popitem()
+            if len(homes := homes[sent.is_offering[homes]]):
+                sent_w = np.bincount(self._table.home, sent.offered_w, len(sent.is_offering))[homes]
+                new = HomeSetpoints(sent_w.astype(np.int32), np.full(len(homes), sent.expiry_s))
+                self._awaiting_readings[gateway_id] = UnacknowledgedSetpoints(
+                    self._holders, homes, new, sent.horizon.start_s
+                )
 
-    def _store_unacknowledged_setpoints(self, sent: SentSetpoints, homes: Int64Array) -> None:
-        """A holder has one expiry, so a home with older setpoints keeps those as its estimate."""
-        holders = self._holders
-        is_live = holders.setpoint_expiry_s[homes] > sent.horizon.start_s
-        homes = homes[sent.is_offering[homes] & (holders.setpoint_w[homes] * is_live == 0)]
-        if not len(homes):
-            return
-        sent_w = np.bincount(self._table.home, sent.offered_w, len(sent.is_offering))
-        holders.setpoint_w[homes] = _ARRIVAL_PROBABILITY * sent_w[homes]
-        holders.setpoint_expiry_s[homes] = sent.expiry_s
+    def _find_delayed_homes(self, state: RoundState) -> Int64Array:
+        """Return the offering homes whose telemetry is so late that its lease has since ended."""
+        if not any(self._has_slow_links.values()):
+            return np.zeros(0, np.int64)
+        timing, min_lag_s = self._timing, self._timing.envelope_lease_s
+        homes = np.flatnonzero(state.lease_lag_s > min_lag_s)
+        # A home that has stayed in contact may hold the next lease, and be settling inside it.
+        margin_s = (timing.renewal_s / 2 + timing.margins.settle_s) * self._is_reachable[homes]
+        is_delayed = state.limits.is_offering[homes] & ~self._reported.is_polled[homes]
+        is_delayed &= ~state.is_lapsed[homes] & (state.lease_lag_s[homes] > min_lag_s + margin_s)
+        return homes[is_delayed]
 
-    def _record_leases(self, state: RoundState) -> None:
-        is_reachable = state.limits.is_offering
+    def _record_leases(self, state: RoundState, is_reachable: BoolArray) -> None:
         inherited_s = self._started_s + self._timing.envelope_lease_s
         expiry_s = np.where(state.lease_expiry_s > -np.inf, state.lease_expiry_s, inherited_s)
-        _store_leases(self._holders, state, expiry_s, self._reported, self._updated_s)
+        _store_leases(self._holders, state, is_reachable, expiry_s, self._reported, self._updated_s)
         self._is_reachable = is_reachable
-        self._was_ever_reachable |= is_reachable
+        self._was_ever_reachable |= state.limits.is_offering
+        if self._timing.polled:
+            self._predict_returns(state, self._timing.polled.renewal_s)
+
+    def _predict_returns(self, state: RoundState, poll_interval_s: float) -> None:
+        """A polled home requests a lease when it reports its lapse, and fetches it a poll later."""
+        now_s, renewal_s, return_s = self._updated_s, self._timing.renewal_s, self._holders.return_s
+        is_waiting = self._reported.is_polled & state.is_lapsed & (state.lease_expiry_s > now_s)
+        return_s[~is_waiting] = np.inf
+        return_s[is_waiting & (return_s == np.inf)] = now_s - renewal_s / 2 + poll_interval_s
+        return_s[return_s < now_s - renewal_s] += poll_interval_s
 
     def _inherit_setpoints(self, offered_w: Int32Array, added_homes: Int32Array | None) -> None:
         """Assume that the previous head's last dispatch has just started."""
@@ -262,9 +311,11 @@ class HomeEstimator:
             np.int64
         )
 
-    def _sum_baseline_changes(self, state: RoundState, horizon: forecast.Horizon) -> Int64Array:
+    def _sum_baseline_changes(
+        self, state: RoundState, homes: Int64Array, horizon: forecast.Horizon
+    ) -> Int64Array:
         """Return how far each cell's reachable baselines have moved from their defaults."""
-        holders, homes = self._holders, np.flatnonzero(state.limits.is_offering)
+        holders = self._holders
         expiry_s = holders.sent_lease_expiry_s + horizon.baseline_memory_s
         planned_w = holders.lapse_change_w * (expiry_s > horizon.earliest_end_s)
         change_w = (planned_w - state.flexibility.lapse_change_w)[homes]
@@ -284,23 +335,26 @@ class HomeEstimator:
 def _store_leases(
     holders: forecast.Holders,
     state: RoundState,
+    is_reachable: BoolArray,
     expiry_s: Float64Array,
     reported: ReportedLeases,
     now_s: float,
 ) -> None:
     """An offering home has its previous lease, and has been sent the newest.
 
-    If it is polled, lapsed or offline, only the lease that it reported is certain.
+    If it is polled, lapsed, delayed or offline, only the lease that it reported is certain.
     """
     confirmed_s = holders.confirmed_lease_expiry_s
     for home in range(len(expiry_s)):
         previous_s = holders.sent_lease_expiry_s[home]
         if state.limits.is_offering[home]:
             reported_s = reported.expiry_s[home] = expiry_s[home] - state.lease_lag_s[home]
-            direct_s = min(previous_s, reported_s if state.is_lapsed[home] else expiry_s[home])
+            is_in_doubt = state.is_lapsed[home] or not is_reachable[home]
+            direct_s = min(previous_s, reported_s if is_in_doubt else expiry_s[home])
             confirmed_s[home] = reported_s if reported.is_polled[home] else direct_s
             holders.sent_lease_expiry_s[home] = expiry_s[home]
-            holders.lapse_change_w[home] = state.flexibility.lapse_change_w[home]
+            if is_reachable[home]:  # otherwise its lapse is from an older lease's limits
+                holders.lapse_change_w[home] = state.flexibility.lapse_change_w[home]
         elif state.is_lapsed[home]:
             holders.sent_lease_expiry_s[home] = min(previous_s, now_s)
             # It is online and may accept a lease at any time, so its range includes zero.

@@ -127,5 +127,6 @@ def test_loop_opens_again_once_the_links_are_fast():
     run.cluster.run_for(14)
     assert get_cell_head(run).tracker.is_closed_loop
     report = run.play_to_end().desk[-1].report
-    assert report.expected_range_mw == (-0.2, -0.2)
+    assert report.expected_mw == -0.2
+    assert report.expected_range_mw == pytest.approx((-0.2, -0.2), abs=0.006)
     assert get_cell_head(run).state.tracking is None
