@@ -40,7 +40,7 @@ class CellOffering:
         self.flexibility = create_flexibility(telemetry.table)
         self.estimator = estimator
         self.compliance = ComplianceMonitor(telemetry.table)
-        self._endurance = EnduranceEstimator(telemetry, register)
+        self.endurance = EnduranceEstimator(telemetry, register)
         self._updated_s = 0.0
         self._mean_offer_w = np.zeros((2, len(telemetry.home_counts)))  # per home, up and down
         self.offers = create_offers(len(telemetry.home_counts))
@@ -85,7 +85,7 @@ class CellOffering:
         compute_flexibility(telemetry.table, telemetry.powers, homes, self.flexibility, self.offers)
         self.compliance.choose_test_setpoints(self.flexibility, now_s)
         self.withdraw_unresponsive()
-        self._endurance.update_offers(self.offers, self.flexibility, is_offering, now_s)
+        self.endurance.update_offers(self.offers, self.flexibility, is_offering, now_s)
         totals = self.offers.totals
         totals[:, column.STORED_WH] = telemetry.stored_wh
         totals[:, column.STORABLE_WH] = telemetry.storable_wh
