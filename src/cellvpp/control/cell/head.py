@@ -101,7 +101,7 @@ class CellHead:
         alarms, ledger = self.envelopes.alarms, self.envelopes.issuer.ledger
         self._validator = FrameValidator(model, self.telemetry, alarms, lambda: ledger.lease_id)
         self._poller.needs_home_readings |= self.envelopes.measured.needs_home_readings
-        self._poller.is_assessment_due = self.envelopes.anomalies.needs_readings
+        self._poller.is_assessment_due = self._needs_home_readings
         self._poller.start(shard.stagger)
 
     def handle_message(self, message: RoleMessage) -> None:
@@ -187,6 +187,10 @@ class CellHead:
         issuer = self.envelopes.issuer
         self.telemetry.store(gateway, frame, self.context.now_s)
         issuer.record_telemetry(gateway)
+        baseline_w = self.envelopes.offering.flexibility.baseline_w
+        self.envelopes.estimator.record_telemetry(
+            gateway.id, self.telemetry, baseline_w, self.context.now_s
+        )
         refusing_homes = gateway.home_indices[issuer.is_refusing[gateway.homes]]
         self.envelopes.alarms.set_alarm(
             gateway, "home", refusing_homes, "holds no lease, although it was sent one"
@@ -194,6 +198,10 @@ class CellHead:
         self._poller.record_answer(gateway)
         if LAPSED in frame.status:
             self._poller.schedule_confirmation(gateway, issuer.compute_unconfirmed_fraction)
+
+    def _needs_home_readings(self) -> bool:
+        envelopes = self.envelopes
+        return envelopes.anomalies.needs_readings() or envelopes.estimator.needs_readings()
 
     def _handle_offers(self) -> None:
         self.dispatch.handle_new_offers()

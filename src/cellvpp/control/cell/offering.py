@@ -6,6 +6,7 @@ from cellvpp.arrays import EV_CHARGER, BoolArray, Float64Array, Int32Array, Int6
 from cellvpp.control.cell.battery_energy import EnduranceEstimator
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.estimation.compliance import ComplianceMonitor
+from cellvpp.control.estimation.held_limits import HeldLimits
 from cellvpp.control.estimation.homes import HomeEstimator, RoundState
 from cellvpp.leases.image import NO_CEILING
 from cellvpp.market import offers as column
@@ -39,6 +40,7 @@ class CellOffering:
         self.ceilings_w: Int32Array = np.full_like(default_limits_w, NO_CEILING)
         self.flexibility = create_flexibility(telemetry.table)
         self.estimator = estimator
+        self._held_limits = HeldLimits(register.is_polled)
         self.compliance = ComplianceMonitor(telemetry.table)
         self.endurance = EnduranceEstimator(telemetry, register)
         self._updated_s = 0.0
@@ -73,6 +75,7 @@ class CellOffering:
                 is_offering[gateway.homes] = False
         self.is_offering, self._updated_s = is_offering, now_s
         self.offers, self._prepared = create_offers(len(telemetry.home_counts)), None
+        limits_w = self._held_limits.record_round(limits_w, telemetry.settled_id)
         dispatch_limits_w = np.minimum(limits_w, self.ceilings_w)
         homes = HomeLimits(
             is_offering,
