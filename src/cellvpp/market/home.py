@@ -16,8 +16,8 @@ def clip_change(change_w: int, power_w: int, minimum_w: int, maximum_w: int) -> 
 @inline_kernel
 def clip_to_envelope(total_w: int, load_w: int, export_limit_w: int, import_limit_w: int) -> int:
     """Return the sum of device powers nearest to `total_w` that the envelope allows."""
-    lowest_w, highest_w = narrow_int32(-import_limit_w), narrow_int32(export_limit_w + load_w)
-    return min(max(narrow_int32(total_w), lowest_w), highest_w)
+    highest_w = max(narrow_int32(export_limit_w + load_w), narrow_int32(0))
+    return min(max(narrow_int32(total_w), narrow_int32(-import_limit_w)), highest_w)
 
 
 @inline_kernel
