@@ -75,6 +75,6 @@ def test_report_range_includes_the_error_of_an_unreachable_cells_earlier_fallbac
 def test_sampling_error_grows_with_the_square_root_of_the_unreachable_home_count():
     def compute_error_w(home_counts):
         table = OfferTable(np.ones(2, int), np.array(home_counts), Timing())
-        return table.compute_sampling_errors_w(np.zeros(2, bool), 0.0).sum()
+        return table.compute_errors_w(np.zeros(2, int), np.zeros(2, bool), 0.0).sum()
 
     assert compute_error_w([100, 300]) == 10 * compute_error_w([2, 2]) > 0

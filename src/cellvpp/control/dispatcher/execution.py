@@ -14,7 +14,13 @@ from cellvpp.control.host.context import HeadContext
 from cellvpp.control.share_link import Deadlines
 from cellvpp.protocol.entries import Plan
 from cellvpp.protocol.forecast import HIGH, LOW
-from cellvpp.protocol.messages import ESTIMATE, OUTCOME_COLUMN_COUNT, UNCONFIRMED, Outcome
+from cellvpp.protocol.messages import (
+    DELIVERED,
+    ESTIMATE,
+    OUTCOME_COLUMN_COUNT,
+    UNCONFIRMED,
+    Outcome,
+)
 
 _OUTSTANDING_FRACTION: Final = 0.005  # of the target
 
@@ -119,5 +125,6 @@ class Execution:
         offers.record_outcome(estimate_w, self.has_answered, self._started_s)
         if len(feeders := np.flatnonzero(~self.has_answered)):
             estimate_w[feeders] = offers.estimate_for_report(feeders, self._started_s)
-        errors_w = offers.compute_sampling_errors_w(self.has_answered, self._context.now_s)
+        delivered_w = self.power_w[:, DELIVERED]
+        errors_w = offers.compute_errors_w(delivered_w, self.has_answered, self._context.now_s)
         estimate_w[:, [LOW, HIGH]] += np.outer(errors_w, (-1, 1))

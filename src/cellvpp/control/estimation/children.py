@@ -10,6 +10,7 @@ import numpy as np
 
 from cellvpp.arrays import BoolArray, Float64Array, Int64Array
 from cellvpp.control.estimation.digest import MATERIAL_BASELINE_CHANGE
+from cellvpp.control.estimation.prediction_error import compute_prediction_errors_w
 from cellvpp.market import offers as column
 from cellvpp.market.offers import DOWN, UP, Offers, create_offers
 from cellvpp.protocol import forecast
@@ -19,7 +20,6 @@ from cellvpp.protocol.messages import Summary
 from cellvpp.protocol.timing import Timing
 
 _BASELINE_COLUMNS: Final = slice(column.BASELINE_W, column.FALLBACK_W + 1)
-_HOME_ERROR_W: Final = 1500.0  # bounds the unobserved change in one home's load and solar power
 
 
 class OfferTable:
@@ -129,13 +129,13 @@ class OfferTable:
         horizon = forecast.create_report_horizon(self._timing, started_s)
         return self._estimate_children(children, horizon)
 
-    def compute_sampling_errors_w(self, has_answered: BoolArray, now_s: float) -> Int64Array:
-        """Return each child's part of the error that is independent between unreachable homes."""
-        is_known = has_answered & self.find_reachable(now_s)
-        leased_counts = self._offers.totals[:, column.LEASED_HOME_COUNT] * is_known
-        counts = np.maximum(self._home_counts - leased_counts, 0)
-        errors_w: Float64Array = _HOME_ERROR_W * counts / max(counts.sum(), 1) ** 0.5
-        return errors_w.astype(np.int64)
+    def compute_errors_w(
+        self, delivered_w: Int64Array, has_answered: BoolArray, now_s: float
+    ) -> Int64Array:
+        """Return what each child adds to either end of a report's range."""
+        available_w, totals = self._offers
+        counts = totals[:, column.LEASED_HOME_COUNT] * (has_answered & self.find_reachable(now_s))
+        return compute_prediction_errors_w(delivered_w, available_w, counts, self._home_counts)
 
     def describe_unreachable(self, now_s: float) -> UnreachableChildren | None:
         """Return None unless a child that once offered is unreachable."""
