@@ -116,8 +116,11 @@ class Telemetry(GatewayFrame, frozen=True):
     net_export_w: OptionalPerHome = None  # measured at the connection
     net_export_var: OptionalPerHome = None
     capabilities: Annotated[UInt8Array | None, "homes"] = None
-    # When a polled home last fetched its lease, and the caps that it got. Also if it is offline.
+    # When a polled home last fetched its lease, and the terms that it got. Also if it is offline.
     fetch_age_ms: OptionalPerHome = None
+    fetched_duration_ms: OptionalPerHome = None  # from that fetch to the end of the lease
+    export_limit_w: OptionalPerHome = None
+    import_limit_w: OptionalPerHome = None
     generation_cap_w: OptionalPerHome = None
     load_cap_w: OptionalPerHome = None
 
