@@ -20,6 +20,7 @@ from cellvpp.control.cell.measured_state import MeasuredState
 from cellvpp.control.cell.offering import CellOffering
 from cellvpp.control.cell.planning.fairness import CurtailmentMemory
 from cellvpp.control.cell.planning.planner import EnvelopePlanner
+from cellvpp.control.cell.self_supply import SelfSupplyLimiter
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.estimation.homes import HomeEstimator
@@ -68,6 +69,7 @@ class EnvelopeLoop:
         self.backstop = VoltageBackstop(
             model, telemetry, context.settings.planning, context.timing, self.issuer.ledger.ceilings
         )
+        self.self_supply = SelfSupplyLimiter(model, telemetry, context.settings.planning)
         self.estimator = HomeEstimator(model, context.timing, state, context.now_s)
         self.offering = CellOffering(
             telemetry, model.cells.default_limits_w, model.register, self.estimator
@@ -117,6 +119,7 @@ class EnvelopeLoop:
             self.refresh.finish()
             return
         yield from self.measured.update_models(self.issuer.ledger, self.offering.setpoints_w)
+        self.self_supply.update_limits()
         if has_grant or not self._has_inherited:
             # Under overload the deadline cuts the optimisation short, and the round only renews.
             deadline_s = self.refresh.requested_s + context.timing.renewal_s / 2
@@ -143,7 +146,9 @@ class EnvelopeLoop:
                 caps, self.planner.demand.need_w
             )
             yield from self.issuer.start_round(
-                desired_w, lambda: context.start_task(self._publish_offers())
+                desired_w,
+                lambda: context.start_task(self._publish_offers()),
+                self.self_supply.apply_limits,
             )
         else:
             yield from self._publish_offers()
@@ -159,8 +164,9 @@ class EnvelopeLoop:
         self.alarms.set_alarm(None, "home", issuer.find_unsafe_defaults(), text)
         self.offering.set_ceilings(issuer.ledger.ceilings)
         self.offering.set_defaults(issuer.ledger.default_charges)
+        limits_w = self.self_supply.apply_limits(issuer.ledger.limits)
         self.offering.update(
-            issuer.ledger.limits, is_offering, issuer.expiry_s, issuer.compute_lease_lags_s(), now_s
+            limits_w, is_offering, issuer.expiry_s, issuer.compute_lease_lags_s(), now_s
         )
         self._send_summary()
         if digest := self.estimator.pop_changed_digest():

@@ -165,11 +165,17 @@ class EnvelopeIssuer:
             self._measured.list_conditions(),
         )
 
-    def start_round(self, desired_w: Int32Array, on_sent: Callable[[], None]) -> Task:
+    def start_round(
+        self,
+        desired_w: Int32Array,
+        on_sent: Callable[[], None],
+        lower_limits: Callable[[Int32Array], Int32Array] = np.asarray,
+    ) -> Task:
         """Commit a round for the homes that have asked, send it, and then call `on_sent`.
 
         The grants and the tokens are all read before the first yield. Any that arrive later wait
-        for the next round, as if the network had delayed them.
+        for the next round, as if the network had delayed them. `lower_limits` turns the logged
+        limits into those to send.
         """
         context, telemetry = self._context, self._telemetry
         evaluate_fit = partial(self._evaluate_fit, self.grants.nest_grants(context.now_s))
@@ -188,12 +194,14 @@ class EnvelopeIssuer:
         self._awaiting_commit.clear()
         yield
         thresholds_mpu = self._measured.compute_export_thresholds_mpu()
+        sent_image = lease_round.image._replace(limits=lower_limits(lease_round.image.limits))
+        sent_round = lease_round._replace(image=sent_image)
         frames = [
             (
                 gateway,
                 request,
                 self._build_frame(
-                    gateway, request, lease_round, is_leased, grant_expiry_s, thresholds_mpu
+                    gateway, request, sent_round, is_leased, grant_expiry_s, thresholds_mpu
                 ),
             )
             for gateway, request in requests
