@@ -4,7 +4,15 @@ from typing import Final, NamedTuple
 
 import msgspec
 
-from cellvpp.arrays import BoolArray, Float32Array, Float64Array, Int32Array, Int64Array, UInt8Array
+from cellvpp.arrays import (
+    BoolArray,
+    Float32Array,
+    Float32Array,
+    Float64Array,
+    Int32Array,
+    Int64Array,
+    UInt8Array,
+)
 from cellvpp.grid.ids import GridIds
 from cellvpp.market.offers import Offers
 from cellvpp.market.shortfall import PlanTerms
@@ -226,6 +234,13 @@ class CurtailmentDigest(Entry, frozen=True, tag=31):
     shares: UInt8Array  # (homes,) of 255
 
 
+class EnergyDigest(Entry, frozen=True, tag=18):
+    """What a shard's capacity over a horizon and its recovery energy are computed from."""
+
+    daily_profile: Float32Array  # (slots, columns); see `DailyProfile`
+    deficits_wh: Float32Array  # (sampled batteries,) the energy that dispatches have taken
+
+
 class ModelState(NamedTuple):
     """The model that a group's arrays belong to, and the change that it prepares."""
 
@@ -240,6 +255,7 @@ CellEntry = (
     ModelEntry
     | LimitTable
     | CurtailmentDigest
+    | EnergyDigest
     | LeaseRound
     | AcceptedShares
     | TrackingEntry
@@ -265,6 +281,7 @@ class CellSnapshot(msgspec.Struct, frozen=True):
     conditions: Int32Array | None = None
     tracking: TrackingState | None = None
     unresponsive: UnresponsiveDevices | None = None
+    energy: EnergyDigest | None = None
 
 
 class FeederSnapshot(msgspec.Struct, frozen=True):

@@ -31,6 +31,7 @@ from cellvpp.protocol.entries import (
     CellEntry,
     CellSnapshot,
     CurtailmentDigest,
+    EnergyDigest,
     HomeDigest,
     LeaseRound,
     LimitTable,
@@ -57,6 +58,7 @@ class CellState:
         self.digest: HomeDigest | None = None
         self.limit_table = LimitTable()
         self.curtailment: CurtailmentDigest | None = None
+        self.energy: EnergyDigest | None = None
         self.tracking: TrackingState | None = None
         self.unresponsive: UnresponsiveDevices | None = None
         self.history: deque[tuple[int, int]] = deque(maxlen=HISTORY_LENGTH)
@@ -74,6 +76,8 @@ class CellState:
                 self.digest = digest
             case CurtailmentDigest() as curtailment:
                 self.curtailment = curtailment
+            case EnergyDigest() as energy:
+                self.energy = energy
             case LimitTable() as table:
                 self.limit_table = table
             case AcceptedShares(sequence) as shares:
@@ -96,6 +100,7 @@ class CellState:
             curtailment=self.curtailment,
             limit_table=self.limit_table,
             digest=self.digest,
+            energy=self.energy,
             tracking=self.tracking,
             unresponsive=self.unresponsive,
             model=self.model,
@@ -109,7 +114,7 @@ class CellState:
         self.conditions = snapshot.conditions
         home_count = snapshot.home_count or self.ledger.limits.shape[1]
         self.model, self.ledger = snapshot.model, decode_image(snapshot.ledger, (2, home_count))
-        self.shares, self.digest = snapshot.shares, snapshot.digest
+        self.shares, self.digest, self.energy = snapshot.shares, snapshot.digest, snapshot.energy
         self.limit_table, self.curtailment = snapshot.limit_table, snapshot.curtailment
         self.tracking, self.unresponsive = snapshot.tracking, snapshot.unresponsive
         self.history = deque(snapshot.history, maxlen=HISTORY_LENGTH)
