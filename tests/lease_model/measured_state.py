@@ -8,13 +8,17 @@ frame may be lost, each home may stop exporting, and the head may fail over.
     voltage[home] = disturbance + 2 export[home] - export[other]
 """
 
+from functools import partial
 from itertools import product
 from typing import NamedTuple
 
 import numpy as np
 
 from cellvpp.leases.horizons import Horizon
-from cellvpp.leases.ledger import Ledger, Lifetimes, Requests
+from cellvpp.leases.image import LedgerImage
+from cellvpp.leases.ledger import Ledger, Lifetimes, Requests, finish_round
+from cellvpp.leases.scaling import LimitScaler
+from cellvpp.leases.transition import Caps, plan_transition
 from tests.lease_model import ledger_state
 
 MAX_FLOW = 7
@@ -65,6 +69,10 @@ class MeasuredTier:
         voltages = compute_voltages(disturbance, limits, exports)
         return disturbance + sum(limits) <= MAX_FLOW and max(voltages) <= MAX_VOLTAGE
 
+    def run_round(self, ledger, desired, evaluate_fit):
+        requests = Requests(desired, np.ones(2, np.bool_))
+        return ledger.issue_round({Horizon.FAST: requests}, evaluate_fit, 0.0).image
+
     def _issue_round(self, state, exports, desired, is_failover):
         ledger = ledger_state.restore_ledger(create_ledger(), state.ledger, LEASE_STEP_COUNT + 1)
         ledger.release(np.array([ledger.lease_id.pack() * is_new for _, is_new in state.leases]))
@@ -73,8 +81,7 @@ class MeasuredTier:
         def evaluate_fit(_horizon, limits, parents):
             return np.full(len(parents), self.evaluate_fit(bound, limits[0].tolist(), exports))
 
-        requests = Requests(np.array([desired], np.int32), np.ones(2, np.bool_))
-        image = ledger.issue_round({Horizon.FAST: requests}, evaluate_fit, 0.0).image
+        image = self.run_round(ledger, np.array([desired], np.int32), evaluate_fit)
         if is_failover:
             (ledger := create_ledger()).inherit(image, 1.0)
         ledger.compute_charges(1.0)  # expires rounds
@@ -102,6 +109,25 @@ def respond_to_voltages(disturbance, exports):
             break
         exports[high[0]] -= 1
     return exports
+
+
+class PreparedChange(MeasuredTier):
+    """The network is that of the next model, which only the caps of a transition protect."""
+
+    has_credit = has_response = False
+
+    def run_round(self, ledger, desired, evaluate_fit):
+        defaults = ledger.defaults
+        image = LedgerImage(ledger.limits, ledger.compute_charges(0.0), None, defaults, defaults)
+        steps = plan_transition(
+            image,
+            Caps(defaults, desired),
+            np.ones(2, np.bool_),
+            LimitScaler(np.array([0, 2], np.int32)),
+            partial(evaluate_fit, Horizon.FAST),
+        )
+        capped = finish_round(steps).caps.limits
+        return super().run_round(ledger, capped, lambda *_: np.ones(1, np.bool_))
 
 
 class WithoutCredit(MeasuredTier):

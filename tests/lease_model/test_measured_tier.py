@@ -4,7 +4,7 @@ from tests.lease_model import measured_state as model
 from tests.lease_model.search import search_states
 
 
-@pytest.mark.parametrize("tier", [model.WithoutCredit, model.MeasuredTier])
+@pytest.mark.parametrize("tier", [model.WithoutCredit, model.MeasuredTier, model.PreparedChange])
 def test_leases_that_rest_on_readings_are_safe(tier):
     result = search_states(tier())
     assert result.counterexample is None

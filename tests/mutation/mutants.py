@@ -325,7 +325,7 @@ MUTANTS = {
     ),
     "model-activates-before-charges-fit": Mutant(
         "control.model_change.next_model",
-        "bool(plan.fits.all()) and ",
+        "bool(self._has_fitted.all()) and ",
         "",
         CHANGE_TESTS + "test_change_that_offline_homes_do_not_fit_names_them_and_changes_nothing",
     ),

@@ -13,6 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from cellvpp.arrays import BoolArray, Int32Array
+from cellvpp.leases.horizons import Horizon
 from cellvpp.leases.image import LedgerImage, compute_total_charges
 from cellvpp.leases.scaling import BoundCheck, LimitScaler
 
@@ -30,6 +31,16 @@ class TransitionPlan(NamedTuple):
     caps: Caps
     fits: BoolArray  # (parents,) the committed charges fit the next model
     is_feasible: BoolArray  # (parents,) so do the defaults of the unreachable holders alone
+
+
+def select_horizon(image: LedgerImage, horizon: Horizon) -> LedgerImage:
+    """Return `image` as if `horizon` were its shortest."""
+    if horizon == Horizon.FAST or image.defaults is None or image.default_charges is None:
+        return image
+    limits, charges = image.defaults, image.default_charges
+    if horizon == Horizon.SLOW and image.slow_limits is not None and image.slow_charges is not None:
+        limits, charges = image.slow_limits, image.slow_charges
+    return LedgerImage(limits, charges, image.ceilings, image.defaults, image.default_charges)
 
 
 def compute_fixed_charges(image: LedgerImage, is_reachable: BoolArray) -> Int32Array:
@@ -59,6 +70,8 @@ def plan_transition(
 ) -> Generator[None, None, TransitionPlan]:
     """Lower `desired` for the round that follows the committed `image`."""
     charges, fixed = compute_total_charges(image), compute_fixed_charges(image, is_reachable)
+    if image.slow_charges is not None:  # they outlast this round
+        np.maximum(fixed, image.slow_charges, out=fixed)
     fits = evaluate_fit(charges, scaler.parents)
     yield
     is_feasible = fits.copy()

@@ -7,7 +7,6 @@ import msgspec
 from cellvpp.arrays import (
     BoolArray,
     Float32Array,
-    Float32Array,
     Float64Array,
     Int32Array,
     Int64Array,

@@ -7,6 +7,8 @@ from cellvpp.arrays import EXPORT
 from cellvpp.audit.records import Lapses, Violation
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.physics_digest import mark_unchanged_feeders
+from cellvpp.protocol.model_change import ModelView
+from cellvpp.protocol.requests import DecideChange
 from cellvpp.simulator.field_settings import FieldSettings
 from tests.control.model_change.support import (
     compile_change,
@@ -14,6 +16,7 @@ from tests.control.model_change.support import (
     list_faults,
     start_change,
     start_cluster,
+    wait_for_stage,
 )
 
 GRID = GridSpec(homes=600, cells=6, feeders=4, phases=3)
@@ -23,6 +26,7 @@ def sum_export_limits_w(cluster):
     """Return each feeder's total in the newest round."""
     totals_w = []
     for shard in cluster.topology.shards:
+        cluster.find_head_node(shard.cell_group)
         head = cluster.list_heads(shard.cell_group)[-1]
         index = head.context.topology.index
         feeders = index.get_positions(index.shards[shard.id], "feeders")
@@ -32,25 +36,44 @@ def sum_export_limits_w(cluster):
     return np.array(totals_w)
 
 
-@pytest.mark.parametrize("solar_count", [0, 30])
-def test_feeders_with_unchanged_physics_keep_their_leases(solar_count):
+@pytest.mark.parametrize(
+    ("edits", "fraction"),
+    [
+        ({"added_homes": 1}, 0.9),
+        ({"replaced_transformers": 1}, 0.9),
+        ({"replaced_transformers": 1, "added_solar_systems": 30}, 0.8),
+    ],
+)
+def test_changed_and_unchanged_feeders_keep_their_leases(edits, fraction):
     """New solar systems change the allocation once they report, which is after the activation."""
     cluster = start_cluster(grid=GRID, field=FieldSettings(model="realistic"))
     cluster.run_for(12)
     initial_w = sum_export_limits_w(cluster)
     assert (initial_w > 50_000).all()
-    index = compile_change(cluster, added_solar_systems=solar_count, replaced_transformers=1)
+    index = compile_change(cluster, **edits)
     is_unchanged = np.concatenate(
         list(map(mark_unchanged_feeders, cluster.topology.shards, index.shards))
     )
     assert np.count_nonzero(is_unchanged) == 3
     start_change(cluster, index)
     for _ in range(22):
-        head = cluster.list_heads(cluster.topology.shards[0].cell_group)[-1]
-        fraction = 0.8 if solar_count and head.model.version == 2 else 0.9
+        least_w = (fraction if cluster.fleet.machine.index.version == 2 else 0.9) * initial_w
         cluster.run_for(2)
-        assert (sum_export_limits_w(cluster) > fraction * initial_w)[is_unchanged].all()
+        assert (sum_export_limits_w(cluster) > least_w).all()
     assert get_model(cluster).version == 2
-    assert sum_export_limits_w(cluster).all()
     assert list_faults(cluster, Violation) == []
     assert not any(record.unforced_count for record in list_faults(cluster, Lapses))
+
+
+def test_leases_fall_only_as_far_as_the_readings_on_a_weaker_network_require():
+    cluster = start_cluster(grid=GRID, field=FieldSettings(model="realistic"))
+    initial_w = sum_export_limits_w(cluster).sum()
+    index = compile_change(cluster, replaced_transformers=6, transformer_factor=0.6)
+    start_change(cluster, index, activation="on_confirmation")
+    change = wait_for_stage(cluster, "prepared")
+    prepared_w = sum_export_limits_w(cluster).sum()
+    assert 0.2 * initial_w < prepared_w < 0.9 * initial_w
+    cluster.send_request(DecideChange(change.id, is_confirmed=True), ModelView)
+    wait_for_stage(cluster, "active")
+    cluster.run_for(8)
+    assert list_faults(cluster, Violation) == []

@@ -8,6 +8,7 @@ once, and fetches the fresh grant that it needs before it can renew them.
 
 import math
 from collections.abc import Callable
+from typing import Final
 
 import numpy as np
 
@@ -35,6 +36,9 @@ from cellvpp.leases.transition import Caps
 from cellvpp.protocol.gateway_frames import LEASED
 from cellvpp.protocol.grid_health import GridHealth
 from cellvpp.protocol.messages import Grants, Summary
+
+# Inherited leases have already waited for the takeover, so their renewal comes before a full plan.
+_FIRST_OPTIMISATION_TIMEOUT_S: Final = 0.05
 
 
 class EnvelopeLoop:
@@ -76,7 +80,7 @@ class EnvelopeLoop:
         )
         self.anomalies = AnomalyMonitor(context, model, telemetry)
         self.limits = LimitEnforcer(context, state, model, telemetry, self.issuer)
-        self.preparation = ModelPreparation(context, state, model)
+        self.preparation = ModelPreparation(context, state, model, self.measured)
         self.refresh = CoalescingTask(context, self._run_refresh)
 
     def handle_grants(self, message: Grants) -> None:
@@ -123,10 +127,15 @@ class EnvelopeLoop:
         if has_grant or not self._has_inherited:
             # Under overload the deadline cuts the optimisation short, and the round only renews.
             deadline_s = self.refresh.requested_s + context.timing.renewal_s / 2
+            is_first_renewal = has_grant and self.issuer.has_inherited_leases()
+            if is_first_renewal:
+                deadline_s = context.now_s + _FIRST_OPTIMISATION_TIMEOUT_S
             self.planner.update_demand()
             yield from self.planner.optimise(
                 grants.get_grants(context.now_s), lambda: context.now_s > deadline_s
             )
+            if is_first_renewal and context.now_s > deadline_s:
+                self.refresh.request()
             need_w, desired_w = self.planner.demand.need_w, self.planner.desired_w
             if entry := self._curtailment.record_plan(need_w, desired_w, context.now_s):
                 context.commit(entry, lambda: None)
@@ -147,6 +156,7 @@ class EnvelopeLoop:
             )
             yield from self.issuer.start_round(
                 desired_w,
+                self.preparation.compute_export_thresholds_mpu(),
                 lambda: context.start_task(self._publish_offers()),
                 self.self_supply.apply_limits,
             )

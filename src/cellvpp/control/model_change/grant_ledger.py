@@ -1,13 +1,14 @@
 """The ledger with which a feeder group activates a model.
 
 A feeder with unchanged physics keeps its charges, as in a failover. Grants of the old model mean
-nothing on any other feeder, so its charges are derived from its cells' envelopes.
+nothing on any other feeder, so its charges are derived from its cells' envelopes. They assume the
+planning bounds, and the new head widens their bands to those that it can honour.
 """
 
 import numpy as np
 
 from cellvpp.arrays import GRANT_ROW_COUNT
-from cellvpp.control.model_change.next_model import compute_needed_grants
+from cellvpp.control.model_change.next_bounds import PlannedBounds
 from cellvpp.control.model_change.state import find_old_positions
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.leases.image import LedgerImage, compute_total_charges, create_empty_image, is_empty
@@ -21,14 +22,15 @@ def derive_grant_ledger(model: ShardModel, envelopes: LedgerImage) -> LedgerImag
     image = create_empty_image((GRANT_ROW_COUNT, len(cells)))
     if is_empty(envelopes):
         return image
-    grants = compute_needed_grants(model.cells, compute_total_charges(envelopes), cells)
+    bounds = PlannedBounds(model)
+    grants = bounds.compute_needed_grants(compute_total_charges(envelopes), cells)
     image = image._replace(limits=grants, charges=grants)
     if envelopes.default_charges is not None:
-        grants = compute_needed_grants(model.cells, envelopes.default_charges, cells)
+        grants = bounds.compute_needed_grants(envelopes.default_charges, cells)
         image = image._replace(defaults=model.feeders.default_grants, default_charges=grants)
     if envelopes.default_charges is not None and envelopes.slow_charges is not None:
         slow_w = np.maximum(envelopes.slow_charges, envelopes.default_charges)
-        grants = compute_needed_grants(model.cells, slow_w, cells)
+        grants = bounds.compute_needed_grants(slow_w, cells)
         image = image._replace(slow_limits=grants, slow_charges=grants)
     return image
 

@@ -3,34 +3,42 @@
 Envelopes fit the next model if its feeders can honour the least grants that they need there. A cell
 head has every cell of those feeders, so it needs no grant of that model to know this. A feeder
 with unchanged physics always fits, because the active model's ledgers already keep it safe.
+
+Each horizon is checked under its own bounds. New readings can make charges that once fitted exceed
+them. Rule 6 then keeps the feeder safe, as in the active model, so it stays ready.
 """
 
 from collections.abc import Generator
+from functools import partial
 from typing import Final, NamedTuple
 
 import numpy as np
 
 from cellvpp.arrays import BoolArray, Float32Array, Int32Array, Int64Array
+from cellvpp.control.cell.measured_state import MeasuredState
+from cellvpp.control.host.scheduler import Task
+from cellvpp.control.model_change.next_bounds import MeasuredBounds, PlannedBounds, remap_readings
 from cellvpp.control.model_change.state import find_old_positions, remap_array, scatter_limits
 from cellvpp.control.shard_model import ShardModel
-from cellvpp.envelopes.hierarchy import CellModel
+from cellvpp.envelopes.measured.conditions import TERMINAL_RANGE, UNMEASURED_RANGE_PU
+from cellvpp.envelopes.safety.grants import BAND_UNIT_PU
 from cellvpp.grid.ids import ABSENT
+from cellvpp.grid.selection import select_feeders
+from cellvpp.leases.horizons import Horizon
 from cellvpp.leases.image import NO_CEILING, LedgerImage, compute_total_charges, remap_image
 from cellvpp.leases.scaling import LimitScaler
 from cellvpp.leases.transition import (
     Caps,
-    TransitionPlan,
     compute_fixed_charges,
     get_fence,
     measure_departures,
     plan_transition,
+    select_horizon,
 )
 from cellvpp.model.index import ModelIndex
 from cellvpp.model.physics_digest import mark_unchanged_feeders
 from cellvpp.protocol.model_change import MAX_NAMED_HOME_COUNT, BlockingHome, MovedHomes
 
-# Above any grant that a feeder can honour. Limits that no grant makes safe need this one.
-_IMPOSSIBLE_GRANT: Final = NO_CEILING // 2
 _UNREPORTED: Final = -1
 
 
@@ -50,13 +58,6 @@ class Assessment(NamedTuple):
     departures: MovedHomes  # those whose leases have been waited out
     blocking_home_count: int
     blocking_homes: list[BlockingHome]
-
-
-def compute_needed_grants(model: CellModel, limits_w: Int32Array, cells: Int32Array) -> Int32Array:
-    """Return the default grants, with those of `cells` raised as far as `limits_w` need."""
-    grants = model.default_grants.copy()
-    grants[:, cells] = model.compute_least_grants(limits_w, cells).clip(max=_IMPOSSIBLE_GRANT)
-    return np.maximum(grants, model.default_grants)
 
 
 class NextModel:
@@ -82,10 +83,20 @@ class NextModel:
         self._homes_by_feeder = LimitScaler(home_start[cell_start])
         self._is_unchanged = mark_unchanged_feeders(old, new)
         unchanged = self._cells_by_feeder.parents[self._is_unchanged]
-        self._changed_cells = self._list_cells(self._cells_by_feeder.parents[~self._is_unchanged])
+        self._changed = self._cells_by_feeder.parents[~self._is_unchanged]
         is_exempt = self._homes_by_feeder.mark_holders(unchanged)
-        self._largest_w = model.register.cap_w * (model.cells.withholding.is_allowed | is_exempt)
+        self._is_measured = active_index.planning.measured_state and index.planning.measured_state
+        is_allowed = model.cells.withholding.is_allowed | is_exempt | self._is_measured
+        self._largest_w = model.register.cap_w * is_allowed
         self._rating_factor = np.ones(len(new.feeders), np.float32)
+        self._plannings = active_index.planning, index.planning
+        self._planned = PlannedBounds(model)
+        self._measured: dict[Horizon, MeasuredBounds] = {}
+        self._has_same_supply = self._cells_by_feeder.mark_holders(
+            self._changed[[self._has_same_mv_network(feeder) for feeder in self._changed]]
+        )
+        self._arrival_w = np.zeros((2, 0), np.int32)
+        self._has_fitted = self._is_unchanged.copy()  # since `_arrival_w` last changed
         self.requested_defaults = MovedHomes(
             new.homes.select_ids(self._arriving), model.cells.default_limits_w[:, self._arriving]
         )
@@ -96,6 +107,7 @@ class NextModel:
         desired: Caps,
         is_reachable: BoolArray,
         neighbours: Neighbours,
+        measured: MeasuredState,
         are_removed_homes_disconnected: bool,
     ) -> Generator[None, None, Assessment]:
         """Measure the committed `image`, and cap the round that follows it."""
@@ -107,71 +119,152 @@ class NextModel:
         arrival_w[:, unreported] = default_w[:, unreported]
         new_image = remap_image(image, self._old_homes, arrival_w)
         is_reachable = remap_array(is_reachable, self._old_homes, False)
+        if not np.array_equal(arrival_w[:, self._arriving], self._arrival_w):
+            self._arrival_w, self._has_fitted[:] = arrival_w[:, self._arriving], False
         yield
-        fixed_w = compute_fixed_charges(new_image, is_reachable)
-        new_desired = yield from self._fit_cells(desired, fixed_w)
-        plan = yield from plan_transition(
-            new_image, new_desired, is_reachable, self._homes_by_feeder, self._check_feeders
-        )
+        horizons = self._list_horizons(image)
+        yield from self._update_bounds(horizons, measured, compute_total_charges(new_image))
+        caps = yield from self._plan_horizons(horizons, new_image, desired, is_reachable)
         yield
         charges_w = compute_total_charges(image)
         is_charged = charges_w[:, self._removed].any(axis=0) & (not are_removed_homes_disconnected)
         removed = self._removed[is_charged]
-        kept = self._find_blocking_homes(new_image, fixed_w, plan.fits)
+        fixed_w = compute_fixed_charges(new_image, is_reachable)
+        kept = self._find_blocking_homes(new_image, fixed_w, self._has_fitted)
         return Assessment(
-            self._convert_caps(plan, image, neighbours.requested_defaults),
-            bool(plan.fits.all()) and not len(removed) and not len(unreported),
+            self._convert_caps(caps, image, neighbours.requested_defaults),
+            bool(self._has_fitted.all()) and not len(removed) and not len(unreported),
             self._list_departures(image),
             len(removed) + len(kept),
             _name_homes(self._active, removed, True) + _name_homes(self._model, kept, False),
         )
 
-    def _list_cells(self, feeders: Int32Array) -> Int32Array:
-        return self._homes_by_cell.parents[self._cells_by_feeder.mark_holders(feeders)]
+    def compute_threshold_caps_mpu(self) -> Int32Array | None:
+        """Return the changed feeders' voltage thresholds, in the active model's order of homes."""
+        fast = self._measured.get(Horizon.FAST)
+        if not (fast and fast.measured_cells.allows_credit):
+            return None
+        thresholds_mpu = fast.measured_cells.compute_export_thresholds_mpu()
+        thresholds_mpu[:, ~self._homes_by_feeder.mark_holders(self._changed)] = NO_CEILING
+        return remap_array(thresholds_mpu, self._new_homes, NO_CEILING, axis=1)
 
-    def _check_feeders(self, limits_w: Int32Array, feeders: Int32Array) -> BoolArray:
+    def _has_same_mv_network(self, feeder: int) -> bool:
+        """If so, a terminal voltage implies the same source voltage in both models."""
+        if (old_feeder := self._old_feeders[feeder]) == ABSENT:
+            return False
+        old = select_feeders(self._active.grid, [old_feeder])
+        new = select_feeders(self._model.grid, [feeder])
+        arrays = (
+            (np.asarray(grid.ids.cells), grid.source_voltage_pu, *grid.mv) for grid in (old, new)
+        )
+        return all(map(np.array_equal, *arrays))
+
+    def _list_horizons(self, image: LedgerImage) -> list[Horizon]:
+        has_slow_leases = image.slow_charges is not None or self._active.register.is_polled.any()
+        return [horizon for horizon in Horizon if has_slow_leases or horizon != Horizon.SLOW]
+
+    def _update_bounds(
+        self, horizons: list[Horizon], measured: MeasuredState, charges_w: Int32Array
+    ) -> Task:
+        if not (measured.fast and self._is_measured and len(self._changed)):
+            return
+        readings = remap_readings(measured.readings, self._old_homes, charges_w)
+        terminal_range = measured.fast.conditions[TERMINAL_RANGE].take(self._old_cells, axis=1)
+        terminal_range[:, ~self._has_same_supply] = UNMEASURED_RANGE_PU / BAND_UNIT_PU
+        for horizon in horizons[1:]:
+            if horizon not in self._measured:
+                self._measured[horizon] = MeasuredBounds(self._model, *self._plannings, horizon)
+            yield from self._measured[horizon].update_conditions(
+                readings, charges_w, terminal_range
+            )
+
+    def _plan_horizons(
+        self, horizons: list[Horizon], image: LedgerImage, desired: Caps, is_reachable: BoolArray
+    ) -> Generator[None, None, Caps]:
+        """Return caps in the next model's order. A feeder that cannot become ready gets none."""
+        scaler = self._homes_by_feeder
+        is_polled = remap_array(self._active.register.is_polled, self._old_homes, False)
+        is_leased = np.stack([np.zeros_like(is_polled), is_polled, np.ones_like(is_polled)])
+        fixed_w = compute_fixed_charges(image, is_reachable)
+        defaults_w = yield from self._fit_defaults(desired, fixed_w)
+        limits_w = np.minimum(remap_array(desired.limits, self._old_homes, axis=1), self._largest_w)
+        caps = Caps(*np.full((2, *limits_w.shape), NO_CEILING, np.int32))
+        fits, is_feasible = np.ones((2, len(scaler.parents)), np.bool_)
+        for horizon in horizons:
+            bounds = self._measured.get(horizon, self._planned)
+            reserved_w = np.maximum(fixed_w, defaults_w)
+            leases_w = np.maximum(reserved_w, limits_w * (is_leased[horizon] & is_reachable))
+            if horizon != Horizon.DEFAULT:
+                yield from self._fit_leases(bounds, reserved_w, leases_w)
+            plan = yield from plan_transition(
+                select_horizon(image, horizon),
+                Caps(defaults_w, leases_w),
+                is_reachable,
+                scaler,
+                partial(self._evaluate_fit, bounds),
+            )
+            fits &= plan.fits
+            is_feasible &= plan.is_feasible
+            is_capped = scaler.mark_holders(scaler.parents[is_feasible | self._has_fitted])
+            is_full = scaler.mark_holders(scaler.parents[~is_feasible])
+            np.copyto(caps.defaults, plan.caps.defaults, where=is_capped)
+            cap_w = np.where(is_full, plan.caps.defaults, plan.caps.limits)
+            np.copyto(caps.limits, cap_w, where=is_capped & is_leased[horizon])
+            defaults_w, limits_w = map(np.minimum, (defaults_w, limits_w), caps)
+        self._has_fitted |= fits
+        return caps
+
+    def _evaluate_fit(
+        self, bounds: PlannedBounds, limits_w: Int32Array, feeders: Int32Array
+    ) -> BoolArray:
         fits = self._is_unchanged[feeders]
         if len(changed := feeders[~fits]):
-            grants = compute_needed_grants(self._model.cells, limits_w, self._list_cells(changed))
-            fits[~fits] = self._model.feeders.evaluate_fit(grants, self._rating_factor, changed)
+            fits[~fits] = bounds.evaluate_fit(self._rating_factor, limits_w, changed)
         return fits
 
-    def _fit_cells(self, desired: Caps, fixed_w: Int32Array) -> Generator[None, None, Caps]:
+    def _fit_defaults(
+        self, desired: Caps, fixed_w: Int32Array
+    ) -> Generator[None, None, Int32Array]:
         """Keep each cell to the grant that it needs now, so that its change spares its feeder."""
-        model, scaler = self._model.cells, self._homes_by_cell
+        model = self._model.cells
         old_cells = np.arange(len(self._active.shard.cells), dtype=np.int32)
-        grants = compute_needed_grants(self._active.cells, np.maximum(*desired), old_cells)
+        grants = PlannedBounds(self._active).compute_needed_grants(desired.defaults, old_cells)
         grants = remap_array(grants, self._old_cells, model.default_grants, axis=1)
         np.maximum(grants, model.default_grants, out=grants)
+        defaults_w = remap_array(desired.defaults, self._old_homes, axis=1)
+        np.minimum(defaults_w, model.default_limits_w, out=defaults_w)
+        reserved_w = np.maximum(fixed_w, defaults_w)
+        yield from self._scale_cells(self._planned, grants, fixed_w, reserved_w)
+        return np.asarray(np.minimum(defaults_w, reserved_w))
 
-        def check_cells(limits_w: Int32Array, cells: Int32Array) -> BoolArray:
-            return model.evaluate_fit(limits_w, grants, cells)
+    def _fit_leases(
+        self, bounds: PlannedBounds, reserved_w: Int32Array, leases_w: Int32Array
+    ) -> Task:
+        """Lower a cell that needs too narrow a band, before its whole feeder is lowered."""
+        grants = bounds.compute_available_grants(leases_w, self._rating_factor, self._changed)
+        yield from self._scale_cells(bounds, grants, reserved_w, leases_w)
+
+    def _scale_cells(
+        self, bounds: PlannedBounds, grants: Int32Array, lower_w: Int32Array, upper_w: Int32Array
+    ) -> Task:
+        def evaluate_fit(limits_w: Int32Array, cells: Int32Array) -> BoolArray:
+            return bounds.cells.evaluate_fit(limits_w, grants, cells)
 
         yield
-        cells = self._changed_cells[check_cells(fixed_w, self._changed_cells)]
-        defaults_w, limits_w = (remap_array(array, self._old_homes, axis=1) for array in desired)
-        defaults_w = np.minimum(defaults_w, model.default_limits_w)
-        reserved_w = np.maximum(fixed_w, defaults_w)
-        yield from scaler.scale_directions_to_fit(fixed_w, reserved_w, cells, check_cells)
-        limits_w = np.maximum(reserved_w, np.minimum(limits_w, self._largest_w))
-        yield from scaler.scale_directions_to_fit(reserved_w, limits_w, cells, check_cells)
-        return Caps(np.minimum(defaults_w, reserved_w), limits_w)
+        cells = bounds.list_cells(self._changed)
+        cells = cells[evaluate_fit(lower_w, cells) & ~evaluate_fit(upper_w, cells)]
+        yield from self._homes_by_cell.scale_directions_to_fit(
+            lower_w, upper_w, cells, evaluate_fit
+        )
 
-    def _convert_caps(
-        self, plan: TransitionPlan, image: LedgerImage, requested: MovedHomes
-    ) -> Caps:
+    def _convert_caps(self, caps: Caps, image: LedgerImage, requested: MovedHomes) -> Caps:
         """A removed home gets nothing. One that leaves gets its default, which can only fall."""
-        scaler = self._homes_by_feeder
-        is_capped = scaler.mark_holders(scaler.parents[plan.is_feasible])
         requested_w = scatter_limits(requested, self._active.shard.homes, NO_CEILING)
         fence_w = np.minimum(get_fence(image), requested_w)[:, self._leaving]
-        caps = []
-        for cap_w in plan.caps:
-            caps.append(
-                remap_array(np.where(is_capped, cap_w, NO_CEILING), self._new_homes, axis=1)
-            )
-            caps[-1][:, self._leaving] = fence_w
-        return Caps(*caps)
+        caps = Caps(*(remap_array(cap_w, self._new_homes, axis=1) for cap_w in caps))
+        for cap_w in caps:
+            cap_w[:, self._leaving] = fence_w
+        return caps
 
     def _list_departures(self, image: LedgerImage) -> MovedHomes:
         is_settled, charges_w = measure_departures(image)

@@ -11,7 +11,8 @@ from collections.abc import Generator
 import numpy as np
 from msgspec.structs import replace
 
-from cellvpp.arrays import UInt8Array
+from cellvpp.arrays import Int32Array, UInt8Array
+from cellvpp.control.cell.measured_state import MeasuredState
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.model_change.next_model import Assessment, Neighbours, NextModel
@@ -28,10 +29,13 @@ from cellvpp.protocol.model_change import NO_MOVED_HOMES
 class ModelPreparation:
     """Logs the dispatcher's commands, caps the rounds, and reports the shard's progress."""
 
-    def __init__(self, context: HeadContext, state: CellState, model: ShardModel) -> None:
+    def __init__(
+        self, context: HeadContext, state: CellState, model: ShardModel, measured: MeasuredState
+    ) -> None:
         self._context = context
         self._state = state
         self._model = model
+        self._measured = measured
         # By change id, for the pending change at most:
         self._commands: dict[int, PrepareCommand] = {}
         self._next_models: dict[int, NextModel] = {}
@@ -67,7 +71,12 @@ class ModelPreparation:
             return Caps(*map(np.minimum, desired, (image.defaults, image.limits)))  # nothing grows
         neighbours = self._get_neighbours(pending)
         assessment = yield from next_model.assess_charges(
-            image, desired, status != OFFLINE, neighbours, pending.are_removed_homes_disconnected
+            image,
+            desired,
+            status != OFFLINE,
+            neighbours,
+            self._measured,
+            pending.are_removed_homes_disconnected,
         )
         self._assessments = {pending.change_id: assessment}
         if assessment.is_ready and pending.arrivals is None:
@@ -76,6 +85,15 @@ class ModelPreparation:
         else:
             self._send_progress()
         return Caps(*map(np.minimum, desired, assessment.caps))
+
+    def compute_export_thresholds_mpu(self) -> Int32Array | None:
+        """Return the voltage thresholds of the next round, which suit both models."""
+        thresholds_mpu = self._measured.compute_export_thresholds_mpu()
+        for next_model in self._next_models.values():
+            caps_mpu = next_model.compute_threshold_caps_mpu()
+            if thresholds_mpu is not None and caps_mpu is not None:
+                np.minimum(thresholds_mpu, caps_mpu, out=thresholds_mpu)
+        return thresholds_mpu
 
     def _get_neighbours(self, pending: PrepareModel) -> Neighbours:
         """Once the shard is ready, it reserves the logged arrivals, which activation charges."""

@@ -15,7 +15,7 @@ def test_round_ignores_a_token_and_a_grant_that_arrive_between_its_steps():
     grant_id, grant_expiry_s = issuer.grants.newest_id, issuer.grants.expiry_s[Horizon.FAST].max()
     frames.clear()
 
-    steps = issuer.start_round(issuer.ledger.limits, lambda: None)
+    steps = issuer.start_round(issuer.ledger.limits, None, lambda: None)
     next(steps)
     issuer.grants.accept(held[-1].message)
     newer_token = Token(request.token.boot_id, request.token.time_s + 0.01)

@@ -31,6 +31,7 @@ from cellvpp.protocol.conditions import encode_conditions
 from cellvpp.protocol.entries import LeaseRound
 from cellvpp.protocol.gateway_frames import (
     LAPSED,
+    LEASED,
     NO_LEASE,
     OFFLINE,
     Envelopes,
@@ -100,6 +101,10 @@ class EnvelopeIssuer:
         self._unconfirmed_since_s[homes] = since_s  # a copy if `homes` is an index array
         self.is_refusing[homes] = since_s < context.now_s - context.timing.renewal_s / 2
 
+    def has_inherited_leases(self) -> bool:
+        """Return whether an online home holds a lease that this head has yet to renew."""
+        return bool((self._telemetry.status[self.expiry_s == -np.inf] == LEASED).any())
+
     def compute_unconfirmed_fraction(self, gateway: Gateway) -> float:
         """Return the fraction of homes that were lapsed, and have only just been sent a lease."""
         is_unconfirmed = self._unconfirmed_since_s[gateway.homes] < np.inf
@@ -168,6 +173,7 @@ class EnvelopeIssuer:
     def start_round(
         self,
         desired_w: Int32Array,
+        thresholds_mpu: Int32Array | None,
         on_sent: Callable[[], None],
         lower_limits: Callable[[Int32Array], Int32Array] = np.asarray,
     ) -> Task:
@@ -193,7 +199,6 @@ class EnvelopeIssuer:
         callbacks = [on_sent, *self._awaiting_commit]
         self._awaiting_commit.clear()
         yield
-        thresholds_mpu = self._measured.compute_export_thresholds_mpu()
         sent_image = lease_round.image._replace(limits=lower_limits(lease_round.image.limits))
         sent_round = lease_round._replace(image=sent_image)
         frames = [
