@@ -113,6 +113,7 @@ class Layout(NamedTuple):
     home_start: Int32Array  # (cells + 1,) each cell's first home
     device_counts: Int32Array  # (cells, KIND_COUNT)
     position_km: Float32Array  # (cells, 2) east and north
+    source_start: Int32Array = np.zeros(0, np.int32)  # (sources + 1,) empty if no source is shared
 
 
 class Grid(NamedTuple):

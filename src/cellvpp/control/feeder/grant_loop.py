@@ -33,6 +33,7 @@ class GrantLoop:
         self._state = state
         self._model = model
         self._cell_start = model.grid.mv.connection_start
+        self._tree_start = model.feeders.arrays.network.connection_start  # of each MV tree's cells
         self._summary: Summary | None = None
         self._slow_grants: Int32Array | None = None  # as requested in `_summary`
         self._is_releasing: BoolArray = np.zeros(len(model.shard.cells), np.bool_)
@@ -42,7 +43,7 @@ class GrantLoop:
             timing.margins.compute_expiry_s(0.0, timing.grant_lease_s),
         )
         self.ledger = Ledger(
-            model.feeders.default_grants, self._cell_start, lifetimes, context.epoch
+            model.feeders.default_grants, self._tree_start, lifetimes, context.epoch
         )
         self.ledger.inherit(state.ledger, context.now_s + state.model.old_lease_s)
         self._conditions: tuple[Int32Array, ...] = ()  # of `_summary`
@@ -51,7 +52,7 @@ class GrantLoop:
         if context.settings.planning.measured_state:
             planned = self._get_measured(Horizon.FAST).model
         self._planner = GrantPlanner(
-            planned, self._cell_start, self.ledger.limits, timing.renewal_s
+            planned, self._tree_start, self.ledger.limits, timing.renewal_s
         )
 
     def handle_request(self, summary: Summary, request: GrantRequest) -> None:
@@ -110,7 +111,7 @@ class GrantLoop:
         """Sum the charges of the feeders where they fit, and elsewhere the newest round alone."""
         ledger, now_s = self.ledger, self._context.now_s
         newest = np.maximum(ledger.limits, ledger.compute_charges(now_s, horizon=Horizon.SLOW))
-        is_fitting = charges_fit.repeat(np.diff(self._cell_start))
+        is_fitting = charges_fit.repeat(np.diff(self._tree_start))
         return self.sum_budgets(np.where(is_fitting, ledger.compute_charges(now_s), newest)).T
 
     def _commit_round(self, summary: Summary) -> None:

@@ -30,7 +30,7 @@ class PlannedBounds:
 
     def __init__(self, model: ShardModel) -> None:
         self.cells, self._feeders = model.cells, model.feeders
-        self._cell_counts = np.diff(model.grid.mv.connection_start)
+        self._cell_counts = np.diff(model.feeders.arrays.network.connection_start)
 
     def list_cells(self, feeders: Int32Array) -> Int32Array:
         is_selected = np.isin(np.arange(len(self._cell_counts)), feeders)

@@ -77,11 +77,15 @@ class NextModel:
         missing = np.flatnonzero(self._new_homes == ABSENT)
         is_removed = index.ids.homes.find_positions(old.homes.select_ids(missing)) == ABSENT
         self._removed, self._leaving = missing[is_removed], missing[~is_removed]
-        cell_start, home_start = model.grid.mv.connection_start, model.grid.lv.connection_start
+        # Feeders that share a source count as one, as in `model.feeders`.
+        cell_start = model.feeders.arrays.network.connection_start
+        first_feeders = model.grid.mv.connection_start.searchsorted(cell_start[:-1])
+        home_start = model.grid.lv.connection_start
         self._cells_by_feeder = LimitScaler(cell_start)
         self._homes_by_cell = LimitScaler(home_start)
         self._homes_by_feeder = LimitScaler(home_start[cell_start])
-        self._is_unchanged = mark_unchanged_feeders(old, new)
+        is_unchanged = mark_unchanged_feeders(old, new)
+        self._is_unchanged = is_unchanged[first_feeders]
         unchanged = self._cells_by_feeder.parents[self._is_unchanged]
         self._changed = self._cells_by_feeder.parents[~self._is_unchanged]
         is_exempt = self._homes_by_feeder.mark_holders(unchanged)
@@ -92,8 +96,12 @@ class NextModel:
         self._plannings = active_index.planning, index.planning
         self._planned = PlannedBounds(model)
         self._measured: dict[Horizon, MeasuredBounds] = {}
-        self._has_same_supply = self._cells_by_feeder.mark_holders(
-            self._changed[[self._has_same_mv_network(feeder) for feeder in self._changed]]
+        has_same_supply = [
+            is_same or self._has_same_mv_network(feeder)
+            for feeder, is_same in enumerate(is_unchanged)
+        ]
+        self._has_same_supply = np.logical_and.reduceat(has_same_supply, first_feeders).repeat(
+            np.diff(cell_start)
         )
         self._arrival_w = np.zeros((2, 0), np.int32)
         self._has_fitted = self._is_unchanged.copy()  # since `_arrival_w` last changed
