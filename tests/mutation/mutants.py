@@ -141,7 +141,7 @@ MUTANTS = {
     "rule-8-envelope-outlives-its-grant": Mutant(
         "control.cell.leasing.issuer",
         "longest_s.clip(0, ",
-        "longest_s.clip(terms.lease_s, ",
+        "longest_s.clip(lease_s[gateway.cells], ",
         CLUSTER_TESTS + "test_rule_8_envelopes_end_with_the_last_grant_of_a_cut_cell",
     ),
     "rule-8-no-drift-margin": Mutant(
@@ -289,7 +289,7 @@ MUTANTS = {
     "slow-grant-is-charged-as-fast": Mutant(
         "control.feeder.grant_loop",
         "(0.0, timing.slow_grant_lease_s)",
-        "(0.0, timing.grant_lease_s)",
+        "(0.0, timing.longest_grant_lease_s)",
         CLASS_TESTS + "test_feeder_keeps_only_the_slow_grants_of_cut_cells_until_they_expire",
     ),
     "no-clock-allowance": Mutant(

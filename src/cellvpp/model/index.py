@@ -7,10 +7,13 @@ from itertools import accumulate
 from typing import Final, NamedTuple
 
 import msgspec
+import numpy as np
 
+from cellvpp.arrays import Float64Array
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.ids import AXES, Axis, GridIds, IdList
 from cellvpp.grid.model import Layout
+from cellvpp.leases.extension import compute_extensions_s
 from cellvpp.model.container import encode_container
 from cellvpp.model.store import ModelStore, compute_digest, load_record, save_record
 from cellvpp.protocol.timing import Timing
@@ -94,6 +97,16 @@ class ModelIndex(msgspec.Struct, dict=True, eq=False, kw_only=True):
         """The id at each position of `layout`."""
         by_axis = ([getattr(shard, axis) for shard in self.shards] for axis in AXES)
         return GridIds(*map(IdList.concatenate, by_axis))
+
+    @cached_property
+    def lease_extensions_s(self) -> Float64Array:
+        """What each cell of `layout` adds to its direct leases and its fast grants."""
+        home_counts = np.split(np.diff(self.layout.home_start), self._shard_start["cells"][1:-1])
+        longest_s = self.timing.lease_extension_s
+        return np.concatenate([compute_extensions_s(counts, longest_s) for counts in home_counts])
+
+    def get_lease_extensions_s(self, shard: Shard) -> Float64Array:
+        return self.lease_extensions_s[self.get_positions(shard, "cells")]
 
     def get_positions(self, shard: Shard, axis: Axis) -> slice:
         """Return where `layout` has the feeders, cells or homes of `shard`."""

@@ -25,6 +25,7 @@ class Timing(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     envelope_lease_s: float = 12.0
     grant_lease_s: float = 20.0
+    lease_extension_s: float = 0.0  # the most that a cell adds to both; journal/staggered-leases.md
     renewal_s: float = 4.0
     retry_s: float = 0.5
     target_validity_s: float = 12.0
@@ -38,8 +39,12 @@ class Timing(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def __post_init__(self) -> None:
         for name, value in msgspec.structs.asdict(self).items():
-            if name not in ("margins", "polled") and not 0 < value <= 86_400:
+            if name not in ("margins", "polled", "lease_extension_s") and not 0 < value <= 86_400:
                 raise InputError(f"{name} must be above 0 and at most 86400, not {value}")
+        if not 0 <= self.lease_extension_s <= 3600:
+            raise InputError(
+                f"lease_extension_s must be from 0 to 3600, not {self.lease_extension_s}"
+            )
         if self.envelope_lease_s < 2 * self.renewal_s:
             raise InputError(
                 f"envelope_lease_s must be at least twice renewal_s = {self.renewal_s}"
@@ -72,19 +77,27 @@ class Timing(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return 1 - 1 / self.margins.rate_ratio
 
     @property
+    def longest_envelope_lease_s(self) -> float:
+        return self.envelope_lease_s + self.lease_extension_s
+
+    @property
+    def longest_grant_lease_s(self) -> float:
+        return self.grant_lease_s + self.lease_extension_s
+
+    @property
     def direct(self) -> LeaseClass:
-        """The class of the homes that time their leases from their own requests."""
-        return LeaseClass(self.envelope_lease_s, self.renewal_s, self.margins.settle_s, 0.0)
+        """The class of the homes that time their leases from their own requests, at its longest."""
+        return LeaseClass(self.longest_envelope_lease_s, self.renewal_s, self.margins.settle_s, 0.0)
 
     @property
     def slow_grant_lease_s(self) -> float:
         """Long enough for a full polled lease for as long as the fast grant is valid."""
-        return self.grant_lease_s + self.compute_lifetime_s(self.polled or LeaseClass())
+        return self.longest_grant_lease_s + self.compute_lifetime_s(self.polled or LeaseClass())
 
     @property
     def lease_expiry_s(self) -> float:
         """The time after a head's end by which no home acts on any lease that came from it."""
-        longest_s = self.slow_grant_lease_s if self.polled else self.grant_lease_s
+        longest_s = self.slow_grant_lease_s if self.polled else self.longest_grant_lease_s
         return self.margins.compute_expiry_s(0.0, longest_s)
 
     def compute_margins(self, lease_class: LeaseClass) -> LeaseMargins:

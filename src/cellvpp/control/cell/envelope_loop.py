@@ -86,7 +86,7 @@ class EnvelopeLoop:
     def handle_grants(self, message: Grants) -> None:
         grants = self.issuer.grants
         # Refresh at once if a cell could not have issued a full lease until now.
-        deadline_s = self._context.now_s + self._context.timing.envelope_lease_s
+        deadline_s = self._context.now_s + self.issuer.direct_lease_s
         was_valid = grants.is_valid_at(deadline_s)
         grants.accept(message)
         if self._context.is_own_token(message.token):

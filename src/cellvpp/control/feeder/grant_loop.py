@@ -40,7 +40,7 @@ class GrantLoop:
         self._rounds = CoalescingTask(context, self._run_round)
         lifetimes = Lifetimes(
             timing.margins.compute_expiry_s(0.0, timing.slow_grant_lease_s),
-            timing.margins.compute_expiry_s(0.0, timing.grant_lease_s),
+            timing.margins.compute_expiry_s(0.0, timing.longest_grant_lease_s),
         )
         self.ledger = Ledger(
             model.feeders.default_grants, self._tree_start, lifetimes, context.epoch
@@ -128,7 +128,7 @@ class GrantLoop:
             shard.cell_group,
             summary.token,
             lease_id,
-            timing.grant_lease_s,
+            timing.longest_grant_lease_s,
             summary.present,
             np.stack([ledger.get_limits(horizon) for horizon in Horizon]),
             timing.slow_grant_lease_s if Horizon.SLOW in requests else 0.0,

@@ -12,10 +12,14 @@ from cellvpp.protocol.messages import Grants
 class HeldGrants:
     """Each cell's newest grant of each horizon. They arrive together, under one lease id."""
 
-    def __init__(self, default_grants: Int32Array, boot_id: int) -> None:
-        """A cell plans with `default_grants` until it has a grant, but leases nothing."""
+    def __init__(self, default_grants: Int32Array, boot_id: int, unused_s: Float64Array) -> None:
+        """A cell plans with `default_grants` until it has a grant, but leases nothing.
+
+        Fast grants last for the longest extension. Each cell ends its own `unused_s` earlier.
+        """
         cell_count = default_grants.shape[1]
         self._boot_id = boot_id
+        self._unused_s = unused_s
         self._grants = np.stack([default_grants] * len(Horizon))
         self.holders = create_holders(cell_count)
         self.expiry_s: Float64Array = np.full((len(Horizon), cell_count), -np.inf)
@@ -31,6 +35,7 @@ class HeldGrants:
         )
         durations_s = np.array([[np.inf], [message.slow_duration_s], [message.duration_s]])
         np.copyto(self.expiry_s, message.token.time_s + durations_s, where=is_accepted)
+        self.expiry_s[Horizon.FAST] -= self._unused_s * is_accepted
         np.copyto(self._grants, message.grants, where=is_accepted)
         if is_accepted.any():
             self.newest_id = max(self.newest_id, message.lease_id)
@@ -38,7 +43,9 @@ class HeldGrants:
     def holds_newest(self) -> BoolArray:
         return np.equal(self.holders.lease_id, self.newest_id.pack())
 
-    def is_valid_at(self, now_s: float, horizon: Horizon = Horizon.FAST) -> BoolArray:
+    def is_valid_at(
+        self, now_s: float | Float64Array, horizon: Horizon = Horizon.FAST
+    ) -> BoolArray:
         is_valid: BoolArray = self.expiry_s[horizon] > now_s
         return is_valid
 

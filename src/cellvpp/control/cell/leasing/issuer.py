@@ -45,6 +45,7 @@ _MAX_SENT_ROUND_COUNT: Final = 512  # covers a poll interval
 class _HomeClass(NamedTuple):
     terms: LeaseClass
     is_member: BoolArray  # (homes,)
+    lease_s: Float64Array  # (cells,) at most `terms.lease_s`
 
 
 class EnvelopeIssuer:
@@ -66,10 +67,16 @@ class EnvelopeIssuer:
         self._get_fit_cache = cache(measured.create_fit_cache)
         self._awaiting_commit: deque[Callable[[], None]] = deque(maxlen=_MAX_AWAITING_COUNT)
         self._needs = GrantNeeds(measured)
-        self._classes = {Horizon.FAST: _HomeClass(timing.direct, ~is_polled)}
+        topology = context.topology
+        extension_s = topology.index.get_lease_extensions_s(topology.get_shard(context.group))
+        self.direct_lease_s = timing.envelope_lease_s + extension_s  # (cells,)
+        self._classes = {Horizon.FAST: _HomeClass(timing.direct, ~is_polled, self.direct_lease_s)}
         if timing.polled and is_polled.any():
-            self._classes[Horizon.SLOW] = _HomeClass(timing.polled, is_polled)
-        self.grants = HeldGrants(model.default_grants, context.boot_id)
+            lease_s = np.full_like(extension_s, timing.polled.lease_s)
+            self._classes[Horizon.SLOW] = _HomeClass(timing.polled, is_polled, lease_s)
+        self.grants = HeldGrants(
+            model.default_grants, context.boot_id, timing.lease_extension_s - extension_s
+        )
         lifetimes = Lifetimes(
             timing.compute_lifetime_s(timing.polled or LeaseClass()),
             timing.compute_lifetime_s(timing.direct),
@@ -231,7 +238,7 @@ class EnvelopeIssuer:
     def _select_homes(self, horizon: Horizon) -> BoolArray:
         """Mark the homes of a class that have asked, and whose grant leaves time for a lease."""
         context, telemetry = self._context, self._telemetry
-        terms, is_member = self._classes[horizon]
+        terms, is_member, _ = self._classes[horizon]
         settled_s = context.now_s + context.timing.compute_margins(terms).settle_s
         is_planned = self.grants.is_valid_at(context.now_s)  # the planner fills the fast grant
         has_grant = telemetry.expand_to_homes(
@@ -258,11 +265,11 @@ class EnvelopeIssuer:
         thresholds_mpu: Int32Array | None,
     ) -> Envelopes:
         timing, durations_s = self._context.timing, {}
-        for horizon, (terms, _) in self._classes.items():
+        for horizon, (terms, _, lease_s) in self._classes.items():
             longest_s = timing.compute_margins(terms).compute_settled_duration_s(
                 request, grant_expiry_s[horizon, gateway.cells]
             )
-            durations_s[horizon] = longest_s.clip(0, terms.lease_s).astype(np.float32)
+            durations_s[horizon] = longest_s.clip(0, lease_s[gateway.cells]).astype(np.float32)
         limits_w = lease_round.image.limits[:, gateway.homes].copy()
         limits_w[EXPORT, ~is_leased[gateway.homes]] = NO_LEASE
         reduce_mpu, stop_mpu = (
