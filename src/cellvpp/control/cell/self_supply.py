@@ -54,10 +54,14 @@ class SelfSupplyLimiter:
         self.needs_home_readings = bool(len(feeders))
 
     def apply_limits(self, limits_w: Int32Array) -> Int32Array:
-        """Return the shard's `limits_w`, with the negative export limits of the last update."""
+        """Return the shard's `limits_w`, with the negative export limits of the last update.
+
+        A cell with one gets no export at all, because its credit counts on self-supply.
+        """
         if not (is_limited := self._min_import_w > 0).any():
             return limits_w
         limits_w = limits_w.copy()
+        is_limited = self._cells.expand(self._cells.reduce(np.logical_or, is_limited))
         limits_w[EXPORT, self._cells.connections[is_limited]] = -self._min_import_w[is_limited]
         return limits_w
 
