@@ -18,12 +18,14 @@ from cellvpp.audit.network import NetworkChecker
 from cellvpp.audit.power_flow import Injections, PowerFlow, Solution, split_into_slices
 from cellvpp.audit.recorder import Recorder
 from cellvpp.audit.steps import StepChecker, TrueWorld
+from cellvpp.audit.substations import list_substation_ratings
 from cellvpp.audit.tracking import TrackingMeter
 from cellvpp.audit.true_state import ControllerState, HomePowers
 from cellvpp.audit.voltage import TOLERANCE_PU, NetworkLimits
 from cellvpp.audit.worst_case import UNIFORM_CORNER_COUNT, Corners
 from cellvpp.compiler import kernel
 from cellvpp.grid.model import Grid
+from cellvpp.grid.substations import find_outlets, find_source_start, join_feeders
 from cellvpp.market.devices import DeviceTable
 from cellvpp.protocol.gateway_frames import Setpoints
 from cellvpp.protocol.timing import Timing
@@ -48,27 +50,28 @@ class FieldAudit:
         thresholds_mpu: Int32Array | None = None,
     ) -> None:
         self._grid, self._limits, self._recorder = grid, limits, recorder
+        self._joined_grid = joined = join_feeders(grid)
         self._powers, self._state = powers, state
         self.leases = LeaseChecker(state.default_w, timing, decay_s)
-        self._corners = Corners(grid, limits)
+        self._corners = Corners(joined, limits)
         self._thresholds_mpu = thresholds_mpu
-        self._loads = LoadHistory(grid, limits.change, powers.load_w) if limits.change else None
+        self._loads = LoadHistory(joined, limits.change, powers.load_w) if limits.change else None
         self._check_count = 0
         iterate_load_only_pu = self._corners.iterate_load_only_pu
-        self._steps = StepChecker(grid, world, limits, powers, iterate_load_only_pu)
+        self._steps = StepChecker(joined, world, limits, powers, iterate_load_only_pu)
         self.curtailment = CurtailmentMeter(grid.lv.connection_start)
         self.dispatches = DispatchObserver(devices, recorder)
         self._tracking = TrackingMeter(powers, state)
         self._is_impaired = np.zeros(grid.home_count, np.bool_)
         self._rating_factor = np.zeros(grid.feeder_count, np.float32)
-        self._worst_case = NetworkChecker(grid, limits, iterate_load_only_pu)
+        self._worst_case = NetworkChecker(joined, limits, iterate_load_only_pu)
         # A corner can lie exactly on a limit, so its error must be well below the tolerance.
         self._corner_flows: dict[int, PowerFlow] = defaultdict(
             lambda: PowerFlow(self._corners.grid, change_pu=TOLERANCE_PU)
         )
         self._feeder_home_start = grid.lv.connection_start[grid.mv.connection_start]
         self._model_default_w = _sum_by_feeder(state.default_w, self._feeder_home_start)
-        self._slices = split_into_slices(grid)
+        self._slices = split_into_slices(joined)
         self._previous_held_w = np.full_like(state.held_w, -1)
         self._held_sums_w = np.full((2, grid.feeder_count), -1)
         self._unchecked_held_w: Int32Array | None = None
@@ -148,6 +151,8 @@ class FieldAudit:
         exit_va = mv.rating_va * (mv.parent < 0) * mv.resistance_pu.shape[1]
         stored_default_w = _sum_by_feeder(self._state.default_w, self._feeder_home_start)
         rating_w = np.add.reduceat(exit_va, mv.bus_start[:-1], dtype=np.float64)
+        feeders, outlets = find_outlets(self._grid)
+        rating_w[feeders] = mv.rating_va[outlets] * mv.resistance_pu.shape[1]
         self._recorder.append(
             records.FeederRatings(
                 *self._recorder.create_header(),
@@ -155,6 +160,7 @@ class FieldAudit:
                 rating_w=np.where(self._limits.thermal_limits, rating_w, np.inf),
                 rating_factor=rating_factor,
                 default_w=np.maximum(stored_default_w, self._model_default_w),
+                substations=list_substation_ratings(self._grid) * self._limits.thermal_limits,
             )
         )
 
@@ -185,7 +191,9 @@ class FieldAudit:
                 minimum_w=powers.minimum_w[:, homes].copy(),
                 maximum_w=powers.maximum_w[:, homes].copy(),
                 power_w=powers.actual_w[:, homes].copy(),
-                source_voltage_pu=float(source_pu[feeder]),
+                source_voltage_pu=float(
+                    source_pu.repeat(np.diff(find_source_start(self._grid)))[feeder]
+                ),
             )
         )
 
@@ -194,7 +202,8 @@ class FieldAudit:
     ) -> None:
         grid, meter = self._grid, self.curtailment
         export_corner = next(self._corners.iterate_injections(self._state.held_w.clip(0)))
-        solution = PowerFlow(grid).try_solve_feeders(export_corner, range(grid.feeder_count))
+        joined = self._joined_grid
+        solution = PowerFlow(joined).try_solve_feeders(export_corner, range(joined.feeder_count))
         starts = grid.lv.connection_start[:-1]
         homes = meter.find_most_curtailed_homes()
         self._recorder.append(
@@ -208,7 +217,7 @@ class FieldAudit:
                 dispatch_curtailed_wh=np.add.reduceat(meter.dispatch_curtailed_wh, starts).tolist(),
                 most_curtailed_home=grid.ids.homes.select_ids(homes),
                 most_curtailed_wh=meter.curtailed_wh[homes],
-                binding_element=find_binding_elements(grid, self._limits, solution, get_bus_name),
+                binding_element=find_binding_elements(joined, self._limits, solution, get_bus_name),
                 curtailment_histogram=meter.compute_histogram(),
                 worst_case_min_pu=float(self._worst_case.voltages.minimum_pu.min()),
                 worst_case_max_pu=float(self._worst_case.voltages.maximum_pu.max()),

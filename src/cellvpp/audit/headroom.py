@@ -14,6 +14,7 @@ from cellvpp.arrays import Float64Array, Int32Array
 from cellvpp.audit.model_versions import ShardVersions
 from cellvpp.audit.records import FeederRatings
 from cellvpp.audit.run_records import DerateDelay, Finding, RunRecords
+from cellvpp.audit.substations import find_substation_violations
 from cellvpp.protocol.records import HeadroomRecord
 from cellvpp.protocol.timing import Timing
 
@@ -55,6 +56,7 @@ def find_headroom_violations(records: RunRecords) -> Iterator[Finding]:
             if (record.model_version, record.first_feeder) in keys and is_newer:
                 history.append((time_s, record))
         yield from _check_shard(records, versions, history)
+        yield from find_substation_violations(versions, history, records.origin_s)
 
 
 def _find_pending_start_s(delays: Sequence[DerateDelay], start_s: float) -> float:

@@ -36,6 +36,15 @@ class Lapses(ShardRecord, frozen=True):
     unforced_count: int
 
 
+class SubstationRating(msgspec.Struct, frozen=True):
+    """The transformer above the feeders of one busbar."""
+
+    name: str
+    feeders: list[int]  # positions in the shard
+    export_w: float
+    import_w: float
+
+
 class FeederRatings(ShardRecord, frozen=True):
     """Recorded at start-up, and at the instant at which a derate starts or ends."""
 
@@ -43,6 +52,7 @@ class FeederRatings(ShardRecord, frozen=True):
     rating_w: Float64Array  # (feeders,) before any derate; infinite without thermal limits
     rating_factor: Float32Array  # (feeders,)
     default_w: Int64Array  # (2, feeders) the sum of the defaults, which no derate reduces
+    substations: list[SubstationRating] = []
 
 
 class HeldEnvelopes(ShardRecord, frozen=True):

@@ -8,12 +8,14 @@ import numpy as np
 
 from cellvpp.arrays import EXPORT, Float64Array, Int32Array
 from cellvpp.envelopes.allocation.cells import CellArrays
+from cellvpp.envelopes.allocation.feeders import FeederArrays
 from cellvpp.envelopes.safety.extremes import compute_extremes
 from cellvpp.envelopes.safety.grants import BAND, Demand, get_voltage_band_pu
 from cellvpp.envelopes.safety.network import PHASE_SHARE, get_branches
 from cellvpp.envelopes.safety.paths import compute_sensitivity_row, trace_path
 from cellvpp.envelopes.withholding import Withholding
 from cellvpp.grid.model import Grid
+from cellvpp.grid.names import append_name, get_stored_name
 
 _DIRECTION_NAMES: Final = ("export", "import")
 _VOLTAGE_NAMES: Final = ("maximum voltage", "minimum voltage")
@@ -33,13 +35,17 @@ def describe_binding_constraints(
     cell: int,
     grid: Grid,
     ceilings_w: Mapping[str, Int32Array],
+    budget_causes: tuple[str, str],
 ) -> list[str]:
     """Name, for each curtailed direction of each home, the first limit that growth would reach."""
     homes = slice(*arrays.network.connection_start[cell : cell + 2])
     is_curtailed = limits_w[:, homes] < demand.request_w[:, homes]
     slack_w = (1 + _TOLERANCE) * grants[:BAND, cell] - limits_w[:, homes].sum(axis=1)
     budget_rate = np.ones(is_curtailed.shape) / np.maximum(slack_w, 1.0)[:, None]
-    candidates = [("the feeder's budget for the cell", budget_rate)]
+    candidates = [
+        (cause or "the feeder's budget for the cell", budget_rate * mask[:, None])
+        for cause, mask in zip(budget_causes, np.eye(2), strict=True)
+    ]
     if is_curtailed.any():
         candidates += _list_candidates(arrays, limits_w, grants, cell, grid)
     binding = np.argmax([rate for _, rate in candidates], axis=0)
@@ -59,6 +65,31 @@ def describe_binding_constraints(
         return "; ".join(labels) or "request"
 
     return list(map(format_label, *np.where(is_curtailed, binding, -1).tolist()))
+
+
+def describe_full_branches(
+    arrays: FeederArrays, grants: Int32Array, tree: int, grid: Grid
+) -> list[tuple[str, str]]:
+    """Name the nearest MV branch above each cell that `grants` fill, per direction, or else ""."""
+    network, branches = arrays.network, get_branches(arrays.network, tree)
+    source_pu = np.sqrt(abs(arrays.source_squares[:, tree]))
+    loading = compute_extremes(network, tree, grants, source_pu).loading.max(axis=2)
+    names = [("", "")] * (len(branches) + 1)
+    for bus, parent in enumerate(branches["parent"].tolist()):
+        export_name, import_name = (
+            f"rating of {_describe_mv_branch(grid, tree, bus)}"
+            if value > 1 - 2 * _TOLERANCE
+            else name
+            for value, name in zip(loading[:, bus].tolist(), names[parent], strict=True)
+        )
+        names[bus] = export_name, import_name
+    cells = slice(*network.connection_start[tree : tree + 2])
+    return [names[bus] for bus in network.connection_bus[cells]]
+
+
+def _describe_mv_branch(grid: Grid, tree: int, bus: int) -> str:
+    name = get_stored_name(grid.names.mv_branches, grid.mv.bus_start[tree] + bus)
+    return append_name(f"the branch to {grid.get_mv_bus_name(tree, bus)}", name)
 
 
 def _list_candidates(

@@ -17,7 +17,8 @@ from cellvpp.envelopes.allocation.cells import CellArrays
 from cellvpp.envelopes.allocation.curves import CURVE_SIZE, HALF_SIZE
 from cellvpp.envelopes.allocation.feeders import FeederArrays, FeederLoading
 from cellvpp.envelopes.allocation.problem import Method
-from cellvpp.envelopes.binding import describe_binding_constraints
+from cellvpp.envelopes.binding import describe_binding_constraints, describe_full_branches
+from cellvpp.envelopes.outlets import Outlets
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.grants import BAND, Demand
 from cellvpp.envelopes.withholding import NO_WITHHOLDING, Withholding
@@ -94,6 +95,7 @@ class CellModel:
         cell: int,
         grid: Grid,
         ceilings_w: Mapping[str, Int32Array] | None = None,
+        budget_causes: tuple[str, str] = ("", ""),
     ) -> list[str]:
         """Name what keeps each home of `cell` under its request. `ceilings_w` is keyed by cause."""
         caps_w = {} if self.cap_w is None else {"the connection's contractual cap": self.cap_w}
@@ -106,6 +108,7 @@ class CellModel:
             cell,
             grid,
             {**(ceilings_w or {}), **caps_w},
+            budget_causes,
         )
 
     def _mask_demand(self, demand: Demand) -> Demand:
@@ -117,10 +120,18 @@ class CellModel:
 
 
 class FeederModel:
-    """Keeps each cell's terminal voltage in its band with every cell at its full budget."""
+    """Keeps each cell's terminal voltage in its band with every cell at its full budget.
 
-    def __init__(self, arrays: FeederArrays, planning: Planning) -> None:
-        self.arrays = arrays
+    The feeders of a substation are one tree. `rating_factor` has an element for each of them, but
+    `feeders` and all results count trees.
+    """
+
+    def __init__(
+        self, arrays: FeederArrays, planning: Planning, outlets: Outlets | None = None
+    ) -> None:
+        self.arrays, self.outlets = arrays, outlets
+        feeder_count = outlets.source_start[-1] if outlets else len(arrays.root_rating_va)
+        self.full_rating_factor = np.ones(feeder_count, np.float32)
         self.method = _FEEDER_METHODS[planning.policy]
         self.default_grants = arrays.default_grants
         self.is_withheld: BoolArray | None = None  # (2, cells) keeps its default budget
@@ -143,13 +154,14 @@ class FeederModel:
             curves = curves.copy()
             curves[self.is_withheld.T.repeat(HALF_SIZE, axis=1)] = 0
         feeder_kernels.allocate_grants(
-            self.arrays, self.method, curves, rating_factor, feeders, grants
+            self.arrays, self.method, curves, self._apply_derates(rating_factor), feeders, grants
         )
 
     def compute_loading(
         self, grants: Int32Array, rating_factor: Float32Array, feeders: Int32Array
     ) -> FeederLoading:
         """Return arrays over all feeders and cells, of which the part of `feeders` is set."""
+        rating_factor = self._apply_derates(rating_factor)
         loading = FeederLoading(
             np.zeros(len(rating_factor), np.bool_),
             np.empty((2, grants.shape[1]), np.int32),
@@ -168,6 +180,19 @@ class FeederModel:
             fits &= ~np.logical_or.reduceat(is_over, self.arrays.network.connection_start[:-1])
         return fits[feeders]
 
+    def find_full_branches(
+        self, grants: Int32Array, rating_factor: Float32Array, tree: int, grid: Grid
+    ) -> list[tuple[str, str]]:
+        """Name, for each cell of `tree` and each direction, the rating that bounds its budget."""
+        self._apply_derates(rating_factor)
+        return describe_full_branches(self.arrays, grants, tree, grid)
+
+    def _apply_derates(self, rating_factor: Float32Array) -> Float32Array:
+        """Return the factor of each tree's first branch, after derating the `outlets`."""
+        if not self.outlets:
+            return rating_factor
+        return self.outlets.apply_derates(self.arrays.network, self.default_grants, rating_factor)
+
 
 def allocate_hierarchy(
     feeder_model: FeederModel, cell_model: CellModel, demand: Demand
@@ -179,6 +204,6 @@ def allocate_hierarchy(
     feeders = np.arange(len(feeder_model.arrays.root_rating_va), dtype=np.int32)
     curves = np.empty((len(cells), CURVE_SIZE), np.float32)
     cell_model.compute_curves(demand, cells, curves)
-    feeder_model.allocate(curves, np.ones(len(feeders), np.float32), feeders, grants)
+    feeder_model.allocate(curves, feeder_model.full_rating_factor, feeders, grants)
     cell_model.allocate(demand, grants, cells, limits_w)
     return limits_w, grants

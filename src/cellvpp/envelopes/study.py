@@ -165,13 +165,20 @@ def _list_envelopes(
     source: StoredGrid, is_too_large: list[bool], demand: Demand, allocation: StudyAllocation
 ) -> list[Envelope]:
     lv = source.grid.lv
-    cell_model, limits_w, grants = allocation
+    feeder_model, cell_model, limits_w, grants = allocation
+    full_branches = [
+        pair
+        for feeder in range(source.grid.feeder_count)
+        for pair in feeder_model.find_full_branches(
+            grants, feeder_model.full_rating_factor, feeder, source.grid
+        )
+    ]
     limits_kw = (np.vstack([limits_w, cell_model.default_limits_w]).T / 1000).tolist()
     is_balanced = lv.resistance_pu.shape[1] == 1
     envelopes = []
     for cell in range(source.grid.cell_count):
         constraints = cell_model.find_binding_constraints(
-            demand, limits_w, grants, cell, source.grid
+            demand, limits_w, grants, cell, source.grid, budget_causes=full_branches[cell]
         )
         for home, constraint in enumerate(constraints, start=lv.connection_start[cell]):
             phases = list_phases(ALL_PHASES if is_balanced else lv.connection_phases[home])

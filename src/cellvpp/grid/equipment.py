@@ -72,6 +72,8 @@ class Substations(NamedTuple):
 
     # The fraction of its branch's rating that is not available to power that flows to the source.
     reverse_derating: Float32Array = _EMPTY
+    busbar: Float32Array = _EMPTY  # a unique number, if a substation's transformer supplies the bus
+    supply_busbar: Float32Array = _EMPTY  # that number, at the first bus of each of its feeders
 
 
 # By field of `Grid`: the record's type, and the kind of element that it describes.

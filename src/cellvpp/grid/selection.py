@@ -52,11 +52,18 @@ def select_feeders(grid: Grid, feeders: ArrayLike) -> Grid:
     """Return a copy of the feeders at positions `feeders`, in that order."""
     feeders = np.asarray(feeders, np.int32)
     cells = expand_ranges(grid.mv.connection_start, feeders)
+    return select_elements(grid, feeders, expand_ranges(grid.mv.bus_start, feeders), cells)
+
+
+def select_elements(
+    grid: Grid, feeders: Int32Array, mv_buses: Int32Array, cells: Int32Array
+) -> Grid:
+    """Return a copy of the rows at these positions. Indices of MV buses are not adjusted."""
     positions = {
         "feeders": feeders,
         "cells": cells,
         "homes": expand_ranges(grid.lv.connection_start, cells),
-        "mv_buses": expand_ranges(grid.mv.bus_start, feeders),
+        "mv_buses": mv_buses,
         "lv_buses": expand_ranges(grid.lv.bus_start, cells),
     }
     ids = (ids.select_ids(positions[axis]) for axis, ids in grid.ids._asdict().items())

@@ -18,6 +18,7 @@ from cellvpp.grid.layout import draw_positions_km
 from cellvpp.grid.model import Contracts, Forest, Grid, Homes, Layout
 from cellvpp.grid.names import Names, encode_names
 from cellvpp.grid.selection import select_feeders
+from cellvpp.grid.substations import find_source_start
 
 FORMAT_VERSION: Final = 1
 ARCHIVE_SUFFIX: Final = ".npz"
@@ -126,4 +127,6 @@ def compute_layout(grid: Grid) -> Layout:
     device_counts = np.add.reduceat(has_device, home_start[:-1], dtype=np.int32)
     cell_feeder = np.repeat(np.arange(grid.feeder_count, dtype=np.int32), np.diff(cell_start))
     position_km = draw_positions_km(np.random.default_rng(0), cell_feeder)
-    return Layout(cell_start, home_start, device_counts, position_km)
+    layout = Layout(cell_start, home_start, device_counts, position_km)
+    has_substation = grid.substations.supply_busbar.any()
+    return layout._replace(source_start=find_source_start(grid)) if has_substation else layout

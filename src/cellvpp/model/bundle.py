@@ -6,6 +6,7 @@ from cellvpp.arrays import UInt8Array
 from cellvpp.envelopes.allocation.cells import CellArrays
 from cellvpp.envelopes.allocation.feeders import FeederArrays
 from cellvpp.envelopes.hierarchy import CellModel, FeederModel
+from cellvpp.envelopes.outlets import Outlets
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.withholding import Withholding
 from cellvpp.errors import InputError
@@ -37,7 +38,9 @@ class Bundle(NamedTuple):
     def create_models(self) -> tuple[FeederModel, CellModel]:
         cap_w = self.grid.get_contracts().cap_w
         return (
-            FeederModel(self.feeder_arrays, self.planning),
+            FeederModel(
+                self.feeder_arrays, self.planning, Outlets.from_grid(self.grid, self.planning)
+            ),
             CellModel(self.cell_arrays, self.planning, self.withholding, cap_w),
         )
 

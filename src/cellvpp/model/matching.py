@@ -6,6 +6,7 @@ from cellvpp.arrays import Int32Array
 from cellvpp.errors import InputError
 from cellvpp.grid.ids import ABSENT, AXES, Axis, GridIds, IdList
 from cellvpp.grid.model import Forest, Grid
+from cellvpp.grid.substations import find_suppliers
 from cellvpp.model.index import ModelIndex, NextIds
 
 
@@ -30,7 +31,10 @@ def match_ids(grid: Grid, previous: Grid, next_ids: NextIds) -> tuple[GridIds, N
 
 
 def assign_feeders(grid: Grid, previous: ModelIndex) -> list[Int32Array]:
-    """Return each shard's feeders as positions in `grid`. A new one joins the smallest shard."""
+    """Return each shard's feeders as positions in `grid`, each after its supplier.
+
+    A new feeder joins the shard of its source, or else the smallest one.
+    """
     shard_of = np.full(grid.feeder_count, ABSENT)
     for shard in previous.shards:
         positions = grid.ids.feeders.find_positions(shard.feeders)
@@ -38,8 +42,17 @@ def assign_feeders(grid: Grid, previous: ModelIndex) -> list[Int32Array]:
     home_counts = np.diff(grid.lv.connection_start[grid.mv.connection_start])
     is_new = shard_of == ABSENT
     totals = np.bincount(shard_of[~is_new], home_counts[~is_new], len(previous.shards))
+    suppliers, source_shards = find_suppliers(grid), np.full(grid.feeder_count, ABSENT)
+    source_shards[suppliers[~is_new]] = shard_of[~is_new]
+    for feeder in np.flatnonzero(~is_new & (shard_of != source_shards[suppliers]))[:1].tolist():
+        raise InputError(
+            f"feeder {grid.get_feeder_name(feeder)} is in shard {shard_of[feeder]}, but would "
+            f"share its source with a feeder in shard {source_shards[suppliers[feeder]]}"
+        )
     for feeder in np.flatnonzero(is_new):
-        shard_of[feeder] = totals.argmin()
+        if source_shards[suppliers[feeder]] == ABSENT:
+            source_shards[suppliers[feeder]] = totals.argmin()
+        shard_of[feeder] = source_shards[suppliers[feeder]]
         totals[shard_of[feeder]] += home_counts[feeder]
     if not totals.all():
         shard = previous.shards[totals.argmin()]
@@ -47,7 +60,8 @@ def assign_feeders(grid: Grid, previous: ModelIndex) -> list[Int32Array]:
         raise InputError(
             f"shard {shard.id} would have no feeder; keep one of its feeders, such as {names[0]}"
         )
-    by_id = np.argsort(grid.ids.feeders).astype(np.int32)
+    ids = np.asarray(grid.ids.feeders)
+    by_id = np.lexsort([ids, ids != ids[suppliers], ids[suppliers]]).astype(np.int32)
     return [by_id[shard_of[by_id] == shard.id] for shard in previous.shards]
 
 

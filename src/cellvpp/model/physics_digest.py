@@ -1,6 +1,7 @@
 """Digests that tell which feeders have the same physics in two model versions."""
 
 import hashlib
+from itertools import pairwise
 from typing import Final
 
 import msgspec
@@ -11,6 +12,7 @@ from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.equipment import EQUIPMENT_RECORDS
 from cellvpp.grid.model import Grid
 from cellvpp.grid.selection import select_feeders
+from cellvpp.grid.substations import find_source_start
 from cellvpp.model.index import Shard
 
 _DIGEST_LENGTH: Final = 32
@@ -20,15 +22,15 @@ def compute_physics_digests(grid: Grid, planning: Planning) -> tuple[str, ...]:
     """Hash all that decides whether limits are safe on each feeder: not its register or names."""
     settings = msgspec.json.encode(msgspec.structs.replace(planning, policy=Planning().policy))
     digests = []
-    for position in range(grid.feeder_count):
-        feeder, digest = select_feeders(grid, [position]), hashlib.sha256(settings)
+    for start, stop in pairwise(find_source_start(grid).tolist()):
+        feeder, digest = select_feeders(grid, range(start, stop)), hashlib.sha256(settings)
         arrays = [*map(np.asarray, feeder.ids), feeder.source_voltage_pu]
         for field in ("mv", "lv", *EQUIPMENT_RECORDS):
             arrays += getattr(feeder, field)
         for index, array in enumerate(arrays):
             if array.any():  # an empty array stands for zeros
                 digest.update(f"{index}{array.shape}".encode() + array.tobytes())
-        digests.append(digest.hexdigest()[:_DIGEST_LENGTH])
+        digests += [digest.hexdigest()[:_DIGEST_LENGTH]] * (stop - start)
     return tuple(digests)
 
 

@@ -11,6 +11,7 @@ from cellvpp.errors import InputError
 from cellvpp.grid.ids import AXES
 from cellvpp.grid.model import NO_GATEWAY, POLLED_CLASS, Grid
 from cellvpp.grid.names import Names, omit_default_names, trim_names
+from cellvpp.grid.substations import join_feeders
 from cellvpp.model.build.assembly import build_models
 from cellvpp.model.build.margin_cache import MarginCache
 from cellvpp.model.bundle import Bundle, BundleSource
@@ -76,7 +77,7 @@ def _build_bundle(grid: Grid, job: ShardJob) -> Bundle:
         previous = load_record(job.store, job.previous.bundle_digest, BundleSource)
         if previous.compiler_version == COMPILER_VERSION:
             margins = MarginCache(previous.calibrations)
-    feeders, cells = build_models(grid, job.planning, margins=margins)
+    feeders, cells = build_models(join_feeders(grid), job.planning, margins=margins)
     return Bundle(
         COMPILER_VERSION,
         grid,

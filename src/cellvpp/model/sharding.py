@@ -6,6 +6,7 @@ from typing import Final
 
 import numpy as np
 
+from cellvpp.arrays import Int32Array
 from cellvpp.grid.ids import IdList
 from cellvpp.grid.model import Layout
 from cellvpp.model.index import Shard
@@ -17,27 +18,29 @@ MAX_MEAN_SHARD_HOMES: Final = 500_000  # keeps a telemetry frame well below the 
 def choose_shard_count(
     layout: Layout, node_count: int, cells_per_group: int = DEFAULT_CELLS_PER_GROUP
 ) -> int:
-    """Return a multiple of `node_count`, so that heads balance, but at most one per feeder."""
+    """Return a multiple of `node_count`, so that heads balance, but at most one per source."""
     shards_per_node = max(
         round(len(layout.device_counts) / cells_per_group / node_count),
         math.ceil(layout.home_start[-1] / MAX_MEAN_SHARD_HOMES / node_count),
     )
-    return min(shards_per_node * node_count, len(layout.cell_start) - 1)
+    return min(shards_per_node * node_count, len(_get_source_start(layout)) - 1)
 
 
 def split_into_shards(layout: Layout, shard_count: int) -> list[Shard]:
-    """Return non-empty ranges of feeders with about equal home counts, and no bundles yet."""
-    first_homes = layout.home_start[layout.cell_start]
-    feeder_count = len(first_homes) - 1
+    """Return non-empty ranges of sources with about equal home counts, and no bundles yet."""
+    source_start = _get_source_start(layout)
+    first_homes = layout.home_start[layout.cell_start[source_start]]
+    source_count = len(first_homes) - 1
     bounds = [0]
     for remaining in range(shard_count, 1, -1):
         first_home = first_homes[bounds[-1]]
         ideal = first_home + (first_homes[-1] - first_home) / remaining
         nearest = int(np.abs(first_homes - ideal).argmin())
-        bounds.append(min(max(nearest, bounds[-1] + 1), feeder_count - remaining + 1))
+        bounds.append(min(max(nearest, bounds[-1] + 1), source_count - remaining + 1))
     shards = []
-    for shard_id, feeders in enumerate(pairwise([*bounds, feeder_count])):
-        cells, homes = layout.cell_start.take(feeders), first_homes.take(feeders)
+    for shard_id, sources in enumerate(pairwise([*bounds, source_count])):
+        feeders = source_start.take(sources).tolist()
+        cells, homes = layout.cell_start.take(feeders), first_homes.take(sources)
         shard = Shard(
             shard_id,
             IdList.from_range(*feeders),
@@ -47,3 +50,9 @@ def split_into_shards(layout: Layout, shard_count: int) -> list[Shard]:
         )
         shards.append(shard)
     return shards
+
+
+def _get_source_start(layout: Layout) -> Int32Array:
+    if not len(layout.source_start):
+        return np.arange(len(layout.cell_start), dtype=np.int32)
+    return layout.source_start

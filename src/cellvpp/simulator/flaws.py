@@ -132,7 +132,9 @@ class NominalNeighbourFeederHead(FeederHead):
     """Lets each cell assume that its neighbours stay at their nominal output."""
 
     def __init__(self, context: HeadContext, state: FeederState, model: ShardModel) -> None:
-        feeders = _NominalNeighbourModel(model.feeders.arrays, context.settings.planning)
+        feeders = _NominalNeighbourModel(
+            model.feeders.arrays, context.settings.planning, model.feeders.outlets
+        )
         super().__init__(context, state, model._replace(feeders=feeders))
 
 

@@ -57,4 +57,7 @@ class LoadForecast:
             load_w[self._columns < 0] = UNKNOWN
             hierarchy = MeasuredHierarchy(models, planning)
             limits_w, grants = hierarchy.allocate_limits(Readings(load_w), demand)
-            yield time_s, StudyAllocation(hierarchy.cells.model, limits_w, grants)
+            yield (
+                time_s,
+                StudyAllocation(hierarchy.feeders.model, hierarchy.cells.model, limits_w, grants),
+            )

@@ -36,6 +36,7 @@ _SHRINK_GROWTH: Final = 1.5
 
 
 class StudyAllocation(NamedTuple):
+    feeder_model: FeederModel
     cell_model: CellModel  # not safe for any other limits
     limits_w: Int32Array
     grants: Int32Array
@@ -54,7 +55,7 @@ def allocate_study(grid: Grid, planning: Planning, demand: Demand) -> StudyAlloc
     else:
         is_balanced = grid.mv.unbalanced_power.max(initial=0) < 1
         is_refined = grid.cell_count == grid.feeder_count and is_balanced
-    equipment = *grid.supplies.get_shifts_deg(), *grid.regulators, *grid.substations
+    equipment = *grid.supplies.get_shifts_deg(), *grid.regulators, grid.substations.reverse_derating
     if is_refined and not any(array.size for array in equipment):
         models = build_models(grid, planning, climb_count=0)
         if not models[1].withholding.violations:
@@ -65,7 +66,7 @@ def allocate_study(grid: Grid, planning: Planning, demand: Demand) -> StudyAlloc
             if np.maximum.reduceat(allocation.limits_w.max(axis=0), first_homes).all():
                 return allocation
     models = build_models(grid, planning)
-    return StudyAllocation(models[1], *allocate_hierarchy(*models, demand))
+    return StudyAllocation(*models, *allocate_hierarchy(*models, demand))
 
 
 def _refine_allocation(
@@ -96,7 +97,7 @@ def _refine_allocation(
     for feeder in unsafe:
         feeder.shrink_box(limits_w, grants)
     np.minimum(defaults_w, limits_w, out=defaults_w)
-    return StudyAllocation(cell_model, limits_w, grants)
+    return StudyAllocation(*models, limits_w, grants)
 
 
 def _reduce_margins(mv: Network, lv: Network, planning: Planning) -> tuple[Network, Network]:

@@ -191,6 +191,7 @@ def test_feeders_share_the_reverse_rating_of_their_substation(tmp_path):
 
     assert 19_000 < limits_w[EXPORT] <= 20_000
     assert limits_w[IMPORT] > 50_000
+    assert "export: rating of the branch to bar (zone)" in study.envelopes[0].binding_constraint
     for export_w, expected_loading in ((15_000, 1.45), (-15_000, 0.06)):
         flow = PowerFlow(grid).solve_feeders(create_injections(grid, 1, export_w), range(1)).mv
         current_pu = scale_reverse_currents(flow, grid.substations.reverse_derating)

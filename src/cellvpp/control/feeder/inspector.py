@@ -8,6 +8,7 @@ from cellvpp.control.feeder.state import FeederState
 from cellvpp.control.formatting import convert_to_mega, describe_grant, round_voltage
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
+from cellvpp.grid.substations import find_source_start
 from cellvpp.leases.horizons import Horizon
 from cellvpp.protocol.grid_health import GridHealth
 from cellvpp.protocol.views import FeederCellView, FeederView
@@ -39,7 +40,8 @@ class FeederInspector:
                 grants.ledger.default_charges,
             )
         )
-        is_pending = not grants.evaluate_fit(Horizon.FAST, charges, np.array([feeder], np.int32))[0]
+        tree = find_source_start(model.grid).searchsorted(feeder, side="right") - 1
+        is_pending = not grants.evaluate_fit(Horizon.FAST, charges, np.array([tree], np.int32))[0]
         is_reachable = self._offers.find_available(context.now_s)
         home_counts = np.diff(model.grid.lv.connection_start)
         return FeederView(

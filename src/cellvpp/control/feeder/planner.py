@@ -36,7 +36,7 @@ class GrantPlanner:
         self._planned_curves: Float32Array = np.full(
             (cell_start[-1], CURVE_SIZE), np.nan, np.float32
         )
-        self._planned_factor: Float32Array = np.full(len(cell_start) - 1, np.nan, np.float32)
+        self._planned_factor: Float32Array = np.full_like(model.full_rating_factor, np.nan)
         self._max_deferral_s = MAX_DEFERRAL_PERIODS * renewal_s
         self._import_adopted_s = np.full(len(cell_start) - 1, -np.inf)
         self._is_deferred: BoolArray = np.zeros(len(cell_start) - 1, np.bool_)
@@ -54,6 +54,8 @@ class GrantPlanner:
             self._widen_bands(rating_factor)
             return
         is_rerated = rating_factor != self._planned_factor
+        if outlets := self._model.outlets:
+            is_rerated = np.logical_or.reduceat(is_rerated, outlets.source_start[:-1])
         has_new_curve = (curves != self._planned_curves).any(axis=1)
         is_outdated = self._is_deferred | np.logical_or.reduceat(has_new_curve, first_cells)
         is_outdated |= self.has_new_conditions
@@ -79,7 +81,7 @@ class GrantPlanner:
 
     def _widen_bands(self, rating_factor: Float32Array) -> None:
         """Fit inherited bands to new conditions. The ledger would widen them far more."""
-        feeders = np.arange(len(rating_factor), dtype=np.int32)
+        feeders = np.arange(len(self._cell_counts), dtype=np.int32)
         bands = self._model.compute_loading(self.desired, rating_factor, feeders).narrowest_bands
         self.desired = np.vstack([self.desired[:BAND], np.minimum(self.desired[BAND:], bands)])
 

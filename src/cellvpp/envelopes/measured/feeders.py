@@ -44,7 +44,7 @@ class MeasuredFeeders:
         roots = arrays.network.bus_start[:-1].repeat(np.diff(arrays.network.connection_start))
         self._cell_buses = roots + arrays.network.connection_bus
         self._imbalance = np.zeros((2, 1), np.int32) - 1
-        self._full_ratings = np.ones(len(self._feeders), np.float32)
+        self._full_ratings = planned.full_rating_factor
         self.model = planned.replace_arrays(
             arrays._replace(
                 network=self._bounds.network,

@@ -7,11 +7,13 @@ import numpy as np
 
 from cellvpp.arrays import PHASORS, Float64Array
 from cellvpp.grid.equipment import Charging, Regulators, Substations, Supplies
+from cellvpp.grid.importers.network import ALL_PHASES
 from cellvpp.grid.importers.radial import TracedBus
 
 # A cell whose no-load voltage is further than this from nominal has another nominal voltage.
 MAX_NOMINAL_DEVIATION_PU: Final = 0.15
 _MAX_STANDARD_DEVIATION_PU: Final = 0.06
+_MAX_SUBSTATION_RATIO: Final = 0.75  # a transformer with a ratio nearer to 1 is a line regulator
 _SPLIT_PHASE_V: Final = 120.0
 _COMMERCIAL_V: Final = 277.0  # only beside 120 V; elsewhere it is more likely a wrong tap
 
@@ -85,4 +87,11 @@ def tabulate_charging(buses: Sequence[TracedBus], charging_var: Float64Array) ->
 
 def tabulate_substations(buses: Sequence[TracedBus]) -> Substations:
     derating = np.array([bus.branch.reverse_derating for bus in buses], np.float32)
-    return Substations(derating) if derating.any() else Substations()
+    is_busbar = np.array([_is_busbar(bus) for bus in buses])
+    busbar = (is_busbar.cumsum() * is_busbar).astype(np.float32)
+    arrays = {"reverse_derating": derating, "busbar": busbar}
+    return Substations(**{name: array for name, array in arrays.items() if array.any()})
+
+
+def _is_busbar(bus: TracedBus) -> bool:
+    return bus.phases == ALL_PHASES and (bus.branch.turns_ratio or 1) < _MAX_SUBSTATION_RATIO

@@ -120,9 +120,10 @@ def _read_regulators(buses: _Table) -> Regulators:
     blanks = np.zeros(len(buses.rows), np.float32)
     regulators = Regulators(*(arrays.get(name, blanks) for name in Regulators._fields))
     taps = np.array([regulators.min_tap, regulators.max_tap, regulators.initial_tap])
+    has_parent = buses.rows["parent"].is_not_null().to_numpy()
     for is_valid, requirement in (
         (regulators.tap_step * regulators.neutral_ratio != 0, "tap_step and neutral_ratio"),
-        (buses.rows["parent"].is_not_null().to_numpy(), "a parent"),
+        (has_parent | (buses.read_numbers("supply_busbar") > 0), "a parent"),
         (regulators.min_voltage_pu > 0, "min_voltage_pu"),
         (regulators.min_voltage_pu < regulators.max_voltage_pu, "min_voltage_pu < max_voltage_pu"),
         (regulators.min_tap < regulators.max_tap, "min_tap < max_tap"),

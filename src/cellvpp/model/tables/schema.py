@@ -70,7 +70,10 @@ EQUIPMENT_COLUMNS: Final[dict[str, tuple[str, dict[str, tuple[float, float]]]]] 
         },
     ),
     "charging": ("feeder_buses", dict.fromkeys(Charging._fields, (-1e12, 1e12))),
-    "substations": ("feeder_buses", {"reverse_derating": (0, 1)}),
+    "substations": (
+        "feeder_buses",
+        {"reverse_derating": (0, 1), **dict.fromkeys(("busbar", "supply_busbar"), (1, 1e6))},
+    ),
 }
 
 

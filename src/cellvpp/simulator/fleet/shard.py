@@ -18,6 +18,7 @@ from cellvpp.audit.steps import TrueWorld
 from cellvpp.audit.voltage import LoadChange, NetworkLimits
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.model import Grid
+from cellvpp.grid.substations import find_source_start, join_feeders
 from cellvpp.model.bundle import Bundle, load_bundle
 from cellvpp.model.register import get_register
 from cellvpp.model.topology import Shard
@@ -60,7 +61,11 @@ class ShardSimulation:
         self._recorder = recorder
         bundle = load_bundle(settings.store, shard.bundle_digest)
         self.grid = bundle.grid
-        limits = derive_network_limits(self.grid, settings.planning, settings.timing)
+        self._joined_grid, self._source_start = (
+            join_feeders(self.grid),
+            find_source_start(self.grid),
+        )
+        limits = derive_network_limits(self._joined_grid, settings.planning, settings.timing)
         self.homes = _create_homes(settings, shard, bundle, profiles, limits, scheduler, recorder)
         self.gateways = GatewayGroup(
             settings, shard, get_register(self.grid), self.homes, scheduler, send
@@ -73,8 +78,8 @@ class ShardSimulation:
             if len(homes := event.select_homes(self.grid))
         }
         self._tap_changers = TapChangers(self.homes.equipment.network)
-        self._slices = split_into_slices(self.grid)
-        self._source_pu = self._setpoint_pu = derive_source_setpoint_pu(self.grid, limits)
+        self._slices = split_into_slices(self._joined_grid)
+        self._source_pu = self._setpoint_pu = derive_source_setpoint_pu(self._joined_grid, limits)
         self._apply_transition(-math.inf)
         self._step_due_s = scheduler.now_s - shard.stagger * settings.physics_step_s
         self._skipped_step_count = 0  # since the first dispatch
@@ -142,7 +147,10 @@ class ShardSimulation:
             *conditions.compute_meter_faults(time_s), self._scheduler.now_s
         )
         homes.sensors.set_voltage_faults(conditions.find_voltage_faults(time_s))
-        self._source_pu = self._setpoint_pu + conditions.compute_source_step_pu(time_s)
+        # A source follows the largest step, in each direction, of any of its feeders.
+        step_pu, suppliers = conditions.compute_source_step_pu(time_s), self._source_start[:-1]
+        self._source_pu = self._setpoint_pu + np.maximum.reduceat(step_pu.clip(min=0), suppliers)
+        self._source_pu += np.minimum.reduceat(step_pu.clip(max=0), suppliers)
 
     def _update_links(self) -> None:
         impairments, churn = self._impairments, self.homes.churn
@@ -239,7 +247,7 @@ class ShardSimulation:
         if homes.leases.response and self._injections:
             homes.leases.response.follow_voltages(
                 equipment.network,
-                self.grid.lv.connection_start[self.grid.mv.connection_start],
+                self.grid.lv.connection_start[self._joined_grid.mv.connection_start],
                 self._injections,
                 homes.sensors.measure_voltages_mpu,
                 self._settings.physics_step_s,
@@ -295,7 +303,7 @@ def _create_homes(
     generator = np.random.default_rng([settings.seed, grid.first_cell])
     position_km = settings.index.layout.position_km[settings.index.get_positions(shard, "cells")]
     world_generator = np.random.default_rng([settings.seed, grid.first_cell, 7])
-    true_grid = build_true_grid(grid, settings.field, world_generator)
+    true_grid = build_true_grid(join_feeders(grid), settings.field, world_generator)
     equipment = Equipment(
         true_grid, position_km, settings.start_time_s, settings.field, profiles, generator
     )

@@ -1,0 +1,141 @@
+"""Feeders that share a source, and so the branches of a substation.
+
+Such a grid has two forms, with the same positions of MV buses, cells and homes:
+
+- In the stored form each feeder is a tree. The first feeder of a source, its *supplier*, also has
+  the shared buses, and each of the others names the busbar that supplies it.
+- In the joined form, which all physics uses, each source is one tree with its supplier's id.
+"""
+
+import numpy as np
+
+from cellvpp.arrays import BoolArray, Int32Array, Int64Array
+from cellvpp.errors import InputError
+from cellvpp.grid.equipment import Substations
+from cellvpp.grid.ids import IdList, create_ids
+from cellvpp.grid.model import Forest, Grid, accumulate_starts
+from cellvpp.grid.selection import select_elements
+
+
+def find_suppliers(grid: Grid) -> Int64Array:
+    """Return the position of each feeder's supplier, which is its own if it shares no source."""
+    feeders, (_, busbars, supplies) = np.arange(grid.feeder_count), grid.substations
+    if not supplies.any():
+        return feeders
+    bus_feeders = feeders.repeat(np.diff(grid.mv.bus_start))
+    suppliers = feeders.copy()
+    for bus in np.flatnonzero(supplies):
+        feeder, matches = bus_feeders[bus], bus_feeders[np.flatnonzero(busbars == supplies[bus])]
+        is_root = bus == grid.mv.bus_start[feeder]
+        if (
+            len(matches) != 1
+            or supplies[grid.mv.bus_start[matches[0]]]
+            or is_root == (matches[0] == feeder)
+        ):
+            raise InputError(
+                f"feeder {grid.get_feeder_name(feeder)} has supply_busbar = {supplies[bus]:g}, "
+                "which must be the busbar of one upstream bus, in a feeder that has its own source"
+            )
+        suppliers[feeder] = matches[0]
+    return suppliers
+
+
+def find_source_start(grid: Grid) -> Int32Array:
+    """Return each source's first feeder, then the count. Feeders must follow their supplier."""
+    return np.append(np.unique(find_suppliers(grid)), grid.feeder_count).astype(np.int32)
+
+
+def find_outlets(grid: Grid) -> tuple[Int64Array, Int64Array]:
+    """Return the feeders that start at a busbar, and the MV bus of each one's first branch."""
+    buses = np.flatnonzero(grid.substations.supply_busbar)
+    return grid.mv.bus_start.searchsorted(buses, side="right") - 1, buses
+
+
+def join_feeders(grid: Grid) -> Grid:
+    """Return the joined form of `grid`."""
+    if not grid.substations.supply_busbar.any():
+        return grid
+    mv, (derating, busbars, supplies) = grid.mv, grid.substations
+    parents, cell_buses = _list_global_buses(mv)
+    for bus in np.flatnonzero(supplies * (parents < 0)):
+        parents[bus] = np.argmax(busbars == supplies[bus])
+    start = find_source_start(grid)
+    suppliers, names = start[:-1], grid.names.feeders
+    mv = mv._replace(
+        bus_start=mv.bus_start[start],
+        connection_start=mv.connection_start[start],
+        voltage_ratio=mv.voltage_ratio[suppliers],
+    )
+    return grid._replace(
+        ids=grid.ids._replace(feeders=IdList.from_array(grid.ids.feeders.select_ids(suppliers))),
+        mv=_set_global_buses(mv, parents, cell_buses),
+        source_voltage_pu=grid.source_voltage_pu[suppliers],
+        names=grid.names._replace(feeders=names[suppliers] if len(names) else names),
+        substations=Substations(derating, busbars),
+    )
+
+
+def split_feeders(grid: Grid) -> Grid:
+    """Return the stored form of an imported `grid`, with a feeder for each line from a busbar.
+
+    A feeder has the name of that line. The cells of no such line form a feeder with the source's
+    name. Positions change, and ids follow them.
+    """
+    parents, cell_buses = _list_global_buses(grid.mv)
+    sources = np.arange(grid.feeder_count).repeat(np.diff(grid.mv.bus_start))
+    is_outlet = _mark_outlets(grid, parents, cell_buses)
+    is_outlet &= np.bincount(sources, is_outlet)[sources] > 1
+    if not is_outlet.any():
+        return grid
+
+    # A feeder is identified by its outlet, or else by its source's bus.
+    keys = np.where(is_outlet, np.arange(len(parents)), grid.mv.bus_start[sources])
+    for bus in np.flatnonzero(~is_outlet & (parents >= 0)):
+        keys[bus] = keys[parents[bus]]
+    feeder_keys = np.unique(keys[cell_buses])
+    feeders = feeder_keys.searchsorted(keys)  # shared buses with no cell join the first outlet
+    buses = feeders.argsort(kind="stable").astype(np.int32)
+    cells = feeders[cell_buses].argsort(kind="stable").astype(np.int32)
+
+    busbars = grid.substations.busbar
+    substations = grid.substations._replace(supply_busbar=busbars[parents] * is_outlet)
+    names = np.where(is_outlet, grid.names.mv_branches, grid.list_names("feeders")[sources])
+    split = select_elements(
+        grid._replace(substations=substations), sources[feeder_keys].astype(np.int32), buses, cells
+    )
+    mv = split.mv._replace(
+        bus_start=accumulate_starts(np.bincount(feeders)),
+        connection_start=accumulate_starts(np.bincount(feeders[cell_buses])),
+    )
+    positions = np.append(buses.argsort(), -1)
+    return split._replace(
+        ids=create_ids((len(feeder_keys), grid.cell_count, grid.home_count)),
+        mv=_set_global_buses(mv, positions[parents[buses]], positions[cell_buses[cells]]),
+        names=split.names._replace(feeders=names[feeder_keys]),
+    )
+
+
+def _mark_outlets(grid: Grid, parents: Int64Array, cell_buses: Int64Array) -> BoolArray:
+    """Mark the children of a busbar that have a cell, and no other busbar with one, below them."""
+    is_busbar = np.append(np.resize(grid.substations.busbar, len(parents)) > 0, False)
+    has_cell, has_busbar = np.zeros((2, len(parents) + 1), np.bool_)
+    has_cell[cell_buses] = True
+    for bus in reversed(range(len(parents))):
+        has_busbar[bus] |= is_busbar[bus] & has_cell[bus]
+        has_busbar[parents[bus]] |= has_busbar[bus]
+        has_cell[parents[bus]] |= has_cell[bus]
+    return np.asarray(is_busbar[parents] & (has_cell & ~has_busbar)[:-1])
+
+
+def _list_global_buses(mv: Forest) -> tuple[Int64Array, Int64Array]:
+    """Return `parent` and `connection_bus`, counted from the first bus of the forest."""
+    roots = mv.bus_start[:-1].astype(np.int64)
+    parents = np.where(mv.parent < 0, -1, mv.parent + roots.repeat(np.diff(mv.bus_start)))
+    return parents, mv.connection_bus + roots.repeat(np.diff(mv.connection_start))
+
+
+def _set_global_buses(mv: Forest, parents: Int64Array, cell_buses: Int64Array) -> Forest:
+    roots = mv.bus_start[:-1]
+    parents = (parents - roots.repeat(np.diff(mv.bus_start))).clip(min=-1)
+    cell_buses = cell_buses - roots.repeat(np.diff(mv.connection_start))
+    return mv._replace(parent=parents.astype(np.int32), connection_bus=cell_buses.astype(np.int32))
