@@ -7,6 +7,7 @@ after the fsync. Messages that depend on a write are held back here until then.
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from random import Random
+from typing import Final
 
 import msgspec
 
@@ -33,6 +34,8 @@ from cellvpp.consensus.storage import HighWaterMarks, RecoveredState, WriteBatch
 from cellvpp.consensus.timing import ConsensusTiming
 from cellvpp.errors import SafetyError
 
+MAX_TAKEOVER_S: Final = 1.5  # for all of a node's new heads together
+
 
 class Ready(msgspec.Struct, frozen=True, gc=False):
     """What the driver must do next."""
@@ -48,6 +51,7 @@ class ReplicaHost:
     """`placement` is the same on every node and at every start. `incarnation` never repeats.
 
     `lease_expiry_s` is how long the effects of an entry can last if the entry is lost.
+    `estimate_takeover_s(group)` bounds how long the start of its head can stall the process.
     """
 
     def __init__(
@@ -61,7 +65,9 @@ class ReplicaHost:
         timing: ConsensusTiming,
         now_s: float,
         lease_expiry_s: float = 0.0,
+        estimate_takeover_s: Callable[[int], float] = lambda _: 0.0,
     ) -> None:
+        self._estimate_takeover_s = estimate_takeover_s
         self._node_id = node_id
         self._timing = timing
         self._next_tick_s = now_s
@@ -286,9 +292,19 @@ class ReplicaHost:
         for message in self._outbox.messages.pop(self._node_id, ()):
             self.receive(self._node_id, message, now_s)
 
+    def _extend_takeover(self, new_groups: Iterable[int]) -> None:
+        """Raise this node's failure timeout at its peers, one commit before the heads start.
+
+        Otherwise the stall would depose this node, and then each of its successors.
+        """
+        timing, peers = self._timing, self.peers
+        peers.takeover_ticks += timing.count_ticks(sum(map(self._estimate_takeover_s, new_groups)))
+        peers.takeover_ticks = min(peers.takeover_ticks, timing.count_ticks(MAX_TAKEOVER_S))
+
     def _publish_changes(self) -> None:
-        outbox = self._outbox
+        outbox, led_groups = self._outbox, set(self._table.claims)
         if self._table.update_claims(outbox.changed_groups) or self.peers.is_announcement_stale:
+            self._extend_takeover(self._table.claims.keys() - led_groups)
             claims = list(self._table.claims.values())
             self._directory.replace_claims(outbox.identity, claims)
             self.high_water.merge_terms(

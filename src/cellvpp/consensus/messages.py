@@ -126,6 +126,7 @@ class Heartbeat(msgspec.Struct, frozen=True, tag=True, array_like=True):
     heard_version: int  # of the receiver's announcement
     announcement: Announcement | None  # repeated until the receiver confirms its version
     high_water_marks: HighWaterMarks | None = None  # with each announcement
+    takeover_ticks: int = 0  # the sender is starting heads, and may be silent for this long
 
 
 class ForceRecovery(msgspec.Struct, frozen=True, tag=True, array_like=True):

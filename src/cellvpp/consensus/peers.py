@@ -47,6 +47,7 @@ class Peers:
         self.hub_node: int | None = None  # every node depends on it, so its links are never idle
         self.changed_nodes: set[int] = set()  # whose reachability or incarnation has changed
         self.tick_count = 0
+        self.takeover_ticks = 0  # what remains of this node's time to start its new heads
         self.drain_counts = self._stored_drain_counts = recovered.drain_counts
         self.high_water = HighWaterTracker(outbox, recovered.high_water_marks)
         self.is_stopping = False
@@ -146,6 +147,7 @@ class Peers:
             ):
                 self._send_heartbeat(node, peer)
         self.tick_count += 1
+        self.takeover_ticks = max(self.takeover_ticks - 1, 0)
 
     def suspect_node(self, node: int) -> None:
         """Count `node` as unreachable until its next heartbeat."""
@@ -158,6 +160,7 @@ class Peers:
         self.add_node(node)
         peer = self.by_node[node]
         timeout_ticks = self._get_timeout_ticks(heartbeat.period_ticks)
+        timeout_ticks = max(timeout_ticks, heartbeat.takeover_ticks)
         if heartbeat.incarnation != peer.incarnation:
             peer = self.by_node[node] = Peer(self.tick_count, timeout_ticks, heartbeat.incarnation)
             self.changed_nodes.add(node)
@@ -218,5 +221,6 @@ class Peers:
             peer.received_version,
             self._announcement if needs_announcement else None,
             self.high_water.marks if needs_announcement else None,
+            self.takeover_ticks,
         )
         self._outbox.send_message(node, heartbeat)

@@ -8,7 +8,7 @@ import dataclasses
 import random
 from collections.abc import Callable
 from functools import partial
-from typing import NamedTuple
+from typing import Final, NamedTuple
 
 import msgspec
 
@@ -70,6 +70,9 @@ from cellvpp.protocol.views import Status, View
 
 RoleState = DispatcherState | FeederState | CellState
 
+# Per home and phase: 4 times the CPU time from a cell head's start to its first offers.
+_TAKEOVER_S_PER_HOME: Final = 4e-6
+
 
 class Roles(NamedTuple):
     """Builds the head of each role."""
@@ -121,6 +124,7 @@ class ControlNode:
             settings.consensus_timing,
             now_s,
             settings.timing.lease_expiry_s,
+            self._estimate_takeover_s,
         )
         self.cluster = Cluster(settings, self.replicas, self._scheduler)
         self._recovery = RecoveryGuard(self.replicas, self.role_replicas.values())
@@ -333,13 +337,17 @@ class ControlNode:
         self.role_replicas[group] = RoleReplica(state, partial(self._create_head, group, state))
         return self.role_replicas[group]
 
+    def _estimate_takeover_s(self, group: int) -> float:
+        topology = self.settings.topology
+        home_count = len(topology.get_shard(group).homes) if get_role(group) == "cell" else 0
+        return _TAKEOVER_S_PER_HOME * home_count * topology.index.phase_count
+
     def _create_head(self, group: int, state: RoleState, epoch: int) -> Head | None:
         """Return None if the group's model is not the newest, or has yet to be loaded."""
         active = state.model.active
         index = self.catalog.poll_index(active)
         if index is None or not self.activator.may_start_head(group, active):
             return None
-        self._scheduler.resume_tasks()  # a dispatch may be waiting for the new head's offers
         settings = _select_model(self.settings, index)
         context = HeadContext(
             settings, self._scheduler, self._outbox, self.replicas, self.catalog, group, epoch
@@ -354,6 +362,7 @@ class ControlNode:
         model = self.catalog.get_shard(active, get_shard_id(group))
         if isinstance(state, FeederState):
             return self._roles.feeder(context, state, model)
+        self._scheduler.urgent_groups.add(group)  # a dispatch may be waiting for its first offers
         return self._roles.cell(context, state, model)
 
     def _start_dispatcher(self, context: HeadContext, state: DispatcherState) -> DispatcherHead:

@@ -9,16 +9,16 @@ from numpy.typing import ArrayLike, NDArray
 from cellvpp.arrays import (
     BATTERY,
     EV_CHARGER,
-    EXPORT,
-    IMPORT,
     KIND_COUNT,
     MAX_HOME_POWER_W,
     SOLAR,
     Int32Array,
     Selection,
+    UInt8Array,
 )
 from cellvpp.grid.model import Homes
 from cellvpp.market.devices import DeviceTable
+from cellvpp.market.offers import sum_spans
 
 # Measurement error explains this much beyond a rating: a fraction, plus watts or watt-hours a home.
 RELATIVE_TOLERANCE: Final = 0.1
@@ -58,8 +58,9 @@ class ValidRanges:
 
     @cached_property
     def device_w(self) -> ValidRange:
-        export_w, import_w = map(self._select_devices, self._compute_ratings_w())
-        return _create_range(-import_w, export_w)
+        kinds = self._list_device_kinds()
+        rating_w = self._compute_ratings_w()[kinds, self._table.home]
+        return _create_range(-rating_w * (kinds != SOLAR), rating_w * (kinds != EV_CHARGER))
 
     @cached_property
     def device_energy_wh(self) -> ValidRange:
@@ -68,7 +69,8 @@ class ValidRanges:
 
     @cached_property
     def home_net_export_w(self) -> ValidRange:
-        export_w, import_w = self._compute_ratings_w().sum(axis=1)
+        ratings_w = self._compute_ratings_w()
+        export_w, import_w = (ratings_w[BATTERY] + ratings_w[kind] for kind in (SOLAR, EV_CHARGER))
         return _create_range(-import_w - MAX_LOAD_W, export_w, scale=export_w + import_w)
 
     @cached_property
@@ -78,9 +80,9 @@ class ValidRanges:
     @cached_property
     def sums(self) -> SumRanges:
         table, device_w = self._table, self.device_w
-        totals = np.array([device_w.maximum, -device_w.minimum, self._compute_capacities_wh()])
-        totals = np.cumulative_sum(totals, axis=1, dtype=np.int64, include_initial=True)
-        band_export_w, band_import_w, _ = totals = np.diff(totals[:, table.band_start])
+        ratings = device_w.maximum, -device_w.minimum, self.device_energy_wh.maximum
+        totals = np.array([sum_spans(values, table.band_start) for values in ratings])
+        band_export_w, band_import_w, _ = totals
         cell_export_w, cell_import_w, capacity_wh = totals.reshape(3, -1, KIND_COUNT).sum(axis=2)
         band_span_w, cell_span_w = band_export_w + band_import_w, cell_export_w + cell_import_w
         counts = np.diff(table.home_start).astype(np.int64)
@@ -95,25 +97,24 @@ class ValidRanges:
         )
 
     def build_home_change_range(self) -> ValidRange:
-        span_w = self._compute_ratings_w().sum(axis=(0, 1))
+        ratings_w = self._compute_ratings_w()
+        span_w = 2 * ratings_w[BATTERY] + ratings_w[EV_CHARGER] + ratings_w[SOLAR]
         return _create_range(-span_w, span_w)
 
     def _compute_ratings_w(self) -> Int32Array:
-        """Return the rated export and import, of shape (2, KIND_COUNT, homes)."""
+        """Return the rated powers, of shape (KIND_COUNT, homes)."""
         homes = self._homes
-        ratings_w = np.array([[homes.battery_w, homes.ev_charger_w, homes.solar_w]] * 2, np.int32)
-        ratings_w[EXPORT, EV_CHARGER] = ratings_w[IMPORT, SOLAR] = 0
+        ratings_w = np.array([homes.battery_w, homes.ev_charger_w, homes.solar_w], np.int32)
         return ratings_w.clip(max=MAX_HOME_POWER_W, out=ratings_w)
 
     def _compute_capacities_wh(self) -> Int32Array:
-        capacity_wh = np.zeros((KIND_COUNT, len(self._homes.battery_wh)), np.int32)
-        capacity_wh[BATTERY] = self._homes.battery_wh
-        return self._select_devices(capacity_wh)
+        capacity_wh: Int32Array = self._homes.battery_wh.astype(np.int32).take(self._table.home)
+        capacity_wh *= self._list_device_kinds() == BATTERY
+        return capacity_wh
 
-    def _select_devices(self, by_kind: Int32Array) -> Int32Array:
-        table = self._table
-        kinds = np.arange(len(table.band_start) - 1) % KIND_COUNT
-        return by_kind[kinds.repeat(np.diff(table.band_start)), table.home]
+    def _list_device_kinds(self) -> UInt8Array:
+        band_sizes = np.diff(self._table.band_start)
+        return (np.arange(len(band_sizes)) % KIND_COUNT).astype(np.uint8).repeat(band_sizes)
 
 
 def _create_range(
@@ -125,6 +126,7 @@ def _create_range(
     """The relative tolerance applies to `scale`, by default the larger magnitude of the ends."""
     tolerance = RELATIVE_TOLERANCE * (np.maximum(-minimum, maximum) if scale is None else scale)
     tolerance += np.multiply(ABSOLUTE_TOLERANCE, home_count)
-    bounds = np.array([minimum, maximum, minimum - tolerance, maximum + tolerance])
-    largest = np.iinfo(np.int32).max
-    return ValidRange(*bounds.clip(-largest, largest).astype(np.int32))
+    bounds, largest = np.empty((4, len(minimum)), np.int32), np.iinfo(np.int32).max
+    for row, values in enumerate((minimum, maximum, minimum - tolerance, maximum + tolerance)):
+        values.clip(-largest, largest, out=bounds[row], casting="unsafe")
+    return ValidRange(*bounds)

@@ -22,10 +22,21 @@ def test_tasks_pause_after_a_dispatch_and_around_the_next_expected_one(now_s, is
     assert is_ready or now_s < scheduler.wake_at_s < now_s + 0.1
 
 
-def test_takeover_ends_the_pause():
+def test_urgent_task_runs_during_a_pause():
     scheduler = create_scheduler()
-    scheduler.resume_tasks()
+    scheduler.urgent_groups.add(2)
+    scheduler.start_task(2, iter([None]))
     assert scheduler.has_ready_task
+
+
+def test_urgent_task_runs_first_for_half_a_second():
+    scheduler, groups = Scheduler(0.0), []
+    for group in (1, 2):
+        scheduler.start_task(group, map(groups.append, [group] * 4))
+    scheduler.urgent_groups.add(2)
+    for scheduler.now_s in (0.0, 0.4, 0.6, 0.7):
+        scheduler.run_slice()
+    assert groups == [2, 2, 1, 2]
 
 
 def test_cancelled_group_loses_only_its_own_timers_and_tasks():

@@ -12,7 +12,7 @@ from cellvpp.control.host.settings import NodeSettings
 from cellvpp.control.model_change.catalog import ModelCatalog
 from cellvpp.leases.terms import LeaseRequest, Token
 from cellvpp.protocol.entries import Entry
-from cellvpp.protocol.messages import HeadToken, RoleMessage
+from cellvpp.protocol.messages import HeadToken, RoleMessage, Summary
 from cellvpp.protocol.requests import Refusal
 from cellvpp.protocol.views import View
 
@@ -90,4 +90,6 @@ class HeadContext:
         self._scheduler.cancel_group(self.group)
 
     def _send_versioned(self, message: RoleMessage | HeadToken) -> None:
+        if isinstance(message, Summary):
+            self._scheduler.urgent_groups.discard(self.group)
         self._outbox.send_to_head(replace(message, model_version=self.topology.index.version))

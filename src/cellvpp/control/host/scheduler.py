@@ -22,6 +22,7 @@ _PAUSE_LEAD_S: Final = 0.03
 # A process that runs only in short bursts can find a dispatch in each. It then stops pausing.
 _STARVATION_TIMEOUT_S: Final = 0.5
 _PAUSE_SUSPENSION_S: Final = 10.0
+_MAX_URGENT_S: Final = 0.5  # for which one urgent task may delay all others
 
 
 class _QueuedTask(NamedTuple):
@@ -35,6 +36,7 @@ class Scheduler:
 
     def __init__(self, now_s: float) -> None:
         self.now_s = now_s
+        self.urgent_groups: set[int] = set()  # their tasks run first, and also during a pause
         self._timers: list[tuple[float, int, int | None, Callback]] = []
         self._write_callbacks: dict[int, Callback] = {}
         self._timer_ids = itertools.count()
@@ -72,6 +74,7 @@ class Scheduler:
         }
 
     def cancel_group(self, group: int) -> None:
+        self.urgent_groups.discard(group)
         self._write_callbacks.pop(group, None)
         self._timers = sorted(timer for timer in self._timers if timer[2] != group)
         self._tasks = deque(task for task in self._tasks if task.group != group)
@@ -83,10 +86,6 @@ class Scheduler:
             self._paused_at_s = self.now_s
             self._pause_s = min(max(_PAUSE_FRACTION * interval_s, _MIN_PAUSE_S), _MAX_PAUSE_S)
             self._expected_dispatch_s = self.now_s + interval_s
-
-    def resume_tasks(self) -> None:
-        """End the present pause, because the dispatch now depends on a task."""
-        self._pause_s = 0.0
 
     def prevent_starvation(self) -> None:
         """Suspend the pauses if every recent call came during one. Call this at each step."""
@@ -100,7 +99,7 @@ class Scheduler:
             heapq.heappop(self._timers)[3]()
 
     def run_slice(self) -> None:
-        """Advance the task that has waited longest to its next yield."""
+        """Advance an urgent task, or else the one that has waited longest, to its next yield."""
         if self.has_ready_task:
             self._advance_task()
 
@@ -115,7 +114,7 @@ class Scheduler:
 
     @property
     def has_ready_task(self) -> bool:
-        return bool(self._tasks) and not self.is_paused
+        return bool(self._tasks) and (not self.is_paused or self._find_urgent_task() is not None)
 
     @property
     def wake_at_s(self) -> float:
@@ -133,7 +132,14 @@ class Scheduler:
             return self._expected_dispatch_s + _MIN_PAUSE_S
         return self._paused_at_s + self._pause_s
 
+    def _find_urgent_task(self) -> _QueuedTask | None:
+        for queued in self._tasks if self.urgent_groups else ():
+            if queued.group in self.urgent_groups and self.now_s < queued.started_s + _MAX_URGENT_S:
+                return queued
+        return None
+
     def _advance_task(self) -> None:
-        queued = self._tasks.popleft()
+        queued = self._find_urgent_task() or self._tasks[0]
+        self._tasks.remove(queued)
         if next(queued.task, StopIteration) is None:
             self._tasks.append(queued)
