@@ -82,6 +82,7 @@ class Tracker:
         self._is_usable: BoolArray = np.zeros(len(home_counts), np.bool_)  # in that reading
         self._compared_s = -np.inf  # when device readings were last compared with setpoints
         self._totals = CellTotals(*np.zeros((4, len(home_counts)), np.int64))
+        self._totals_s = -np.inf
 
     def record_answers(self, gateway: Gateway, confirmed_w: Int32Array, waited_s: float) -> None:
         """Estimate the link delay from a final acknowledgement that took `waited_s`."""
@@ -129,7 +130,7 @@ class Tracker:
     def record_offers(self) -> None:
         """Use the telemetry from which the newest offers were computed."""
         offering, now_s = self._offering, self._context.now_s
-        self._totals = self._sum_telemetry()
+        self._sum_telemetry()
         if now_s < self._compared_s + 0.75 * self._context.timing.renewal_s:
             return
         self._compared_s = now_s
@@ -184,6 +185,8 @@ class Tracker:
         self._record_expiry()
         offering_counts, now_s = self._totals.offering_count, reading.time_s
         is_usable = find_usable_cells(reading, self._reading, self._totals)
+        # Without a quorum no offers are computed, so `_totals` would not show the lapses.
+        is_usable &= now_s < self._totals_s + self._context.timing.offer_validity_s
         self._reading, self._is_usable = reading, is_usable
         if self._detector.detect_instant_response(reading, self.observer.commands.band_w):
             self._reset_response()
@@ -215,7 +218,7 @@ class Tracker:
     def _close_loop(self) -> None:
         if not self.is_closed_loop:
             self.is_closed_loop = True
-            self._totals = self._sum_telemetry()
+            self._sum_telemetry()
             self._request_readings()
             for gateway in self._telemetry.gateways.values():
                 self._poller.poll_gateway(gateway)
@@ -238,10 +241,11 @@ class Tracker:
             commands.record_command(np.zeros_like(commands.band_w), self._expiry_s)
             self._expiry_s = np.inf
 
-    def _sum_telemetry(self) -> CellTotals:
+    def _sum_telemetry(self) -> None:
         offering, telemetry = self._offering, self._telemetry
         home_start = telemetry.table.home_start
-        return CellTotals(
+        self._totals_s = self._context.now_s
+        self._totals = CellTotals(
             offering.offers.totals[:, LEASED_HOME_COUNT],
             telemetry.count_homes(telemetry.status == LAPSED).astype(np.int64),
             sum_spans(telemetry.load_w * offering.is_offering, home_start),
