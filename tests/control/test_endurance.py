@@ -6,25 +6,37 @@ from cellvpp.protocol.views import Capacity
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 
-TOO_LOW = pytest.mark.xfail(strict=True, reason="this hold can be over 25% above the estimate")
 
-
-@pytest.mark.parametrize(
-    ("factor", "is_held"), [(0.9, True), pytest.param(1.1, False, marks=TOO_LOW)]
-)
-def test_capacity_brackets_the_largest_hold(factor, is_held):
-    horizon_s = 1200
-    grid = GridSpec(homes=600, cells=3, feeders=1)
-    cluster = VirtualCluster(Scenario(grid=grid, start_time="03:00"))
+def start_cluster(start_time, **options):
+    scenario = Scenario(
+        grid=GridSpec(homes=600, cells=3, feeders=1), start_time=start_time, **options
+    )
+    cluster = VirtualCluster(scenario, physics_step_s=2)
     cluster.wait_until_ready()
+    cluster.start_scenario()
     cluster.run_for(40)
+    return cluster
+
+
+def hold_target(cluster, target_mw, duration_s):
+    for _ in range(duration_s // 10):
+        cluster.run_for(10)
+        report = cluster.post_target(target_mw)
+    return report
+
+
+def sum_stored_mwh(cluster):
+    return cluster.fleet.machine.simulations[0].homes.equipment.batteries.energy_wh.sum() / 1e6
+
+
+@pytest.mark.parametrize(("factor", "is_held"), [(0.9, True), (1.1, False)])
+def test_capacity_brackets_the_largest_hold(factor, is_held):
+    horizon_s, cluster = 1200, start_cluster("03:00")
     target_mw = factor * cluster.send_request(GetCapacity(horizon_s), Capacity).up_mw
     report = cluster.post_target(target_mw)
     kinds = report.planned_by_kind_mw
     assert kinds.battery + kinds.ev_charger == pytest.approx(target_mw, abs=1e-5)
     assert (report.exhaustion_s > horizon_s) == is_held
-    for _ in range(horizon_s // 10):
-        cluster.run_for(10)
-        report = cluster.post_target(target_mw)
+    report = hold_target(cluster, target_mw, horizon_s)
     assert (report.delivered_mw > 0.99 * target_mw) == is_held
     assert report.recovery_mwh == pytest.approx(target_mw * horizon_s / 3600, rel=0.2)

@@ -15,7 +15,6 @@ from cellvpp.grid.minimal import MinimalGrid
 from cellvpp.leases.ledger import Ledger, Lifetimes
 from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.market.devices import DeviceTable
-from cellvpp.market.endurance import BatteryOffers, compute_sustained_fractions
 from cellvpp.model.compiler import compile_in_memory
 from cellvpp.model.topology import Shard, Topology
 from cellvpp.narrowing import compile_narrowing_kernels
@@ -65,7 +64,6 @@ def compile_kernels(phase_count: int) -> None:
     start, empty = np.zeros(1, np.int32), np.zeros(0, np.int32)
     readings = DeviceReadings(empty, empty, empty, np.zeros(0, np.bool_))
     ComplianceMonitor(DeviceTable(start, start, empty)).record_readings(readings)
-    compute_sustained_fractions(BatteryOffers(*np.zeros((3, 0))))  # the grid may have no battery
     # The ledger scales a round only when it does not fit, which needs a grant that shrinks.
     defaults = np.zeros((2, 1), np.int32)
     ledger = Ledger(defaults, np.arange(2, dtype=np.int32), Lifetimes(1.0, 1.0), 1)

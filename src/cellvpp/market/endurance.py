@@ -1,68 +1,84 @@
-"""For how long an offer lasts. Batteries run out; solar, load and EV demand count as constant."""
+"""For how long an offer lasts, as batteries run out and solar, load and EV demand change."""
 
 from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import BATTERY, Float64Array, Int64Array
+from cellvpp.arrays import BATTERY, Float32Array, Float64Array, Int64Array
 from cellvpp.compiler import kernel
 from cellvpp.market.offers import DOWN, HORIZONS_S, SUSTAINED_W, UP
 
 MAX_HORIZON_S: Final = HORIZONS_S[-1]
 BATTERY_EFFICIENCY: Final = 0.95  # assumed, in each direction
+TAPER_H: Final = 300 / 3600  # a battery is assumed to offer no more than it could hold for so long
 
-_TAPER_S: Final = 300.0  # a battery is assumed to offer no more than it could hold for this long
-_STEP_S: Final = 30.0
-_LEVEL_COUNT: Final = 32
-
-
-class BatteryOffers(NamedTuple):
-    """Arrays of shape (batteries,), positive in the direction of the offer."""
-
-    offer_w: Float64Array
-    baseline_w: Float64Array
-    energy_wh: Float64Array  # at the terminals, until the battery is empty or full
+_STEP_S: Final = 100
+LEADS_S: Final = np.arange(0.0, MAX_HORIZON_S + 1, _STEP_S)
+_BISECTION_STEP_COUNT: Final = 8
+# Between horizons, the power is interpolated as a power law of `_TIME_SCALE_S + horizon_s`.
+_TIME_SCALE_S: Final = 600
+_LOG_HORIZONS: Final = np.log1p(np.append(0, HORIZONS_S) / _TIME_SCALE_S)
 
 
-def compute_sustained_fractions(batteries: BatteryOffers) -> Float64Array:
-    """Return the fraction of the total offer that can be held for each of `HORIZONS_S`."""
-    levels = np.linspace(1, 0, _LEVEL_COUNT) ** 2
-    total_w = float(batteries.offer_w.sum())
-    durations_s = [_compute_hold_duration_s(batteries, level * total_w) for level in levels]
-    return np.asarray(np.interp(HORIZONS_S, durations_s, levels))
+class OfferForecast(NamedTuple):
+    """One direction's offers at each of `LEADS_S`. Powers are positive in that direction."""
+
+    preferred_w: Float32Array  # (leads, batteries) as long as energy remains
+    limit_w: Float32Array  # (leads, batteries) of the rating and the envelope
+    energy_wh: Float32Array  # (batteries,) at the terminals, until it is empty or full
+    opposite_wh: Float32Array  # (batteries,) the same in the other direction
+    other_offer_w: Float64Array  # (leads,) of EV chargers and solar
+
+
+def compute_sustained_fractions(forecast: OfferForecast) -> Float64Array:
+    """Return the fraction of the present offer that can be held for each of `HORIZONS_S`."""
+    held_w = [_find_lowest_offer_w(forecast, 0.0, 1)]
+    for horizon_s in HORIZONS_S:
+        lead_count, high_w = horizon_s // _STEP_S + 1, held_w[-1]
+        low_w = min(_find_lowest_offer_w(forecast, high_w, lead_count), high_w)
+        for _ in range(_BISECTION_STEP_COUNT):
+            if low_w < high_w:
+                # A larger hold leaves a lower offer, so the solution is between the two.
+                trial_w = (low_w + high_w) / 2
+                ends_w = trial_w, _find_lowest_offer_w(forecast, trial_w, lead_count)
+                low_w, high_w = max(low_w, min(ends_w)), min(high_w, max(ends_w))
+        held_w.append(min(low_w, high_w))
+    return np.array([power_w / max(held_w[0], 1) for power_w in held_w[1:]])
 
 
 @kernel
-def _compute_hold_duration_s(batteries: BatteryOffers, change_w: float) -> float:
-    """Integrate a pro rata dispatch of `change_w` until the offers sum to less than that."""
-    energy_j = 3600 * batteries.energy_wh
-    baseline_w, offer_w = np.empty_like(energy_j), np.empty_like(energy_j)
-    elapsed_s = 0.0
-    while elapsed_s < 1.5 * MAX_HORIZON_S:
-        for index in range(len(energy_j)):
-            limit_w = max(energy_j[index], 0.0) / _TAPER_S
-            baseline_w[index] = min(batteries.baseline_w[index], limit_w)
-            offer_w[index] = min(batteries.offer_w[index], limit_w - baseline_w[index])
-        total_w = offer_w.sum()
-        if total_w < change_w:
-            break
-        fraction = change_w / max(total_w, 1.0)
-        for index in range(len(energy_j)):
-            energy_j[index] -= _STEP_S * (baseline_w[index] + fraction * offer_w[index])
-        elapsed_s += _STEP_S
-    return elapsed_s
+def _find_lowest_offer_w(forecast: OfferForecast, change_w: float, lead_count: int) -> float:
+    """Hold `change_w` in merit order, batteries first, and return the lowest total offer."""
+    energy_wh, opposite_wh = forecast.energy_wh.copy(), forecast.opposite_wh.copy()
+    baseline_w, offer_w = np.empty_like(energy_wh), np.empty_like(energy_wh)
+    lowest_w, zero, taper_rate = np.inf, np.float32(0), np.float32(1 / TAPER_H)
+    for lead in range(lead_count):
+        for index in range(len(energy_wh)):
+            limit_w = min(forecast.limit_w[lead, index], max(energy_wh[index], zero) * taper_rate)
+            preferred_w = max(forecast.preferred_w[lead, index], -opposite_wh[index] * taper_rate)
+            baseline_w[index] = min(preferred_w, limit_w)
+            offer_w[index] = limit_w - baseline_w[index]
+        total_w = float(offer_w.sum())
+        lowest_w = min(lowest_w, total_w + forecast.other_offer_w[lead])
+        fraction = np.float32(min(change_w / max(total_w, 1.0), 1.0))
+        for index in range(len(energy_wh)):
+            used_wh = np.float32(_STEP_S / 3600) * (baseline_w[index] + fraction * offer_w[index])
+            energy_wh[index] -= used_wh
+            opposite_wh[index] += used_wh
+    return lowest_w
 
 
 def limit_to_horizon(available_w: Int64Array, totals: Int64Array, horizon_s: float) -> Int64Array:
-    """Return the part of `available_w`, of shape (2, KIND_COUNT), that lasts for `horizon_s`."""
+    """Return the part of `available_w`, of shape (2, KIND_COUNT), that lasts for `horizon_s`.
+
+    Batteries are used first, so the reduction is theirs first, and then the others' pro rata.
+    """
     sustained_w = available_w.copy()
-    for direction, curve_w in enumerate(_get_battery_curves_w(available_w, totals)):
-        # The energy is closer to linear in the horizon than the power is.
-        if horizon_s >= HORIZONS_S[0]:
-            power_w = np.interp(horizon_s, HORIZONS_S, curve_w[1:] * HORIZONS_S) / horizon_s
-        else:
-            power_w = np.interp(horizon_s, (0, HORIZONS_S[0]), curve_w[:2])
-        sustained_w[direction, BATTERY] = power_w
+    for band_w, curve_w in zip(sustained_w, _get_curves_w(available_w, totals), strict=True):
+        log_power = np.interp(np.log1p(horizon_s / _TIME_SCALE_S), _LOG_HORIZONS, np.log1p(curve_w))
+        power_w, band_w[BATTERY] = round(np.expm1(log_power)), 0
+        band_w[:] = band_w * min(power_w / max(band_w.sum(), 1), 1)
+        band_w[BATTERY] = power_w - band_w.sum()
     return sustained_w
 
 
@@ -70,16 +86,14 @@ def compute_exhaustion_s(
     available_w: Int64Array, totals: Int64Array, change_w: int
 ) -> float | None:
     """Invert `limit_to_horizon`. Return None if `change_w` lasts for `MAX_HORIZON_S`."""
-    direction = UP if change_w > 0 else DOWN
-    curve_w = _get_battery_curves_w(available_w, totals)[direction]
-    battery_w = abs(change_w) - available_w[direction].sum() + curve_w[0]
-    if battery_w <= curve_w[-1]:
+    curve_w = _get_curves_w(available_w, totals)[UP if change_w > 0 else DOWN]
+    if abs(change_w) <= curve_w[-1]:
         return None
-    if battery_w > curve_w[1]:
-        return float(np.interp(-battery_w, -curve_w[:2], (0, HORIZONS_S[0])).round())
-    return float((1 / np.interp(-battery_w, -curve_w[1:], 1 / np.array(HORIZONS_S))).round())
+    log_horizon = np.interp(-np.log1p(abs(change_w)), -np.log1p(curve_w), _LOG_HORIZONS)
+    return float((_TIME_SCALE_S * np.expm1(log_horizon)).round())
 
 
-def _get_battery_curves_w(available_w: Int64Array, totals: Int64Array) -> Int64Array:
-    """Return the batteries' power by direction, at a horizon of 0 and then at `HORIZONS_S`."""
-    return np.column_stack([available_w[:, BATTERY], totals[SUSTAINED_W].reshape(2, -1)])
+def _get_curves_w(available_w: Int64Array, totals: Int64Array) -> Int64Array:
+    """Return the power by direction, at a horizon of 0 and then at `HORIZONS_S`."""
+    curves_w = np.column_stack([available_w.sum(axis=1), totals[SUSTAINED_W].reshape(2, -1)])
+    return np.minimum.accumulate(curves_w, axis=1)

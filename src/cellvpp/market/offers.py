@@ -25,10 +25,11 @@ STORABLE_WH: Final = 8
 LEASED_HOME_COUNT: Final = 9
 UNAVAILABLE_CELL_COUNT: Final = 10
 UNKNOWN_HOME_COUNT: Final = 11  # homes without a baseline
-SUSTAINED_W: Final = slice(12, 24)  # battery power, up and then down, for each of `HORIZONS_S`
+SUSTAINED_W: Final = slice(12, 24)  # lasting power, up and then down, for each of `HORIZONS_S`
 POLLED_UP_W: Final = 24  # what polled homes offer through caps, within one poll interval
 POLLED_DOWN_W: Final = 25
-TOTAL_COUNT: Final = 26
+RECOVERY_WH: Final = 26  # what batteries would store without past dispatches, less what they store
+TOTAL_COUNT: Final = 27
 
 
 class Offers(NamedTuple):

@@ -1,62 +1,130 @@
-"""Adds to a shard's offers the battery power that can be held for each horizon."""
+"""Adds to a shard's offers the power that lasts for each horizon, and the energy to recover."""
 
+from collections.abc import Callable
+from datetime import datetime
 from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import BATTERY, KIND_COUNT, UNKNOWN, BoolArray
+from cellvpp.arrays import EV_CHARGER, KIND_COUNT, SOLAR, BoolArray, Float64Array, Int32Array
 from cellvpp.control.cell.telemetry_store import TelemetryStore
-from cellvpp.market.endurance import BATTERY_EFFICIENCY, BatteryOffers, compute_sustained_fractions
+from cellvpp.control.estimation.battery_sample import MAX_SAMPLE_COUNT, BatterySample
+from cellvpp.control.estimation.daily_profile import (
+    EV_OFFERS,
+    IRRADIANCE,
+    SLOT_S,
+    DailyProfile,
+)
+from cellvpp.market.endurance import LEADS_S, OfferForecast, compute_sustained_fractions
 from cellvpp.market.flexibility import Flexibility
-from cellvpp.market.offers import DOWN, HORIZONS_S, SUSTAINED_W, UP, Offers, sum_spans
+from cellvpp.market.offers import DOWN, HORIZONS_S, RECOVERY_WH, SUSTAINED_W, UP, Offers
 from cellvpp.model.register import Register
+from cellvpp.protocol.entries import EnergyDigest
 
-_MAX_SAMPLE_COUNT: Final = 512
 _UPDATE_PERIOD_S: Final = 15.0
-_READING_VALIDITY_S: Final = 60.0
+# A digest is logged once per slot of the profile, and sooner if the mean deficit has moved so far.
+_MATERIAL_DEFICIT_WH: Final = 5.0
 
 
 class EnduranceEstimator:
-    """Simulates holds on a sample of the shard's batteries."""
+    """Simulates holds on samples of the shard's batteries and solar systems."""
 
     def __init__(self, telemetry: TelemetryStore, register: Register) -> None:
         table, self._telemetry = telemetry.table, telemetry
-        bands = np.repeat(np.arange(len(table.band_start) - 1), np.diff(table.band_start))
-        devices = np.flatnonzero(bands % KIND_COUNT == BATTERY)
-        self._devices = devices[:: len(devices) // _MAX_SAMPLE_COUNT + 1]
-        self._homes, self._cells = table.home[self._devices], bands[self._devices] // KIND_COUNT
-        self._capacity_wh = register.battery_wh[self._homes].astype(np.float64)
-        self._cell_capacity_wh = sum_spans(register.battery_wh, table.home_start).clip(1)
+        kinds = (np.arange(len(table.band_start) - 1) % KIND_COUNT).repeat(
+            np.diff(table.band_start)
+        )
+        solar = np.flatnonzero(kinds == SOLAR)
+        self._solar_devices = solar[:: len(solar) // MAX_SAMPLE_COUNT + 1]
+        self._solar_homes = table.home[self._solar_devices]
+        self._solar_rating_w = register.solar_w[self._solar_homes].astype(np.float64)
+        self._batteries, self._profile = BatterySample(telemetry, register), DailyProfile()
         self._fractions = np.zeros((2, len(HORIZONS_S)))
-        self._updated_s = self._measured_s = -np.inf
+        self._logged_deficit_wh = 0.0
+        self._offered_s = self._updated_s = -np.inf
+        self._integrated_s = self._logged_s = np.inf
+        self._read_wall_clock_s: Callable[[], float] = lambda: self._offered_s
+
+    def restore_state(
+        self, digest: EnergyDigest | None, read_wall_clock: Callable[[], datetime]
+    ) -> None:
+        """Continue from the log, on the clock that all heads share.
+
+        A model change can alter the sample, which then keeps about the mean deficit.
+        """
+        self._read_wall_clock_s = lambda: read_wall_clock().timestamp()
+        if not digest:
+            return
+        deficits_wh, self._profile.values = self._batteries.deficits_wh, digest.daily_profile.copy()
+        deficits_wh[:] = np.resize(digest.deficits_wh, len(deficits_wh))
+        self._logged_deficit_wh = deficits_wh.sum()
 
     def update_offers(
         self, offers: Offers, flexibility: Flexibility, is_offering: BoolArray, now_s: float
     ) -> None:
-        """Fill the `SUSTAINED_W` columns of `offers`."""
-        is_sampled = is_offering[self._homes]
-        if (self._telemetry.battery_energy_wh[self._devices[is_sampled]] != UNKNOWN).any():
-            if now_s >= self._measured_s + _UPDATE_PERIOD_S:
-                self._measured_s = now_s
-                self._update_fractions(flexibility, now_s)
-        elif is_sampled.any() and now_s >= self._updated_s + _READING_VALIDITY_S:
-            self._update_fractions(flexibility, now_s)
-        sustained_w = offers.available_w[:, :, BATTERY, None] * self._fractions
+        """Fill the `SUSTAINED_W` and `RECOVERY_WH` columns of `offers`."""
+        batteries, self._offered_s = self._batteries, now_s
+        batteries.record_telemetry(flexibility, is_offering)
+        if now_s >= self._updated_s + _UPDATE_PERIOD_S and is_offering.any():
+            self._updated_s = now_s
+            self._update_fractions(offers, flexibility, is_offering)
+        sustained_w = offers.available_w.sum(axis=2)[:, :, None] * self._fractions
         offers.totals[:, SUSTAINED_W] = sustained_w.reshape(len(sustained_w), -1)
+        offers.totals[:, RECOVERY_WH] = batteries.cell_scales * batteries.deficits_wh.sum()
 
-    def _update_fractions(self, flexibility: Flexibility, now_s: float) -> None:
-        """A battery without a reading takes its cell's state of charge."""
-        self._updated_s = now_s
-        reading_wh = self._telemetry.battery_energy_wh[self._devices]
-        charge = (self._telemetry.stored_wh / self._cell_capacity_wh)[self._cells]
-        vacancy = (self._telemetry.storable_wh / self._cell_capacity_wh)[self._cells]
-        stored_wh = np.where(reading_wh == UNKNOWN, charge * self._capacity_wh, reading_wh)
-        storable_wh = (charge + vacancy) * self._capacity_wh - stored_wh
-        baseline_w = flexibility.device_baseline_w[self._devices].astype(np.float64)
-        up_w, down_w = flexibility.device_w[:, self._devices].astype(np.float64, order="C")
-        self._fractions[UP] = compute_sustained_fractions(
-            BatteryOffers(up_w, baseline_w, stored_wh * BATTERY_EFFICIENCY)
+    def record_setpoints(self, setpoints_w: Int32Array) -> EnergyDigest | None:
+        """Count `setpoints_w` as in force up to the newest offers. Return any due entry."""
+        now_s, deficits_wh = self._offered_s, self._batteries.deficits_wh
+        self._batteries.integrate_powers(setpoints_w, max(now_s - self._integrated_s, 0))
+        self._integrated_s, self._logged_s = now_s, min(self._logged_s, now_s)
+        change_wh = abs(deficits_wh.sum() - self._logged_deficit_wh)
+        if change_wh <= _MATERIAL_DEFICIT_WH * len(deficits_wh) and now_s < self._logged_s + SLOT_S:
+            return None
+        self._logged_s, self._logged_deficit_wh = now_s, deficits_wh.sum()
+        return EnergyDigest(self._profile.values.copy(), deficits_wh.astype(np.float32))
+
+    def _update_fractions(
+        self, offers: Offers, flexibility: Flexibility, is_offering: BoolArray
+    ) -> None:
+        batteries, available_w = self._batteries, offers.available_w.sum(axis=0)
+        home_count = np.count_nonzero(is_offering)
+        is_sampled = is_offering[self._solar_homes]
+        devices, rating_w = self._solar_devices[is_sampled], self._solar_rating_w[is_sampled]
+        solar_w = self._telemetry.powers.preferred_w[devices].astype(np.float64)
+        sums_w = [self._telemetry.load_w.sum(where=is_offering), *available_w[:, EV_CHARGER]]
+        sample = np.append(solar_w.sum() / max(rating_w.sum(), 1), np.array(sums_w) / home_count)
+        sample = np.append(sample, batteries.compute_grid_battery_w())
+        self._profile.record_sample(sample, self._read_wall_clock_s())
+        forecast = self._profile.compute_forecast(LEADS_S)
+
+        other_w = home_count * forecast[:, EV_OFFERS]
+        output_w = flexibility.device_baseline_w[devices]
+        output_w = np.minimum(
+            _forecast_solar_w(solar_w, rating_w, forecast[:, IRRADIANCE]),
+            np.where(output_w < solar_w, output_w, np.inf),
+        ).sum(axis=1)
+        other_w[:, DOWN] += available_w[DOWN, SOLAR] * output_w / max(output_w[0], 1)
+        home_solar_w = _forecast_solar_w(
+            batteries.solar_w, batteries.solar_rating_w, forecast[:, IRRADIANCE]
         )
-        self._fractions[DOWN] = compute_sustained_fractions(
-            BatteryOffers(down_w, -baseline_w, storable_wh / BATTERY_EFFICIENCY)
-        )
+        for direction in (UP, DOWN):
+            arrays = batteries.forecast_offers(
+                direction, forecast - forecast[0], home_solar_w - batteries.solar_w
+            )
+            preferred_w, limit_w, energy_wh, opposite_wh = (
+                array.astype(np.float32) for array in arrays
+            )
+            scaled_w = other_w[:, direction] / (batteries.cell_scales.sum() or 1)
+            self._fractions[direction] = compute_sustained_fractions(
+                OfferForecast(preferred_w, limit_w, energy_wh, opposite_wh, scaled_w)
+            )
+
+
+def _forecast_solar_w(
+    solar_w: Float64Array, rating_w: Float64Array, irradiance: Float64Array
+) -> Float64Array:
+    """Return (leads, systems). A fall scales the present power, and a rise the rating."""
+    factors = (irradiance / max(irradiance[0], 1e-9)).clip(max=1)
+    rises = (irradiance - irradiance[0]).clip(0)
+    forecast_w: Float64Array = np.outer(factors, solar_w) + np.outer(rises, rating_w)
+    return forecast_w

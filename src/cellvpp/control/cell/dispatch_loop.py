@@ -100,6 +100,7 @@ class DispatchLoop:
         self.active: ActiveDispatch | None = None
         self._shares_due_s = -np.inf
         self._all_cells = np.ones(len(shard.cells), np.bool_)
+        offering.endurance.restore_state(state.energy, context.settings.read_wall_clock)
 
     def handle_shares(self, message: Shares) -> None:
         deadlines = read_deadlines(self._context, message)
@@ -167,6 +168,8 @@ class DispatchLoop:
         if not (active := self._get_unexpired_dispatch()):
             # The backstop and the compliance monitor count `setpoints_w` as in force.
             self._offering.setpoints_w = np.zeros_like(self._offering.setpoints_w)
+        if digest := self._offering.endurance.record_setpoints(self._offering.setpoints_w):
+            self._context.commit(digest, lambda: None)
         if self._tracker.is_closed_loop:
             self._tracker.record_offers()
         if active:
