@@ -40,7 +40,7 @@ class StepFunction:
 def compute_pending_time_s(timing: Timing) -> float:
     """Return how long a derate may be pending: the round in progress, and then its leases."""
     margins = timing.margins
-    grant_s = timing.slow_grant_lease_s if timing.polled else timing.grant_lease_s
+    grant_s = timing.slow_grant_lease_s if timing.polled else timing.longest_grant_lease_s
     return timing.renewal_s + grant_s * margins.rate_ratio + margins.settle_s
 
 
