@@ -78,6 +78,8 @@ class Summary(HeadMessage, frozen=True):
     forecast_w: Int64Array  # (rows, FORECAST_STEP_COUNT, ESTIMATE_COLUMN_COUNT) unreachable homes
     health: GridHealth
     grant_request: GrantRequest | None
+    age_s: float = 0.0  # of `offers` and `forecast_w`, which a retry does not renew
+    lease_age_s: float = 0.0  # the mean of the homes' leases, at the time of `offers`
 
 
 class Grants(HeadMessage, frozen=True):
@@ -162,6 +164,7 @@ class Beacon(msgspec.Struct, frozen=True, tag=True, array_like=True):
     epoch: int
     token: Token
     last_sequence: int  # of the newest dispatch
+    lease_remaining_s: Float32Array  # (shards,) until a lapse is possible; for the next head
 
 
 class LimitCommand(HeadMessage, frozen=True):

@@ -17,7 +17,9 @@ def create_table():
     offers.available_w[0] = [[400, 100, 0], [0, 0, 900]]
     offers.totals[0, [column.BASELINE_W, column.LAPSE_CHANGE_W]] = 1000, -300
     forecast_w = np.zeros((1, FORECAST_STEP_COUNT, ESTIMATE_COLUMN_COUNT), np.int64)
-    summary = SimpleNamespace(offers=offers, forecast_w=forecast_w, present=np.array([True]))
+    summary = SimpleNamespace(
+        offers=offers, forecast_w=forecast_w, present=np.array([True]), age_s=0, lease_age_s=0
+    )
     table.update_offers(slice(None), summary, 0.0)
     table.record_outcome(np.array([[200, 200, 200, 0, 0]]), summary.present, 0.0)
     return table

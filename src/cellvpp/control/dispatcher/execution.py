@@ -13,7 +13,7 @@ from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.share_link import Deadlines
 from cellvpp.protocol.entries import Plan
-from cellvpp.protocol.forecast import HIGH, LOW
+from cellvpp.protocol.forecast import EXPECTED, FALLBACK, HIGH, LOW
 from cellvpp.protocol.messages import (
     DELIVERED,
     ESTIMATE,
@@ -49,12 +49,8 @@ class Execution:
         self.failed_cell_count = np.zeros(len(plan.share_w), np.int64)
         self.has_answered = np.zeros(len(plan.share_w), np.bool_)
         self._started_s = context.now_s
-        is_addressed = market.offers.find_reachable(context.now_s) | (self.share_w != 0)
         market.offers.record_shares(self.share_w, context.now_s)
-        first_feeders = [feeders.start for feeders in market.feeders]
-        self._unfinished_shards = set(
-            np.flatnonzero(np.logical_or.reduceat(is_addressed, first_feeders)).tolist()
-        )
+        self._unfinished_shards = market.find_addressed_shards(plan)
         self._unanswered_shards = set(self._unfinished_shards)
 
     def start(self) -> None:
@@ -105,7 +101,10 @@ class Execution:
         if not self._unfinished_shards:
             self._finish_dispatch()
         elif not self._unanswered_shards and not self._is_in_grace:
-            outstanding_w = np.abs(self.power_w[:, UNCONFIRMED]).sum()
+            power_w, estimate_w = self.power_w, self.power_w[:, ESTIMATE]
+            # The previous setpoints of the homes that have not answered.
+            held_w = estimate_w[:, EXPECTED] - estimate_w[:, FALLBACK] - power_w[:, DELIVERED]
+            outstanding_w = np.maximum(np.abs(power_w[:, UNCONFIRMED]), np.abs(held_w)).sum()
             if outstanding_w <= _OUTSTANDING_FRACTION * abs(self.plan.target_w):
                 self._is_in_grace = True
                 self._context.call_later(self._context.timing.report_grace_s, self._finish_dispatch)
@@ -125,6 +124,8 @@ class Execution:
         offers.record_outcome(estimate_w, self.has_answered, self._started_s)
         if len(feeders := np.flatnonzero(~self.has_answered)):
             estimate_w[feeders] = offers.estimate_for_report(feeders, self._started_s)
+            feeders = feeders[self._market.find_feeders_without_cell_head()[feeders]]
+            estimate_w[feeders, EXPECTED] = offers.estimate_unrenewed_w(feeders, self._started_s)
         delivered_w = self.power_w[:, DELIVERED]
         errors_w = offers.compute_errors_w(delivered_w, self.has_answered, self._context.now_s)
         estimate_w[:, [LOW, HIGH]] += np.outer(errors_w, (-1, 1))

@@ -51,7 +51,7 @@ class DispatcherHead:
         offers.inherit_estimates(state.baselines_w, state.unreachable_feeders, context.now_s)
         if plan := state.reported_plan:
             offers.inherit_shares(plan.share_w.astype(np.int64), context.now_s)
-        self.lease_probe = LeaseProbe(context, offers, self.market.links)
+        self.lease_probe = LeaseProbe(context, offers)
         self._metering = MeteringLog(context, state, self.market)
         self.sequencer = Sequencer(context, state, self.market, self._metering.handle_report)
         self._changes = ChangeCoordinator(context, state, self.market)
@@ -68,6 +68,8 @@ class DispatcherHead:
             case Summary():
                 is_new_head = message.epoch > self.market.links[message.shard].epoch
                 self.market.store_summary(message)
+                if returning_shards := self.sequencer.returning_shards:
+                    returning_shards.handle_summary(message.shard)
                 if is_new_head and execution:
                     execution.send_shares(message.shard)
                 elif is_new_head:
@@ -108,6 +110,13 @@ class DispatcherHead:
     def handle_new_parent(self) -> None:
         """The dispatcher has no parent."""
 
+    def inherit_beacon(self, beacon: Beacon | None, received_s: float) -> None:
+        """Take the lease expiries of the previous head, which its log cannot date."""
+        if beacon and len(beacon.lease_remaining_s) == len(self.market.feeders):
+            feeder_counts = [len(shard.feeders) for shard in self.context.topology.shards]
+            expiry_s = received_s + beacon.lease_remaining_s.astype(np.float64)
+            self.market.offers.inherit_lease_expiries(expiry_s.repeat(feeder_counts))
+
     def _read_offers(self, answer: Callable[[], None]) -> None:
         """A new head answers once every shard has sent its offers, or has had the time to."""
         if self._deferred_reads is not None:
@@ -133,6 +142,8 @@ class DispatcherHead:
         return report or Refusal("not_found", f"there is no report with sequence {sequence}")
 
     def _send_beacons(self) -> None:
-        context = self.context
-        context.broadcast(Beacon(context.epoch, context.create_token(), self.state.last_sequence))
+        context, first_feeders = self.context, [feeders.start for feeders in self.market.feeders]
+        remaining_s = self.market.offers.get_earliest_lapses_s()[first_feeders] - context.now_s
+        token, sequence = context.create_token(), self.state.last_sequence
+        context.broadcast(Beacon(context.epoch, token, sequence, remaining_s.astype(np.float32)))
         context.call_later(_BEACON_PERIOD_S, self._send_beacons)

@@ -4,7 +4,7 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, Int64Array
+from cellvpp.arrays import EXPORT, IMPORT, BoolArray, Int64Array
 from cellvpp.control.estimation.children import OfferTable, estimate_baselines_w
 from cellvpp.control.formatting import convert_to_mega
 from cellvpp.control.host.context import HeadContext
@@ -65,6 +65,17 @@ class Market:
     def has_heads(self, shard: Shard) -> bool:
         get_head = self._context.get_head
         return get_head(shard.feeder_group) is not None and get_head(shard.cell_group) is not None
+
+    def find_feeders_without_cell_head(self) -> BoolArray:
+        shards, get_head = self._context.topology.shards, self._context.get_head
+        has_no_head = [get_head(shard.cell_group) is None for shard in shards]
+        return np.repeat(has_no_head, [len(shard.feeders) for shard in shards])
+
+    def find_addressed_shards(self, plan: Plan) -> set[int]:
+        """Return the shards that are reachable or have a share of `plan`."""
+        is_addressed = self.offers.find_reachable(self._context.now_s) | (plan.share_w != 0)
+        first_feeders = [feeders.start for feeders in self.feeders]
+        return set(np.flatnonzero(np.logical_or.reduceat(is_addressed, first_feeders)).tolist())
 
     def create_plan(self, sequence: int, request: PostTarget) -> Plan:
         """Clear the target, less the offset for unreachable homes, against the valid offers."""

@@ -14,6 +14,7 @@ from cellvpp.control.dispatcher.corrections import Corrector
 from cellvpp.control.dispatcher.execution import Execution
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.dispatcher.reporting import build_report
+from cellvpp.control.dispatcher.returning_shards import ReturningShards
 from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.host.context import HeadContext, Respond
 from cellvpp.control.share_link import Deadlines
@@ -58,6 +59,7 @@ class Sequencer:
         self._offers_due_s = context.now_s + offer_timeout_s
         self._retry_due_s = context.now_s + context.timing.request_timeout_s
         self.execution: Execution | None = None
+        self.returning_shards: ReturningShards | None = None
         self._corrector: Corrector | None = None
         context.call_later(offer_timeout_s, self.start_next)
         context.call_later(context.timing.request_timeout_s, self.start_next)
@@ -111,10 +113,11 @@ class Sequencer:
             self._targets.pop(request.request_id).respond(refusal)
         else:
             self._is_busy = True
+            self.returning_shards = None
             if self._corrector:
                 self._corrector.stop()
             plan = self._market.create_plan(self._state.last_sequence + 1, request)
-            self._context.commit(plan, lambda: self._execute_plan(plan, target))
+            self._context.commit(plan, lambda: self._execute_new_plan(plan, target))
 
     def _find_order_conflict(self, request: PostTarget) -> Refusal | None:
         if request.client_sequence is None:
@@ -149,6 +152,12 @@ class Sequencer:
         return Execution(
             context, self._market, plan, deadlines, lambda due: self._commit_report(due, target)
         )
+
+    def _execute_new_plan(self, plan: Plan, target: _Target) -> None:
+        """Only the head that made `plan` knows what it assumed of each shard."""
+        expiry_s = target.posted_s + self._context.timing.target_validity_s
+        self.returning_shards = ReturningShards(self._context, self._market, plan, expiry_s)
+        self._execute_plan(plan, target)
 
     def _execute_plan(self, plan: Plan, target: _Target) -> None:
         execution = self.execution = self._create_execution(plan, target)

@@ -20,6 +20,7 @@ from cellvpp.protocol.messages import Summary
 from cellvpp.protocol.timing import Timing
 
 _BASELINE_COLUMNS: Final = slice(column.BASELINE_W, column.FALLBACK_W + 1)
+_LEASE_SAMPLE_COUNT: Final = 1000
 
 
 class OfferTable:
@@ -33,7 +34,7 @@ class OfferTable:
             (child_count, forecast.FORECAST_STEP_COUNT, forecast.ESTIMATE_COLUMN_COUNT), np.int64
         )
         self._rows = np.arange(child_count)
-        self._received_s = np.full(child_count, -np.inf)
+        self._offered_s = np.full(child_count, -np.inf)
         self._valid_until_s = np.full(child_count, -np.inf)
         self._holders = forecast.create_holders(child_count)
 
@@ -43,8 +44,10 @@ class OfferTable:
         self._offers.available_w[children][rows] = summary.offers.available_w[rows]
         self._offers.totals[children][rows] = summary.offers.totals[rows]
         self._forecast_w[children][rows] = summary.forecast_w[rows]
-        self._record_contact(self._rows[children][rows], now_s)
-        valid_until_s = now_s + self._timing.offer_validity_s
+        offered_s = now_s - summary.age_s
+        self._record_contact(self._rows[children][rows], offered_s)
+        self._holders.confirmed_lease_expiry_s[children][rows] -= summary.lease_age_s
+        valid_until_s = offered_s + self._timing.offer_validity_s
         self._valid_until_s[children] = np.where(summary.present, valid_until_s, -np.inf)
 
     def withdraw_offers(self, children: slice) -> None:
@@ -106,20 +109,29 @@ class OfferTable:
         holders = self._holders
         return holders.setpoint_w.astype(np.int64) * (holders.setpoint_expiry_s > now_s)
 
-    def estimate_for_plan(self, now_s: float, step: int = 0) -> Int64Array:
-        """Return each child's estimate of its unreachable homes, `step` forecast steps from now."""
-        steps = forecast.find_forecast_steps(self._timing, now_s - self._received_s) + step
+    def get_offer_times_s(self) -> Float64Array:
+        return self._offered_s
+
+    def get_earliest_lapses_s(self) -> Float64Array:
+        return self._holders.confirmed_lease_expiry_s
+
+    def estimate_for_plan(self, now_s: float, step: int | None = None) -> Int64Array:
+        """Estimate each child's unreachable homes, for a plan now or within a forecast `step`."""
+        steps = forecast.find_forecast_steps(self._timing, now_s - self._offered_s) + (step or 0)
         estimate_w = self._forecast_w[
             self._rows, np.minimum(steps, forecast.FORECAST_STEP_COUNT - 1)
         ]
         if len(children := np.flatnonzero(~self.find_reachable(now_s))):
-            horizon = forecast.create_plan_horizon(self._timing, now_s, step)
+            horizon = forecast.create_plan_horizon(self._timing, now_s, step or 0)
+            if step is None:
+                end_s = forecast.create_report_horizon(self._timing, now_s).latest_end_s
+                horizon = horizon._replace(latest_end_s=end_s)
             estimate_w[children] = self._estimate_children(children, horizon)
             estimate_w[children[self._find_expired_baselines(children, now_s)]] = 0
         return estimate_w
 
     def compute_forecast(self, now_s: float) -> Int64Array:
-        if (self._received_s == now_s).all():
+        if (self._offered_s == now_s).all():
             return self._forecast_w
         steps = range(forecast.FORECAST_STEP_COUNT)
         return np.stack([self.estimate_for_plan(now_s, step) for step in steps], axis=1)
@@ -137,9 +149,17 @@ class OfferTable:
         counts = totals[:, column.LEASED_HOME_COUNT] * (has_answered & self.find_reachable(now_s))
         return compute_prediction_errors_w(delivered_w, available_w, counts, self._home_counts)
 
+    def estimate_unrenewed_w(self, children: Int64Array, started_s: float) -> Int64Array:
+        """Return the expected change of `children` if their last known leases were not renewed."""
+        holders, horizon = self._holders, forecast.create_report_horizon(self._timing, started_s)
+        expiry_s = np.maximum(holders.confirmed_lease_expiry_s, started_s - horizon.settle_s)
+        expiry_s = np.minimum(expiry_s, holders.sent_lease_expiry_s)
+        holders = holders._replace(sent_lease_expiry_s=expiry_s)
+        return self._estimate_children(children, horizon, holders)[:, EXPECTED]
+
     def describe_unreachable(self, now_s: float) -> UnreachableChildren | None:
         """Return None unless a child that once offered is unreachable."""
-        indices = np.flatnonzero(~self.find_reachable(now_s) & np.isfinite(self._received_s))
+        indices = np.flatnonzero(~self.find_reachable(now_s) & np.isfinite(self._offered_s))
         if not len(indices):
             return None
         holders = self._holders
@@ -179,27 +199,38 @@ class OfferTable:
         # The outage before this head may have been of any length.
         np.minimum(holders.confirmed_lease_expiry_s, now_s, out=holders.confirmed_lease_expiry_s)
 
+    def inherit_lease_expiries(self, earliest_lapse_s: Float64Array) -> None:
+        holders = self._holders
+        holders.confirmed_lease_expiry_s[:] = earliest_lapse_s.clip(
+            holders.confirmed_lease_expiry_s, holders.sent_lease_expiry_s
+        )
+
     def inherit_shares(self, share_w: Int64Array, now_s: float) -> None:
         """Assume that the previous head's last dispatch has just started."""
         self.record_shares(share_w, now_s)
         self._holders.setpoint_w[:] = share_w
         self._holders.setpoint_expiry_s[:] = now_s + self._timing.target_validity_s
 
-    def _record_contact(self, children: Int64Array, received_s: float | Float64Array) -> None:
+    def _record_contact(self, children: Int64Array, offered_s: float | Float64Array) -> None:
         """A summary follows a round of envelopes, and a cell can renew until its grant expires."""
         holders, timing = self._holders, self._timing
-        self._received_s[children] = received_s
+        self._offered_s[children] = offered_s
         holders.lapse_change_w[children] = self._offers.totals[children, column.LAPSE_CHANGE_W]
-        holders.confirmed_lease_expiry_s[children] = received_s + timing.envelope_lease_s
-        holders.sent_lease_expiry_s[children] = received_s + timing.grant_lease_s
+        holders.confirmed_lease_expiry_s[children] = offered_s + timing.envelope_lease_s
+        holders.sent_lease_expiry_s[children] = offered_s + timing.grant_lease_s
 
-    def _estimate_children(self, children: Int64Array, horizon: forecast.Horizon) -> Int64Array:
+    def _estimate_children(
+        self,
+        children: Int64Array,
+        horizon: forecast.Horizon,
+        holders: forecast.Holders | None = None,
+    ) -> Int64Array:
         """The fallback in a child's last offer stays certain for `baseline_memory_s`."""
         count = len(children)
         estimate_w = forecast.sum_estimates(
-            self._holders, children, np.arange(count), count, horizon
+            holders or self._holders, children, np.arange(count), count, horizon
         )
-        is_recent = self._received_s[children] + horizon.baseline_memory_s > horizon.start_s
+        is_recent = self._offered_s[children] + horizon.baseline_memory_s > horizon.start_s
         fallback_w = self._offers.totals[children, column.FALLBACK_W]
         estimate_w[:, [EXPECTED, LOW, HIGH, FALLBACK]] += (fallback_w * is_recent)[:, None]
         estimate_w[:, EXPIRED] += fallback_w * ~is_recent
@@ -228,6 +259,15 @@ class OfferTable:
         estimate[:, column.LOST_DOWN_W] = totals[:, column.LOST_DOWN_W] + lost_w[:, DOWN]
         estimate[:, column.UNAVAILABLE_CELL_COUNT] = self._cell_counts[children]
         return estimate
+
+
+def estimate_lease_age_s(
+    expiry_s: Float64Array, is_leased: BoolArray, new_expiry_s: float
+) -> float:
+    """Return by how much a sample of leases ends before one that starts now, at `new_expiry_s`."""
+    sample = slice(None, None, len(expiry_s) // _LEASE_SAMPLE_COUNT + 1)
+    ages_s = np.maximum(new_expiry_s - expiry_s[sample][is_leased[sample]], 0)
+    return float(ages_s.sum() / max(len(ages_s), 1))
 
 
 def estimate_baselines_w(totals: Int64Array, home_count: int) -> Int64Array:

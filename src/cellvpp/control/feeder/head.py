@@ -43,6 +43,8 @@ class FeederHead:
         self._inspector = FeederInspector(context, state, model, self.grants, self.dispatch.offers)
         self._cell_start = model.grid.mv.connection_start
         self._meterings: deque[Metering] = deque(maxlen=2)  # an old parent may not have logged them
+        self._offered_s = -np.inf  # when the cells computed their newest offers
+        self._lease_age_s = 0.0  # at that time
         self._cell_health = HealthTable(len(model.shard.cells), context.timing)
 
     def handle_message(self, message: RoleMessage) -> None:
@@ -71,18 +73,15 @@ class FeederHead:
     def handle_new_parent(self) -> None:
         for metering in self._meterings:
             self.context.send_to_head(metering)
-        request = self.dispatch.link.request
-        if (
-            request
-            and self.context.now_s < request.received_s + self.context.timing.offer_validity_s
-        ):
-            self._send_summary()
+        self._send_summary()
 
     def _handle_summary(self, summary: Summary) -> None:
         link = self.dispatch.link
         is_new_head = summary.epoch > link.epoch
         if summary.grant_request is None or not link.accept_summary(summary):
             return
+        self._offered_s = self.context.now_s - summary.age_s
+        self._lease_age_s = summary.lease_age_s
         self.dispatch.offers.update_offers(slice(None), summary, self.context.now_s)
         self._cell_health.update_rows(0, summary.health, summary.present, self.context.now_s)
         self.grants.handle_request(summary, summary.grant_request)
@@ -107,7 +106,9 @@ class FeederHead:
 
     def _send_summary(self) -> None:
         context, cell_start = self.context, self._cell_start
-        available_w, totals = self.dispatch.offers.get_offers(context.now_s)
+        if context.now_s >= self._offered_s + context.timing.offer_validity_s:
+            return
+        available_w, totals = self.dispatch.offers.get_offers(self._offered_s)
         health = summarise_feeders(
             self._cell_health.get_health(context.now_s),
             cell_start,
@@ -121,9 +122,11 @@ class FeederHead:
                 context.create_token(),
                 self.dispatch.all_feeders,
                 Offers(sum_by_parent(available_w, cell_start), sum_by_parent(totals, cell_start)),
-                sum_by_parent(self.dispatch.offers.compute_forecast(context.now_s), cell_start),
+                sum_by_parent(self.dispatch.offers.compute_forecast(self._offered_s), cell_start),
                 health,
                 grant_request=None,
+                age_s=context.now_s - self._offered_s,
+                lease_age_s=self._lease_age_s,
             )
         )
 
