@@ -9,7 +9,7 @@ from typing import Final, NamedTuple
 import msgspec
 import numpy as np
 
-from cellvpp.arrays import Float64Array
+from cellvpp.arrays import SOLAR, Float64Array
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.ids import AXES, Axis, GridIds, IdList
 from cellvpp.grid.model import Layout
@@ -101,9 +101,9 @@ class ModelIndex(msgspec.Struct, dict=True, eq=False, kw_only=True):
     @cached_property
     def lease_extensions_s(self) -> Float64Array:
         """What each cell of `layout` adds to its direct leases and its fast grants."""
-        home_counts = np.split(np.diff(self.layout.home_start), self._shard_start["cells"][1:-1])
+        by_shard = np.split(self.layout.device_counts[:, SOLAR], self._shard_start["cells"][1:-1])
         longest_s = self.timing.lease_extension_s
-        return np.concatenate([compute_extensions_s(counts, longest_s) for counts in home_counts])
+        return np.concatenate([compute_extensions_s(counts, longest_s) for counts in by_shard])
 
     def get_lease_extensions_s(self, shard: Shard) -> Float64Array:
         return self.lease_extensions_s[self.get_positions(shard, "cells")]
