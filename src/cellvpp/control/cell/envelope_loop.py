@@ -24,6 +24,7 @@ from cellvpp.control.cell.planning.planner import EnvelopePlanner
 from cellvpp.control.cell.self_supply import SelfSupplyLimiter
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import TelemetryStore
+from cellvpp.control.estimation.children import estimate_lease_age_s
 from cellvpp.control.estimation.homes import HomeEstimator
 from cellvpp.control.host.coalescing_task import CoalescingTask
 from cellvpp.control.host.context import HeadContext
@@ -57,8 +58,9 @@ class EnvelopeLoop:
         self._telemetry = telemetry
         self._on_offers = on_offers
         self._has_inherited = not is_empty(state.ledger)
-        self._summary_sent_s = -math.inf
+        self._offered_s = self._summary_sent_s = -math.inf
         self._granted_token_s = -math.inf
+        self._lease_age_s = 0.0
         self._refresh_duration_s = 0.0
         self.alarms = AlarmTable(context, model)
         self.measured = MeasuredState(context, model, telemetry)
@@ -178,6 +180,10 @@ class EnvelopeLoop:
         self.offering.update(
             limits_w, is_offering, issuer.expiry_s, issuer.compute_lease_lags_s(), now_s
         )
+        self._offered_s = now_s
+        self._lease_age_s = estimate_lease_age_s(
+            issuer.expiry_s, is_offering, now_s + self._context.timing.envelope_lease_s
+        )
         self._send_summary()
         if digest := self.estimator.pop_changed_digest():
             self._context.commit(digest, lambda: None)
@@ -203,6 +209,8 @@ class EnvelopeLoop:
                 self.estimator.forecast_w,
                 self._summarise_health(),
                 issuer.create_grant_request(self.planner.get_curves(), self.planner.desired_w),
+                age_s=context.now_s - self._offered_s,
+                lease_age_s=self._lease_age_s,
             )
         )
         sent_s = self._summary_sent_s = context.now_s
