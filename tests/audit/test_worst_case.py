@@ -2,10 +2,13 @@ import numpy as np
 import pytest
 
 from cellvpp.arrays import EXPORT, IMPORT
+from cellvpp.audit import power_flow
 from cellvpp.audit.change_bound import LoadHistory
+from cellvpp.audit.held_envelopes import WorstCaseChecker
 from cellvpp.audit.power_flow import Injections, PowerFlow
+from cellvpp.audit.true_state import HomePowers
 from cellvpp.audit.voltage import TOLERANCE_PU, VoltageChecker
-from cellvpp.audit.worst_case import Corners
+from cellvpp.audit.worst_case import Corners, RecentState
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
@@ -82,12 +85,54 @@ def test_undervoltage_from_load_alone_excuses_no_other_bus_of_its_cell():
 def test_import_corner_has_the_recent_load_the_drift_and_one_step_per_feeder():
     grid = open_grid(GridSpec(homes=600, cells=3, feeders=1)).build(range(1))
     corners = Corners(grid, derive_network_limits(grid, Planning(), Timing()))
-    corners.set_state(np.full(600, 500, np.int32), None)
+    corners.set_state(RecentState(np.full(600, 500, np.int32), None))
 
     _, corner = corners.iterate_injections(np.zeros((2, 600), np.int32))
 
     assert -corner.active_w.sum() == pytest.approx(600 * 700 + 3 * 12_000)
     assert corner.terminal_va.real.sum() == pytest.approx(2 * 12_000)
+
+
+def create_checker(grid, planning, load_w, response_terms=None):
+    """Return a `WorstCaseChecker`, the powers that it observes, and the list of its findings."""
+    powers, findings = HomePowers(load_w, *np.zeros((5, 3, len(load_w)), np.int32)), []
+    checker = WorstCaseChecker(
+        grid,
+        derive_network_limits(grid, planning, Timing()),
+        powers,
+        response_terms,
+        lambda kind, count, detail: findings.extend([detail] * count),
+    )
+    return checker, powers, findings
+
+
+@pytest.mark.parametrize("import_limit_w", [0, 20])
+def test_overlapping_checks_compare_each_corner_with_its_own_load(import_limit_w, monkeypatch):
+    monkeypatch.setattr(power_flow, "_BUSES_PER_SLICE", 1)
+    grid = open_grid(GridSpec(homes=180, cells=2, feeders=2)).build(range(2))
+    checker, powers, findings = create_checker(grid, Planning(load_kw=9), np.int32([5000] * 180))
+    held_w = np.int32([[0] * 180, [import_limit_w] * 180])
+    checker.observe_powers(0.0)
+    first_task = checker.enqueue_check(held_w)
+    for _ in range(3):  # up to the second feeder of the import corner
+        next(first_task)
+
+    powers.load_w[:] = 4000
+    checker.observe_powers(1.0)
+    list(checker.enqueue_check(held_w) or ())
+    list(first_task)
+
+    assert checker.network.voltages.minimum_pu.max() < 0.94
+    assert bool(findings) == bool(import_limit_w)
+
+
+@pytest.mark.parametrize("resistance_pu", [2.5e-5, 2.65e-5, 2.7e-5])
+def test_zero_limits_near_a_voltage_collapse_are_no_worse_than_load_alone(resistance_pu):
+    grid = build_single_cell([-1, 0], [0, resistance_pu], home_bus=[1])
+    checker, _, findings = create_checker(grid, Planning(), np.int32([500]))
+    for _ in range(8):  # each warm start converges further
+        list(checker.enqueue_check(np.zeros((2, 1), np.int32)))
+    assert checker.network.voltages.minimum_pu[0] < 0.75 and not findings
 
 
 @pytest.mark.parametrize(("step_w", "exit_count"), [(12_000, 0), (20_000, 1), (200_000, 3)])

@@ -1,28 +1,23 @@
 """Runs the field-side checkers over one shard, and turns their findings into records."""
 
-from collections import defaultdict
 from collections.abc import Callable, Iterator
-from functools import partial
-from typing import Final
 
 import numpy as np
 
 from cellvpp.arrays import BoolArray, Float32Array, Int32Array, Int64Array
 from cellvpp.audit import records
 from cellvpp.audit.binding import find_binding_elements
-from cellvpp.audit.change_bound import LoadHistory
 from cellvpp.audit.curtailment import CurtailmentMeter
 from cellvpp.audit.dispatches import DispatchObserver
+from cellvpp.audit.held_envelopes import WorstCaseChecker
 from cellvpp.audit.leases import LeaseChecker
-from cellvpp.audit.network import NetworkChecker
-from cellvpp.audit.power_flow import Injections, PowerFlow, Solution, split_into_slices
+from cellvpp.audit.power_flow import Injections, PowerFlow, Solution
 from cellvpp.audit.recorder import Recorder
 from cellvpp.audit.steps import StepChecker, TrueWorld
 from cellvpp.audit.substations import list_substation_ratings
 from cellvpp.audit.tracking import TrackingMeter
 from cellvpp.audit.true_state import ControllerState, HomePowers
-from cellvpp.audit.voltage import TOLERANCE_PU, NetworkLimits
-from cellvpp.audit.worst_case import UNIFORM_CORNER_COUNT, Corners
+from cellvpp.audit.voltage import NetworkLimits
 from cellvpp.compiler import kernel
 from cellvpp.grid.model import Grid
 from cellvpp.grid.substations import find_outlets, find_source_start, join_feeders
@@ -30,9 +25,6 @@ from cellvpp.market.devices import DeviceTable
 from cellvpp.protocol.gateway_frames import Setpoints
 from cellvpp.protocol.timing import Timing
 from cellvpp.vectorisation import get_span
-
-_HOMES_PER_FULL_CHECK: Final = 2000
-_TAP_COST_FACTOR: Final = 5  # about how many more sweeps a corner takes with regulators
 
 
 class FieldAudit:
@@ -47,31 +39,24 @@ class FieldAudit:
         state: ControllerState,
         recorder: Recorder,
         decay_s: float,
-        thresholds_mpu: Int32Array | None = None,
+        response_terms: Int32Array | None = None,
     ) -> None:
         self._grid, self._limits, self._recorder = grid, limits, recorder
         self._joined_grid = joined = join_feeders(grid)
         self._powers, self._state = powers, state
         self.leases = LeaseChecker(state.default_w, timing, decay_s)
-        self._corners = Corners(joined, limits)
-        self._thresholds_mpu = thresholds_mpu
-        self._loads = LoadHistory(joined, limits.change, powers.load_w) if limits.change else None
-        self._check_count = 0
-        iterate_load_only_pu = self._corners.iterate_load_only_pu
+        self.worst_case = WorstCaseChecker(
+            joined, limits, powers, response_terms, self._record_violation
+        )
+        iterate_load_only_pu = self.worst_case.corners.iterate_load_only_pu
         self._steps = StepChecker(joined, world, limits, powers, iterate_load_only_pu)
         self.curtailment = CurtailmentMeter(grid.lv.connection_start)
         self.dispatches = DispatchObserver(devices, recorder)
         self._tracking = TrackingMeter(powers, state)
         self._is_impaired = np.zeros(grid.home_count, np.bool_)
         self._rating_factor = np.zeros(grid.feeder_count, np.float32)
-        self._worst_case = NetworkChecker(joined, limits, iterate_load_only_pu)
-        # A corner can lie exactly on a limit, so its error must be well below the tolerance.
-        self._corner_flows: dict[int, PowerFlow] = defaultdict(
-            lambda: PowerFlow(self._corners.grid, change_pu=TOLERANCE_PU)
-        )
         self._feeder_home_start = grid.lv.connection_start[grid.mv.connection_start]
         self._model_default_w = _sum_by_feeder(state.default_w, self._feeder_home_start)
-        self._slices = split_into_slices(joined)
         self._previous_held_w = np.full_like(state.held_w, -1)
         self._held_sums_w = np.full((2, grid.feeder_count), -1)
         self._unchecked_held_w: Int32Array | None = None
@@ -98,13 +83,7 @@ class FieldAudit:
             self._record_violation(*violation)
 
     def observe_load(self, now_s: float) -> None:
-        if self._loads:
-            self._loads.observe_load(now_s)
-
-    def update_corners(self, corners: Corners) -> None:
-        """Give `corners` the recent load and the homes' voltage thresholds."""
-        if self._loads:
-            corners.set_state(self._loads.get_least_load_w(), self._thresholds_mpu)
+        self.worst_case.observe_powers(now_s)
 
     def observe_held_envelopes(self) -> None:
         """Record the sums if they changed, and keep the envelopes for a check if any grew."""
@@ -136,7 +115,7 @@ class FieldAudit:
         It checks their elementwise maximum, so call this at least once per round of leases.
         """
         held_w, self._unchecked_held_w = self._unchecked_held_w, None
-        return None if held_w is None else self._check_corners(held_w)
+        return None if held_w is None else self.worst_case.enqueue_check(held_w)
 
     def record_lapses(self, has_lapsed: BoolArray, was_offline: BoolArray | bool) -> None:
         forced_count = int(np.count_nonzero(has_lapsed & (self._is_impaired | was_offline)))
@@ -200,8 +179,8 @@ class FieldAudit:
     def record_summary(
         self, get_bus_name: Callable[[int, int], str], skipped_step_count: int
     ) -> None:
-        grid, meter = self._grid, self.curtailment
-        export_corner = next(self._corners.iterate_injections(self._state.held_w.clip(0)))
+        grid, meter, worst_case = self._grid, self.curtailment, self.worst_case
+        export_corner = next(worst_case.corners.iterate_injections(self._state.held_w.clip(0)))
         joined = self._joined_grid
         solution = PowerFlow(joined).try_solve_feeders(export_corner, range(joined.feeder_count))
         starts = grid.lv.connection_start[:-1]
@@ -219,44 +198,19 @@ class FieldAudit:
                 most_curtailed_wh=meter.curtailed_wh[homes],
                 binding_element=find_binding_elements(joined, self._limits, solution, get_bus_name),
                 curtailment_histogram=meter.compute_histogram(),
-                worst_case_min_pu=float(self._worst_case.voltages.minimum_pu.min()),
-                worst_case_max_pu=float(self._worst_case.voltages.maximum_pu.max()),
+                worst_case_min_pu=float(worst_case.network.voltages.minimum_pu.min()),
+                worst_case_max_pu=float(worst_case.network.voltages.maximum_pu.max()),
                 excused_voltage_count=self._steps.network.voltages.exempt_count,
                 longest_voltage_excursion_s=self._steps.excursions.longest_s,
                 peak_loading=self._steps.network.peak_loading,
                 diverged_step_count=self._steps.network.diverged_count,
-                diverged_corner_count=self._worst_case.diverged_count,
+                diverged_corner_count=worst_case.network.diverged_count,
                 skipped_step_count=skipped_step_count,
                 curtailed_wh_by_cause=meter.get_energy_by_cause_wh(),
-                load_window_count=self._loads.window_count if self._loads else 0,
-                change_bound_exit_count=self._loads.exit_count if self._loads else 0,
+                load_window_count=worst_case.loads.window_count if worst_case.loads else 0,
+                change_bound_exit_count=worst_case.loads.exit_count if worst_case.loads else 0,
             )
         )
-
-    def _check_corners(self, held_w: Int32Array) -> Iterator[None]:
-        """A shard with regulators checks only every `stride`-th corner of mixed directions."""
-        corners, stride = self._corners, 1
-        self.update_corners(corners)
-        self._check_count += 1
-        if self._grid.regulators.tap_step.size:
-            stride = _TAP_COST_FACTOR * (1 + self._grid.home_count // _HOMES_PER_FULL_CHECK)
-        mixed = range(UNIFORM_CORNER_COUNT, corners.count)
-        stride = max(min(stride, len(mixed)), 1)
-        selected = *range(UNIFORM_CORNER_COUNT), *mixed[self._check_count % stride :: stride]
-        for slot, index in enumerate(selected):
-            corner, power_flow = corners.build_corner(index, held_w), self._corner_flows[slot]
-            for feeders in self._slices:
-                solution = corners.solve_corner(power_flow, corner, feeders)
-                corners.first_index = index
-                for kind, count, detail in self._worst_case.find_violations(
-                    solution,
-                    feeders,
-                    corner.source_pu,
-                    partial(self._corners.solve_load_only, index, feeders),
-                    checks_feeder_ratings=index < UNIFORM_CORNER_COUNT,
-                ):
-                    self._record_violation(kind, count, f"worst case of held envelopes: {detail}")
-                yield
 
     def _record_violation(self, kind: records.ViolationKind, count: int, detail: str) -> None:
         if count:

@@ -41,12 +41,26 @@ UNIFORM_CORNER_COUNT: Final = 2
 _ALL_CLASSES: Final = 15
 _RESPONSE_GAIN: Final = 0.1
 _MAX_RESPONSE_STEP_COUNT: Final = 60
+# Below this voltage, the error after the last sweep exceeds `TOLERANCE_PU`.
+_SLOW_CONVERGENCE_PU: Final = 0.8
+_MAX_EXTRA_SWEEP_COUNT: Final = 100
 
 
 class _Pattern(NamedTuple):
     exporting_bits: int  # one per class of home: on the first, second or third phase, or on several
     source_edge: int
     is_idle: bool = False  # the exporting classes export nothing
+
+
+class RecentState(NamedTuple):
+    """What the live leases may rest on. Arrays have the homes on their last axis."""
+
+    load_w: Int32Array  # the least
+    response_terms: Int32Array | None  # the two voltage thresholds; 0 for a home that has none
+
+    def select_homes(self, homes: slice) -> "RecentState":
+        terms = self.response_terms
+        return RecentState(self.load_w[homes], None if terms is None else terms[:, homes])
 
 
 class _LoadOnlyCorners(NamedTuple):
@@ -90,11 +104,12 @@ class Corners:
         self._load_only_flows: dict[int, PowerFlow] = {}
         self.count = len(self._patterns)
         self.first_index = 0  # of `iterate_load_only_pu`; a corner's own load usually excuses it
-        self.set_state(None, None)
+        self.set_state(None)
 
-    def set_state(self, load_w: Int32Array | None, thresholds_mpu: Int32Array | None) -> None:
-        """`thresholds_mpu`, of shape (2, homes), is 0 for a home that has none."""
-        self._recent_w, self._thresholds_mpu = load_w, thresholds_mpu
+    def set_state(self, state: RecentState | None) -> None:
+        self._state = state
+        self._recent_w = state.load_w if state else None
+        self._thresholds_mpu = thresholds_mpu = state.response_terms if state else None
         self._has_credit = np.zeros(self.grid.cell_count, np.bool_)
         if thresholds_mpu is not None:
             self._has_credit = np.logical_or.reduceat(
@@ -124,7 +139,7 @@ class Corners:
         power_flow = self._load_only_flows.get(index) or PowerFlow(self.grid, TOLERANCE_PU)
         if power_flow.tapped.taps.size:  # taps take many sweeps from a cold start
             self._load_only_flows[index] = power_flow
-        return power_flow.try_solve_feeders(corner, feeders)
+        return self._solve_precisely(power_flow, corner, feeders)
 
     def iterate_injections(self, held_w: Int32Array) -> Iterator[Injections]:
         """Yield each corner of `held_w`, of shape (2, homes), starting with the uniform ones."""
@@ -145,7 +160,7 @@ class Corners:
 
     def solve_corner(self, power_flow: PowerFlow, corner: Injections, feeders: range) -> Solution:
         """Solve `corner`, and let homes follow their thresholds while a voltage is too high."""
-        solution = power_flow.try_solve_feeders(corner, feeders)
+        solution = self._solve_precisely(power_flow, corner, feeders)
         if self._thresholds_mpu is None:
             return solution
         cells = self.grid.mv.connection_start[[feeders.start, feeders.stop]]
@@ -162,6 +177,19 @@ class Corners:
             solution = power_flow.try_solve_feeders(corner._replace(active_w=active_w), feeders)
         return solution
 
+    def _solve_precisely(self, flow: PowerFlow, corner: Injections, feeders: range) -> Solution:
+        solution = flow.try_solve_feeders(corner, feeders)
+        first_cells = self.grid.mv.connection_start[:-1]
+        lowest_pu = np.minimum.reduceat(solution.extremes_pu[MINIMUM], first_cells)
+        imprecise = np.flatnonzero((lowest_pu < _SLOW_CONVERGENCE_PU) & ~solution.has_diverged)
+        for feeder in imprecise.tolist():
+            for _ in range(_MAX_EXTRA_SWEEP_COUNT):
+                new_pu = flow.try_solve_feeders(corner, range(feeder, feeder + 1)).extremes_pu.min()
+                change_pu, lowest_pu[feeder] = abs(new_pu - lowest_pu[feeder]), new_pu
+                if change_pu < TOLERANCE_PU / 50:
+                    break
+        return flow.try_solve_feeders(corner, feeders) if len(imprecise) else solution
+
     def _prepare_feeder(self, feeder: int) -> _LoadOnlyCorners:
         if feeder not in self._feeder_corners:
             band_pu = self._limits.source_band_pu[:, feeder : feeder + 1].copy()
@@ -173,10 +201,7 @@ class Corners:
         if not prepared.voltages_pu:
             cells = self.grid.mv.connection_start[feeder : feeder + 2]
             homes = slice(*self.grid.lv.connection_start[cells])
-            state = self._recent_w, self._thresholds_mpu
-            prepared.corners.set_state(
-                *(None if array is None else array[..., homes] for array in state)
-            )
+            prepared.corners.set_state(self._state and self._state.select_homes(homes))
         return prepared
 
     def _compute_load_w(

@@ -55,7 +55,7 @@ class VoltageBackstop:
         self._timing = timing
         limits_pu = np.array([[planning.voltage_max_pu], [planning.voltage_min_pu]])
         self._targets_pu = limits_pu - DIRECTION_SIGN * TARGET_MARGIN_PU
-        cell_counts = np.diff(model.grid.mv.connection_start)
+        cell_counts = np.diff(model.feeders.arrays.network.connection_start)
         self._cell_feeder = np.arange(len(cell_counts)).repeat(cell_counts)
         cell_count, home_count = len(self._cell_feeder), len(telemetry.status)
         self._received_s = np.full(cell_count, -np.inf)  # of the newest telemetry that was used

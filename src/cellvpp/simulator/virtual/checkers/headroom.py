@@ -36,6 +36,10 @@ class HeadroomChecker:
         )
         self._published = max(earlier, key=lambda record: record.lease_id, default=None)
         self._safe_limits_w = np.full((2, grid.home_count), -1, np.int32)
+        self._scopes = cluster.fleet.machine.simulations[live.shard.id].gateways.scopes
+        # Like its limits, the terms of an envelope count from the time that it is sent.
+        state = live.homes.audit.worst_case.capture_state()
+        self._response_terms = state.response_terms if state else None
         cluster.environment.step_observers.append(self._observe_step)
         cluster.network.add_observer(Envelopes, self._observe_round)
         self._check_voltages()
@@ -51,7 +55,12 @@ class HeadroomChecker:
                 self._check_sums()
 
     def _observe_round(self, packet: Packet) -> None:
-        if self._live.covers(packet.message):
+        frame: Envelopes = packet.message
+        if self._live.covers(frame):
+            if self._response_terms is not None:
+                terms = frame.export_reduce_mpu, frame.export_stop_mpu
+                for row, sent in zip(self._response_terms, terms, strict=True):
+                    row[self._scopes[frame.gateway].homes] = 0 if sent is None else sent.clip(0)
             self._check_sums()
             self._check_voltages()
 
@@ -74,7 +83,8 @@ class HeadroomChecker:
         if not self._live.is_current or (limits_w <= self._safe_limits_w).all():
             return
         feeders = range(grid.feeder_count)
-        self._live.homes.audit.update_corners(self._corners)
+        state = self._live.homes.audit.worst_case.capture_state()
+        self._corners.set_state(state and state._replace(response_terms=self._response_terms))
         checker = VoltageChecker(grid, self._limits, self._corners.iterate_load_only_pu)
         for corner in self._corners.iterate_injections(limits_w):
             solution = self._corners.solve_corner(PowerFlow(self._corners.grid), corner, feeders)

@@ -1,0 +1,90 @@
+"""Checks every corner of each round of held envelopes, in the background."""
+
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterator
+from functools import partial
+from typing import Final
+
+from cellvpp.arrays import Int32Array
+from cellvpp.audit.change_bound import LoadHistory
+from cellvpp.audit.network import NetworkChecker
+from cellvpp.audit.power_flow import PowerFlow, split_into_slices
+from cellvpp.audit.records import ViolationKind
+from cellvpp.audit.true_state import HomePowers
+from cellvpp.audit.voltage import TOLERANCE_PU, NetworkLimits
+from cellvpp.audit.worst_case import UNIFORM_CORNER_COUNT, Corners, RecentState
+from cellvpp.grid.model import Grid
+
+_HOMES_PER_FULL_CHECK: Final = 2000
+_TAP_COST_FACTOR: Final = 5  # about how many more sweeps a corner takes with regulators
+
+
+class WorstCaseChecker:
+    """Checks run one at a time: a corner and its load-only reference need the same state."""
+
+    def __init__(
+        self,
+        grid: Grid,
+        limits: NetworkLimits,
+        powers: HomePowers,
+        response_terms: Int32Array | None,
+        record_violation: Callable[[ViolationKind, int, str], None],
+    ) -> None:
+        self._grid, self._response_terms = grid, response_terms
+        self._record_violation = record_violation
+        self.corners = Corners(grid, limits)
+        self.network = NetworkChecker(grid, limits, self.corners.iterate_load_only_pu)
+        self.loads = LoadHistory(grid, limits.change, powers.load_w) if limits.change else None
+        # A corner can lie exactly on a limit, so its error must be well below the tolerance.
+        self._flows: dict[int, PowerFlow] = defaultdict(
+            lambda: PowerFlow(self.corners.grid, change_pu=TOLERANCE_PU)
+        )
+        self._slices = split_into_slices(grid)
+        self._queue: deque[tuple[Int32Array, RecentState | None]] = deque()  # the first is running
+        self._check_count = 0
+
+    def observe_powers(self, now_s: float) -> None:
+        if self.loads:
+            self.loads.observe_load(now_s)
+
+    def capture_state(self) -> RecentState | None:
+        if not self.loads:
+            return None
+        terms = self._response_terms
+        return RecentState(self.loads.get_least_load_w(), None if terms is None else terms.copy())
+
+    def enqueue_check(self, held_w: Int32Array) -> Iterator[None] | None:
+        """Return the task that empties the queue, unless it is already running."""
+        self._queue.append((held_w, self.capture_state()))
+        return self._run_checks() if len(self._queue) == 1 else None
+
+    def _run_checks(self) -> Iterator[None]:
+        while self._queue:
+            held_w, state = self._queue[0]
+            self.corners.set_state(state)
+            yield from self._check_corners(held_w)
+            self._queue.popleft()
+
+    def _check_corners(self, held_w: Int32Array) -> Iterator[None]:
+        """A shard with regulators checks only every `stride`-th corner of mixed directions."""
+        corners, stride = self.corners, 1
+        self._check_count += 1
+        if self._grid.regulators.tap_step.size:
+            stride = _TAP_COST_FACTOR * (1 + self._grid.home_count // _HOMES_PER_FULL_CHECK)
+        mixed = range(UNIFORM_CORNER_COUNT, corners.count)
+        stride = max(min(stride, len(mixed)), 1)
+        selected = *range(UNIFORM_CORNER_COUNT), *mixed[self._check_count % stride :: stride]
+        for slot, index in enumerate(selected):
+            corner, power_flow = corners.build_corner(index, held_w), self._flows[slot]
+            for feeders in self._slices:
+                solution = corners.solve_corner(power_flow, corner, feeders)
+                corners.first_index = index
+                for kind, count, detail in self.network.find_violations(
+                    solution,
+                    feeders,
+                    corner.source_pu,
+                    partial(corners.solve_load_only, index, feeders),
+                    checks_feeder_ratings=index < UNIFORM_CORNER_COUNT,
+                ):
+                    self._record_violation(kind, count, f"worst case of held envelopes: {detail}")
+                yield
