@@ -11,6 +11,7 @@ from cellvpp.audit.power_flow import PowerFlow
 from cellvpp.audit.voltage import VoltageChecker
 from cellvpp.audit.worst_case import Corners
 from cellvpp.errors import SafetyError
+from cellvpp.grid.substations import join_feeders
 from cellvpp.model.bundle import load_grid
 from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.protocol.records import HeadroomRecord
@@ -25,10 +26,11 @@ class HeadroomChecker:
 
     def __init__(self, cluster: VirtualCluster, live: LiveEnvelopes) -> None:
         self._live = live
-        self._grid = grid = load_grid(cluster.settings.store, live.shard.bundle_digest)
+        stored = load_grid(cluster.settings.store, live.shard.bundle_digest)
+        self._grid = grid = join_feeders(stored)
         self._limits = derive_network_limits(grid, live.index.planning, live.index.timing)
         self._corners = Corners(grid, self._limits)
-        self._first_homes = grid.lv.connection_start[grid.mv.connection_start[:-1]]
+        self._first_homes = grid.lv.connection_start[stored.mv.connection_start[:-1]]
         self._key = live.index.version, grid.first_feeder
         # A feeder head may publish in a new version before the homes hear of it.
         earlier = filter(
