@@ -146,6 +146,9 @@ def _is_outdated(bounds: LoadBounds, tree: int) -> bool:
         if _exceeds_bounds(trial, branch):
             return True
         for phase in range(len(branch.flow)):
+            node = phase, FIXED_LOAD_W
+            if trial.flow[node] <= bounds.planned[bus].flow[node] + 1.0 < branch.flow[node]:
+                return True  # the load is back inside the planning bound
             slack_w = slack.step_w
             for phase_set in range(branch.resistance_pu.shape[1]):
                 home_count = PHASE_SHARE[phase_set, phase] * below[phase_set, HOME_COUNT]

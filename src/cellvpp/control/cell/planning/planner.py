@@ -11,6 +11,7 @@ from typing import Final
 import numpy as np
 
 from cellvpp.arrays import IMPORT, Float32Array, Int32Array
+from cellvpp.control.cell.charger_turns import ChargerTurns
 from cellvpp.control.cell.measured_state import MeasuredState
 from cellvpp.control.cell.planning.condition_tracker import ConditionTracker
 from cellvpp.control.cell.planning.demand import (
@@ -51,6 +52,7 @@ class EnvelopePlanner:
         self._planned_in_pass = np.zeros(cell_count, np.int64)
         self._pass_count = 0
         self._throttled_pass = 0  # no extra pass follows this one or an earlier one
+        self._turns = ChargerTurns(telemetry.table.home_start)
         self.demand = create_demand(len(telemetry.status))
         self.desired_w = inherited_w.copy()
 
@@ -93,6 +95,9 @@ class EnvelopePlanner:
         adopt_material_changes(
             telemetry.table.home_start, demand, self.demand, self._has_new_demand
         )
+        if received_s := [request.received_s for _, request in telemetry.list_requests()]:
+            cells = self._turns.advance_period(self.desired_w, self.demand, max(received_s))
+            self._has_new_demand[cells] = True
 
     def optimise(self, grants: Int32Array, is_overdue: Callable[[], bool]) -> Task:
         """Plan the cells that need it, longest waiting first, until `is_overdue`."""
@@ -121,7 +126,13 @@ class EnvelopePlanner:
         tracker, traced = self._tracker, cells[self._has_new_demand[cells]]
         self._model.compute_curves(self.demand, traced, self._curves)
         usable = tracker.subtract_slack(grants) if tracker else grants
-        self._model.allocate(self.demand, usable, cells, self.desired_w)
+        self._turns.plan_cells(
+            lambda selected: self._model.allocate(self.demand, usable, selected, self.desired_w),
+            cells,
+            self.demand,
+            (self._model.default_limits_w, self.desired_w),
+            self._model.arrays.weights,
+        )
         if tracker:
             tracker.record_plans(cells, traced)
         self._has_new_demand[cells] = False
