@@ -143,6 +143,19 @@ def test_setpoints_whose_acknowledgement_was_lost_count_in_later_reports(monkeyp
         cluster.run_for(1)
 
 
+@pytest.mark.parametrize("previous_mw", [0, -0.5])
+@pytest.mark.parametrize("lost_type", [Acknowledgement, Setpoints])
+def test_telemetry_shows_whether_unacknowledged_setpoints_arrived(lost_type, previous_mw):
+    cluster = start_cluster()
+    cluster.post_target(previous_mw)
+    hold_messages(cluster, lost_type)
+    cluster.post_target(-2.0)
+    cluster.run_for(4)
+    hold_messages(cluster, GatewayFrame)
+    expected_mw = -2.0 if lost_type is Acknowledgement else previous_mw
+    assert cluster.post_target(0).expected_mw == pytest.approx(expected_mw, abs=0.01)
+
+
 @pytest.mark.parametrize("target_mw", [-7.0, 2.0])
 def test_report_omits_power_that_envelopes_clipped_while_it_waited_for_another_shard(target_mw):
     cluster = start_cluster()

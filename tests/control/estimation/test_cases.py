@@ -58,6 +58,7 @@ def compute_measures(records, net_export_mw=None, from_s=0):
         "mean_delivered_error_mw": lambda: np.abs(get_reported("delivered_mw") - true_mw).mean(),
         "mean_expected_error_mw": lambda: np.abs(get_reported("expected_mw") - true_mw).mean(),
         "max_range_error_mw": lambda: compute_range_errors_mw().max(),
+        "range_coverage": lambda: (compute_range_errors_mw() == 0).mean(),
         "max_range_width_mw": lambda: np.diff(get_reported("expected_range_mw")).max(),
     }
 

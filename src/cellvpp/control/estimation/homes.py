@@ -76,7 +76,8 @@ class HomeEstimator:
         self._reported = ReportedLeases(np.full(home_count, np.inf), shard.register.is_polled)
         self._lapse_model = LapseModel(self._table, ratings.solar_w)
         self._default_export_w = NeighbourMean(cell_count)
-        self._is_reachable: BoolArray = np.zeros(home_count, np.bool_)
+        self._is_offering: BoolArray = np.zeros(home_count, np.bool_)
+        self._is_reachable = self._is_offering  # and not delayed
         self._was_ever_reachable = np.zeros(home_count, np.bool_)
         # By gateway, with their expiry. They are stored later, off the critical path.
         self._pending_answers: dict[int | None, tuple[Answers, float]] = {}
@@ -107,8 +108,8 @@ class HomeEstimator:
         """Update the forecast, and add the unreachable homes to the cells' offer `totals`."""
         self.store_answers()
         self._updated_s, is_reachable = now_s, state.limits.is_offering.copy()
-        is_reachable[delayed := self._find_delayed_homes(state)] = False
-        returned = np.flatnonzero(is_reachable & ~self._is_reachable)
+        is_reachable[self._find_delayed_homes(state)] = False
+        returned = np.flatnonzero(is_reachable & ~self._is_offering)
         if now_s > self._returned_s + self._timing.offer_validity_s:
             self._returned_fallback_w[:] = 0
         if len(returned):
@@ -130,8 +131,6 @@ class HomeEstimator:
         expiry_s = self._holders.sent_lease_expiry_s[homes] + self._timing.baseline_memory_s
         recent = homes[expiry_s > now_s]
         self.forecast_w = self._compute_forecast(recent)
-        if len(delayed):
-            self.forecast_w += self._compute_forecast(delayed)
         self._add_baselines(homes, recent, totals)
 
     def start_dispatch(self, terms: PlanTerms, now_s: float) -> forecast.Horizon:
@@ -236,7 +235,7 @@ class HomeEstimator:
         inherited_s = self._started_s + self._timing.envelope_lease_s
         expiry_s = np.where(state.lease_expiry_s > -np.inf, state.lease_expiry_s, inherited_s)
         _store_leases(self._holders, state, is_reachable, expiry_s, self._reported, self._updated_s)
-        self._is_reachable = is_reachable
+        self._is_offering, self._is_reachable = state.limits.is_offering, is_reachable
         self._was_ever_reachable |= state.limits.is_offering
         if self._timing.polled:
             self._predict_returns(state, self._timing.polled.renewal_s)
@@ -271,6 +270,10 @@ class HomeEstimator:
         self._holders.lapse_change_w[homes] += self._lapse_model.apply_weather(
             homes, self._find_cells(homes), state.limits.default_limits_w[EXPORT]
         )
+        # A lapsed polled home sends its own readings while it waits for its lease.
+        online = homes[state.is_lapsed[homes] & self._reported.is_polled[homes]]
+        online = online[self._was_ever_reachable[online]]
+        self._holders.lapse_change_w[online] = state.flexibility.lapse_change_w[online]
 
     def _add_baselines(self, homes: Int64Array, recent: Int64Array, totals: Int64Array) -> None:
         """A baseline is the neighbours' export on their defaults, less the home's lapse change."""

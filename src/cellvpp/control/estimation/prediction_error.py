@@ -11,9 +11,9 @@ from cellvpp.arrays import Float64Array, Int64Array
 from cellvpp.market.offers import DOWN, UP
 
 # Errors of one home, which are independent between homes.
-_UNREACHABLE_ERROR_W: Final = 3000.0
+_UNREACHABLE_ERROR_W: Final = 4000.0
 _REACHABLE_ERROR_W: Final = 100.0
-_SATURATED_ERROR_W: Final = 1000.0
+_SATURATED_ERROR_W: Final = 2000.0
 _SATURATED_RELATIVE_ERROR: Final = 0.01  # common to all homes, as the sun and the envelopes move
 
 
