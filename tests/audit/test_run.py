@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from cellvpp.audit import records as field
+from cellvpp.audit.false_report import find_false_reports
 from cellvpp.audit.headroom import compute_pending_time_s
 from cellvpp.audit.run import audit_run
 from cellvpp.audit.run_records import (
@@ -328,6 +329,19 @@ def test_wide_range_does_not_excuse_a_hidden_shortfall(run, delivered_mw, expect
         shortfall_by_cause_mw=ShortfallByCause(capacity=1 + delivered_mw),
     )
     assert count_violations(run) == expected
+
+
+@pytest.mark.parametrize(("reported_mw", "inaccurate_counts"), [(-0.5, []), (-1.0, [8])])
+def test_newer_dispatch_of_another_client_is_checked_instead(run, reported_mw, inaccurate_counts):
+    set_true_changes(run, [-500_000] * 8)
+    powers_mw = dict.fromkeys(("target_mw", "delivered_mw", "expected_mw"), reported_mw)
+    run.stored_reports.append(
+        replace(run.desk[0].report, sequence=11, expected_range_mw=(reported_mw,) * 2, **powers_mw)
+    )
+    for index, (time_s, record) in enumerate(run.field):
+        if isinstance(record, field.IntervalSample) and record.interval < 8:
+            run.field[index] = time_s, replace(record, sequence=11)
+    assert [finding.count for finding in find_false_reports(run)] == inaccurate_counts
 
 
 def test_range_coverage_has_no_tolerance_and_excludes_absent_reports(run):

@@ -39,7 +39,9 @@ def get_expected_range_mw(report: Report) -> tuple[float, float]:
     return report.expected_range_mw or (counted_mw, counted_mw)
 
 
-def describe_inaccuracy(report: Report, true_mw: float, home_count: int) -> str | None:
+def describe_inaccuracy(
+    report: Report, true_mw: float, home_count: int, min_uncertainty_w: float = 0.0
+) -> str | None:
     """Compare `report` with the true change of all homes. Return None if they agree."""
     low_mw, high_mw = get_expected_range_mw(report)
     tolerance_mw = compute_tolerance_w(true_mw * 1e6, home_count) / 1e6
@@ -50,7 +52,8 @@ def describe_inaccuracy(report: Report, true_mw: float, home_count: int) -> str 
         )
     true_shortfall_mw = _compute_shortfall_mw(report, true_mw)
     # Without the upper bound, a wide enough range would hide any shortfall.
-    uncertainty_mw = min(high_mw - low_mw, NEAR_TARGET_ERROR_PER_HOME_W * home_count / 1e6)
+    max_uncertainty_w = max(NEAR_TARGET_ERROR_PER_HOME_W * home_count, min_uncertainty_w)
+    uncertainty_mw = min(high_mw - low_mw, max_uncertainty_w / 1e6)
     if true_shortfall_mw > report.shortfall_mw + uncertainty_mw + tolerance_mw:
         return (
             f"report {report.sequence} has shortfall_mw = {report.shortfall_mw}, "
@@ -61,7 +64,12 @@ def describe_inaccuracy(report: Report, true_mw: float, home_count: int) -> str 
 
 def _check_accuracy(records: RunRecords) -> Iterator[Finding]:
     inaccuracies = [
-        describe_inaccuracy(report, _get_predicted_w(records, interval) / 1e6, records.home_count)
+        describe_inaccuracy(
+            report,
+            _get_predicted_w(records, interval) / 1e6,
+            records.home_count,
+            records.min_uncertainty_w,
+        )
         for interval, report in _match_reports(records)
     ]
     period_count = MAX_INACCURATE_S // min(records.interval_s, records.timing.dispatch_interval_s)

@@ -1,0 +1,26 @@
+"""The seeds compare reports with true power; see `journal/false-reports.md`."""
+
+import pytest
+
+from cellvpp.control.dispatcher.execution import Execution
+from cellvpp.protocol.forecast import EXPECTED, HIGH, LOW
+from cellvpp.protocol.messages import ESTIMATE
+from cellvpp.simulator.virtual.seeds.runner import run_seed
+
+
+@pytest.mark.parametrize(
+    "seed", [94, 140, 372], ids=["second client", "rebooted polled homes", "saturated devices"]
+)
+def test_reports_are_accurate(seed):
+    assert run_seed(seed).failures == []
+
+
+def test_biased_estimate_fails_its_seed(monkeypatch):
+    complete_estimate = Execution.complete_estimate
+
+    def complete_biased_estimate(execution):
+        complete_estimate(execution)
+        execution.power_w[0, ESTIMATE][[EXPECTED, LOW, HIGH]] += 30_000
+
+    monkeypatch.setattr(Execution, "complete_estimate", complete_biased_estimate)
+    assert any("reports were inaccurate" in failure for failure in run_seed(94).failures)
