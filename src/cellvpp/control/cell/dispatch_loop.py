@@ -141,6 +141,8 @@ class DispatchLoop:
         is_slow = waited_s > _SLOW_LINK_FRACTION * self._context.timing.report_cutoff_s
         if frame.is_final and (is_slow or self._tracker.is_closed_loop):
             self._tracker.record_answers(gateway, frame.confirmed_w, waited_s)
+        elif frame.is_final:
+            self._tracker.record_prompt_answers()
         if self._tracker.is_closed_loop:
             is_metered = self._tracker.find_metered_cells()
             active.sent = active.sent._replace(is_closed_loop=True, is_metered=is_metered)

@@ -18,7 +18,7 @@ from cellvpp.control.estimation.response import ResponseModel, compute_knot_weig
 
 _RESIDUAL_TIME_CONSTANT_S: Final = 1.5
 _RESIDUAL_TIMEOUT_S: Final = 12.0  # without a usable reading, after which the residual is halved
-_CONFIRMED_INSTANT_PROBABILITY: Final = 0.99
+_COARSE_SAMPLING_S: Final = 1.0
 _SAMPLE_COUNT: Final = 12
 _MAX_EXTRAPOLATION: Final = 1.5  # from the homes with usable readings to all offering homes
 # The response is fitted to `reading - _WHITENING * previous reading`, which removes slow errors.
@@ -88,7 +88,8 @@ class PlantObserver:
 
     def reset_response(self) -> None:
         """Assume an instant response, until readings contradict it."""
-        self.model = ResponseModel(_CONFIRMED_INSTANT_PROBABILITY)
+        self.model = ResponseModel()
+        self.model.assume_instant_response()
         self._samples.clear()
 
     def restore_residual(self, residual_w: float, now_s: float) -> None:
@@ -162,6 +163,9 @@ class PlantObserver:
         change_w = self._compute_regressors_w(time_s + error_s, age_s)
         change_w -= self._compute_regressors_w(time_s - error_s, age_s)
         errors_w: Float64Array = np.abs((change_w * self.model.values).sum(axis=1)) / 2
+        if error_s > _COARSE_SAMPLING_S:
+            # The response may be faster than the model, at worst instant.
+            errors_w = np.maximum(errors_w, np.abs(change_w.sum(axis=1)) / 2)
         return errors_w
 
     def _learn_response(

@@ -32,6 +32,7 @@ _PRIOR_HALF_RISE_TIMES_S: Final = np.append(1e-9, np.geomspace(0.25, 27, 11))
 # time, and grid codes give inverters and chargers up to 15 s.
 _TYPICAL_HALF_RISE_TIMES_S: Final = np.array([1.5, 4, 4])
 _LOG_RISE_TIME_DEVIATION: Final = 1.0
+_PRIOR_INSTANT_PROBABILITY: Final = 0.1
 _PRIOR_STEEPNESS: Final = 2.5
 _PRIOR_GAIN: Final = 0.95
 # Standard deviations within a component:
@@ -40,9 +41,6 @@ _STEEPNESS_DEVIATION: Final = 0.25
 _GAIN_DEVIATION: Final = 0.07
 _SHAPE_DEVIATION: Final = 0.05  # at half of the rise
 
-# The largest standard deviation of a knot at which `is_learnt` is set, and at which it is cleared:
-_LEARNT_DEVIATION: Final = 0.05
-_FORGOTTEN_DEVIATION: Final = 0.15
 _DRIFT_DEVIATIONS: Final = 0.5 / (1 + (KNOTS_S / 15) ** 2)
 _DRIFT_COVARIANCE: Final = _CORRELATION * np.outer(_DRIFT_DEVIATIONS, _DRIFT_DEVIATIONS) + 0.1**2
 _FORGETTING_RATE: Final = 1e-5  # per reading, towards `_DRIFT_COVARIANCE`
@@ -85,26 +83,32 @@ def _create_prior() -> tuple[Float64Array, Float64Array]:
 class ResponseModel:
     """`values` (kinds, knots) and `covariance` (kinds, knots, knots) are the mixture's moments."""
 
-    def __init__(self, instant_probability: float = 0.1) -> None:
-        means, covariances = _create_prior()
-        log_ratios = np.log(_PRIOR_HALF_RISE_TIMES_S[1:, None] / _TYPICAL_HALF_RISE_TIMES_S)
-        weights = np.exp(-((log_ratios / _LOG_RISE_TIME_DEVIATION) ** 2) / 2)
-        # The first axes are (components, kinds).
-        self._set_weights(instant_probability, weights)
-        self._means, self._covariances = (
-            np.repeat(array[:, None], KIND_COUNT, axis=1) for array in (means, covariances)
-        )
-        self.is_learnt = np.zeros(KIND_COUNT, np.bool_)
-        self._update_moments()
+    def __init__(self) -> None:
+        self.assume_unknown_response()
         self.link_delay_s = 0.0  # the mean, one way
 
     @property
     def gains(self) -> Float64Array:
         return self.values[:, -1]
 
+    def assume_unknown_response(self) -> None:
+        means, covariances = _create_prior()
+        log_ratios = np.log(_PRIOR_HALF_RISE_TIMES_S[1:, None] / _TYPICAL_HALF_RISE_TIMES_S)
+        weights = np.exp(-((log_ratios / _LOG_RISE_TIME_DEVIATION) ** 2) / 2)
+        # The first axes are (components, kinds).
+        self._set_weights(_PRIOR_INSTANT_PROBABILITY, weights)
+        self._means, self._covariances = (
+            np.repeat(array[:, None], KIND_COUNT, axis=1) for array in (means, covariances)
+        )
+        self._update_moments()
+
+    def assume_instant_response(self) -> None:
+        """Replace the mixture with one wide prior. It learns more slowly, but cannot overdrive."""
+        self.restore_moments(np.ones_like(self.values), _DRIFT_COVARIANCE)
+
     def restore_moments(self, values: Float64Array, covariance: Float64Array) -> None:
-        """Give every component the moments that a previous head logged."""
-        self._means[:], self._covariances[:], self.is_learnt[:] = values, covariance, True
+        """Give every component the same moments."""
+        self._means[:], self._covariances[:] = values, covariance
         self._update_moments()
 
     def compute_fractions(self, age_s: Float64Array) -> Float64Array:
@@ -169,5 +173,3 @@ class ResponseModel:
         self.values: Float64Array = np.einsum("ck,cki->ki", self._weights, self._means)
         spreads = self._covariances + _compute_outer_products(self._means - self.values)
         self.covariance: Float64Array = np.einsum("ck,ckij->kij", self._weights, spreads)
-        limits = np.where(self.is_learnt, _FORGOTTEN_DEVIATION, _LEARNT_DEVIATION)
-        self.is_learnt = self.covariance.diagonal(axis1=1, axis2=2).max(axis=1) < limits**2

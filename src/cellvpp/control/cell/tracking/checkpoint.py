@@ -64,6 +64,7 @@ class TrackingCheckpoints:
         observer.model.link_delay_s = entry.link_delay_s
         observer.learns_from_s = self._context.now_s + _LEARNING_PAUSE_S
         observer.restore_residual(entry.residual_w, logged_s)
+        self._law.probe_end_s = -np.inf
         weights = home_counts / max(home_counts.sum(), 1)
         for age_s, kind_w in zip(entry.command_age_s, entry.commands_w, strict=True):
             observer.commands.record_command(np.outer(weights, kind_w), logged_s - age_s)

@@ -24,14 +24,16 @@ _MAX_COMMAND_RATIO: Final = 2.0  # of one kind's command to that share, whatever
 _HEADROOM_HORIZON_COUNT: Final = 2.5
 _MAX_HEADROOM_FRACTION: Final = 0.03  # of the solar power on offer
 _PROBE_FRACTION: Final = 0.05  # of the batteries' upward offer, which covers the probe
+_PROBE_DURATION_S: Final = 22.0
 
 
 class ControlLaw:
-    """Reads the observer, and keeps only the recent shares."""
+    """Reads the observer, and keeps only the recent shares and the end of the probe."""
 
     def __init__(self, observer: PlantObserver, home_count: int) -> None:
         self._observer, self._home_count = observer, home_count
         self.recent_shares: deque[tuple[float, float]] = deque()  # (time_s, share_w)
+        self.probe_end_s = np.inf
 
     def record_share(self, share_w: float, now_s: float) -> None:
         self.recent_shares.append((now_s, share_w))
@@ -46,7 +48,7 @@ class ControlLaw:
         horizons_s = observer.model.compute_rise_times_s(_HORIZON_FRACTIONS)
         goal_w = share_w - self._compute_feedback_w(share_w, now_s)
         headroom_w = self._compute_headroom_w(horizons_s, available_w)
-        probe_w = self._compute_probe_w(available_w)
+        probe_w = self._compute_probe_w(available_w, now_s)
         goals_w = _split_goal(goal_w, available_w * observer.model.gains, headroom_w)
         horizons_s = np.maximum(horizons_s, due_s - now_s)
         fractions = observer.model.compute_fractions(horizons_s)  # (horizons, kinds)
@@ -73,11 +75,13 @@ class ControlLaw:
     def _find_largest_share_w(self, share_w: float) -> float:
         return max([abs(share_w), *(abs(recent_w) for _, recent_w in self.recent_shares)])
 
-    def _compute_probe_w(self, available_w: Int64Array) -> float:
-        """Curtail a little solar until its response is known, so that the first step is met."""
-        is_unknown = not self._observer.model.is_learnt[SOLAR]
-        probe_w = min(_PROBE_FRACTION * available_w[UP, BATTERY], available_w[DOWN, SOLAR])
-        return float(-probe_w * is_unknown)
+    def _compute_probe_w(self, available_w: Int64Array, now_s: float) -> float:
+        """Curtail a little solar once, so that its response is known at the first step."""
+        probe_w = _PROBE_FRACTION * available_w[UP, BATTERY]
+        if not 0 < probe_w < available_w[DOWN, SOLAR]:
+            return 0.0
+        self.probe_end_s = min(self.probe_end_s, now_s + _PROBE_DURATION_S)
+        return float(-probe_w * (now_s < self.probe_end_s))
 
     def _compute_feedback_w(self, share_w: float, now_s: float) -> float:
         bound_w = _MAX_FEEDBACK_FRACTION * self._find_largest_share_w(share_w)

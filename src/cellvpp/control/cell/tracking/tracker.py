@@ -83,6 +83,7 @@ class Tracker:
         self._compared_s = -np.inf  # when device readings were last compared with setpoints
         self._totals = CellTotals(*np.zeros((4, len(home_counts)), np.int64))
         self._totals_s = -np.inf
+        self._has_prompt_answers = False
 
     def record_answers(self, gateway: Gateway, confirmed_w: Int32Array, waited_s: float) -> None:
         """Estimate the link delay from a final acknowledgement that took `waited_s`."""
@@ -96,9 +97,16 @@ class Tracker:
         if fraction < 1 - _MAX_LATE_FRACTION:
             self._close_loop()
 
+    def record_prompt_answers(self) -> None:
+        """Keep the open loop's assumption of instant devices, if links become slow later."""
+        if not self._has_prompt_answers:
+            self._has_prompt_answers = True
+            self.observer.model.assume_instant_response()
+
     def compare_reading(self, gateway: Gateway, frame: MeterReading, tally: Tally) -> None:
         """Close the loop if most of a gateway's cells have not made the change they confirmed."""
         if not self.is_closed_loop and self._detector.detect_mismatch(gateway, frame, tally):
+            self.observer.model.assume_unknown_response()
             self._close_loop()
 
     def record_share(self, share_w: int) -> None:
