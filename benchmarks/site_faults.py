@@ -25,7 +25,7 @@ from cellvpp.simulator.virtual.run import VirtualRun
 
 HOME_COUNT: Final = 30_000
 REGULATION_MW: Final = 8.0
-WARM_UP_S: Final = 40.0
+WARM_UP_S: Final = 60.0
 PROCESS_START_S: Final = 3.0
 # The time from each fault's start to the next fault.
 FAULT_PERIODS_S: Final = {

@@ -9,8 +9,15 @@ from unittest import mock
 
 from cellvpp.consensus.timing import ConsensusTiming
 from cellvpp.control.cluster.placement import place_groups
+from cellvpp.envelopes.planning import Planning
+from cellvpp.grid.source import GridSource
+from cellvpp.model.compiler import compile_model
+from cellvpp.model.index import GatewayRange, ModelIndex
+from cellvpp.model.sharding import split_into_shards
+from cellvpp.model.store import MemoryStore
 from cellvpp.protocol.messages import is_bulk
 from cellvpp.protocol.requests import Request, Response
+from cellvpp.protocol.timing import Timing
 from cellvpp.runtime.transport.transport import MAX_KEEPALIVE_GAP_S, is_bulk_frame
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual import cluster as virtual
@@ -27,11 +34,21 @@ Endpoint = tuple[str, int]  # "node", "gateway" or "desk", and an id
 DESK: Final = ("desk", 0)
 
 
+def _compile_with_shard_gateways(
+    source: GridSource, planning: Planning, timing: Timing, shard_count: int, _: int
+) -> tuple[ModelIndex, MemoryStore]:
+    store, shards = MemoryStore(), split_into_shards(source.layout, shard_count)
+    gateways = [GatewayRange(shard.id, shard.cells[0], len(shard.cells)) for shard in shards]
+    index = compile_model(source, planning, timing, shard_count, gateways, store, is_simulated=True)
+    return index, store
+
+
 class SiteCluster(virtual.VirtualCluster):
     """Has one shard and one gateway per node. The desk is in site 0."""
 
     def __init__(self, scenario: Scenario, node_count: int) -> None:
-        settings = virtual._create_settings(scenario, TIMING, node_count, node_count)
+        with mock.patch.object(virtual, "compile_in_memory", _compile_with_shard_gateways):
+            settings = virtual._create_settings(scenario, TIMING, node_count, node_count)
         shards = settings.topology.shards
         sites = ["site-0", *(f"site-{shard.id % SITE_COUNT}" for shard in shards for _ in range(2))]
         placement = place_groups(shards, settings.nodes, scenario.cluster.replicas, False, sites)
@@ -76,6 +93,14 @@ class SiteCluster(virtual.VirtualCluster):
 
         if not self._is_cut(DESK, ("node", node_id)):
             super().submit_request(node_id, request, respond_unless_cut)
+
+    def _close_connections(self, node_id: int) -> None:
+        """The end of a connection arrives after its last message."""
+        for peer in self.list_running_processes():
+            lane = ("node", node_id), ("node", peer.machine.settings.node_id), False
+            _, arrival_s = self._segments.get(lane, (-math.inf, -math.inf))
+            closed_s = max(arrival_s, self.loop.now_s + ROUND_TRIP_S / 2)
+            self.loop.call_at(closed_s, peer.run_step, peer.machine.report_disconnect, node_id)
 
     def _report_gateway(self, ids: dict[str, int], is_connected: bool) -> None:
         if process := self.nodes[ids["node"]].process:

@@ -16,3 +16,15 @@ def test_idle_peers_get_few_heartbeats_but_the_hub_notices_their_loss_early():
     cluster.run_until(lambda: not cluster.get_host(hub).peers.is_reachable(0), 1.25)
     assert cluster.get_host(idle).peers.is_reachable(0)
     cluster.run_until(lambda: not cluster.get_host(idle).peers.is_reachable(0), 4.0)
+
+
+def test_idle_peer_that_does_not_confirm_an_announcement_is_unreachable_early():
+    cluster = start_cluster(0, 41, shard_count=41)
+    host = cluster.get_host(0)
+    cluster.run_for(3.0)
+    lost, *others = sorted(host.peers.by_node.keys() - host.peers.neighbours)
+    cluster.cut_links.add((lost, 0))
+    host.peers.is_announcement_stale = True
+    cluster.run_for(1.3)
+    assert not host.peers.is_reachable(lost)
+    assert min(map(host.peers.get_state_age_s, others)) > 3.0

@@ -198,6 +198,10 @@ class ReplicaHost:
             self.peers.declined_groups, self.peers.is_announcement_stale = costs, True
             self._maintenance.unsettled_groups.update(costs)
 
+    def allow_rebalancing(self, is_allowed: bool) -> None:
+        """While it is not allowed, only a stopping node or a declined group hands off its head."""
+        self._maintenance.may_rebalance = is_allowed
+
     def raise_lease_expiry(self, lease_expiry_s: float) -> None:
         self._elections.lease_expiry_s = max(self._elections.lease_expiry_s, lease_expiry_s)
 

@@ -30,6 +30,7 @@ class Maintenance:
     ) -> None:
         self.replicating_groups: set[int] = set()  # where a follower may lack entries
         self.unsettled_groups: set[int] = set()  # which may differ from their target
+        self.may_rebalance = True  # whether a working head may move to its preferred node now
         self._replicas = replicas
         self._peers = peers
         self._directory = directory
@@ -112,12 +113,7 @@ class Maintenance:
         target = self._directory.targets[replica.group]
         reachable_nodes = set(filter(peers.is_reachable, [*target, *membership.nodes]))
         followers = leader.list_current_followers()
-        down_nodes = [
-            node
-            for node in membership.nodes
-            if node not in reachable_nodes
-            and peers.get_state_age_s(node) >= self._timing.seal_after_s
-        ]
+        down_nodes = list(filter(self._may_demote, membership.nodes))
         steps = list_steps(
             membership, target, peers.identity.node, followers, reachable_nodes, down_nodes
         )
@@ -129,6 +125,12 @@ class Maintenance:
                 return
             self._next_addition_tick = peers.tick_count + ADD_NODE_INTERVAL_TICKS
         leader.change_membership(step)
+
+    def _may_demote(self, node: int) -> bool:
+        """A lost site is demoted at once: a restart before the seal would wait for its return."""
+        peers = self._peers
+        is_overdue = peers.get_state_age_s(node) >= self._timing.seal_after_s
+        return not peers.is_reachable(node) and (is_overdue or peers.is_site_suspected(node))
 
     def _choose_successor(self, replica: Replica, leader: Leader) -> int | None:
         """Return the voter that should lead instead of this node, if it is time to hand off."""
@@ -143,7 +145,7 @@ class Maintenance:
             self._declined_ticks[group] += 1
             return cheapest if self._declined_ticks[group] > DECLINE_DELAY_TICKS else None
         del self._declined_ticks[group]
-        if peers.tick_count < self._next_move_tick:
+        if peers.tick_count < self._next_move_tick or not self.may_rebalance:
             return None
         for node in self._directory.targets[group]:
             if node == peers.identity.node:

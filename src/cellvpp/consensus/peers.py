@@ -44,6 +44,7 @@ class Peers:
         self.identity = outbox.identity
         self.by_node: dict[int, Peer] = {}
         self.neighbours: set[int] = set()  # the nodes that share a group with this one
+        self.sites: dict[int, str] = {}  # by node
         self.hub_node: int | None = None  # every node depends on it, so its links are never idle
         self.changed_nodes: set[int] = set()  # whose reachability or incarnation has changed
         self.tick_count = 0
@@ -75,6 +76,13 @@ class Peers:
         """Return whether `node` is so late that another node may have found it unreachable."""
         peer = self.by_node.get(node)
         return peer is not None and 2 * peer.silent_ticks > peer.timeout_ticks
+
+    def is_site_suspected(self, node: int) -> bool:
+        """Return whether no neighbour in the site of `node` is reachable."""
+        return not any(
+            self.sites.get(other) == self.sites.get(node) and self.is_reachable(other)
+            for other in (self.identity.node, *self.neighbours)
+        )
 
     def is_drained(self, node: int) -> bool:
         return self.drain_counts.get(node, 0) % 2 == 1
@@ -135,6 +143,10 @@ class Peers:
         for node, peer in self.by_node.items():
             if peer.is_heard:
                 self._send_heartbeat(node, peer)
+                # An idle peer must confirm the announcement within the period of a distant one.
+                reply_ticks = peer.silent_ticks + self._get_timeout_ticks(DISTANT_PERIOD_TICKS)
+                if peer.period_ticks > DISTANT_PERIOD_TICKS:
+                    peer.timeout_ticks = min(peer.timeout_ticks, reply_ticks)
 
     def handle_tick(self) -> None:
         for node, peer in self.by_node.items():

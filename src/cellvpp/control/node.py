@@ -20,6 +20,7 @@ from cellvpp.control.cell.state import CellState
 from cellvpp.control.cluster.connectivity import Connectivity
 from cellvpp.control.cluster.directory import Cluster
 from cellvpp.control.cluster.overload import OverloadMonitor
+from cellvpp.control.cluster.rebalancing import RebalancingWindow
 from cellvpp.control.cluster.recovery import RecoveryGuard
 from cellvpp.control.dispatcher.head import DispatcherHead
 from cellvpp.control.dispatcher.state import DispatcherState
@@ -53,6 +54,7 @@ from cellvpp.protocol.messages import (
     HeadToken,
     ModelMessage,
     NodeMessage,
+    Outcome,
     Reply,
     RoleMessage,
     Shares,
@@ -112,6 +114,7 @@ class ControlNode:
         self._roles = roles
         self._first_topology = settings.topology
         self._scheduler = Scheduler(now_s)
+        self._rebalancing = RebalancingWindow()
         self._has_deferred_local = False
         self.role_replicas: dict[int, RoleReplica] = {}
         self.replicas: ReplicaHost = ReplicaHost(
@@ -242,6 +245,7 @@ class ControlNode:
         # Other nodes get their messages first, so that they work in parallel with this one.
         while outbox.local_messages and (self._has_deferred_local or not outbox.node_messages):
             self.receive_from_node(self.settings.node_id, outbox.local_messages.popleft(), now_s)
+        self.replicas.allow_rebalancing(self._rebalancing.is_open(self.settings.timing, now_s))
         ready = self.replicas.advance(now_s, is_busy=scheduler.is_paused)
         if ready.messages or ready.leader_changes or ready.removed_groups:
             self._handle_ready(ready)
@@ -270,7 +274,10 @@ class ControlNode:
 
     def _deliver_to_head(self, message: RoleMessage, now_s: float) -> None:
         if isinstance(message, Shares):
+            self._rebalancing.record_shares(message.sequence, now_s)
             self._prepare_for_dispatch(now_s)
+        elif isinstance(message, Outcome):
+            self._rebalancing.record_outcome(message.is_final, now_s)
         head = self.get_head(message.group)
         if head and message.model_version == head.context.topology.index.version:
             head.handle_message(message)
@@ -302,6 +309,7 @@ class ControlNode:
         if isinstance(call.request, PostTarget):
             if self._recovery.is_skip_pending:
                 return  # the caller's router sends it again
+            self._rebalancing.record_target(call.request.request_id, self._scheduler.now_s)
             self._scheduler.pause_tasks()
         if not isinstance(call.request, BackgroundRead):
             self._answer_call(call)

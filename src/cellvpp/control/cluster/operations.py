@@ -30,6 +30,7 @@ class ClusterOperations:
         self._initial_nodes = {node for nodes in settings.placement.values() for node in nodes}
         self._replica_count = max(map(len, settings.placement.values()))
         self._reviewed_nodes: tuple[list[int], list[int]] | None = None
+        self._lost_site_nodes: set[int] = set()  # unreachable since the loss of their whole site
         self._next_review_s = float("-inf")
         for node in settings.nodes:
             self.register_node(node)
@@ -38,12 +39,14 @@ class ClusterOperations:
         """Learn of a node. Replicas and heads move to a new one once it is reachable."""
         self.nodes[node.id] = node
         self._peers.add_node(node.id)
+        self._peers.sites[node.id] = node.site
 
     def review_placement(self, now_s: float) -> None:
         """Recompute the target if a node has come or gone. Call this before each `advance`."""
         if now_s < self._next_review_s:
             return
         self._next_review_s = now_s + REVIEW_INTERVAL_S
+        self._update_lost_sites()
         eligible_nodes = self._list_eligible_nodes()
         down_nodes = [
             node
@@ -115,7 +118,22 @@ class ClusterOperations:
         peers, timeout_s = self._peers, self._settings.consensus_timing.replace_after_s
         return [
             node
-            for node in sorted(self.nodes)
+            for node in sorted(self.nodes.keys() - self._lost_site_nodes)
             if not peers.is_drained(node)
             and (peers.is_reachable(node) or peers.get_state_age_s(node) < timeout_s)
         ]
+
+    def _update_lost_sites(self) -> None:
+        """A lost site leaves every group without a spare voter, so its replicas move early."""
+        peers, timeout_s = self._peers, self._settings.consensus_timing.seal_after_s
+        live_sites = {
+            node.site
+            for node in self.nodes.values()
+            if peers.is_reachable(node.id) or peers.get_state_age_s(node.id) < timeout_s
+        }
+        self._lost_site_nodes = {
+            node.id
+            for node in self.nodes.values()
+            if node.site not in live_sites
+            or (node.id in self._lost_site_nodes and not peers.is_reachable(node.id))
+        }
