@@ -8,6 +8,7 @@ import subprocess
 import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
+from itertools import cycle
 from pathlib import Path
 from typing import Any
 
@@ -21,13 +22,16 @@ from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.summary import Summary
 from cellvpp.simulator.targets import DeskTable
 
-CASES = ("regulation", "full-batteries", "cloud", "step")
+CASES = ("regulation", "full-batteries", "cloud", "step", "failovers", "ideal")
 REFERENCE_HOME_COUNT = 3_000_000
 AMPLITUDE_MW = 800
 CLOUD_MARGIN_MW = 900  # below the clear-sky trend
 CLOUD_SOLAR_SYSTEM_COUNT = 400_000
 CLOUD_PERIOD_S = 90  # from each arrival to the clearing, and from there to the next arrival
 START_UP_INTERVAL_COUNT = 8  # in which the first envelopes still grow
+HEADS = ("cell_head", "feeder_head", "dispatcher_head")  # which `failovers` kills in turn
+FAILOVER_PERIOD_S, OUTAGE_S = 41.3, 14  # so the phase in the interval varies
+LEVEL_DURATION_S = 48
 STEP_AT_S, STEP_DURATION_S = 60, 120
 
 
@@ -46,6 +50,9 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument(
         "--baseline", type=Path, help="the --output of another commit, to compare curtailment"
     )
+    modes = parser.add_mutually_exclusive_group()
+    modes.add_argument("--write", type=Path, help="only write the scenarios, to this directory")
+    modes.add_argument("--score", type=Path, nargs="+", help="only score these finished runs")
     return parser.parse_args()
 
 
@@ -53,9 +60,13 @@ def compute_scale(preset: str) -> float:
     return int(open_grid(GridSpec(preset=preset)).layout.home_start[-1]) / REFERENCE_HOME_COUNT
 
 
-def run_scenario(table: dict[str, Any], output_directory: Path, is_virtual: bool) -> Run:
-    path = output_directory.with_suffix(".toml")
+def write_scenario(table: dict[str, Any], path: Path) -> None:
+    path.parent.mkdir(parents=True, exist_ok=True)
     path.write_bytes(msgspec.toml.encode(table))
+
+
+def run_scenario(table: dict[str, Any], output_directory: Path, is_virtual: bool) -> Run:
+    write_scenario(table, path := output_directory.with_suffix(".toml"))
     command = [sys.executable, "-m", "cellvpp", "simulate", path, "--output", output_directory]
     result = subprocess.run(command + ["--virtual-time"] * is_virtual, stdout=subprocess.DEVNULL)
     if result.returncode != 1:  # a broken promise is one of the printed figures
@@ -75,12 +86,23 @@ def create_base_table(options: argparse.Namespace) -> dict[str, Any]:
 def fit_clear_sky_trend_mw(
     options: argparse.Namespace, directory: Path
 ) -> np.polynomial.Polynomial:
-    """Fit a parabola to the net export of an undispatched `town`, scaled to 3,000,000 homes."""
-    table = create_base_table(options) | {"grid": {"preset": "town"}}
-    intervals = run_scenario(table, directory / "clear-sky", is_virtual=True).intervals
-    intervals = intervals[min(START_UP_INTERVAL_COUNT, len(intervals) // 2) :]
-    times_s, export_mw = np.array([(row.at_s, row.true_net_export_mw) for row in intervals]).T
-    return np.polynomial.Polynomial.fit(times_s, export_mw / compute_scale("town"), 2)
+    """Fit a parabola to the net export of an undispatched `town`, scaled to 3,000,000 homes.
+
+    A short run of the preset itself gives the level.
+    """
+
+    def measure_export_mw(preset: str, duration_s: float) -> np.ndarray:
+        table = create_base_table(options) | {"grid": {"preset": preset}, "duration_s": duration_s}
+        run = run_scenario(table, directory / f"clear-sky-{preset}", is_virtual=True)
+        rows = run.intervals[min(START_UP_INTERVAL_COUNT, len(run.intervals) // 2) :]
+        scale = compute_scale(preset)
+        return np.array([(row.at_s, row.true_net_export_mw / scale) for row in rows]).T
+
+    trend_mw = np.polynomial.Polynomial.fit(*measure_export_mw("town", options.duration_s), 2)
+    if options.preset == "town":
+        return trend_mw
+    times_s, export_mw = measure_export_mw(options.preset, LEVEL_DURATION_S)
+    return trend_mw + np.mean(export_mw - trend_mw(times_s))
 
 
 def create_case_table(case: str, options: argparse.Namespace, directory: Path) -> dict[str, Any]:
@@ -93,6 +115,14 @@ def create_case_table(case: str, options: argparse.Namespace, directory: Path) -
     match case:
         case "full-batteries":
             table["field"]["battery_state_of_charge"] = 1.0
+        case "ideal":
+            table["field"]["model"] = "ideal"
+        case "failovers":
+            times_s = np.arange(STEP_AT_S, options.duration_s - OUTAGE_S, FAILOVER_PERIOD_S)
+            table["events"] = [
+                {"kind": "kill_node", "at_s": round(at_s, 1), "duration_s": OUTAGE_S, "node": head}
+                for at_s, head in zip(times_s.tolist(), cycle(HEADS))
+            ]
         case "step":
             table["duration_s"], targets_mw = STEP_DURATION_S, {STEP_AT_S: -AMPLITUDE_MW}
         case "cloud":
@@ -134,20 +164,27 @@ def format_figures(summary: Summary, baseline_directory: Path | None) -> dict[st
     }
 
 
+def play_cases(options: argparse.Namespace, directory: Path) -> list[Run]:
+    def play_case(case: str) -> Run:
+        table = create_case_table(case, options, directory)
+        return run_scenario(table, directory / case, options.virtual_time)
+
+    with ThreadPoolExecutor(len(CASES) if options.virtual_time else 1) as pool:
+        return list(pool.map(play_case, options.cases))
+
+
 def main() -> None:
     options = parse_options()
     with tempfile.TemporaryDirectory() as temporary_directory:
         directory = options.output or Path(temporary_directory)
-        directory.mkdir(parents=True, exist_ok=True)
-
-        def measure_case(case: str) -> dict[str, str]:
-            table = create_case_table(case, options, directory)
-            run = run_scenario(table, directory / case, options.virtual_time)
-            return format_figures(run.summary, options.baseline)
-
-        with ThreadPoolExecutor(len(CASES) if options.virtual_time else 1) as pool:
-            columns = list(pool.map(measure_case, options.cases))
-    rows = [["measure", *options.cases], ["---"] * (len(columns) + 1)]
+        if options.write:
+            for case in options.cases:
+                table = create_case_table(case, options, directory)
+                write_scenario(table, options.write / f"{case}.toml")
+            return
+        runs = list(map(read_run, options.score or [])) or play_cases(options, directory)
+    columns = [format_figures(run.summary, options.baseline) for run in runs]
+    rows = [["measure", *(run.title for run in runs)], ["---"] * (len(columns) + 1)]
     for row in rows + [[label, *(column[label] for column in columns)] for label in columns[0]]:
         print(f"| {' | '.join(row)} |")
 
