@@ -122,3 +122,17 @@ def test_heads_return_gradually_to_a_restarted_node():
         counts.append(cluster.get_host(0).describe_cluster().nodes[2].head_count)
     assert (counts[45], counts[-1]) == (0, head_count)
     assert len(set(counts)) > head_count // 2
+
+
+@pytest.mark.parametrize("lead_s", [0.05, 0.1, 0.15])
+def test_crossing_pre_votes_on_a_slow_link_do_not_split_the_vote(lead_s):
+    cluster = start_cluster(0, missed_heartbeat_limit=20)
+    cluster.delay_s = 0.03
+    cluster.run_for(1.0)
+    leader, first, second = cluster.placement[0]
+    term = cluster.get_host(first).replicas[0].term
+    cluster.cut_links.add((leader, second))
+    cluster.run_for(lead_s)
+    cluster.kill_node(leader)
+    cluster.run_until(cluster.is_served, 1.6)
+    assert cluster.get_host(first).replicas[0].term == term + 1

@@ -110,6 +110,8 @@ class Elections:
             and self._peers.tick_count < timer.voted_tick + self._timeout_ticks
         ):
             return False
+        if timer and timer.waited_ticks < self._timeout_ticks and self._outranks(sender, request):
+            return False
         leader = self._directory.find_leader(request.group, request.term)
         return leader is None or self._peers.is_overdue(leader)
 
@@ -127,6 +129,14 @@ class Elections:
         self._lost_nodes = lost_nodes
         validity_ticks = self._timing.count_ticks(RECOVERY_VALIDITY_S)
         self._recovery_deadline_tick = self._peers.tick_count + validity_ticks
+
+    def _outranks(self, sender: int, request: VoteRequest) -> bool:
+        """On a slow link, two pre-votes can cross. If both were granted, the vote would split."""
+        replica = self._replicas.get(request.group)
+        if not (replica and replica.campaign) or request.last != replica.log.last:
+            return False
+        order = self._rank_voters(request.group, replica.campaign.membership)
+        return sender in order and self._peers.identity.node in order[: order.index(sender)]
 
     def _is_candidate_pending(self, timer: _Timer) -> bool:
         return (
@@ -194,8 +204,11 @@ class Elections:
         )
 
     def _get_rank(self, group: int, electorate: Membership) -> int:
+        return self._rank_voters(group, electorate).index(self._peers.identity.node)
+
+    def _rank_voters(self, group: int, electorate: Membership) -> list[int]:
         live_nodes = self._peers.list_live_voters(electorate)
         preferred = dict.fromkeys([*self._directory.targets[group], *live_nodes])
         order = [node for node in preferred if node in live_nodes]
         order.sort(key=lambda node: not self._peers.accepts_heads(node))
-        return order.index(self._peers.identity.node)
+        return order
