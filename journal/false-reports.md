@@ -1,6 +1,6 @@
 # False reports in the seeds
 
-The seeds' runner skips the audit's statistical `false_report` findings. At 629b877, 11 of seeds 0 to 199 had
+The seeds' runner used to skip the audit's statistical `false_report` findings. At 629b877, 11 of seeds 0 to 199 had
 one. Printing each home's true change beside the head's estimate showed the causes. All figures are from
 virtual time, one run each.
 
@@ -38,9 +38,9 @@ virtual time, one run each.
 - `after-infeasible` cannot keep its shortfall within 1.5 or 2.5 MW. Its lapses alone are -7.1 MW, so P4 withholds
   the whole target. It now allows 5.1 MW, bounds the true error, and has its width limit of 24 MW again.
 
-## What remains
+## What remained after the first pass
 
-The runner still skips these findings. Of seeds 200 to 399, three have one (273, 356 and 372; not diagnosed).
+The runner still skipped these findings. Of seeds 200 to 399, three have one (273, 356 and 372; not diagnosed).
 
 - Seed 7: the lapse change comes from the newest limits that were sent, but polled homes hold older ones.
 - Seed 94: the second desk dispatches between the first desk's posts, which the audit does not know of. I inferred
@@ -50,3 +50,71 @@ The runner still skips these findings. Of seeds 200 to 399, three have one (273,
 - Polled homes that fetch a lease within the interval are in the range but not in `expected_mw`. If
   `polled-homes-return` runs to 280 s, 15 reports in a row omit a shortfall of 0.1 to 0.2 MW, which is a finding.
 - `after-infeasible` still reports no overshoot at 16 s: late telemetry still shows lapsed homes as leased.
+
+## Second pass: the runner fails on these findings
+
+I printed each interval's true change, split into leased and lapsed homes, beside the report. For slow links I
+tabulated the share of truly lapsed homes by every state that the head can observe.
+
+| cause | change | effect by itself |
+| --- | --- | --- |
+| The audit compared a report with the power of a second client's newer dispatch. That explains both wrong signs | it checks the report of the newest dispatch that had reached a gateway | seed 94 at 40 s: -55 kW was compared with a report for +20 |
+| The lapse change of a polled home came from limits that it had never fetched | it comes from those of its last fetch, and from its own readings while it waits for a lease | seed 372 at 44 s: a fallback of -4 kW instead of +2, for a true -10 |
+| A lapsed polled home counted as lapsed for an interval after its fetch | it returns one poll after it reported the lapse | `polled-homes-return`, 212 to 268 s: an error of at most 0.014 MW instead of 0.18 |
+| A home that was offline for a round is planned at its default, so its lapse change became 0 when late telemetry showed it as leased | such a *delayed* home keeps its lapse change and its reported lease, and has not returned | `after-infeasible` at 16 s: true -7.1 MW instead of -8.7, and expected -5.2 instead of -4.5 |
+| New leases keep a slow home's lapse from ever being certain, so a report had a shortfall of the whole target during an overshoot | after two unconfirmed rounds, the fallback counts the lapse with its probability | the same interval: a shortfall of 0.5 MW instead of 5.0 |
+| A report with shares near zero closed after 10 ms, while slow homes held the old setpoints | those count as outstanding | the same interval: expected -5.2 MW instead of -2.6 |
+| A reboot ends a lease at once | the range includes the lapse of a home that is silent among answering neighbours | seed 140 at 19 s: [-26, -7] kW instead of [-17, -7], for a true -21 |
+| Unacknowledged setpoints counted at 0.4 for good | the next telemetry asks for net export, which selects the old or the new setpoints | within 0.01 MW of -2, where it was -0.8; still 0.4 without telemetry |
+| Reachable homes had no range | an error per home, below | coverage of 12 ideal runs: 100% each, from between 0 and 100% |
+
+### The error per home
+
+A range has no effect on a plan, so I recorded seeds 0 to 599 once, and fitted the constants offline.
+
+| unreachable; reachable; saturated, W | range contains the truth: some unreachable; none | mean width per home, W | seeds with a finding |
+| --- | --- | --- | --- |
+| 1,500; 0; 0 | 86%; 86% | 381 | 12 |
+| 3,000; 100; 1,000 | 94%; 95% | 569 | 6 |
+| **4,000; 100; 2,000** | 97%; 96% | 695 | 3 |
+| 4,000; 1,500; 3,000 | 98%; 98% | 1,106 | 3 |
+
+The seeds have an event every few seconds, so 99% is out of their reach. The ideal runs have 150 intervals each, of 300
+to 30,000 homes, on a seed that I had not fitted. The town's range is 0.04 MW wide for a signal of 8 MW, and 0.5 MW for
+one that saturates it, where the largest error was 0.15 MW.
+
+### The audit's cap on tiny grids
+
+A range excuses at most 13.3 W per home of unreported shortfall. That is 0.3 kW for 24 homes, and one cut-off home
+can change by ten times as much. A wider range only turns one kind of inaccuracy into the other.
+
+| option | verdict |
+| --- | --- |
+| keep the cap | 6 of seeds 600 to 1,699 fail, and 10.1% of their reports are inaccurate |
+| add the error to `shortfall_mw` | not built: every small plant with an offline home would report a shortfall that it does not have |
+| a cap of 1.5 kW times the root of the home count, everywhere | dropped: it weakens the audit of every grid below 12,700 homes |
+| **a floor of 15 kW on the cap, in the seeds only** | none of those seeds fails; 4.5% are inaccurate |
+
+Events after a report are not exempt. The allowance of 30 s and 5% covers them.
+
+### What failed
+
+- A range that includes the lapse of every silent home made the range of a cut cell several times wider.
+- Without the condition that the gateway has slow links, homes that were settling after `cut-7s` counted as delayed,
+  and one interval delivered -5.7 MW of -8.
+- Treating a polled home's predicted return as in doubt left the plant 10% short for 40 s.
+- Four treatments of delayed homes, on `after-infeasible` with seed 4 for 120 s:
+
+| delayed homes | mean error, MW | largest unreported overshoot | mean power, for -5 |
+| --- | --- | --- | --- |
+| in the plan's doubt, and held on their return | 1.09 | 4.01 | -4.94 |
+| in the plan's doubt, not held | 1.41 | 1.39 | -3.72 |
+| the first, and delayed while they report a lapse | 0.97 | 1.39 | -4.32 |
+| **only in the report** | 0.80 | 1.87 | -5.11 |
+
+### What remains
+
+- With leases of 12 s, all four of those runs have a finding: 9 of 30 reports in the last. Homes with a round trip near
+  their lease lapse and return every few seconds, and no observed state predicts which.
+- A home that lapsed under cloud loses much more once the cloud clears. A new head cannot follow that while the home
+  is offline (seeds 7 and 456), because the digest has no limits.

@@ -85,8 +85,7 @@ resolve 1%. The 99% itself is measured by `expected_range_coverage`, with no tol
 Before the last change, the rule failed 8 of the 200 seeds: 7, 54, 61, 87, 91, 104, 107 and 140. The reports
 are really wrong. In seed 7 a cloud clears while 67 of 72 homes are cut off, and the range stays narrow. In
 seed 140, after a reboot and links with 6 s of delay, reports state exactly -18 kW for a true -26 kW.
-**This is open.** The seeds ignore these findings, because their faults are far more frequent than 1% of
-intervals. They still compare claims with acknowledgements, and require an accurate report after the repair.
+The seeds ignored these findings at first. [false-reports.md](false-reports.md) has the causes and their repair.
 
 ## Error over time
 

@@ -223,13 +223,12 @@ class HomeEstimator:
         """Return the offering homes whose telemetry is so late that its lease has since ended."""
         if not any(self._has_slow_links.values()):
             return np.zeros(0, np.int64)
-        timing, min_lag_s = self._timing, self._timing.envelope_lease_s
-        homes = np.flatnonzero(state.lease_lag_s > min_lag_s)
+        timing = self._timing
+        lease_s = np.maximum(state.lease_expiry_s - self._updated_s, timing.envelope_lease_s)
         # A home that has stayed in contact may hold the next lease, and be settling inside it.
-        margin_s = (timing.renewal_s / 2 + timing.margins.settle_s) * self._is_reachable[homes]
-        is_delayed = state.limits.is_offering[homes] & ~self._reported.is_polled[homes]
-        is_delayed &= ~state.is_lapsed[homes] & (state.lease_lag_s[homes] > min_lag_s + margin_s)
-        return homes[is_delayed]
+        margin_s = (timing.renewal_s / 2 + timing.margins.settle_s) * self._is_reachable
+        reports_lease = state.limits.is_offering & ~(state.is_lapsed | self._reported.is_polled)
+        return np.flatnonzero(reports_lease & (state.lease_lag_s > lease_s + margin_s))
 
     def _record_leases(self, state: RoundState, is_reachable: BoolArray) -> None:
         inherited_s = self._started_s + self._timing.envelope_lease_s
