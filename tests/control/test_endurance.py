@@ -3,6 +3,7 @@ import pytest
 from cellvpp.grid.spec import GridSpec
 from cellvpp.protocol.requests import GetCapacity
 from cellvpp.protocol.views import Capacity
+from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 
@@ -40,3 +41,16 @@ def test_capacity_brackets_the_largest_hold(factor, is_held):
     report = hold_target(cluster, target_mw, horizon_s)
     assert (report.delivered_mw > 0.99 * target_mw) == is_held
     assert report.recovery_mwh == pytest.approx(target_mw * horizon_s / 3600, rel=0.2)
+
+
+def test_recovery_energy_matches_an_undispatched_twin_through_a_failover():
+    field = FieldSettings(battery_state_of_charge=0.95)
+    cluster, twin = (start_cluster("12:00", field=field) for _ in range(2))
+    hold_target(cluster, 0.2, 300)
+    cluster.kill_node(cluster.find_head_node(cluster.topology.shards[0].cell_group))
+    hold_target(cluster, 0.2, 300)
+    report = hold_target(cluster, 0, 400)
+    twin.loop.run_until(cluster.loop.now_s)
+    missing_mwh = sum_stored_mwh(twin) - sum_stored_mwh(cluster)
+    assert missing_mwh < 0.7 * 0.2 * 600 / 3600  # many of the twin's batteries are full
+    assert report.recovery_mwh == pytest.approx(missing_mwh, rel=0.15)

@@ -1,10 +1,7 @@
 """Builds the report of a dispatch, with its shortfall by cause."""
 
-from datetime import datetime
-
 import numpy as np
 
-from cellvpp.arrays import Int64Array
 from cellvpp.control.dispatcher.execution import Execution
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.formatting import convert_to_mega
@@ -33,7 +30,6 @@ def build_report(
     execution: Execution,
     request: PostTarget,
     posted_s: float,
-    previous: Report | None,
 ) -> Report:
     plan = execution.plan
     offers = market.offers.get_offers(context.now_s)
@@ -82,22 +78,8 @@ def build_report(
         exhaustion_s=compute_exhaustion_s(
             offers.available_w.sum(axis=0), offers.totals.sum(axis=0), int(kind_w.sum())
         ),
-        recovery_mwh=compute_recovery_mwh(previous, request.issued_at, plan.totals),
+        recovery_mwh=convert_to_mega(offers.totals[:, column.RECOVERY_WH].sum()),
     )
-
-
-def compute_recovery_mwh(previous: Report | None, issued_at: datetime, totals: Int64Array) -> float:
-    """Integrate the batteries' planned power. Full or empty batteries have nothing to recover."""
-    if previous is None or previous.planned_by_kind_mw is None:
-        return 0.0
-    elapsed_s = min(max((issued_at - previous.issued_at).total_seconds(), 0), previous.valid_for_s)
-    added_mwh = previous.planned_by_kind_mw.battery * elapsed_s / 3600
-    recovery_mwh = (previous.recovery_mwh or 0) + added_mwh
-    if not totals[column.UNAVAILABLE_CELL_COUNT]:  # otherwise the energy totals are incomplete
-        stored_mwh = convert_to_mega(totals[column.STORED_WH])
-        storable_mwh = convert_to_mega(totals[column.STORABLE_WH])
-        recovery_mwh = min(max(recovery_mwh, -stored_mwh), storable_mwh)
-    return round(recovery_mwh, 9)
 
 
 def _find_causes(

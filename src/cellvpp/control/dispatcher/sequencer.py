@@ -167,9 +167,8 @@ class Sequencer:
             self._corrector = Corrector(self._context, self._market, execution, expiry_s)
 
     def _commit_report(self, execution: Execution, target: _Target) -> None:
-        previous = self._state.archive.get(execution.plan.sequence - 1)
         report = build_report(
-            self._context, self._market, execution, target.request, target.received_s, previous
+            self._context, self._market, execution, target.request, target.received_s
         )
 
         def answer() -> None:
