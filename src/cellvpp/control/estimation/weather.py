@@ -1,4 +1,4 @@
-"""Unreachable homes share the weather and the load of their reachable neighbours."""
+"""Unreachable homes share the weather and the EV charging of their reachable neighbours."""
 
 from typing import Final
 
@@ -15,6 +15,8 @@ from cellvpp.arrays import (
     Int64Array,
 )
 from cellvpp.compiler import kernel
+from cellvpp.control.estimation.chargers import ChargerModel, ChargerSteps
+from cellvpp.control.estimation.neighbours import NeighbourMean as NeighbourMean
 from cellvpp.market.devices import DeviceRanges, DeviceTable
 from cellvpp.market.flexibility import HomeLimits
 from cellvpp.vectorisation import get_span
@@ -23,37 +25,8 @@ from cellvpp.vectorisation import get_span
 _INHERITED_MARGIN: Final = 1.25
 
 
-class NeighbourMean:
-    """A weighted mean over each cell's reachable homes.
-
-    A cell without any moves as the shard's other cells do, or takes their mean if it has no value.
-    """
-
-    def __init__(self, cell_count: int) -> None:
-        self.values = np.zeros(cell_count)
-        self._is_known = np.zeros(cell_count, np.bool_)
-        self.change = np.zeros(cell_count)  # in the newest update
-        self._was_measured = np.zeros(cell_count, np.bool_)
-
-    def restore_values(self, values: Float64Array) -> None:
-        self.values = values
-        self._is_known[:] = self._was_measured[:] = True
-
-    def update_values(self, sums: Int64Array, weights: Int64Array) -> None:
-        is_measured = weights > 0
-        measured = sums / np.maximum(weights, 1)
-        common_weights = weights * self._was_measured
-        shard_change = (measured - self.values) @ common_weights / max(common_weights.sum(), 1)
-        shard_mean = sums.sum() / max(weights.sum(), 1)
-        inferred = np.where(self._is_known, self.values + shard_change, shard_mean)
-        values = np.where(is_measured, measured, inferred)
-        self.change = (values - self.values) * self._is_known
-        self.values, self._was_measured = values, is_measured
-        self._is_known |= is_measured.any()
-
-
 class LapseModel:
-    """How the weather moves the export that an unreachable home loses by a lapse."""
+    """How weather and EV charging move the export that an unreachable home loses by a lapse."""
 
     def __init__(self, table: DeviceTable, solar_w: Int32Array) -> None:
         self._table, self._solar_w = table, solar_w
@@ -62,6 +35,9 @@ class LapseModel:
         self._surplus_w, self._margin_w = np.zeros((2, len(solar_w)), np.int32)
         # (homes,) the lowest and the highest change that the battery can make.
         self._battery_low_w, self._battery_high_w = np.zeros((2, len(solar_w)), np.int32)
+        self._chargers = ChargerModel(table)
+        self._charger_steps: ChargerSteps | None = None
+        self._charger_change_w = np.zeros(len(solar_w), np.int32)  # part of the lapse change
 
     def restore_homes(self, homes: Int64Array, lapse_change_w: Int32Array) -> None:
         self._surplus_w[homes] = np.maximum(-lapse_change_w, 0)
@@ -75,6 +51,9 @@ class LapseModel:
         _store_battery_ranges(
             self._table, powers, is_reachable, self._battery_low_w, self._battery_high_w
         )
+        if steps := self._charger_steps:
+            self._charger_change_w[steps.homes[is_reachable[steps.homes]]] = 0
+        self._charger_steps = self._chargers.estimate_steps(limits, powers)
         self._solar_yield.update_values(
             *_sum_solar_power(self._table, powers.preferred_w, self._solar_w, is_reachable)
         )
@@ -86,22 +65,37 @@ class LapseModel:
         solar_step_w = (
             (self._solar_w[homes] * self._solar_yield.change[cells]).round().astype(np.int32)
         )
-        previous_w = self._compute_lapse_change_w(homes)
-        net_export_w = self._surplus_w[homes] + default_limit_w[homes] + solar_step_w
-        # A battery in self-consumption opposes the step while that brings net export nearer to 0.
-        battery_step_w = -net_export_w.clip(
-            np.minimum(solar_step_w, 0), np.maximum(solar_step_w, 0)
-        )
-        battery_step_w = battery_step_w.clip(
-            self._battery_low_w[homes], self._battery_high_w[homes]
-        )
+        previous_w = self._compute_lapse_change_w(homes) + self._charger_change_w[homes]
+        battery_step_w = self._compute_battery_step_w(homes, solar_step_w, default_limit_w)
         self._battery_low_w[homes] -= battery_step_w
         self._battery_high_w[homes] -= battery_step_w
         self._surplus_w[homes] += solar_step_w + battery_step_w
-        return self._compute_lapse_change_w(homes) - previous_w
+        if (steps := self._charger_steps) and len(steps.homes):
+            self._charger_change_w[steps.homes] = self._estimate_chargers(steps, default_limit_w)
+        return self._compute_lapse_change_w(homes) + self._charger_change_w[homes] - previous_w
 
-    def _compute_lapse_change_w(self, homes: Int64Array) -> Int32Array:
-        surplus_w, margin_w = self._surplus_w[homes], self._margin_w[homes]
+    def _estimate_chargers(self, steps: ChargerSteps, default_limit_w: Int32Array) -> Float64Array:
+        """Return the expected effect of `steps` on the lapse changes, through all four limits."""
+        homes, step_w = steps.homes, steps.step_w.astype(np.int32)
+        step_w += self._compute_battery_step_w(homes, step_w, default_limit_w)
+        changes_w = []
+        for added_w in (0, step_w):
+            default_w, leased_w = (steps.import_bounds_w - self._surplus_w[homes] - added_w).clip(0)
+            changes_w.append(self._compute_lapse_change_w(homes, added_w) + default_w - leased_w)
+        return np.asarray(steps.probability * (changes_w[1] - changes_w[0]))
+
+    def _compute_battery_step_w(
+        self, homes: Int64Array, step_w: Int32Array, default_limit_w: Int32Array
+    ) -> Int32Array:
+        """A battery in self-consumption opposes `step_w` while that brings net export nearer 0."""
+        net_export_w = self._surplus_w[homes] + default_limit_w[homes] + step_w
+        opposing_w: Int32Array = -net_export_w.clip(np.minimum(step_w, 0), np.maximum(step_w, 0))
+        return opposing_w.clip(self._battery_low_w[homes], self._battery_high_w[homes])
+
+    def _compute_lapse_change_w(
+        self, homes: Int64Array, added_w: Int32Array | int = 0
+    ) -> Int32Array:
+        surplus_w, margin_w = self._surplus_w[homes] + added_w, self._margin_w[homes]
         change_w: Int32Array = np.minimum(surplus_w, 0) - np.minimum(surplus_w, margin_w)
         return change_w
 
