@@ -117,7 +117,7 @@ class Sequencer:
             if self._corrector:
                 self._corrector.stop()
             plan = self._market.create_plan(self._state.last_sequence + 1, request)
-            self._context.commit(plan, lambda: self._execute_new_plan(plan, target))
+            self._commit_plan(plan, target)
 
     def _find_order_conflict(self, request: PostTarget) -> Refusal | None:
         if request.client_sequence is None:
@@ -153,11 +153,16 @@ class Sequencer:
             context, self._market, plan, deadlines, lambda due: self._commit_report(due, target)
         )
 
-    def _execute_new_plan(self, plan: Plan, target: _Target) -> None:
-        """Only the head that made `plan` knows what it assumed of each shard."""
+    def _commit_plan(self, plan: Plan, target: _Target) -> None:
         expiry_s = target.posted_s + self._context.timing.target_validity_s
-        self.returning_shards = ReturningShards(self._context, self._market, plan, expiry_s)
-        self._execute_plan(plan, target)
+        # Before the commit, while the estimates are still those of `plan`.
+        returning_shards = ReturningShards(self._context, self._market, plan, expiry_s)
+
+        def execute_plan() -> None:
+            self.returning_shards = returning_shards
+            self._execute_plan(plan, target)
+
+        self._context.commit(plan, execute_plan)
 
     def _execute_plan(self, plan: Plan, target: _Target) -> None:
         execution = self.execution = self._create_execution(plan, target)
