@@ -10,6 +10,7 @@ from checks.promises.promise import (
     CLOCK_DRIFT,
     INTERVAL_S,
     LAPSED,
+    OFFLINE,
     ROUNDING_MW,
     Results,
     compute_tolerance_mw,
@@ -101,13 +102,13 @@ def check_metered_power(record: Record) -> Results:
 
 def check_setpoints_fit_target(record: Record) -> Results:
     """P4: setpoints and their revisions never pass a target by more than an opposing fallback."""
-    totals_w = defaultdict(lambda: defaultdict(list))
+    frames = defaultdict(lambda: defaultdict(list))
     for frame in record.list_frames("Setpoints"):
-        totals_w[frame["lease_id"][1]][frame["shard"]].append(frame["total_w"])
+        frames[frame["lease_id"][1]][frame["shard"]].append(frame)
     for report in record.history:
         if target_mw := report["target_mw"]:
-            shards_w = totals_w[report["sequence"]].values()
-            total_w = sum(map(max, shards_w)) if target_mw > 0 else -sum(map(min, shards_w))
+            shard_frames = frames[report["sequence"]].values()
+            total_w = sum(_compute_added_power_w(record, report, sent) for sent in shard_frames)
             # The plan's fallback is in `unconfirmed_mw`. `fallback_mw` is that at the actuation.
             fallbacks_mw = np.array([0, report["fallback_mw"], report["unconfirmed_mw"]])
             opposing_mw = (-np.sign(target_mw) * fallbacks_mw).max()
@@ -125,10 +126,7 @@ def check_fallback_has_lapses(record: Record) -> Results:
     ]
     bounds_w = np.zeros((len(ends_s), 2))
     for shard in iterate_shards(record):
-        limits_w = [
-            np.maximum.reduce([frame[f"{name}_limit_w"] for frame in shard.rounds]).clip(0)
-            for name in DIRECTIONS
-        ]
+        limits_w = _find_largest_limits_w(shard.rounds)
         for report, end_s, bound_w in zip(record.history, ends_s, bounds_w, strict=True):
             # A head learns that a lapse has ended only from the next telemetry.
             known_s = record.get_issue_time_s(report) - INTERVAL_S
@@ -167,6 +165,37 @@ def check_target_expiry(record: Record) -> Results:
                 lifetime_s <= report["valid_for_s"],
                 f"dispatch {sequence} lasts {lifetime_s:.3f} s in cell {cell}",
             )
+
+
+def _compute_added_power_w(record: Record, report: dict, frames: list[Frame]) -> int:
+    """Return one shard's largest setpoints towards the target, less those that replace a lapse.
+
+    Later frames hold homes that have returned at the power of their lapse, which adds no power.
+    The report cannot bound that part, because it nets the lapses of both signs.
+    """
+    sign, shard = int(np.sign(report["target_mw"])), frames[0]["shard"]
+    issued_s = record.get_issue_time_s(report)
+    is_in_report = frames[0].sent_s <= issued_s + report["latency_ms"] / 1e3
+    largest = max(frames, key=lambda frame: sign * frame["total_w"])
+    increase_w = sign * (largest["total_w"] - frames[0]["total_w"] * is_in_report)
+    statuses = [
+        frame["status"]
+        for frame in record.group_frames("Telemetry")[shard]
+        if issued_s - 2 * INTERVAL_S < frame.sent_s < largest.sent_s
+    ]
+    if increase_w <= 0 or not statuses:
+        return sign * largest["total_w"]
+    has_returned = np.isin(statuses, (LAPSED, OFFLINE)).any(axis=0) & (statuses[-1] != OFFLINE)
+    export_w, import_w = _find_largest_limits_w(record.group_frames("Envelopes")[shard])
+    lapse_bound_w = int((import_w if sign > 0 else export_w)[has_returned].sum())
+    return sign * largest["total_w"] - min(increase_w, lapse_bound_w)
+
+
+def _find_largest_limits_w(rounds: list[Frame]) -> list[np.ndarray]:
+    return [
+        np.maximum.reduce([frame[f"{name}_limit_w"] for frame in rounds]).clip(0)
+        for name in DIRECTIONS
+    ]
 
 
 def _is_subset_sum(rows: np.ndarray, expected: np.ndarray) -> bool:
