@@ -212,8 +212,9 @@ the check took its size from the report, so an invented fallback would have excu
 
 `baseline_estimate` fails in both realistic runs: on `town`, `baseline_mw` read 66.7 for a true 53. On `city`,
 2 of 325 samples had 833,018 W of live envelopes under an operator limit of 831,000 W that was reported as met.
-True power stayed inside it. Neither cause is known.
+True power stayed inside it. Neither cause was known.
 
 The fix for homes that return before a dispatch first counted their revision as delivered before it was
 committed, and 16 of about 2,300 seeds caught that. It now counts only once it is sent, and only as far as it
-replaces the fallback. Seed 496 still claims 835 W too much, probably because the offers clip that revision.
+replaces the fallback. Seed 496 then claimed 835 W too much, because the offers clipped that revision.
+That and the baseline's overshoot have [their fixes](dispatcher-reports.md).

@@ -23,6 +23,8 @@ in ms on a busy 32-core machine:
 | create a snapshot | 0.03 | 0.14 | 0.14 |
 | restore a snapshot | 6.7 | 16 | 16 |
 
+With the fields of 0.3.0 filled in as the realistic field fills them, it is 116 MB. No median above grew.
+
 **What each change gained.** Ending a page at 200 kB instead of 600 kB took the largest from 5.0 to
 2.6 ms. Calling `gc.freeze` as a node does cut the worst page from 56 to 15 ms. Excluding chunks from
 garbage collection did not remove the remaining outliers of about 16 ms, whose cause is not known.
