@@ -6,6 +6,7 @@ A new head may inherit a plan without a report. It cannot tell how old that targ
 the plan's shares again only if the desk retries. Otherwise it reports them as unconfirmed.
 """
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Final
@@ -32,6 +33,7 @@ class _Target:
     posted_s: float  # no later than the desk's post
     received_s: float
     callers: dict[tuple[int, int], Respond]
+    report_due_s: float = math.inf  # a later report may miss the earliest call's timeout
 
     def respond(self, response: Report | Refusal) -> None:
         for respond in self.callers.values():
@@ -54,15 +56,18 @@ class Sequencer:
         self._on_report = on_report
         self._targets: dict[str, _Target] = {}
         self._is_busy = False
-        # A new head waits for offers until the first time, and for a retry until the second.
-        offer_timeout_s = context.timing.report_cutoff_s / 2
-        self._offers_due_s = context.now_s + offer_timeout_s
-        self._retry_due_s = context.now_s + context.timing.request_timeout_s
+        # A new head waits for every shard's offers, then for those of shards that have heads,
+        # whose first poll of slow homes takes over a second, and then for a retry.
+        cutoff_s = context.timing.report_cutoff_s
+        timeouts_s = cutoff_s / 2, 0.8 * cutoff_s, context.timing.request_timeout_s
+        self._offers_due_s, self._first_polls_due_s, self._retry_due_s = (
+            context.now_s + timeout_s for timeout_s in timeouts_s
+        )
         self.execution: Execution | None = None
         self.returning_shards: ReturningShards | None = None
         self._corrector: Corrector | None = None
-        context.call_later(offer_timeout_s, self.start_next)
-        context.call_later(context.timing.request_timeout_s, self.start_next)
+        for timeout_s in timeouts_s:
+            context.call_later(timeout_s, self.start_next)
 
     def submit(self, call: Call, request: PostTarget, respond: Respond) -> None:
         context = self._context
@@ -72,19 +77,37 @@ class Sequencer:
             respond(response)
             return
         target = _Target(request, call.posted.time_s, context.now_s, {})
-        self._targets.setdefault(request.request_id, target).callers[call.call_id] = respond
+        target = self._targets.setdefault(request.request_id, target)
+        target.callers[call.call_id] = respond
+        due_s = call.posted.time_s + context.timing.request_timeout_s - context.timing.retry_s
+        target.report_due_s = min(target.report_due_s, due_s)
+        if self._state.open_plan and not self._is_busy:
+            context.call_later(due_s - context.timing.retry_s - context.now_s, self._resume_plan)
         self.start_next()
 
     def start_next(self) -> None:
         """Start the oldest target that is still current, unless one is running."""
         now_s = self._context.now_s
-        if now_s < self._offers_due_s and not self._market.has_heard_from_all():
+        if self._is_awaiting_offers():
             return
         plan = self._state.open_plan
         if plan and not self._is_busy and (self._targets or now_s >= self._retry_due_s):
             self._finish_inherited(plan)
         while self._targets and not self._is_busy:
             self._start_dispatch(next(iter(self._targets.values())))
+
+    def _resume_plan(self) -> None:
+        """An inherited plan needs no offers, so its report does not wait for the last of them."""
+        if (plan := self._state.open_plan) and not self._is_busy:
+            self._finish_inherited(plan)
+
+    def _is_awaiting_offers(self) -> bool:
+        market, now_s = self._market, self._context.now_s
+        return now_s < self._first_polls_due_s and any(
+            now_s < self._offers_due_s or market.has_heads(shard)
+            for shard in self._context.topology.shards
+            if not market.links[shard.id].request
+        )
 
     def _find_response(self, request: PostTarget) -> Report | Refusal | None:
         """Return the answer to a request that does not need to wait for a dispatch."""
@@ -146,9 +169,10 @@ class Sequencer:
 
     def _create_execution(self, plan: Plan, target: _Target) -> Execution:
         context, timing = self._context, self._context.timing
-        deadlines = Deadlines(
-            context.now_s + timing.report_cutoff_s, target.posted_s + timing.target_validity_s
-        )
+        # After a failover, a full cutoff would end after the caller's timeout.
+        remaining_s = max(target.report_due_s - context.now_s, timing.retry_s)
+        cutoff_s = min(remaining_s, timing.report_cutoff_s)
+        deadlines = Deadlines(context.now_s + cutoff_s, target.posted_s + timing.target_validity_s)
         return Execution(
             context, self._market, plan, deadlines, lambda due: self._commit_report(due, target)
         )
