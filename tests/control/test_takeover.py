@@ -1,9 +1,15 @@
-"""The start of a large cell head stalls its node for longer than the failure timeout."""
+"""The start of a cell head: the stall of its node, and its first poll."""
 
 import pytest
 
 from cellvpp.control import node
-from tests.control.support import start_cluster
+from cellvpp.grid.spec import GridSpec
+from cellvpp.protocol.gateway_frames import Telemetry
+from cellvpp.protocol.messages import Summary
+from cellvpp.simulator.field_settings import FieldSettings
+from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.virtual.cluster import VirtualCluster
+from tests.control.support import hold_messages, release_packets, start_cluster
 
 STALL_S = 0.4
 
@@ -44,3 +50,25 @@ def test_failure_timeout_returns_to_its_default_after_a_takeover(cluster):
     cluster.nodes[node_id].process.pause()
     cluster.run_for(STALL_S)
     assert cluster.find_head_node(group) != node_id
+
+
+@pytest.mark.parametrize(("model", "delay_s"), [("ideal", 1.3), ("realistic", 1.8)])
+def test_new_head_publishes_no_empty_offers_before_its_first_telemetry(model, delay_s):
+    field = FieldSettings(model, battery_state_of_charge=0.6)
+    cluster = VirtualCluster(Scenario(grid=GridSpec(homes=200, cells=1, feeders=1), field=field))
+    cluster.wait_until_ready()
+    for _ in range(3):  # until the closed loop is logged
+        cluster.post_target(-0.01)
+        cluster.run_for(2)
+    telemetry, summaries = hold_messages(cluster, Telemetry), []
+    cluster.network.add_observer(Summary, lambda packet: summaries.append(packet.message))
+    group = cluster.topology.shards[0].cell_group
+    head_id = cluster.find_head_node(group)
+    process = cluster.nodes[head_id].process
+    process.run_step(process.machine.report_gateway_connection, 0, False)
+    cluster.wait_until(lambda: cluster.list_heads(group) and not process.machine.get_head(group))
+    summaries.clear()
+    cluster.run_for(delay_s)
+    release_packets(cluster, telemetry)
+    cluster.wait_until(lambda: summaries)
+    assert summaries[0].offers.available_w.any()

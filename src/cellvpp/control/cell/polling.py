@@ -13,7 +13,8 @@ _EARLY_POLL_FRACTION: Final = 0.25
 # A gateway is polled again once this fraction of its homes has yet to confirm a new lease.
 _CONFIRMATION_POLL_FRACTION: Final = 0.01
 # A new head has no older telemetry, so a timeout of its first poll withdraws the gateway's offers.
-_FIRST_POLL_ATTEMPT_COUNT: Final = 2
+# It must outlast the second for which a gateway awaits slow homes, and a round trip between sites.
+_FIRST_POLL_ATTEMPT_COUNT: Final = 3
 # In open loop, one poll in this many asks for device readings, for the batteries' energy.
 _ENERGY_POLL_PERIOD: Final = 4
 # In closed loop the links are slow, and a timeout before the first answer only repeats a round.
@@ -23,7 +24,8 @@ _SLOW_FIELD_ATTEMPT_COUNT: Final = 4
 class Poller:
     """Calls `on_telemetry` when a poll is answered or has timed out, and for each late answer.
 
-    In closed loop the timeout is longer, and `on_delay` is called at the time of the usual one.
+    In closed loop the timeout is longer, and `on_delay` is called at the time of the usual one,
+    except in the first poll, before which there is nothing to offer.
     """
 
     def __init__(
@@ -120,7 +122,7 @@ class Poller:
         self._send_polls(poll_number, attempt_number + 1)
         last_attempt_number = _FIRST_POLL_ATTEMPT_COUNT if poll_number == 1 else 1
         if self.meter_period_s and len(self._unanswered) == len(self._telemetry.gateways):
-            if attempt_number == last_attempt_number:
+            if attempt_number == last_attempt_number and poll_number > 1:
                 self._on_delay()
             last_attempt_number = _SLOW_FIELD_ATTEMPT_COUNT
         for gateway in self._unanswered.values():
