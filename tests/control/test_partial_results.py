@@ -129,6 +129,17 @@ def test_previous_setpoints_count_when_a_head_dies_just_after_the_gateway(killed
         cluster.run_for(1)
 
 
+def test_new_cell_head_without_telemetry_expects_no_lapse_of_inherited_leases():
+    cluster = start_cluster()
+    cluster.post_target(-2.0)
+    hold_messages(cluster, GatewayFrame)
+    cluster.kill_node(cluster.find_head_node(cluster.topology.shards[0].cell_group))
+    cluster.run_for(2)
+    report = cluster.post_target(-2.0)
+    assert report.fallback_mw == 0
+    assert report.expected_mw == pytest.approx(-2.0, abs=0.02)
+
+
 def test_setpoints_whose_acknowledgement_was_lost_count_in_later_reports(monkeypatch):
     """The gateway has no optional readings, so its telemetry cannot show what has arrived."""
     monkeypatch.setattr(TelemetryCollector, "select_readings", lambda *_: None)

@@ -53,8 +53,9 @@ class Allowances(NamedTuple):
 class ReportedLeases(NamedTuple):
     """The newest lease that each home has reported or answered under. Shapes are (homes,)."""
 
-    expiry_s: Float64Array
+    expiry_s: Float64Array  # infinite if this head has none
     is_polled: BoolArray  # its gateway answers for it
+    max_lag_s: float  # from a confirmed to a sent lease, above which a home is lagging
 
 
 class Answers(NamedTuple):
@@ -76,12 +77,12 @@ def tally_acknowledgement(
     table: DeviceTable,
     holders: Holders,
     allowances: Allowances,
+    leases: ReportedLeases,
     sent: SentSetpoints,
     answers: Answers,
     home_start: Int32Array,
     is_offering: BoolArray,
     is_waiting: bool,
-    max_lease_lag_s: float,
     tally: Tally,
     work_w: Int32Array,
 ) -> None:
@@ -117,8 +118,9 @@ def tally_acknowledgement(
             home = answers.home_indices[start + position]
             index = home - table.home_start[cell]
             lease_expiry_s = holders.sent_lease_expiry_s[home]
-            is_lagging = lease_expiry_s > holders.confirmed_lease_expiry_s[home] + max_lease_lag_s
+            is_lagging = lease_expiry_s > holders.confirmed_lease_expiry_s[home] + leases.max_lag_s
             probability = _compute_lapse_probability(holders, home, is_lagging, sent.horizon)
+            probability *= np.isfinite(leases.expiry_s[home])  # an inherited lease should last
             estimate_w[FALLBACK] += int(probability * holders.lapse_change_w[home]) * is_lagging
             if sent.is_closed_loop and has_offer[position] and not has_failed[row]:
                 _record_answer(holders, allowances, home, offered_w[index], sent.expiry_s)

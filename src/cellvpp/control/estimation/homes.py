@@ -73,7 +73,11 @@ class HomeEstimator:
         self._allowances = Allowances(np.zeros_like(rated_w), rated_w)
         self._work_w = np.empty((2, self._home_counts.max()), np.int32)
         self._holders = forecast.create_holders(home_count)
-        self._reported = ReportedLeases(np.full(home_count, np.inf), shard.register.is_polled)
+        self._reported = ReportedLeases(
+            np.full(home_count, np.inf),
+            shard.register.is_polled,
+            _MAX_UNCONFIRMED_ROUND_COUNT * timing.renewal_s,
+        )
         self._lapse_model = LapseModel(self._table, ratings.solar_w)
         self._default_export_w = NeighbourMean(cell_count)
         self._is_offering: BoolArray = np.zeros(home_count, np.bool_)
@@ -164,12 +168,9 @@ class HomeEstimator:
         tally = Tally(
             np.zeros((cell_count, OUTCOME_COLUMN_COUNT), np.int64), np.empty(cell_count, np.bool_)
         )
-        state = self._table, self._holders, self._allowances
+        state = self._table, self._holders, self._allowances, self._reported
         homes = gateway.home_start, sent.is_offering[gateway.homes]
-        max_lag_s = _MAX_UNCONFIRMED_ROUND_COUNT * self._timing.renewal_s
-        tally_acknowledgement(
-            *state, sent, answers, *homes, is_waiting, max_lag_s, tally, self._work_w
-        )
+        tally_acknowledgement(*state, sent, answers, *homes, is_waiting, tally, self._work_w)
         return tally
 
     def record_missing_acknowledgement(self, sent: SentSetpoints, gateway: GatewayScope) -> None:
