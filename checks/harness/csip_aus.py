@@ -104,6 +104,7 @@ class Gateway:
             self._fill_homes(export_w),
             self._fill_homes(1500),
             np.float32([duration_s]),
+            cap_validity_s=8.0,
             **{name: self._fill_homes(power_w) for name, power_w in terms_w.items()},
         )
         self.uplink.receive_frame(0, frame, self.now_s)

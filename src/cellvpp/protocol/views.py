@@ -58,6 +58,7 @@ class Report(View, frozen=True):
     exhaustion_s: float | None = None  # for which the plan can be held; null from 2 hours
     recovery_mwh: float | None = None  # net energy that earlier dispatches took from batteries
     client_id: str | None = None  # of the request
+    polled_mw: float | None = None  # the part of `delivered_mw` from caps that homes have fetched
 
 
 class ReportPage(View, frozen=True):
@@ -90,6 +91,11 @@ class Capacity(View, frozen=True):
     unavailable_cell_count: int
     alarm_cell_count: int
     horizon_s: float = 0.0  # for which `up_mw`, `down_mw` and `bands` can be held
+    # Polled homes are in none of those. They change from `polled_mw` over `polled_delay_s`.
+    polled_mw: float = 0.0
+    polled_up_mw: float = 0.0
+    polled_down_mw: float = 0.0
+    polled_delay_s: float = 0.0
 
 
 class FeederTable(View, frozen=True):

@@ -17,7 +17,9 @@ def send_round(head, **values):
     head.poll_homes()
     arrays = {name: np.full(1200, value, np.int32) for name, value in values.items()}
     duration_s = np.full(head.cell_count, 132, np.float32)
-    head.send_frame(replace(head.create_envelopes(), polled_duration_s=duration_s, **arrays))
+    head.send_frame(
+        replace(head.create_envelopes(), polled_duration_s=duration_s, cap_validity_s=132, **arrays)
+    )
 
 
 @pytest.fixture

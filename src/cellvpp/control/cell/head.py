@@ -101,7 +101,9 @@ class CellHead:
         alarms, ledger = self.envelopes.alarms, self.envelopes.issuer.ledger
         self._validator = FrameValidator(model, self.telemetry, alarms, lambda: ledger.lease_id)
         self._poller.needs_home_readings |= self.envelopes.measured.needs_home_readings
+        self._poller.needs_home_readings |= self.envelopes.self_supply.needs_home_readings
         self._poller.is_assessment_due = self._needs_home_readings
+        self._poller.needs_device_readings |= self.envelopes.offering.caps is not None
         self._poller.start(shard.stagger)
 
     def handle_message(self, message: RoleMessage) -> None:
@@ -205,7 +207,7 @@ class CellHead:
 
     def _handle_offers(self) -> None:
         self.dispatch.handle_new_offers()
-        self._history.record_sample(self.envelopes.offering.setpoints_w)
+        self._history.record_sample(self.envelopes.offering.list_changes_w(has_setpoints=True))
 
     def _handle_responsiveness(self, gateway: Gateway) -> None:
         self.envelopes.refresh.request()

@@ -2,11 +2,11 @@
 
 import numpy as np
 
-from cellvpp.arrays import EV_CHARGER, BoolArray, Float64Array, Int32Array, Int64Array
+from cellvpp.arrays import EV_CHARGER, UNKNOWN, BoolArray, Float64Array, Int32Array, Int64Array
+from cellvpp.control.caps.dispatch import CapDispatch
 from cellvpp.control.cell.battery_energy import EnduranceEstimator
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.estimation.compliance import ComplianceMonitor
-from cellvpp.control.estimation.held_limits import HeldLimits
 from cellvpp.control.estimation.homes import HomeEstimator, RoundState
 from cellvpp.leases.image import NO_CEILING
 from cellvpp.market import offers as column
@@ -32,7 +32,9 @@ class CellOffering:
         default_limits_w: Int32Array,
         register: Register,
         estimator: HomeEstimator,
+        caps: CapDispatch | None = None,
     ) -> None:
+        self.caps = caps
         self._is_dispatchable = ~(register.is_polled | register.is_opted_out)
         self._telemetry, self._is_polled = telemetry, register.is_polled
         self._default_limits_w = default_limits_w
@@ -40,7 +42,6 @@ class CellOffering:
         self.ceilings_w: Int32Array = np.full_like(default_limits_w, NO_CEILING)
         self.flexibility = create_flexibility(telemetry.table)
         self.estimator = estimator
-        self._held_limits = HeldLimits(register.is_polled)
         self.compliance = ComplianceMonitor(telemetry.table)
         self.endurance = EnduranceEstimator(telemetry, register)
         self._updated_s = 0.0
@@ -70,12 +71,18 @@ class CellOffering:
         is_lapsed = telemetry.status == LAPSED
         # A polled home stays on its default until it fetches the lease that it was sent.
         is_offering = is_leased & ~(is_lapsed & self._is_polled)
+        if self._is_polled.any():  # it then keeps that lease through many newer rounds
+            fetched_w, fetched_expiry_s = telemetry.fetched_limits_w, telemetry.fetched_expiry_s
+            limits_w = np.where(self._is_polled & (fetched_w != UNKNOWN), fetched_w, limits_w)
+            has_fetched = self._is_polled & np.isfinite(fetched_expiry_s) & ~is_lapsed
+            lease_expiry_s = np.where(has_fetched, fetched_expiry_s, lease_expiry_s)
+            lease_lag_s = lease_lag_s * ~has_fetched
+            is_offering &= ~has_fetched | (fetched_expiry_s > now_s)
         for gateway in telemetry.gateways.values():
             if not gateway.is_responsive:
                 is_offering[gateway.homes] = False
         self.is_offering, self._updated_s = is_offering, now_s
         self.offers, self._prepared = create_offers(len(telemetry.home_counts)), None
-        limits_w = self._held_limits.record_round(limits_w, telemetry.settled_id)
         dispatch_limits_w = np.minimum(limits_w, self.ceilings_w)
         homes = HomeLimits(
             is_offering,
@@ -94,6 +101,9 @@ class CellOffering:
         totals[:, column.STORABLE_WH] = telemetry.storable_wh
         has_no_lease = totals[:, column.LEASED_HOME_COUNT] == 0
         totals[:, column.UNAVAILABLE_CELL_COUNT] = has_no_lease & (telemetry.home_counts > 0)
+        if self.caps:
+            unresponsive = self.compliance.unresponsive
+            self.caps.update_offers(homes, self.flexibility, unresponsive, totals, now_s)
         state = RoundState(
             homes,
             self.flexibility,
@@ -105,6 +115,15 @@ class CellOffering:
         self.estimator.record_round(state, totals, now_s)
         if not is_offering.all():
             self._estimate_lost_offers()
+
+    def create_forecast(self) -> Int64Array:
+        forecast_w = self.estimator.forecast_w
+        return self.caps.add_forecast(forecast_w) if self.caps else forecast_w
+
+    def list_changes_w(self, has_setpoints: bool) -> Int32Array:
+        """Return the change that setpoints, if they are in force, or a cap ask of each device."""
+        setpoints_w = self.setpoints_w if has_setpoints else np.zeros_like(self.setpoints_w)
+        return self.caps.add_changes(setpoints_w) if self.caps else setpoints_w
 
     def withdraw_unresponsive(self) -> None:
         self.offers = self.compliance.withdraw_offers(self.flexibility, self.offers)

@@ -5,7 +5,7 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, UNKNOWN, BoolArray, Int32Array
+from cellvpp.arrays import EXPORT, IMPORT, UNKNOWN, BoolArray, Float64Array, Int32Array
 from cellvpp.leases.terms import LeaseRequest
 from cellvpp.market.devices import DeviceRanges, DeviceTable
 from cellvpp.model.gateway_scope import GatewayScope
@@ -57,6 +57,9 @@ class TelemetryStore:
         )
         self.measured_w, self.battery_energy_wh = np.full((2, device_count), UNKNOWN, np.int32)
         self.capabilities = np.zeros(home_count, np.uint8)
+        # The lease that each polled home fetched last. The load cap precedes the generation cap.
+        self.fetched_s, self.fetched_expiry_s = np.full((2, home_count), -np.inf)
+        self.fetched_limits_w, self.caps_w = np.full((2, 2, home_count), UNKNOWN, np.int32)
         self._present_readings: set[tuple[int, str]] = set()  # (gateway id, field name)
 
     def store(self, gateway: Gateway, frame: Telemetry, now_s: float) -> None:
@@ -80,6 +83,16 @@ class TelemetryStore:
         self.storable_wh[gateway.cells] += frame.storable_wh - gateway.storable_wh
         gateway.stored_wh, gateway.storable_wh = frame.stored_wh, frame.storable_wh
         self._store_optional_readings(gateway, frame)
+        if frame.fetch_age_ms is not None:
+            self._store_fetches(gateway, frame, frame.fetch_age_ms, now_s)
+
+    def compute_reading_times_s(self) -> Float64Array:
+        """Return the time of each home's measurements, or NaN if it is unknown."""
+        received_s = np.full(len(self.status), np.nan)
+        for gateway, request in self.list_requests():
+            received_s[gateway.homes] = request.received_s
+        age_ms = self.reading_age_ms
+        return np.where(age_ms == UNKNOWN, np.nan, received_s - age_ms / 1000)
 
     def discard_older(self, oldest_s: float) -> None:
         """Treat the homes whose telemetry arrived before `oldest_s` as offline."""
@@ -99,6 +112,24 @@ class TelemetryStore:
 
     def expand_to_homes(self, cell_flags: BoolArray) -> BoolArray:
         return np.repeat(cell_flags, self.home_counts)
+
+    def _store_fetches(
+        self, gateway: Gateway, frame: Telemetry, age_ms: Int32Array, now_s: float
+    ) -> None:
+        """A home whose fetch is unknown, as after a restart of its gateway, keeps its values."""
+        known = np.flatnonzero(age_ms != UNKNOWN)
+        homes = gateway.home_indices[known]
+        duration_ms, *terms_w = (
+            np.full(len(known), UNKNOWN) if values is None else values[known]
+            for values in (
+                frame.fetched_duration_ms,
+                *(frame.export_limit_w, frame.import_limit_w),
+                *(frame.load_cap_w, frame.generation_cap_w),
+            )
+        )
+        self.fetched_s[homes] = fetched_s = now_s - age_ms[known] / 1000
+        self.fetched_expiry_s[homes] = fetched_s + duration_ms.clip(0) / 1000
+        self.fetched_limits_w[:, homes], self.caps_w[:, homes] = terms_w[:2], terms_w[2:]
 
     def _store_optional_readings(self, gateway: Gateway, frame: Telemetry) -> None:
         for name, absent_value in _ABSENT_VALUES.items():

@@ -56,7 +56,7 @@ def _create_fixed_range(minimum: int, maximum: int, low_tolerance: int = 0) -> V
 _STATUS: Final = _create_fixed_range(OFFLINE, LEASED)
 _VOLTAGE_MPU: Final = _create_fixed_range(500, 1500)
 _LOAD_W: Final = _create_fixed_range(0, MAX_LOAD_W, ABSOLUTE_TOLERANCE)
-_DEFAULT_W: Final = _create_fixed_range(0, MAX_HOME_POWER_W)
+_LIMIT_W: Final = _create_fixed_range(0, MAX_HOME_POWER_W)
 _REACTIVE_VAR: Final = _create_fixed_range(-MAX_LOAD_W, MAX_LOAD_W)
 _AGE_MS: Final = _create_fixed_range(0, 86_400_000)
 _MAX_LEASE_ID: Final = LeaseId.unpack(np.iinfo(np.int64).max)
@@ -115,7 +115,7 @@ class FrameValidator:
             **self._validate_releases(gateway, frame, is_online),
             **self._validate_readings(gateway, frame, is_online),
             **{
-                name: self._clip_values(gateway, frame, name, _DEFAULT_W, is_online) * is_online
+                name: self._clip_values(gateway, frame, name, _LIMIT_W, is_online) * is_online
                 for name in ("default_export_w", "default_import_w")
             },
             load_w=load_w,
@@ -160,6 +160,12 @@ class FrameValidator:
             "battery_energy_wh": self._ranges.device_energy_wh,
             "net_export_w": self._ranges.home_net_export_w,
             "net_export_var": _REACTIVE_VAR,
+            "fetch_age_ms": _AGE_MS,
+            "fetched_duration_ms": _AGE_MS,
+            "export_limit_w": _LIMIT_W,
+            "import_limit_w": _LIMIT_W,
+            "generation_cap_w": _LIMIT_W,
+            "load_cap_w": _LIMIT_W,
         }
         readings: dict[str, Any] = {
             name: self._discard_faults(gateway, frame, name, valid, is_online)

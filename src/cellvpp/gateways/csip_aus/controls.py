@@ -25,6 +25,10 @@ class Limits(NamedTuple):
     generation_w: int = UNKNOWN
     load_w: int = UNKNOWN
 
+    @property
+    def has_cap(self) -> bool:
+        return (self.generation_w, self.load_w) != (UNKNOWN, UNKNOWN)
+
 
 @dataclass(slots=True)
 class Control:
@@ -37,6 +41,7 @@ class Control:
     end_time: int
     status_time: int
     status: EventStatusType = EventStatusType.Active
+    ramp_s: float | None = None  # replaces the default control's ramp rate
     shard: int = -1
     lease_id: int = 0  # packed; 0 if the control must release nothing
     default_version: int = 0
@@ -131,6 +136,8 @@ class ControlIssuer:
         if (end := float(row["expiry_s"]) + self.unix_offset_s) < now + 1:
             return
         limits, end_time = Limits(*row["limits_w"].tolist()), math.floor(end)
+        if now + 1 > row["cap_expiry_s"] + self.unix_offset_s:
+            limits = Limits(limits.export_w, limits.import_w)
         if controls and (previous := controls[-1]).status == EventStatusType.Active:
             if (previous.limits, previous.end_time) == (limits, end_time):
                 return
@@ -141,6 +148,8 @@ class ControlIssuer:
             )
         control = Control(secrets.token_hex(12).upper(), limits, now, now, end_time, now)
         control.shard, control.default_version = int(row["shard"]), int(row["default_version"])
+        if limits.has_cap or (controls and controls[-1].limits.has_cap):
+            control.ramp_s = float(row["cap_ramp_s"])
         # A control from before a restart cannot be cancelled, and may resume after a shorter one.
         if end_time >= self.compute_unix_time(schedule.created_s + self._terms.lease_s):
             control.lease_id = int(row["lease_id"])

@@ -24,6 +24,7 @@ _Document = TypeVar("_Document", bound=BaseXmlModelWithNS)
 _PARSER: Final = etree.XMLParser(resolve_entities=False, remove_comments=True, remove_pis=True)
 _NAMESPACES: Final = f'xmlns="{nsmap[""]}" xmlns:csipaus="{nsmap["csipaus"]}"'
 _MAX_POWER_VALUE: Final = 2**15 - 1
+_MAX_RAMP_TIME: Final = 2**16 - 1  # in 0.01 s
 
 
 class DERCapability(der.DERCapability):
@@ -94,7 +95,7 @@ class ProgramRenderer:
             "<potentiallySuperseded>false</potentiallySuperseded></EventStatus>"
             f"<interval><duration>{control.end_time - control.start_time}</duration>"
             f"<start>{control.start_time}</start></interval>"
-            f"{_render_limits(control.limits)}</DERControl>"
+            f"{_render_limits(control.limits, control.ramp_s)}</DERControl>"
         )
 
 
@@ -108,11 +109,14 @@ def render_list(
     )
 
 
-def _render_limits(limits: Limits) -> str:
+def _render_limits(limits: Limits, ramp_s: float | None = None) -> str:
     """An absent cap is sent as one that cannot bind, because py20305 keeps an omitted cap."""
     generation_w, load_w = [MAX_HOME_POWER_W if cap_w == UNKNOWN else cap_w for cap_w in limits[2:]]
+    ramp = (
+        "" if ramp_s is None else f"<rampTms>{min(round(100 * ramp_s), _MAX_RAMP_TIME)}</rampTms>"
+    )
     return (
-        f"<DERControlBase>{_render_power('opModImpLimW', limits.import_w)}"
+        f"<DERControlBase>{ramp}{_render_power('opModImpLimW', limits.import_w)}"
         f"{_render_power('opModExpLimW', limits.export_w)}"
         f"{_render_power('opModGenLimW', generation_w)}"
         f"{_render_power('opModLoadLimW', load_w)}</DERControlBase>"

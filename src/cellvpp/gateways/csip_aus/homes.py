@@ -19,6 +19,8 @@ _COLUMNS: Final[dict[str, Any]] = {
     "lease_id": np.int64(0),
     "expiry_s": -np.inf,
     "limits_w": np.full(4, UNKNOWN, np.int32),
+    "cap_expiry_s": -np.inf,  # a control that is built later has no caps
+    "cap_ramp_s": 0.0,
     "default_w": np.zeros(2, np.int32),
     "default_version": np.int64(0),  # counts the changes of `default_w`
     # What the client has fetched or reported:
@@ -32,6 +34,7 @@ _COLUMNS: Final[dict[str, Any]] = {
     "reading_s": -np.inf,
     **dict.fromkeys(READING_COLUMNS, np.nan),
     "available_w": np.nan,  # the estimate of its solar power without curtailment
+    "charging_w": np.nan,  # likewise of its EV charger
 }
 _ROW_TYPE: Final = np.dtype(
     [(name, np.asarray(value).dtype, np.shape(value)) for name, value in _COLUMNS.items()]
@@ -90,6 +93,8 @@ class HomeTable:
         rows["model_version"][accepted] = frame.model_version
         rows["lease_id"][accepted] = lease_id
         rows["expiry_s"][accepted] = frame.token.time_s + duration_s[is_accepted]
+        rows["cap_expiry_s"][accepted] = frame.token.time_s + frame.cap_validity_s
+        rows["cap_ramp_s"][accepted] = register.settle_s
         for column, limit_w in enumerate(
             (frame.export_limit_w, frame.import_limit_w, frame.generation_cap_w, frame.load_cap_w)
         ):

@@ -22,6 +22,7 @@ from cellvpp.protocol.gateway_frames import (
 )
 
 POWER_TOLERANCE_W: Final = 50  # a reading this close to a limit counts as being at that limit
+_MAX_FETCH_AGE_S: Final = 86_400
 
 
 class ShardRegister:
@@ -65,6 +66,7 @@ class ShardReport:
         self._site_w = np.where(np.isnan(site_w), device_w, site_w)
         self._device_w = np.where(np.isnan(device_w), np.maximum(site_w, 0), device_w)
         self._solar_w = self._device_w.clip(0, register.frame.solar_w)
+        self._charging_w = self._device_w.clip(-register.frame.ev_charger_w, 0)
         self._limits_w = self._compute_limits_at_reading(now_s, max(terms.settle_s, 1))
 
     def build_telemetry(self, token: Token, lease_id: LeaseId, nominal_v: float) -> Telemetry:
@@ -72,13 +74,14 @@ class ShardReport:
         status = np.where(self._is_online, np.where(self._is_leased, LEASED, LAPSED), OFFLINE)
         preferred_w, measured_w = np.full((2, KIND_COUNT, len(rows)), np.nan)
         measured_w[SOLAR] = self._solar_w
-        measured_w[EV_CHARGER] = self._device_w.clip(-register.frame.ev_charger_w, 0)
+        measured_w[EV_CHARGER] = self._charging_w
         preferred_w[SOLAR] = self._update_available_w()
-        preferred_w[EV_CHARGER] = self._estimate_charging_w(measured_w[EV_CHARGER])
+        preferred_w[EV_CHARGER] = self._update_charging_w()
         preferred_w = preferred_w[register.devices]
         settled_id = rows["settled_id"] * (rows["shard"] == register.frame.shard)
         offered_w = np.where(np.isnan(measured_w[register.devices]), np.nan, preferred_w)
         no_energy_wh = np.zeros(register.lengths["cells"], np.int32)
+        age_s = token.time_s - rows["started_s"]
         return Telemetry(
             *register.header,
             token=token,
@@ -99,6 +102,9 @@ class ShardReport:
             measured_w=_encode_values(measured_w[register.devices]),
             net_export_w=_encode_values(rows["site_export_w"]),
             net_export_var=_encode_values(rows["site_export_var"]),
+            fetch_age_ms=_encode_values(np.where(age_s < _MAX_FETCH_AGE_S, 1000 * age_s, np.nan)),
+            generation_cap_w=rows["started_limits_w"][:, 2].copy(),
+            load_cap_w=rows["started_limits_w"][:, 3].copy(),
         )
 
     def build_acknowledgement(self, frame: Setpoints) -> Acknowledgement:
@@ -109,19 +115,27 @@ class ShardReport:
 
     def build_meter_reading(self, sequence: int | None) -> MeterReading:
         sum_by_cell = self._register.sum_by_cell
-        export_limit_w, _, generation_cap_w, _ = self._limits_w
+        export_limit_w, _, generation_cap_w, load_cap_w = self._limits_w
         allowed_w = export_limit_w + np.nan_to_num(self._load_w)
         baseline_w = np.minimum(self._rows["available_w"], allowed_w)
         is_metered = ~np.isnan(self._site_w)
         home_count = sum_by_cell(is_metered)
         age_weights = is_metered / np.maximum(home_count, 1)[self._register.home_cell]
+        demand_w = self._rows["charging_w"]
+        change_w = np.where(generation_cap_w < baseline_w, self._solar_w - baseline_w, 0)
+        change_w += np.where(load_cap_w < -demand_w, self._charging_w - demand_w, 0)
+        kinds_w = self._device_w - self._charging_w - self._solar_w, self._charging_w, self._solar_w
+        kinds_w[0][self._register.frame.battery_w == 0] = 0
+        kind_power_w = np.column_stack([sum_by_cell(power_w) for power_w in kinds_w]).ravel()
         return MeterReading(
             *self._register.header,
             sequence,
-            change_w=sum_by_cell((self._solar_w - baseline_w) * (generation_cap_w < baseline_w)),
+            change_w=sum_by_cell(change_w),
             net_export_w=sum_by_cell(self._site_w),
             home_count=home_count,
             mean_age_ms=sum_by_cell(self._age_ms * age_weights),
+            kind_power_w=kind_power_w,
+            kind_change_w=np.zeros_like(kind_power_w),
         )
 
     def _compute_limits_at_reading(self, now_s: float, ramp_s: float) -> Float64Array:
@@ -153,10 +167,19 @@ class ShardReport:
         self._homes.rows["available_w"][self._register.indices] = available_w
         return available_w
 
-    def _estimate_charging_w(self, measured_w: Float64Array) -> Float64Array:
+    def _update_charging_w(self) -> Float64Array:
+        """Estimate the EV demand: as before at the load cap, and the rating at the import limit."""
         _, import_limit_w, _, load_cap_w = self._limits_w - POWER_TOLERANCE_W
-        is_limited = (-self._site_w >= import_limit_w) | (-measured_w >= load_cap_w)
-        return np.where(is_limited, -self._register.frame.ev_charger_w, measured_w)
+        charging_w: Float64Array = np.select(
+            [-self._charging_w >= load_cap_w, -self._site_w >= import_limit_w],
+            [
+                np.fmin(self._rows["charging_w"], self._charging_w),
+                -self._register.frame.ev_charger_w,
+            ],
+            self._charging_w,
+        )
+        self._homes.rows["charging_w"][self._register.indices] = charging_w
+        return charging_w
 
 
 def _encode_values(values: NDArray[Any]) -> Int32Array:

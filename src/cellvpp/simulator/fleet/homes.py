@@ -60,7 +60,9 @@ class SimulatedHomes:
         self._run_deferred()
         has_lapsed = self.leases.expire_leases(self._scheduler.now_s)
         if has_lapsed is not None and has_lapsed.any():
-            was_offline = self.churn.find_recently_offline() if self.churn else False
+            was_offline: BoolArray | bool = False
+            if self.churn:
+                was_offline = self.churn.find_recently_offline() | self.polled.find_unserved_homes()
             self.audit.record_lapses(has_lapsed, was_offline)
             self._observe_envelope_change()
 
@@ -88,7 +90,7 @@ class SimulatedHomes:
             self._delivered_envelope_id = frame.lease_id
             self._check_worst_case()
         is_accepted = self.leases.accept_envelopes(frame, is_delivered, now_s)
-        self.polled.record_leases(frame, is_accepted)
+        self.polled.record_leases(frame, is_accepted, home_start)
         self.audit.leases.observe_envelopes(frame, is_accepted, home_start, now_s)
         self._observe_envelope_change()
 

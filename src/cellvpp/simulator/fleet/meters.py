@@ -94,6 +94,7 @@ class Meters:
             for read in (_read_meters, _read_devices)
         )
         reports = np.vstack([totals, np.full(len(homes), now_s), kinds]) * is_served[homes]
+        reports[_KIND_CHANGE] = 0  # it covers only the homes that take setpoints
         cells = self._polled_start.searchsorted(columns, side="right") - 1
         np.add.at(self._report_sums.T, cells, (reports - self._reports[:, columns]).T)
         self._reports[:, columns] = reports

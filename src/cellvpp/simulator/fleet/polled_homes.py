@@ -1,5 +1,7 @@
 """Homes that contact their gateway only once in each poll interval, and follow only caps."""
 
+from typing import Final
+
 import numpy as np
 
 from cellvpp.arrays import (
@@ -16,6 +18,10 @@ from cellvpp.compiler import kernel
 from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.simulator.fleet.actuation import compute_baseline, sum_powers
 
+_MAX_FETCH_AGE_S: Final = 86_400
+_TERMS: Final = ("export_limit_w", "import_limit_w", "generation_cap_w", "load_cap_w")
+_CAPS: Final = slice(2, 4)
+
 
 class PolledHomes:
     """Each has its own phase. Until its first lease it polls at once, as after a registration."""
@@ -28,7 +34,9 @@ class PolledHomes:
         self._phase_s = generator.uniform(0, interval_s, len(self.indices))
         self._due_s = np.full(len(self.indices), -np.inf)
         self._was_ever_leased = np.zeros(len(self.indices), np.bool_)
-        self._caps_w = np.full((2, len(self.indices)), UNKNOWN, np.int32)  # generation, load
+        self._terms_w = np.full((len(_TERMS), len(self.indices)), UNKNOWN, np.int32)
+        self._fetched_s, self._expiry_s = np.full((2, len(self.indices)), -np.inf)
+        self._missed_poll_counts = np.zeros(len(self.indices), np.int32)
 
     def pop_due_homes(self, is_own: BoolArray, now_s: float) -> BoolArray:
         """Mark those of one gateway's homes whose time to poll has come."""
@@ -39,14 +47,49 @@ class PolledHomes:
         is_polling[self.indices] = is_due
         return is_polling
 
-    def record_leases(self, frame: Envelopes, is_accepted: BoolArray) -> None:
+    def record_leases(
+        self, frame: Envelopes, is_accepted: BoolArray, home_start: Int32Array
+    ) -> None:
         is_new = is_accepted[self.indices]
         self._was_ever_leased |= is_new
-        for row, cap_w in enumerate((frame.generation_cap_w, frame.load_cap_w)):
-            self._caps_w[row, is_new] = UNKNOWN if cap_w is None else cap_w[self.indices[is_new]]
+        homes = self.indices[is_new]
+        for row, name in enumerate(_TERMS):
+            values_w = getattr(frame, name)
+            self._terms_w[row, is_new] = UNKNOWN if values_w is None else values_w[homes]
+        duration_s = frame.duration_s[home_start.searchsorted(homes, side="right") - 1]
+        self._expiry_s[is_new] = frame.token.time_s + duration_s.astype(np.float64)
+
+    def record_missed_polls(self, is_due: BoolArray, is_served: BoolArray) -> BoolArray:
+        """Return the homes whose report ends. Like the CSIP-AUS gateway, tolerate one miss."""
+        self._missed_poll_counts += is_due[self.indices]
+        self._missed_poll_counts[is_served[self.indices]] = 0
+        return is_served | (is_due & self.find_unserved_homes())
+
+    def find_unserved_homes(self) -> BoolArray:
+        """Mark the homes that were offline at their last two polls. A lease must outlast one."""
+        is_unserved = np.zeros_like(self.is_polled)
+        is_unserved[self.indices] = self._missed_poll_counts >= 2
+        return is_unserved
+
+    def record_fetches(self, is_served: BoolArray, has_valid_caps: bool, now_s: float) -> None:
+        """Call this after the served homes have been offered their lease."""
+        has_fetched = is_served[self.indices] & self._was_ever_leased
+        self._fetched_s[has_fetched] = now_s
+        if not has_valid_caps:
+            self._terms_w[_CAPS, has_fetched] = UNKNOWN
+
+    def report_fetches(self, now_s: float) -> dict[str, Int32Array]:
+        """Return the fields of `Telemetry` that describe each home's last fetch."""
+        values = np.full((2 + len(_TERMS), len(self.is_polled)), UNKNOWN, np.int32)
+        known = np.flatnonzero(self._fetched_s > now_s - _MAX_FETCH_AGE_S)
+        fetched_s, homes = self._fetched_s[known], self.indices[known]
+        values[0, homes] = 1000 * (now_s - fetched_s)
+        values[1, homes] = 1000 * (self._expiry_s[known] - fetched_s).clip(0)
+        values[2:, homes] = self._terms_w[:, known]
+        return dict(zip(("fetch_age_ms", "fetched_duration_ms", *_TERMS), values, strict=True))
 
     def apply_caps(self, powers: HomePowers, state: ControllerState) -> None:
-        _apply_caps(self.indices, self._caps_w, powers, state)
+        _apply_caps(self.indices, self._terms_w[_CAPS], powers, state)
 
 
 @kernel

@@ -82,6 +82,7 @@ class TelemetryCollector:
         if len(polled.indices):
             reports = {name: self._reports[name] for name in self._reports.keys() & arrays}
             self._merge_answers(arrays, reports, polled.is_polled)
+            arrays |= polled.report_fetches(token.time_s)
             is_online = self.has_report | (is_online & polled.is_direct)
             # The gateway turns its own token into the end time that such a home is given.
             self._homes.leases.record_tokens(polled.is_polled & self.is_own, token.time_s, None)

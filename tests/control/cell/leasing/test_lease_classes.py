@@ -53,7 +53,7 @@ def test_feeder_keeps_only_the_slow_grants_of_cut_cells_until_they_expire():
 
 def test_new_cell_head_charges_polled_leases_with_their_settle_time_and_clock_allowance():
     cluster = start_cluster(CUT_HOMES, field=FIELD)
-    cluster.run_for(70)
+    cluster.run_for(130)  # a home is offline after two missed polls
     cluster.kill_node(cluster.find_head_node(CELL_GROUP))
     cluster.run_for(226)
     assert get_leased_export_w(cluster) > 0

@@ -8,7 +8,7 @@ from cellvpp.control.cell.state import CellState
 from cellvpp.errors import SafetyError
 from cellvpp.model.topology import Shard
 from cellvpp.protocol.entries import AcceptedRevision, AcceptedShares, CellEntry
-from cellvpp.protocol.gateway_frames import Setpoints
+from cellvpp.protocol.gateway_frames import Envelopes, Setpoints
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.network import Packet
 from cellvpp.simulator.virtual.node import VirtualNode
@@ -25,6 +25,8 @@ class LogChecker:
         self._accepted: list[tuple[int, int]] = []  # the longest history that a replica applied
         self._checked_shares: dict[int, object] = {}  # by node
         self._durable_sequence = 0
+        self._cap_sequence = 0  # of the newest applied dispatch with a part for polled homes
+        cluster.network.add_observer(Envelopes, self._check_caps)
         cluster.environment.step_observers.append(self._check_history)
         cluster.network.add_observer(Setpoints, self._check_disks)
         cluster.network.add_observer(Setpoints, self._check_revision)
@@ -34,6 +36,8 @@ class LogChecker:
         if not isinstance(state, CellState) or state.shares is self._checked_shares.get(address):
             return
         self._checked_shares[address] = state.shares
+        if state.shares and state.shares.terms.cap_fraction:
+            self._cap_sequence = max(self._cap_sequence, state.last_sequence)
         for applied, accepted in zip(state.history, self._accepted, strict=False):
             if applied != accepted:
                 raise SafetyError(
@@ -44,8 +48,21 @@ class LogChecker:
             self._accepted = list(state.history)
 
     def _check_disks(self, packet: Packet) -> None:
-        cluster, sequence = self._cluster, packet.message.lease_id.sequence
-        if packet.message.shard != self._shard_id or sequence <= self._durable_sequence:
+        if packet.message.shard == self._shard_id:
+            self._check_majority(packet.message.lease_id.sequence)
+
+    def _check_caps(self, packet: Packet) -> None:
+        frame: Envelopes = packet.message
+        has_caps = frame.generation_cap_w is not None or frame.load_cap_w is not None
+        if frame.shard == self._shard_id and has_caps:
+            self._check_history(packet.source, None)
+            if not self._cap_sequence:
+                raise SafetyError(f"P3: group {self._group} sent caps that no dispatch has logged")
+            self._check_majority(self._cap_sequence)
+
+    def _check_majority(self, sequence: int) -> None:
+        cluster = self._cluster
+        if sequence <= self._durable_sequence:
             return
         copy_count = sum(self._could_have_logged(node, sequence) for node in cluster.nodes)
         if copy_count <= cluster.scenario.cluster.replicas // 2:
