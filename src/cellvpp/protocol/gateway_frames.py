@@ -34,7 +34,7 @@ LEASED: Final = 2  # holds a lease
 
 # Bits of `Telemetry.capabilities`.
 VOLTAGE_RESPONSE: Final = 1  # follows the voltage thresholds of its envelope
-REACTIVE_CONTROL: Final = 2  # follows `Envelopes.reactive_export_var`
+REACTIVE_CONTROL: Final = 2  # follows `Envelopes.absorbed_var_per_kw`
 
 NO_LEASE: Final = UNKNOWN  # in `Envelopes.export_limit_w`: the frame has nothing for this home
 NO_ANSWER: Final = UNKNOWN  # in `Acknowledgement.confirmed_w`
@@ -154,7 +154,7 @@ class Envelopes(GatewayFrame, frozen=True):
     export_stop_mpu: OptionalPerHome = None
     import_reduce_mpu: OptionalPerHome = None
     import_stop_mpu: OptionalPerHome = None
-    reactive_export_var: OptionalPerHome = None
+    absorbed_var_per_kw: OptionalPerHome = None  # of net export; it has priority in the inverters
 
 
 class Setpoints(GatewayFrame, frozen=True):
