@@ -21,6 +21,7 @@ from cellvpp.grid.importers.refusal import build_refusal
 from cellvpp.grid.importers.validation import SKIP_HINT, validate_network
 from cellvpp.grid.spec import GridSpec
 from cellvpp.grid.stored import StoredGrid
+from cellvpp.grid.substations import split_feeders
 from cellvpp.model.build.assembly import assemble_arrays
 from cellvpp.model.build.calibration import CLIMB_COUNT
 from cellvpp.model.build.import_messages import (
@@ -78,7 +79,7 @@ def import_cluster_grid(path: Path, spec: GridSpec, planning: Planning) -> Impor
     imported = import_network(network, planning, options)
     grid = add_drawn_devices(imported.source.grid, penetrations, spec.seed)
     notes = imported.notes + list_withholding_notes(imported.withholding, imported.source, planning)
-    return imported._replace(source=StoredGrid(grid), notes=notes)
+    return imported._replace(source=StoredGrid(split_feeders(grid)), notes=notes)
 
 
 def import_network(
