@@ -15,6 +15,8 @@ def plan_transfer(transfer, rating_factor=1.0, mix_fits=True):
     """Propose moving `transfer` from the second cell to the first, and return what is adopted."""
     candidate = GRANTS.copy()
     model = SimpleNamespace(
+        outlets=None,
+        full_rating_factor=np.ones(1, np.float32),
         allocate=lambda _, __, ___, grants: np.copyto(grants, candidate),
         evaluate_fit=lambda _, __, feeders: np.full(len(feeders), mix_fits),
     )
@@ -53,6 +55,8 @@ def test_new_rating_is_adopted_without_a_gain():
 )
 def test_new_import_grants_are_kept_for_two_periods_unless_released(is_releasing, expected_kw):
     model = SimpleNamespace(
+        outlets=None,
+        full_rating_factor=np.ones(1, np.float32),
         allocate=lambda curves, _, __, grants: np.copyto(grants[1], curves[:, 0], "unsafe"),
         evaluate_fit=lambda _, __, feeders: np.ones(len(feeders), bool),
     )

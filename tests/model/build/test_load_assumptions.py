@@ -30,7 +30,7 @@ def test_large_load_is_reserved_on_top_of_a_stated_bound():
 
 
 def test_study_and_cluster_reserve_solar_beyond_the_control_range(tmp_path):
-    path = copy_example(tmp_path, homes=["barn,mill-0,ABC,100"])
+    path = copy_example(tmp_path, homes=["barn,mill-0,ABC,1068"])
 
     cluster = import_cluster_grid(path, GridSpec(network=str(path)), LIGHT_LOAD)
 
