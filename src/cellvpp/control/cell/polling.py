@@ -25,7 +25,7 @@ class Poller:
     """Calls `on_telemetry` when a poll is answered or has timed out, and for each late answer.
 
     In closed loop the timeout is longer, and `on_delay` is called at the time of the usual one,
-    except in the first poll, before which there is nothing to offer.
+    unless there is no telemetry to make offers from.
     """
 
     def __init__(
@@ -122,7 +122,7 @@ class Poller:
         self._send_polls(poll_number, attempt_number + 1)
         last_attempt_number = _FIRST_POLL_ATTEMPT_COUNT if poll_number == 1 else 1
         if self.meter_period_s and len(self._unanswered) == len(self._telemetry.gateways):
-            if attempt_number == last_attempt_number and poll_number > 1:
+            if attempt_number == last_attempt_number and self._telemetry.list_requests():
                 self._on_delay()
             last_attempt_number = _SLOW_FIELD_ATTEMPT_COUNT
         for gateway in self._unanswered.values():
