@@ -43,7 +43,7 @@ could not offset its lapse.
 | --- | --- | --- |
 | `lost-disks` | 25 of 25 | none, so a live miss is failover time |
 | `majority-outage` | 22 of 28 | the 6 targets posted without a majority. Live runs add the processes' start |
-| `field-faults` | 17 of 25 | see below |
+| `field-faults` | 17 of 25, and 18 with the changes here | see below |
 
 | `field-faults` at | cause |
 | --- | --- |
