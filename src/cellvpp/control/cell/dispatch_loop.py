@@ -314,6 +314,8 @@ class DispatchLoop:
         if self._context.now_s > deadlines.start_s:
             return
         offering, now_s = self._offering, self._context.now_s
+        if offering.caps:
+            offering.caps.record_dispatch(shares, deadlines.expiry_s)
         if shares.band_w is None:
             offered_w = offering.replace_setpoints(shares.share_w)
         else:
@@ -402,6 +404,8 @@ class DispatchLoop:
         elif active.clipped_w.any():
             power_w[:, DELIVERED] -= active.clipped_w
             power_w[:, ESTIMATE][:, [EXPECTED, LOW, HIGH]] -= active.clipped_w[:, None]
+        if self._offering.caps:
+            self._offering.caps.add_estimate(power_w[:, ESTIMATE], active.started_s)
         self._context.send_to_head(
             Outcome(
                 self._shard.feeder_group,

@@ -11,7 +11,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import BATTERY, KIND_COUNT, BoolArray, Float64Array
+from cellvpp.arrays import KIND_COUNT, BoolArray, Float64Array
 from cellvpp.control.estimation.commands import CommandHistory
 from cellvpp.control.estimation.readings import ShardReading
 from cellvpp.control.estimation.response import ResponseModel, compute_knot_weights
@@ -73,14 +73,8 @@ class PlantObserver:
             self._learn_response(reading, has_kinds, age_s, timing_errors_w)
         self._previous = reading, has_kinds, age_s
         scale = min(offering_count / reading.home_count[is_usable].sum(), _MAX_EXTRAPOLATION)
-        # A polled home's reading can be minutes old, so only the batteries of its cell count.
-        is_whole, is_partial = is_usable & ~self.has_polled_homes, has_kinds & self.has_polled_homes
-        regressors_w = self._compute_regressors_w(reading.time_s, age_s, is_whole)
-        change_w = reading.change_w[is_whole].sum()
-        if is_partial.any():
-            partial_w = self._compute_regressors_w(reading.time_s, age_s, is_partial)
-            regressors_w[BATTERY] += partial_w[BATTERY]
-            change_w += reading.kind_change_w[is_partial, BATTERY].sum()
+        regressors_w = self._compute_regressors_w(reading.time_s, age_s, is_usable)
+        change_w = reading.change_w[is_usable].sum()
         weight = 1 / (1 + (timing_errors_w.sum() / (_HOME_TIMING_ERROR_W * offering_count)) ** 2)
         self._samples.append(
             _Sample(reading.time_s, scale * regressors_w, scale * change_w, weight)

@@ -4,7 +4,7 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import BATTERY, BoolArray, Float64Array
+from cellvpp.arrays import BoolArray, Float64Array
 from cellvpp.control.estimation.acknowledgements import Tally
 from cellvpp.control.estimation.readings import ShardReading
 from cellvpp.model.gateway_scope import GatewayScope
@@ -42,9 +42,7 @@ class FieldDetector:
 
     def detect_instant_response(self, reading: ShardReading, band_w: Float64Array) -> bool:
         """Return whether the newest readings have matched the commands `band_w` across a step."""
-        is_partial = self._has_polled_homes
-        command_w = np.where(is_partial, band_w[:, BATTERY], band_w.sum(axis=1))
-        change_w = np.where(is_partial, reading.kind_change_w[:, BATTERY], reading.change_w)
+        command_w, change_w = band_w.sum(axis=1), reading.change_w
         tolerance_w = _TOLERANCE_FRACTION * np.abs(command_w).sum()
         tolerance_w += _TOLERANCE_HOME_W * reading.home_count.sum()
         if not np.abs(change_w - command_w).sum() <= tolerance_w:

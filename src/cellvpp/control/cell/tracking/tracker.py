@@ -189,10 +189,14 @@ class Tracker:
             end_w = np.where(self._unexplained_w, end_w, estimate_w[:, column])
             estimate_w[:, column] = end_w + weights * error_w
 
-    def _update_estimates(self, reading: ShardReading) -> None:
+    def _update_estimates(self, all_homes: ShardReading) -> None:
         self._record_expiry()
+        # Only `kind_change_w` omits the polled homes, whose readings are minutes old.
+        direct_w, has_polled_homes = all_homes.kind_change_w.sum(1), self.observer.has_polled_homes
+        change_w = np.where(has_polled_homes, direct_w, all_homes.change_w)
+        reading = all_homes._replace(change_w=change_w)
         offering_counts, now_s = self._totals.offering_count, reading.time_s
-        is_usable = find_usable_cells(reading, self._reading, self._totals)
+        is_usable = find_usable_cells(reading, self._reading, self._totals) & np.isfinite(change_w)
         # Without a quorum no offers are computed, so `_totals` would not show the lapses.
         is_usable &= now_s < self._totals_s + self._context.timing.offer_validity_s
         self._reading, self._is_usable = reading, is_usable
@@ -201,7 +205,7 @@ class Tracker:
             return
         predicted_w = self.observer.predict_bands_w(now_s - self.observer.model.link_delay_s)
         error_w = reading.change_w - (predicted_w + self.observer.uncommanded_w).sum(axis=1)
-        self._unexplained_w = error_w * (
+        self._unexplained_w = np.nan_to_num(error_w) * (
             ~is_usable & (reading.home_count >= offering_counts.clip(1))
         )
         if not is_usable.any():
@@ -210,7 +214,7 @@ class Tracker:
         if (weights := reading.home_count * is_usable * ~self.observer.has_polled_homes).any():
             age_s = float(np.average(reading.age_s, weights=weights))
         self.observer.record_reading(reading, is_usable, age_s, int(offering_counts.sum()))
-        self._trend.record_reading(reading, is_usable, age_s)
+        self._trend.record_reading(all_homes, is_usable, age_s)
         drift_w = self._trend.compute_drift_w(
             self._totals.baseline_w / offering_counts.clip(1), now_s
         )
