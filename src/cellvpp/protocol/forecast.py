@@ -66,7 +66,7 @@ def create_holders(holder_count: int) -> Holders:
 
 
 def create_report_horizon(timing: Timing, start_s: float) -> Horizon:
-    drift_s = timing.envelope_lease_s * (timing.margins.rate_ratio - 1)
+    drift_s = timing.longest_envelope_lease_s * (timing.margins.rate_ratio - 1)
     end_s = start_s + timing.dispatch_interval_s
     memory_s = float(timing.baseline_memory_s)
     settle_s = float(timing.margins.settle_s)

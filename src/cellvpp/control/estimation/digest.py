@@ -68,7 +68,7 @@ def expand_digest(
     homes: Int64Array,
     home_change_w: Float64Array,
     logged_s: float,
-    lease_duration_s: float,
+    lease_duration_s: Float64Array,
 ) -> None:
     """Set the leases of the unreachable `homes`. Any beyond the digest's count were leased."""
     homes = homes[np.argsort(homes * _GOLDEN_RATIO % 1)]  # spreads each cohort over the cells
@@ -82,7 +82,7 @@ def expand_digest(
     for group, confirmed_s, sent_s, change_w in (
         (recent, expiry_s, expiry_s, recent_w),
         (expired, -np.inf, -np.inf, 0),
-        (leased, logged_s, logged_s + lease_duration_s, home_change_w[leased]),
+        (leased, logged_s, logged_s + lease_duration_s[leased], home_change_w[leased]),
     ):
         holders.lapse_change_w[group] = np.round(change_w)
         holders.confirmed_lease_expiry_s[group] = confirmed_s

@@ -6,7 +6,9 @@ import numpy as np
 
 from cellvpp.arrays import (
     EXPORT,
+    KIND_COUNT,
     MAX_HOME_POWER_W,
+    SOLAR,
     UNKNOWN,
     BoolArray,
     Float64Array,
@@ -35,6 +37,7 @@ from cellvpp.control.estimation.digest import (
 from cellvpp.control.estimation.unacknowledged import HomeSetpoints, UnacknowledgedSetpoints
 from cellvpp.control.estimation.weather import LapseModel, NeighbourMean
 from cellvpp.control.shard_model import ShardModel
+from cellvpp.leases.extension import compute_extensions_s
 from cellvpp.market import offers as column
 from cellvpp.market.devices import DeviceRanges
 from cellvpp.market.flexibility import Flexibility, HomeLimits
@@ -68,6 +71,9 @@ class HomeEstimator:
         self._home_counts = np.diff(self._table.home_start)
         home_count, cell_count = len(ratings.solar_w), len(self._home_counts)
         self._solar_w = ratings.solar_w
+        solar_counts = np.diff(self._table.band_start)[SOLAR::KIND_COUNT]
+        extension_s = compute_extensions_s(solar_counts, timing.lease_extension_s)
+        self._lease_s = (timing.envelope_lease_s + extension_s).repeat(self._home_counts)
         up_w = 2 * ratings.battery_w + ratings.ev_charger_w
         rated_w = np.minimum([up_w, up_w + ratings.solar_w], MAX_HOME_POWER_W).astype(np.int32)
         self._allowances = Allowances(np.zeros_like(rated_w), rated_w)
@@ -225,14 +231,13 @@ class HomeEstimator:
         if not any(self._has_slow_links.values()):
             return np.zeros(0, np.int64)
         timing = self._timing
-        lease_s = np.maximum(state.lease_expiry_s - self._updated_s, timing.envelope_lease_s)
         # A home that has stayed in contact may hold the next lease, and be settling inside it.
         margin_s = (timing.renewal_s / 2 + timing.margins.settle_s) * self._is_reachable
         reports_lease = state.limits.is_offering & ~(state.is_lapsed | self._reported.is_polled)
-        return np.flatnonzero(reports_lease & (state.lease_lag_s > lease_s + margin_s))
+        return np.flatnonzero(reports_lease & (state.lease_lag_s > self._lease_s + margin_s))
 
     def _record_leases(self, state: RoundState, is_reachable: BoolArray) -> None:
-        inherited_s = self._started_s + self._timing.envelope_lease_s
+        inherited_s = self._started_s + self._lease_s
         expiry_s = np.where(state.lease_expiry_s > -np.inf, state.lease_expiry_s, inherited_s)
         _store_leases(self._holders, state, is_reachable, expiry_s, self._reported, self._updated_s)
         self._is_offering, self._is_reachable = state.limits.is_offering, is_reachable
@@ -260,9 +265,9 @@ class HomeEstimator:
 
     def _inherit_leases(self, digest: HomeDigest) -> None:
         """Continue the previous head's estimate. The time since it logged it counts as zero."""
-        homes, lease_s = np.flatnonzero(~self._was_ever_reachable), self._timing.envelope_lease_s
+        homes = np.flatnonzero(~self._was_ever_reachable)
         change_w = divide_lapse_change_w(digest, self._home_counts, self._solar_w)
-        expand_digest(digest, self._holders, homes, change_w, self._started_s, lease_s)
+        expand_digest(digest, self._holders, homes, change_w, self._started_s, self._lease_s)
         self._lapse_model.restore_homes(homes, self._holders.lapse_change_w[homes])
 
     def _follow_weather(self, state: RoundState, homes: Int64Array) -> None:
