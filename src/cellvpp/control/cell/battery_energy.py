@@ -93,7 +93,7 @@ class EnduranceEstimator:
         solar_w = self._telemetry.powers.preferred_w[devices].astype(np.float64)
         sums_w = [self._telemetry.load_w.sum(where=is_offering), *available_w[:, EV_CHARGER]]
         sample = np.append(solar_w.sum() / max(rating_w.sum(), 1), np.array(sums_w) / home_count)
-        sample = np.append(sample, batteries.compute_grid_battery_w())
+        sample = np.append(sample, batteries.compute_profile_values())
         self._profile.record_sample(sample, self._read_wall_clock_s())
         forecast = self._profile.compute_forecast(LEADS_S)
 
@@ -109,7 +109,7 @@ class EnduranceEstimator:
         )
         for direction in (UP, DOWN):
             arrays = batteries.forecast_offers(
-                direction, forecast - forecast[0], home_solar_w - batteries.solar_w
+                direction, forecast, home_solar_w - batteries.solar_w
             )
             preferred_w, limit_w, energy_wh, opposite_wh = (
                 array.astype(np.float32) for array in arrays

@@ -10,13 +10,14 @@ import numpy as np
 
 from cellvpp.arrays import BATTERY, KIND_COUNT, SOLAR, UNKNOWN, BoolArray, Float64Array, Int32Array
 from cellvpp.control.cell.telemetry_store import TelemetryStore
-from cellvpp.control.estimation.daily_profile import GRID_BATTERY, LOAD
+from cellvpp.control.estimation.daily_profile import ADMITTED_FRACTION, GRID_BATTERY, LOAD
 from cellvpp.market.endurance import BATTERY_EFFICIENCY, TAPER_H
 from cellvpp.market.flexibility import Flexibility
 from cellvpp.market.offers import DOWN, UP, sum_spans
 from cellvpp.model.register import Register
 
 MAX_SAMPLE_COUNT: Final = 512
+_GOLDEN_RATIO: Final = (1 + 5**0.5) / 2
 _BALANCE_TOLERANCE_W: Final = 100
 _LIMITED_FRACTION: Final = (
     0.95  # of its range; a battery that offers less is limited by its envelope
@@ -41,43 +42,30 @@ class BatterySample:
         self._cell_capacity_wh = sum_spans(register.battery_wh, table.home_start)
         # (cells,) from a sum over the sample to each cell's
         self.cell_scales = self._cell_capacity_wh / max(self._capacity_wh.sum(), 1)
+        self._ranks = np.arange(len(self._devices)) * _GOLDEN_RATIO % 1  # evenly spread
         self._has_reading = np.zeros(len(self._devices), np.bool_)
-        self._stored_wh, self.deficits_wh = np.zeros((2, len(self._devices)))
+        self._stored_wh, self.deficits_wh, self._unlimited_w = np.zeros((3, len(self._devices)))
 
     def record_telemetry(self, flexibility: Flexibility, is_offering: BoolArray) -> None:
-        """A battery that has never sent its energy takes its cell's state of charge."""
         telemetry, devices = self._telemetry, self._devices
         self._is_offering = is_offering[self._homes]
-        portions = self._capacity_wh / self._cell_capacity_wh[self._cells].clip(1)
-        mean_wh, reading_wh = (
-            portions * telemetry.stored_wh[self._cells],
-            telemetry.battery_energy_wh[devices],
-        )
-        is_read = (reading_wh != UNKNOWN) & self._is_offering
-        self._stored_wh = np.where(
-            is_read, reading_wh, np.where(self._has_reading, self._stored_wh, mean_wh)
-        )
-        self._has_reading |= is_read
         preferred_w, minimum_w, maximum_w = (power_w[devices] for power_w in telemetry.powers)
-        # Telemetry has no battery's own reserve, but a tapered charging limit shows its vacancy.
-        usable_wh = mean_wh + portions * telemetry.storable_wh[self._cells]
-        is_tapered = -minimum_w < _LIMITED_FRACTION * self._rating_w
-        self._storable_wh = np.maximum(
-            (usable_wh - self._stored_wh) * ~is_tapered, -minimum_w * TAPER_H
-        )
-        self.solar_w = telemetry.powers.preferred_w[self._solar_devices] * self.solar_rating_w.clip(
-            max=1
-        )
+        self._record_energies(-minimum_w)
+        self.solar_w = telemetry.powers.preferred_w[self._solar_devices].astype(np.float64)
+        self.solar_w *= self.solar_rating_w > 0
         balancing_w = telemetry.load_w[self._homes] - self.solar_w
         error_w = np.abs(balancing_w.clip(minimum_w, maximum_w) - preferred_w)
         self._is_balancing = error_w < _BALANCE_TOLERANCE_W
-        self._unlimited_w = np.where(self._is_balancing, balancing_w, preferred_w)
+        # A full battery hides the power at which it would charge, so the last one is kept.
+        other_w = np.where(
+            self._unlimited_w.clip(minimum_w) == preferred_w, self._unlimited_w, preferred_w
+        )
+        self._unlimited_w = np.where(self._is_balancing, balancing_w, other_w)
         self._baseline_w = flexibility.device_baseline_w[devices]
         self._envelope_shift_w = self._baseline_w - preferred_w
         self._offer_w = flexibility.device_w[:, devices]
-        range_w = np.array([maximum_w - self._baseline_w, self._baseline_w - minimum_w])
-        self._is_limited = self._offer_w < _LIMITED_FRACTION * range_w
-        self._is_dispatchable = self._offer_w.any(axis=0)
+        self._range_w = np.array([maximum_w - self._baseline_w, self._baseline_w - minimum_w])
+        self._is_limited = self._offer_w < _LIMITED_FRACTION * self._range_w
 
     def integrate_powers(self, setpoints_w: Int32Array, elapsed_s: float) -> None:
         """Advance each battery, and its undispatched twin, which has `deficits_wh` more energy."""
@@ -89,18 +77,21 @@ class BatterySample:
         self._stored_wh -= drain_wh
         self.deficits_wh += drain_wh - twin_drain_wh
 
-    def compute_grid_battery_w(self) -> float:
-        """Return the mean preferred power of the batteries in homes without solar."""
+    def compute_profile_values(self) -> tuple[float, float]:
+        """Return the columns `GRID_BATTERY` and `ADMITTED_FRACTION`."""
         is_counted = self._is_offering & (self.solar_rating_w == 0)
-        return float(self._unlimited_w @ is_counted / max(is_counted.sum(), 1))
+        range_w = max(self._range_w[UP].sum(where=self._is_offering), 1)
+        grid_battery_w = self._unlimited_w @ is_counted / max(is_counted.sum(), 1)
+        return grid_battery_w, self._offer_w[UP].sum() / range_w
 
     def forecast_offers(
-        self, direction: int, changes_w: Float64Array, solar_change_w: Float64Array
+        self, direction: int, forecast: Float64Array, solar_change_w: Float64Array
     ) -> list[Float64Array]:
         """Return the batteries' arrays of an `OfferForecast`.
 
-        `changes_w` has the columns of `DailyProfile`. Both arguments have a row per lead.
+        `forecast` has the columns of `DailyProfile`. Both arguments have a row per lead.
         """
+        changes_w = forecast - forecast[0]
         sign, load_change_w = 1 if direction == UP else -1, changes_w[:, LOAD, None]
         preferred_w = self._unlimited_w + np.where(
             self.solar_rating_w > 0,
@@ -111,12 +102,32 @@ class BatterySample:
         # An import limit does not count the load.
         freed_w = load_change_w - solar_change_w if direction == UP else solar_change_w
         envelope_w = sign * self._baseline_w + self._offer_w[direction] + freed_w
-        limit_w = np.where(self._is_limited[direction], envelope_w, np.inf).clip(
-            sign * preferred_w, self._rating_w
-        )
-        limit_w = np.where(self._is_dispatchable & self._is_offering, limit_w, sign * preferred_w)
+        limit_w = np.where(self._is_limited[direction], envelope_w, np.inf)
+        is_admitted = self._offer_w.any(axis=0) & self._is_offering
+        if direction == UP:
+            # Congestion excludes whole homes, so the forecast removes a share of the batteries.
+            fractions = 1 + changes_w[:, ADMITTED_FRACTION, None] / max(
+                forecast[0, ADMITTED_FRACTION], 0.1
+            )
+            is_admitted = is_admitted & (self._ranks < fractions)
+        limit_w = np.where(is_admitted, limit_w, -np.inf).clip(sign * preferred_w, self._rating_w)
         energies_wh = [self._stored_wh * BATTERY_EFFICIENCY, self._storable_wh / BATTERY_EFFICIENCY]
         return [sign * preferred_w, limit_w, *energies_wh[::sign]]
+
+    def _record_energies(self, charge_limit_w: Int32Array) -> None:
+        """A battery that has never sent its energy takes its cell's state of charge."""
+        telemetry, cells = self._telemetry, self._cells
+        portions = self._capacity_wh / self._cell_capacity_wh[cells].clip(1)
+        mean_wh = portions * telemetry.stored_wh[cells]
+        reading_wh = telemetry.battery_energy_wh[self._devices]
+        is_read = (reading_wh != UNKNOWN) & self._is_offering
+        self._has_reading |= is_read
+        np.copyto(self._stored_wh, mean_wh, where=~self._has_reading)
+        np.copyto(self._stored_wh, reading_wh, where=is_read)
+        # Telemetry has no battery's own reserve, but a tapered charge limit shows its vacancy.
+        vacancy_wh = mean_wh + portions * telemetry.storable_wh[cells] - self._stored_wh
+        is_tapered = charge_limit_w < _LIMITED_FRACTION * self._rating_w
+        self._storable_wh = np.maximum(vacancy_wh * ~is_tapered, charge_limit_w * TAPER_H)
 
     def _compute_preferred_w(self, added_wh: Float64Array | float) -> Float64Array:
         energies_wh = [

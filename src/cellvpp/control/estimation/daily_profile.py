@@ -9,12 +9,13 @@ import numpy as np
 
 from cellvpp.arrays import Float32Array, Float64Array
 
-# Columns. Solar is a fraction of the rating, and the others are watts per home.
-IRRADIANCE: Final = 0
-LOAD: Final = 1
-EV_OFFERS: Final = slice(2, 4)  # up and down
+# Columns:
+IRRADIANCE: Final = 0  # the available fraction of the solar rating
+LOAD: Final = 1  # watts per home
+EV_OFFERS: Final = slice(2, 4)  # watts per home, up and down
 GRID_BATTERY: Final = 4  # the preferred power per battery without solar, which may follow a tariff
-COLUMN_COUNT: Final = 5
+ADMITTED_FRACTION: Final = 5  # of the batteries' upward range, by their envelopes
+COLUMN_COUNT: Final = 6
 
 SLOT_S: Final = 300.0
 _SLOT_COUNT: Final = 288
