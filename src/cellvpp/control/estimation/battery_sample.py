@@ -19,9 +19,7 @@ from cellvpp.model.register import Register
 MAX_SAMPLE_COUNT: Final = 512
 _GOLDEN_RATIO: Final = (1 + 5**0.5) / 2
 _BALANCE_TOLERANCE_W: Final = 100
-_LIMITED_FRACTION: Final = (
-    0.95  # of its range; a battery that offers less is limited by its envelope
-)
+_LIMITED_FRACTION: Final = 0.95  # of its range or rating, below which a battery is limited
 
 
 class BatterySample:

@@ -7,6 +7,7 @@ feedback never acts on power that is only delayed.
 """
 
 from collections import deque
+from math import hypot
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -31,12 +32,12 @@ _GAIN_ADAPTATION: Final = 0.2  # of a reading's relative error
 _GAIN_FLOOR_HOME_W: Final = 30.0  # a smaller change says little about the gain
 _HOME_TIMING_ERROR_W: Final = 3.0  # at which a reading has half of its weight in the residual
 
-# Terms of the error bound:
-_MODEL_DEVIATION_COUNT: Final = 1.25
-_TRANSIENT_ERROR: Final = 0.08  # of the movement that no reading has shown yet
-_RELATIVE_ERROR: Final = 0.01
-_HOME_BIAS_W: Final = 1.5
-_HOME_ERROR_W: Final = 100.0  # independent between homes
+# Terms of the error bound. All but the first are independent, and add in quadrature.
+_HOME_BIAS_W: Final = 2.5
+_HOME_ERROR_W: Final = 50.0  # independent between homes
+_TRANSIENT_ERROR: Final = 0.15  # of the movement that no reading has shown yet
+_RELATIVE_ERROR: Final = 0.012
+_HOME_CORRECTION_W: Final = 6.0  # the effect of the corrections that follow a report
 
 
 class _Sample(NamedTuple):
@@ -117,25 +118,26 @@ class PlantObserver:
         return kind_w
 
     def compute_error_range_w(
-        self, time_s: float, now_s: float, offering_count: int
+        self, time_s: float, now_s: float, offering_count: int, has_corrections: bool
     ) -> tuple[float, float]:
         """Return how far the true change at `time_s` may be below and above the prediction."""
         model, kind_w = self.model, self.predict_kinds_w(time_s)
         transient_w = kind_w - self.predict_kinds_w(now_s - model.link_delay_s)
         residuals_w = self._compute_residuals_w()[-_SAMPLE_COUNT // 3 :]
-        margin_w = (
-            (np.ptp(residuals_w) if len(residuals_w) else 0)
-            + _RELATIVE_ERROR * np.abs(kind_w).sum()
-            + _HOME_BIAS_W * offering_count
-            + _HOME_ERROR_W * offering_count**0.5
+        margins_w = (
+            np.ptp(residuals_w) if len(residuals_w) else 0,
+            _RELATIVE_ERROR * np.abs(kind_w).sum(),
+            _HOME_CORRECTION_W * offering_count * has_corrections,
+            _HOME_ERROR_W * offering_count**0.5,
         )
         deviations_w = model.compute_deviations_w(self._compute_regressors_w(time_s))
-        errors_w = _MODEL_DEVIATION_COUNT * deviations_w + _TRANSIENT_ERROR * np.abs(transient_w)
+        errors_w = np.hypot(deviations_w, _TRANSIENT_ERROR * transient_w)
         # Whatever its response, a kind stays between its lowest and its highest command.
         commands_w = self.commands.sum_steps_w().cumsum(axis=0)
         low_w = np.maximum(-errors_w, commands_w.min(axis=0, initial=0) - kind_w)
         high_w = np.minimum(errors_w, commands_w.max(axis=0, initial=0) - kind_w)
-        return low_w.sum() - margin_w, high_w.sum() + margin_w
+        bias_w = _HOME_BIAS_W * offering_count
+        return -bias_w - hypot(low_w.sum(), *margins_w), bias_w + hypot(high_w.sum(), *margins_w)
 
     def _compute_residuals_w(self) -> Float64Array:
         values = self.model.values

@@ -172,14 +172,18 @@ class Tracker:
         is_fresh = self._reading is not None and self._reading.time_s > oldest_s
         return self._is_usable & (self.is_closed_loop and is_fresh)
 
-    def apply_prediction(self, power_w: Int64Array, has_failed: BoolArray, end_s: float) -> None:
+    def apply_prediction(
+        self, power_w: Int64Array, has_failed: BoolArray, end_s: float, has_corrections: bool
+    ) -> None:
         """Replace the reachable homes' part of the outcome `power_w` with that at `end_s`."""
         observer, now_s = self.observer, self._context.now_s
         offering_counts = self._offering.offers.totals[:, LEASED_HOME_COUNT]
         weights = offering_counts / max(offering_counts.sum(), 1)
         predicted_w = observer.predict_bands_w(end_s).sum(axis=1)
         predicted_w += weights * observer.compute_residual_w(now_s)
-        low_w, high_w = observer.compute_error_range_w(end_s, now_s, int(offering_counts.sum()))
+        low_w, high_w = observer.compute_error_range_w(
+            end_s, now_s, int(offering_counts.sum()), has_corrections
+        )
         shift_w = (predicted_w.astype(np.int64) - power_w[:, DELIVERED]) * ~has_failed
         power_w[:, DELIVERED] += shift_w
         estimate_w = power_w[:, ESTIMATE]
