@@ -56,6 +56,9 @@ class StateSolver:
         self._neutral = [nodes.index(node) if node in nodes else -1 for node in neutrals]
         voltage_v = self._get_voltages_v()
         self._is_low_voltage = (voltage_v > 100) & (voltage_v < MAX_LOW_VOLTAGE_V)
+        # The limits are per unit of 230 V, unless the whole circuit is a 120 V supply.
+        is_120_v = (voltage_v[self._is_low_voltage] < 135).all()
+        self._voltage_factor = 230 / 120 if is_120_v else 1.0
         self._is_line, self._is_transformer = (
             np.char.startswith(engine.PDElements.AllNames(), prefix)
             for prefix in ("Line.", "Transformer.")
@@ -77,7 +80,8 @@ class StateSolver:
             np.compress(self._is_line, engine.PDElements.AllPctNorm(True)),
             np.compress(self._is_transformer, engine.PDElements.AllPctNorm(False)),
         ]
-        return Solution(self._get_voltages_v()[self._is_low_voltage], percent / 100)
+        voltage_v = self._voltage_factor * self._get_voltages_v()[self._is_low_voltage]
+        return Solution(voltage_v, percent / 100)
 
     def _disable_home_devices(self):
         homes = set(map(self._get_connection, self._loads))

@@ -117,6 +117,10 @@ def test_equipment_survives_a_bundle_and_its_tables(tmp_path):
         ("edit regcontrol.zone band=0.1", "a band from one tap step"),
         ("edit regcontrol.b vreg=99", "parallel regulators with different settings"),
         ("edit transformer.farm phases=3", "cannot add phases"),
+        (
+            "new line.two phases=2 bus1=output bus2=tee\nedit transformer.village wdg=1 bus=tee",
+            "supplied on only two phases: Transformer.village",
+        ),
     ],
 )
 def test_unsupported_setting_is_refused(tmp_path, commands, message):

@@ -11,7 +11,15 @@ import numpy as np
 
 from cellvpp.grid.importers.comparison import find_disagreements
 from cellvpp.grid.importers.equipment import MAX_NOMINAL_DEVIATION_PU, choose_nominal_voltages_v
-from cellvpp.grid.importers.network import Branch, Defect, Device, Findings, Load, Network
+from cellvpp.grid.importers.network import (
+    ALL_PHASES,
+    Branch,
+    Defect,
+    Device,
+    Findings,
+    Load,
+    Network,
+)
 from cellvpp.grid.importers.phases import align_phases
 from cellvpp.grid.importers.radial import RadialNetwork
 from cellvpp.grid.importers.refusal import build_refusal
@@ -35,6 +43,7 @@ def validate_network(
         *_find_voltage_level_defects(radial, nominal_voltage_v),
         *_find_reversed_ambiguous_taps(network, radial),
         *_find_invalid_regulators(network, radial),
+        *_find_open_phase_transformers(radial),
     ]
     affected_buses = _find_affected_buses(network, radial, defects)
     follow_on_defects: list[Defect] = []
@@ -55,6 +64,16 @@ def _remove_unsupplied_shunt_phases(network: Network, radial: RadialNetwork) -> 
         if (bus := radial.find_bus(shunt.bus)) is not None
         and (phases := shunt.phases & radial.buses[bus].phases)
     ]
+
+
+def _find_open_phase_transformers(radial: RadialNetwork) -> Iterator[Defect]:
+    """A delta winding on two phases leaves two of its secondary phases at half their voltage."""
+    for bus in radial.buses:
+        branch = bus.branch
+        is_delta = branch.turns_ratio and branch.connection is None and branch.blocks_zero_sequence
+        if is_delta and branch.phases == ALL_PHASES and bus.phases.bit_count() == 2:
+            cause = "a three-phase transformer is supplied on only two phases"
+            yield Defect(cause, branch.name, (bus.name,))
 
 
 def _find_invalid_regulators(network: Network, radial: RadialNetwork) -> Iterator[Defect]:
