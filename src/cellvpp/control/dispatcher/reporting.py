@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from cellvpp.control.caps.planner import compute_unfetched_w
 from cellvpp.control.dispatcher.execution import Execution
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.formatting import convert_to_mega
@@ -11,7 +12,7 @@ from cellvpp.market.endurance import compute_exhaustion_s
 from cellvpp.market.offers import BAND_NAMES, Offers
 from cellvpp.market.setpoints import split_shares
 from cellvpp.market.shortfall import attribute_shortfall, compute_deviation, compute_offset_w
-from cellvpp.protocol.forecast import EXPECTED, FALLBACK, HIGH, LOW
+from cellvpp.protocol.forecast import EXPECTED, FALLBACK, HIGH, LOW, POLLED
 from cellvpp.protocol.messages import (
     ACCEPTED,
     CONFIRMED,
@@ -35,13 +36,14 @@ def build_report(
     offers = market.offers.get_offers(context.now_s)
     power_w = execution.power_w.sum(axis=0).tolist()
     unanswered_w = int(execution.share_w[~execution.has_answered].sum())
-    offset_w = compute_offset_w(plan.target_w, plan.totals)
+    offset_w = compute_offset_w(plan.direct_target_w, plan.totals)
     missing_count = offers.totals[:, column.UNAVAILABLE_CELL_COUNT] + execution.failed_cell_count
     unavailable_count = np.where(
         execution.has_answered, np.minimum(missing_count, market.cell_counts), market.cell_counts
     )
     estimate_w = power_w[ESTIMATE]
-    counted_w = power_w[DELIVERED] + estimate_w[FALLBACK]
+    delivered_w = power_w[DELIVERED] + estimate_w[POLLED]
+    counted_w = delivered_w + estimate_w[FALLBACK]
     deviation = compute_deviation(plan.target_w, counted_w, estimate_w[EXPECTED])
     causes_w = _find_causes(context, market, execution, offers, deviation.shortfall_w)
     affected_feeders = context.topology.index.ids.feeders.select_ids(unavailable_count.nonzero()[0])
@@ -55,7 +57,7 @@ def build_report(
         target_mw=convert_to_mega(plan.target_w),
         target_net_export_mw=request.net_export_mw,
         accepted_mw=convert_to_mega(power_w[ACCEPTED]),
-        delivered_mw=convert_to_mega(power_w[DELIVERED]),
+        delivered_mw=convert_to_mega(delivered_w),
         unconfirmed_mw=convert_to_mega(
             offset_w + unanswered_w + power_w[UNCONFIRMED] + power_w[UNREACHABLE]
         ),
@@ -79,6 +81,7 @@ def build_report(
             offers.available_w.sum(axis=0), offers.totals.sum(axis=0), int(kind_w.sum())
         ),
         recovery_mwh=convert_to_mega(offers.totals[:, column.RECOVERY_WH].sum()),
+        polled_mw=convert_to_mega(estimate_w[POLLED]),
     )
 
 
@@ -93,20 +96,24 @@ def _find_causes(
     plan = execution.plan
     sign = 1 if plan.target_w > 0 else -1
     power_w = (sign * execution.power_w.sum(axis=0)).tolist()
-    offset_w = sign * compute_offset_w(plan.target_w, plan.totals)
-    uncleared_w = max(sign * (plan.target_w - int(execution.share_w.sum())) - offset_w, 0)
+    offset_w = sign * compute_offset_w(plan.direct_target_w, plan.totals)
+    uncleared_w = max(sign * (plan.direct_target_w - int(execution.share_w.sum())) - offset_w, 0)
+    unfetched_w = min(max(sign * compute_unfetched_w(plan), 0), uncleared_w)
+    uncleared_w -= unfetched_w
     uncommitted_w = sign * int(execution.share_w[~execution.has_answered].sum())
     missing_w = _sum_missing_offers(context, market, execution, offers, uncleared_w)
     uncleared_parts_w = attribute_shortfall(uncleared_w, missing_w, "capacity")
     in_doubt_w = offset_w - sign * int(plan.totals[column.FALLBACK_W])
     late_w = max(power_w[DELIVERED] - power_w[CONFIRMED], 0)
     estimate_w = power_w[ESTIMATE]
-    opposing_w = max(power_w[DELIVERED] + estimate_w[FALLBACK] - estimate_w[EXPECTED], 0)
+    counted_w = power_w[DELIVERED] + estimate_w[POLLED] + estimate_w[FALLBACK]
+    opposing_w = max(counted_w - estimate_w[EXPECTED], 0)
+    unfetched_w += max(sign * plan.polled_w - estimate_w[POLLED], 0)
     limits_w = {
         "unreachable": power_w[UNREACHABLE] + uncleared_parts_w["unreachable"],
         "no_quorum": uncommitted_w + uncleared_parts_w["no_quorum"],
         "capacity": uncleared_parts_w["capacity"],
-        "unconfirmed": power_w[UNCONFIRMED] - late_w + in_doubt_w + opposing_w,
+        "unconfirmed": power_w[UNCONFIRMED] - late_w + in_doubt_w + opposing_w + unfetched_w,
     }
     return attribute_shortfall(shortfall_w, limits_w, "stale")
 
