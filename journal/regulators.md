@@ -17,7 +17,11 @@ A ganged tap senses one phase, so twice the input's imbalance bound stays on top
 The first version clamped a terminal's deviation at zero, as if no bus could be below the source's maximum. A source
 band of 1.00 to 1.06 pu then refused a network whose regulator holds 1.01.
 
-A tap's delay is outside the guarantee. Covering it would mean sizing limits as if there were no regulator.
+We first left a tap's delay outside the guarantee, and guessed that covering it meant sizing limits as if there were no
+regulator. That holds only for device power, which a dispatch can swing from one end to the other within the delay. Load
+and source need only their change bound, so the regulator still removes their planning range. The price is a quarter of the
+capacity of `rural-feeder.dss` (38 kW, from over 50), most of it for a step of the upstream tap. Applying the change bound in the import's
+no-load check too refused `smr8`.
 
 ## Power flow
 
@@ -27,9 +31,18 @@ move between sweeps, and mixed corners take turns.
 
 ## Substations
 
-A substation and its outgoing lines stay one feeder, which keeps their voltage coupling and their shared rating with
-no second ledger. The cost is that an outgoing line is not a feeder of its own for limits and views. A reverse rating
-is export that occupies the derated part of the branch, so it needs no kernel.
+A reverse rating is export that occupies the derated part of the branch, so it needs no kernel.
+
+| option | outcome |
+| --- | --- |
+| a substation and its lines as one feeder | built first. Safe, but no line had a name, a view, a derate or a limit |
+| a fixed share of the transformer for each feeder | not built. The busbar's voltage follows the sum of all flows, which no feeder's own share bounds |
+| a third tier with its own ledger | not built: another lease in every path, and a second power flow in the audit |
+| store a tree per feeder, and join them for all physics | chosen. Market, views and limits see feeders; kernels, the grant ledger and the audit see one tree |
+
+The ledger's groups are the joined trees, because it reduces each group by itself. On SimBench `1-MVLV-comm-all-2-sw`
+this gives 9 feeders, with 20.5 MW of export limits at noon and 5% curtailed. A feeder under an operator limit keeps its
+share of the transformer, because its cells still ask for it.
 
 ## Local violations
 
@@ -44,8 +57,7 @@ The last took three attempts. Widening only the violated bands by 0.005 pu gave 
 the feeder 5.1 MW. A feeder bus's own bound was at 0.94 pu too. In exchange, such a feeder gives no import to cells
 without a default.
 
-A three-phase cell beyond its band still blocks its feeder, because there the imbalance bound couples every
-direction. That is why curtailment on `cre21` and `smr8` is far from the optimum.
+A three-phase cell that a load step takes beyond the upper limit [still blocks its feeder](blocking-cells.md).
 
 ## Time
 

@@ -46,4 +46,13 @@ Capacitors are inputs of the simulator, at constant power, so the second row cha
 - A crash of the engine was first blamed on `TSCables`. The cause was an edit that adds phases to a transformer.
 
 Of 400 new random files with these elements and regulators, 185 were accepted, 171 with capacity, and none had an
-unsafe corner.
+unsafe corner. The first run of 2,000 flagged two. One fed a delta winding on two phases, which left two secondary phases
+without homes at half their voltage; that is now refused. The other was a valid 120 V circuit, which the check measured
+against 230 V.
+
+## The neutral's derating
+
+We looked again at the 40% that phases keep of a rated neutral's current. Export on one phase and import on two already put
+twice the phase current on it, so no constant can be above 50%, and reactive power takes the rest. Only a constraint on
+export plus import would gain more, at the price of a new kind in every kernel. None of the 19 public OpenDSS networks that
+we counted has a rated neutral, so it would change nothing there, and we kept the constant.

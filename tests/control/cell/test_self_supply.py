@@ -1,0 +1,58 @@
+from cellvpp.arrays import EXPORT
+from cellvpp.audit.records import Violation
+from cellvpp.envelopes.planning import Planning
+from cellvpp.grid.spec import GridSpec
+from cellvpp.model.build.preparation import prepare_grid
+from tests.control.cell.backstop.support import CELL_GROUP, Plant
+
+HOMES_PER_CELL = 10
+HIGH_CELL = slice(0, HOMES_PER_CELL)
+
+
+def start_plant(directory, high_no_load_pu):
+    """Three cells with solar at noon. The first is at `high_no_load_pu`, less 0.005 pu per kW."""
+    cells = {"high": high_no_load_pu * 0.3984, "east": 0.41, "west": 0.41}
+    tables = {
+        "buses": ["name,voltage_kv,source_voltage_pu", "grid,11,1", "fork,11,"]
+        + [f"{name},{voltage_kv}," for name, voltage_kv in cells.items()],
+        "branches": ["name,from_bus,to_bus,resistance_ohm,reactance_ohm", "trunk,grid,fork,5,1"]
+        + [f"t-{name},fork,{name},{1.0 if name == 'high' else 0.05},0.01" for name in cells],
+        "homes": ["name,bus,solar_kw"]
+        + [f"{name}{index},{name},5" for name in cells for index in range(HOMES_PER_CELL)],
+    }
+    for name, rows in tables.items():
+        (directory / f"{name}.csv").write_text("\n".join(rows))
+    spec, planning = prepare_grid(GridSpec(network=str(directory)), Planning(), directory)
+    plant = Plant(1, spec, start_time="12:00", planning=planning)
+    plant.run_for(12)
+    return plant
+
+
+def get_device_power_w(plant):
+    return plant.shard.homes.equipment.powers.actual_w.sum(axis=0)
+
+
+def test_cell_gives_up_part_of_its_self_supply_and_its_neighbours_keep_theirs(tmp_path):
+    plant = start_plant(tmp_path, 1.103)
+
+    assert plant.run_for(20) == 0
+
+    power_w, load_w = get_device_power_w(plant), plant.shard.homes.equipment.powers.load_w
+    assert 0 < power_w[HIGH_CELL].sum() < 0.8 * load_w[HIGH_CELL].sum()
+    assert (power_w >= load_w)[HOMES_PER_CELL:].all()
+
+
+def test_no_device_adds_to_an_overvoltage_of_load_alone_through_a_failover(tmp_path):
+    plant = start_plant(tmp_path, 1.13)
+    plant.cluster.kill_node(plant.cluster.find_head_node(CELL_GROUP))
+
+    for _ in range(40):
+        plant.cluster.run_for(0.5)
+        assert plant.network.extremes_pu[-1][1] > 1.10
+        assert not get_device_power_w(plant).any()
+
+    records = plant.cluster.environment.field_records
+    assert not [record for _, record in records if isinstance(record, Violation)]
+    plant.step_source_to(1.05)
+    plant.run_for(12)
+    assert plant.get_limits_w()[EXPORT].min() >= 0
