@@ -38,6 +38,7 @@ FAULT_PERIODS_S: Final = {
     "site-loss+restart": 56,
     "site-loss+long-power-loss": 64,
     "site-loss+early-restart": 52,
+    "site-loss+early-power-loss": 52,
 }
 
 
@@ -71,8 +72,8 @@ def start_fault(run: VirtualRun, cluster: SiteCluster, name: str, random: Random
             cluster.loop.call_later(random.uniform(12, 16), kill_dispatcher_head, 1, False)
         case "site-loss+long-power-loss":
             cluster.loop.call_later(random.uniform(12, 16), kill_dispatcher_head, 12, True)
-        case "site-loss+early-restart":
-            cluster.loop.call_later(random.uniform(0, 3), kill_dispatcher_head, 1, False)
+        case "site-loss+early-restart" | "site-loss+early-power-loss":
+            cluster.loop.call_later(random.uniform(0, 3), kill_dispatcher_head, 1, "power" in name)
 
 
 def create_run(options: argparse.Namespace, seed: int, has_faults: bool) -> VirtualRun:

@@ -7,6 +7,7 @@ server holds all that was committed in earlier terms.
 import heapq
 import itertools
 from collections import Counter, defaultdict
+from io import BytesIO
 from pathlib import Path
 from random import Random
 from types import SimpleNamespace
@@ -20,6 +21,7 @@ from cellvpp.control.cluster.operations import ClusterOperations
 from cellvpp.control.cluster.placement import place_groups
 from cellvpp.control.host.settings import NodeInfo, NodeSettings
 from cellvpp.model.topology import Shard
+from cellvpp.runtime.wal.marker import LogMarker
 from cellvpp.runtime.wal.store import LogStore
 from cellvpp.simulator.virtual.disk import VirtualDisk
 
@@ -101,15 +103,19 @@ class Process:
 
     def __init__(self, cluster, node):
         self.node = node
-        self.store = LogStore(Path("log"), cluster.disks[node])
+        marker = LogMarker(cluster.shared_memory[node]) if cluster.has_markers else None
+        self.store = LogStore(Path("log"), cluster.disks[node], marker)
         self.paused_until_s = 0.0
         self.wake_at_s = None
         incarnation = cluster.random.getrandbits(63)
+        recovered = self.store.recover()
+        if marker:
+            recovered.incarnation = marker.choose_incarnation(incarnation)
         self.host = ReplicaHost(
             node,
             incarnation,
             cluster.placement,
-            self.store.recover(),
+            recovered,
             lambda group: Machine(cluster, group),
             Random(incarnation),
             cluster.timing,
@@ -134,6 +140,8 @@ class Cluster:
         self.placement = place_groups(self.shards, self.infos, replica_count)
         self.histories = defaultdict(History)
         self.disks = defaultdict(VirtualDisk)
+        self.shared_memory = defaultdict(BytesIO)
+        self.has_markers = False  # for the processes that start from now on
         self.processes = {}
         self.now_s = 0.0
         self.delay_s = 0.0002
@@ -181,6 +189,7 @@ class Cluster:
     def kill_node(self, node, closes_connections=False, loses_power=True):
         self.processes.pop(node, None)  # it may have exited after a disk error
         if loses_power:
+            self.shared_memory.pop(node, None)
             self.disks[node].lose_power(self.random)
         for other in self.processes if closes_connections else ():
             delay_s = self.delay_s * self.random.uniform(1, 2)

@@ -12,6 +12,7 @@ from checks.harness.consensus import start_cluster
 
 SHAPES = [(3, 3), (5, 5), (5, 3), (6, 5)]  # nodes and replicas
 FIRST_THREE_SITE_SEED = 100_000  # from here on, 9 nodes, all of which replicate the dispatcher
+FIRST_MARKER_SEED = 200_000  # from here on, `SHAPES` again, with crashes that leave a log marker
 FAULT_COUNT = 30
 
 
@@ -63,7 +64,14 @@ class FaultInjector:
         ]
         if self.cluster.infos[0].site != self.cluster.infos[1].site:
             faults += [self.lose_site] * 3
+        if cluster.has_markers:
+            faults += [self.crash_node] * 10
         self.random.choice(faults)(node)
+
+    def crash_node(self, node):
+        self.cluster.kill_node(node, self.random.random() < 0.5, loses_power=False)
+        self.cluster.disks[node].failures = []
+        self.random.choice([self.start_node, self.cluster.start_node])(node)
 
     def lose_site(self, node):
         cluster = self.cluster
@@ -142,10 +150,11 @@ def run_seed(seed):
     timing = {"replace_after_s": 1.5, "head_return_s": 0.5, "disk_timeout_s": 1.0}
     timing["seal_after_s"] = (0.05, 0.3, 2.0)[seed % 3]
     site_count = 1
-    if seed >= FIRST_THREE_SITE_SEED:
+    if FIRST_THREE_SITE_SEED <= seed < FIRST_MARKER_SEED:
         node_count, replica_count, site_count = 9, 3, 3
     with shrink_limits():
         cluster = start_cluster(seed, node_count, replica_count, site_count=site_count, **timing)
+        cluster.has_markers = seed >= FIRST_MARKER_SEED
         cluster.start_load(0.07)
         injector = FaultInjector(cluster, replica_count)
         for _ in range(FAULT_COUNT):

@@ -44,6 +44,7 @@ class Bounds(NamedTuple):
     down_nodes: tuple[int, ...] = ()  # which any other leader may demote, though they still run
     max_log_length: int = 99  # no reconfiguration beyond it, since seal and unseal can alternate
     is_sealed: bool = False  # at the start, without `down_nodes`
+    has_marker: bool = False  # a restart from an intact disk may keep its incarnation
 
 
 CONFIGURATIONS = {
@@ -56,6 +57,9 @@ CONFIGURATIONS = {
     "three-sealing": Bounds(3, 2, 1, 1, down_nodes=(2,), max_log_length=4),
     "three-unsealing": Bounds(3, 2, 2, 1, down_nodes=(2,), max_log_length=6, is_sealed=True),
     "three-seal-cycle": Bounds(3, 1, 2, 1, down_nodes=(2,), max_log_length=8),
+    "three-marker": Bounds(3, 2, 2, 1, has_marker=True),
+    "three-marker-unsynced": Bounds(3, 2, 1, 0, 1, defers_sync=True, has_marker=True),
+    "three-marker-sealing": Bounds(3, 1, 2, 1, down_nodes=(2,), max_log_length=6, has_marker=True),
     "five-sealing": Bounds(5, 1, 1, 1, down_nodes=(3, 4), max_log_length=5),
     "five-unsealing": Bounds(5, 1, 2, 2, down_nodes=(3, 4), max_log_length=7, is_sealed=True),
     "five-one": Bounds(5, 1, 1, 1),
@@ -83,11 +87,11 @@ class NullMachine(msgspec.Struct, frozen=True):
 
 
 class Process:
-    def __init__(self, identity, disk):
+    def __init__(self, identity, disk, boot_id=0):
         self.identity = identity
         self.disk = disk
         disk.high_water_marks = None  # which only the host reads
-        self.outbox = Outbox(identity)
+        self.outbox = Outbox(identity, boot_id)
         stored = clone_value(disk.groups.get(0, StoredGroup()), {})
         self.replica = Replica(0, stored, NullMachine(), self.outbox)
 
@@ -288,6 +292,9 @@ class Model:
     def create_identity(self, previous):
         return Member(previous.node, previous.incarnation + 1)
 
+    def create_boot_id(self, previous):
+        return previous.outbox.boot_id + 1
+
     def list_restarts(self, index):
         process = self.processes[index]
         disks = {"intact": process.disk}
@@ -297,8 +304,11 @@ class Model:
             stored.log.merge_entries(0, 0, entries[:count], 0)
             disks[f"{count} entries"] = disk = RecoveredState()
             disk.groups[0] = stored
-        identity = self.create_identity(process.identity)
-        return [(name, self.add_process(Process(identity, disk))) for name, disk in disks.items()]
+        identity, boot_id = self.create_identity(process.identity), self.create_boot_id(process)
+        restarts = [(name, Process(identity, disk, boot_id)) for name, disk in disks.items()]
+        if self.bounds.has_marker:
+            restarts.append(("intact", Process(process.identity, process.disk, boot_id)))
+        return [(name, self.add_process(restarted)) for name, restarted in restarts]
 
     def add_process(self, process):
         index = self._indices.setdefault(freeze_value(process, set()), len(self.processes))

@@ -74,6 +74,17 @@ def test_changing_the_seal_and_a_voter_in_one_step_is_unsafe(monkeypatch, mutate
         Model(bounds).count_states()
 
 
+def test_keeping_the_incarnation_of_a_complete_log_is_safe_in_every_state():
+    assert Model(Bounds(3, 1, 1, 1, defers_sync=True, has_marker=True)).count_states() > 1_000
+
+
+def test_giving_a_crashed_candidate_its_old_votes_is_unsafe(monkeypatch):
+    monkeypatch.setattr(Model, "create_boot_id", lambda *_: 0)
+    bounds = Bounds(3, 2, 1, 0, defers_sync=True, max_log_length=0, has_marker=True)
+    with pytest.raises(ViolationError, match="two leaders"):
+        Model(bounds).count_states()
+
+
 def test_majority_of_damaged_disks_is_outside_the_guarantee():
     with pytest.raises(ViolationError):
         Model(Bounds(3, 1, 2, 2, proposal_count=1, restarts_first=True)).count_states()

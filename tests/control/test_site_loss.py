@@ -12,7 +12,7 @@ from cellvpp.simulator.virtual.cluster import VirtualCluster
 TARGET_MW = -0.02
 
 
-def fail_site_and_dispatcher_head(node_count, delay_s):
+def fail_site_and_dispatcher_head(node_count, delay_s, loses_power=True):
     grid = GridSpec(homes=10 * node_count, cells=node_count, feeders=node_count)
     cluster = VirtualCluster(Scenario(grid=grid, cluster=ClusterTable(nodes=node_count, sites=3)))
     watch_promises(cluster)
@@ -25,7 +25,7 @@ def fail_site_and_dispatcher_head(node_count, delay_s):
             cluster.kill_node(node.id)
     cluster.run_for(delay_s)
     node_id = cluster.find_head_node(DISPATCHER_GROUP)
-    cluster.kill_node(node_id)
+    cluster.kill_node(node_id, loses_power)
     cluster.run_for(2)
     return cluster, node_id
 
@@ -62,3 +62,12 @@ def test_three_nodes_meet_the_target_two_intervals_after_the_second_power_loss(d
     cluster.nodes[node_id].start()
     cluster.run_for(6)
     assert cluster.post_target(TARGET_MW).delivered_mw == pytest.approx(TARGET_MW, rel=0.01)
+
+
+@pytest.mark.parametrize("disk", ["intact", "empty"])
+def test_node_that_crashes_before_the_seal_keeps_its_vote_only_with_a_complete_log(disk):
+    cluster, node_id = fail_site_and_dispatcher_head(3, delay_s=0, loses_power=False)
+    cluster.nodes[node_id].damage_disk(disk)
+    cluster.nodes[node_id].start()
+    cluster.run_for(2)
+    assert (list_unserved_groups(cluster) == []) == (disk == "intact")

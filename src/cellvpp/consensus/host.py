@@ -48,7 +48,7 @@ class Ready(msgspec.Struct, frozen=True, gc=False):
 
 
 class ReplicaHost:
-    """`placement` is the same on every node and at every start. `incarnation` never repeats.
+    """`placement` is the same on every node and at every start. `boot_id` never repeats.
 
     `lease_expiry_s` is how long the effects of an entry can last if the entry is lost.
     `estimate_takeover_s(group)` bounds how long the start of its head can stall the process.
@@ -57,7 +57,7 @@ class ReplicaHost:
     def __init__(
         self,
         node_id: int,
-        incarnation: int,
+        boot_id: int,
         placement: Mapping[int, Sequence[int]],
         recovered: RecoveredState,
         create_machine: Callable[[int], StateMachine],
@@ -74,7 +74,8 @@ class ReplicaHost:
         self._write_ticks = 0
         self._is_withdrawn = False
         self._is_checkpointer_due = False
-        self._outbox = outbox = Outbox(Member(node_id, incarnation))
+        incarnation = boot_id if recovered.incarnation is None else recovered.incarnation
+        self._outbox = outbox = Outbox(Member(node_id, incarnation), boot_id)
         self._group_commit = GroupCommit()
         self._table = ReplicaTable(placement, recovered, create_machine, outbox)
         self.replicas = replicas = self._table.replicas

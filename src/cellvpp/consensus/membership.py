@@ -7,7 +7,7 @@ import msgspec
 
 
 class Member(NamedTuple):
-    """One run of a node's process. A restarted node is a different member."""
+    """A restarted node is a different member, unless it proves that its log is complete."""
 
     node: int
     incarnation: int

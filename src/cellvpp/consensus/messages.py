@@ -57,7 +57,7 @@ class ChunkReceived(GroupMessage, frozen=True):
 class VoteRequest(GroupMessage, frozen=True):
     """Only the process with `voter_incarnation` may answer."""
 
-    candidate_incarnation: int
+    candidate_boot_id: int
     voter_incarnation: int
     last: Position
     is_pre_vote: bool
@@ -66,7 +66,7 @@ class VoteRequest(GroupMessage, frozen=True):
 class VoteGranted(GroupMessage, frozen=True):
     """A vote. A refusal is not sent."""
 
-    candidate_incarnation: int
+    candidate_boot_id: int
     is_pre_vote: bool
     has_empty_log: bool
 
@@ -127,6 +127,7 @@ class Heartbeat(msgspec.Struct, frozen=True, tag=True, array_like=True):
     announcement: Announcement | None  # repeated until the receiver confirms its version
     high_water_marks: HighWaterMarks | None = None  # with each announcement
     takeover_ticks: int = 0  # the sender is starting heads, and may be silent for this long
+    boot_id: int = 0  # sequences and versions restart with it
 
 
 class ForceRecovery(msgspec.Struct, frozen=True, tag=True, array_like=True):

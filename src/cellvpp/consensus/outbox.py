@@ -16,8 +16,9 @@ from cellvpp.errors import SafetyError
 class Outbox:
     """One batch is on its way to the disk at a time. Later records wait and share one fsync."""
 
-    def __init__(self, identity: Member) -> None:
+    def __init__(self, identity: Member, boot_id: int = 0) -> None:
         self.identity = identity
+        self.boot_id = boot_id  # differs between the processes of one incarnation
         self.messages: defaultdict[int, list[ConsensusMessage]] = defaultdict(list)
         self.records: list[Record] = []
         self.unsent_groups: set[int] = set()  # whose leader has new entries

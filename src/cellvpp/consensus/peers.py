@@ -23,6 +23,7 @@ class Peer:
     changed_at_tick: int  # when `is_reachable` last changed
     timeout_ticks: int  # the longest tolerated silence
     incarnation: int | None = None
+    boot_id: int = 0
     is_heard: bool = False
     is_reachable: bool = False
     is_stopping: bool = False
@@ -173,8 +174,9 @@ class Peers:
         peer = self.by_node[node]
         timeout_ticks = self._get_timeout_ticks(heartbeat.period_ticks)
         timeout_ticks = max(timeout_ticks, heartbeat.takeover_ticks)
-        if heartbeat.incarnation != peer.incarnation:
-            peer = self.by_node[node] = Peer(self.tick_count, timeout_ticks, heartbeat.incarnation)
+        process = heartbeat.incarnation, heartbeat.boot_id
+        if process != (peer.incarnation, peer.boot_id):
+            peer = self.by_node[node] = Peer(self.tick_count, timeout_ticks, *process)
             self.changed_nodes.add(node)
         elif heartbeat.sequence <= peer.sequence:
             return None
@@ -234,5 +236,6 @@ class Peers:
             self._announcement if needs_announcement else None,
             self.high_water.marks if needs_announcement else None,
             self.takeover_ticks,
+            self._outbox.boot_id,
         )
         self._outbox.send_message(node, heartbeat)

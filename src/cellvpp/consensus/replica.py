@@ -8,14 +8,14 @@ re-form a group whose majority has restarted, the present incarnations of `refor
 """
 
 from dataclasses import dataclass, field
-from typing import Final
+from typing import Final, NamedTuple
 
 from msgspec.structs import replace
 
 from cellvpp.consensus.leader import Leader
 from cellvpp.consensus.log import Log
 from cellvpp.consensus.machine import StateMachine
-from cellvpp.consensus.membership import Member, Membership
+from cellvpp.consensus.membership import Membership
 from cellvpp.consensus.messages import (
     Append,
     AppendAccepted,
@@ -36,6 +36,11 @@ from cellvpp.consensus.storage import ChunkRecord, EntriesRecord, StoredGroup, T
 
 # Lost replicas may have used terms that no survivor has seen.
 RECOVERY_TERM_STEP: Final = 1000
+
+
+class _Candidate(NamedTuple):
+    node: int
+    boot_id: int
 
 
 @dataclass
@@ -75,7 +80,10 @@ class Replica:
         self.campaign: Campaign | None = None
         self._outbox = outbox
         self._identity = outbox.identity
-        self._vote: Member | None = self._identity  # a vote in the stored term may have been cast
+        # Votes go to one boot. A campaign starts before its term is durable, so after a crash the
+        # same incarnation can campaign in that term again, with a shorter log.
+        self._candidacy = _Candidate(outbox.identity.node, outbox.boot_id)
+        self._vote: _Candidate | None = self._candidacy  # it may have voted in the stored term
         self._assembler = ChunkAssembler()
         if stored.snapshot_parts is not None:
             machine.restore_snapshot(stored.snapshot_parts)
@@ -139,7 +147,7 @@ class Replica:
         if not is_pre_vote:
             self.observe_term(self.term + 1)
         self.campaign = Campaign(membership, is_pre_vote, served_term, is_forced)
-        self._grant_vote(self._identity, is_pre_vote)
+        self._grant_vote(self._candidacy, is_pre_vote)
         self.request_votes()
 
     def request_votes(self) -> None:
@@ -150,7 +158,7 @@ class Replica:
                     request = VoteRequest(
                         self.group,
                         self.term,
-                        self._identity.incarnation,
+                        self._candidacy.boot_id,
                         incarnation,
                         self.log.last,
                         campaign.is_pre_vote,
@@ -246,7 +254,7 @@ class Replica:
         self._outbox.send_when_durable(leader, message)
 
     def _handle_vote_request(self, sender: int, request: VoteRequest) -> None:
-        candidate = Member(sender, request.candidate_incarnation)
+        candidate = _Candidate(sender, request.candidate_boot_id)
         if (
             request.voter_incarnation == self._identity.incarnation
             and request.last >= max(self.log.last, self.vote_floor)
@@ -254,14 +262,14 @@ class Replica:
         ):
             self._grant_vote(candidate, request.is_pre_vote)
 
-    def _grant_vote(self, candidate: Member, is_pre_vote: bool) -> None:
+    def _grant_vote(self, candidate: _Candidate, is_pre_vote: bool) -> None:
         has_empty_log = self.log.last_index == 0
-        vote = VoteGranted(self.group, self.term, candidate.incarnation, is_pre_vote, has_empty_log)
+        vote = VoteGranted(self.group, self.term, candidate.boot_id, is_pre_vote, has_empty_log)
         if is_pre_vote:
             self._outbox.send_message(candidate.node, vote)
             return
         self._vote = candidate
-        if candidate != self._identity:
+        if candidate != self._candidacy:
             self.campaign = None
         self._outbox.supported_candidates[self.group] = candidate.node
         self._outbox.send_when_durable(candidate.node, vote)
@@ -271,7 +279,7 @@ class Replica:
         if (
             campaign is None
             or vote.is_pre_vote != campaign.is_pre_vote
-            or vote.candidate_incarnation != self._identity.incarnation
+            or vote.candidate_boot_id != self._candidacy.boot_id
         ):
             return
         campaign.votes.add(sender)

@@ -104,6 +104,7 @@ class RecoveredState:
         self.groups: dict[int, StoredGroup] = {}
         self.drain_counts: dict[int, int] = {}
         self.high_water_marks = HighWaterMarks({}, 0)
+        self.incarnation: int | None = None  # as the log's marker has chosen it
         self.log_bytes = 0
         self.damaged_bytes = 0  # skipped between valid frames; a torn tail does not count
         self._assemblers: defaultdict[int, ChunkAssembler] = defaultdict(ChunkAssembler)

@@ -24,7 +24,7 @@ class NodeInfo(NamedTuple):
 
 @dataclass(frozen=True)
 class NodeSettings:
-    """`boot_id` is random and new at each start. It is the incarnation and seeds the timers."""
+    """`boot_id` is random and new at each start. It names a new incarnation, and seeds timers."""
 
     node_id: int
     boot_id: int
@@ -39,3 +39,7 @@ class NodeSettings:
     timing: Timing = field(default_factory=Timing)
     consensus_timing: ConsensusTiming = field(default_factory=ConsensusTiming)
     head_sites: Sequence[str] = ()  # by group, the site in which its head should be
+
+    @property
+    def has_several_sites(self) -> bool:
+        return len({node.site for node in self.nodes}) > 1

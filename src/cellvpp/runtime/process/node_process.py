@@ -7,8 +7,10 @@ import socket
 import ssl
 from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
+from pathlib import Path
 from typing import Any
 
 import uvloop
@@ -31,6 +33,7 @@ from cellvpp.runtime.transport.handshake import Peer
 from cellvpp.runtime.transport.listen_address import find_listen_address
 from cellvpp.runtime.transport.sockets import bind_socket
 from cellvpp.runtime.wal.file_system import FileSystem, LocalFileSystem
+from cellvpp.runtime.wal.marker import SHARED_MEMORY_DIRECTORY, open_marker
 from cellvpp.runtime.wal.store import LogStore
 
 Service = Coroutine[Any, Any, None]
@@ -47,6 +50,7 @@ class NodeEnvironment:
     file_system: FileSystem = field(default_factory=LocalFileSystem)
     is_unreachable: Callable[[Peer], bool] | None = None  # messages to such a peer are dropped
     roles: Roles = PRODUCTION_ROLES
+    marker_directory: Path = SHARED_MEMORY_DIRECTORY
 
 
 def run_node(
@@ -70,14 +74,18 @@ async def _serve_node(
     node_config = config.nodes[node_id]
     configure_logging(local.name)
     address = await find_listen_address(node_config.bind_address or node_config.address)
+    marker_path = environment.marker_directory / f"cellvpp-{config.cluster_id}-{local.name}"
     with (
         directory.lock(local.name),
         bind_socket(address, node_config.port) as peer_socket,
         bind_socket(address, node_config.api_port) as api_socket,
+        open_marker(marker_path) if settings.has_several_sites else nullcontext() as marker,
     ):
-        store = LogStore(directory.claim_node_directory(config, node_id), environment.file_system)
+        log_directory = directory.claim_node_directory(config, node_id)
+        store = LogStore(log_directory, environment.file_system, marker)
         compile_kernels(settings.topology.index.phase_count)
         recovered = store.recover()
+        recovered.incarnation = store.marker.choose_incarnation(settings.boot_id)
         store.preallocate_segments()
         if recovered.damaged_bytes:
             _logger.warning("log is damaged", extra={"damaged_bytes": recovered.damaged_bytes})

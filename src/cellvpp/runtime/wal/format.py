@@ -43,6 +43,11 @@ def encode_frame(records: list[Record], segment: int) -> bytes:
     return _PREFIX.pack(_MAGIC, xxhash.xxh3_64_intdigest(body, segment)) + body
 
 
+def read_checksum(data: bytes, frame_start: int = 0) -> int:
+    checksum: int = _PREFIX.unpack_from(data, frame_start)[1]
+    return checksum
+
+
 def decode_frames(data: bytes, segment: int) -> Iterator[Frame]:
     """Yield the frames whose checksums match, skipping whatever lies between them.
 

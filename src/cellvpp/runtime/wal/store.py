@@ -8,6 +8,7 @@ fsync that allocates no block takes half as long.
 import math
 import re
 from collections import deque
+from io import BytesIO
 from pathlib import Path
 from typing import Final
 
@@ -20,7 +21,8 @@ from cellvpp.consensus.storage import (
     WriteBatch,
 )
 from cellvpp.runtime.wal.file_system import FileSystem, LocalFileSystem
-from cellvpp.runtime.wal.format import decode_frames, encode_frame
+from cellvpp.runtime.wal.format import decode_frames, encode_frame, read_checksum
+from cellvpp.runtime.wal.marker import LogMarker
 
 SEGMENT_BYTES: Final = 4 << 20
 MAX_OBSOLETE_PER_LIVE_SEGMENT: Final = 8
@@ -34,7 +36,13 @@ _SEGMENT_NAME: Final = re.compile(r"\d{10}\.wal", re.ASCII)
 class LogStore:
     """Call `recover` once, and then `write` from one thread."""
 
-    def __init__(self, directory: Path, file_system: FileSystem | None = None) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        file_system: FileSystem | None = None,
+        marker: LogMarker | None = None,
+    ) -> None:
+        self.marker = marker or LogMarker(BytesIO())
         self._directory = directory
         self._file_system = file_system or LocalFileSystem()
         self._segments: list[int] = []
@@ -90,16 +98,19 @@ class LogStore:
             frame = encode_frame(batch.records, self._segments[-1])
             self._file_system.write_file(self._path, self._offset, frame)
             self._file_system.sync_file(self._path)
+            self.marker.add_frame(self._segments[-1], read_checksum(frame))
         except OSError as error:
             self._failure = error
+            self.marker.clear_record()
             raise
         self._offset += len(frame)
         self._track_records(batch.records, self._segments[-1])
 
     def _replay_segment(self, segment: int, state: RecoveredState) -> int:
         """Return the offset after the last valid frame."""
-        offset = 0
-        for frame in decode_frames(self._file_system.read_file(self._get_path(segment)), segment):
+        offset, data = 0, self._file_system.read_file(self._get_path(segment))
+        for frame in decode_frames(data, segment):
+            self.marker.add_frame(segment, read_checksum(data, frame.start))
             state.damaged_bytes += frame.start - offset
             offset = frame.stop
             self._track_records(frame.records, segment)
@@ -141,13 +152,17 @@ class LogStore:
         obsolete_count = self._count_obsolete_segments()
         live_count = max(len(self._segments) - obsolete_count, 1)
         if obsolete_count > MAX_OBSOLETE_PER_LIVE_SEGMENT * live_count:
-            self._file_system.delete_file(self._get_path(self._segments.pop(0)))
+            self._file_system.delete_file(self._release_oldest_segment())
         if obsolete_count:
-            self._file_system.rename_file(self._get_path(self._segments.pop(0)), path)
+            self._file_system.rename_file(self._release_oldest_segment(), path)
         else:
             self._file_system.create_file(path)
         self._segments.append(segment)
         return path
+
+    def _release_oldest_segment(self) -> Path:
+        self.marker.remove_segment(self._segments[0])
+        return self._get_path(self._segments.pop(0))
 
     def _get_path(self, segment: int) -> Path:
         return self._directory / f"{segment:010d}.wal"

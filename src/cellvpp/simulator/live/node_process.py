@@ -48,6 +48,7 @@ class SimulatedNode:
             file_system=self._file_system,
             is_unreachable=self._is_unreachable,
             roles=self._link_filter.wrap_roles(FLAWS[flaw] if flaw else PRODUCTION_ROLES),
+            marker_directory=self._directory.path,
         )
         run_node(self._directory, node_id, self._serve_api, environment)
 

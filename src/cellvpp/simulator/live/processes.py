@@ -104,6 +104,9 @@ class ClusterProcesses:
                 self._supervisor.processes[name].wait()
                 backup = self._get_backup(node) if fault.event.disk == "stale" else None
                 _replace_directory(self._directory.get_node_directory(node), backup)
+            if isinstance(fault.event, KillNode) and fault.event.discard_unsynced:
+                for marker_path in self._directory.path.glob(f"cellvpp-*-{name}"):
+                    marker_path.unlink()
             if name in self._expected_exits and not self._has_fault(node, KillNode, FailDisk):
                 self._start_node(node)
         self._update_nodes()

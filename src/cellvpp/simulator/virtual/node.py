@@ -4,6 +4,7 @@ import copy
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
+from io import BytesIO
 from pathlib import Path
 from typing import Final
 
@@ -11,6 +12,7 @@ from cellvpp.consensus.storage import RecoveredState, WriteBatch
 from cellvpp.control.host.settings import NodeSettings
 from cellvpp.control.node import ControlNode, Output, Roles
 from cellvpp.protocol.requests import Refusal, Request, Response
+from cellvpp.runtime.wal.marker import LogMarker
 from cellvpp.runtime.wal.store import LogStore
 from cellvpp.simulator.clock import DriftingClock
 from cellvpp.simulator.node_events import DiskState
@@ -42,6 +44,7 @@ class VirtualNode:
         self.roles = roles
         self.disk = VirtualDisk()
         self.backup_disk = VirtualDisk()  # what a stale disk rolls back to
+        self.shared_memory = BytesIO()
         self.has_lost_disk = False
         self.fsync_s = FSYNC_S
         self.process: NodeProcess | None = None
@@ -71,6 +74,7 @@ class VirtualNode:
             self.process.kill()
             self.process = None
         if discard_unsynced:
+            self.shared_memory = BytesIO()
             self.environment.counters["write torn"] += self.disk.lose_power(self.environment.rng)
 
     def damage_disk(self, state: DiskState) -> None:
@@ -114,12 +118,14 @@ class NodeProcess(Process[ControlNode]):
     def __init__(self, node: VirtualNode, clock: DriftingClock) -> None:
         environment = node.environment
         self._node = node
-        self._store = LogStore(_LOG_DIRECTORY, node.disk)
+        marker = LogMarker(node.shared_memory) if node.settings.has_several_sites else None
+        self._store = LogStore(_LOG_DIRECTORY, node.disk, marker)
         self._pending_batch: WriteBatch | None = None
         self._open_requests: list[Callable[[Response], None]] = []
         recovered = self._store.recover()
         environment.counters["corrupt frame skipped"] += recovered.damaged_bytes > 0
         settings = replace(node.settings, boot_id=environment.rng.getrandbits(63))
+        recovered.incarnation = self._store.marker.choose_incarnation(settings.boot_id)
         machine = ControlNode(settings, recovered, clock.read_s(), node.roles)
         super().__init__(environment, settings.node_id, machine, clock)
 
@@ -149,6 +155,8 @@ class NodeProcess(Process[ControlNode]):
             respond(Refusal("outcome_unknown", "the connection was reset"))
         if self._pending_batch:
             disk = self._node.disk
+            # A killed process does not handle the interruption, so it leaves its marker intact.
+            self._node.shared_memory = copy.copy(self._node.shared_memory)
             disk.is_sync_interrupted = True
             with suppress(OSError):
                 self._store.write(self._pending_batch)
