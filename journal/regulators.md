@@ -20,7 +20,8 @@ band of 1.00 to 1.06 pu then refused a network whose regulator holds 1.01.
 We first left a tap's delay outside the guarantee, and guessed that covering it meant sizing limits as if there were no
 regulator. That holds only for device power, which a dispatch can swing from one end to the other within the delay. Load
 and source need only their change bound, so the regulator still removes their planning range. The price is a quarter of the
-capacity of `rural-feeder.dss` (38 kW, from over 50), most of it for a step of the upstream tap. Applying the change bound in the import's
+capacity of `rural-feeder.dss` (38 kW, from over 50). A dispatch also removes self-supply, which is in no budget, so
+leases count the measured load as a swing too. Applying the change bound in the import's
 no-load check too refused `smr8`.
 
 ## Power flow

@@ -11,7 +11,7 @@ from cellvpp.audit.ratings import scale_reverse_currents
 from cellvpp.envelopes.measured.offline import MeasuredHierarchy
 from cellvpp.envelopes.measured.readings import Readings
 from cellvpp.envelopes.models import Demand
-from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.planning import ChangeBound, Planning
 from cellvpp.errors import InputError
 from cellvpp.grid.equipment import EQUIPMENT_RECORDS
 from cellvpp.grid.stored import StoredGrid
@@ -169,15 +169,22 @@ def test_envelopes_follow_the_band_until_the_last_tap(tmp_path):
     assert compute_export_w(1.09) == pytest.approx(headroom_ratio * in_band_w, rel=0.03)
 
 
+@pytest.mark.parametrize("load_w", [0, 8000])
 @pytest.mark.parametrize("direction", [EXPORT, IMPORT])
-def test_limits_hold_while_a_tap_waits(tmp_path, direction):
+def test_leases_hold_while_a_tap_waits(tmp_path, direction, load_w):
     settings = {"regulator_min_pu": 0.99, "regulator_max_pu": 1.01}
     branches = write_substation(tmp_path, **settings) / "branches.csv"
     branches.write_text(branches.read_text().replace("0.01,0.3", "40,1"))
-    study = study_file(tmp_path, Planning(load_kw=0.0, load_diversity_kw=0.0))
-    ends_w, sign = np.float32(get_limits_w(study) * [[1], [-1]]), 1 - 2 * direction
-    flow = PowerFlow(study.source.grid, change_pu=1e-6)
-    before = create_injections(study.source.grid, 1)._replace(active_w=ends_w[1 - direction])
+    planning = Planning(
+        load_kw=load_w / 1000, load_diversity_kw=0.0, direct_change=ChangeBound(0, 0, 0)
+    )
+    grid, request_w = import_grid(tmp_path), np.full((2, 2), 30_000, np.int32)
+    limits_w, _ = MeasuredHierarchy(build_models(grid, planning), planning).allocate_limits(
+        Readings(np.int32([load_w] * 2)), Demand(request_w, request_w)
+    )
+    ends_w, sign = np.float32([limits_w[EXPORT], -limits_w[IMPORT] - load_w]), 1 - 2 * direction
+    flow = PowerFlow(grid, change_pu=1e-6)
+    before = create_injections(grid, 1)._replace(active_w=ends_w[1 - direction])
     for _ in range(10):
         flow.solve_feeders(before._replace(taps=flow.tapped.taps), range(1))
         flow.tapped.try_approach_target(sign, range(1))

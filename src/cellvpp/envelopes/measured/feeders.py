@@ -17,6 +17,7 @@ from cellvpp.envelopes.measured.conditions import (
 from cellvpp.envelopes.planning import ChangeBound, Planning
 from cellvpp.envelopes.safety.grants import BAND, BAND_UNIT_PU
 from cellvpp.envelopes.safety.network import sum_paths, sum_subtrees
+from cellvpp.grid.model import FIXED_LOAD_W
 
 _LOSS_BAND: Final = 5000  # 0.005 pu, as in `withholding`
 _PROBE_EXPORT_W: Final = 500_000  # per cell: a large connection, or a hundred solar systems
@@ -37,8 +38,9 @@ class MeasuredFeeders:
     ) -> None:
         arrays = planned.arrays
         self._planned, self._change, self._home_counts = planned, change, home_counts
+        network = arrays.network._replace(zones=arrays.network.zones.copy())
         self._bounds = loads.create_load_bounds(
-            arrays.network, planning, change, may_exceed_planning=False
+            network, planning, change, may_exceed_planning=False
         )
         self._feeders = np.arange(len(arrays.root_rating_va), dtype=np.int32)
         roots = arrays.network.bus_start[:-1].repeat(np.diff(arrays.network.connection_start))
@@ -70,6 +72,8 @@ class MeasuredFeeders:
         required = conditions[REQUIRED_BANDS]
         if not (is_changed.any() or (required != arrays.default_grants[BAND:]).any()):
             return is_changed
+        if arrays.network.zones.size:
+            self._widen_zones()
         loads.update_exemptions(self._bounds, defaults, feeders)
         loading = self.model.compute_loading(defaults, self._full_ratings, feeders)
         arrays.default_root_va[:] = loading.root_va
@@ -93,6 +97,18 @@ class MeasuredFeeders:
         return is_changed | np.logical_or.reduceat(
             has_new_band, arrays.network.connection_start[:-1]
         )
+
+    def _widen_zones(self) -> None:
+        """Within a tap's delay, a dispatch can start or stop devices that cover the homes' load."""
+        network, planned = self._bounds.network, self._planned.arrays.network
+        flow = (
+            network.branches["flow"] - planned.branches["flow"] + planned.branches["metered_flow"]
+        )
+        swing = 2 * abs(network.branches["resistance_pu"][:, 0, -1])
+        swing *= flow[..., FIXED_LOAD_W].sum(axis=1)
+        sum_paths(network.bus_start, network.branches["parent"].astype(np.int32), swing)
+        swing *= planned.zones["last_tap_gain"][:, IMPORT]
+        network.zones["band_deviation"] = planned.zones["band_deviation"] + swing[:, None]
 
     def _find_blocking_cells(self, is_unresponsive: BoolArray, is_violated: BoolArray) -> BoolArray:
         """Return the cells whose export, all on one phase, would lower a violated import band.
