@@ -4,15 +4,20 @@ import numpy as np
 import pytest
 
 from cellvpp.control.estimation.children import OfferTable, estimate_baselines_w
+from cellvpp.control.estimation.staggered_cells import StaggeredCells
 from cellvpp.market import offers as column
 from cellvpp.protocol.entries import UnreachableChildren
 from cellvpp.protocol.forecast import ESTIMATE_COLUMN_COUNT, EXPIRED, FORECAST_STEP_COUNT
 from cellvpp.protocol.timing import Timing
 
 
+def create_cells(count):
+    return StaggeredCells(np.ones(count, int), np.zeros(count), np.ones(count))
+
+
 def create_table():
     """One cell of 10 homes that offered at time 0 and confirmed a setpoint of +200 W."""
-    table = OfferTable(np.array([1]), np.array([10]), Timing())
+    table = OfferTable(create_cells(1), np.array([10]), Timing())
     offers = column.create_offers(1)
     offers.available_w[0] = [[400, 100, 0], [0, 0, 900]]
     offers.totals[0, [column.BASELINE_W, column.LAPSE_CHANGE_W]] = 1000, -300
@@ -55,7 +60,7 @@ def test_children_logged_without_the_unknown_count_are_inherited():
     available_w, totals = create_table().get_offers(0.0)
     offers = column.Offers(available_w, totals[:, : column.UNKNOWN_HOME_COUNT])
     children = UnreachableChildren(np.array([0]), np.array([30.0]), offers, np.zeros((2, 1), int))
-    table = OfferTable(np.array([1]), np.array([10]), Timing())
+    table = OfferTable(create_cells(1), np.array([10]), Timing())
     table.inherit_estimates(None, children, 500.0)
     assert table.estimate_for_plan(500.0)[0, :EXPIRED].tolist() == [-300] * 4
 
@@ -68,7 +73,7 @@ def test_baseline_of_zero_is_known():
 
 
 def test_report_range_includes_the_error_of_an_unreachable_cells_earlier_fallback():
-    table = OfferTable(np.array([1]), np.array([10]), Timing())
+    table = OfferTable(create_cells(1), np.array([10]), Timing())
     table.inherit_estimates(np.array([[5000, 0, -2000]]), None, 0.0)
     estimate_w = table.estimate_for_report(np.array([0]), 30.0)
     assert estimate_w[0, :EXPIRED].tolist() == [-2000, -2100, -1900, -2000]
@@ -76,7 +81,7 @@ def test_report_range_includes_the_error_of_an_unreachable_cells_earlier_fallbac
 
 def test_sampling_error_grows_with_the_square_root_of_the_unreachable_home_count():
     def compute_error_w(home_counts):
-        table = OfferTable(np.ones(2, int), np.array(home_counts), Timing())
+        table = OfferTable(create_cells(2), np.array(home_counts), Timing())
         return table.compute_errors_w(np.zeros(2, int), np.zeros(2, bool), 0.0).sum()
 
     assert compute_error_w([100, 300]) == 10 * compute_error_w([2, 2]) > 0

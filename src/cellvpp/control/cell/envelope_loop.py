@@ -182,7 +182,10 @@ class EnvelopeLoop:
         )
         self._offered_s = now_s
         self._lease_age_s = estimate_lease_age_s(
-            issuer.expiry_s, is_offering, now_s + self._context.timing.envelope_lease_s
+            issuer.expiry_s,
+            is_offering,
+            now_s + issuer.direct_lease_s,
+            self._telemetry.table.home_start,
         )
         self._send_summary()
         if digest := self.estimator.pop_changed_digest():

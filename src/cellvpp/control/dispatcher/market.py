@@ -6,6 +6,7 @@ import numpy as np
 
 from cellvpp.arrays import EXPORT, IMPORT, BoolArray, Int64Array
 from cellvpp.control.estimation.children import OfferTable, estimate_baselines_w
+from cellvpp.control.estimation.staggered_cells import StaggeredCells
 from cellvpp.control.formatting import convert_to_mega
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.share_link import ShareLink
@@ -37,7 +38,8 @@ class Market:
         self._device_count = int(topology.layout.device_counts.sum())
         self._feeder_bounds = np.array([0, len(self.cell_counts)], np.int32)
         self._health = HealthTable(len(self.cell_counts), timing)
-        self.offers = OfferTable(self.cell_counts, home_counts.astype(np.int64), timing)
+        cells = StaggeredCells.from_index(topology.index, slice(None), self.cell_counts)
+        self.offers = OfferTable(cells, home_counts.astype(np.int64), timing)
         self._newest_fallback = 0, np.zeros(0, np.int64)  # a plan's sequence, and (feeders,)
         # By shard, with the arrival time.
         self._metered_baselines: dict[int, tuple[MeteredBaseline, float]] = {}

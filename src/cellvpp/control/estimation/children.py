@@ -1,16 +1,18 @@
 """A feeder head's view of its cells, or the dispatcher's view of the feeders.
 
 Each child has one slot for its newest offer and forecast, so nothing queues however fast they
-change. A child without a valid offer is unreachable, and is estimated here as one holder.
+change. A child without a valid offer is unreachable, and is estimated here cell by cell.
+Its stored lease expiries are those before its cells' extensions.
 """
 
 from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float64Array, Int64Array
+from cellvpp.arrays import BoolArray, Float64Array, Int32Array, Int64Array
 from cellvpp.control.estimation.digest import MATERIAL_BASELINE_CHANGE
 from cellvpp.control.estimation.prediction_error import compute_prediction_errors_w
+from cellvpp.control.estimation.staggered_cells import CellHolders, StaggeredCells
 from cellvpp.market import offers as column
 from cellvpp.market.offers import DOWN, UP, Offers, create_offers
 from cellvpp.protocol import forecast
@@ -26,9 +28,9 @@ _LEASE_SAMPLE_COUNT: Final = 1000
 class OfferTable:
     """The children's offers, with an estimate in place of each unreachable child's."""
 
-    def __init__(self, cell_counts: Int64Array, home_counts: Int64Array, timing: Timing) -> None:
-        child_count = len(cell_counts)
-        self._cell_counts, self._home_counts, self._timing = cell_counts, home_counts, timing
+    def __init__(self, cells: StaggeredCells, home_counts: Int64Array, timing: Timing) -> None:
+        child_count = len(home_counts)
+        self._cells, self._home_counts, self._timing = cells, home_counts, timing
         self._offers = create_offers(child_count)
         self._forecast_w = np.zeros(
             (child_count, forecast.FORECAST_STEP_COUNT, forecast.ESTIMATE_COLUMN_COUNT), np.int64
@@ -93,7 +95,7 @@ class OfferTable:
     def find_available(self, now_s: float) -> BoolArray:
         """Mark the reachable children that have a cell with a leased home."""
         unavailable_counts = self._offers.totals[:, column.UNAVAILABLE_CELL_COUNT]
-        return self.find_reachable(now_s) & (unavailable_counts < self._cell_counts)
+        return self.find_reachable(now_s) & (unavailable_counts < self._cells.counts)
 
     def get_offers(self, now_s: float) -> Offers:
         is_reachable = self.find_reachable(now_s)
@@ -151,11 +153,12 @@ class OfferTable:
 
     def estimate_unrenewed_w(self, children: Int64Array, started_s: float) -> Int64Array:
         """Return the expected change of `children` if their last known leases were not renewed."""
-        holders, horizon = self._holders, forecast.create_report_horizon(self._timing, started_s)
-        expiry_s = np.maximum(holders.confirmed_lease_expiry_s, started_s - horizon.settle_s)
-        expiry_s = np.minimum(expiry_s, holders.sent_lease_expiry_s)
-        holders = holders._replace(sent_lease_expiry_s=expiry_s)
-        return self._estimate_children(children, horizon, holders)[:, EXPECTED]
+        horizon = forecast.create_report_horizon(self._timing, started_s)
+        cells = self._cells.expand_holders(self._holders, children)
+        expiry_s = np.maximum(cells.holders.confirmed_lease_expiry_s, started_s - horizon.settle_s)
+        sent_s = cells.holders.sent_lease_expiry_s
+        np.minimum(sent_s, expiry_s, out=sent_s)
+        return self._estimate_children(children, horizon, cells)[:, EXPECTED]
 
     def describe_unreachable(self, now_s: float) -> UnreachableChildren | None:
         """Return None unless a child that once offered is unreachable."""
@@ -197,7 +200,8 @@ class OfferTable:
             holders.low_w[indices], holders.high_w[indices] = children.setpoint_range_w
             holders.range_expiry_s[indices] = now_s + self._timing.target_validity_s
         # The outage before this head may have been of any length.
-        np.minimum(holders.confirmed_lease_expiry_s, now_s, out=holders.confirmed_lease_expiry_s)
+        confirmed_s = holders.confirmed_lease_expiry_s
+        np.minimum(confirmed_s, now_s - self._timing.lease_extension_s, out=confirmed_s)
 
     def inherit_lease_expiries(self, earliest_lapse_s: Float64Array) -> None:
         holders = self._holders
@@ -223,12 +227,12 @@ class OfferTable:
         self,
         children: Int64Array,
         horizon: forecast.Horizon,
-        holders: forecast.Holders | None = None,
+        cells: CellHolders | None = None,
     ) -> Int64Array:
         """The fallback in a child's last offer stays certain for `baseline_memory_s`."""
-        count = len(children)
+        cells = cells or self._cells.expand_holders(self._holders, children)
         estimate_w = forecast.sum_estimates(
-            holders or self._holders, children, np.arange(count), count, horizon
+            cells.holders, np.arange(len(cells.rows)), cells.rows, len(children), horizon
         )
         is_recent = self._offered_s[children] + horizon.baseline_memory_s > horizon.start_s
         fallback_w = self._offers.totals[children, column.FALLBACK_W]
@@ -236,11 +240,13 @@ class OfferTable:
         estimate_w[:, EXPIRED] += fallback_w * ~is_recent
         if horizon.includes_errors:
             error_w = (forecast.LAPSE_CHANGE_ERROR * np.abs(fallback_w)).astype(np.int64)
-            estimate_w[:, [LOW, HIGH]] += np.outer(error_w * is_recent, (-1, 1))
+            error_w = error_w * is_recent + cells.compute_errors_w(horizon.start_s)
+            estimate_w[:, [LOW, HIGH]] += np.outer(error_w, (-1, 1))
         return estimate_w
 
     def _find_expired_baselines(self, children: Int64Array, now_s: float) -> BoolArray:
-        return self._holders.sent_lease_expiry_s[children] + self._timing.baseline_memory_s <= now_s
+        expiry_s = self._holders.sent_lease_expiry_s + self._cells.longest_extension_s
+        return np.asarray(expiry_s[children] + self._timing.baseline_memory_s <= now_s)
 
     def _estimate_totals(self, children: Int64Array, now_s: float) -> Int64Array:
         totals, lost_w = self._offers.totals[children], self._offers.available_w[children].sum(2)
@@ -257,16 +263,18 @@ class OfferTable:
         )
         estimate[:, column.LOST_UP_W] = totals[:, column.LOST_UP_W] + lost_w[:, UP]
         estimate[:, column.LOST_DOWN_W] = totals[:, column.LOST_DOWN_W] + lost_w[:, DOWN]
-        estimate[:, column.UNAVAILABLE_CELL_COUNT] = self._cell_counts[children]
+        estimate[:, column.UNAVAILABLE_CELL_COUNT] = self._cells.counts[children]
         return estimate
 
 
 def estimate_lease_age_s(
-    expiry_s: Float64Array, is_leased: BoolArray, new_expiry_s: float
+    expiry_s: Float64Array, is_leased: BoolArray, new_expiry_s: Float64Array, home_start: Int32Array
 ) -> float:
-    """Return by how much a sample of leases ends before one that starts now, at `new_expiry_s`."""
-    sample = slice(None, None, len(expiry_s) // _LEASE_SAMPLE_COUNT + 1)
-    ages_s = np.maximum(new_expiry_s - expiry_s[sample][is_leased[sample]], 0)
+    """Return by how much a sample of leases ends before the `new_expiry_s` of their cells."""
+    homes = np.arange(0, len(expiry_s), len(expiry_s) // _LEASE_SAMPLE_COUNT + 1)
+    homes = homes[is_leased[homes]]
+    cells = home_start.searchsorted(homes, side="right") - 1
+    ages_s = np.maximum(new_expiry_s[cells] - expiry_s[homes], 0)
     return float(ages_s.sum() / max(len(ages_s), 1))
 
 

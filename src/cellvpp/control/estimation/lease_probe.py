@@ -1,15 +1,29 @@
 """Asks the gateways whether a shard that the dispatcher cannot reach still renews its leases.
 
-Such a shard does not fall to its defaults, so the other cells must not compensate for that.
+Such a shard does not fall to its defaults, so the other cells must not compensate for that. If it
+does fall, the fraction of lapsed homes tells which of its cells have reached their expiry.
 """
+
+from typing import Final, NamedTuple
 
 import numpy as np
 
+from cellvpp.arrays import Float64Array
 from cellvpp.control.estimation.children import OfferTable
 from cellvpp.control.host.context import HeadContext
 from cellvpp.leases.terms import LeaseId
 from cellvpp.model.topology import Shard
 from cellvpp.protocol.gateway_frames import ANY_VERSION, LAPSED, LEASED, Poll, Telemetry
+
+_MIN_LAPSED_FRACTION: Final = 0.05  # fewer homes may have lapsed for reasons of their own
+
+
+class _Answer(NamedTuple):
+    polled_s: float
+    lease_id: LeaseId
+    home_count: int
+    lapsed_count: int
+    leased_count: int
 
 
 class LeaseProbe:
@@ -19,30 +33,56 @@ class LeaseProbe:
         self._context = context
         self._offers = offers
         self._next_poll_s = np.full_like(offers.get_offer_times_s(), -np.inf)  # (feeders,)
-        # By shard and gateway: the time of the oldest unanswered poll, and of the last answered.
+        # By shard and gateway: the time of the oldest unanswered poll, and the last answer.
         self._polled_s: dict[tuple[int, int], float] = {}
-        self._answers: dict[tuple[int, int], tuple[float, LeaseId]] = {}
+        self._answers: dict[tuple[int, int], _Answer] = {}
         context.call_later(2 * context.timing.retry_s, self._poll_unreachable_shards)
 
     def handle_telemetry(self, shard: Shard, gateway_id: int, frame: Telemetry) -> None:
         key = shard.id, gateway_id
         if key not in self._polled_s:
             return
-        previous_s, previous_id = self._answers.get(key, (0.0, frame.lease_id))
-        polled_s = self._polled_s.pop(key)
-        self._answers[key] = polled_s, frame.lease_id
-        now_s = self._context.now_s
+        counts = (int(np.count_nonzero(frame.status == status)) for status in (LAPSED, LEASED))
+        answer = _Answer(self._polled_s.pop(key), frame.lease_id, len(frame.status), *counts)
+        previous, self._answers[key] = self._answers.get(key, answer), answer
+        if not (answer.lapsed_count or answer.leased_count):
+            return
+        now_s, timing = self._context.now_s, self._context.timing
         feeders = self._context.topology.index.get_positions(shard, "feeders")
-        lapsed_count, leased_count = (frame.status == LAPSED).sum(), (frame.status == LEASED).sum()
-        offered_s = self._offers.get_offer_times_s()[feeders].max()
+        extension_s, thresholds = self._compute_lapse_thresholds(shard)
+        fraction = answer.lapsed_count / (answer.lapsed_count + answer.leased_count)
+        if len(extension_s) > 1:  # gateways may then serve cells of different durations
+            fraction = self._estimate_lapsed_fraction(shard, answer.polled_s - timing.renewal_s)
+        if (has_lapsed := thresholds <= fraction).any():
+            lapsed_s = max(answer.polled_s, now_s - timing.report_cutoff_s)
+            self._offers.record_lease_status(feeders, True, lapsed_s - extension_s[has_lapsed][-1])
+            return
+        leased_s = now_s - extension_s[thresholds == thresholds[0]][-1]
         # Until the last known grant has expired, a renewal may end with it.
-        grant_expiry_s = offered_s + self._context.timing.grant_lease_s
-        if frame.lease_id > previous_id and leased_count > lapsed_count and now_s > grant_expiry_s:
-            self._offers.record_renewal(feeders, previous_s, now_s)
-        elif lapsed_count or leased_count:
-            has_lapsed = lapsed_count >= leased_count
-            lapsed_s = max(polled_s, now_s - self._context.timing.report_cutoff_s)
-            self._offers.record_lease_status(feeders, has_lapsed, lapsed_s if has_lapsed else now_s)
+        grant_expiry_s = self._offers.get_offer_times_s()[feeders].max() + timing.grant_lease_s
+        if answer.lease_id > previous.lease_id and leased_s > grant_expiry_s:
+            self._offers.record_renewal(feeders, previous.polled_s, now_s)
+        elif answer.leased_count > answer.lapsed_count:
+            self._offers.record_lease_status(feeders, False, leased_s)
+
+    def _compute_lapse_thresholds(self, shard: Shard) -> tuple[Float64Array, Float64Array]:
+        """Return the distinct extensions, and the lapsed fraction at which each has ended."""
+        index = self._context.topology.index
+        extension_s, groups = np.unique(index.get_lease_extensions_s(shard), return_inverse=True)
+        cells = index.get_positions(shard, "cells")
+        home_counts = np.diff(index.layout.home_start[cells.start : cells.stop + 1])
+        fractions = np.bincount(groups, home_counts) / len(shard.homes)
+        thresholds = fractions.cumsum() - fractions / 2
+        return extension_s, thresholds.clip(_MIN_LAPSED_FRACTION, 1 - _MIN_LAPSED_FRACTION)
+
+    def _estimate_lapsed_fraction(self, shard: Shard, since_s: float) -> float:
+        """The homes of a gateway that has answered no poll from `since_s` on count as leased."""
+        answers = (self._answers.get((shard.id, gateway_id)) for gateway_id in shard.gateway_ids)
+        return sum(
+            answer.home_count * answer.lapsed_count / (answer.lapsed_count + answer.leased_count)
+            for answer in answers
+            if answer and answer.polled_s >= since_s and answer.lapsed_count
+        ) / len(shard.homes)
 
     def _poll_unreachable_shards(self) -> None:
         context, offers = self._context, self._offers

@@ -7,6 +7,7 @@ import numpy as np
 
 from cellvpp.arrays import KIND_COUNT, BoolArray, Int64Array
 from cellvpp.control.estimation.children import OfferTable
+from cellvpp.control.estimation.staggered_cells import StaggeredCells
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.control.share_link import Deadlines, ShareLink, read_deadlines
@@ -51,7 +52,11 @@ class DispatchLoop:
         self.all_feeders = np.ones(len(model.shard.feeders), np.bool_)
         self.link = ShareLink(context, model.shard.cell_group)
         home_counts = np.diff(model.devices.home_start).astype(np.int64)
-        self.offers = OfferTable(np.ones(cell_count, np.int64), home_counts, timing)
+        index = context.topology.index
+        cells = StaggeredCells.from_index(
+            index, index.get_positions(model.shard, "cells"), np.ones(cell_count, np.int64)
+        )
+        self.offers = OfferTable(cells, home_counts, timing)
 
     def handle_shares(self, message: Shares) -> None:
         deadlines = read_deadlines(self._context, message)
