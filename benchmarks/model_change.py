@@ -19,9 +19,10 @@ from typing import Any
 import msgspec
 
 from benchmarks.cluster import SUMMARY_KEYS
-from benchmarks.workloads.cluster_cases import create_scenario
+from benchmarks.workloads.cluster_cases import PEAK_TARGET_MW, create_scenario
+from cellvpp.protocol.timing import Timing
 
-START_S, DURATION_S, INTERVAL_S = 8, 100, 4
+START_S, INTERVAL_S = 8, 4
 CHANGE = {
     "kind": "apply_model",
     "at_s": START_S,
@@ -35,9 +36,15 @@ CHANGE = {
 def measure_change(options: argparse.Namespace, directory: Path) -> dict[str, Any]:
     kill = {"kind": "kill_node", "node": options.head, "duration_s": 5}
     events = [CHANGE, kill | {"at_s": START_S + options.kill_after_s}]
-    scenario = create_scenario(options.seed, DURATION_S, INTERVAL_S, options.preset, events)
+    scenario = create_scenario(options.seed, options.duration_s, INTERVAL_S, options.preset, events)
+    if options.signal:
+        scenario["desk"] = {"targets_file": str(Path(options.signal).resolve())}
+    else:
+        scenario["desk"] = {"regulation_mw": PEAK_TARGET_MW[options.preset]}
+    scenario["field"] = {"model": options.field, "battery_state_of_charge": 0.6}
+    scenario["timing"] = {"lease_extension_s": options.extension_s}
     scenario_path, output_directory = directory / "scenario.toml", directory / "output"
-    scenario_path.write_bytes(msgspec.toml.encode(scenario | {"field": {"model": options.field}}))
+    scenario_path.write_bytes(msgspec.toml.encode(scenario))
     arguments = "simulate", str(scenario_path), "--output", str(output_directory)
     command = [sys.executable, "-m", "cellvpp", *arguments]
     output = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False).stdout
@@ -58,6 +65,9 @@ if __name__ == "__main__":
     parser.add_argument("--seed", type=int, default=int(time.time()) % 10**6)
     parser.add_argument("--head", default="dispatcher_head")
     parser.add_argument("--field", default="ideal")
+    parser.add_argument("--signal", help="a table of at_s and export_change_mw; default: generated")
+    parser.add_argument("--duration-s", type=float, default=100)
+    parser.add_argument("--extension-s", type=float, default=Timing().lease_extension_s)
     parser.add_argument("--kill-after-s", type=float, default=30)
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
