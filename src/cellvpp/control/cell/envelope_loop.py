@@ -12,6 +12,7 @@ from typing import Final
 
 import numpy as np
 
+from cellvpp.control.caps.dispatch import create_cap_dispatch
 from cellvpp.control.cell.alarms import AlarmTable
 from cellvpp.control.cell.anomalies.monitor import AnomalyMonitor
 from cellvpp.control.cell.backstop.regulator import VoltageBackstop
@@ -77,8 +78,9 @@ class EnvelopeLoop:
         )
         self.self_supply = SelfSupplyLimiter(model, telemetry, context.settings.planning)
         self.estimator = HomeEstimator(model, context.timing, state, context.now_s)
+        caps = create_cap_dispatch(telemetry, model.register, context.timing)
         self.offering = CellOffering(
-            telemetry, model.cells.default_limits_w, model.register, self.estimator
+            telemetry, model.cells.default_limits_w, model.register, self.estimator, caps
         )
         self.anomalies = AnomalyMonitor(context, model, telemetry)
         self.limits = LimitEnforcer(context, state, model, telemetry, self.issuer)
@@ -161,6 +163,7 @@ class EnvelopeLoop:
                 self.preparation.compute_export_thresholds_mpu(),
                 lambda: context.start_task(self._publish_offers()),
                 self.self_supply.apply_limits,
+                self.offering.caps,
             )
         else:
             yield from self._publish_offers()
@@ -209,7 +212,7 @@ class EnvelopeLoop:
                 context.create_token(),
                 np.ones(len(self._model.shard.cells), np.bool_),
                 self.offering.offers,
-                self.estimator.forecast_w,
+                self.offering.create_forecast(),
                 self._summarise_health(),
                 issuer.create_grant_request(self.planner.get_curves(), self.planner.desired_w),
                 age_s=context.now_s - self._offered_s,

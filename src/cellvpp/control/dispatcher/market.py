@@ -5,6 +5,7 @@ from typing import Final
 import numpy as np
 
 from cellvpp.arrays import EXPORT, IMPORT, BoolArray, Int64Array
+from cellvpp.control.caps.planner import CapPlanner
 from cellvpp.control.estimation.children import OfferTable, estimate_baselines_w
 from cellvpp.control.estimation.staggered_cells import StaggeredCells
 from cellvpp.control.formatting import convert_to_mega
@@ -17,7 +18,7 @@ from cellvpp.market.offers import BAND_NAMES, DOWN, UP
 from cellvpp.market.shortfall import PlanTerms, compute_doubt_fraction, compute_offset_w
 from cellvpp.model.topology import Shard
 from cellvpp.protocol.entries import Plan
-from cellvpp.protocol.forecast import EXPIRED, FALLBACK, HIGH, LOW
+from cellvpp.protocol.forecast import EXPIRED, FALLBACK, HIGH, LOW, POLLED
 from cellvpp.protocol.grid_health import HealthTable
 from cellvpp.protocol.messages import MeteredBaseline, Summary
 from cellvpp.protocol.requests import PostTarget
@@ -40,6 +41,7 @@ class Market:
         self._health = HealthTable(len(self.cell_counts), timing)
         cells = StaggeredCells.from_index(topology.index, slice(None), self.cell_counts)
         self.offers = OfferTable(cells, home_counts.astype(np.int64), timing)
+        self.caps = CapPlanner(timing)
         self._newest_fallback = 0, np.zeros(0, np.int64)  # a plan's sequence, and (feeders,)
         # By shard, with the arrival time.
         self._metered_baselines: dict[int, tuple[MeteredBaseline, float]] = {}
@@ -94,17 +96,31 @@ class Market:
             target_w = round(1e6 * (request.export_change_mw or 0))
         else:
             target_w = round(1e6 * request.net_export_mw) - int(totals[column.BASELINE_W])
-        change_w = np.array([target_w - compute_offset_w(target_w, totals)])
+        polled_w = int(estimate_w[POLLED])
+        change_w = np.array([target_w - polled_w - compute_offset_w(target_w - polled_w, totals)])
         share_w = clear_offers(change_w, available_w, self._feeder_bounds)
         allowance_w = compute_allowance_w(int(change_w[0] - share_w.sum()), self._device_count)
-        return Plan(sequence, request, target_w, share_w.astype(np.int32), totals, allowance_w)
+        cap_fraction = self.caps.plan_fraction(
+            target_w, available_w.sum(axis=0), totals, self._context.now_s
+        )
+        return Plan(
+            sequence,
+            request,
+            target_w,
+            share_w.astype(np.int32),
+            totals,
+            allowance_w,
+            polled_w,
+            cap_fraction,
+        )
 
     def create_terms(self, plan: Plan, shard: int) -> PlanTerms:
         sequence, fallback_w = self._newest_fallback
         return PlanTerms(
-            compute_doubt_fraction(plan.target_w, plan.totals),
+            compute_doubt_fraction(plan.direct_target_w, plan.totals),
             plan.request.net_export_mw is not None,
             int(fallback_w[self.feeders[shard]].sum()) if sequence == plan.sequence else None,
+            cap_fraction=plan.cap_fraction,
         )
 
     def describe_capacity(self, horizon_s: float = 0.0) -> Capacity:
@@ -133,6 +149,12 @@ class Market:
             lapsed_home_count=int(health.lapsed_home_count.sum()),
             alarm_cell_count=int(health.alarm_cell_count.sum()),
             unavailable_cell_count=totals[column.UNAVAILABLE_CELL_COUNT],
+            polled_mw=convert_to_mega(
+                self.offers.estimate_for_plan(self._context.now_s)[:, POLLED].sum()
+            ),
+            polled_up_mw=convert_to_mega(totals[column.POLLED_UP_W]),
+            polled_down_mw=convert_to_mega(totals[column.POLLED_DOWN_W]),
+            polled_delay_s=self.caps.poll_interval_s,
         )
 
     def describe_feeders(self) -> FeederTable:

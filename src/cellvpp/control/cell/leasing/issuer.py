@@ -16,6 +16,7 @@ from cellvpp.arrays import (
     Int32Array,
     Int64Array,
 )
+from cellvpp.control.caps.dispatch import CapDispatch
 from cellvpp.control.cell.leasing.grant_needs import GrantNeeds
 from cellvpp.control.cell.leasing.grants import HeldGrants
 from cellvpp.control.cell.measured_state import MeasuredState
@@ -183,6 +184,7 @@ class EnvelopeIssuer:
         thresholds_mpu: Int32Array | None,
         on_sent: Callable[[], None],
         lower_limits: Callable[[Int32Array], Int32Array] = np.asarray,
+        caps: CapDispatch | None = None,
     ) -> Task:
         """Commit a round for the homes that have asked, send it, and then call `on_sent`.
 
@@ -221,7 +223,8 @@ class EnvelopeIssuer:
 
         def send_round() -> None:
             for gateway, request, frame in frames:
-                context.send_to_gateway(gateway.id, frame)
+                capped = caps.add_caps(frame, gateway, request, context.now_s) if caps else frame
+                context.send_to_gateway(gateway.id, capped)
                 self._record_expiry(gateway, request, frame)
             self.released_id, self.has_released = grant_id, lease_round.fits & holds_newest
             self.is_leased, self._logged_image = is_leased, lease_round.image
