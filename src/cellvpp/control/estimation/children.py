@@ -261,6 +261,7 @@ class OfferTable:
         estimate[:, column.UNKNOWN_HOME_COUNT] = np.where(
             is_baseline_expired, self._home_counts[children], totals[:, column.UNKNOWN_HOME_COUNT]
         )
+        estimate[:, column.RECOVERY_WH] = totals[:, column.RECOVERY_WH]
         estimate[:, column.LOST_UP_W] = totals[:, column.LOST_UP_W] + lost_w[:, UP]
         estimate[:, column.LOST_DOWN_W] = totals[:, column.LOST_DOWN_W] + lost_w[:, DOWN]
         estimate[:, column.UNAVAILABLE_CELL_COUNT] = self._cells.counts[children]
