@@ -51,6 +51,7 @@ class GrantLoop:
         planned = model.feeders
         if context.settings.planning.measured_state:
             planned = self._get_measured(Horizon.FAST).model
+        self.planned_model = planned
         self._planner = GrantPlanner(
             planned, self._tree_start, self.ledger.limits, timing.renewal_s
         )
