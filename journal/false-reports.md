@@ -118,3 +118,6 @@ Events after a report are not exempt. The allowance of 30 s and 5% covers them.
   their lease lapse and return every few seconds, and no observed state predicts which.
 - A home that lapsed under cloud loses much more once the cloud clears. A new head cannot follow that while the home
   is offline (seeds 7 and 456), because the digest has no limits.
+- Seed 1738 fails. Almost no home is reachable for two minutes, and an EV surge moves the lapsed plant from -33 to +24 kW.
+  The error per home assumes independence, which holds only while neighbours show the common changes. A common
+  error that grows with the time since the last observation would cover it, and is not built.
