@@ -22,6 +22,7 @@ _MIN_FETCH_GAP_S: Final = 1.0  # closer times of a fetch differ only by the dela
 _MIN_MEASURABLE_CHANGE_W: Final = 200.0
 # A reading may be a mean over the poll interval, so a cap must have been held for most of that.
 _MIN_HELD_FRACTION: Final = 0.9
+_PRIOR_HOME_COUNT: Final = 20  # verified homes that weigh as much as the direct homes' response
 # Errors, relative to a home's change. The first of each pair is common to all homes, and the
 # second independent between them. A home is *verified* once a reading has shown its response.
 _VERIFIED_ERRORS: Final = (0.02, 0.3)
@@ -43,12 +44,9 @@ class CapEstimator:
     def __init__(
         self, devices: PolledDevices, telemetry: TelemetryStore, timing: Timing, terms: LeaseClass
     ) -> None:
-        self._devices, self._telemetry, self._timing, self._terms = (
-            devices,
-            telemetry,
-            timing,
-            terms,
-        )
+        self._devices, self._telemetry = devices, telemetry
+        self._timing, self._terms = timing, terms
+        self._horizon_s = timing.offer_validity_s + timing.dispatch_interval_s
         home_count = len(devices.homes)
         self._previous_caps_w = self.held_caps_w = np.full((2, home_count), UNKNOWN, np.int32)
         self.fetched_s = self._expiry_s = np.full(home_count, -np.inf)
@@ -57,15 +55,18 @@ class CapEstimator:
         self.gains = np.ones((2, home_count))  # the expected fraction of a change that it makes
 
     def record_telemetry(
-        self, reported: PolledPowers, default_gains: Float64Array, now_s: float
+        self, reported: PolledPowers, direct_gains: Float64Array, now_s: float
     ) -> None:
-        """`default_gains`, of shape (2,), apply to the homes that are not verified."""
+        """`direct_gains`, of shape (2,), are the prior for the homes that are not verified."""
         telemetry, homes = self._telemetry, self._devices.homes
         status, fetched_s = telemetry.status[homes], telemetry.fetched_s[homes]
         self._is_online = status != OFFLINE
         if (self.held_caps_w != UNKNOWN).any():
             self._verify_responses(reported)
-        self.gains = np.where(np.isnan(self._responses), default_gains[:, None], self._responses)
+        is_verified = np.isfinite(self._responses)
+        mean_gains = np.nansum(self._responses, axis=1) + _PRIOR_HOME_COUNT * direct_gains
+        mean_gains /= is_verified.sum(axis=1) + _PRIOR_HOME_COUNT
+        self.gains = np.where(is_verified, self._responses, mean_gains[:, None])
         caps_w = np.where(status == LAPSED, UNKNOWN, telemetry.caps_w[:, homes])
         self._previous_caps_w = np.select(
             [
@@ -81,20 +82,22 @@ class CapEstimator:
 
     def find_due_homes(self, now_s: float) -> BoolArray:
         """Mark the homes that may fetch before the interval of the last forecast step ends."""
-        end_s = now_s + self._timing.offer_validity_s + self._timing.dispatch_interval_s
-        is_due: BoolArray = self.fetched_s + self._terms.renewal_s < end_s
+        is_due: BoolArray = self.fetched_s + self._terms.renewal_s < now_s + self._horizon_s
         return self._is_online & is_due
 
     def compute_forecast(
         self, reported: PolledPowers, present: PolledPowers, sent_caps_w: Int32Array, now_s: float
     ) -> CapForecast:
         """`present` is `reported` in the present weather. The range covers both."""
-        sent_caps_w = np.where(self.find_due_homes(now_s), sent_caps_w, self.held_caps_w)
         caps_w = np.array([self._previous_caps_w, self.held_caps_w, sent_caps_w])
         has_cap = (caps_w != UNKNOWN).any(axis=(0, 1))
         caps_w, present = caps_w.compress(has_cap, axis=2), present.select_homes(has_cap)
         changes_w = np.array([present.compute_change_w(stage_w) for stage_w in caps_w])
         weather_w = reported.select_homes(has_cap).compute_change_w(caps_w[1]) - changes_w[1]
+        # A home that has just started, or restarted, polls before it is due.
+        early_w = (changes_w[2] - changes_w[1]) * ~self.find_due_homes(now_s)[has_cap]
+        changes_w[2] -= early_w
+        early_w *= min(self._horizon_s / self._terms.renewal_s, 1)
         errors_w = self._compute_errors_w(changes_w, has_cap)
         changes_w *= np.where(changes_w > 0, *self.gains[:, has_cap])
         cells, cell_count = self._devices.cells[has_cap], len(self._telemetry.home_counts)
@@ -107,11 +110,12 @@ class CapEstimator:
                 for start_s in now_s + step_s * (np.arange(FORECAST_STEP_COUNT) + 0.5)
             ]
         )
-        expected_w, low_w, high_w, offline_w = sums_w.swapaxes(0, 1)
-        error_w, weather_w = sum_by_cell(np.array([errors_w, weather_w]), cells, cell_count)
-        low_w += weather_w.clip(max=0) - error_w
-        high_w += weather_w.clip(min=0) + error_w
-        return CapForecast(expected_w, low_w, high_w, offline_w)
+        expected_w, low_w, high_w, fetched_w = sums_w.swapaxes(0, 1)
+        doubts_w = np.array([errors_w, -errors_w, weather_w, early_w])
+        doubts_w = sum_by_cell(doubts_w, cells, cell_count)
+        low_w += doubts_w.clip(max=0).sum(axis=0)
+        high_w += doubts_w.clip(min=0).sum(axis=0)
+        return CapForecast(expected_w, low_w, high_w, fetched_w)
 
     def _predict_homes_w(
         self, changes_w: Float64Array, has_cap: BoolArray, now_s: float, start_s: float
@@ -125,9 +129,8 @@ class CapEstimator:
         due_s[~is_online | (due_s < now_s - self._timing.offer_validity_s)] = np.inf
         expected_w = previous_w
         for event_s, next_w in ((fetched_s, held_w), (expiry_s, 0 * held_w), (due_s, sent_w)):
-            expected_w = expected_w + (next_w - expected_w) * ((end_s - event_s) / ramp_s).clip(
-                0, 1
-            )
+            fractions = ((end_s - event_s) / ramp_s).clip(0, 1)
+            expected_w = expected_w + fractions * (next_w - expected_w)
         ends_w = np.array(
             [
                 np.where(end_s < fetched_s + ramp_s, previous_w, expected_w),
