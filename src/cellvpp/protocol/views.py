@@ -148,6 +148,7 @@ class FeederCellView(View, frozen=True):
     grant: GrantView
     voltage_min_pu: float | None
     voltage_max_pu: float | None
+    binding_constraint: str = ""  # the feeder's ratings that bound the grant, if any do
 
 
 class FeederView(View, frozen=True):
@@ -169,7 +170,7 @@ class FeederView(View, frozen=True):
 
 
 class EnvelopeView(View, frozen=True):
-    """A home's limits, both magnitudes."""
+    """A home's limits. A negative export limit keeps it from covering its own load."""
 
     export_limit_w: int
     import_limit_w: int
