@@ -52,6 +52,22 @@ def test_envelope_and_caps_are_one_control_rounded_down(gateway):
     assert [limit.value for limit in limits] == [1500, 700, 0]
 
 
+def test_caps_are_served_only_during_their_target_and_reported_once_started(gateway):
+    gateway.send_lease(1, export_w=4000, generation_cap_w=700)
+    assert gateway.list_controls()[0].DERControlBase_.rampTms == 100
+    assert gateway.get_telemetry().generation_cap_w[0] == UNKNOWN
+    gateway.send_response()
+    gateway.now_s += 300
+    telemetry = gateway.get_telemetry()
+    assert (telemetry.generation_cap_w[0], telemetry.export_limit_w[0]) == (700, 4000)
+    assert telemetry.fetch_age_ms[0] == 300_000
+    assert 659_000 <= telemetry.fetched_duration_ms[0] <= 660_000
+    base = gateway.list_controls()[0].DERControlBase_
+    assert (base.opModGenLimW.multiplier, base.rampTms) == (2, 100)
+    gateway.send_response()
+    assert gateway.get_telemetry().generation_cap_w[0] == UNKNOWN
+
+
 def test_absent_cap_is_sent_as_one_that_cannot_bind(gateway):
     gateway.send_lease(1, export_w=4000)
     for control in (gateway.get_default(), gateway.list_controls()[0]):

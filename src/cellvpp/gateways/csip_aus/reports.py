@@ -81,7 +81,9 @@ class ShardReport:
         settled_id = rows["settled_id"] * (rows["shard"] == register.frame.shard)
         offered_w = np.where(np.isnan(measured_w[register.devices]), np.nan, preferred_w)
         no_energy_wh = np.zeros(register.lengths["cells"], np.int32)
-        age_s = token.time_s - rows["started_s"]
+        is_recent = rows["started_s"] > token.time_s - _MAX_FETCH_AGE_S
+        started_s = np.where(is_recent, rows["started_s"], np.nan)
+        export_w, import_w, generation_cap_w, load_cap_w = rows["started_limits_w"].T.copy()
         return Telemetry(
             *register.header,
             token=token,
@@ -102,9 +104,12 @@ class ShardReport:
             measured_w=_encode_values(measured_w[register.devices]),
             net_export_w=_encode_values(rows["site_export_w"]),
             net_export_var=_encode_values(rows["site_export_var"]),
-            fetch_age_ms=_encode_values(np.where(age_s < _MAX_FETCH_AGE_S, 1000 * age_s, np.nan)),
-            generation_cap_w=rows["started_limits_w"][:, 2].copy(),
-            load_cap_w=rows["started_limits_w"][:, 3].copy(),
+            fetch_age_ms=_encode_values(1000 * (token.time_s - started_s)),
+            fetched_duration_ms=_encode_values(1000 * (rows["started_expiry_s"] - started_s)),
+            export_limit_w=export_w,
+            import_limit_w=import_w,
+            generation_cap_w=generation_cap_w,
+            load_cap_w=load_cap_w,
         )
 
     def build_acknowledgement(self, frame: Setpoints) -> Acknowledgement:
