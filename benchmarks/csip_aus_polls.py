@@ -20,7 +20,8 @@ import uvloop
 
 from cellvpp.deployment.certificates import create_authority, extract_certificate, issue_certificate
 from cellvpp.gateways.csip_aus.resources import Reply, Request
-from cellvpp.gateways.csip_aus.server import HttpServer, create_tls_context
+from cellvpp.gateways.csip_aus.server import HttpServer
+from cellvpp.gateways.csip_aus.tls import create_tls_context
 from cellvpp.gateways.csip_aus.trial import issue_client_certificate
 from cellvpp.runtime.process.tuning import tune_interpreter
 from cellvpp.runtime.transport.sockets import LOOPBACK_ADDRESS

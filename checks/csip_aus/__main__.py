@@ -18,7 +18,8 @@ from aiohttp import web
 from cellvpp.deployment.certificates import create_authority, extract_certificate, issue_certificate
 from cellvpp.gateways.csip_aus.access import ClientAccess, compute_sfdi
 from cellvpp.gateways.csip_aus.discovery import REGISTRATION_PIN
-from cellvpp.gateways.csip_aus.server import HttpServer, create_tls_context
+from cellvpp.gateways.csip_aus.server import HttpServer
+from cellvpp.gateways.csip_aus.tls import create_tls_context
 from cellvpp.gateways.csip_aus.trial import issue_client_certificate
 from cellvpp.runtime.transport.sockets import LOOPBACK_ADDRESS
 from checks.csip_aus.admin import Admin, Client

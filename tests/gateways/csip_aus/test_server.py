@@ -6,7 +6,8 @@ import aiohttp
 import pytest
 
 from cellvpp.deployment.certificates import create_authority, extract_certificate, issue_certificate
-from cellvpp.gateways.csip_aus.server import MAX_REQUEST_BYTES, HttpServer, create_tls_context
+from cellvpp.gateways.csip_aus.server import MAX_REQUEST_BYTES, HttpServer
+from cellvpp.gateways.csip_aus.tls import create_tls_context
 from cellvpp.gateways.csip_aus.trial import issue_client_certificate
 from checks.harness.csip_aus import Gateway
 

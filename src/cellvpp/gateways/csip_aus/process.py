@@ -18,7 +18,8 @@ from cellvpp.gateways.csip_aus.directory import GatewayDirectory
 from cellvpp.gateways.csip_aus.homes import HomeTable
 from cellvpp.gateways.csip_aus.registry import Registry
 from cellvpp.gateways.csip_aus.resources import Resources
-from cellvpp.gateways.csip_aus.server import HttpServer, create_tls_context
+from cellvpp.gateways.csip_aus.server import HttpServer
+from cellvpp.gateways.csip_aus.tls import create_tls_context
 from cellvpp.gateways.csip_aus.uplink import Uplink
 from cellvpp.protocol.gateway_frames import HeadFrame, HomeRegister
 from cellvpp.runtime.clock import read_monotonic_s

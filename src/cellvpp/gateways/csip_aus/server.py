@@ -5,7 +5,6 @@ import logging
 import ssl
 from functools import lru_cache
 from http import HTTPStatus
-from pathlib import Path
 from typing import Final, cast
 from urllib.parse import parse_qsl
 
@@ -27,29 +26,11 @@ REQUESTS_PER_HOME_PER_S: Final = 4
 BURST_S: Final = 50
 HANDSHAKE_TIMEOUT_S: Final = 15
 IDLE_TIMEOUT_S: Final = 15  # a connection closes after one to two times this without a request
-_CIPHERS: Final = "ECDHE+ECDSA+AESGCM:ECDHE-ECDSA-AES128-CCM8"
 _MAX_MESSAGE_LENGTH: Final = 192
 _STATUS_LINES: Final = {status: f"HTTP/1.1 {status:d} {status.phrase}\r\n" for status in HTTPStatus}
 _CLOSING_STATUSES: Final = (HTTPStatus.FORBIDDEN, HTTPStatus.TOO_MANY_REQUESTS)
 
 _logger = logging.getLogger(__name__)
-
-
-def create_tls_context(certificate_file: Path, authority_file: Path) -> ssl.SSLContext:
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    context.minimum_version = context.maximum_version = ssl.TLSVersion.TLSv1_2
-    context.verify_mode = ssl.CERT_REQUIRED
-    # From OpenSSL 3.2, the CCM8 suite that IEEE 2030.5 mandates needs security level 0.
-    context.set_ciphers(f"{_CIPHERS}:@SECLEVEL=0")
-    try:
-        context.load_cert_chain(certificate_file)
-        context.load_verify_locations(authority_file)
-    except OSError as error:
-        raise InputError(
-            f"cannot load {certificate_file} with {authority_file}: {error}; "
-            "`cellvpp gateway test-client` creates test certificates"
-        ) from error
-    return context
 
 
 class HttpServer:
