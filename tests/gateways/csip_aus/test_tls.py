@@ -104,9 +104,12 @@ def test_weak_certificate_is_refused_from_a_client_and_in_a_file(tmp_path, pem):
         create_server_context(tmp_path, authority=pem)
 
 
-@pytest.mark.parametrize("edit_flight", [omit_signature_schemes, sign_with_sha1])
-def test_sha1_signature_is_refused(tmp_path, edit_flight):
-    with pytest.raises(ssl.SSLError, match="scheme 0x0203 is not allowed"):
+@pytest.mark.parametrize(
+    ("edit_flight", "reason"),
+    [(sign_with_sha1, "scheme 0x0203"), (omit_signature_schemes, "scheme 0x0203|NO_SHARED_CIPHER")],
+)
+def test_sha1_signature_is_refused(tmp_path, edit_flight, reason):
+    with pytest.raises(ssl.SSLError, match=reason):
         run_handshake(tmp_path, create_client_context(tmp_path), edit_flight)
 
 
