@@ -52,6 +52,7 @@ class PolledHomes:
     ) -> None:
         is_new = is_accepted[self.indices]
         self._was_ever_leased |= is_new
+        self._missed_poll_counts[is_new] = 0
         homes = self.indices[is_new]
         for row, name in enumerate(_TERMS):
             values_w = getattr(frame, name)
@@ -61,12 +62,11 @@ class PolledHomes:
 
     def record_missed_polls(self, is_due: BoolArray, is_served: BoolArray) -> BoolArray:
         """Return the homes whose report ends. Like the CSIP-AUS gateway, tolerate one miss."""
-        self._missed_poll_counts += is_due[self.indices]
-        self._missed_poll_counts[is_served[self.indices]] = 0
+        self._missed_poll_counts += (is_due & ~is_served)[self.indices]
         return is_served | (is_due & self.find_unserved_homes())
 
     def find_unserved_homes(self) -> BoolArray:
-        """Mark the homes that were offline at their last two polls. A lease must outlast one."""
+        """Mark the homes that were offline at two polls since their last lease."""
         is_unserved = np.zeros_like(self.is_polled)
         is_unserved[self.indices] = self._missed_poll_counts >= 2
         return is_unserved
