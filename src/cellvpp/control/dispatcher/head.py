@@ -50,6 +50,7 @@ class DispatcherHead:
         offers = self.market.offers
         offers.inherit_estimates(state.baselines_w, state.unreachable_feeders, context.now_s)
         if plan := state.reported_plan:
+            self.market.caps.inherit_fraction(plan.cap_fraction, context.now_s)
             offers.inherit_shares(plan.share_w.astype(np.int64), context.now_s)
         self.lease_probe = LeaseProbe(context, offers)
         self._metering = MeteringLog(context, state, self.market)
