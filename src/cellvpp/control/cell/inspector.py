@@ -140,7 +140,8 @@ class CellInspector:
         resistance_ohm = path_ohm[model.grid.lv.connection_bus[homes]].round(5).tolist()
         defaults = _describe_envelopes(issuer.ledger.default_charges[:, homes])
         charges_w = issuer.ledger.compute_charges(self._context.now_s, homes)
-        limits_w = np.where(is_offline, charges_w, issuer.ledger.limits[:, homes])
+        sent_w = self._envelopes.self_supply.apply_limits(issuer.ledger.limits)
+        limits_w = np.where(is_offline, charges_w, sent_w[:, homes])
         envelopes = _describe_envelopes(limits_w)
         constraints = self._list_constraints(cell, homes)
         setpoints_w, confirmed_w = self._list_setpoints(cell, homes), self._list_confirmed_w(homes)
@@ -175,15 +176,18 @@ class CellInspector:
 
     def _list_constraints(self, cell: int, homes: slice) -> list[str]:
         measured, grants = self._envelopes.measured, self._issuer.grants
+        apply_limits = self._envelopes.self_supply.apply_limits
         constraints = measured.get_model(Horizon.FAST).find_binding_constraints(
             self._envelopes.planner.demand,
-            self._issuer.ledger.limits,
+            apply_limits(self._issuer.ledger.limits),
             measured.anchor_grants(Horizon.FAST, grants.get_grants(self._context.now_s)),
             cell,
             self._model.grid,
             {
                 "an operator's limit": self._envelopes.limits.caps_w,
-                "a measured voltage near its limit": self._envelopes.backstop.ceilings_w,
+                "a measured voltage near its limit": apply_limits(
+                    self._envelopes.backstop.ceilings_w
+                ),
             },
         )
         first_home = int(self._telemetry.table.home_start[cell])

@@ -98,7 +98,7 @@ def _add_home(
         net_export_w = sum(actual_w) - load_w
     curtailed = Column.CURTAILED_LAPSE_WH if is_lapsed else Column.CURTAILED_NETWORK_WH
     sums[home, Column.OBSERVED_S.value] += duration_s
-    sums[home, Column.EXPORT_LIMIT_W.value] += duration_s * export_w
+    sums[home, Column.EXPORT_LIMIT_W.value] += duration_s * max(export_w, 0)
     sums[home, Column.IMPORT_LIMIT_W.value] += duration_s * import_w
     sums[home, Column.NET_EXPORT_WH.value] += duration_s * net_export_w
     sums[home, Column.DISPATCHED_WH.value] += duration_s * (sum(actual_w) - sum(baseline_w))
