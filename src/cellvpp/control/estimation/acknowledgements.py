@@ -121,7 +121,9 @@ def tally_acknowledgement(
             is_lagging = lease_expiry_s > holders.confirmed_lease_expiry_s[home] + leases.max_lag_s
             probability = _compute_lapse_probability(holders, home, is_lagging, sent.horizon)
             probability *= np.isfinite(leases.expiry_s[home])  # an inherited lease should last
-            estimate_w[FALLBACK] += int(probability * holders.lapse_change_w[home]) * is_lagging
+            # On fast links, an offline home received every lease that was sent before it was cut.
+            if is_lagging and (has_offer[position] or sent.is_closed_loop):
+                estimate_w[FALLBACK] += int(probability * holders.lapse_change_w[home])
             if sent.is_closed_loop and has_offer[position] and not has_failed[row]:
                 _record_answer(holders, allowances, home, offered_w[index], sent.expiry_s)
                 outcome_w[messages.UNCONFIRMED] += offered_w[index]
