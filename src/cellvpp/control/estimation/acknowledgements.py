@@ -122,8 +122,8 @@ def tally_acknowledgement(
             probability = _compute_lapse_probability(holders, home, is_lagging, sent.horizon)
             probability *= np.isfinite(leases.expiry_s[home])  # an inherited lease should last
             # On fast links, an offline home received every lease that was sent before it was cut.
-            if is_lagging and (has_offer[position] or sent.is_closed_loop):
-                estimate_w[FALLBACK] += int(probability * holders.lapse_change_w[home])
+            is_counted = is_lagging & (has_offer[position] | sent.is_closed_loop)
+            estimate_w[FALLBACK] += int(probability * holders.lapse_change_w[home]) * is_counted
             if sent.is_closed_loop and has_offer[position] and not has_failed[row]:
                 _record_answer(holders, allowances, home, offered_w[index], sent.expiry_s)
                 outcome_w[messages.UNCONFIRMED] += offered_w[index]
