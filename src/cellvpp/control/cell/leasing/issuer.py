@@ -94,7 +94,7 @@ class EnvelopeIssuer:
         # Homes that still report no lease, half a renewal period after they were sent one.
         self.is_refusing: BoolArray = np.zeros(len(telemetry.status), np.bool_)
         self._unconfirmed_since_s = np.full(len(telemetry.status), np.inf)
-        # The packed id and the send time of each recent round, in increasing order.
+        # The packed id of each recent round, and the arrival of its newest token.
         self._sent_rounds: deque[tuple[int, float]] = deque(maxlen=_MAX_SENT_ROUND_COUNT)
 
     def record_telemetry(self, gateway: Gateway) -> None:
@@ -196,6 +196,7 @@ class EnvelopeIssuer:
         evaluate_fit = partial(self._evaluate_fit, self.grants.nest_grants(context.now_s))
         grant_expiry_s = self.grants.expiry_s.copy()
         requests = telemetry.list_requests()
+        token_s = max((request.received_s for _, request in requests), default=context.now_s)
         grant_id, holds_newest = self.grants.newest_id, self.grants.holds_newest()
         selected = {horizon: self._select_homes(horizon) for horizon in self._classes}
         is_leased = np.logical_or.reduce(list(selected.values()))
@@ -228,7 +229,7 @@ class EnvelopeIssuer:
                 self._record_expiry(gateway, request, frame)
             self.released_id, self.has_released = grant_id, lease_round.fits & holds_newest
             self.is_leased, self._logged_image = is_leased, lease_round.image
-            self._sent_rounds.append((lease_round.lease_id.pack(), context.now_s))
+            self._sent_rounds.append((lease_round.lease_id.pack(), token_s))
             since_s = self._unconfirmed_since_s
             since_s[lapsed_homes] = np.minimum(since_s[lapsed_homes], context.now_s)
             for callback in callbacks:
