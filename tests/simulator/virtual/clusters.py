@@ -2,12 +2,14 @@
 
 from cellvpp.deployment.settings import ClusterTable
 from cellvpp.grid.spec import GridSpec
+from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.checkers.promises import watch_promises
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 
 FEEDER_GROUP, CELL_GROUP = 1, 2
 CELL_COUNT = 3
+EXTENSION_S = Timing().lease_extension_s
 GRID = GridSpec(homes=30, cells=CELL_COUNT, feeders=1)
 
 
