@@ -29,7 +29,8 @@ SUSTAINED_W: Final = slice(12, 24)  # lasting power, up and then down, for each 
 POLLED_UP_W: Final = 24  # what polled homes offer through caps, within one poll interval
 POLLED_DOWN_W: Final = 25
 RECOVERY_WH: Final = 26  # what batteries would store without past dispatches, less what they store
-TOTAL_COUNT: Final = 27
+POLLED_LAPSE_CHANGE_W: Final = 27  # the polled homes' part of `LAPSE_CHANGE_W`
+TOTAL_COUNT: Final = 28
 
 
 class Offers(NamedTuple):
