@@ -9,7 +9,7 @@ from typing import Final
 import numpy as np
 from msgspec.structs import replace
 
-from cellvpp.arrays import KIND_COUNT, UNKNOWN, Float64Array, Int32Array, Int64Array
+from cellvpp.arrays import KIND_COUNT, UNKNOWN, Float64Array, Int64Array
 from cellvpp.control.caps.estimator import CapEstimator, CapForecast, sum_by_cell
 from cellvpp.control.caps.powers import CAPPED_KINDS, PolledDevices, PolledPowers
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
@@ -54,7 +54,8 @@ class CapDispatch:
         self._powers: PolledPowers | None = None
         self._offers_w = np.zeros((2, len(homes)))
         self._forecast = CapForecast(*np.zeros((4, FORECAST_STEP_COUNT, cell_count)))
-        self._total_offers_w, self._held_change_w = np.zeros(2), np.zeros(len(homes))
+        self._total_offers_w = np.zeros(2)
+        self.device_change_w = np.zeros(len(table.home), np.int32)  # that the held caps ask for
         self._due_range_w = np.zeros((2, cell_count))  # by which new caps could soon move a cell
         self._lapse_change_w = np.zeros(len(homes))  # of each home, when it last offered
         self._lapsed_w = 0.0
@@ -116,7 +117,10 @@ class CapDispatch:
         offers_w = self._sum_by_cell(self._offers_w * estimator.gains)
         totals[:, POLLED_UP_W], totals[:, POLLED_DOWN_W] = offers_w
         self._total_offers_w = offers_w.sum(axis=1)
-        held_w = self._held_change_w = powers.compute_change_w(estimator.held_caps_w)
+        held_w = powers.compute_change_w(estimator.held_caps_w)
+        capped, self.device_change_w[:] = np.flatnonzero(held_w), 0
+        kinds = np.where(held_w[capped] > 0, *CAPPED_KINDS)
+        self.device_change_w[devices.indices[kinds, capped]] = held_w[capped]
         range_w = (self._offers_w + np.array([-held_w, held_w])).clip(0)
         self._due_range_w = self._sum_by_cell(range_w * estimator.find_due_homes(now_s))
         lapse_change_w = flexibility.lapse_change_w[devices.homes]
@@ -145,13 +149,6 @@ class CapDispatch:
         range_w = self._due_range_w[UP if step_w > 0 else DOWN]
         factor = np.clip(step_w / max(range_w.sum(), 1), -1, 1)
         estimate_w[:, HIGH if step_w > 0 else LOW] += (factor * range_w).astype(np.int64)
-
-    def add_changes(self, setpoints_w: Int32Array) -> Int32Array:
-        """Return a copy of the devices' `setpoints_w` with the changes that held caps ask for."""
-        changes_w: Int32Array = np.append(setpoints_w, np.int32(0))
-        held_w = self._held_change_w
-        changes_w[self._devices.indices[CAPPED_KINDS]] = held_w.clip(0), held_w.clip(max=0)
-        return changes_w[:-1]
 
     def _choose_caps(self, shares: AcceptedShares | None) -> None:
         self._sent_caps_w = np.full_like(self._sent_caps_w, UNKNOWN)

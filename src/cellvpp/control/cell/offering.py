@@ -120,10 +120,10 @@ class CellOffering:
         forecast_w = self.estimator.forecast_w
         return self.caps.add_forecast(forecast_w) if self.caps else forecast_w
 
-    def list_changes_w(self, has_setpoints: bool) -> Int32Array:
+    def list_changes_w(self, has_setpoints: bool, devices: slice = np.s_[:]) -> Int32Array:
         """Return the change that setpoints, if they are in force, or a cap ask of each device."""
-        setpoints_w = self.setpoints_w if has_setpoints else np.zeros_like(self.setpoints_w)
-        return self.caps.add_changes(setpoints_w) if self.caps else setpoints_w
+        setpoints_w: Int32Array = self.setpoints_w[devices] * has_setpoints
+        return setpoints_w + self.caps.device_change_w[devices] if self.caps else setpoints_w
 
     def withdraw_unresponsive(self) -> None:
         self.offers = self.compliance.withdraw_offers(self.flexibility, self.offers)
