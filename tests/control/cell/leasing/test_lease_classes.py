@@ -13,6 +13,7 @@ from cellvpp.protocol.views import CellView, FeederView
 from cellvpp.simulator.field_settings import FieldSettings
 from tests.simulator.virtual.clusters import (
     CELL_GROUP,
+    EXTENSION_S,
     FEEDER_GROUP,
     record_messages,
     start_cluster,
@@ -37,7 +38,8 @@ def test_polled_homes_get_full_leases_that_cover_those_of_direct_homes():
         held_w.append(cluster.fleet.machine.simulations[0].homes.leases.state.held_w[EXPORT])
     assert (held_w[0] >= 0.95 * held_w[1]).all()
     assert np.unique([frame.polled_duration_s for frame in frames]).tolist() == [132]
-    assert np.unique([frame.duration_s for frame in frames]).tolist() == [12]
+    expected_s = (12 + mixed.topology.index.lease_extensions_s).astype(np.float32)
+    assert all(np.array_equal(frame.duration_s, expected_s) for frame in frames)
 
 
 def test_feeder_keeps_only_the_slow_grants_of_cut_cells_until_they_expire():
@@ -45,7 +47,7 @@ def test_feeder_keeps_only_the_slow_grants_of_cut_cells_until_they_expire():
     spare_mw = get_spare_export_mw(cluster)
     cluster.feeder_links.set_cuts([CUT_FEEDER_LINK])
     cluster.kill_node(cluster.find_head_node(FEEDER_GROUP))
-    cluster.run_for(240)
+    cluster.run_for(240 + EXTENSION_S)
     assert 0 < get_spare_export_mw(cluster) < spare_mw
     cluster.run_for(30)
     assert get_spare_export_mw(cluster) == 0
@@ -74,7 +76,7 @@ def test_derate_reduces_direct_homes_at_once_and_polled_homes_when_they_poll():
 
 
 def test_recovery_waits_for_the_longest_lease_of_any_class():
-    assert Timing().lease_expiry_s < 22
+    assert Timing().lease_expiry_s < 22 + 1.03 * EXTENSION_S
     assert Timing(polled=LeaseClass()).lease_expiry_s > 20 + 660 + 400 + 60
 
 
