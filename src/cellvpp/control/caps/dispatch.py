@@ -15,7 +15,14 @@ from cellvpp.control.caps.powers import CAPPED_KINDS, PolledDevices, PolledPower
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.leases.terms import LeaseClass, LeaseId, LeaseRequest
 from cellvpp.market.flexibility import Flexibility, HomeLimits
-from cellvpp.market.offers import DOWN, POLLED_DOWN_W, POLLED_UP_W, UP, sum_spans
+from cellvpp.market.offers import (
+    DOWN,
+    POLLED_DOWN_W,
+    POLLED_LAPSE_CHANGE_W,
+    POLLED_UP_W,
+    UP,
+    sum_spans,
+)
 from cellvpp.model.register import Register
 from cellvpp.protocol.entries import AcceptedShares
 from cellvpp.protocol.forecast import (
@@ -124,7 +131,9 @@ class CapDispatch:
         range_w = (self._offers_w + np.array([-held_w, held_w])).clip(0)
         self._due_range_w = self._sum_by_cell(range_w * estimator.find_due_homes(now_s))
         lapse_change_w = flexibility.lapse_change_w[devices.homes]
-        np.copyto(self._lapse_change_w, lapse_change_w, where=limits.is_offering[devices.homes])
+        is_leased = limits.is_offering[devices.homes]
+        np.copyto(self._lapse_change_w, lapse_change_w, where=is_leased)
+        totals[:, POLLED_LAPSE_CHANGE_W] = self._sum_by_cell(self._lapse_change_w[None] * is_leased)
         self._lapsed_w = self._predict_lapses_w(now_s + self._terms.renewal_s / 2)
 
     def add_forecast(self, forecast_w: Int64Array) -> Int64Array:
