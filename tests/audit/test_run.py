@@ -33,7 +33,8 @@ from cellvpp.simulator.tracking_summary import Statistics, summarise_tracking
 DISPATCH_COUNT = 10
 TARGET_W = -1_000_000
 RATING_W = 5_000_000
-PENDING_S = compute_pending_time_s(Timing())
+TIMING = Timing(lease_extension_s=0)  # so that a derate binds within the run
+PENDING_S = compute_pending_time_s(TIMING)
 
 
 def create_struct(struct_type, **fields):
@@ -93,7 +94,7 @@ def run():
     index, _ = compile_in_memory(source, Planning(), Timing())
     return RunRecords(
         topology=Topology(index),
-        timing=Timing(),
+        timing=TIMING,
         node_count=3,
         placement=dict.fromkeys(range(3), (0, 1, 2)),
         origin_s=0.0,

@@ -17,7 +17,7 @@ from cellvpp.protocol.views import Report, ReportPage
 from cellvpp.simulator.field_events import CutCells
 from cellvpp.simulator.fleet.telemetry import TelemetryCollector
 from tests.control.support import hold_messages, release_packets, restart_every_node, start_cluster
-from tests.simulator.virtual.clusters import record_messages
+from tests.simulator.virtual.clusters import EXTENSION_S, record_messages
 
 
 def drop_frames_of_first_shard(cluster, frame_type):
@@ -80,7 +80,7 @@ def test_refusal_of_one_copy_does_not_deny_that_another_was_dispatched():
 
 def test_new_cell_head_inherits_the_estimate_for_cut_cells():
     cluster = start_cluster([CutCells(at_s=0, cells=3, link="devices")])
-    cluster.run_for(30)
+    cluster.run_for(30 + EXTENSION_S)
     before = cluster.post_target(-2.0)
     restart_every_node(cluster)
     after = cluster.post_target(-2.0)
@@ -101,7 +101,7 @@ def test_new_dispatcher_head_inherits_the_estimate_for_an_unreachable_shard():
     cluster.network.drop_rules.append(
         lambda packet: isinstance(packet.message, Summary) and packet.message.shard == 0
     )
-    cluster.run_for(30)
+    cluster.run_for(30 + EXTENSION_S)
     before = cluster.post_target(-2.0)
     restart_every_node(cluster)
     assert cluster.post_target(-2.0).fallback_mw == before.fallback_mw < -0.1
