@@ -150,6 +150,7 @@ def main():
     circuits = [Circuit(arguments.script, names, None) for _ in range(2)]
     steps = sorted(records.list_field_records(TraceStep), key=lambda step: step.row_time_s)
     print("| time s | excess pu | highest pu | load alone | solar kW | curtailed | optimum |")
+    best_fractions = {}  # by source voltage, because the optimum takes up to a minute
     for step in steps[::REPLAY_STRIDE]:
         since_step_s = step.row_time_s - SOURCE_STEP_AT_S
         if 0 <= since_step_s < TAP_SETTLING_S:
@@ -161,12 +162,14 @@ def main():
         solar_kw = max(step.solar_available_w.sum() / 1000, 1e-9)
         usable_w = (step.load_w + step.export_limit_w).clip(0)
         curtailed_kw = (step.solar_available_w - usable_w).clip(0).sum() / 1000
-        best_kw = (
-            compute_best_output_kw(grid, step, source_pu, planning) if solar_kw > 1 else solar_kw
-        )
+        if solar_kw > 1 and source_pu not in best_fractions:
+            best_fractions[source_pu] = (
+                compute_best_output_kw(grid, step, source_pu, planning) / solar_kw
+            )
         print(
             f"| {step.row_time_s:g} | {excess_pu:.4f} | {highest_pu:.4f} | {load_only_pu:.4f} "
-            f"| {solar_kw:,.0f} | {curtailed_kw / solar_kw:.0%} | {1 - best_kw / solar_kw:.0%} |",
+            f"| {solar_kw:,.0f} | {curtailed_kw / solar_kw:.0%} "
+            f"| {1 - best_fractions.get(source_pu, 1):.0%} |",
             flush=True,
         )
 

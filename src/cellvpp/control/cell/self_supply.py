@@ -106,9 +106,9 @@ class SelfSupplyLimiter:
         cell_kept_w = cells.reduce(np.add, kept_w)
         removed_w = cells.reduce(np.add, supply_w) - cell_kept_w
         headroom_pu = cells.reduce(np.minimum, headroom_pu) + _compute_rise_pu(feeders, removed_w)
-        relieved_pu = headroom_pu + _compute_rise_pu(feeders, cell_kept_w)
-        is_stopped = feeders.reduce(np.minimum, relieved_pu) < -DEADBAND_PU
-        fraction = _reduce_export(feeders, headroom_pu, cell_kept_w)[1] / cell_kept_w.clip(1e-9)
+        headroom_pu, feeder_kept_w = _reduce_export(feeders, headroom_pu, cell_kept_w)
+        is_stopped = feeders.reduce(np.minimum, headroom_pu) < -DEADBAND_PU
+        fraction = feeder_kept_w / cell_kept_w.clip(1e-9)
         return kept_w * cells.expand(fraction), cells.expand(feeders.expand(is_stopped))
 
     def _compute_rise_pu(self, export_w: Float64Array) -> Float64Array:
