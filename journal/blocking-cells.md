@@ -1,0 +1,23 @@
+# Cells that block their feeder's export
+
+## Problem
+
+A 12 kW load step on one phase of a long circuit raises another phase. Where that alone reaches 1.10 pu, any export on
+the feeder would add to the excursion, so the feeder gets none. That happened on 3 of 20 generated three-phase feeders
+(`size_skew = 1.0`, seeds 5 and 6, 12,000 homes each), although their true voltages were under 1.07 pu.
+
+## Options
+
+We expected credit for the feeder's measured load to fix it, and measured each option's best case before building any.
+The table has the solar curtailed after 40 s at noon, in virtual time.
+
+| option | the three blocked feeders | mean of the other 17 |
+| --- | --- | --- |
+| as built | 76, 80, 79% | 44.9% |
+| credit for load that falls by at most 0.2 kW a home | 76, 80, 79% | 43.9% |
+| no bound at all on the imbalance between cells | 76, 79, 74% | 40.1% |
+| both | 76, 76, 70% | 39.2% |
+| no cell requires a band of its neighbours | 59, 48, 39% | 42.5% |
+
+Load earns little, because solar cancels the active load of 80% of homes, and only a part of the rest is firm. The last
+option ends the blocking, but the audit then finds corners beyond both a limit and load alone.
