@@ -11,7 +11,7 @@ from checks.promises.deployment import LIMIT_NAME, NODES
 from checks.promises.promise import INTERVAL_S
 from checks.promises.record import Exchange
 
-RESPONSE_TIMEOUT = aiohttp.ClientTimeout(total=20)  # longer than any pause
+RESPONSE_TIMEOUT = aiohttp.ClientTimeout(total=56)  # longer than any pause
 HEDGE_DELAY_S = 0.4
 TARGETS_W_PER_HOME = (-270, -130, -60, 0, 60, 130, 5000, -9000)  # the last two are infeasible
 HELD_INTERVAL_COUNT = 5

@@ -8,6 +8,7 @@ from checks.promises.promise import (
     CLOCK_DRIFT,
     ENVELOPE_LEASE_S,
     GRANT_LEASE_S,
+    LEASE_EXTENSION_S,
     LEASED,
     NEW_PLANNING,
     OFFLINE,
@@ -25,12 +26,12 @@ LOAD_DRIFT_W = 200  # per home, inside the change bound
 
 
 def check_lease_terms(record: Record) -> Results:
-    """P1: a lease echoes an earlier token, and lasts at most 12 s from it."""
+    """P1: a lease echoes an earlier token, and lasts at most 48 s from it."""
     token_times = record.get_token_times()
     for frame in record.list_frames("Envelopes"):
         has_token = token_times.get(get_token_key(frame), np.inf) < frame.sent_s
         yield (
-            has_token and frame["duration_s"].max() <= ENVELOPE_LEASE_S,
+            has_token and frame["duration_s"].max() <= ENVELOPE_LEASE_S + LEASE_EXTENSION_S,
             f"lease {frame['lease_id']} of shard {frame['shard']}",
         )
 
@@ -103,7 +104,8 @@ def check_published_headroom(record: Record) -> Results:
 def check_feeder_ratings(record: Record) -> Results:
     """P2: the live envelopes fit the feeder's rating, and a derate after one grant lease."""
     field_model = record.settings.field_model
-    pending_s = (GRANT_LEASE_S[field_model] + SETTLE_S[field_model]) * (1 + 2 * CLOCK_DRIFT)
+    lease_s = GRANT_LEASE_S[field_model] + LEASE_EXTENSION_S
+    pending_s = (lease_s + SETTLE_S[field_model]) * (1 + 2 * CLOCK_DRIFT)
     derates = [
         (each.finished_s + pending_s, each.response["id"], each.body["factor"])
         for each in record.exchanges

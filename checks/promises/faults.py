@@ -13,7 +13,7 @@ from checks.promises.proxy import Link, Peer, Proxy
 from checks.promises.record import Phase, Record
 
 RECOVERY_TIMEOUT_S = 60
-LONG_FAULT_S = 15  # longer than an envelope lease
+LONG_FAULT_S = 51  # longer than any envelope lease
 HEAD_RETURN_S = 8
 POLL_INTERVAL_S = 0.1
 

@@ -24,7 +24,7 @@ def list_successes(record: Record, path_prefix: str) -> list[Exchange]:
 
 
 def extend_lease(record: Record) -> None:
-    record.list_frames("Envelopes")[-1]["duration_s"][0] = 12.1
+    record.list_frames("Envelopes")[-1]["duration_s"][0] = 48.1
 
 
 def shorten_leases(record: Record) -> None:

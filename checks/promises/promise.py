@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator
 from checks.promises.record import Record
 
 ENVELOPE_LEASE_S = 12.0
+LEASE_EXTENSION_S = 36.0  # the most that a cell adds to either lease
 GRANT_LEASE_S = {"ideal": 20.0, "realistic": 35.0}
 SETTLE_S = {"ideal": 1.0, "realistic": 15.0}
 CLOCK_DRIFT = 0.01
