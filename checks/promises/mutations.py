@@ -53,6 +53,13 @@ def report_limit_met_early(record: Record) -> None:
         exchange.response["is_met"] = True
 
 
+def exceed_limit_in_sum(record: Record) -> None:
+    """Give each of the two shards 51% of the limit, whatever target was in force."""
+    limit = next(exchange.body for exchange in record.exchanges if exchange.method == "PUT")
+    for sample in record.true_samples:
+        sample.net_export_w = round(0.51e6 * limit["export_limit_mw"])
+
+
 def send_correction_early(record: Record) -> None:
     """Send the newest revision at the time of its predecessor, which is before its commit."""
     for frames in record.group_frames("Setpoints").values():
@@ -189,7 +196,7 @@ MUTATIONS: dict[Check, Callable[[Record], None]] = {
     envelope_checks.check_published_headroom: raise_export_limits,
     envelope_checks.check_feeder_ratings: deepen_derates,
     limit_checks.check_limit_bounds_envelopes: report_limit_met_early,
-    limit_checks.check_limit_bounds_true_power: report_limit_met_early,
+    limit_checks.check_limit_bounds_true_power: exceed_limit_in_sum,
     log_checks.check_quorum: remove_quorum,
     log_checks.check_setpoints_are_logged: send_correction_early,
     log_checks.check_one_head_per_epoch: add_second_head,
