@@ -2,8 +2,10 @@
 
 Run: python -m benchmarks.regulated_feeders SCRIPT [--start-time 18:30] [--live]
 
-Steps outside a tap's delay are replayed in OpenDSS, whose own controls set the taps, with and
-without device power. The optimum is a linear program with perfect information, in which solar takes
+Steps outside a tap's delay are replayed in OpenDSS, with and without device power. A band admits
+several taps, so the controls of OpenDSS start from those of the run.
+
+The optimum is a linear program with perfect information, in which solar takes
 no node beyond both its limit and its voltage under load alone.
 """
 
@@ -63,15 +65,25 @@ def run_scenario(arguments):
         return scenario.planning, run_virtual(scenario, None, lambda _: None)
 
 
-def replay_step(circuits, names, step, source_pu, planning):
+def name_taps(grid, taps):
+    branches = grid.names.mv_branches[np.flatnonzero(grid.regulators.tap_step)]
+    return {
+        unit: taps[phase, index]
+        for index, branch in enumerate(branches)
+        for phase, unit in enumerate(branch.decode().split(" + "))
+    }
+
+
+def replay_step(circuit, grid, names, step, source_pu, planning):
     """Return how far devices take a node beyond both its limit and its voltage under load alone."""
     voltages_pu = []
-    for circuit, export_w in zip(circuits, (step.net_export_w, -step.load_w), strict=True):
+    for export_w in (step.net_export_w, -step.load_w):
         for name, power_kva in zip(
             names, (export_w + 1j * step.net_export_var) / 1000, strict=True
         ):
             circuit.set_net_export(name, complex(power_kva))
         circuit.set_source_voltage(source_pu)
+        circuit.set_taps(name_taps(grid, step.taps))
         circuit.settle_taps()
         voltages_pu.append(circuit.solve_power_flow().voltage_v / planning.nominal_voltage_v)
     voltage_pu, load_only_pu = voltages_pu
@@ -85,7 +97,7 @@ def compute_best_output_kw(grid, step, source_pu, planning):
     flow, load_kva = PowerFlow(grid), (step.load_w - 1j * step.net_export_var) / 1000
     powers = np.float32([-step.load_w, step.net_export_var])
     solution = flow.solve_feeders(
-        Injections(*powers, np.float32([source_pu]), SHUNT_SHARES), range(1)
+        Injections(*powers, np.float32([source_pu]), SHUNT_SHARES, taps=step.taps), range(1)
     )
     terminal_pu = abs(solution.mv.voltage_pu).reshape(-1, 3).mean(axis=1)[grid.mv.connection_bus]
     available_kw, home_start = step.solar_available_w / 1000, grid.lv.connection_start
@@ -147,7 +159,7 @@ def main():
 
     grid = import_grid(arguments.script)
     names = np.strings.decode(grid.list_names("homes")).tolist()
-    circuits = [Circuit(arguments.script, names, None) for _ in range(2)]
+    circuit = Circuit(arguments.script, names, None)
     steps = sorted(records.list_field_records(TraceStep), key=lambda step: step.row_time_s)
     print("| time s | excess pu | highest pu | load alone | solar kW | curtailed | optimum |")
     best_fractions = {}  # by source voltage, because the optimum takes up to a minute
@@ -157,7 +169,7 @@ def main():
             continue
         source_pu = float(grid.source_voltage_pu[0]) + arguments.step_pu * (since_step_s > 0)
         excess_pu, highest_pu, load_only_pu = replay_step(
-            circuits, names, step, source_pu, planning
+            circuit, grid, names, step, source_pu, planning
         )
         solar_kw = max(step.solar_available_w.sum() / 1000, 1e-9)
         usable_w = (step.load_w + step.export_limit_w).clip(0)

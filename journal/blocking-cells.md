@@ -13,7 +13,7 @@ The table has the solar curtailed after 40 s at noon, in virtual time.
 
 | option | the three blocked feeders | mean of the other 17 |
 | --- | --- | --- |
-| as built | 76, 80, 79% | 44.9% |
+| as built | 76, 80, 79% | 45.1% |
 | credit for load that falls by at most 0.2 kW a home | 76, 80, 79% | 43.9% |
 | no bound at all on the imbalance between cells | 76, 79, 74% | 40.1% |
 | both | 76, 76, 70% | 39.2% |

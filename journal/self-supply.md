@@ -33,3 +33,10 @@ but that optimum held each terminal at its voltage under load alone. With the ce
 the source step: any generation then raises a node that is already too high. The network needs lower taps.
 
 Lapsed and polled homes keep their self-supply, and one false reading in such a cell stops that of its feeder.
+
+## A second cause
+
+At 07:00 and 16:30 an excess of up to 0.007 pu remained. We blamed the control law's limit of eight readings, and then
+different taps inside the band, and both changes left it as it was. The simulator itself was 0.012 pu below OpenDSS: it ran
+all fixed power at half its bound, which is 72% of a capacitor's rating. That had not mattered while no limit rested on a
+measured voltage. With capacitors at their rating, the two agree within 0.0011 pu under load alone.

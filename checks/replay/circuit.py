@@ -1,5 +1,6 @@
 """A network's own OpenDSS file, with each home as one constant-power load."""
 
+from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -59,19 +60,30 @@ class Circuit:
         for source in self._engine.Vsources:
             source.PU(source_pu)
 
+    def set_taps(self, taps: dict[str, float]) -> None:
+        for name, neutral_pu, step_pu in self._iterate_regulators():
+            self._engine.Transformers.Tap(neutral_pu + taps[name] * step_pu)
+
     def settle_taps(self) -> dict[str, float]:
         """Let the regulators act, and return each one's steps from neutral, by transformer."""
-        engine, taps = self._engine, {}
+        engine = self._engine
         if self._has_controls and engine.RegControls.Count():
             engine.Text.Commands(["set controlmode=static", "solve", "set controlmode=off"])
+        return {
+            name: (engine.Transformers.Tap() - neutral_pu) / step_pu
+            for name, neutral_pu, step_pu in self._iterate_regulators()
+        }
+
+    def _iterate_regulators(self) -> Iterator[tuple[str, float, float]]:
+        """Activate each tapped winding, and yield its name, its neutral tap and its step."""
+        engine = self._engine
         for control in engine.RegControls if self._has_controls else ():
             transformer = engine.Transformers
             transformer.Name(control.Transformer())
             transformer.Wdg(control.TapWinding())
             step_pu = (transformer.MaxTap() - transformer.MinTap()) / transformer.NumTaps()
             neutral_pu = int(transformer.MinTap() > 0)  # a series winding's tap passes through 0
-            taps[f"Transformer.{transformer.Name()}"] = (transformer.Tap() - neutral_pu) / step_pu
-        return taps
+            yield f"Transformer.{transformer.Name()}", neutral_pu, step_pu
 
     def solve_power_flow(self) -> Solution | None:
         """Return None if the power flow does not converge."""

@@ -194,6 +194,7 @@ class TraceStep(ShardRecord, frozen=True):
     net_export_w: Float32Array
     net_export_var: Float32Array
     export_limit_w: Int32Array
+    taps: Float64Array  # (3, regulators)
     voltage_pu: Float32Array
 
 

@@ -223,6 +223,7 @@ class ShardSimulation:
                 net_export_w=injections.active_w + fixed.export_w,
                 net_export_var=injections.reactive_var + fixed.export_var,
                 export_limit_w=export_limit_w,
+                taps=equipment.network.tapped.taps,
                 voltage_pu=equipment.network.measure_home_voltages_pu(),
             )
         )

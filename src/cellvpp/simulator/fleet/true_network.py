@@ -6,6 +6,7 @@ import numpy as np
 
 from cellvpp.arrays import BoolArray, Float32Array, Int32Array, Int64Array, UInt8Array
 from cellvpp.compiler import kernel
+from cellvpp.grid.importers.network import MAX_VOLTAGE_PU
 from cellvpp.grid.model import (
     FIXED_GENERATION_VAR,
     FIXED_GENERATION_W,
@@ -18,6 +19,7 @@ from cellvpp.grid.model import (
 from cellvpp.simulator.field_settings import FieldSettings
 
 FIXED_SHARES: Final = (0.5, 0.5)  # of the load and the generation in `Forest.fixed_power`
+_CAPACITOR_SHARE: Final = MAX_VOLTAGE_PU**-2  # a feeder's capacitors are on, at their rated power
 
 
 class FixedPower(NamedTuple):
@@ -31,6 +33,9 @@ class FixedPower(NamedTuple):
 def build_true_grid(records: Grid, field: FieldSettings, generator: np.random.Generator) -> Grid:
     """Return a grid that shares every array of `records` that `field` leaves unchanged."""
     mv, lv = records.mv, records.lv
+    if mv.fixed_power.size:
+        mv = mv._replace(fixed_power=mv.fixed_power.copy())
+        mv.fixed_power[FIXED_GENERATION_VAR] *= _CAPACITOR_SHARE / FIXED_SHARES[1]
     if field.impedance_error:
         mv, lv = (_scale_impedances(forest, 1 + field.impedance_error) for forest in (mv, lv))
     if field.phase_error_fraction:
