@@ -144,4 +144,5 @@ def test_feeder_has_its_own_view_after_a_model_change(tmp_path):
     views = [cluster.send_request(GetFeeder(feeder), FeederView) for feeder in range(2)]
     assert [(view.name, len(view.cells)) for view in views] == [("f1", 1), ("f2", 2)]
     assert 0.075 < sum(view.export_headroom_mw for view in views) <= 0.1
+    assert views[1].cells[1].binding_constraint == "export: rating of the branch to bar (zone)"
     assert not list_faults(cluster, Violation)

@@ -1,6 +1,6 @@
 """Names the constraint that keeps each home under its request."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from functools import cache
 from typing import Final
 
@@ -60,11 +60,15 @@ def describe_binding_constraints(
     @cache
     def format_label(*indices: int) -> str:
         """Take a candidate index for each direction, or -1 if it is not curtailed."""
-        pairs = zip(_DIRECTION_NAMES, indices, strict=True)
-        labels = [f"{name}: {names[index]}" for name, index in pairs if index >= 0]
-        return "; ".join(labels) or "request"
+        return join_causes(names[index] * (index >= 0) for index in indices) or "request"
 
     return list(map(format_label, *np.where(is_curtailed, binding, -1).tolist()))
+
+
+def join_causes(causes: Iterable[str]) -> str:
+    """Format a cause for each direction, and omit the empty ones."""
+    pairs = zip(_DIRECTION_NAMES, causes, strict=True)
+    return "; ".join(f"{direction}: {cause}" for direction, cause in pairs if cause)
 
 
 def describe_full_branches(

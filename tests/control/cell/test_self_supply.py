@@ -3,6 +3,8 @@ from cellvpp.audit.records import Violation
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.build.preparation import prepare_grid
+from cellvpp.protocol.requests import GetHome
+from cellvpp.protocol.views import HomeView
 from tests.control.cell.backstop.support import CELL_GROUP, Plant
 
 HOMES_PER_CELL = 10
@@ -53,6 +55,9 @@ def test_no_device_adds_to_an_overvoltage_of_load_alone_through_a_failover(tmp_p
 
     records = plant.cluster.environment.field_records
     assert not [record for _, record in records if isinstance(record, Violation)]
+    home = plant.cluster.send_request(GetHome(HOMES_PER_CELL), HomeView)
+    assert home.envelope.export_limit_w < -home.load_w
+    assert home.binding_constraint.startswith("export: a measured voltage")
     plant.step_source_to(1.05)
     plant.run_for(12)
     assert plant.get_limits_w()[EXPORT].min() >= 0

@@ -8,7 +8,8 @@ from cellvpp.control.feeder.state import FeederState
 from cellvpp.control.formatting import convert_to_mega, describe_grant, round_voltage
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
-from cellvpp.grid.substations import find_source_start
+from cellvpp.envelopes.binding import join_causes
+from cellvpp.grid.substations import find_source_start, join_feeders
 from cellvpp.leases.horizons import Horizon
 from cellvpp.protocol.grid_health import GridHealth
 from cellvpp.protocol.views import FeederCellView, FeederView
@@ -44,6 +45,7 @@ class FeederInspector:
         is_pending = not grants.evaluate_fit(Horizon.FAST, charges, np.array([tree], np.int32))[0]
         is_reachable = self._offers.find_available(context.now_s)
         home_counts = np.diff(model.grid.lv.connection_start)
+        constraints = self._list_constraints(int(tree))
         return FeederView(
             id=model.shard.feeders[feeder],
             name=model.grid.get_feeder_name(feeder),
@@ -68,7 +70,16 @@ class FeederInspector:
                     grant=describe_grant(grants.ledger.limits, cell),
                     voltage_min_pu=round_voltage(health.voltage_pu[cell, 0]),
                     voltage_max_pu=round_voltage(health.voltage_pu[cell, 1]),
+                    binding_constraint=constraints[cell],
                 )
                 for cell in range(*model.grid.mv.connection_start[feeder : feeder + 2])
             ],
         )
+
+    def _list_constraints(self, tree: int) -> dict[int, str]:
+        """Name the full branches above each cell of `tree`."""
+        grants, grid = self._grants, join_feeders(self._model.grid)
+        names = grants.planned_model.find_full_branches(
+            grants.ledger.limits, self._state.rating_factor, tree, grid
+        )
+        return dict(enumerate(map(join_causes, names), grid.mv.connection_start[tree]))

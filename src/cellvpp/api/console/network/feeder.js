@@ -36,6 +36,7 @@ export function createFeederView(context) {
     "Export budget": createSortableColumn((cell) => cell.grant.export_budget_w, formatWatts),
     "Import budget": createSortableColumn((cell) => cell.grant.import_budget_w, formatWatts),
     "Granted terminal voltage": (cell) => formatVoltageRange(cell.grant),
+    "Binding rating": (cell) => cell.binding_constraint || "none",
   });
   return createResourceView(context, {
     getBreadcrumb: (feeder) => [formatLabel("Feeder", feeder.id, feeder.name)],
