@@ -123,10 +123,9 @@ class ShardGateway:
         is_due = homes.polled.pop_due_homes(self.telemetry.is_own, now_s)
         is_served = is_due & ~impairments.is_offline if impairments else is_due
         if frame := self._polled_envelopes:
-            has_valid_caps = now_s < frame.token.time_s + frame.cap_validity_s
             homes.deliver_envelopes(frame, is_served)
-            homes.polled.record_fetches(is_served, has_valid_caps, now_s)
             homes.schedule_worst_case_check(0.0)
+        homes.polled.record_fetches(is_served, now_s)
         is_replaced = homes.polled.record_missed_polls(is_due, is_served)
         self.telemetry.record_reports(is_replaced, is_served)
         self.meters.record_reports(is_replaced, is_served, now_s)

@@ -35,7 +35,9 @@ class PolledHomes:
         self._due_s = np.full(len(self.indices), -np.inf)
         self._was_ever_leased = np.zeros(len(self.indices), np.bool_)
         self._terms_w = np.full((len(_TERMS), len(self.indices)), UNKNOWN, np.int32)
-        self._fetched_s, self._expiry_s = np.full((2, len(self.indices)), -np.inf)
+        self._fetched_s, self._expiry_s, self._cap_expiry_s = np.full(
+            (3, len(self.indices)), -np.inf
+        )
         self._missed_poll_counts = np.zeros(len(self.indices), np.int32)
 
     def pop_due_homes(self, is_own: BoolArray, now_s: float) -> BoolArray:
@@ -59,6 +61,7 @@ class PolledHomes:
             self._terms_w[row, is_new] = UNKNOWN if values_w is None else values_w[homes]
         duration_s = frame.duration_s[home_start.searchsorted(homes, side="right") - 1]
         self._expiry_s[is_new] = frame.token.time_s + duration_s.astype(np.float64)
+        self._cap_expiry_s[is_new] = frame.token.time_s + frame.cap_validity_s
 
     def record_missed_polls(self, is_due: BoolArray, is_served: BoolArray) -> BoolArray:
         """Return the homes whose report ends. Like the CSIP-AUS gateway, tolerate one miss."""
@@ -71,12 +74,15 @@ class PolledHomes:
         is_unserved[self.indices] = self._missed_poll_counts >= 2
         return is_unserved
 
-    def record_fetches(self, is_served: BoolArray, has_valid_caps: bool, now_s: float) -> None:
+    def record_fetches(self, is_served: BoolArray, now_s: float) -> None:
         """Call this after the served homes have been offered their lease."""
         has_fetched = is_served[self.indices] & self._was_ever_leased
         self._fetched_s[has_fetched] = now_s
-        if not has_valid_caps:
-            self._terms_w[_CAPS, has_fetched] = UNKNOWN
+        self._terms_w[_CAPS, has_fetched & (self._cap_expiry_s <= now_s)] = UNKNOWN
+
+    def find_lapsed_homes(self, now_s: float) -> Int64Array:
+        """A gateway knows when each lease that it has served ends."""
+        return self.indices.compress(self._expiry_s <= now_s)
 
     def report_fetches(self, now_s: float) -> dict[str, Int32Array]:
         """Return the fields of `Telemetry` that describe each home's last fetch."""

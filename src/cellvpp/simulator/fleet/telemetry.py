@@ -13,7 +13,14 @@ from numpy.typing import NDArray
 from cellvpp.arrays import BoolArray, Int32Array, Selection
 from cellvpp.compiler import kernel
 from cellvpp.leases.terms import LeaseId, Token
-from cellvpp.protocol.gateway_frames import ARRAY_AXES, OFFLINE, VOLTAGE_RESPONSE, Poll, Telemetry
+from cellvpp.protocol.gateway_frames import (
+    ARRAY_AXES,
+    LAPSED,
+    OFFLINE,
+    VOLTAGE_RESPONSE,
+    Poll,
+    Telemetry,
+)
 from cellvpp.simulator.fleet.equipment import gather_devices
 from cellvpp.simulator.fleet.homes import SimulatedHomes
 from cellvpp.simulator.fleet.link import Exchange, Link, Transfer, select_answers
@@ -83,6 +90,8 @@ class TelemetryCollector:
             reports = {name: self._reports[name] for name in self._reports.keys() & arrays}
             self._merge_answers(arrays, reports, polled.is_polled)
             arrays |= polled.report_fetches(token.time_s)
+            arrays["status"] = arrays["status"].copy()
+            arrays["status"][polled.find_lapsed_homes(token.time_s)] = LAPSED
             is_online = self.has_report | (is_online & polled.is_direct)
             # The gateway turns its own token into the end time that such a home is given.
             self._homes.leases.record_tokens(polled.is_polled & self.is_own, token.time_s, None)
