@@ -10,8 +10,16 @@ import numpy as np
 from msgspec.structs import replace
 
 from cellvpp.arrays import KIND_COUNT, UNKNOWN, Float64Array, Int64Array
-from cellvpp.control.caps.estimator import CapEstimator, CapForecast, sum_by_cell
-from cellvpp.control.caps.powers import CAPPED_KINDS, PolledDevices, PolledPowers
+from cellvpp.control.caps.estimator import CapEstimator, CapForecast
+from cellvpp.control.caps.powers import (
+    CAPPED_KINDS,
+    PolledDevices,
+    PolledPowers,
+    compute_cap_w,
+    compute_changes_w,
+    compute_offers_w,
+    sum_by_cell,
+)
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.leases.terms import LeaseClass, LeaseId, LeaseRequest
 from cellvpp.market.flexibility import Flexibility, HomeLimits
@@ -112,26 +120,23 @@ class CapDispatch:
         estimator.record_telemetry(
             reported, 1 - (counts / self._direct_counts.clip(1))[CAPPED_KINDS], now_s
         )
-        envelope_w = devices.compute_envelope_w(limits.dispatch_limits_w, limits.load_w)
+        is_leased = limits.is_offering[devices.homes]
         # A lapsed home fetches its caps together with its next lease.
-        is_offering = (self._telemetry.status[devices.homes] == LAPSED) | limits.is_offering[
-            devices.homes
-        ]
+        is_offering = (self._telemetry.status[devices.homes] == LAPSED) | is_leased
         is_offering &= np.isfinite(estimator.fetched_s)
-        self._offers_w = powers.compute_offers_w(envelope_w) * (is_offering & self._is_dispatchable)
+        self._offers_w = compute_offers_w(powers, is_offering & self._is_dispatchable)
         self._powers, self._updated_s = powers, now_s
         self._forecast = estimator.compute_forecast(reported, powers, self._sent_caps_w, now_s)
         offers_w = self._sum_by_cell(self._offers_w * estimator.gains)
         totals[:, POLLED_UP_W], totals[:, POLLED_DOWN_W] = offers_w
         self._total_offers_w = offers_w.sum(axis=1)
-        held_w = powers.compute_change_w(estimator.held_caps_w)
+        held_w = compute_changes_w(powers, estimator.held_caps_w)
         capped, self.device_change_w[:] = np.flatnonzero(held_w), 0
         kinds = np.where(held_w[capped] > 0, *CAPPED_KINDS)
         self.device_change_w[devices.indices[kinds, capped]] = held_w[capped]
         range_w = (self._offers_w + np.array([-held_w, held_w])).clip(0)
         self._due_range_w = self._sum_by_cell(range_w * estimator.find_due_homes(now_s))
         lapse_change_w = flexibility.lapse_change_w[devices.homes]
-        is_leased = limits.is_offering[devices.homes]
         np.copyto(self._lapse_change_w, lapse_change_w, where=is_leased)
         totals[:, POLLED_LAPSE_CHANGE_W] = self._sum_by_cell(self._lapse_change_w[None] * is_leased)
         self._lapsed_w = self._predict_lapses_w(now_s + self._terms.renewal_s / 2)
@@ -165,14 +170,16 @@ class CapDispatch:
         if not (shares and fraction and self._powers):
             return
         direction = UP if fraction > 0 else DOWN
-        offers_w = self._offers_w[direction] * shares.addressed[self._devices.cells]
+        offers_w = self._offers_w[direction] * shares.addressed.repeat(
+            np.diff(self._devices.cell_start)
+        )
         order = np.roll(self._order, shares.sequence * len(self._order) // _ROTATION_LENGTH)
         # A device that ignores its cap adds nothing. It keeps the cap, so it can be verified again.
         expected_w = (offers_w * self._estimator.gains[direction])[order]
         goal_w = abs(fraction) * expected_w.sum() - max(np.sign(fraction) * self._lapsed_w, 0)
         remaining_w = goal_w - (expected_w.cumsum() - expected_w)
         offers_w[order] *= (remaining_w / np.maximum(expected_w, 1)).clip(0, 1)
-        cap_w = self._powers.compute_cap_w(direction, np.copysign(offers_w, fraction))
+        cap_w = compute_cap_w(self._powers, direction, np.copysign(offers_w, fraction))
         np.copyto(self._sent_caps_w[direction], cap_w, where=offers_w >= 1)
 
     def _predict_lapses_w(self, time_s: float) -> float:
@@ -182,10 +189,10 @@ class CapDispatch:
         return_s = telemetry.compute_reading_times_s()[homes] + self._terms.renewal_s
         is_lapsing = (status == OFFLINE) | ((status == LAPSED) & (return_s > time_s))
         is_lapsing &= expiry_s + self._timing.baseline_memory_s > time_s
-        return float(self._lapse_change_w @ is_lapsing)
+        return float(self._lapse_change_w[is_lapsing].sum())
 
     def _sum_by_cell(self, rows_w: Float64Array) -> Float64Array:
-        return sum_by_cell(rows_w, self._devices.cells, len(self._telemetry.home_counts))
+        return sum_by_cell(rows_w, self._devices.cell_start)
 
 
 def create_cap_dispatch(

@@ -11,9 +11,17 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from cellvpp.arrays import UNKNOWN, BoolArray, Float64Array, Int32Array, Int64Array
-from cellvpp.control.caps.powers import CAPPED_KINDS, PolledDevices, PolledPowers
+from cellvpp.compiler import inline_kernel, kernel
+from cellvpp.control.caps.powers import (
+    CAPPED_KINDS,
+    NO_DEVICE,
+    PolledDevices,
+    PolledPowers,
+    compute_changes_w,
+)
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.leases.terms import LeaseClass
+from cellvpp.market.offers import DOWN, UP
 from cellvpp.protocol.forecast import FORECAST_STEP_COUNT
 from cellvpp.protocol.gateway_frames import LAPSED, OFFLINE
 from cellvpp.protocol.timing import Timing
@@ -38,6 +46,27 @@ class CapForecast(NamedTuple):
     fetched_w: Float64Array  # the part of `expected_w` from caps that online homes already hold
 
 
+class _CappedHomes(NamedTuple):
+    """Times count from the present."""
+
+    changes_w: tuple[Float64Array, Float64Array, Float64Array]  # by previous, held and sent caps
+    reported_change_w: Float64Array  # by the held caps, in the weather of the home's report
+    gains: Float64Array
+    responses: Float64Array
+    fetched_s: Float64Array
+    expiry_s: Float64Array
+    is_online: BoolArray
+
+
+class _Durations(NamedTuple):
+    step_s: float  # of a forecast
+    interval_s: float  # of a dispatch
+    horizon_s: float  # to the end of the last step's interval
+    ramp_s: float
+    poll_s: float
+    clock_error_s: float
+
+
 class CapEstimator:
     """Logs nothing, because gateways repeat the caps that homes hold to a new head."""
 
@@ -46,7 +75,14 @@ class CapEstimator:
     ) -> None:
         self._devices, self._telemetry = devices, telemetry
         self._timing, self._terms = timing, terms
-        self._horizon_s = timing.offer_validity_s + timing.dispatch_interval_s
+        self._durations = _Durations(
+            timing.offer_validity_s / FORECAST_STEP_COUNT,
+            float(timing.dispatch_interval_s),
+            timing.offer_validity_s + timing.dispatch_interval_s,
+            float(max(timing.margins.settle_s, 1e-3)),
+            float(terms.renewal_s),
+            float(terms.clock_allowance_s),
+        )
         home_count = len(devices.homes)
         self._previous_caps_w = self.held_caps_w = np.full((2, home_count), UNKNOWN, np.int32)
         self.fetched_s = self._expiry_s = np.full(home_count, -np.inf)
@@ -67,7 +103,7 @@ class CapEstimator:
         mean_gains = np.nansum(self._responses, axis=1) + _PRIOR_HOME_COUNT * direct_gains
         mean_gains /= is_verified.sum(axis=1) + _PRIOR_HOME_COUNT
         self.gains = np.where(is_verified, self._responses, mean_gains[:, None])
-        caps_w = np.where(status == LAPSED, UNKNOWN, telemetry.caps_w[:, homes])
+        caps_w = np.where(status == LAPSED, UNKNOWN, telemetry.caps_w.take(homes, axis=1))
         self._previous_caps_w = np.select(
             [
                 now_s > fetched_s + self._timing.margins.settle_s,
@@ -82,88 +118,119 @@ class CapEstimator:
 
     def find_due_homes(self, now_s: float) -> BoolArray:
         """Mark the homes that may fetch before the interval of the last forecast step ends."""
-        is_due: BoolArray = self.fetched_s + self._terms.renewal_s < now_s + self._horizon_s
+        is_due: BoolArray = (
+            self.fetched_s + self._terms.renewal_s < now_s + self._durations.horizon_s
+        )
         return self._is_online & is_due
 
     def compute_forecast(
         self, reported: PolledPowers, present: PolledPowers, sent_caps_w: Int32Array, now_s: float
     ) -> CapForecast:
         """`present` is `reported` in the present weather. The range covers both."""
-        caps_w = np.array([self._previous_caps_w, self.held_caps_w, sent_caps_w])
-        has_cap = (caps_w != UNKNOWN).any(axis=(0, 1))
-        caps_w, present = caps_w.compress(has_cap, axis=2), present.select_homes(has_cap)
-        changes_w = np.array([present.compute_change_w(stage_w) for stage_w in caps_w])
-        weather_w = reported.select_homes(has_cap).compute_change_w(caps_w[1]) - changes_w[1]
+        stages_w = self._previous_caps_w, self.held_caps_w, sent_caps_w
+        previous_w, held_w, sent_w = (compute_changes_w(present, caps_w) for caps_w in stages_w)
+        homes = _CappedHomes(
+            (previous_w, held_w, sent_w),
+            compute_changes_w(reported, self.held_caps_w),
+            self.gains,
+            self._responses,
+            self.fetched_s - now_s,
+            self._expiry_s - now_s,
+            self._is_online,
+        )
+        cell_start = self._devices.cell_start
+        forecast = CapForecast(*np.zeros((4, FORECAST_STEP_COUNT, len(cell_start) - 1)))
+        weather_w, early_w, error_w, variance = _sum_homes(
+            homes, cell_start, self._durations, forecast
+        )
+        error_w += variance / (variance.sum() ** 0.5 or 1)
         # A home that has just started, or restarted, polls before it is due.
-        early_w = (changes_w[2] - changes_w[1]) * ~self.find_due_homes(now_s)[has_cap]
-        changes_w[2] -= early_w
-        early_w *= min(self._horizon_s / self._terms.renewal_s, 1)
-        errors_w = self._compute_errors_w(changes_w, has_cap)
-        changes_w *= np.where(changes_w > 0, *self.gains[:, has_cap])
-        cells, cell_count = self._devices.cells[has_cap], len(self._telemetry.home_counts)
-        step_s = self._timing.offer_validity_s / FORECAST_STEP_COUNT
-        sums_w = np.array(
-            [
-                sum_by_cell(
-                    self._predict_homes_w(changes_w, has_cap, now_s, start_s), cells, cell_count
-                )
-                for start_s in now_s + step_s * (np.arange(FORECAST_STEP_COUNT) + 0.5)
-            ]
-        )
-        expected_w, low_w, high_w, fetched_w = sums_w.swapaxes(0, 1)
-        doubts_w = np.array([errors_w, -errors_w, weather_w, early_w])
-        doubts_w = sum_by_cell(doubts_w, cells, cell_count)
-        low_w += doubts_w.clip(max=0).sum(axis=0)
-        high_w += doubts_w.clip(min=0).sum(axis=0)
-        return CapForecast(expected_w, low_w, high_w, fetched_w)
-
-    def _predict_homes_w(
-        self, changes_w: Float64Array, has_cap: BoolArray, now_s: float, start_s: float
-    ) -> Float64Array:
-        """Return each home's terms of a `CapForecast`, for an interval from `start_s`."""
-        previous_w, held_w, sent_w = changes_w
-        fetched_s, is_online = self.fetched_s[has_cap], self._is_online[has_cap]
-        due_s, end_s = fetched_s + self._terms.renewal_s, start_s + self._timing.dispatch_interval_s
-        ramp_s = max(self._timing.margins.settle_s, 1e-3)
-        expiry_s, clock_error_s = self._expiry_s[has_cap], self._terms.clock_allowance_s
-        due_s[~is_online | (due_s < now_s - self._timing.offer_validity_s)] = np.inf
-        expected_w = previous_w
-        for event_s, next_w in ((fetched_s, held_w), (expiry_s, 0 * held_w), (due_s, sent_w)):
-            fractions = ((end_s - event_s) / ramp_s).clip(0, 1)
-            expected_w = expected_w + fractions * (next_w - expected_w)
-        ends_w = np.array(
-            [
-                np.where(end_s < fetched_s + ramp_s, previous_w, expected_w),
-                held_w * (is_online & (end_s < expiry_s - clock_error_s)),
-                held_w * (start_s < expiry_s + clock_error_s + ramp_s),
-                np.where(is_online, sent_w, 0),
-                expected_w,
-            ]
-        )
-        fetched_w = np.median([np.zeros_like(held_w), held_w * is_online, expected_w], axis=0)
-        return np.array([expected_w, ends_w.min(axis=0), ends_w.max(axis=0), fetched_w])
-
-    def _compute_errors_w(self, changes_w: Float64Array, has_cap: BoolArray) -> Float64Array:
-        """Return each home's part of the shard's error."""
-        is_unverified = np.isnan(np.where(changes_w.sum(axis=0) > 0, *self._responses[:, has_cap]))
-        fractions = np.where(is_unverified[:, None], _UNVERIFIED_ERRORS, _VERIFIED_ERRORS).T
-        common_w, independent_w = fractions * np.abs(changes_w).max(axis=0)
-        errors_w: Float64Array = common_w + independent_w**2 / (np.linalg.norm(independent_w) or 1)
-        return errors_w
+        early_w *= min(self._durations.horizon_s / self._terms.renewal_s, 1)
+        forecast.low_w[:] += weather_w.clip(max=0) + early_w.clip(max=0) - error_w
+        forecast.high_w[:] += weather_w.clip(min=0) + early_w.clip(min=0) + error_w
+        return forecast
 
     def _verify_responses(self, reported: PolledPowers) -> None:
         """Compare each reading with the caps that the home held before this telemetry."""
         telemetry, terms = self._telemetry, self._terms
-        change_w = np.abs(reported.compute_change_w(self.held_caps_w))
-        measured_w = self._devices.gather_values(telemetry.measured_w)[CAPPED_KINDS]
         read_s = telemetry.compute_reading_times_s()[self._devices.homes]
-        is_measurable = (self.held_caps_w != UNKNOWN) & (measured_w != UNKNOWN) & self._is_online
-        is_measurable &= read_s >= self.fetched_s + _MIN_HELD_FRACTION * terms.renewal_s
-        is_measurable &= read_s < self._expiry_s - terms.clock_allowance_s
+        is_recent = read_s >= self.fetched_s + _MIN_HELD_FRACTION * terms.renewal_s
+        is_recent &= read_s < self._expiry_s - terms.clock_allowance_s
+        homes = np.flatnonzero(is_recent & self._is_online)
+        change_w = np.abs(compute_changes_w(reported, self.held_caps_w)[homes])
+        caps_w, devices = self.held_caps_w[:, homes], self._devices.indices[:, homes][CAPPED_KINDS]
+        measured_w = np.where(devices == NO_DEVICE, UNKNOWN, telemetry.measured_w[devices])
+        is_measurable = (caps_w != UNKNOWN) & (measured_w != UNKNOWN)
         is_measurable &= change_w >= _MIN_MEASURABLE_CHANGE_W
-        excess_w = np.abs(measured_w) - np.maximum(self.held_caps_w, np.abs(reported.range_end_w))
-        np.copyto(self._responses, excess_w < change_w / 2, where=is_measurable)
+        excess_w = np.abs(measured_w) - np.maximum(caps_w, np.abs(reported.range_end_w[:, homes]))
+        has_followed = excess_w < change_w / 2
+        self._responses[:, homes] = np.where(is_measurable, has_followed, self._responses[:, homes])
 
 
-def sum_by_cell(rows_w: Float64Array, cells: Int64Array, cell_count: int) -> Float64Array:
-    return np.array([np.bincount(cells, row_w, cell_count) for row_w in rows_w], np.float64)
+@kernel
+def _sum_homes(
+    homes: _CappedHomes, cell_start: Int64Array, durations: _Durations, forecast: CapForecast
+) -> Float64Array:
+    """Add the homes to `forecast`, and return four further sums for each cell.
+
+    Those are the change without the weather, less that with it; the change of the homes that are
+    not due, should they fetch; the common error; and the sum of the squared independent errors.
+    """
+    sums = np.zeros((4, len(cell_start) - 1))
+    for cell in range(len(cell_start) - 1):
+        for home in range(cell_start[cell], cell_start[cell + 1]):
+            previous_w, held_w = homes.changes_w[0][home], homes.changes_w[1][home]
+            sent_w = homes.changes_w[2][home]
+            sums[0, cell] += homes.reported_change_w[home] - held_w
+            due_s = homes.fetched_s[home] + durations.poll_s
+            if not (homes.is_online[home] and due_s < durations.horizon_s):
+                sums[1, cell] += sent_w - held_w
+                sent_w = held_w
+            largest_w = max(abs(previous_w), abs(held_w), abs(sent_w))
+            if largest_w > 0:
+                direction = UP if previous_w + held_w + sent_w > 0 else DOWN
+                is_unverified = np.isnan(homes.responses[direction, home])
+                common, independent = _UNVERIFIED_ERRORS if is_unverified else _VERIFIED_ERRORS
+                sums[2, cell] += common * largest_w
+                sums[3, cell] += (independent * largest_w) ** 2
+                gain = homes.gains[direction, home]
+                changes_w = gain * previous_w, gain * held_w, gain * sent_w
+                _add_home(homes, home, changes_w, durations, forecast, cell)
+    return sums
+
+
+@inline_kernel
+def _add_home(
+    homes: _CappedHomes,
+    home: int,
+    changes_w: tuple[float, float, float],
+    durations: _Durations,
+    forecast: CapForecast,
+    cell: int,
+) -> None:
+    (previous_w, held_w, sent_w), ramp_s = changes_w, durations.ramp_s
+    fetched_s, expiry_s, is_online = (
+        homes.fetched_s[home],
+        homes.expiry_s[home],
+        homes.is_online[home],
+    )
+    due_s = fetched_s + durations.poll_s
+    if not is_online or due_s < -FORECAST_STEP_COUNT * durations.step_s:
+        due_s = np.inf
+    for step in range(FORECAST_STEP_COUNT):
+        start_s = (step + 0.5) * durations.step_s
+        expected_w, end_s = previous_w, start_s + durations.interval_s
+        for event_s, next_w in ((fetched_s, held_w), (expiry_s, 0.0), (due_s, sent_w)):
+            expected_w += min(max((end_s - event_s) * (1 / ramp_s), 0), 1) * (next_w - expected_w)
+        ends_w = (
+            previous_w if end_s < fetched_s + ramp_s else expected_w,
+            held_w * (is_online and end_s < expiry_s - durations.clock_error_s),
+            held_w * (start_s < expiry_s + durations.clock_error_s + ramp_s),
+            sent_w * is_online,
+            expected_w,
+        )
+        forecast.expected_w[step, cell] += expected_w
+        forecast.low_w[step, cell] += min(ends_w)
+        forecast.high_w[step, cell] += max(ends_w)
+        if is_online:
+            forecast.fetched_w[step, cell] += min(max(expected_w, min(held_w, 0)), max(held_w, 0))

@@ -5,6 +5,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from cellvpp.arrays import (
+    BATTERY,
     EV_CHARGER,
     EXPORT,
     IMPORT,
@@ -14,108 +15,151 @@ from cellvpp.arrays import (
     BoolArray,
     Float64Array,
     Int32Array,
+    Int64Array,
 )
+from cellvpp.compiler import inline_kernel, kernel
 from cellvpp.control.estimation.weather import NeighbourMean
 from cellvpp.market.devices import DeviceRanges, DeviceTable
 from cellvpp.market.flexibility import HomeLimits
-from cellvpp.market.offers import DOWN, UP, sum_spans
+from cellvpp.market.offers import DOWN, UP
 from cellvpp.model.register import Register
 
 # Caps and offers have the rows `UP` (the load cap) and `DOWN` (the generation cap).
 CAPPED_KINDS: Final = [EV_CHARGER, SOLAR]
+NO_DEVICE: Final = -1
 
 
 class PolledPowers(NamedTuple):
     """Without caps, a home's power is the sum of `device_w`, clipped to `envelope_w`."""
 
-    device_w: (
-        Float64Array  # (kinds, homes) the baseline, except that solar is all that is available
-    )
+    device_w: Int32Array  # (kinds, homes) the baseline, except that solar is all that is available
     range_end_w: Int32Array  # (2, homes) the charger's highest and the solar's lowest power
     envelope_w: Int32Array  # (2, homes) the lowest and the highest sum of device powers
-
-    def compute_total_w(self, caps_w: Int32Array | None = None) -> Float64Array:
-        battery_w, ev_charger_w, solar_w = self.device_w
-        if caps_w is not None:
-            load_w, generation_w = np.where(caps_w == UNKNOWN, np.inf, caps_w)
-            ev_charger_w = np.maximum(ev_charger_w, np.minimum(-load_w, self.range_end_w[UP]))
-            solar_w = np.minimum(solar_w, np.maximum(generation_w, self.range_end_w[DOWN]))
-        total_w: Float64Array = (battery_w + ev_charger_w + solar_w).clip(*self.envelope_w)
-        return total_w
-
-    def compute_change_w(self, caps_w: Int32Array) -> Float64Array:
-        return self.compute_total_w(caps_w) - self.compute_total_w()
-
-    def compute_offers_w(self, dispatch_envelope_w: Int32Array) -> Float64Array:
-        """Return the magnitudes of the changes that caps can make inside `dispatch_envelope_w`."""
-        totals_w = self.device_w.sum(axis=0) - self.device_w[CAPPED_KINDS] + self.range_end_w
-        offers_w: Float64Array = totals_w.clip(*dispatch_envelope_w) - self.compute_total_w()
-        offers_w[DOWN] *= -1
-        return offers_w.clip(0)
-
-    def compute_cap_w(self, direction: int, change_w: Float64Array) -> Int32Array:
-        """Return the cap of `direction` that makes `change_w`."""
-        others_w = self.device_w.sum(axis=0) - self.device_w[CAPPED_KINDS[direction]]
-        return np.asarray(np.abs(self.compute_total_w() + change_w - others_w).round(), np.int32)
-
-    def select_homes(self, is_selected: BoolArray) -> "PolledPowers":
-        return PolledPowers(*(rows.compress(is_selected, axis=1) for rows in self))
+    dispatch_envelope_w: Int32Array  # (2, homes) those that a dispatch may reach
 
 
 class PolledDevices:
     """Gathers the polled homes' values, and carries their old solar readings to the present."""
 
     def __init__(self, table: DeviceTable, register: Register) -> None:
-        self._home_start, self._is_direct = table.home_start, ~register.is_polled
-        self._solar_rating_w = register.solar_w
         self.homes = np.flatnonzero(register.is_polled)
-        self.cells = table.home_start.searchsorted(self.homes, side="right") - 1
+        self.cell_start = self.homes.searchsorted(table.home_start)
         band_sizes = np.diff(table.band_start)
         kinds = (np.arange(len(band_sizes)) % KIND_COUNT).repeat(band_sizes)
-        # An absent device has the index after the last one.
-        indices = np.full((KIND_COUNT, len(register.solar_w)), len(kinds), np.int32)
+        indices = np.full((KIND_COUNT, len(register.solar_w)), NO_DEVICE, np.int32)
         indices[kinds, table.home] = np.arange(len(kinds))
-        self.indices, self._solar_indices = indices[:, self.homes], indices[SOLAR].copy()
+        self.indices = indices.take(self.homes, axis=1)  # (kinds, homes) of their devices
+        self._rating_w = register.solar_w[self.homes]
+        # The neighbours are the direct homes with solar.
+        neighbours = np.flatnonzero(~register.is_polled & (indices[SOLAR] != NO_DEVICE))
+        self._neighbours = neighbours, indices[SOLAR, neighbours], register.solar_w[neighbours]
+        self._neighbour_start = neighbours.searchsorted(table.home_start)
         self._irradiance = NeighbourMean(len(table.home_start) - 1)
-        self._reported_w, self._reported_irradiance = np.full((2, len(self.homes)), np.nan)
-
-    def gather_values(self, device_values: Int32Array) -> Int32Array:
-        """Return shape (kinds, polled homes), with 0 for an absent device."""
-        return np.append(device_values, np.int32(0))[self.indices]
-
-    def compute_envelope_w(self, limits_w: Int32Array, load_w: Int32Array) -> Int32Array:
-        homes = self.homes
-        return np.array([-limits_w[IMPORT, homes], limits_w[EXPORT, homes] + load_w[homes]])
+        self._reported_w = np.full(len(self.homes), UNKNOWN, np.int32)
+        self._reported_irradiance = np.zeros(len(self.homes))
 
     def read_powers(
         self, ranges: DeviceRanges, baseline_w: Int32Array, limits: HomeLimits
     ) -> PolledPowers:
         """Return the powers as of each home's newest report."""
-        device_w = self.gather_values(ranges.preferred_w).astype(np.float64)
-        has_baseline = limits.is_offering[self.homes]
-        np.copyto(device_w[:SOLAR], self.gather_values(baseline_w)[:SOLAR], where=has_baseline)
-        highest_w, lowest_w = map(self.gather_values, (ranges.maximum_w, ranges.minimum_w))
-        return PolledPowers(
-            device_w,
-            np.array([highest_w[EV_CHARGER], lowest_w[SOLAR]]),
-            self.compute_envelope_w(limits.limits_w, limits.load_w),
-        )
+        shapes = [(row_count, len(self.homes)) for row_count in (KIND_COUNT, 2, 2, 2)]
+        powers = PolledPowers(*(np.zeros(shape, np.int32) for shape in shapes))
+        _read_powers(self.homes, self.indices, ranges, baseline_w, limits, powers)
+        return powers
 
     def apply_weather(
         self, reported: PolledPowers, preferred_w: Int32Array, is_offering: BoolArray
     ) -> PolledPowers:
         """Move each available solar power as that of the cell's direct homes has moved since."""
-        is_counted, rating_w = is_offering & self._is_direct, self._solar_rating_w
-        solar_w = np.append(preferred_w, np.int32(0))[self._solar_indices]
-        self._irradiance.update_values(
-            *(sum_spans(power_w * is_counted, self._home_start) for power_w in (solar_w, rating_w))
-        )
-        has_weather = (rating_w * is_counted).any()
-        irradiance = np.where(has_weather, self._irradiance.values, np.nan)[self.cells]
+        homes, devices, rating_w = self._neighbours
+        if not (is_counted := is_offering[homes]).any():
+            return reported
+        rows_w = np.array([preferred_w[devices], rating_w], np.float64) * is_counted
+        self._irradiance.update_values(*sum_by_cell(rows_w, self._neighbour_start))
+        irradiance = self._irradiance.values.repeat(np.diff(self.cell_start))
         reported_w, device_w = reported.device_w[SOLAR], reported.device_w.copy()
-        is_new = (reported_w != self._reported_w) | np.isnan(self._reported_irradiance)
+        np.copyto(self._reported_irradiance, irradiance, where=reported_w != self._reported_w)
         self._reported_w = reported_w
-        np.copyto(self._reported_irradiance, irradiance, where=is_new)
-        change = np.nan_to_num(irradiance - self._reported_irradiance)
-        device_w[SOLAR] = (reported_w + change * rating_w[self.homes]).clip(0, rating_w[self.homes])
+        change_w = (irradiance - self._reported_irradiance) * self._rating_w
+        device_w[SOLAR] = np.minimum(reported_w + change_w.astype(np.int32), self._rating_w).clip(0)
         return reported._replace(device_w=device_w)
+
+
+@kernel
+def sum_by_cell(rows_w: Float64Array, cell_start: Int64Array) -> Float64Array:
+    sums_w = np.zeros((len(rows_w), len(cell_start) - 1))
+    for row in range(len(rows_w)):
+        for cell in range(len(cell_start) - 1):
+            sums_w[row, cell] = rows_w[row, cell_start[cell] : cell_start[cell + 1]].sum()
+    return sums_w
+
+
+@kernel
+def compute_changes_w(powers: PolledPowers, caps_w: Int32Array) -> Float64Array:
+    """Return the change of each home's power that `caps_w`, of shape (2, homes), make."""
+    changes_w = np.zeros(caps_w.shape[1])
+    for home in range(len(changes_w)):
+        ev_charger_w, solar_w = powers.device_w[EV_CHARGER, home], powers.device_w[SOLAR, home]
+        baseline_w = _clip_total(powers, powers.envelope_w, home, ev_charger_w + solar_w)
+        if caps_w[UP, home] != UNKNOWN:
+            ev_charger_w = max(ev_charger_w, min(-caps_w[UP, home], powers.range_end_w[UP, home]))
+        if caps_w[DOWN, home] != UNKNOWN:
+            solar_w = min(solar_w, max(caps_w[DOWN, home], powers.range_end_w[DOWN, home]))
+        total_w = _clip_total(powers, powers.envelope_w, home, ev_charger_w + solar_w)
+        changes_w[home] = total_w - baseline_w
+    return changes_w
+
+
+@kernel
+def compute_offers_w(powers: PolledPowers, is_offering: BoolArray) -> Float64Array:
+    """Return the magnitudes of the changes that caps can make, in shape (2, homes)."""
+    offers_w, limits_w = np.zeros((2, len(is_offering))), powers.dispatch_envelope_w
+    for home in range(len(is_offering)):
+        ev_charger_w, solar_w = powers.device_w[EV_CHARGER, home], powers.device_w[SOLAR, home]
+        baseline_w = _clip_total(powers, powers.envelope_w, home, ev_charger_w + solar_w)
+        high_w = _clip_total(powers, limits_w, home, powers.range_end_w[UP, home] + solar_w)
+        low_w = _clip_total(powers, limits_w, home, ev_charger_w + powers.range_end_w[DOWN, home])
+        offers_w[UP, home] = max(high_w - baseline_w, 0) * is_offering[home]
+        offers_w[DOWN, home] = max(baseline_w - low_w, 0) * is_offering[home]
+    return offers_w
+
+
+def compute_cap_w(powers: PolledPowers, direction: int, change_w: Float64Array) -> Int32Array:
+    """Return the cap of `direction` that makes `change_w`."""
+    total_w = powers.device_w.sum(axis=0)
+    shift_w = total_w.clip(*powers.envelope_w) - total_w + change_w
+    return np.asarray(np.abs(powers.device_w[CAPPED_KINDS[direction]] + shift_w).round(), np.int32)
+
+
+@inline_kernel
+def _clip_total(powers: PolledPowers, limits_w: Int32Array, home: int, capped_kinds_w: int) -> int:
+    total_w = powers.device_w[BATTERY, home] + capped_kinds_w
+    return int(min(max(total_w, limits_w[0, home]), limits_w[1, home]))
+
+
+@kernel
+def _read_powers(
+    homes: Int64Array,
+    indices: Int32Array,
+    ranges: DeviceRanges,
+    baseline_w: Int32Array,
+    limits: HomeLimits,
+    powers: PolledPowers,
+) -> None:
+    """A home that does not offer has no `baseline_w`, and gets its preferred powers."""
+    for column, home in enumerate(homes):
+        for kind in range(KIND_COUNT):
+            device = indices[kind, column]
+            if device != NO_DEVICE:
+                has_baseline = kind != SOLAR and limits.is_offering[home]
+                power_w = baseline_w[device] if has_baseline else ranges.preferred_w[device]
+                powers.device_w[kind, column] = power_w
+                if kind == EV_CHARGER:
+                    powers.range_end_w[UP, column] = ranges.maximum_w[device]
+                elif kind == SOLAR:
+                    powers.range_end_w[DOWN, column] = ranges.minimum_w[device]
+        load_w = limits.load_w[home]
+        powers.envelope_w[0, column] = -limits.limits_w[IMPORT, home]
+        powers.envelope_w[1, column] = limits.limits_w[EXPORT, home] + load_w
+        powers.dispatch_envelope_w[0, column] = -limits.dispatch_limits_w[IMPORT, home]
+        powers.dispatch_envelope_w[1, column] = limits.dispatch_limits_w[EXPORT, home] + load_w
