@@ -7,7 +7,7 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import Float64Array, Int64Array
+from cellvpp.arrays import EV_CHARGER, SOLAR, Float64Array, Int64Array
 from cellvpp.market.offers import DOWN, UP
 
 # Errors of one home, which are independent between homes.
@@ -15,6 +15,11 @@ _UNREACHABLE_ERROR_W: Final = 4000.0
 _REACHABLE_ERROR_W: Final = 100.0
 _SATURATED_ERROR_W: Final = 2000.0
 _SATURATED_RELATIVE_ERROR: Final = 0.01  # common to all homes, as the sun and the envelopes move
+
+# Errors of one device of a lapsed home without reachable neighbours. They add up over the homes.
+_UNOBSERVED_CHARGER_ERROR_W: Final = 1500.0
+_UNOBSERVED_SOLAR_ERROR_W: Final = 500.0
+_UNOBSERVED_RAMP_S: Final = 30.0  # the duration of a cloud edge
 
 
 def compute_prediction_errors_w(
@@ -39,3 +44,16 @@ def compute_prediction_errors_w(
     errors_w: Float64Array = squares_w2 / max(squares_w2.sum(), 1) ** 0.5
     errors_w += _SATURATED_RELATIVE_ERROR * saturation * magnitude_w
     return errors_w.astype(np.int64)
+
+
+def compute_correlated_errors_w(
+    device_counts: Int64Array, lapsed_for_s: Float64Array
+) -> Float64Array:
+    """Return by how much a cloud edge or an EV surge can move children that nothing observes.
+
+    `device_counts` has shape (children, KIND_COUNT). Such an event moves a leased home's baseline
+    as much as its power, so the error starts at the earliest lapse, `lapsed_for_s` ago.
+    """
+    errors_w = _UNOBSERVED_CHARGER_ERROR_W * device_counts[:, EV_CHARGER]
+    errors_w += _UNOBSERVED_SOLAR_ERROR_W * device_counts[:, SOLAR]
+    return np.asarray(errors_w * (lapsed_for_s / _UNOBSERVED_RAMP_S).clip(0, 1))
