@@ -23,8 +23,10 @@ _MAX_COMMAND_RATIO: Final = 2.0  # of one kind's command to that share, whatever
 # Charging headroom covers the share's mean movement in this many horizons of solar.
 _HEADROOM_HORIZON_COUNT: Final = 2.5
 _MAX_HEADROOM_FRACTION: Final = 0.03  # of the solar power on offer
-_PROBE_FRACTION: Final = 0.05  # of the batteries' upward offer, which covers the probe
-_PROBE_DURATION_S: Final = 22.0
+_PROBE_FRACTION: Final = 0.1  # of the batteries' upward offer, which covers the probe
+_PROBE_DURATION_S: Final = 30.0
+_PROBE_RAMP_S: Final = 16.0
+_PROBE_START_SCALE: Final = 0.05
 
 
 class ControlLaw:
@@ -81,7 +83,10 @@ class ControlLaw:
         if not 0 < probe_w < available_w[DOWN, SOLAR]:
             return 0.0
         self.probe_end_s = min(self.probe_end_s, now_s + _PROBE_DURATION_S)
-        return float(-probe_w * (now_s < self.probe_end_s))
+        # It starts small, because batteries can cover it only as well as the response is known.
+        elapsed_s = now_s + _PROBE_DURATION_S - self.probe_end_s
+        scale = np.interp(elapsed_s, (0, _PROBE_RAMP_S), (_PROBE_START_SCALE, 1))
+        return float(-probe_w * scale * (now_s < self.probe_end_s))
 
     def _compute_feedback_w(self, share_w: float, now_s: float) -> float:
         bound_w = _MAX_FEEDBACK_FRACTION * self._find_largest_share_w(share_w)
