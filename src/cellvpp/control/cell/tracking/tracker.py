@@ -12,7 +12,7 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import BATTERY, KIND_COUNT, BoolArray, Int32Array, Int64Array
+from cellvpp.arrays import BATTERY, KIND_COUNT, SOLAR, BoolArray, Int32Array, Int64Array
 from cellvpp.control.cell.offering import CellOffering
 from cellvpp.control.cell.polling import Poller
 from cellvpp.control.cell.state import CellState
@@ -43,6 +43,7 @@ _MAX_LATE_FRACTION: Final = 0.1  # of a gateway's offering homes, in open loop
 # A correction must change the commands by this fraction of the share, plus a power per home.
 _MIN_CORRECTION_FRACTION: Final = 0.005
 _MIN_CORRECTION_HOME_W: Final = 1.0
+_SOLAR_MARGIN: Final = 0.04
 _MAX_LINK_DELAY_S: Final = 5.0
 
 
@@ -165,6 +166,15 @@ class Tracker:
         self._pending_frames = {}
         self._update_estimates(merge_readings(frames.values(), len(self._shard.cells), now_s))
         return True
+
+    def compute_solar_margin(self) -> float:
+        """Return the fraction by which homes should request more than their available solar.
+
+        A curtailed inverter only estimates that power. An envelope at the estimate would cut off
+        the negative errors, and the sum of the others would be a shortfall that no meter shows.
+        """
+        solar_steps_w = self.observer.commands.sum_steps_w()[:, SOLAR]
+        return _SOLAR_MARGIN * bool(self.is_closed_loop and (solar_steps_w.cumsum() <= -1).any())
 
     def find_metered_cells(self) -> BoolArray:
         """Mark the cells whose newest periodic reading is fresh and usable."""
