@@ -6,6 +6,7 @@ import pytest
 from cellvpp.arrays import BATTERY, SOLAR
 from cellvpp.audit.false_report import find_false_reports
 from cellvpp.audit.true_power import list_true_intervals
+from cellvpp.consensus.messages import GroupMessage
 from cellvpp.grid.spec import GridSpec
 from cellvpp.protocol.gateway_frames import Setpoints
 from cellvpp.protocol.requests import ListUnresponsive
@@ -130,3 +131,23 @@ def test_loop_opens_again_once_the_links_are_fast():
     assert report.expected_mw == -0.2
     assert report.expected_range_mw == pytest.approx((-0.2, -0.2), abs=0.006)
     assert get_cell_head(run).state.tracking is None
+
+
+def test_new_cluster_reports_its_first_steps_truly():
+    targets = (Target(0, -0.6), Target(8, -1.6), Target(32, 0.4), Target(44, -1.6))
+    for interval in list_true_intervals(start_run(60, targets).play_to_end())[2:]:
+        true_mw = interval.tracking.true_w / 1e6
+        assert interval.post.report.expected_mw == pytest.approx(true_mw, abs=0.1)
+
+
+def test_lapse_without_a_quorum_is_no_residual():
+    run = start_run(100)
+    cluster, group = run.cluster, run.cluster.topology.shards[0].cell_group
+    cluster.run_for(20)
+    head = get_cell_head(run)
+    cluster.network.drop_rules.append(
+        lambda packet: isinstance(packet.message, GroupMessage) and packet.message.group == group
+    )
+    cluster.run_for(76)
+    assert not cluster.fleet.machine.simulations[0].homes.leases.state.is_leased.any()
+    assert abs(head.tracker.observer.compute_residual_w(head.context.now_s)) < 50_000

@@ -24,6 +24,7 @@ _MAX_COMMAND_RATIO: Final = 2.0  # of one kind's command to that share, whatever
 _HEADROOM_HORIZON_COUNT: Final = 2.5
 _MAX_HEADROOM_FRACTION: Final = 0.03  # of the solar power on offer
 _PROBE_FRACTION: Final = 0.1  # of the batteries' upward offer, which covers the probe
+_PROBE_HOME_W: Final = 40.0
 _PROBE_DURATION_S: Final = 30.0
 _PROBE_RAMP_S: Final = 16.0
 _PROBE_START_SCALE: Final = 0.05
@@ -79,7 +80,7 @@ class ControlLaw:
 
     def _compute_probe_w(self, available_w: Int64Array, now_s: float) -> float:
         """Curtail a little solar once, so that its response is known at the first step."""
-        probe_w = _PROBE_FRACTION * available_w[UP, BATTERY]
+        probe_w = min(_PROBE_FRACTION * available_w[UP, BATTERY], _PROBE_HOME_W * self._home_count)
         if not 0 < probe_w < available_w[DOWN, SOLAR]:
             return 0.0
         self.probe_end_s = min(self.probe_end_s, now_s + _PROBE_DURATION_S)
