@@ -62,7 +62,7 @@ def compile_kernels(phase_count: int) -> None:
                 node.run_background(now_s)
     # Only the closed loop compares device readings with setpoints.
     start, empty = np.zeros(1, np.int32), np.zeros(0, np.int32)
-    readings = DeviceReadings(empty, empty, empty, np.zeros(0, np.bool_))
+    readings = DeviceReadings(empty, empty, empty, empty, np.zeros(0, np.bool_))
     ComplianceMonitor(DeviceTable(start, start, empty)).record_readings(readings)
     # The ledger scales a round only when it does not fit, which needs a grant that shrinks.
     defaults = np.zeros((2, 1), np.int32)

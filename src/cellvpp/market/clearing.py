@@ -1,10 +1,14 @@
 """Merit-order clearing: the dispatcher among feeders, and each feeder among its cells."""
 
+from typing import Final
+
 import numpy as np
 
 from cellvpp.arrays import KIND_COUNT, MAX_HOUSEHOLD_POWER_W, Int32Array, Int64Array
 from cellvpp.compiler import kernel
 from cellvpp.market.offers import DOWN, UP
+
+CORRECTION_PERIOD_S: Final = 1.0  # at which an absolute target is cleared again
 
 
 @kernel

@@ -400,9 +400,11 @@ class DispatchLoop:
             add_returned_power(power_w, active.returned_w, is_absolute, is_sent)
         if active.sent.is_closed_loop:
             end_s = active.started_s + self._context.timing.dispatch_interval_s
-            self._tracker.apply_prediction(
-                power_w, has_failed, end_s, active.shares.terms.is_absolute
-            )
+            is_absolute = active.shares.terms.is_absolute
+            with self._tracker.assume_corrections(
+                active.total_share_w, end_s if is_absolute else -np.inf
+            ):
+                self._tracker.apply_prediction(power_w, has_failed, end_s, is_absolute)
         elif active.clipped_w.any():
             power_w[:, DELIVERED] -= active.clipped_w
             power_w[:, ESTIMATE][:, [EXPECTED, LOW, HIGH]] -= active.clipped_w[:, None]

@@ -12,9 +12,9 @@ from cellvpp.control.dispatcher.execution import Execution
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.share_link import Deadlines
+from cellvpp.market.clearing import CORRECTION_PERIOD_S
 from cellvpp.protocol.entries import Plan
 
-_CORRECTION_PERIOD_S: Final = 1.0
 _MIN_CHANGE_HOME_W: Final = 1.0  # of the sum of the shares, per home
 
 
@@ -27,7 +27,7 @@ class Corrector:
         self._context, self._market = context, market
         self._execution, self._expiry_s = execution, expiry_s
         self._correction_count = 0
-        context.call_later(_CORRECTION_PERIOD_S, self._correct_plan)
+        context.call_later(CORRECTION_PERIOD_S, self._correct_plan)
 
     def stop(self) -> None:
         self._expiry_s = -np.inf
@@ -36,7 +36,7 @@ class Corrector:
         context, market = self._context, self._market
         if context.now_s >= self._expiry_s:
             return
-        context.call_later(_CORRECTION_PERIOD_S, self._correct_plan)
+        context.call_later(CORRECTION_PERIOD_S, self._correct_plan)
         if not market.has_metered_baselines():
             return
         previous = self._execution.plan
@@ -50,7 +50,7 @@ class Corrector:
         market, now_s = self._market, self._context.now_s
         self._correction_count += 1
         share_w = plan.share_w.astype(np.int64)
-        deadlines = Deadlines(min(now_s + _CORRECTION_PERIOD_S, self._expiry_s), self._expiry_s)
+        deadlines = Deadlines(min(now_s + CORRECTION_PERIOD_S, self._expiry_s), self._expiry_s)
         for shard, feeders in enumerate(market.feeders):
             terms = market.create_terms(plan, shard)._replace(correction=self._correction_count)
             present = np.ones_like(share_w[feeders], np.bool_)

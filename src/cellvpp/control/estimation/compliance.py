@@ -18,9 +18,11 @@ from cellvpp.vectorisation import get_span
 
 TEST_PERIOD_S: Final = 600.0
 _TEST_GROUP_COUNT: Final = 20  # tested in turn, so a test lasts 30 s
-_MAX_MISS_COUNT: Final = 4
+_MAX_MISS_COUNT: Final = 9
+# A round counts this much, or 1 if an envelope limits the device, which may still be settling.
+_ROUND_WEIGHT: Final = 2
 # By kind, the smallest setpoint whose effect is measurable. A charger moves in steps.
-_MIN_SETPOINT_W: Final = (100, 1000, 100)
+_MIN_SETPOINT_W: Final = (200, 1000, 100)
 _TEST_SETPOINT_W: Final = np.array([500, 1500, 500])
 # Fractions of the setpoint:
 _MIN_KIND_RESPONSE: Final = 0.5
@@ -33,6 +35,7 @@ class DeviceReadings(NamedTuple):
     setpoints_w: Int32Array
     measured_w: Int32Array
     baseline_w: Int32Array
+    preferred_w: Int32Array
     is_offering: BoolArray
 
 
@@ -121,6 +124,9 @@ def _count_misses(
         has_followed = response_sums[kind] >= _MIN_KIND_RESPONSE * counts[kind]
         for device in get_span(table.band_start, band):
             if responses[device] >= _MIN_DEVICE_RESPONSE:
-                miss_counts[device] = (miss_counts[device] - 1) * is_unresponsive[device]
+                count = max(int(miss_counts[device]), _ROUND_WEIGHT) - _ROUND_WEIGHT
+                miss_counts[device] = count * is_unresponsive[device]
             elif responses[device] < _MIN_DEVICE_RESPONSE and has_followed:
-                miss_counts[device] = min(miss_counts[device] + 1, _MAX_MISS_COUNT)
+                is_limited = readings.baseline_w[device] != readings.preferred_w[device]
+                weight = 1 if is_limited else _ROUND_WEIGHT
+                miss_counts[device] = min(miss_counts[device] + weight, _MAX_MISS_COUNT)

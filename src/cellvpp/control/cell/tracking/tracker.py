@@ -7,12 +7,23 @@ In open loop, setpoints sum exactly to the shares. In closed loop, the tracker r
 every second, and chooses each band's command so that the true change meets the sum of the shares.
 """
 
+from collections.abc import Iterator
+from contextlib import contextmanager
+from copy import copy
 from statistics import fmean
 from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import BATTERY, KIND_COUNT, SOLAR, BoolArray, Int32Array, Int64Array
+from cellvpp.arrays import (
+    BATTERY,
+    KIND_COUNT,
+    SOLAR,
+    BoolArray,
+    Float64Array,
+    Int32Array,
+    Int64Array,
+)
 from cellvpp.control.cell.offering import CellOffering
 from cellvpp.control.cell.polling import Poller
 from cellvpp.control.cell.state import CellState
@@ -32,6 +43,7 @@ from cellvpp.control.estimation.readings import (
 )
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
+from cellvpp.market.clearing import CORRECTION_PERIOD_S
 from cellvpp.market.offers import BASELINE_W, DOWN, LEASED_HOME_COUNT, UP, sum_spans
 from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.protocol.forecast import EXPECTED, HIGH, LOW
@@ -83,7 +95,7 @@ class Tracker:
         self._is_usable: BoolArray = np.zeros(len(home_counts), np.bool_)  # in that reading
         self._compared_s = -np.inf  # when device readings were last compared with setpoints
         self._totals = CellTotals(*np.zeros((4, len(home_counts)), np.int64))
-        self._totals_s = -np.inf
+        self._totals_s = self._planned_s = -np.inf
         self._has_prompt_answers = False
 
     def record_answers(self, gateway: Gateway, confirmed_w: Int32Array, waited_s: float) -> None:
@@ -119,10 +131,8 @@ class Tracker:
         available_w = self._offering.offers.available_w * addressed[:, None, None]
         total_w = available_w.sum(axis=0)
         commands_w = self._law.compute_commands_w(share_w, total_w, self._context.now_s, due_s)
-        bands = np.where(commands_w > 0, UP, DOWN), np.arange(KIND_COUNT)
-        fractions = commands_w / np.maximum(total_w[bands], 1)
-        band_w: Int32Array = np.rint(available_w[:, *bands] * fractions).astype(np.int32, order="C")
-        return band_w
+        self._planned_s = self._context.now_s
+        return _divide_commands(commands_w, available_w)
 
     def is_material_change(self, band_w: Int32Array, share_w: int) -> bool:
         change_w = np.abs((band_w - self.observer.commands.band_w).sum(axis=0)).sum()
@@ -148,6 +158,7 @@ class Tracker:
                 offering.setpoints_w,
                 self._telemetry.measured_w,
                 offering.flexibility.device_baseline_w,
+                self._telemetry.powers.preferred_w,
                 offering.is_offering,
             )
         )
@@ -181,6 +192,23 @@ class Tracker:
         oldest_s = self._context.now_s - 2 * _METER_PERIOD_S
         is_fresh = self._reading is not None and self._reading.time_s > oldest_s
         return self._is_usable & (self.is_closed_loop and is_fresh)
+
+    @contextmanager
+    def assume_corrections(self, share_w: int, end_s: float) -> Iterator[None]:
+        """Let predictions include the corrections of an absolute target that precede `end_s`."""
+        observer, available_w = self.observer, self._offering.offers.available_w
+        sent, observer.commands = observer.commands, copy(observer.commands)
+        lead_s = CORRECTION_PERIOD_S
+        planned_s = max(self._planned_s, self._context.now_s - CORRECTION_PERIOD_S)
+        while (time_s := planned_s + lead_s) < end_s - CORRECTION_PERIOD_S / 2:
+            goal_w = share_w - lead_s * self._trend.slope_w_per_s
+            kind_w = self._law.compute_commands_w(goal_w, available_w.sum(axis=0), time_s, time_s)
+            observer.commands.record_command(_divide_commands(kind_w, available_w), time_s)
+            lead_s += CORRECTION_PERIOD_S
+        try:
+            yield
+        finally:
+            observer.commands = sent
 
     def apply_prediction(
         self, power_w: Int64Array, has_failed: BoolArray, end_s: float, has_corrections: bool
@@ -277,3 +305,11 @@ class Tracker:
             sum_spans(telemetry.load_w * offering.is_offering, home_start),
             sum_spans(offering.flexibility.baseline_w * offering.is_offering, home_start),
         )
+
+
+def _divide_commands(commands_w: Float64Array, available_w: Int64Array) -> Int32Array:
+    total_w = available_w.sum(axis=0)
+    bands = np.where(commands_w > 0, UP, DOWN), np.arange(KIND_COUNT)
+    fractions = commands_w / np.maximum(total_w[bands], 1)
+    band_w: Int32Array = np.rint(available_w[:, *bands] * fractions).astype(np.int32, order="C")
+    return band_w
