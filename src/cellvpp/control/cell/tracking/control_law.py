@@ -23,7 +23,7 @@ _MAX_COMMAND_RATIO: Final = 2.0  # of one kind's command to that share, whatever
 # Charging headroom covers the share's mean movement in this many horizons of solar.
 _HEADROOM_HORIZON_COUNT: Final = 2.5
 _MAX_HEADROOM_FRACTION: Final = 0.03  # of the solar power on offer
-_PROBE_FRACTION: Final = 0.1  # of the batteries' upward offer, which covers the probe
+_PROBE_FRACTION: Final = 0.1  # of the batteries' unused upward offer, which covers the probe
 _PROBE_HOME_W: Final = 25.0
 _PROBE_DURATION_S: Final = 30.0
 _PROBE_RAMP_S: Final = 16.0
@@ -51,7 +51,7 @@ class ControlLaw:
         horizons_s = observer.model.compute_rise_times_s(_HORIZON_FRACTIONS)
         goal_w = share_w - self._compute_feedback_w(share_w, now_s)
         headroom_w = self._compute_headroom_w(horizons_s, available_w)
-        probe_w = self._compute_probe_w(available_w, now_s)
+        probe_w = self._compute_probe_w(share_w, available_w, now_s)
         goals_w = _split_goal(goal_w, available_w * observer.model.gains, headroom_w)
         horizons_s = np.maximum(horizons_s, due_s - now_s)
         fractions = observer.model.compute_fractions(horizons_s)  # (horizons, kinds)
@@ -78,9 +78,10 @@ class ControlLaw:
     def _find_largest_share_w(self, share_w: float) -> float:
         return max([abs(share_w), *(abs(recent_w) for _, recent_w in self.recent_shares)])
 
-    def _compute_probe_w(self, available_w: Int64Array, now_s: float) -> float:
+    def _compute_probe_w(self, share_w: float, available_w: Int64Array, now_s: float) -> float:
         """Curtail a little solar once, so that its response is known at the first step."""
-        probe_w = min(_PROBE_FRACTION * available_w[UP, BATTERY], _PROBE_HOME_W * self._home_count)
+        spare_w = available_w[UP, BATTERY] - max(share_w, 0)
+        probe_w = min(_PROBE_FRACTION * spare_w, _PROBE_HOME_W * self._home_count)
         if not 0 < probe_w < available_w[DOWN, SOLAR]:
             return 0.0
         self.probe_end_s = min(self.probe_end_s, now_s + _PROBE_DURATION_S)
