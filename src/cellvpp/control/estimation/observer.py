@@ -33,11 +33,11 @@ _GAIN_FLOOR_HOME_W: Final = 30.0  # a smaller change says little about the gain
 _HOME_TIMING_ERROR_W: Final = 3.0  # at which a reading has half of its weight in the residual
 
 # Terms of the error bound. All but the first are independent, and add in quadrature.
-_HOME_BIAS_W: Final = 2.5
+_HOME_BIAS_W: Final = 2.0
 _HOME_ERROR_W: Final = 50.0  # independent between homes
-_TRANSIENT_ERROR: Final = 0.15  # of the movement that no reading has shown yet
+_TRANSIENT_ERROR: Final = 0.12  # of the movement that no reading has shown yet
 _RELATIVE_ERROR: Final = 0.012
-_HOME_CORRECTION_W: Final = 6.0  # the effect of the corrections that follow a report
+_HOME_CORRECTION_W: Final = 4.5  # of the corrections that are predicted to follow a report
 
 
 class _Sample(NamedTuple):
