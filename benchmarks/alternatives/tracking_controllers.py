@@ -83,6 +83,16 @@ def use_cell_corrections() -> None:
     replace_method(Market, "has_metered_baselines", False)
 
 
+def use_instant_prior() -> None:
+    assume_unknown_response = ResponseModel.assume_unknown_response
+
+    def assume_instant_response(model: ResponseModel) -> None:
+        assume_unknown_response(model)
+        model.assume_instant_response()
+
+    patch.object(ResponseModel, "assume_unknown_response", assume_instant_response).start()
+
+
 def remove_corrections() -> None:
     replace_method(DispatchLoop, "handle_feedback")
     replace_method(Market, "has_metered_baselines", False)
@@ -101,6 +111,8 @@ VARIANTS: dict[str, Callable[[], object]] = {
     ).start(),
     "no-corrections": remove_corrections,
     "no-learning": lambda: replace_method(ResponseModel, "update_values"),
+    "instant-prior": use_instant_prior,
+    "no-solar-margin": lambda: replace_method(Tracker, "compute_solar_margin", 0.0),
     "no-residual": lambda: replace_method(ControlLaw, "_compute_feedback_w", 0.0),
     "no-compliance": lambda: replace_method(ComplianceMonitor, "record_readings", np.zeros(3)),
     "no-headroom": lambda: replace_method(ControlLaw, "_compute_headroom_w", 0.0),
