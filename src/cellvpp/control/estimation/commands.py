@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from cellvpp.arrays import KIND_COUNT, BoolArray, Float64Array, Int64Array
+from cellvpp.arrays import KIND_COUNT, BoolArray, Float64Array, Int32Array
 from cellvpp.control.estimation.response import KNOTS_S
 
 
@@ -14,7 +14,7 @@ class CommandHistory:
         self.steps_w = np.zeros((0, cell_count, KIND_COUNT))
         self.band_w = np.zeros((cell_count, KIND_COUNT))  # the sum of the steps
 
-    def record_command(self, band_w: Int64Array | Float64Array, now_s: float) -> None:
+    def record_command(self, band_w: Int32Array | Float64Array, now_s: float) -> None:
         first = max(int(np.searchsorted(self.sent_s, now_s - KNOTS_S[-1])) - 1, 0)
         steps_w = np.concatenate([self.steps_w[first:], [band_w - self.band_w]])
         steps_w[0] += self.steps_w[:first].sum(axis=0)
