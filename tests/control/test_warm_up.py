@@ -22,8 +22,10 @@ from numba.core.dispatcher import Dispatcher
 from cellvpp.control import warm_up
 from cellvpp.protocol.requests import GetCell, GetFeeder, GetHome
 from cellvpp.simulator import field_events as events
+from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.fleet import warm_up as fleet_warm_up
 from tests.control.support import start_cluster
+from tests.simulator.virtual import clusters
 
 warm_up.compile_kernels(1)
 fleet_warm_up.compile_kernels(1)
@@ -49,6 +51,10 @@ for index, target_mw in enumerate([-0.5, -20, 20, 0] * 3):
     cluster.run_for(4)
     if index == 8:
         cluster.kill_node(1)
+cluster = clusters.start_cluster(field=FieldSettings(polled_fraction=0.7, poll_interval_s=8))
+for _ in range(6):
+    cluster.post_target(-20)
+    cluster.run_for(4)
 """
 
 
