@@ -49,7 +49,12 @@ class Execution:
         self.failed_cell_count = np.zeros(len(plan.share_w), np.int64)
         self.has_answered = np.zeros(len(plan.share_w), np.bool_)
         self._started_s = context.now_s
-        market.offers.record_shares(self.share_w, context.now_s)
+        # A share that no head has sent is not in doubt.
+        shard_count = len(market.links) if market.has_created(plan) else 0
+        self._unsent_shards = {
+            shard for shard in range(shard_count) if not self._has_head(shard)
+        }
+        self._record_sent_shares()
         self._unfinished_shards = market.find_addressed_shards(plan)
         self._unanswered_shards = set(self._unfinished_shards)
 
@@ -67,6 +72,9 @@ class Execution:
 
     def send_shares(self, shard: int) -> None:
         if shard in self._unfinished_shards and not self._is_due:
+            if shard in self._unsent_shards and self._has_head(shard):
+                self._unsent_shards.remove(shard)
+                self._record_sent_shares()
             feeders = self._market.feeders[shard]
             self._market.links[shard].send_shares(
                 self.plan.sequence,
@@ -90,6 +98,15 @@ class Execution:
         if outcome.is_final:
             self._unfinished_shards.discard(outcome.shard)
         self._check_progress()
+
+    def _has_head(self, shard: int) -> bool:
+        return self._context.get_head(self._context.topology.shards[shard].feeder_group) is not None
+
+    def _record_sent_shares(self) -> None:
+        sent_w = self._first_share_w.copy()
+        for shard in self._unsent_shards:
+            sent_w[self._market.feeders[shard]] = 0
+        self._market.offers.record_shares(sent_w, self._started_s)
 
     def _send_until_due(self) -> None:
         if not self._is_due:
@@ -124,7 +141,13 @@ class Execution:
         offers.record_outcome(estimate_w, self.has_answered, self._started_s)
         if len(feeders := np.flatnonzero(~self.has_answered)):
             estimate_w[feeders] = offers.estimate_for_report(feeders, self._started_s)
-            feeders = feeders[self._market.find_feeders_without_cell_head()[feeders]]
+            has_feeder_head, has_cell_head = self._market.find_feeders_with_heads()
+            # Heads that cannot commit may resume, and end their homes' lapse, at any time.
+            resuming = feeders[(has_feeder_head & has_cell_head)[feeders]]
+            estimate_w[resuming, LOW] = estimate_w[resuming, LOW].clip(max=0)
+            estimate_w[resuming, HIGH] = estimate_w[resuming, HIGH].clip(min=0)
+            # Each renewal sends a summary, unless there is no feeder head to forward it.
+            feeders = feeders[(has_feeder_head | ~has_cell_head)[feeders]]
             estimate_w[feeders, EXPECTED] = offers.estimate_unrenewed_w(feeders, self._started_s)
         delivered_w = self.power_w[:, DELIVERED]
         errors_w = offers.compute_errors_w(delivered_w, self.has_answered, self._context.now_s)

@@ -70,10 +70,19 @@ class Market:
         get_head = self._context.get_head
         return get_head(shard.feeder_group) is not None and get_head(shard.cell_group) is not None
 
-    def find_feeders_without_cell_head(self) -> BoolArray:
+    def find_feeders_with_heads(self) -> tuple[BoolArray, BoolArray]:
+        """Mark the feeders whose shard has a feeder head, and those whose shard has a cell head."""
         shards, get_head = self._context.topology.shards, self._context.get_head
-        has_no_head = [get_head(shard.cell_group) is None for shard in shards]
-        return np.repeat(has_no_head, [len(shard.feeders) for shard in shards])
+        has_head = [
+            [get_head(group) is not None for group in (shard.feeder_group, shard.cell_group)]
+            for shard in shards
+        ]
+        flags = np.repeat(has_head, [len(shard.feeders) for shard in shards], axis=0)
+        return flags[:, 0], flags[:, 1]
+
+    def has_created(self, plan: Plan) -> bool:
+        """Return False for the open plan of a previous head."""
+        return self._newest_fallback[0] == plan.sequence
 
     def find_addressed_shards(self, plan: Plan) -> set[int]:
         """Return the shards that are reachable or have a share of `plan`."""

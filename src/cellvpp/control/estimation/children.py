@@ -39,6 +39,8 @@ class OfferTable:
         self._offered_s = np.full(child_count, -np.inf)
         self._valid_until_s = np.full(child_count, -np.inf)
         self._holders = forecast.create_holders(child_count)
+        # As the gateways' answers suggest. Unlike the confirmed expiry, it bounds no range.
+        self._probable_expiry_s = np.full(child_count, -np.inf)
 
     def update_offers(self, children: slice, summary: Summary, now_s: float) -> None:
         """Store `summary`. The `children` that it does not speak for become unreachable."""
@@ -61,6 +63,9 @@ class OfferTable:
         holders, lease_s = self._holders, self._timing.envelope_lease_s
         holders.confirmed_lease_expiry_s[children] = after_s + lease_s
         holders.sent_lease_expiry_s[children] = before_s + lease_s
+
+    def record_probable_expiry(self, children: slice, expiry_s: float) -> None:
+        self._probable_expiry_s[children] = self._probable_expiry_s[children].clip(expiry_s)
 
     def record_lease_status(self, children: slice, has_lapsed: bool, now_s: float) -> None:
         """Note what the homes of unreachable `children` say. It stands for one renewal period."""
@@ -155,7 +160,7 @@ class OfferTable:
         """Return the expected change of `children` if their last known leases were not renewed."""
         horizon = forecast.create_report_horizon(self._timing, started_s)
         cells = self._cells.expand_holders(self._holders, children)
-        expiry_s = np.maximum(cells.holders.confirmed_lease_expiry_s, started_s - horizon.settle_s)
+        expiry_s = self._estimate_expiries_s(children).clip(started_s - horizon.settle_s)
         sent_s = cells.holders.sent_lease_expiry_s
         np.minimum(sent_s, expiry_s, out=sent_s)
         return self._estimate_children(children, horizon, cells)[:, EXPECTED]
@@ -231,9 +236,7 @@ class OfferTable:
     ) -> Int64Array:
         """The fallback in a child's last offer stays certain for `baseline_memory_s`."""
         cells = cells or self._cells.expand_holders(self._holders, children)
-        estimate_w = forecast.sum_estimates(
-            cells.holders, np.arange(len(cells.rows)), cells.rows, len(children), horizon
-        )
+        estimate_w = self._sum_cell_estimates(children, cells, horizon)
         is_recent = self._offered_s[children] + horizon.baseline_memory_s > horizon.start_s
         fallback_w = self._offers.totals[children, column.FALLBACK_W]
         estimate_w[:, [EXPECTED, LOW, HIGH, FALLBACK]] += (fallback_w * is_recent)[:, None]
@@ -242,6 +245,32 @@ class OfferTable:
             error_w = (forecast.LAPSE_CHANGE_ERROR * np.abs(fallback_w)).astype(np.int64)
             error_w = error_w * is_recent + cells.compute_errors_w(horizon.start_s)
             estimate_w[:, [LOW, HIGH]] += np.outer(error_w, (-1, 1))
+        return estimate_w
+
+    def _estimate_expiries_s(self, children: Int64Array) -> Float64Array:
+        """Return the most probable lease expiry of each cell of `children`."""
+        expiry_s = np.maximum(self._holders.confirmed_lease_expiry_s, self._probable_expiry_s)
+        holders = self._holders._replace(sent_lease_expiry_s=expiry_s)
+        return self._cells.expand_holders(holders, children).holders.sent_lease_expiry_s
+
+    def _sum_cell_estimates(
+        self, children: Int64Array, cells: CellHolders, horizon: forecast.Horizon
+    ) -> Int64Array:
+        """Slow homes report a lapse up to a renewal period late, so it settles from before that."""
+        selection = np.arange(len(cells.rows)), cells.rows, len(children), horizon
+        sent_s = cells.holders.sent_lease_expiry_s
+        is_settling = (sent_s <= horizon.start_s) & (
+            sent_s > horizon.earliest_end_s - horizon.settle_s
+        )
+        earliest_s = sent_s - self._timing.renewal_s * is_settling
+        expiry_s = self._estimate_expiries_s(children).clip(earliest_s, sent_s)
+        estimate_w = forecast.sum_estimates(
+            cells.holders._replace(sent_lease_expiry_s=expiry_s), *selection
+        )
+        if horizon.includes_errors:
+            estimate_w[:, [LOW, HIGH]] = forecast.sum_estimates(cells.holders, *selection)[
+                :, [LOW, HIGH]
+            ]
         return estimate_w
 
     def _find_expired_baselines(self, children: Int64Array, now_s: float) -> BoolArray:

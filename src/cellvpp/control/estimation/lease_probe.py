@@ -58,6 +58,12 @@ class LeaseProbe:
             self._offers.record_lease_status(feeders, True, lapsed_s - extension_s[has_lapsed][-1])
             return
         leased_s = now_s - extension_s[thresholds == thresholds[0]][-1]
+        # A slow home's status can be one renewal period old.
+        self._offers.record_probable_expiry(feeders, leased_s - timing.renewal_s)
+        if answer.lease_id > previous.lease_id:
+            self._offers.record_probable_expiry(
+                feeders, previous.polled_s + timing.envelope_lease_s
+            )
         # Until the last known grant has expired, a renewal may end with it.
         grant_expiry_s = self._offers.get_offer_times_s()[feeders].max() + timing.grant_lease_s
         if answer.lease_id > previous.lease_id and leased_s > grant_expiry_s:
