@@ -51,9 +51,7 @@ class Execution:
         self._started_s = context.now_s
         # A share that no head has sent is not in doubt.
         shard_count = len(market.links) if market.has_created(plan) else 0
-        self._unsent_shards = {
-            shard for shard in range(shard_count) if not self._has_head(shard)
-        }
+        self._unsent_shards = {shard for shard in range(shard_count) if not self._has_head(shard)}
         self._record_sent_shares()
         self._unfinished_shards = market.find_addressed_shards(plan)
         self._unanswered_shards = set(self._unfinished_shards)

@@ -10,6 +10,7 @@ from typing import Final
 import numpy as np
 
 from cellvpp.arrays import BoolArray, Float64Array, Int32Array, Int64Array
+from cellvpp.control.caps.unreachable import estimate_polled_homes
 from cellvpp.control.estimation.digest import MATERIAL_BASELINE_CHANGE
 from cellvpp.control.estimation.prediction_error import compute_prediction_errors_w
 from cellvpp.control.estimation.staggered_cells import CellHolders, StaggeredCells
@@ -17,7 +18,7 @@ from cellvpp.market import offers as column
 from cellvpp.market.offers import DOWN, UP, Offers, create_offers
 from cellvpp.protocol import forecast
 from cellvpp.protocol.entries import UnreachableChildren
-from cellvpp.protocol.forecast import EXPECTED, EXPIRED, FALLBACK, HIGH, LOW
+from cellvpp.protocol.forecast import EXPECTED, EXPIRED, FALLBACK, HIGH, LOW, POLLED
 from cellvpp.protocol.messages import Summary
 from cellvpp.protocol.timing import Timing
 
@@ -88,7 +89,7 @@ class OfferTable:
     ) -> None:
         """Store the children's own estimates for the dispatch that began at `started_s`."""
         holders, expiry_s = self._holders, started_s + self._timing.target_validity_s
-        setpoints_w = estimate_w - estimate_w[:, [FALLBACK]]
+        setpoints_w = estimate_w - estimate_w[:, [FALLBACK]] - estimate_w[:, [POLLED]]
         np.copyto(holders.setpoint_w, setpoints_w[:, EXPECTED], where=has_answered)
         np.minimum(setpoints_w[:, LOW], 0, out=holders.low_w, where=has_answered)
         np.maximum(setpoints_w[:, HIGH], 0, out=holders.high_w, where=has_answered)
@@ -225,6 +226,7 @@ class OfferTable:
         holders, timing = self._holders, self._timing
         self._offered_s[children] = offered_s
         holders.lapse_change_w[children] = self._offers.totals[children, column.LAPSE_CHANGE_W]
+        holders.lapse_change_w[children] -= self._get_polled_lapse_change_w(children)
         holders.confirmed_lease_expiry_s[children] = offered_s + timing.envelope_lease_s
         holders.sent_lease_expiry_s[children] = offered_s + timing.grant_lease_s
 
@@ -245,6 +247,19 @@ class OfferTable:
             error_w = (forecast.LAPSE_CHANGE_ERROR * np.abs(fallback_w)).astype(np.int64)
             error_w = error_w * is_recent + cells.compute_errors_w(horizon.start_s)
             estimate_w[:, [LOW, HIGH]] += np.outer(error_w, (-1, 1))
+        if terms := self._timing.polled:
+            estimate_w += estimate_polled_homes(
+                self._forecast_w[children, -1, POLLED],
+                self._get_polled_lapse_change_w(children),
+                (
+                    self._holders.confirmed_lease_expiry_s[children]
+                    - self._timing.envelope_lease_s,
+                    self._get_latest_lapses_s(children),
+                ),
+                self._offered_s[children] + self._timing.target_validity_s,
+                terms,
+                horizon,
+            )
         return estimate_w
 
     def _estimate_expiries_s(self, children: Int64Array) -> Float64Array:
@@ -259,23 +274,29 @@ class OfferTable:
         """Slow homes report a lapse up to a renewal period late, so it settles from before that."""
         selection = np.arange(len(cells.rows)), cells.rows, len(children), horizon
         sent_s = cells.holders.sent_lease_expiry_s
-        is_settling = (sent_s <= horizon.start_s) & (
-            sent_s > horizon.earliest_end_s - horizon.settle_s
-        )
+        is_settling = sent_s <= horizon.start_s
+        is_settling &= sent_s > horizon.earliest_end_s - horizon.settle_s
         earliest_s = sent_s - self._timing.renewal_s * is_settling
         expiry_s = self._estimate_expiries_s(children).clip(earliest_s, sent_s)
         estimate_w = forecast.sum_estimates(
             cells.holders._replace(sent_lease_expiry_s=expiry_s), *selection
         )
         if horizon.includes_errors:
-            estimate_w[:, [LOW, HIGH]] = forecast.sum_estimates(cells.holders, *selection)[
-                :, [LOW, HIGH]
-            ]
+            bounds_w = forecast.sum_estimates(cells.holders, *selection)
+            estimate_w[:, [LOW, HIGH]] = bounds_w[:, [LOW, HIGH]]
         return estimate_w
 
+    def _get_polled_lapse_change_w(self, children: Int64Array) -> Int64Array:
+        return np.asarray(self._offers.totals[children, column.POLLED_LAPSE_CHANGE_W])
+
+    def _get_latest_lapses_s(self, children: Int64Array) -> Float64Array:
+        return (self._holders.sent_lease_expiry_s + self._cells.longest_extension_s)[children]
+
     def _find_expired_baselines(self, children: Int64Array, now_s: float) -> BoolArray:
-        expiry_s = self._holders.sent_lease_expiry_s + self._cells.longest_extension_s
-        return np.asarray(expiry_s[children] + self._timing.baseline_memory_s <= now_s)
+        expiry_s = self._get_latest_lapses_s(children)
+        if terms := self._timing.polled:
+            expiry_s += terms.lease_s * (self._get_polled_lapse_change_w(children) != 0)
+        return np.asarray(expiry_s + self._timing.baseline_memory_s <= now_s)
 
     def _estimate_totals(self, children: Int64Array, now_s: float) -> Int64Array:
         totals, lost_w = self._offers.totals[children], self._offers.available_w[children].sum(2)

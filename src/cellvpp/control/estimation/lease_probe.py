@@ -8,7 +8,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import Float64Array
+from cellvpp.arrays import UNKNOWN, Float64Array
 from cellvpp.control.estimation.children import OfferTable
 from cellvpp.control.host.context import HeadContext
 from cellvpp.leases.terms import LeaseId
@@ -42,7 +42,10 @@ class LeaseProbe:
         key = shard.id, gateway_id
         if key not in self._polled_s:
             return
-        counts = (int(np.count_nonzero(frame.status == status)) for status in (LAPSED, LEASED))
+        statuses = frame.status
+        if frame.fetch_age_ms is not None and UNKNOWN in frame.fetch_age_ms:
+            statuses = statuses[frame.fetch_age_ms == UNKNOWN]  # polled homes lapse minutes later
+        counts = (int(np.count_nonzero(statuses == status)) for status in (LAPSED, LEASED))
         answer = _Answer(self._polled_s.pop(key), frame.lease_id, len(frame.status), *counts)
         previous, self._answers[key] = self._answers.get(key, answer), answer
         if not (answer.lapsed_count or answer.leased_count):
