@@ -41,7 +41,11 @@ def create_demand(home_count: int) -> Demand:
 
 @kernel
 def add_demand(
-    table: DeviceTable, powers: DeviceRanges, status: UInt8Array, demand: Demand
+    table: DeviceTable,
+    powers: DeviceRanges,
+    status: UInt8Array,
+    demand: Demand,
+    solar_margin: float,
 ) -> None:
     """Add the demand of each home that is online to `demand`, which starts at zero."""
     export_need_w, import_need_w = demand.need_w[EXPORT], demand.need_w[IMPORT]
@@ -58,6 +62,7 @@ def add_demand(
             import_request_w[home] += import_w
             if kind == SOLAR:
                 export_need_w[home] += export_w
+                export_request_w[home] += int(solar_margin * export_w)
             elif kind == BATTERY:
                 export_need_w[home] -= import_w
             elif kind == EV_CHARGER:

@@ -53,6 +53,7 @@ class EnvelopePlanner:
         self._pass_count = 0
         self._throttled_pass = 0  # no extra pass follows this one or an earlier one
         self._turns = ChargerTurns(telemetry.table.home_start)
+        self.solar_margin = 0.0  # the fraction of available solar that requests add
         self.demand = create_demand(len(telemetry.status))
         self.desired_w = inherited_w.copy()
 
@@ -84,7 +85,7 @@ class EnvelopePlanner:
     def update_demand(self) -> None:
         telemetry = self._telemetry
         demand = create_demand(len(telemetry.status))
-        add_demand(telemetry.table, telemetry.powers, telemetry.status, demand)
+        add_demand(telemetry.table, telemetry.powers, telemetry.status, demand, self.solar_margin)
         if (fast := self._measured.fast) and fast.allows_credit:
             subtract_load(
                 telemetry.table.home_start,
