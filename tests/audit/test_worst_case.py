@@ -142,6 +142,6 @@ def test_exits_from_the_change_bound_are_counted_by_cell(step_w, exit_count):
     history = LoadHistory(grid, derive_network_limits(grid, Planning(), Timing()).change, load_w)
     history.observe_load(0.0)
     load_w[0] += step_w
-    history.observe_load(60.0)
+    history.observe_load(100.0)
     assert (history.exit_count, history.window_count) == (exit_count, 3)
     assert history.get_least_load_w().max() == 500
