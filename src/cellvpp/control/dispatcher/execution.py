@@ -10,6 +10,7 @@ from typing import Final
 import numpy as np
 
 from cellvpp.control.dispatcher.market import Market
+from cellvpp.control.dispatcher.unobserved_feeders import estimate_unobserved_errors_w
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.share_link import Deadlines
 from cellvpp.protocol.entries import Plan
@@ -149,4 +150,5 @@ class Execution:
             estimate_w[feeders, EXPECTED] = offers.estimate_unrenewed_w(feeders, self._started_s)
         delivered_w = self.power_w[:, DELIVERED]
         errors_w = offers.compute_errors_w(delivered_w, self.has_answered, self._context.now_s)
+        errors_w += estimate_unobserved_errors_w(self._context, self._market)
         estimate_w[:, [LOW, HIGH]] += np.outer(errors_w, (-1, 1))
