@@ -50,7 +50,7 @@ MUTANTS = {
     ),
     "rule-3-cell-chooses-token-after-commit": Mutant(
         "control.cell.leasing.issuer",
-        "send_to_gateway(gateway.id, frame)",
+        "send_to_gateway(gateway.id, capped)",
         "send_to_gateway(gateway.id, "
         "self._build_frame(gateway, gateway.request, lease_round, is_leased, grant_expiry_s, "
         "thresholds_mpu))",

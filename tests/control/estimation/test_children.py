@@ -26,7 +26,7 @@ def create_table():
         offers=offers, forecast_w=forecast_w, present=np.array([True]), age_s=0, lease_age_s=0
     )
     table.update_offers(slice(None), summary, 0.0)
-    table.record_outcome(np.array([[200, 200, 200, 0, 0]]), summary.present, 0.0)
+    table.record_outcome(np.array([[200, 200, 200, 0, 0, 0]]), summary.present, 0.0)
     return table
 
 
