@@ -35,6 +35,7 @@ class _Timer:
     candidate: int | None = None
     deadline_tick: int = 0
     voted_tick: int = 0
+    priority_until_tick: int = 0  # this node's newest campaign precedes those of later ranks
     backoff_factor: int = 1
 
 
@@ -110,7 +111,8 @@ class Elections:
             and self._peers.tick_count < timer.voted_tick + self._timeout_ticks
         ):
             return False
-        if timer and timer.waited_ticks < self._timeout_ticks and self._outranks(sender, request):
+        has_priority = timer and self._peers.tick_count < timer.priority_until_tick
+        if has_priority and self._outranks(sender, request):
             return False
         leader = self._directory.find_leader(request.group, request.term)
         return leader is None or self._peers.is_overdue(leader)
@@ -163,9 +165,9 @@ class Elections:
         if electorate is None:
             timer.waited_ticks = 0
         elif timer.waited_ticks >= ticks_per_rank * self._get_rank(replica.group, electorate):
-            self._run_campaign(replica, electorate)
+            self._run_campaign(replica, electorate, timer)
 
-    def _run_campaign(self, replica: Replica, electorate: Membership) -> None:
+    def _run_campaign(self, replica: Replica, electorate: Membership, timer: _Timer) -> None:
         campaign = replica.campaign
         served_term = self._peers.high_water.marks.terms.get(replica.group, 0)
         is_forced = len(electorate.nodes) < len(self._list_nodes(replica))
@@ -173,6 +175,7 @@ class Elections:
         if campaign and campaign.is_pre_vote and campaign.membership == electorate:
             replica.request_votes()
         elif is_forced or not lacks_entries or self._have_old_leases_expired(electorate):
+            timer.priority_until_tick = self._peers.tick_count + self._timeout_ticks
             replica.start_campaign(electorate, served_term=served_term, is_forced=is_forced)
 
     def _have_old_leases_expired(self, electorate: Membership) -> bool:
