@@ -5,7 +5,8 @@ answered. It is expected to follow its new setpoints. Any other is unreachable. 
 covers the old setpoints and the new. In closed loop, the tracker estimates the late homes instead.
 
 A home is *lagging* if it has not confirmed the leases of several rounds. New leases keep its lapse
-from becoming certain, so the fallback counts that lapse with its probability.
+from becoming certain, so the fallback counts that lapse with its probability, unless the tracker
+meters it.
 """
 
 from typing import NamedTuple
@@ -121,17 +122,18 @@ def tally_acknowledgement(
             is_lagging = lease_expiry_s > holders.confirmed_lease_expiry_s[home] + leases.max_lag_s
             probability = _compute_lapse_probability(holders, home, is_lagging, sent.horizon)
             probability *= np.isfinite(leases.expiry_s[home])  # an inherited lease should last
-            # On fast links, an offline home received every lease that was sent before it was cut.
-            is_counted = is_lagging & (has_offer[position] | sent.is_closed_loop)
-            estimate_w[FALLBACK] += int(probability * holders.lapse_change_w[home]) * is_counted
             if sent.is_closed_loop and has_offer[position] and not has_failed[row]:
                 _record_answer(holders, allowances, home, offered_w[index], sent.expiry_s)
                 outcome_w[messages.UNCONFIRMED] += offered_w[index]
                 change_w = (holders.lapse_change_w[home] - offered_w[index]) * (probability > 0)
-                estimate_w[EXPECTED] += int(probability * change_w)
+                # Fitted: the tracker's residual already has the lapses that the meters show.
+                estimate_w[EXPECTED] += int(probability**2 * change_w)
                 estimate_w[LOW] += min(change_w, 0)
                 estimate_w[HIGH] += max(change_w, 0)
                 continue
+            # On fast links, an offline home received every lease that was sent before it was cut.
+            is_counted = is_lagging & (has_offer[position] | sent.is_closed_loop)
+            estimate_w[FALLBACK] += int(probability * holders.lapse_change_w[home]) * is_counted
             if not is_missing:
                 _record_answer(holders, allowances, home, 0, sent.expiry_s)  # it is in `total_w`
             elif sent.is_addressed[cell]:

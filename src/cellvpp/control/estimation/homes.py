@@ -233,6 +233,7 @@ class HomeEstimator:
         timing = self._timing
         # A home that has stayed in contact may hold the next lease, and be settling inside it.
         margin_s = (timing.renewal_s / 2 + timing.margins.settle_s) * self._is_reachable
+        margin_s += timing.retry_s  # lags are multiples of `renewal_s`, apart from this jitter
         reports_lease = state.limits.is_offering & ~(state.is_lapsed | self._reported.is_polled)
         return np.flatnonzero(reports_lease & (state.lease_lag_s > self._lease_s + margin_s))
 
