@@ -1,0 +1,65 @@
+# The part of a target that polled homes take
+
+## Problem
+
+The wire had generation and load caps, and no head sent them. With 70% of the battery-less homes polled, `town`
+could reach only 54 of a target of 80 MW. Seeds 847, 1737 and 1979 failed their check of recovery for that reason.
+Removing polled homes from the audit's feasible range would have hidden it.
+
+## Who decides
+
+| option | for | against |
+| --- | --- | --- |
+| each cell head splits its share (not built) | no change above it | a cell of only polled homes cannot offset them, and the control law would need a fourth kind with a 300 s delay |
+| **the dispatcher picks one fraction, and clears the rest among direct homes** | the fraction travels in `PlanTerms`, which cells already log; the closed loop is unchanged | one more column in every forecast |
+
+The slow part is the *least* target of a poll interval, not a mean, which would keep caps after the target had
+reversed. A first version had no other bound. When -80 MW fell to -5, direct homes could offset only 21 of 29 MW.
+That is unavoidable for power that the target needed, so only the optional part is now bounded.
+
+## Which homes
+
+`town`, realistic field, -15 MW for 1,500 s, a cloud over half of the solar for 400 s, one run each with seed 3:
+
+| caps | mean error of reports, kW | mean width of the range, MW | curtailed by dispatch, MWh | on target, of 375 |
+| --- | --- | --- | --- | --- |
+| none | 195 | 1.15 | 3.10 | 302 |
+| an equal fraction of every home | 268 | 4.34 | 3.44 | 300 |
+| **whole offers, in turns** | 218 | 2.32 | 3.12 | 288 |
+
+A cap is absolute, so with equal fractions every home's change of weather is an error. We expected a larger gain
+from turns, and they did not raise the score. We kept them for the range and the curtailment, and because a cap of
+0 is easy to verify and suits chargers. Their cost is that a capped home buys its load for the length of its turn.
+
+Without polled homes that run has 361 on target. The difference arises in the 400 s after the cloud has left, with
+or without caps. The network curtails 7.0 MWh against 4.5, so we suspect the [envelopes](lease-horizons.md); that
+is not confirmed.
+
+## What the head knows
+
+It first inferred each home's limits from its settled lease, and its expiry from the last round. Gateways know both,
+so they now report the fetched lease, and a new head needs no log of it. On a generated regulation signal (seed 2,
+300 intervals), the error at the interval's end was:
+
+| change | error, kW | on target | unforced lapses |
+| --- | --- | --- | --- |
+| before | 122 | 124 | 235 |
+| `kind_change_w` omits polled homes, so their cells give feedback for solar; fetched limits | 102 | 175 | 209 |
+| fetched expiries; a home is offline after two missed polls | 30 | 284 | 0 |
+
+Other changes to the estimator arrived between these rows. The lapses came from the simulated gateway, which
+reported a home offline after one missed poll and then had no lease for its next. The CSIP-AUS gateway waits for two.
+A lapse after two missed polls counts as forced.
+
+## Failures
+
+- `polled_mw` first included the fetches that were due within the interval. The checker refused that in 43 of 101
+  seeds. They now count in `expected_mw` only.
+- Subtracting the fallback from the target before choosing the fraction left caps too small when lapsed homes
+  returned (seed 1737). Ignoring it overshot by 73% in `polled-homes-return`. Each cell head now subtracts the
+  polled homes' lapses that it expects half a poll interval ahead.
+- A lapsed home got its cap one poll after its lease (seed 1979). It now fetches both together.
+- A feeder counted all homes of a cut-off cell as lapsed after 20 s: 20 reports in a row said -6.0 MW for a true -4.0.
+  Their polled part is now a second holder with its own expiry. While that is in doubt `expected_mw` omits it,
+  and was up to 2.4 MW off inside its range.
+- In NumPy, a round of 250,000 homes took 30 ms without caps and 120 ms with them. With kernels it takes 14 and 25.
