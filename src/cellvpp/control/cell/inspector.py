@@ -96,7 +96,7 @@ class CellInspector:
 
     def create_sampler(self) -> Callable[[range], Float32Array]:
         is_in_force = self._get_active_dispatch() is not None
-        return self._history.create_sampler(self._envelopes.offering.setpoints_w * is_in_force)
+        return self._history.create_sampler(self._envelopes.offering.list_changes_w(is_in_force))
 
     def _describe_homes(self, cell: int, homes: slice) -> list[HomeView]:
         """Convert whole columns first, because indexing an array for each home is much slower."""
@@ -204,7 +204,7 @@ class CellInspector:
         for band, name in enumerate(BAND_NAMES, start=cell * KIND_COUNT):
             devices = slice(*table.band_start[band : band + 2])
             indices = table.home[devices] - homes.start
-            changes_w = self._envelopes.offering.setpoints_w[devices] * is_in_force
+            changes_w = self._envelopes.offering.list_changes_w(is_in_force, devices)
             for index, change_w in zip(indices.tolist(), changes_w.tolist(), strict=True):
                 if 0 <= index < len(setpoints_w):
                     setpoints_w[index][name] = change_w
