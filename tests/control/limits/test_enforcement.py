@@ -26,6 +26,7 @@ from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
 from tests.control.model_change import support as model_changes
 from tests.control.support import hold_messages, restart_every_node
+from tests.simulator.virtual.clusters import EXTENSION_S
 
 GRID = GridSpec(homes=360, cells=6, feeders=3)
 FEEDERS = (0, 1, 2)
@@ -123,7 +124,7 @@ def test_offline_homes_are_named_and_the_others_make_room_for_them():
 def test_limit_is_not_met_while_a_shard_exceeds_its_part_and_the_others_can_still_rise():
     cluster = start_cluster(FieldLink(at_s=0, cells=1, offline=1.0))
     set_limit(cluster, "zero", feeders=FEEDERS, export_limit_mw=0)
-    cluster.run_for(32)
+    cluster.run_for(32 + EXTENSION_S)
     limit_mw = 1.2 * list_limits(cluster).limits[0].permitted_export_mw
     set_limit(cluster, feeders=FEEDERS, export_limit_mw=limit_mw)
     cluster.run_for(12)
