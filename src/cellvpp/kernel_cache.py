@@ -13,7 +13,7 @@ import xxhash
 from numba.core import caching
 
 _PACKAGE_DIRECTORY: Final = Path(__file__).parent
-_IMPORT: Final = re.compile(r"^from cellvpp([\w.]*) import (\w*)", re.MULTILINE)
+_IMPORT: Final = re.compile(r"^from cellvpp([\w.]*) import (\([^)]*|.*)", re.MULTILINE)
 
 
 @cache
@@ -22,8 +22,8 @@ def _read_module(path: Path) -> tuple[bytes, list[Path]]:
     source = path.read_text(encoding="utf-8")
     candidates = [
         Path(f"{_PACKAGE_DIRECTORY}{name.replace('.', '/')}.py")
-        for module, member in _IMPORT.findall(source)
-        for name in (module, f"{module}.{member}")
+        for module, members in _IMPORT.findall(source)
+        for name in (module, *(f"{module}.{member}" for member in re.findall(r"\w+", members)))
     ]
     return xxhash.xxh3_64_digest(source.encode()), [path for path in candidates if path.is_file()]
 
