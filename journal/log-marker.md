@@ -26,7 +26,7 @@ and the voters would repeat their votes. The search finds two leaders in one ter
 (`test_giving_a_crashed_candidate_its_old_votes_is_unsafe`). Syncing first would put an fsync into every election, and
 let one slow disk delay it. Instead a vote names the candidate's boot, which is new at each start.
 
-With that, three new bounds have no violation in 1.58 million states, all with 3 replicas. Fuzz seeds 200,000 to 200,599
+With that, three new bounds have no violation in 1.61 million states, all with 3 replicas. Fuzz seeds 200,000 to 200,599
 pass, with old and corrupt disks under a surviving marker. On real processes, 6 nodes lost a site and a third node in
 the same instant. The next report took 2.8 s, most of it the restart, and all intervals were on target.
 

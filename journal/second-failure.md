@@ -47,6 +47,8 @@ all pass and 82 re-form a sealed group.
 
 ## What it costs, and what remains
 
+The [marker](log-marker.md) and [early replacement](site-faults.md) were built later, and narrow the second point.
+
 - C is partitioned, the group seals, B dies, and C returns. A and C used to serve; now they wait for B's
   node. Letting C replace B would allow an old disk of A to re-form with B. Restarts are far more
   frequent than permanent losses, so I accepted this.

@@ -260,9 +260,10 @@ class Model:
         if state.campaign_count < self.bounds.campaign_count:
             counted = state._replace(campaign_count=state.campaign_count + 1)
             membership = process.replica.log.membership
-            nodes = membership.reformation_nodes or range(self.bounds.replica_count)
+            previous = membership.prepare_reformation(process.identity.node)
+            nodes = previous.reformation_nodes or range(self.bounds.replica_count)
             members = [self.processes[state.processes[node]].identity for node in nodes]
-            for electorate in (membership, self.create_electorate(membership, members)):
+            for electorate in (membership, self.create_electorate(previous, members)):
                 if process.identity in electorate.voters:
                     yield ("start_campaign", electorate), counted
         if is_serving:

@@ -1,6 +1,7 @@
 """The restart rule, and that removing it or the fsync loses a commit."""
 
 import pytest
+from msgspec.structs import replace
 
 from cellvpp.consensus.host import ReplicaHost
 from cellvpp.consensus.membership import Member, Membership
@@ -109,3 +110,20 @@ def test_five_nodes_with_three_voters_commit_on_three_disks():
     voters = tuple(Member(node, 1) for node in range(3))
     assert Membership((0, 1, 2, 3, 4), voters).quorum_size == 3
     assert Membership((0, 1, 2, 3), voters).quorum_size == 2
+
+
+def test_learner_with_an_uncommitted_seal_reforms_the_group_with_all_nodes():
+    cluster = start_cluster(0)
+    leader, voter, learner = cluster.placement[0]
+    replica = cluster.get_host(leader).replicas[0]
+    voters = tuple(member for member in replica.log.membership.voters if member.node != learner)
+    demoted = replace(replica.log.membership, voters=voters)
+    for membership in (demoted, replace(demoted, is_sealed=True)):
+        cluster.call_host(leader, lambda _, step=membership: replica.leader.change_membership(step))
+        cluster.run_for(0.002)
+        cluster.isolate_node(voter)
+    assert cluster.get_host(learner).replicas[0].log.membership.is_sealed
+    cluster.restart_node(leader, VirtualDisk())
+    cluster.restart_node(voter)
+    cluster.cut_links.clear()
+    cluster.run_until(cluster.is_healthy, 5.0)

@@ -185,7 +185,8 @@ class Elections:
 
     def _plan_reformation(self, replica: Replica) -> Membership | None:
         """Return the present incarnations of the required nodes, if all are reachable or lost."""
-        peers, membership, nodes = self._peers, replica.log.membership, self._list_nodes(replica)
+        peers, nodes = self._peers, self._list_nodes(replica)
+        membership = replica.log.membership.prepare_reformation(peers.identity.node)
         required_nodes = membership.reformation_nodes or nodes
         missing = {node for node in required_nodes if not peers.is_reachable(node)}
         if not missing <= self._lost_nodes or not self._has_heard_cluster():

@@ -4,6 +4,7 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 
 class Member(NamedTuple):
@@ -32,6 +33,10 @@ class Membership(msgspec.Struct, frozen=True, array_like=True):
     def reformation_nodes(self) -> tuple[int, ...]:
         """The nodes that must all take part in a re-formation."""
         return tuple(voter.node for voter in self.voters) if self.is_sealed else self.nodes
+
+    def prepare_reformation(self, candidate_node: int) -> "Membership":
+        """A learner needs all nodes. Its log can be the longest, if the seal never committed."""
+        return self if candidate_node in self.reformation_nodes else replace(self, is_sealed=False)
 
     @property
     def quorum_size(self) -> int:
