@@ -207,6 +207,7 @@ class CellHead:
 
     def _handle_offers(self) -> None:
         self.dispatch.handle_new_offers()
+        self.envelopes.planner.solar_margin = self.tracker.compute_solar_margin()
         self._history.record_sample(self.envelopes.offering.list_changes_w(has_setpoints=True))
 
     def _handle_responsiveness(self, gateway: Gateway) -> None:
