@@ -7,6 +7,7 @@ from cellvpp.audit.headroom import find_headroom_violations
 from cellvpp.audit.power_flow import Injections, PowerFlow
 from cellvpp.audit.records import HeldEnvelopes, Violation
 from cellvpp.audit.run import audit_run
+from cellvpp.envelopes.models import CURVE_SIZE, Demand
 from cellvpp.envelopes.planning import Planning
 from cellvpp.errors import InputError
 from cellvpp.grid.selection import select_feeders
@@ -15,6 +16,7 @@ from cellvpp.grid.spec import GridSpec
 from cellvpp.grid.stored import StoredGrid
 from cellvpp.grid.substations import join_feeders
 from cellvpp.model.build.preparation import prepare_grid
+from cellvpp.model.bundle import load_bundle
 from cellvpp.model.compiler import compile_in_memory, compile_next_version, export_grid
 from cellvpp.model.tables.assembly import assemble_grid
 from cellvpp.model.tables.files import read_tables, write_tables
@@ -130,6 +132,27 @@ def test_feeders_share_the_reverse_rating_through_a_failover_a_limit_and_a_derat
     assert [text.partition(", ")[2] for text in details if "substation" in text] == [
         "substation zone: export live grants exceed the rating, 120.000 kW > 100.000 kW"
     ]
+
+
+def test_derate_below_the_load_leaves_the_other_feeder_its_budgets(tmp_path):
+    index, store = compile_in_memory(open_grid(prepare_substation(tmp_path)), Planning(), Timing())
+    feeders, cells = load_bundle(store, index.shards[0].bundle_digest).create_models()
+    request_w, curves = np.full((2, 30), 5000, np.int32), np.empty((3, CURVE_SIZE), np.float32)
+    cells.compute_curves(Demand(request_w, request_w), np.int32([0, 1, 2]), curves)
+    grants, rating_factor, trees = (
+        feeders.default_grants.copy(),
+        np.float32([1, 0.01]),
+        np.int32([0]),
+    )
+
+    feeders.allocate(curves, rating_factor, trees, grants)
+
+    assert grants[:2, 0].min() >= 50_000
+    np.testing.assert_array_equal(grants[:2, 1:], feeders.default_grants[:2, 1:])
+    assert feeders.evaluate_fit(grants, rating_factor, trees)
+    grants[:2, :2] += [[-20_000, 100]]
+    assert not feeders.evaluate_fit(grants, rating_factor, trees)
+    assert feeders.evaluate_fit(grants, feeders.full_rating_factor, trees)
 
 
 def test_feeder_has_its_own_view_after_a_model_change(tmp_path):

@@ -150,35 +150,36 @@ class FeederModel:
         grants: Int32Array,
     ) -> None:
         """Write grants that fit, each at least the default grant."""
-        if self.is_withheld is not None:
+        root_factors, is_withheld = self._apply_derates(rating_factor)
+        if is_withheld is not None:
             curves = curves.copy()
-            curves[self.is_withheld.T.repeat(HALF_SIZE, axis=1)] = 0
+            curves[is_withheld.T.repeat(HALF_SIZE, axis=1)] = 0
         feeder_kernels.allocate_grants(
-            self.arrays, self.method, curves, self._apply_derates(rating_factor), feeders, grants
+            self.arrays, self.method, curves, root_factors, feeders, grants
         )
 
     def compute_loading(
         self, grants: Int32Array, rating_factor: Float32Array, feeders: Int32Array
     ) -> FeederLoading:
         """Return arrays over all feeders and cells, of which the part of `feeders` is set."""
-        rating_factor = self._apply_derates(rating_factor)
+        rating_factor, is_withheld = self._apply_derates(rating_factor)
         loading = FeederLoading(
             np.zeros(len(rating_factor), np.bool_),
             np.empty((2, grants.shape[1]), np.int32),
             np.empty((2, len(rating_factor))),
         )
         feeder_kernels.check_grants(self.arrays, grants, rating_factor, feeders, loading)
+        if is_withheld is not None:
+            is_over = (is_withheld & (grants > self.default_grants)[:BAND]).any(axis=0)
+            first_cells = self.arrays.network.connection_start[:-1]
+            loading.fits[np.logical_or.reduceat(is_over, first_cells)] = False
         return loading
 
     def evaluate_fit(
         self, grants: Int32Array, rating_factor: Float32Array, feeders: Int32Array
     ) -> BoolArray:
         """Return whether each feeder can honour all its `grants` at once."""
-        fits = self.compute_loading(grants, rating_factor, feeders).fits
-        if self.is_withheld is not None:
-            is_over = (self.is_withheld & (grants > self.default_grants)[:BAND]).any(axis=0)
-            fits &= ~np.logical_or.reduceat(is_over, self.arrays.network.connection_start[:-1])
-        return fits[feeders]
+        return self.compute_loading(grants, rating_factor, feeders).fits[feeders]
 
     def find_full_branches(
         self, grants: Int32Array, rating_factor: Float32Array, tree: int, grid: Grid
@@ -187,11 +188,16 @@ class FeederModel:
         self._apply_derates(rating_factor)
         return describe_full_branches(self.arrays, grants, tree, grid)
 
-    def _apply_derates(self, rating_factor: Float32Array) -> Float32Array:
-        """Return the factor of each tree's first branch, after derating the `outlets`."""
+    def _apply_derates(self, rating_factor: Float32Array) -> tuple[Float32Array, BoolArray | None]:
+        """Derate the `outlets`. Return each first branch's factor, and all withheld budgets."""
         if not self.outlets:
-            return rating_factor
-        return self.outlets.apply_derates(self.arrays.network, self.default_grants, rating_factor)
+            return rating_factor, self.is_withheld
+        is_withheld = self.outlets.apply_derates(
+            self.arrays.network, self.default_grants, rating_factor
+        )
+        if self.is_withheld is not None:
+            is_withheld |= self.is_withheld
+        return self.outlets.select_root_factors(rating_factor), is_withheld
 
 
 def allocate_hierarchy(
