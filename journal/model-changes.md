@@ -42,12 +42,42 @@ Export limits in kW of four three-phase feeders with 600 homes, in the realistic
 | 30 solar systems | 127, 243, 278, 88 | 124, 235, 278, 84 | 9 s |
 | a home, or a transformer, on the last feeder | the same | 128, 242, 278, 0 | 33 s, of which 27 at zero |
 
-A changed feeder still falls to its planning capacity. Testing the next model under the measured state was
-considered and not built, because three parts have no safety argument yet:
+A changed feeder still fell to its planning capacity. Testing the next model under the measured state was
+put off, because three parts had no safety argument:
 
 - Loads carry over to another network, but voltage readings do not, and credit and anchored bands rest on them.
 - Readiness is logged once. With readings it could end at any round, and a held change can last hours.
 - The feeder group would have to inherit grants under the cell head's conditions, which the activation discards.
+
+All three turned out to have short answers. The cell head now runs a second measured model on the next bundle.
+
+- Credit comes from an AC solution of *power* readings, so it can be solved on either network. Voltage readings add
+  capacity only by narrowing the source's band. That uses the wider of both models' inferences, and is off if the MV
+  network changes. Each lease carries the lower of both models' voltage thresholds.
+- Readings that worsen are no different from those in the active model: rule 6 freezes growth, and each round fits by
+  itself. So readiness is a latch per feeder. `PreparedChange` checks that exhaustively.
+- Nothing had to be built. The inherited bands are too narrow, and a new feeder head already widened those.
+
+Least export limits in kW until 72 s, on the same grid with stricter credit:
+
+| change | before | least |
+| --- | --- | --- |
+| none | 104, 135, 278, 60 | 101, 123, 278, 59 |
+| a home on the last feeder (its least was 0) | the same | 101, 128, 278, 55 |
+| 8 homes, on all four | the same | 93, 123, 278, 55 |
+| a transformer and 30 solar systems | the same | 92, 132, 278, 56 |
+| a cell moves to the first feeder, from another shard | the same | 14, 123, 264, 60 |
+| 8 homes among 2,400 | 880, 398, 1,091, 1,046 | 829, 362, 1,042, 967 |
+
+What went wrong, or is left:
+
+- The first run still gave zero: the next model's withholding, which applies to defaults, also masked the leases.
+- My first version checked each horizon alone. In seeds 71 and 101 polled leases then grew into the direct homes'
+  charges, to 1.0607 pu under a limit of 1.06. The ledger has a rule against that, which I had not carried over.
+- I blamed the remaining dip on a new head's first plan, which ignores load. Correcting that gained nothing (92 kW
+  either way). It is rule 6: neighbours give up room for new solar systems one settle time before those get it.
+  A changed feeder also inherits budgets without slack, so a new plan cannot move limits between homes at once.
+- A moved cell's readings stay in its old shard, so it arrives with its planning load.
 
 ## Activation: a new term
 
@@ -58,6 +88,25 @@ restarts fall between two targets: all 25 groups of Ruvela took 0.5 s.
 
 Activation is level-triggered: any leader that hears of a newer decided version activates it. The same code
 serves a group that was cut off, one that lost its entries, and `--already-switched`.
+
+### Lapses at the activation
+
+With 30 million realistic homes in three sites, an activation lapsed 7% of the leases. A home with a 2 s link has a
+token that is up to 3 s old, and gets the next lease 2.5 s after it is sent. Of a 12 s lease that is renewed every
+4 s, that leaves 2.5 s. A new head's first poll takes 1 s, and its first plan up to 2 s, because every cell is
+outdated. The simulated gateway also loses the round in flight when it changes version. Bundle loading was not in
+the reproduction: `distributing` waits for it.
+
+Percent of leases that lapsed in virtual time: 2,400 homes, 60 ms round trips, 1% of messages delayed by up to
+0.4 s, about 1 s for a full plan, and the activation at eight phases of the renewal period.
+
+| | mean | worst |
+| --- | --- | --- |
+| as it was | 3.8 | 12.7 |
+| the first round waits only 50 ms for its plan | 0.5 | 2.8 |
+| [leases of 18 s or more](staggered-leases.md), with or without that | 0 | 0 |
+
+The run with 30 million homes was not repeated.
 
 ## Moves between shards
 

@@ -89,9 +89,12 @@ def test_controller_that_ignores_offline_homes_cannot_shorten_the_score_memory()
         SCENARIO,
         desk=DeskTable(targets=(Target(0, -0.6),)),
         events=(FieldLink(at_s=0, offline=0.2),),
+        timing=Timing(lease_extension_s=0),
     )
     production = summarise_records(play_run(scenario))
-    summary = summarise_records(play_run(replace(scenario, timing=Timing(baseline_memory_s=0.001))))
+    summary = summarise_records(
+        play_run(replace(scenario, timing=replace(scenario.timing, baseline_memory_s=0.001)))
+    )
     assert summary.on_target_count <= 3
     assert summary.tracking_error_mw.mean > 3 * production.tracking_error_mw.mean
     causes_mwh = summary.curtailed_mwh_by_cause

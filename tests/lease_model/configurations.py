@@ -85,6 +85,15 @@ FEEDER_CLASSES = replace(
     slow_extra_ticks=1,
 )
 
+EXTENDED = replace(
+    CELL,
+    demands=CELL.demands[:2],
+    grants=CELL.grants[:1],
+    lease_ticks=2,
+    extension_ticks=1,
+    grant_ticks=(3,),
+)
+
 CONFIGURATIONS = {
     "cell": replace(CELL, has_rounds_without_grant=True),
     "feeder": FEEDER,
@@ -92,6 +101,7 @@ CONFIGURATIONS = {
     "cell-bands": replace(CELL, grants=((3, 6), (4, 4), (4, 6))),
     "cell-ceilings": CEILINGS,
     "cell-long-leases": replace(CELL, lease_ticks=2, grant_ticks=(2, 3)),
+    "cell-extensions": replace(EXTENDED, max_round_count=2),
     "cell-merged-slots": replace(
         CELL, demands=(((3,), (1,)), ((2,), (2,)), ((1,), (3,))), grants=((4, 7),), slot_count=2
     ),

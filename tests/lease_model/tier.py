@@ -68,6 +68,7 @@ class Configuration:
     evaluate_fit: Callable[[tuple, tuple], bool]
     has_leased_parent: bool  # otherwise a grant is a rating, which holds until the next derate
     lease_ticks: int = 1
+    extension_ticks: int = 0  # the part of `lease_ticks` that any round may omit
     grant_ticks: tuple = (2,)  # the possible remaining times of a grant when it arrives
     max_round_count: int = 3  # in the network at once
     ceilings: tuple = ()  # that any round may adopt; otherwise it keeps the ledger's
@@ -216,7 +217,17 @@ class Tier:
                 ledger = state.ledger._replace(ceilings=ceilings)
                 start = start._replace(ledger=ledger, adopted_ceilings=ceilings)
             targets = (defaults, slow_demand or demand, demand)
-            yield ("round", grants, targets, ceilings), self.issue_round(start, targets)
+            issued = self.issue_round(start, targets)
+            yield ("round", grants, targets, ceilings), issued
+            if configuration.extension_ticks:
+                yield ("short round", grants, targets, ceilings), self.omit_extension(issued)
+
+    def omit_extension(self, state):
+        """A model change can give a cell another extension, so its rounds differ in duration."""
+        *earlier, message = state.messages
+        shortest_s = self.lease_s[FAST] - self.configuration.extension_ticks * HOLDER_RATE
+        durations_s = (*message.durations_s[:FAST], min(message.durations_s[FAST], shortest_s))
+        return state._replace(messages=(*earlier, message._replace(durations_s=durations_s)))
 
     def list_new_grants(self, honoured):
         """Return the pairs of `State.grants` and `State.honoured` that the parent can bring."""

@@ -12,6 +12,7 @@ from tests.lease_model.configurations import (
     CELL,
     CELL_CLASSES,
     CELL_DEFAULTS,
+    EXTENDED,
     FEEDER,
     FEEDER_CLASSES,
     FEEDER_DEFAULTS,
@@ -21,6 +22,7 @@ from tests.lease_model.tier import (
     CLOCK_DRIFT,
     DEFAULT,
     FAST,
+    GRANTOR_RATE,
     PERMANENT,
     SETTLE_TICKS,
     SLOW,
@@ -228,6 +230,18 @@ class InheritsNoSlowLeases(Tier):
         return super().run_takeover(image._replace(slow_limits=None, slow_charges=None))
 
 
+class ChargesNoExtension(Tier):
+    def compute_lifetimes(self):
+        lifetimes = super().compute_lifetimes()
+        extension_s = self.configuration.extension_ticks * GRANTOR_RATE
+        return lifetimes._replace(fast_s=lifetimes.fast_s - extension_s)
+
+
+class InheritsNoExtension(Tier):
+    def run_takeover(self, image):
+        return ChargesNoExtension(self.configuration).run_takeover(image)
+
+
 class ReplacesPlannerMethod(Tier):
     """Replaces the method `method_name` of `RoundPlanner` with `replacement`."""
 
@@ -272,6 +286,8 @@ WEAKENINGS = {
     "rule-8-ignores-settle-time": (IgnoresSettleTime, CELL),
     "rule-9-inherits-no-ledger": (InheritsNoLedger, CELL),
     "rule-9-uses-inherited-grant": (UsesInheritedGrant, CELL),
+    "extension-is-not-charged": (ChargesNoExtension, EXTENDED),
+    "extension-is-not-inherited": (InheritsNoExtension, EXTENDED),
     "ceiling-is-charged-below-default": (ChargesCeilingBelowDefault, CEILINGS),
     "ceiling-is-not-inherited": (InheritsNoCeilings, CEILINGS),
     "default-grant-is-leased": (

@@ -17,6 +17,7 @@ HORIZON_TESTS = "leases/test_horizons.py::"
 DEFAULT_TESTS = "control/cell/leasing/test_defaults.py::"
 CLASS_TESTS = "control/cell/leasing/test_lease_classes.py::"
 ISSUER_TESTS = "control/cell/leasing/test_issuer.py::"
+EXTENSION_TESTS = "control/cell/leasing/test_extensions.py::"
 CHANGE_TESTS = "control/model_change/test_changes.py::"
 HOME_TESTS = "simulator/fleet/test_home_leases.py::"
 CLUSTER_TESTS = "simulator/virtual/test_rules.py::"
@@ -304,6 +305,24 @@ MUTANTS = {
         "self.slow_grant_lease_s if self.polled else ",
         "",
         CLASS_TESTS + "test_recovery_waits_for_the_longest_lease_of_any_class",
+    ),
+    "envelope-extension-is-not-charged": Mutant(
+        "protocol.timing",
+        "LeaseClass(self.longest_envelope_lease_s",
+        "LeaseClass(self.envelope_lease_s",
+        EXTENSION_TESTS + "test_charges_outlast_the_longest_lease_of_cut_cells[devices-True]",
+    ),
+    "grant-extension-is-not-charged": Mutant(
+        "control.feeder.grant_loop",
+        "(0.0, timing.longest_grant_lease_s)",
+        "(0.0, timing.grant_lease_s)",
+        EXTENSION_TESTS + "test_charges_outlast_the_longest_lease_of_cut_cells[feeder-False]",
+    ),
+    "recovery-ignores-extensions": Mutant(
+        "protocol.timing",
+        "else self.longest_grant_lease_s",
+        "else self.grant_lease_s",
+        EXTENSION_TESTS + "test_recovery_waits_for_the_longest_lease_that_a_last_grant_allows",
     ),
     "late-share-is-actuated": Mutant(
         "control.share_link",

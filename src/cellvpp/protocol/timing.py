@@ -25,7 +25,7 @@ class Timing(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     envelope_lease_s: float = 12.0
     grant_lease_s: float = 20.0
-    lease_extension_s: float = 0.0  # the most that a cell adds to both of those
+    lease_extension_s: float = 36.0  # the most that a cell adds to both of those
     renewal_s: float = 4.0
     retry_s: float = 0.5
     target_validity_s: float = 12.0

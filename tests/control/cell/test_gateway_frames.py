@@ -28,7 +28,13 @@ from tests.control.cell.test_validation import (
     start_cluster,
     start_single_home,
 )
-from tests.simulator.virtual.clusters import CELL_GROUP, GRID, hold_packets, record_messages
+from tests.simulator.virtual.clusters import (
+    CELL_GROUP,
+    EXTENSION_S,
+    GRID,
+    hold_packets,
+    record_messages,
+)
 
 
 @pytest.fixture
@@ -59,7 +65,7 @@ def test_gateways_that_share_cells_add_up(cluster):
 
 def test_gateway_that_fails_costs_its_cells_only_its_own_homes(cluster):
     hold_packets(cluster, lambda packet: packet.source == GATEWAY and packet.message.gateway == 1)
-    cluster.run_for(20)
+    cluster.run_for(20 + EXTENSION_S)
     assert get_homes(cluster).leases.state.is_leased.tolist() == [True, False] * 15
     answers = record_messages(cluster, Acknowledgement)
     report = cluster.post_target(-0.1)

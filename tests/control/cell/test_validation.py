@@ -26,7 +26,13 @@ from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.checkers.promises import watch_promises
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.network import GATEWAY, LATENCY_S, Packet
-from tests.simulator.virtual.clusters import CELL_GROUP, GRID, hold_packets, record_messages
+from tests.simulator.virtual.clusters import (
+    CELL_GROUP,
+    EXTENSION_S,
+    GRID,
+    hold_packets,
+    record_messages,
+)
 
 TARGET_MW = -0.02
 
@@ -138,7 +144,7 @@ def test_home_is_granted_no_more_than_its_registered_rating(tmp_path, power_w, h
 def test_invalid_telemetry_value_is_named_and_contained(name, value, subject, expected_lapse_count):
     cluster = start_cluster()
     alter_frames(cluster, Telemetry, lambda frame: set_values(frame, 0, **{name: value}))
-    cluster.run_for(20)
+    cluster.run_for(32)
     (alarm,) = list_alarms(cluster)
     assert alarm.startswith(f"cell 0: {subject} ") and f"reports {name} = {value}," in alarm
     assert (~get_homes(cluster).leases.state.is_leased).sum() == expected_lapse_count
@@ -280,7 +286,7 @@ def test_homes_that_refuse_their_leases_count_as_lapsed_and_offer_nothing():
     cluster = start_cluster()
     home_count = cluster.topology.layout.home_start[1]
     alter_frames(cluster, Envelopes, lambda frame: replace(frame, lease_id=LeaseId(0, 1)))
-    cluster.run_for(22)
+    cluster.run_for(22 + EXTENSION_S)
     capacity = cluster.send_request(GetCapacity(), Capacity)
     assert capacity.leased_home_count == GRID.homes - home_count
     assert (capacity.lapsed_home_count, capacity.unavailable_cell_count) == (home_count, 1)

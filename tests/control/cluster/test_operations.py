@@ -5,6 +5,7 @@ import pytest
 from cellvpp.errors import InputError
 from cellvpp.simulator.virtual.disk import VirtualDisk
 from checks.harness.consensus import start_cluster
+from tests.simulator.virtual.clusters import EXTENSION_S
 
 
 def describe_nodes(cluster, node=0):
@@ -82,7 +83,7 @@ def test_forced_recovery_serves_from_one_survivor_and_overrides_the_others(were_
         cluster.kill_node(1)
         cluster.kill_node(2)
     cluster.start_load(0.5)
-    cluster.run_for(30.0)
+    cluster.run_for(30.0 + EXTENSION_S)
     assert cluster.processes[0].operations.force_recovery([1, 2]) == [0, 1, 2]
     cluster.run_for(1.0)
     assert cluster.get_machine(0).term > 1000
@@ -110,6 +111,6 @@ def test_unsafe_commands_are_refused():
     cluster.run_for(5.0)
     with pytest.raises(InputError, match="its leases may be live"):
         operations.force_recovery([1])
-    cluster.run_for(25.0)
+    cluster.run_for(25.0 + EXTENSION_S)
     with pytest.raises(InputError, match="no group"):
         operations.force_recovery([1])

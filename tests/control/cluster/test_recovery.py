@@ -7,7 +7,7 @@ from cellvpp.protocol.gateway_frames import LEASED
 from cellvpp.protocol.requests import DrainNode, ListReports, RecoverGroups
 from cellvpp.protocol.views import ReportPage, Status
 from tests.control.support import start_cluster
-from tests.simulator.virtual.clusters import hold_packets
+from tests.simulator.virtual.clusters import EXTENSION_S, hold_packets
 
 
 def restart_in_turn(cluster):
@@ -61,11 +61,11 @@ def test_group_without_a_survivor_resumes_above_its_old_epoch(lost_group):
     cursor = cluster.post_target(-0.1).sequence
     lost_nodes = list(cluster.settings.placement[lost_group])
     lose_disks(cluster, lost_nodes)
-    cluster.run_for(22)
+    cluster.run_for(23 + EXTENSION_S)
     assert isinstance(cluster.send_request(RecoverGroups(lost_nodes), Status), Status)
     cluster.run_for(1)
     start_all_nodes(cluster)
-    cluster.run_for(35)
+    cluster.run_for(35 + EXTENSION_S)
     assert post_and_verify_target(cluster).sequence > cursor
 
 
@@ -105,7 +105,7 @@ def test_cursor_skips_no_report_after_a_recovery_from_a_lagging_replica(is_force
     cursor = max(cluster.post_target(-0.1, node_id=1).sequence for _ in range(20))
     lose_disks(cluster, [1, 2])
     cluster.network.drop_rules.clear()
-    cluster.run_for(22)
+    cluster.run_for(23 + EXTENSION_S)
     if is_forced:
         cluster.send_request(RecoverGroups([1, 2]), Status)
     else:

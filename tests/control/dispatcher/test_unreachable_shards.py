@@ -3,11 +3,13 @@
 import numpy as np
 import pytest
 
+from cellvpp.audit.false_report import find_false_reports
 from cellvpp.audit.scoring import score_intervals
 from cellvpp.consensus.messages import GroupMessage
 from cellvpp.deployment.settings import ClusterTable
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.topology import DISPATCHER_GROUP
+from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.checkers.promises import watch_promises
@@ -18,10 +20,11 @@ from tests.control.support import start_cluster
 OUTAGE_S = 24
 
 
-def play_outage(target, failure_s, includes_dispatcher_head):
+def play_outage(target, failure_s, includes_dispatcher_head, extension_s=0):
     """Return the true, expected and requested change of each interval."""
     scenario = Scenario(
-        duration_s=36,
+        duration_s=36 + extension_s,
+        timing=Timing(lease_extension_s=extension_s),
         grid=GridSpec(homes=1800, cells=9, feeders=9),
         cluster=ClusterTable(nodes=9, sites=3),
         desk=DeskTable(targets=(target,)),
@@ -38,10 +41,11 @@ def play_outage(target, failure_s, includes_dispatcher_head):
     failed_nodes = sorted(replicas, key=lambda node: node != head)[:2]
     for node in failed_nodes:
         cluster.kill_node(node)
-    cluster.run_for(OUTAGE_S)
+    cluster.run_for(OUTAGE_S + extension_s)
     for node in failed_nodes:
         cluster.nodes[node].start()
     records = run.play_to_end()
+    assert list(find_false_reports(records)) == []
     return np.array(
         [
             (score.true_mw, post.report.expected_mw, score.target_mw)
@@ -64,8 +68,18 @@ def test_outage_costs_at_most_one_interval(target, failure_s, includes_dispatche
     np.testing.assert_allclose(expected_mw, true_mw, atol=0.04)
 
 
+@pytest.mark.parametrize("includes_dispatcher_head", [False, True])
+def test_extended_leases_are_offset_once_they_have_ended(includes_dispatcher_head):
+    true_mw, expected_mw, target_mw = play_outage(
+        Target(0, -0.5), 1.7, includes_dispatcher_head, Timing().lease_extension_s
+    )
+    # Two intervals in doubt about the last setpoints, and one for each of the two cells' lapses.
+    assert np.count_nonzero(np.abs(true_mw - target_mw) > 0.04) <= 4
+    assert np.count_nonzero(np.abs(true_mw - expected_mw) > 0.04) <= 1
+
+
 def test_retried_summary_renews_neither_offers_nor_leases():
-    cluster = start_cluster()
+    cluster = start_cluster(timing=Timing(lease_extension_s=0))
     shard = cluster.topology.shards[0]
     groups = shard.cell_group, shard.feeder_group
     cluster.network.drop_rules.append(

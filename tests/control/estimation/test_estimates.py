@@ -11,6 +11,7 @@ from cellvpp.protocol.requests import GetReport
 from cellvpp.protocol.views import Report
 from cellvpp.simulator.field_events import CloudEdge, CutCells, FieldLink
 from tests.control.support import hold_messages, restart_every_node, start_cluster
+from tests.simulator.virtual.clusters import EXTENSION_S
 
 LOAD_NOISE_MW = 0.06
 
@@ -44,7 +45,7 @@ def read_metered_report(cluster, report):
 
 def test_metered_net_export_includes_an_estimate_for_a_few_offline_homes():
     cluster = start_cluster([FieldLink(at_s=0, offline=0.04)])
-    cluster.run_for(20)
+    cluster.run_for(20 + EXTENSION_S)
     report = read_metered_report(cluster, cluster.post_target(-2.0))
     assert report.metered_net_export_mw == pytest.approx(measure_net_export_mw(cluster), abs=0.02)
 
@@ -67,7 +68,7 @@ def test_absolute_target_allows_for_homes_that_no_new_head_has_heard_from(event)
     cluster = start_cluster([event])
     cluster.post_target(0)
     restart_every_node(cluster)
-    cluster.run_for(20)
+    cluster.run_for(20 + EXTENSION_S)
     request = replace(cluster.create_target(0), export_change_mw=None, net_export_mw=1.0)
     cluster.send_request(request, Report)
     assert measure_net_export_mw(cluster) == pytest.approx(1.0, abs=LOAD_NOISE_MW)
@@ -75,7 +76,7 @@ def test_absolute_target_allows_for_homes_that_no_new_head_has_heard_from(event)
 
 def test_new_cell_head_continues_the_fallback_of_single_offline_homes():
     cluster = start_cluster([FieldLink(at_s=0, offline=0.2)])
-    cluster.run_for(20)
+    cluster.run_for(20 + EXTENSION_S)
     before = cluster.post_target(-2.0)
     restart_every_node(cluster)
     assert before.fallback_mw < -0.3
@@ -130,12 +131,12 @@ def test_no_lapse_is_offset_while_an_unreachable_shard_renews_its_leases():
     cluster.network.drop_rules.append(
         lambda packet: isinstance(packet.message, Summary) and packet.message.shard == shard.id
     )
-    for delay_s in (20, 6, *[0.9] * 9):
+    for delay_s in (20 + EXTENSION_S, 6, *[0.9] * 9):
         assert measure_dispatch_after(delay_s) == pytest.approx(-2.0, abs=LOAD_NOISE_MW)
     cluster.network.drop_rules.append(
         lambda packet: isinstance(packet.message, Envelopes) and packet.message.shard == shard.id
     )
-    true_mw = [measure_dispatch_after(2) for _ in range(8)]
+    true_mw = [measure_dispatch_after(2) for _ in range(26)]
     assert true_mw[-1] == pytest.approx(-2.0, abs=LOAD_NOISE_MW)
 
 
@@ -154,9 +155,9 @@ def test_range_covers_the_allowance_of_unreachable_homes_until_it_expires(event)
 @pytest.mark.parametrize("event", [CutCells(at_s=0, cells=3), FieldLink(at_s=0, offline=0.3)])
 def test_fallback_follows_a_cloud_that_arrives_after_the_lapse(event):
     cluster = start_cluster(
-        [event, CloudEdge(at_s=22, solar_systems=1440, ramp_s=0, irradiance=0.6)]
+        [event, CloudEdge(at_s=22 + EXTENSION_S, solar_systems=1440, ramp_s=0, irradiance=0.6)]
     )
-    cluster.run_for(20)
+    cluster.run_for(20 + EXTENSION_S)
     before = cluster.post_target(0)
     cluster.run_for(12)
     after = cluster.post_target(0)
@@ -165,8 +166,8 @@ def test_fallback_follows_a_cloud_that_arrives_after_the_lapse(event):
 
 
 def post_target_after_unreported_return(cell_count):
-    cluster = start_cluster([CutCells(at_s=0, duration_s=20, cells=cell_count)])
-    cluster.run_for(20)
+    cluster = start_cluster([CutCells(at_s=0, duration_s=20 + EXTENSION_S, cells=cell_count)])
+    cluster.run_for(20 + EXTENSION_S)
     cluster.network.drop_rules.append(
         lambda packet: (
             isinstance(packet.message, Summary) and packet.message.group == DISPATCHER_GROUP
@@ -191,8 +192,8 @@ def test_cells_hold_homes_whose_return_the_plan_did_not_know_of():
 
 
 def test_open_report_moves_the_fallback_of_returned_homes_to_their_setpoints():
-    cluster = start_cluster([CutCells(at_s=0, duration_s=20, cells=3)])
-    cluster.run_for(21.5)
+    cluster = start_cluster([CutCells(at_s=0, duration_s=20 + EXTENSION_S, cells=3)])
+    cluster.run_for(21.5 + EXTENSION_S)
     stale_report = cluster.post_target(-2.0)
     outcomes = hold_messages(cluster, Outcome)
     cluster.post_target(-2.0)

@@ -25,6 +25,7 @@ from tests.control.model_change.support import (
     wait_for_stage,
 )
 from tests.control.support import restart_every_node
+from tests.simulator.virtual.clusters import EXTENSION_S
 
 EVERY_EDIT = {
     "added_solar_systems": 5,
@@ -122,9 +123,9 @@ def test_offline_homes_keep_their_defaults_and_their_neighbours_get_less():
 
 
 def test_change_that_offline_homes_do_not_fit_names_them_and_changes_nothing():
-    cluster = start_cluster(CutCells(at_s=0, cells=1, link="devices", duration_s=45))
+    cluster = start_cluster(CutCells(at_s=0, cells=1, link="devices", duration_s=45 + EXTENSION_S))
     old_w = collect_state(cluster, lambda homes: homes.leases.state.default_w)
-    start_change(cluster, compile_change(cluster, planning=TIGHT_LIMIT), timeout_s=30)
+    start_change(cluster, compile_change(cluster, planning=TIGHT_LIMIT), timeout_s=30 + EXTENSION_S)
     change = wait_for_stage(cluster, "aborted")
     is_leased = collect_state(cluster, lambda homes: homes.leases.state.is_leased)
     expected = [f"home-{home}" for home in np.flatnonzero(~is_leased & (old_w[0] > 0))]

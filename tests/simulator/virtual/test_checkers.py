@@ -9,6 +9,7 @@ from cellvpp.audit.run_records import DeskRecord
 from cellvpp.errors import SafetyError
 from cellvpp.protocol.gateway_frames import Envelopes, Setpoints
 from cellvpp.protocol.requests import DerateFeeder
+from cellvpp.protocol.timing import Timing
 from cellvpp.protocol.views import FeederView
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.node_events import KillNode
@@ -19,7 +20,13 @@ from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.disk import VirtualDisk
 from cellvpp.simulator.virtual.network import GATEWAY, Packet
 from cellvpp.simulator.virtual.run import VirtualRun
-from tests.simulator.virtual.clusters import CELL_GROUP, GRID, record_messages, start_cluster
+from tests.simulator.virtual.clusters import (
+    CELL_GROUP,
+    EXTENSION_S,
+    GRID,
+    record_messages,
+    start_cluster,
+)
 
 
 def capture_frame(cluster, frame_type):
@@ -39,7 +46,7 @@ def test_home_that_outlives_its_lease_breaks_p1():
     for node in cluster.nodes:
         node.kill()
     with pytest.raises(SafetyError, match="P1"):
-        cluster.run_for(15)
+        cluster.run_for(15 + EXTENSION_S)
 
 
 def test_default_that_is_only_in_flight_breaks_p2_after_a_derate():
@@ -52,11 +59,14 @@ def test_default_that_is_only_in_flight_breaks_p2_after_a_derate():
     cluster.network.send_packet(Packet(0, GATEWAY, raised))
     cluster.send_request(DerateFeeder(0, 0.01), FeederView)
     with pytest.raises(SafetyError, match="P2: live envelopes exceed the headroom"):
-        cluster.run_for(30)
+        cluster.run_for(30 + EXTENSION_S)
 
 
 def test_polled_lease_that_outlasts_its_charge_breaks_p2():
-    cluster = start_cluster(field=FieldSettings(polled_fraction=1.0, poll_interval_s=8))
+    cluster = start_cluster(
+        field=FieldSettings(polled_fraction=1.0, poll_interval_s=8),
+        timing=Timing(lease_extension_s=0),
+    )
     frame = capture_frame(cluster, Envelopes)
     cluster.network.drop_rules.append(lambda packet: packet.destination == GATEWAY)
     longer = replace(frame, polled_duration_s=frame.polled_duration_s + 30)

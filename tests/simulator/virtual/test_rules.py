@@ -17,6 +17,7 @@ from cellvpp.simulator.virtual.network import Packet
 from tests.simulator.virtual.clusters import (
     CELL_COUNT,
     CELL_GROUP,
+    EXTENSION_S,
     FEEDER_GROUP,
     hold_packets,
     record_messages,
@@ -74,7 +75,7 @@ def test_rule_7_cell_keeps_its_grant_while_its_homes_hold_old_envelopes():
     cluster = start_cluster(CUT_HOMES)
     spare_mw = get_spare_export_mw(cluster)
     cluster.send_request(DerateFeeder(0, 0.01), FeederView)
-    cluster.run_for(9)
+    cluster.run_for(9 + EXTENSION_S)
     assert get_spare_export_mw(cluster) == spare_mw > 0
     cluster.run_for(12)
     assert get_spare_export_mw(cluster) == 0
@@ -96,7 +97,7 @@ def test_rule_8_envelopes_end_with_the_last_grant_of_a_cut_cell():
     cluster = start_cluster()
     leases = record_messages(cluster, Envelopes)
     cluster.feeder_links.set_cuts([CUT_FEEDER_LINK])
-    cluster.run_for(30)
+    cluster.run_for(30 + EXTENSION_S)
     assert any(0 < frame.duration_s.max() < 8 for frame in leases)
     assert get_spare_export_mw(cluster) == 0
 
@@ -107,7 +108,7 @@ def test_rule_9_new_head_keeps_charging_for_unreachable_homes(group):
     spare_mw = get_spare_export_mw(cluster)
     cluster.feeder_links.set_cuts([CUT_FEEDER_LINK] if group == FEEDER_GROUP else [])
     cluster.kill_node(cluster.find_head_node(group))
-    cluster.run_for(12)
+    cluster.run_for(12 + EXTENSION_S)
     assert get_spare_export_mw(cluster) == spare_mw > 0
     cluster.run_for(16)
     assert get_spare_export_mw(cluster) < spare_mw

@@ -11,6 +11,7 @@ from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.run import run_virtual
 from checks.harness.processes import run_cli
+from tests.simulator.virtual.clusters import EXTENSION_S
 
 PERIOD = {"at_s": 7.0, "duration_s": 6.0}  # covers dispatches 2 and 3
 
@@ -65,7 +66,9 @@ def test_slow_disks_delay_a_dispatch_by_its_commits():
 
 
 def test_cell_that_is_cut_from_its_feeder_lapses_and_is_reported():
-    records, result = play_event(CutCells(at_s=1, cells=1, link="feeder"), duration_s=28)
+    records, result = play_event(
+        CutCells(at_s=1, cells=1, link="feeder"), duration_s=28 + EXTENSION_S
+    )
     assert records.desk[-1].report.unavailable_cell_count == 1
     assert records.list_field_records(Lapses)
     assert result.unforced_lapse_count == 0

@@ -9,6 +9,7 @@ from cellvpp.consensus.timing import ConsensusTiming
 from cellvpp.deployment.settings import ClusterTable
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.spec import GridCounts, GridSpec
+from cellvpp.protocol.timing import Timing
 from cellvpp.simulator import field_events as events
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.limit_events import OperatorLimitEvent
@@ -50,6 +51,8 @@ def draw_trial(seed: int) -> Trial:
         duration_s=repair_at_s + RECOVERY_S + FINAL_PERIOD_S,
         grid=GridSpec(seed=seed, **counts._asdict()),
         planning=Planning(voltage_max_pu=rng.choice((1.07, 1.08, 1.10))),
+        # Without extensions, more leases end within a run.
+        timing=Timing(lease_extension_s=random.Random(f"timing {seed}").choice((0, 0, 9, 36))),
         cluster=ClusterTable(
             nodes=(9 if has_three_sites else replicas) + rng.choice((0, 0, 1)),
             sites=3 if has_three_sites else 1,
