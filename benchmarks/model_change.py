@@ -21,6 +21,7 @@ import msgspec
 from benchmarks.cluster import SUMMARY_KEYS
 from benchmarks.workloads.cluster_cases import PEAK_TARGET_MW, create_scenario
 from cellvpp.protocol.timing import Timing
+from cellvpp.simulator.report.run import read_run
 
 START_S, INTERVAL_S = 8, 4
 CHANGE = {
@@ -54,6 +55,11 @@ def measure_change(options: argparse.Namespace, directory: Path) -> dict[str, An
     summary = json.loads((output_directory / "summary.json").read_text())
     return {
         "stage_start_s": stage_start_s,
+        "missed_deadline_at_s": [
+            interval.at_s - START_S
+            for interval in read_run(output_directory).intervals
+            if interval.missed_deadline
+        ],
         "violation_count": sum(summary["violations"].values()),
         **{key: summary[key] for key in SUMMARY_KEYS},
     }
