@@ -30,7 +30,8 @@ POLLED_UP_W: Final = 24  # what polled homes offer through caps, within one poll
 POLLED_DOWN_W: Final = 25
 RECOVERY_WH: Final = 26  # what batteries would store without past dispatches, less what they store
 POLLED_LAPSE_CHANGE_W: Final = 27  # the polled homes' part of `LAPSE_CHANGE_W`
-TOTAL_COUNT: Final = 28
+UNREACHABLE_LAPSE_CHANGE_W: Final = 28  # the unreachable homes' part of it
+TOTAL_COUNT: Final = 29
 
 
 class Offers(NamedTuple):

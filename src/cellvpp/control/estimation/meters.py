@@ -9,7 +9,7 @@ import numpy as np
 from cellvpp.arrays import Int64Array
 from cellvpp.control.formatting import convert_to_mega
 from cellvpp.control.host.context import HeadContext
-from cellvpp.market.offers import BASELINE_W, FALLBACK_W, LAPSE_CHANGE_W, UNKNOWN_HOME_COUNT
+from cellvpp.market import offers as column
 from cellvpp.protocol.entries import Metered
 from cellvpp.protocol.messages import (
     METERED_CHANGE,
@@ -59,14 +59,27 @@ class MeterCollector(Generic[_Reading]):
 def sum_readings(
     sequence: int, readings: Iterable[Metering], home_count: int, totals: Int64Array
 ) -> Metered:
-    """Sum `readings`. In the net export, any other home is an average one on its defaults."""
+    """Sum `readings`. The net export includes an estimate for the other homes."""
     sums = np.concatenate([reading.power_w for reading in readings]).sum(axis=0).tolist()
     change_w, metered_count = sums[METERED_CHANGE], sums[METERED_HOME_COUNT]
     unmetered_count, net_export_mw = home_count - metered_count, math.nan
-    known_count = home_count - int(totals[UNKNOWN_HOME_COUNT])
+    known_count = home_count - int(totals[column.UNKNOWN_HOME_COUNT])
     if unmetered_count <= min(MAX_UNMETERED_FRACTION * home_count, known_count):
-        # From the offers alone, because the meters follow a new envelope only as devices settle.
-        home_w = int(totals[[BASELINE_W, LAPSE_CHANGE_W, FALLBACK_W]].sum()) / max(known_count, 1)
-        net_export_mw = convert_to_mega(sums[METERED_NET_EXPORT] + round(unmetered_count * home_w))
+        unmetered_w = _estimate_unmetered_w(unmetered_count, known_count, home_count, totals)
+        net_export_mw = convert_to_mega(sums[METERED_NET_EXPORT] + unmetered_w)
     home_fraction = round(metered_count / home_count, 6)
     return Metered(sequence, convert_to_mega(change_w), net_export_mw, home_fraction)
+
+
+def _estimate_unmetered_w(
+    unmetered_count: int, known_count: int, home_count: int, totals: Int64Array
+) -> int:
+    """Return the export of average homes on their defaults, plus what their live leases add.
+
+    It uses the offers alone, because the meters follow a new envelope only as devices settle.
+    """
+    default_w = int(totals[[column.BASELINE_W, column.LAPSE_CHANGE_W, column.FALLBACK_W]].sum())
+    unreachable_count = home_count - int(totals[column.LEASED_HOME_COUNT])
+    leased_w = -int(totals[column.UNREACHABLE_LAPSE_CHANGE_W])
+    home_w = default_w / max(known_count, 1) + leased_w / max(unreachable_count, unmetered_count, 1)
+    return round(unmetered_count * home_w)
