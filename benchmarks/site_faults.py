@@ -122,7 +122,9 @@ def main() -> None:
         results = pool.map(partial(score_run, options), *zip(*cases, strict=True))
         for (seed, has_faults), (scores, lapse_count) in zip(cases, results, strict=True):
             on_target_count = sum(score.on_target for score in scores)
-            print(f"{seed=} {has_faults=}: {on_target_count} of {len(scores)}, {lapse_count=}")
+            late_count = sum(score.missed_deadline for score in scores)
+            print(f"{seed=} {has_faults=}: {on_target_count} of {len(scores)} on target")
+            print(f"  {lapse_count} unforced lapses, {late_count} missed deadlines")
             for name, (start_s, end_s) in zip(options.faults, periods_s, strict=True):
                 marks = [
                     "." if score.on_target else "R" if score.error else "x"
