@@ -308,6 +308,7 @@ class OfferTable:
         estimate[:, column.LAPSE_CHANGE_W] += totals[:, column.FALLBACK_W] - fallback_w
         estimate[:, column.FALLBACK_W] = fallback_w
         estimate[is_baseline_expired] = 0
+        estimate[:, column.UNREACHABLE_LAPSE_CHANGE_W] = estimate[:, column.LAPSE_CHANGE_W]
         estimate[:, column.UNKNOWN_HOME_COUNT] = np.where(
             is_baseline_expired, self._home_counts[children], totals[:, column.UNKNOWN_HOME_COUNT]
         )
