@@ -90,4 +90,5 @@ short bound for the direct homes.
 The next 1,000 had two. Seed 225 was a fault of the new checker: it dated a home's stored default
 to the round before the one being sent, although a delayed earlier round had already replaced it.
 It now follows the frames alone. In seed 847 most homes are polled, and take no setpoints, so the
-final target exceeds the offers. The shortfall is reported, but the seed fails its check of recovery.
+final target exceeds the offers. The shortfall is reported, but the seed failed its check of recovery
+until polled homes got [caps](polled-caps.md).
