@@ -6,7 +6,6 @@ import re
 import signal
 import subprocess
 import sys
-import time
 
 import httpx
 
@@ -14,11 +13,12 @@ from checks.harness.processes import block_until
 from tests.live_cluster import create_command, run_command, start_cluster, write_scenario
 
 LEASE_S, CLOCK_ALLOWANCE_S = 30, 2
+TIMEOUT_S = 60
 
 
 @contextlib.contextmanager
-def start_process(command, **options):
-    with subprocess.Popen(command, **options) as process:
+def start_process(command, log_path):
+    with log_path.open("w") as log, subprocess.Popen(command, stdout=log, stderr=log) as process:
         try:
             yield process
         finally:
@@ -31,20 +31,31 @@ def read_limits(path, name):
     return [(float(applied_s), int(limit_w)) for applied_s, limit_w in matches]
 
 
-def test_client_follows_its_lease_through_a_failover_and_lapses_with_the_gateway(tmp_path, port):
-    data, log = tmp_path / "data", tmp_path / "inverter.log"
+def test_client_follows_its_lease_and_a_target_and_lapses_with_the_gateway(tmp_path, port):
+    data, log, gateway_log = tmp_path / "data", tmp_path / "inverter.log", tmp_path / "gateway.log"
     scenario = write_scenario(tmp_path, grid={"homes": 100, "cells": 1, "feeders": 1})
     options = ("--data-dir", data, "--port", port)
     client_command = [sys.executable, "-m", "py20305", "--config", data / "csip-aus/client-1.json"]
 
-    def get_json(path):
-        headers = {"Authorization": f"Bearer {cluster.token}"}
-        return httpx.get(f"{url}/v1/{path}", headers=headers).raise_for_status().json()
+    def wait_for_json(path, predicate=bool):
+        """Return the first answer that satisfies `predicate`. A head may be moving meanwhile."""
+        headers, answers = {"Authorization": f"Bearer {cluster.token}"}, []
 
-    def wait_for_limits(count):
-        count += len(read_limits(log, "export"))
-        block_until(lambda: len(read_limits(log, "export")) >= count, timeout_s=60)
-        return read_limits(log, "export")[-1]
+        def fetch_answer():
+            response = httpx.get(f"{url}/v1/{path}", headers=headers, timeout=TIMEOUT_S)
+            if response.status_code == httpx.codes.SERVICE_UNAVAILABLE:
+                return False
+            answers.append(response.raise_for_status().json())
+            return predicate(answers[-1])
+
+        block_until(fetch_answer, 0.5, TIMEOUT_S)
+        return answers[-1]
+
+    def wait_for_limits(name, predicate):
+        block_until(
+            lambda: (limits := read_limits(log, name)) and predicate(limits), 0.1, TIMEOUT_S
+        )
+        return read_limits(log, name)
 
     with contextlib.ExitStack() as stack:
         cluster = stack.enter_context(
@@ -53,34 +64,46 @@ def test_client_follows_its_lease_through_a_failover_and_lapses_with_the_gateway
         output = run_command("gateway", "test-client", *options).stdout
         url, home_path = cluster.urls[0], "homes/" + re.search(r"\(id (\d+)\)", output)[1]
         gateway_command = create_command("gateway", "csip-aus", *options)
-        gateway = stack.enter_context(start_process(gateway_command, stderr=subprocess.PIPE))
-        assert b"started" in gateway.stderr.readline()
-        stack.enter_context(
-            start_process(
-                client_command, stdout=stack.enter_context(log.open("w")), stderr=subprocess.STDOUT
-            )
-        )
+        gateway = stack.enter_context(start_process(gateway_command, gateway_log))
+        block_until(lambda: "\n" in gateway_log.read_text(), timeout_s=TIMEOUT_S)
+        assert "started" in gateway_log.read_text().splitlines()[0]
+        stack.enter_context(start_process(client_command, log))
 
-        block_until(lambda: any(limit_w for _, limit_w in read_limits(log, "export")), timeout_s=60)
-        block_until(lambda: get_json(home_path)["voltage_pu"] == 1.02, 0.5, timeout_s=60)
         # The first reading can arrive before the response that the control has started.
-        block_until(lambda: get_json(home_path)["lease"], 0.5, timeout_s=60)
-        home = get_json(home_path)
-        default_w = home["default"]["export_limit_w"]
+        home = wait_for_json(home_path, lambda home: home["voltage_pu"] == 1.02 and home["lease"])
+        default_w, solar_w = home["default"]["export_limit_w"], home["register"]["solar_w"]
         assert home["is_online"]
-        assert default_w < read_limits(log, "export")[-1][1] <= home["register"]["solar_w"]
+        limits = wait_for_limits("export", lambda limits: limits[-1][1] > default_w)
+        assert limits[-1][1] <= solar_w
 
-        head, nodes = get_json(f"cells/{home['cell']}")["head"], get_json("status")["nodes"]
-        url, failover_s = nodes[head - 1]["url"], time.time()
-        os.kill(nodes[head]["pid"], signal.SIGKILL)
-        wait_for_limits(2)
-        assert get_json(home_path)["lease"]["epoch"] > home["lease"]["epoch"]
-        limits = read_limits(log, "export")
-        assert min(limit_w for applied_s, limit_w in limits if applied_s > failover_s) > default_w
+        head = wait_for_json(f"cells/{home['cell']}")["head"]
+        status = wait_for_json(
+            "status", lambda status: all(node["pid"] for node in status["nodes"])
+        )
+        url, first = status["nodes"][head - 1]["url"], len(read_limits(log, "export"))
+        os.kill(status["nodes"][head]["pid"], signal.SIGKILL)
+        epoch = home["lease"]["epoch"]
+        wait_for_json(home_path, lambda home: home["lease"] and home["lease"]["epoch"] > epoch)
 
+        target = ("--data-dir", data, "--export-change-mw", -1, "--hold-s", "inf")
+        with start_process(create_command("dispatch", *target), tmp_path / "desk.log"):
+            wait_for_limits("generation", lambda limits: limits[-1][1] == 0)
+            wait_for_json(home_path, lambda home: home["setpoints_w"]["solar"] < -default_w)
+            wait_for_json(
+                "dispatches",
+                lambda page: any(
+                    default_w < -1e6 * report["polled_mw"] < solar_w + 1
+                    for report in page["dispatches"]
+                ),
+            )
+        wait_for_limits("generation", lambda limits: limits[-1][1] > solar_w)
+        limits = wait_for_limits("export", lambda limits: len(limits) >= first + 2)
+        assert min(limit_w for _, limit_w in limits[first:]) > default_w
         assert "HTTP 4" not in log.read_text()
 
         gateway.kill()
-        lapsed_s, limit_w = wait_for_limits(1)
+        limits = wait_for_limits("export", lambda limits: limits[-1][1] <= default_w)
+        lapsed_s, limit_w = next(limit for limit in limits[first:] if limit[1] <= default_w)
+        renewed_s = max(applied_s for applied_s, limit_w in limits if limit_w > default_w)
         assert limit_w == default_w
-        assert LEASE_S / 2 < lapsed_s - limits[-1][0] <= LEASE_S + CLOCK_ALLOWANCE_S
+        assert LEASE_S / 2 < lapsed_s - renewed_s <= LEASE_S + CLOCK_ALLOWANCE_S
