@@ -62,4 +62,8 @@ A lapse after two missed polls counts as forced.
 - A feeder counted all homes of a cut-off cell as lapsed after 20 s: 20 reports in a row said -6.0 MW for a true -4.0.
   Their polled part is now a second holder with its own expiry. While that is in doubt `expected_mw` omits it,
   and was up to 2.4 MW off inside its range.
+- Baselines of polled homes were minutes old, so a cloud took an absolute target of 1 MW to 0.85. They now follow
+  the direct neighbours' solar, and it stays within 4%.
+- With 600 homes, of which 40% ignore caps, unverified caps understated the shortfall by 56 kW in 8 reports in a row.
+  `polled_mw` now omits their independent error.
 - In NumPy, a round of 250,000 homes took 30 ms without caps and 120 ms with them. With kernels it takes 14 and 25.

@@ -2,11 +2,14 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from cellvpp.arrays import SOLAR
 from cellvpp.audit.run import audit_run
+from cellvpp.errors import SafetyError
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.topology import DISPATCHER_GROUP
+from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.protocol.requests import GetCapacity
 from cellvpp.protocol.views import Capacity
 from cellvpp.simulator.field_events import CloudEdge, EvSurge
@@ -22,12 +25,13 @@ POLL_INTERVAL_S = 32
 TARGET_MW = -1.4  # direct homes offer about 1 MW
 
 
-def start_run(targets_mw, duration_s, *events, **field):
+def start_run(targets_mw, duration_s, *events, is_absolute=False, **field):
+    key = "net_export_mw" if is_absolute else "export_change_mw"
     scenario = Scenario(
         duration_s=duration_s,
         grid=GridSpec(homes=600, ev_chargers=200, cells=3, feeders=1),
         field=FieldSettings(polled_fraction=0.7, poll_interval_s=POLL_INTERVAL_S, **field),
-        desk=DeskTable(targets=tuple(Target(*target) for target in targets_mw.items())),
+        desk=DeskTable(targets=tuple(Target(at_s, **{key: mw}) for at_s, mw in targets_mw.items())),
         events=events,
     )
     cluster = VirtualCluster(scenario, physics_step_s=1, shard_count=1)
@@ -107,3 +111,24 @@ def test_homes_that_ignore_their_caps_are_not_counted_once_they_have_reported():
     )
     assert reports[-1].polled_mw < -0.3
     assert reports[-1].expected_mw == pytest.approx(true_mw[-1], rel=0.04)
+
+
+def test_absolute_target_is_met_before_polled_homes_report_a_cloud():
+    cloud = CloudEdge(at_s=41, solar_systems=480, ramp_s=0, irradiance=0.75)
+    run = start_run({0: 1.0}, 60, cloud, is_absolute=True)
+    scores = audit_run(run.play_to_end()).scores
+    assert [score.true_net_export_mw for score in scores[12:]] == pytest.approx([1] * 3, abs=0.04)
+
+
+@pytest.mark.parametrize(
+    ("target_mw", "error"), [(0, "P3: .* caps that no dispatch"), (-9, "P4: caps outlive")]
+)
+def test_checkers_refuse_unlogged_and_overlong_caps(target_mw, error):
+    cluster = start_run({0: target_mw}, 20).cluster
+    packets = []
+    cluster.network.add_observer(Envelopes, packets.append)
+    cluster.run_for(10)
+    packet, frame = packets[-1], packets[-1].message
+    frame = replace(frame, load_cap_w=frame.import_limit_w, cap_validity_s=2 * frame.cap_validity_s)
+    with pytest.raises(SafetyError, match=error):
+        cluster.network.send_packet(replace(packet, message=frame))

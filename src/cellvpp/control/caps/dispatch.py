@@ -15,6 +15,7 @@ from cellvpp.control.caps.powers import (
     CAPPED_KINDS,
     PolledDevices,
     PolledPowers,
+    compute_baselines_w,
     compute_cap_w,
     compute_changes_w,
     compute_offers_w,
@@ -24,6 +25,7 @@ from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.leases.terms import LeaseClass, LeaseId, LeaseRequest
 from cellvpp.market.flexibility import Flexibility, HomeLimits
 from cellvpp.market.offers import (
+    BASELINE_W,
     DOWN,
     POLLED_DOWN_W,
     POLLED_LAPSE_CHANGE_W,
@@ -108,7 +110,7 @@ class CapDispatch:
         totals: Int64Array,
         now_s: float,
     ) -> None:
-        """Update the forecast, and set the polled homes' offers in `totals`.
+        """Update the forecast, and add the polled homes' offers and weather to `totals`.
 
         Until a reading verifies it, a device is as likely to be `unresponsive` as a direct one.
         """
@@ -127,6 +129,8 @@ class CapDispatch:
         self._offers_w = compute_offers_w(powers, is_offering & self._is_dispatchable)
         self._powers, self._updated_s = powers, now_s
         self._forecast = estimator.compute_forecast(reported, powers, self._sent_caps_w, now_s)
+        weather_w = compute_baselines_w(powers) - compute_baselines_w(reported)
+        totals[:, BASELINE_W] += self._sum_by_cell(weather_w[None] * is_leased)[0].astype(np.int64)
         offers_w = self._sum_by_cell(self._offers_w * estimator.gains)
         totals[:, POLLED_UP_W], totals[:, POLLED_DOWN_W] = offers_w
         self._total_offers_w = offers_w.sum(axis=1)

@@ -148,6 +148,10 @@ class CapEstimator:
         early_w *= min(self._durations.horizon_s / self._terms.renewal_s, 1)
         forecast.low_w[:] += weather_w.clip(max=0) + early_w.clip(max=0) - error_w
         forecast.high_w[:] += weather_w.clip(min=0) + early_w.clip(min=0) + error_w
+        # Of a few unverified homes, all may ignore their caps. Of many, the mean gain holds.
+        is_unverified = np.isnan(np.where(held_w > 0, *self._responses))
+        doubt_w = np.square(held_w * is_unverified).sum() ** 0.5
+        forecast.fetched_w[:] *= 1 - doubt_w / max(np.abs(held_w).sum(), 1)
         return forecast
 
     def _verify_responses(self, reported: PolledPowers) -> None:

@@ -124,10 +124,14 @@ def compute_offers_w(powers: PolledPowers, is_offering: BoolArray) -> Float64Arr
     return offers_w
 
 
+def compute_baselines_w(powers: PolledPowers) -> Float64Array:
+    total_w = powers.device_w.sum(axis=0, dtype=np.int32)
+    return np.asarray(total_w.clip(*powers.envelope_w), np.float64)
+
+
 def compute_cap_w(powers: PolledPowers, direction: int, change_w: Float64Array) -> Int32Array:
     """Return the cap of `direction` that makes `change_w`."""
-    total_w = powers.device_w.sum(axis=0)
-    shift_w = total_w.clip(*powers.envelope_w) - total_w + change_w
+    shift_w = compute_baselines_w(powers) - powers.device_w.sum(axis=0) + change_w
     return np.asarray(np.abs(powers.device_w[CAPPED_KINDS[direction]] + shift_w).round(), np.int32)
 
 
