@@ -65,5 +65,6 @@ A lapse after two missed polls counts as forced.
 - Baselines of polled homes were minutes old, so a cloud took an absolute target of 1 MW to 0.85. They now follow
   the direct neighbours' solar, and it stays within 4%.
 - With 600 homes, of which 40% ignore caps, unverified caps understated the shortfall by 56 kW in 8 reports in a row.
-  `polled_mw` now omits their independent error.
+  `polled_mw` now omits their independent error. That was not enough: the prior counted only the direct devices
+  already listed as unresponsive, and now also has the closed loop's gain.
 - In NumPy, a round of 250,000 homes took 30 ms without caps and 120 ms with them. With kernels it takes 14 and 25.

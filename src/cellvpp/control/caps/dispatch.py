@@ -64,6 +64,7 @@ class CapDispatch:
         is_direct = ~(register.is_polled | register.is_opted_out)[table.home]
         band_counts = sum_spans(is_direct.astype(np.int32), table.band_start)
         self._direct_counts = band_counts.reshape(-1, KIND_COUNT).sum(axis=0)
+        self._direct_gains: Float64Array = np.ones(KIND_COUNT)
         self._order = np.random.default_rng(0).permutation(len(homes))
         self._shares: AcceptedShares | None = None
         self._expiry_s = self._updated_s = 0.0
@@ -83,6 +84,10 @@ class CapDispatch:
     def record_dispatch(self, shares: AcceptedShares, expiry_s: float) -> None:
         """Send caps for the committed `shares` with each round until `expiry_s`."""
         self._shares, self._expiry_s = shares, expiry_s
+
+    def set_direct_gains(self, gains: Float64Array) -> None:
+        """Set the closed loop's gain of each kind, which omits the known unresponsive devices."""
+        self._direct_gains = gains.clip(0, 1)
 
     def add_caps(
         self, frame: Envelopes, gateway: Gateway, request: LeaseRequest, now_s: float
@@ -119,9 +124,8 @@ class CapDispatch:
         powers = devices.apply_weather(reported, ranges.preferred_w, limits.is_offering)
         bands = self._telemetry.table.band_start.searchsorted(unresponsive, side="right") - 1
         counts = np.bincount(bands % KIND_COUNT, minlength=KIND_COUNT)
-        estimator.record_telemetry(
-            reported, 1 - (counts / self._direct_counts.clip(1))[CAPPED_KINDS], now_s
-        )
+        gains = self._direct_gains * (1 - counts / self._direct_counts.clip(1))
+        estimator.record_telemetry(reported, gains[CAPPED_KINDS], now_s)
         is_leased = limits.is_offering[devices.homes]
         # A lapsed home fetches its caps together with its next lease.
         is_offering = (self._telemetry.status[devices.homes] == LAPSED) | is_leased
