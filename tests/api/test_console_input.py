@@ -129,8 +129,9 @@ def test_history_requests_the_local_day_and_names_the_cause(console_url):
         type_text(page.get_by_label("Id or name"), "8 Hill Road")
         local_day = re.compile("homes/7/history.since=2026-06-30T22:00.*until=2026-07-01T22:00")
         page.route(local_day, lambda route: route.fulfill(body=body))
-        page.get_by_label("Day").press_sequentially("07012026")
         history = get_card(page, "History")
+        expect(history).to_be_visible()  # `press_sequentially` does not wait for that
+        page.get_by_label("Day").press_sequentially("07012026")
         expect(history).to_contain_text("0.4 kWh by limits")
         expect(history.locator("tbody tr")).to_contain_text(["an operator's limit"])
         expect(history.locator("canvas")).to_have_count(2)
