@@ -5,6 +5,7 @@ Each run is `town` in virtual time. Powers are times 100. See `journal/closed-lo
 
 import argparse
 from collections.abc import Callable
+from contextlib import nullcontext
 from itertools import product
 from multiprocessing import get_context
 from typing import Any
@@ -95,6 +96,7 @@ def use_instant_prior() -> None:
 
 def remove_corrections() -> None:
     replace_method(DispatchLoop, "handle_feedback")
+    replace_method(Tracker, "assume_corrections", nullcontext())
     replace_method(Market, "has_metered_baselines", False)
 
 
