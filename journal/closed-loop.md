@@ -47,6 +47,32 @@ dispatcher win narrowly, probably because a cloud is local and they pool every s
 
 The solar probe, together with letting solar cover the chargers' lag, cut a first 800 MW step from 16 s to 8 s.
 
+## A new cluster, the solar margin and the range
+
+Live runs seemed worse than virtual ones: 70% on target in 160 s at Ruvela's size, and 9 of 30 in `ruvela`. But
+`ruvela` scaled down had 26 of 30 in virtual time and 24 of 30 live. Short runs are mostly start-up, and the 9 of 30
+also had a fallback estimate that was 14 MW off from 40 s on. That error did not recur, and its cause is unknown.
+
+| change | before | after |
+| --- | --- | --- |
+| A mixture of 12 rise times as the prior, for an instant response with a wide covariance. Mean report error in the first minute of a three-phase `city` with steps | 68 MW | 13 MW |
+| The same, in 60 s of steps with full batteries: intervals on target | 13% | 43% |
+| A probe that ramps up: error in its first interval, in `ruvela` at two sizes | 40 MW | 8 MW |
+| Requests of 4% more than the available solar, with full batteries | 73%, 7.0, 18.8 | 96%, 3.2, 17.7 |
+| Predicting the corrections that follow a report: 99th percentile of its error under cloud, 150,000 homes | 54 MW | 33 MW |
+| Nine polls for a device that its envelope limits, five for others, and 200 W for a battery: responsive devices on the list | 31 of 295 | 1 of 259 |
+
+With all of them, the comparison above gives 98%, 2.7, 17.6; 96%, 3.2, 17.7; and 51%, 23.4, 37.2. With full batteries,
+the best integral controller's end error is 32.5 MW. After start-up, the prior gains 1 to 3 points, and the probe nothing.
+
+The solar margin removes a shortfall of about 10 MW in light curtailment. We had blamed the division of setpoints, but
+that accounts for under 4 MW. Envelopes followed each curtailed inverter's estimate of its available power, so they cut
+off the negative errors and passed the positive ones. A permanent margin of 3% or 5% cost 0.1% or 0.4% of the solar,
+so it applies only while a dispatch curtails.
+
+Six failovers in 320 s, two of each head, on a live `town`: 78 of 80 intervals on target against 74 without, and
+with full batteries 71 against 74. Two of those three followed one failover, 19 s later, near the batteries' limit.
+
 ## Stability
 
 Seed 101 with full batteries; the error is at the interval's end.
@@ -75,12 +101,18 @@ frozen or halved gave 71%, and 5.4 or 5.6 MW. Three killed feeder heads gave 70%
 - **A closed loop is worse than an open one in the ideal field.** After a brief slow link, grids of 27 homes missed
   their target for 30 s and more. The loop therefore opens again.
 - **A polled home reports just after taking a lease, before its power has moved.** Its metered change is then wrong
-  until its next poll, and feedback offset it. Only batteries count in such cells.
+  until its next poll, and feedback offset it. Only direct homes count in such cells.
 - **Bounds on the gain and the residual did not bound the command.** A meter stuck at zero reached 4 times the share,
   through the overdrive. The command now has its own bound.
 - **Revisions were sent without a log entry,** and the log checker compared only sequences. Both are fixed.
-- **Light curtailment falls short by 6 to 10 MW on every seed.** The likely cause is that an inverter that overstates
-  its available power gets a larger setpoint, which lets more of its error through. Meters cannot show it. Dividing
-  by rating was not tried.
-- **The range under cloud is 106 MW wide,** against an aim of 80, at 99.1% coverage. The report is made before the
-  interval's last two corrections, so it cannot narrow without losing coverage.
+- **The mixture made the ideal field oscillate on slow links.** With meters sampled every 4 s, it took instant solar for
+  slow, and the report error rose from under 0.1 to 0.81 MW, unscaled. Bounding a reading's timing error by that of an
+  instant response gave 0.19. Keeping the instant prior after prompt answers gave 0.08.
+- **A probe that ends when the variance is small** restarted every 40 s. A constant probe teaches nothing, so it has a
+  fixed length.
+- **Predicting corrections seemed useless,** because the mean report error fell only from 9.3 to 8.5 MW, and was dropped.
+  But no margin then gave 99% coverage, and five of six misses were intervals that it predicts.
+- **A head without a quorum took its homes' lapse for a residual,** because only new offers updated its count of lapsed
+  homes. It reported 1,043 MW for a true 707.
+- **The range under cloud is still 97 MW wide on `town`,** against an aim of 80. About 20 MW of that is sampling error.
+  A longer or shorter lead for the baseline's slope, by 0.5 s, was worse.
