@@ -208,6 +208,9 @@ class CellHead:
     def _handle_offers(self) -> None:
         self.dispatch.handle_new_offers()
         self.envelopes.planner.solar_margin = self.tracker.compute_solar_margin()
+        if self.envelopes.estimator.unconfirmed.pop_poll_request():
+            for gateway in self.telemetry.gateways.values():
+                self._poller.poll_gateway(gateway)
         self._history.record_sample(self.envelopes.offering.list_changes_w(has_setpoints=True))
 
     def _handle_responsiveness(self, gateway: Gateway) -> None:

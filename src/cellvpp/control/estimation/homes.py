@@ -35,6 +35,7 @@ from cellvpp.control.estimation.digest import (
     has_changed,
 )
 from cellvpp.control.estimation.unacknowledged import HomeSetpoints, UnacknowledgedSetpoints
+from cellvpp.control.estimation.unconfirmed_rounds import UnconfirmedRounds
 from cellvpp.control.estimation.weather import LapseModel, NeighbourMean
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.leases.extension import compute_extensions_s
@@ -45,11 +46,12 @@ from cellvpp.market.shortfall import PlanTerms
 from cellvpp.model.gateway_scope import GatewayScope
 from cellvpp.protocol import forecast
 from cellvpp.protocol.entries import HomeDigest
-from cellvpp.protocol.gateway_frames import LEASED
-from cellvpp.protocol.messages import OUTCOME_COLUMN_COUNT
+from cellvpp.protocol.gateway_frames import LEASED, OFFLINE
+from cellvpp.protocol.messages import ESTIMATE, OUTCOME_COLUMN_COUNT
 from cellvpp.protocol.timing import Timing
 
 _MAX_UNCONFIRMED_ROUND_COUNT: Final = 1.5  # above which a home is lagging
+_STATUS_DELAY: Final = 2.5  # in renewal periods, until a gateway with slow links reports a cut
 
 
 class RoundState(NamedTuple):
@@ -85,6 +87,9 @@ class HomeEstimator:
             _MAX_UNCONFIRMED_ROUND_COUNT * timing.renewal_s,
         )
         self._lapse_model = LapseModel(self._table, ratings.solar_w)
+        self.unconfirmed = UnconfirmedRounds(
+            self._holders.lapse_change_w, self._lapse_model.margin_w
+        )
         self._default_export_w = NeighbourMean(cell_count)
         self._is_offering: BoolArray = np.zeros(home_count, np.bool_)
         self._is_reachable = self._is_offering  # and not delayed
@@ -132,6 +137,9 @@ class HomeEstimator:
                 self.share_correction_w -= self._sum_baseline_changes(
                     state, np.flatnonzero(is_reachable), self._dispatch_horizon
                 )
+        has_slow_links = any(self._has_slow_links.values())
+        self.unconfirmed.status_delay_s = has_slow_links * _STATUS_DELAY * self._timing.renewal_s
+        self.unconfirmed.record_round(is_reachable, state.flexibility.lapse_change_w, now_s)
         self._record_leases(state, is_reachable)
         homes = np.flatnonzero(~state.limits.is_offering)
         # Gateways answer a new head one by one, so the set that the digest describes can shrink.
@@ -177,6 +185,8 @@ class HomeEstimator:
         state = self._table, self._holders, self._allowances, self._reported
         homes = gateway.home_start, sent.is_offering[gateway.homes]
         tally_acknowledgement(*state, sent, answers, *homes, is_waiting, tally, self._work_w)
+        if (error_w := self.unconfirmed.error_w) is not None:
+            self._widen_ranges(tally, gateway, error_w, sent.horizon)
         return tally
 
     def record_missing_acknowledgement(self, sent: SentSetpoints, gateway: GatewayScope) -> None:
@@ -190,7 +200,9 @@ class HomeEstimator:
     def record_telemetry(
         self, gateway_id: int, telemetry: TelemetryStore, baseline_w: Int32Array, now_s: float
     ) -> None:
-        """Decide whether the setpoints that the gateway has not acknowledged are in force."""
+        """Decide which of the gateway's unconfirmed rounds and setpoints are in force."""
+        scope = telemetry.gateways[gateway_id].homes
+        self.unconfirmed.record_telemetry(scope, telemetry.status[scope] != OFFLINE, now_s)
         if gateway_id in self._unacknowledged:
             self.store_answers()
         if setpoints := self._awaiting_readings.get(gateway_id):
@@ -225,6 +237,15 @@ class HomeEstimator:
                 self._awaiting_readings[gateway_id] = UnacknowledgedSetpoints(
                     self._holders, homes, new, sent.horizon.start_s
                 )
+
+    def _widen_ranges(
+        self, tally: Tally, gateway: GatewayScope, error_w: Int32Array, horizon: forecast.Horizon
+    ) -> None:
+        """Add `error_w` of the homes whose lapse may count in the interval."""
+        may_count = self._holders.confirmed_lease_expiry_s < horizon.latest_end_s
+        may_count &= self._holders.sent_lease_expiry_s + horizon.baseline_memory_s > horizon.start_s
+        cell_w = np.add.reduceat((error_w * may_count)[gateway.homes], gateway.home_start[:-1])
+        tally.power_w[:, ESTIMATE][:, [forecast.LOW, forecast.HIGH]] += np.outer(cell_w, (-1, 1))
 
     def _find_delayed_homes(self, state: RoundState) -> Int64Array:
         """Return the offering homes whose telemetry is so late that its lease has since ended."""

@@ -32,7 +32,7 @@ class LapseModel:
         self._table, self._solar_w = table, solar_w
         self._solar_yield = NeighbourMean(len(table.home_start) - 1)
         # (homes,) preferred net export and leased export limit, both less the default limit.
-        self._surplus_w, self._margin_w = np.zeros((2, len(solar_w)), np.int32)
+        self._surplus_w, self.margin_w = np.zeros((2, len(solar_w)), np.int32)
         # (homes,) the lowest and the highest change that the battery can make.
         self._battery_low_w, self._battery_high_w = np.zeros((2, len(solar_w)), np.int32)
         self._chargers = ChargerModel(table)
@@ -41,13 +41,13 @@ class LapseModel:
 
     def restore_homes(self, homes: Int64Array, lapse_change_w: Int32Array) -> None:
         self._surplus_w[homes] = np.maximum(-lapse_change_w, 0)
-        self._margin_w[homes] = _INHERITED_MARGIN * self._surplus_w[homes]
+        self.margin_w[homes] = _INHERITED_MARGIN * self._surplus_w[homes]
 
     def record_telemetry(
         self, limits: HomeLimits, powers: DeviceRanges, surplus_w: Int32Array
     ) -> None:
         is_reachable = limits.is_offering
-        _store_margins(limits, surplus_w, self._surplus_w, self._margin_w)
+        _store_margins(limits, surplus_w, self._surplus_w, self.margin_w)
         _store_battery_ranges(
             self._table, powers, is_reachable, self._battery_low_w, self._battery_high_w
         )
@@ -95,7 +95,7 @@ class LapseModel:
     def _compute_lapse_change_w(
         self, homes: Int64Array, added_w: Int32Array | int = 0
     ) -> Int32Array:
-        surplus_w, margin_w = self._surplus_w[homes] + added_w, self._margin_w[homes]
+        surplus_w, margin_w = self._surplus_w[homes] + added_w, self.margin_w[homes]
         change_w: Int32Array = np.minimum(surplus_w, 0) - np.minimum(surplus_w, margin_w)
         return change_w
 
