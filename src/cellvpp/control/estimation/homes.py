@@ -321,6 +321,7 @@ class HomeEstimator:
         fallback_w = self.forecast_w[:, 0, forecast.FALLBACK]
         totals[:, column.BASELINE_W] -= change_w
         totals[:, column.LAPSE_CHANGE_W] += change_w - fallback_w
+        totals[:, column.UNREACHABLE_LAPSE_CHANGE_W] = change_w - fallback_w
         totals[:, column.FALLBACK_W] = fallback_w
 
     def _compute_forecast(self, homes: Int64Array) -> Int64Array:
