@@ -45,6 +45,9 @@ The ledger's groups are the joined trees, because it reduces each group by itsel
 this gives 9 feeders, with 20.5 MW of export limits at noon and 5% curtailed. A feeder under an operator limit keeps its
 share of the transformer, because its cells still ask for it.
 
+A derate below a feeder's load first cut the substation's export from 20.5 to 2.5 MW: the full rating put a price on the busbar's
+voltage. It is now waived in exchange for that feeder's own budgets, and the other six feeders lose nothing.
+
 ## Local violations
 
 | case | before | cause | after |

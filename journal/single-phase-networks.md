@@ -48,7 +48,7 @@ Capacitors are inputs of the simulator, at constant power, so the second row cha
 Of 400 new random files with these elements and regulators, 185 were accepted, 171 with capacity, and none had an
 unsafe corner. The first run of 2,000 flagged two. One fed a delta winding on two phases, which left two secondary phases
 without homes at half their voltage; that is now refused. The other was a valid 120 V circuit, which the check measured
-against 230 V.
+against 230 V. A second run had none: 871 OpenDSS files were accepted, and 1,128 of 2,000 pandapower files.
 
 ## The neutral's derating
 
