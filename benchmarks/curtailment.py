@@ -102,7 +102,9 @@ def run_hour(arguments, name, hour):
     best_kw = sum(
         network.compute_best_output_kw(solar_kw, load_kva, imported.planning)
         for solar_kw, load_kva in zip(
-            available_kw[sampled], (load_kw - 1j * net_kvar)[sampled], strict=True
+            available_kw[sampled],
+            load_kw[sampled] * complex(1, imported.planning.reactive_ratio),
+            strict=True,
         )
     )
     voltage_pu = np.array([step.voltage_pu for step in steps])

@@ -3,8 +3,7 @@
 Run: python -m benchmarks.lost_credit [--planning JSON] [NETWORK ...]
 
 An operator limit of zero covers each set of one or two phases in turn, at noon in virtual time.
-The last step under each limit is also solved with the whole change bound: the source step, the
-drift on each phase, and the load step at each home of that phase.
+Steps before and under each limit are also solved with each sudden change that credit must cover.
 """
 
 import argparse
@@ -30,20 +29,61 @@ from checks.workloads.public_networks import FEEDER_PATHS
 
 PERIOD_S, LIMIT_DURATION_S, STEP_S = 60, 20, 0.5
 TOLERANCE_PU = 0.0005
+COLUMNS = (
+    "highest if any homes stop",
+    "after both steps",
+    "lowest under the change bound with the stop fraction",
+    "with a whole phase stopped",
+    "with no device power",
+)
 
 
-def solve_lowest_pu(network, planning, step):
-    change, network = planning.direct_change, copy(network)
-    network.no_load_pu *= 1 - change.source_step_pu
-    spare_kw = (step.solar_available_w - step.load_w - step.export_limit_w).clip(0) / 1000
-    export_kva, voltages_pu = (step.net_export_w + 1j * step.net_export_var) / 1000, []
-    for home, phase in enumerate(network.phase):
-        added_kw = change.load_drift_kw * (network.phase == phase)
-        supplied_kw = np.minimum(added_kw, spare_kw)  # an inverter lags behind the step
-        added_kw[home] += change.load_step_kw
-        added_kva = added_kw * complex(1, planning.reactive_ratio) - supplied_kw
-        voltages_pu.append(network.solve_voltages_pu(export_kva - added_kva).min())
-    return min(voltages_pu)
+def solve_sudden_changes_pu(network, planning, step):
+    """Return the voltages of `COLUMNS`, before any home responds."""
+    change, ratio = planning.direct_change, planning.reactive_ratio
+    export_kva = (step.net_export_w + 1j * step.net_export_var) / 1000
+    load_kw, available_kw = step.load_w / 1000, step.solar_available_w / 1000
+    stopped_kva = export_kva.real.clip(max=0) - 1j * ratio * load_kw
+    spare_kw = (available_kw - load_kw - export_kva.real).clip(0)
+
+    def solve_changed_pu(kva, is_changed, source_sign):
+        stepped = copy(network)
+        stepped.no_load_pu *= 1 + source_sign * change.source_step_pu
+        drift_kw = change.load_drift_kw * is_changed * (source_sign < 0)
+        supplied_kw = np.minimum(drift_kw, spare_kw + (export_kva - kva).real)
+        step_kw = planning.compute_load_bound_w(1) / 1000 - load_kw - drift_kw
+        for home in np.flatnonzero(is_changed):
+            # The planning bound leaves the rest of the step to the home's nearest neighbour.
+            shared_pu = network.impedance_pu[network.home_nodes[home]].real * is_changed
+            added_kw, first_kw = drift_kw.copy(), step_kw[home].clip(0, change.load_step_kw)
+            added_kw[[home, shared_pu.argsort()[-2]]] += (
+                first_kw,
+                min(change.load_step_kw - first_kw, 4),
+            )
+            added_kva = added_kw * complex(1, ratio) - supplied_kw
+            yield stepped.solve_voltages_pu(kva - added_kva)
+
+    stopped_pu, changed_pu, partly_pu, wholly_pu = [], [], [], []
+    for phase in range(3):
+        is_on_phase, nodes = network.phase == phase, slice(phase, None, 3)
+        effect_pu = (network.impedance_pu[nodes] * np.conj(stopped_kva - export_kva)).real
+        linear_pu = network.solve_voltages_pu(export_kva)[nodes] + effect_pu.clip(0).sum(axis=1)
+        for is_stopped in (~is_on_phase, is_on_phase, effect_pu[linear_pu.argmax()] > 0):
+            kva = np.where(is_stopped, stopped_kva, export_kva)
+            stopped_pu.append(network.solve_voltages_pu(kva))
+        changed_pu += solve_changed_pu(export_kva, ~is_on_phase, 1)
+        for fraction, results_pu in ((planning.export_stop_fraction, partly_pu), (1, wholly_pu)):
+            kva = export_kva + fraction * is_on_phase * (stopped_kva - export_kva)
+            results_pu += solve_changed_pu(kva, is_on_phase, -1)
+    load_only_pu = [
+        np.min(list(solve_changed_pu(-load_kw * complex(1, ratio), network.phase == phase, -1)))
+        for phase in range(3)
+    ]
+    return (
+        np.max(stopped_pu),
+        np.max(changed_pu),
+        *map(np.min, (partly_pu, wholly_pu, load_only_pu)),
+    )
 
 
 def measure_excursions(arguments, name):
@@ -69,13 +109,17 @@ def measure_excursions(arguments, name):
     highest_pu = np.array([step.voltage_pu.max() for step in steps])
     periods = np.int32([max(step.row_time_s, 0) // PERIOD_S for step in steps])
     is_high = highest_pu > planning.voltage_max_pu + TOLERANCE_PU
-    lowest_pu = min(
-        solve_lowest_pu(network, planning, step)
-        for step in steps
-        if LIMIT_DURATION_S - STEP_S <= step.row_time_s % PERIOD_S < LIMIT_DURATION_S
+    sudden_pu = np.array(
+        [
+            solve_sudden_changes_pu(network, planning, step)
+            for step in steps
+            if step.row_time_s % PERIOD_S in (LIMIT_DURATION_S - STEP_S, PERIOD_S - STEP_S)
+        ]
     )
+    extremes_pu = *sudden_pu[:, :2].max(axis=0), *sudden_pu[:, 2:].min(axis=0)
+    extremes = " | ".join(f"{voltage_pu:.4f}" for voltage_pu in extremes_pu)
     duration_s = STEP_S * np.bincount(periods, is_high).max()
-    return f"| `{name}` | {highest_pu.max():.4f} | {duration_s:g} | {lowest_pu:.4f} |"
+    return f"| `{name}` | {highest_pu.max():.4f} | {duration_s:g} | {extremes} |"
 
 
 def main():
@@ -87,7 +131,7 @@ def main():
     parser.add_argument("--grid", type=json.loads, default={}, help="[grid], in JSON")
     parser.set_defaults(minutes=7)
     arguments = parser.parse_args()
-    print("| network | highest pu | longest overvoltage s | lowest pu under the change bound |")
+    print("| network | highest pu | longest overvoltage s |", " | ".join(COLUMNS), "|")
     with ProcessPoolExecutor(len(arguments.networks)) as pool:
         for row in pool.map(partial(measure_excursions, arguments), arguments.networks):
             print(row, flush=True)

@@ -6,9 +6,10 @@ from cellvpp.audit import power_flow
 from cellvpp.audit.change_bound import LoadHistory
 from cellvpp.audit.held_envelopes import WorstCaseChecker
 from cellvpp.audit.power_flow import Injections, PowerFlow
-from cellvpp.audit.true_state import HomePowers
+from cellvpp.audit.recent_state import RecentState
+from cellvpp.audit.true_state import ControllerState, HomePowers
 from cellvpp.audit.voltage import TOLERANCE_PU, VoltageChecker
-from cellvpp.audit.worst_case import Corners, RecentState
+from cellvpp.audit.worst_case import Corners
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
@@ -85,7 +86,7 @@ def test_undervoltage_from_load_alone_excuses_no_other_bus_of_its_cell():
 def test_import_corner_has_the_recent_load_the_drift_and_one_step_per_feeder():
     grid = open_grid(GridSpec(homes=600, cells=3, feeders=1)).build(range(1))
     corners = Corners(grid, derive_network_limits(grid, Planning(), Timing()))
-    corners.set_state(RecentState(np.full(600, 500, np.int32), None))
+    corners.set_state(RecentState(np.full(600, 500, np.int32)))
 
     _, corner = corners.iterate_injections(np.zeros((2, 600), np.int32))
 
@@ -100,6 +101,7 @@ def create_checker(grid, planning, load_w, response_terms=None):
         grid,
         derive_network_limits(grid, planning, Timing()),
         powers,
+        ControllerState(None, *np.zeros((5, 2, len(load_w)), np.int32)),
         response_terms,
         lambda kind, count, detail: findings.extend([detail] * count),
     )

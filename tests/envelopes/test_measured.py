@@ -40,16 +40,20 @@ class Feeder:
         self.demand, self.limits_w = Demand(request_w, request_w), np.zeros_like(request_w)
         self.has_response = np.full(self.grid.home_count, has_response)
         self.excess_w = np.zeros_like(self.load_w)  # export above the limits
+        self.var_per_kw = 0  # that export absorbs
         self.power_flow, self.source_step_pu = PowerFlow(self.grid, 1e-4), 0.0
 
     def solve_extremes_pu(self, device_w, load_w, source_step_pu=0.0):
         net_w = np.minimum(device_w - load_w, self.limits_w[EXPORT] + self.excess_w)
         net_w = net_w.astype(np.float32)
         source_pu = self.grid.source_voltage_pu + np.float32(self.source_step_pu + source_step_pu)
-        net_var = np.float32(-PLANNING.reactive_ratio * load_w)
+        net_var = self.compute_export_var(net_w, load_w).astype(np.float32)
         injections = Injections(net_w, net_var, source_pu, (0.0, 0.0))
         extremes_pu = self.power_flow.solve_feeders(injections, range(1)).extremes_pu
         return extremes_pu.min(), extremes_pu.max()
+
+    def compute_export_var(self, net_w, load_w):
+        return -PLANNING.reactive_ratio * load_w - self.var_per_kw / 1000 * net_w.clip(0)
 
     def converge(self, false_readings_mpu=()):
         solar_w = self.demand.request_w[EXPORT]
@@ -59,7 +63,7 @@ class Feeder:
             voltage_mpu = self.power_flow.measure_home_voltages_mpu()
             for home, reading_mpu in false_readings_mpu:
                 voltage_mpu[home] = reading_mpu
-            net_var = np.int32(-PLANNING.reactive_ratio * self.load_w)
+            net_var = self.compute_export_var(net_w, self.load_w).astype(np.int32)
             connections = ConnectionReadings(
                 net_w,
                 net_var,
@@ -69,6 +73,7 @@ class Feeder:
                 self.has_response,
                 solar_w > 0,
                 self.limits_w,
+                np.full((3, len(net_w)), self.var_per_kw, np.int32),
             )
             readings = Readings(self.load_w, connections)
             self.limits_w, self.grants = self.hierarchy.allocate_limits(readings, self.demand)

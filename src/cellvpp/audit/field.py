@@ -46,7 +46,7 @@ class FieldAudit:
         self._powers, self._state = powers, state
         self.leases = LeaseChecker(state.default_w, timing, decay_s)
         self.worst_case = WorstCaseChecker(
-            joined, limits, powers, response_terms, self._record_violation
+            joined, limits, powers, state, response_terms, self._record_violation
         )
         iterate_load_only_pu = self.worst_case.corners.iterate_load_only_pu
         self._steps = StepChecker(joined, world, limits, powers, iterate_load_only_pu)

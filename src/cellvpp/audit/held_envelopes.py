@@ -9,10 +9,11 @@ from cellvpp.arrays import Int32Array
 from cellvpp.audit.change_bound import LoadHistory
 from cellvpp.audit.network import NetworkChecker
 from cellvpp.audit.power_flow import PowerFlow, split_into_slices
+from cellvpp.audit.recent_state import RecentState, SupplyHistory
 from cellvpp.audit.records import ViolationKind
-from cellvpp.audit.true_state import HomePowers
+from cellvpp.audit.true_state import ControllerState, HomePowers
 from cellvpp.audit.voltage import TOLERANCE_PU, NetworkLimits
-from cellvpp.audit.worst_case import UNIFORM_CORNER_COUNT, Corners, RecentState
+from cellvpp.audit.worst_case import UNIFORM_CORNER_COUNT, Corners
 from cellvpp.grid.model import Grid
 
 _HOMES_PER_FULL_CHECK: Final = 2000
@@ -27,6 +28,7 @@ class WorstCaseChecker:
         grid: Grid,
         limits: NetworkLimits,
         powers: HomePowers,
+        state: ControllerState,
         response_terms: Int32Array | None,
         record_violation: Callable[[ViolationKind, int, str], None],
     ) -> None:
@@ -35,6 +37,9 @@ class WorstCaseChecker:
         self.corners = Corners(grid, limits)
         self.network = NetworkChecker(grid, limits, self.corners.iterate_load_only_pu)
         self.loads = LoadHistory(grid, limits.change, powers.load_w) if limits.change else None
+        self._supply: SupplyHistory | None = None
+        if limits.change and response_terms is not None:
+            self._supply = SupplyHistory(powers, state, limits.change.horizon_s)
         # A corner can lie exactly on a limit, so its error must be well below the tolerance.
         self._flows: dict[int, PowerFlow] = defaultdict(
             lambda: PowerFlow(self.corners.grid, change_pu=TOLERANCE_PU)
@@ -46,12 +51,16 @@ class WorstCaseChecker:
     def observe_powers(self, now_s: float) -> None:
         if self.loads:
             self.loads.observe_load(now_s)
+        if self._supply:
+            self._supply.observe_supply(now_s)
 
     def capture_state(self) -> RecentState | None:
         if not self.loads:
             return None
-        terms = self._response_terms
-        return RecentState(self.loads.get_least_load_w(), None if terms is None else terms.copy())
+        load_w = self.loads.get_least_load_w()
+        if self._supply is None or self._response_terms is None:
+            return RecentState(load_w)
+        return RecentState(load_w, self._response_terms.copy(), self._supply.compute_peaks_w())
 
     def enqueue_check(self, held_w: Int32Array) -> Iterator[None] | None:
         """Return the task that empties the queue, unless it is already running."""
@@ -65,19 +74,21 @@ class WorstCaseChecker:
             yield from self._check_corners(held_w)
             self._queue.popleft()
 
-    def _check_corners(self, held_w: Int32Array) -> Iterator[None]:
+    def _select_corners(self) -> list[int]:
         """A shard with regulators checks only every `stride`-th corner of mixed directions."""
-        corners, stride = self.corners, 1
-        self._check_count += 1
+        self._check_count, stride = self._check_count + 1, 1
         if self._grid.regulators.tap_step.size:
             stride = _TAP_COST_FACTOR * (1 + self._grid.home_count // _HOMES_PER_FULL_CHECK)
-        mixed = range(UNIFORM_CORNER_COUNT, corners.count)
+        mixed = range(UNIFORM_CORNER_COUNT, self.corners.count)
         stride = max(min(stride, len(mixed)), 1)
-        selected = *range(UNIFORM_CORNER_COUNT), *mixed[self._check_count % stride :: stride]
-        for slot, index in enumerate(selected):
+        return [*range(UNIFORM_CORNER_COUNT), *mixed[self._check_count % stride :: stride]]
+
+    def _check_corners(self, held_w: Int32Array) -> Iterator[None]:
+        corners = self.corners
+        for slot, index in enumerate(self._select_corners()):
             corner, power_flow = corners.build_corner(index, held_w), self._flows[slot]
             for feeders in self._slices:
-                solution = corners.solve_corner(power_flow, corner, feeders)
+                solution = corners.solve_corner(power_flow, index, corner, feeders)
                 corners.first_index = index
                 for kind, count, detail in self.network.find_violations(
                     solution,
@@ -86,5 +97,11 @@ class WorstCaseChecker:
                     partial(corners.solve_load_only, index, feeders),
                     checks_feeder_ratings=index < UNIFORM_CORNER_COUNT,
                 ):
-                    self._record_violation(kind, count, f"worst case of held envelopes: {detail}")
+                    if kind == "overload" and index >= corners.first_credit_index:
+                        continue  # its recent export can exceed the held limits
+                    self._record_violation(
+                        kind,
+                        count,
+                        f"worst case of held envelopes: {detail}",
+                    )
                 yield

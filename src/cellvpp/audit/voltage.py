@@ -22,6 +22,8 @@ class LoadChange(NamedTuple):
     step_w: float
     drift_w: float
     horizon_s: float
+    source_step_pu: float  # by which the source can move in that time
+    export_stop_fraction: float  # of any phase's export
 
 
 class NetworkLimits(NamedTuple):

@@ -9,11 +9,13 @@ B(k) - B(k - 1), which keeps every subset of the cell within the bound. With a c
 draws no more than its recent load plus the drift, and the step goes to the weakest homes. All cells
 are checked at once, so each is relieved at its MV terminal down to its share of the feeder's bound.
 
-Where homes have voltage thresholds, the export of only some phases is checked at the recent load,
-and the change of load is checked with those phases idle.
+A cell whose homes have voltage thresholds takes credit. Each `_Case` is one situation that such a
+cell must cover. For any other cell, every case but IDLE is the plain corner.
 """
 
 from collections.abc import Iterator
+from enum import Enum, auto
+from functools import cache
 from itertools import pairwise
 from typing import Final, NamedTuple
 
@@ -22,6 +24,7 @@ import numpy as np
 from cellvpp.arrays import (
     EXPORT,
     IMPORT,
+    PHASORS,
     BoolArray,
     Float32Array,
     Float64Array,
@@ -29,6 +32,14 @@ from cellvpp.arrays import (
     Int64Array,
 )
 from cellvpp.audit.power_flow import MAXIMUM, MINIMUM, Injections, PowerFlow, Solution
+from cellvpp.audit.recent_state import (
+    EXPORTABLE,
+    FIRM,
+    LOAD,
+    THRESHOLDS_MPU,
+    VAR_PER_KW,
+    RecentState,
+)
 from cellvpp.audit.sweeps import ComplexArray
 from cellvpp.audit.voltage import TOLERANCE_PU, NetworkLimits
 from cellvpp.compiler import kernel
@@ -46,21 +57,23 @@ _SLOW_CONVERGENCE_PU: Final = 0.8
 _MAX_EXTRA_SWEEP_COUNT: Final = 100
 
 
+class _Case(Enum):
+    """What the homes that do not export at their limits do."""
+
+    UNSUPPLIED = auto()  # draw their recent load
+    IDLE = auto()  # draw the changed load, while no home exports
+    SUPPLIED = auto()  # draw the changed load, less self-supply and, at the MINIMUM, kept export
+    LAPSED = auto()  # draw their recent load less their self-supply; no source step, no response
+    EXPORTING = auto()  # as SUPPLIED, but keep their recent export; no drift, no response
+
+
+_SUDDEN_CASES: Final = (_Case.LAPSED, _Case.EXPORTING)
+
+
 class _Pattern(NamedTuple):
     exporting_bits: int  # one per class of home: on the first, second or third phase, or on several
     source_edge: int
-    is_idle: bool = False  # the exporting classes export nothing
-
-
-class RecentState(NamedTuple):
-    """What the live leases may rest on. Arrays have the homes on their last axis."""
-
-    load_w: Int32Array  # the least
-    response_terms: Int32Array | None  # the two voltage thresholds; 0 for a home that has none
-
-    def select_homes(self, homes: slice) -> "RecentState":
-        terms = self.response_terms
-        return RecentState(self.load_w[homes], None if terms is None else terms[:, homes])
+    case: _Case = _Case.UNSUPPLIED
 
 
 class _LoadOnlyCorners(NamedTuple):
@@ -94,13 +107,11 @@ class Corners:
         self._patterns = [_Pattern(_ALL_CLASSES, MAXIMUM), _Pattern(0, MINIMUM)]
         if lv.resistance_pu.shape[1] > 1:
             present_bits = int(np.bitwise_or.reduce(self._class_bits))
-            for bits in sorted({bits & present_bits for bits in range(_ALL_CLASSES + 1)}):
-                self._patterns += [_Pattern(bits, MAXIMUM), _Pattern(bits, MINIMUM)]
-            self._patterns += [
-                pattern._replace(is_idle=True)
-                for pattern in self._patterns
-                if limits.change and 0 < pattern.exporting_bits < present_bits
-            ]
+            self._patterns += _list_mixed_patterns(present_bits, has_change=bool(limits.change))
+        self.first_credit_index = sum(
+            case in (_Case.UNSUPPLIED, _Case.IDLE) for *_, case in self._patterns
+        )
+        self._get_lowering_homes = cache(self._find_lowering_homes)
         self._load_only_flows: dict[int, PowerFlow] = {}
         self.count = len(self._patterns)
         self.first_index = 0  # of `iterate_load_only_pu`; a corner's own load usually excuses it
@@ -109,11 +120,13 @@ class Corners:
     def set_state(self, state: RecentState | None) -> None:
         self._state = state
         self._recent_w = state.load_w if state else None
-        self._thresholds_mpu = thresholds_mpu = state.response_terms if state else None
+        self._terms = state.response_terms if state else None
+        self._peak_w = state.peak_w if state else None
         self._has_credit = np.zeros(self.grid.cell_count, np.bool_)
-        if thresholds_mpu is not None:
+        if self._terms is not None:
+            has_thresholds = self._terms[THRESHOLDS_MPU].any(axis=0)
             self._has_credit = np.logical_or.reduceat(
-                thresholds_mpu[0] > 0, self.grid.lv.connection_start[:-1]
+                has_thresholds, self.grid.lv.connection_start[:-1]
             )
         for feeder_corners in self._feeder_corners.values():
             feeder_corners.voltages_pu.clear()
@@ -128,13 +141,15 @@ class Corners:
         corners, voltages_pu = self._prepare_feeder(feeder)
         lv = corners.grid.lv
         nodes = slice(*lv.bus_start[cell - cell_start[feeder] :][:2] * lv.resistance_pu.shape[1])
-        for index in (self.first_index, *range(self.count)):
+        for index in (self.first_index, *range(self.first_credit_index)):
             if index not in voltages_pu:
                 voltages_pu[index] = np.abs(corners.solve_load_only(index, range(1)).lv.voltage_pu)
             yield voltages_pu[index][nodes]
 
     def solve_load_only(self, index: int, feeders: range) -> Solution:
         """Solve corner `index` of zero envelopes."""
+        if index >= self.first_credit_index:  # device power is no excuse
+            index = self._patterns.index(self._patterns[index]._replace(case=_Case.IDLE))
         corner = self.build_corner(index, np.zeros((2, self.grid.home_count), np.int32))
         power_flow = self._load_only_flows.get(index) or PowerFlow(self.grid, TOLERANCE_PU)
         if power_flow.tapped.taps.size:  # taps take many sweeps from a cold start
@@ -146,27 +161,49 @@ class Corners:
         return (self.build_corner(index, held_w) for index in range(self.count))
 
     def build_corner(self, index: int, held_w: Int32Array) -> Injections:
-        bits, edge, is_idle = self._patterns[index]
-        source = self._limits.source_band_pu[edge], (0.0, 1.0) if edge == MAXIMUM else (1.0, 0.0)
-        export_w = held_w[EXPORT].astype(np.float32) * (not is_idle)
+        bits, edge, case = self._patterns[index]
+        source_pu, change = self._limits.source_band_pu[edge], self._limits.change
+        if change and case == _Case.LAPSED:
+            middle_pu = self._limits.source_band_pu.mean(axis=0)
+            source_pu = np.maximum(source_pu - np.float32(change.source_step_pu), middle_pu)
+        source = source_pu, (0.0, 1.0) if edge == MAXIMUM else (1.0, 0.0)
+        export_w = held_w[EXPORT].astype(np.float32) * (case != _Case.IDLE)
         if bits == _ALL_CLASSES:
-            return Injections(export_w, np.zeros_like(export_w), *source)
+            return Injections(export_w, -self._compute_absorbed_var(export_w), *source)
         is_exporting = self._class_bits & bits != 0
-        has_change = ~self._has_credit | (is_idle or not bits)
+        is_steady = bool(bits) and case in (_Case.UNSUPPLIED, _Case.LAPSED)
+        has_no_drift = is_steady or case == _Case.EXPORTING
+        has_change = ~np.outer(self._has_credit, [has_no_drift, is_steady])
         load_w, relief_va = self._compute_load_w(~is_exporting, has_change)
-        active_w = np.where(is_exporting, export_w, -load_w - held_w[IMPORT].astype(np.float32))
+        drawn_w = load_w + held_w[IMPORT].astype(np.float32)
+        if change and self._peak_w is not None and index >= self.first_credit_index:
+            peak_w = self._peak_w * self._has_credit.repeat(np.diff(self.grid.lv.connection_start))
+            drawn_w -= np.minimum(peak_w[FIRM], self._limit_to_drift(load_w))
+            kept_fraction = (
+                1 - change.export_stop_fraction if edge == MINIMUM else case == _Case.EXPORTING
+            )
+            drawn_w -= np.float32(kept_fraction) * peak_w[EXPORTABLE]
+            if case in _SUDDEN_CASES:  # no load has ended
+                lowering_w = peak_w[LOAD] * self._get_lowering_homes(bits)
+                load_w = np.maximum(load_w, lowering_w, dtype=np.float32)
+                export_w -= peak_w[LOAD] * (peak_w[EXPORTABLE] + peak_w[FIRM] == 0)
+        active_w = np.where(is_exporting, export_w, -drawn_w)
         reactive_var = load_w * np.float32(-self._limits.reactive_ratio)
+        reactive_var -= self._compute_absorbed_var(active_w)
         return Injections(active_w, reactive_var, *source, relief_va if edge == MINIMUM else None)
 
-    def solve_corner(self, power_flow: PowerFlow, corner: Injections, feeders: range) -> Solution:
-        """Solve `corner`, and let homes follow their thresholds while a voltage is too high."""
+    def solve_corner(
+        self, power_flow: PowerFlow, index: int, corner: Injections, feeders: range
+    ) -> Solution:
+        """Solve `corner`. If its case allows, homes respond while a voltage is too high."""
         solution = self._solve_precisely(power_flow, corner, feeders)
-        if self._thresholds_mpu is None:
+        if self._terms is None or self._patterns[index].case in _SUDDEN_CASES:
             return solution
         cells = self.grid.mv.connection_start[[feeders.start, feeders.stop]]
         homes = slice(*self.grid.lv.connection_start[cells])
-        reduce_pu, stop_pu = self._thresholds_mpu[:, homes] / 1000
+        reduce_pu, stop_pu = self._terms[THRESHOLDS_MPU, homes] / 1000
         limit_w, active_w = corner.active_w[homes], corner.active_w.copy()
+        load_var = corner.reactive_var + self._compute_absorbed_var(active_w)
         for _ in range(_MAX_RESPONSE_STEP_COUNT):
             if solution.extremes_pu[MAXIMUM].max() <= self._limits.voltage_max_pu:
                 break
@@ -174,8 +211,31 @@ class Corners:
             allowed_w = limit_w * (below_pu / (stop_pu - reduce_pu).clip(1e-4)).clip(0, 1)
             excess_w = (active_w[homes] - allowed_w).clip(0) * (stop_pu > 0)
             active_w[homes] -= _RESPONSE_GAIN * excess_w
-            solution = power_flow.try_solve_feeders(corner._replace(active_w=active_w), feeders)
+            reactive_var = load_var - self._compute_absorbed_var(active_w)
+            reduced = corner._replace(active_w=active_w, reactive_var=reactive_var)
+            solution = power_flow.try_solve_feeders(reduced, feeders)
         return solution
+
+    def _compute_absorbed_var(self, active_w: Float32Array) -> Float32Array:
+        ratios = 0 if self._terms is None else self._terms[VAR_PER_KW]
+        return np.asarray(active_w.clip(0) * ratios / 1000, np.float32)
+
+    def _find_lowering_homes(self, bits: int) -> BoolArray:
+        """Mark the homes whose lagging load lowers the one phase in `bits`."""
+        lv, phase = self.grid.lv, (bits & 7).bit_length() - 1
+        impedance_pu = lv.resistance_pu[:, phase] + 1j * lv.reactance_pu[:, phase]
+        rotated_pu = np.add.reduceat(impedance_pu, lv.bus_start[:-1]) * PHASORS / PHASORS[phase]
+        lowering_bits = (rotated_pu.imag > 0) @ np.array([1, 2, 4])
+        return np.asarray(
+            lv.connection_phases & lowering_bits.repeat(np.diff(lv.connection_start)) > 0
+        )
+
+    def _limit_to_drift(self, load_w: Float32Array) -> Float32Array:
+        """Return `load_w` without the step, which no solar power is counted on to cover."""
+        change = self._limits.change
+        if change is None or self._recent_w is None:
+            return load_w
+        return np.asarray(load_w.clip(max=self._recent_w + change.drift_w), np.float32)
 
     def _solve_precisely(self, flow: PowerFlow, corner: Injections, feeders: range) -> Solution:
         solution = flow.try_solve_feeders(corner, feeders)
@@ -195,7 +255,7 @@ class Corners:
             band_pu = self._limits.source_band_pu[:, feeder : feeder + 1].copy()
             grid = select_feeders(self._recorded_grid, [feeder])
             corners = Corners(grid, self._limits._replace(source_band_pu=band_pu))
-            corners._patterns = self._patterns
+            corners._patterns, corners.first_credit_index = self._patterns, self.first_credit_index
             self._feeder_corners[feeder] = _LoadOnlyCorners(corners, {})
         prepared = self._feeder_corners[feeder]
         if not prepared.voltages_pu:
@@ -207,18 +267,33 @@ class Corners:
     def _compute_load_w(
         self, is_loaded: BoolArray, has_change: BoolArray
     ) -> tuple[Float32Array, ComplexArray]:
-        """Return each home's load, and each cell's relief."""
+        """Return each home's load, and each cell's relief. `has_change` is by drift and step."""
         change, home_start = self._limits.change, self.grid.lv.connection_start
         load_w, share_w = self._planned_w * is_loaded, self._planned_share_w
         total_w = self._limits.compute_load_bound_w(np.diff(home_start))
         if change and self._recent_w is not None:
-            changes_w = np.outer(has_change, [change.drift_w, change.step_w])
+            changes_w = has_change * np.array([change.drift_w, change.step_w])
             total_w, step_w = _limit_to_change(
                 home_start, self._order, self._recent_w, changes_w, load_w
             )
             share_w = np.minimum(share_w, total_w - step_w * (1 - self._feeder_share))
         relief_va = (total_w - share_w) * complex(1, self._limits.reactive_ratio)
         return load_w, relief_va.astype(np.complex64)
+
+
+def _list_mixed_patterns(present_bits: int, has_change: bool) -> list[_Pattern]:
+    all_bits = sorted({bits & present_bits for bits in range(_ALL_CLASSES + 1)})
+    patterns = [_Pattern(bits, edge) for bits in all_bits for edge in (MAXIMUM, MINIMUM)]
+    partial_bits = all_bits[1:-1] * has_change
+    for case in (_Case.IDLE, _Case.SUPPLIED):
+        patterns += [
+            _Pattern(bits, edge, case) for bits in partial_bits for edge in (MAXIMUM, MINIMUM)
+        ]
+    for case in _SUDDEN_CASES:
+        patterns += [
+            _Pattern(bits, MAXIMUM, case) for bits in partial_bits if bits & 7 in (1, 2, 4)
+        ]
+    return patterns
 
 
 @kernel

@@ -20,6 +20,7 @@ _RANGES = {
     "load_kw": (0.0, 1000.0),
     "load_diversity_kw": (0.0, 1000.0),
     "power_factor": (0.5, 1.0),
+    "export_stop_fraction": (0.0, 1.0),
     "default_export_kw": (0.0, MAX_HOUSEHOLD_POWER_W / 1000),
     "default_import_kw": (0.0, MAX_HOUSEHOLD_POWER_W / 1000),
 }
@@ -68,7 +69,7 @@ class Planning(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # The n homes below a branch draw at most `load_kw * n + load_diversity_kw * sqrt(n)`.
     load_kw: float = 1.7
     load_diversity_kw: float = 7.2
-    power_factor: float = 0.95  # of uncontrolled load, lagging; devices run at unity
+    power_factor: float = 0.95  # of uncontrolled load, lagging
     # The largest defaults. A cell gets less where these would not be safe.
     default_export_kw: float = 1.5
     default_import_kw: float = 1.5
@@ -79,6 +80,11 @@ class Planning(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     measured_state: bool = True
     # False: no home gets credit for the export of other phases, or voltage thresholds.
     voltage_credit: bool = True
+    # False: devices stay at unity power factor. See journal/reactive-power.md for the gain.
+    reactive_power: bool = True
+    # The part of a phase's export that may stop unforeseen while its load rises by the whole change
+    # bound. All of it may stop at a steady load. See journal/lost-credit.md for what 1 costs.
+    export_stop_fraction: float = 0.5
     direct_change: ChangeBound = ChangeBound()
     polled_change: PolledChangeBound = PolledChangeBound()
 

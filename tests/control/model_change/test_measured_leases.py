@@ -41,7 +41,7 @@ def sum_export_limits_w(cluster):
     [
         ({"added_homes": 1}, 0.9),
         ({"replaced_transformers": 1}, 0.9),
-        ({"replaced_transformers": 1, "added_solar_systems": 30}, 0.8),
+        ({"replaced_transformers": 1, "added_solar_systems": 30}, 0.75),
     ],
 )
 def test_changed_and_unchanged_feeders_keep_their_leases(edits, fraction):
@@ -67,8 +67,9 @@ def test_changed_and_unchanged_feeders_keep_their_leases(edits, fraction):
 
 def test_leases_fall_only_as_far_as_the_readings_on_a_weaker_network_require():
     cluster = start_cluster(grid=GRID, field=FieldSettings(model="realistic"))
+    cluster.run_for(12)  # until the limits have grown with their credit
     initial_w = sum_export_limits_w(cluster).sum()
-    index = compile_change(cluster, replaced_transformers=6, transformer_factor=0.6)
+    index = compile_change(cluster, replaced_transformers=6, transformer_factor=0.4)
     start_change(cluster, index, activation="on_confirmation")
     change = wait_for_stage(cluster, "prepared")
     prepared_w = sum_export_limits_w(cluster).sum()

@@ -64,12 +64,16 @@ class EnvelopeLoop:
         self._lease_age_s = 0.0
         self._refresh_duration_s = 0.0
         self.alarms = AlarmTable(context, model)
-        self.measured = MeasuredState(context, model, telemetry)
+        self.measured = MeasuredState(context, model, telemetry, state.conditions)
         self.issuer = EnvelopeIssuer(
             context, state, self.measured, telemetry, model.register.is_polled
         )
         self._curtailment = CurtailmentMemory(
-            telemetry, model.register.solar_w, state.curtailment, context.now_s
+            telemetry,
+            model.register.solar_w,
+            state.curtailment,
+            context.now_s,
+            context.topology.index.phase_count,
         )
         self.planner = EnvelopePlanner(self.measured, telemetry, self.issuer.ledger.limits)
         self.planner.set_weights(self._curtailment.weights)

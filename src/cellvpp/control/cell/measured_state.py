@@ -5,19 +5,21 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, KIND_COUNT, SOLAR, UNKNOWN, Int32Array
+from cellvpp.arrays import EXPORT, KIND_COUNT, SOLAR, UNKNOWN, Int32Array, Int64Array
+from cellvpp.control.cell.absorption import LOGGED_ROW_COUNT, AbsorptionLedger
 from cellvpp.control.cell.leasing.fit_cache import FitCache
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.scheduler import Task
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.envelopes.measured.cells import MeasuredCells
+from cellvpp.envelopes.measured.inverters import InverterState
 from cellvpp.envelopes.measured.readings import ConnectionReadings, Readings
 from cellvpp.envelopes.models import CellModel
 from cellvpp.leases.horizons import Horizon
 from cellvpp.leases.ledger import Ledger
 from cellvpp.leases.terms import LeaseRequest
-from cellvpp.protocol.gateway_frames import OFFLINE, VOLTAGE_RESPONSE
+from cellvpp.protocol.gateway_frames import OFFLINE, REACTIVE_CONTROL, VOLTAGE_RESPONSE
 
 # Of the available solar power. Under a darker cloud, the other phases have little left to export.
 _FIRM_SOLAR_FRACTION: Final = 0.25
@@ -26,7 +28,14 @@ _FIRM_SOLAR_FRACTION: Final = 0.25
 class MeasuredState:
     """Defaults keep to the planning bounds. Without `planning.measured_state`, so do leases."""
 
-    def __init__(self, context: HeadContext, model: ShardModel, telemetry: TelemetryStore) -> None:
+    def __init__(
+        self,
+        context: HeadContext,
+        model: ShardModel,
+        telemetry: TelemetryStore,
+        logged: Int32Array | None = None,
+    ) -> None:
+        """`logged` has the rows of `list_assumptions` from the previous head's last round."""
         planning = context.settings.planning
         self._context, self._model, self._telemetry = context, model, telemetry
         changes = {Horizon.FAST: planning.direct_change}
@@ -46,6 +55,8 @@ class MeasuredState:
         self.needs_home_readings = any(
             cells.needs_connection_readings for cells in self._horizons.values()
         )
+        logged = None if logged is None else logged[-LOGGED_ROW_COUNT:]
+        self.absorption = AbsorptionLedger(telemetry, context.timing, logged)
         self.readings = Readings(np.full(len(telemetry.status), UNKNOWN, np.int32))  # the newest
         self._requests: list[LeaseRequest] | None = None
         self._updated_s = -math.inf
@@ -67,8 +78,19 @@ class MeasuredState:
         return tuple(cells.conditions for cells in self._horizons.values())
 
     def list_assumptions(self) -> list[Int32Array]:
-        """Return what a round logs: each horizon's conditions, anchored bands and credit flags."""
-        return [cells.summarise_assumptions() for cells in self._horizons.values()]
+        """Return what a round logs: each horizon's assumptions, and then the absorption."""
+        parts = [cells.summarise_assumptions() for cells in self._horizons.values()]
+        return parts and [*parts, self.absorption.summarise_ratios()]
+
+    def estimate_inverters(self) -> InverterState:
+        """Return their state without a dispatch."""
+        telemetry, register = self._telemetry, self._model.register
+        maximum_w, preferred_w = np.zeros((2, KIND_COUNT, len(telemetry.status)), np.int32)
+        devices = self._list_kinds(), telemetry.table.home
+        maximum_w[devices] = telemetry.powers.maximum_w
+        preferred_w[devices] = telemetry.powers.preferred_w
+        rating_va = register.installed_w[EXPORT]
+        return InverterState.from_devices(rating_va, maximum_w, preferred_w, telemetry.load_w)
 
     def compute_export_thresholds_mpu(self) -> Int32Array | None:
         if not (self.fast and self.fast.allows_credit):
@@ -108,6 +130,16 @@ class MeasuredState:
         # A home's export counts only as far as it was measured, or as a dispatch holds it back.
         undispatched_w = telemetry.net_export_w - self._sum_devices(setpoints_w).clip(max=0)
         baseline_w = np.minimum(undispatched_w, ledger.limits[EXPORT]) + telemetry.load_w
+        may_export = self._sum_devices(telemetry.powers.maximum_w.clip(0)) > 0
+        may_export &= telemetry.status != OFFLINE
+        charges_w = ledger.compute_charges(self._context.now_s)
+        if self.fast:
+            is_incapable = may_export & (telemetry.capabilities & REACTIVE_CONTROL == 0)
+            self.absorption.update_ranges(
+                charges_w[EXPORT] > ledger.default_charges[EXPORT],
+                self.fast.allows_absorption & (telemetry.count_homes(is_incapable) == 0),
+                self._context.now_s,
+            )
         return Readings(
             load_w,
             ConnectionReadings(
@@ -117,19 +149,21 @@ class MeasuredState:
                 np.minimum(baseline_w, self._sum_devices(telemetry.powers.preferred_w)),
                 self._compute_firm_power_w() * (is_known & ~is_stale),
                 telemetry.capabilities & VOLTAGE_RESPONSE > 0,
-                (telemetry.status != OFFLINE)
-                & (self._sum_devices(telemetry.powers.maximum_w.clip(0)) > 0),
-                ledger.compute_charges(self._context.now_s),
+                may_export,
+                charges_w,
+                self.absorption.list_home_ranges(),
             ),
         )
 
     def _compute_firm_power_w(self) -> Int32Array:
         """Return each home's device power under cloud, with its battery and its EV charging."""
-        table, powers = self._telemetry.table, self._telemetry.powers
-        band_sizes = np.diff(table.band_start)
-        is_solar = (np.arange(len(band_sizes)) % KIND_COUNT == SOLAR).repeat(band_sizes)
+        powers, is_solar = self._telemetry.powers, self._list_kinds() == SOLAR
         solar_w = (_FIRM_SOLAR_FRACTION * powers.maximum_w).astype(np.int32)
         return self._sum_devices(np.where(is_solar, solar_w, powers.minimum_w)).clip(0)
+
+    def _list_kinds(self) -> Int64Array:
+        band_sizes = np.diff(self._telemetry.table.band_start)
+        return (np.arange(len(band_sizes)) % KIND_COUNT).repeat(band_sizes)
 
     def _sum_devices(self, power_w: Int32Array) -> Int32Array:
         telemetry = self._telemetry

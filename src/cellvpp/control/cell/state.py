@@ -8,6 +8,7 @@ from cellvpp.codec import ENCODER, create_decoder
 from cellvpp.control.model_change.state import (
     apply_model_entry,
     find_old_positions,
+    remap_array,
     remap_fields,
     remap_shares,
     scatter_limits,
@@ -131,7 +132,6 @@ class CellState:
                 self.unresponsive = unresponsive
 
     def _remap_arrays(self, entry: ActivateModel) -> None:
-        self.conditions = None
         homes = find_old_positions(entry.old_ids.homes, entry.ids.homes)
         cells = find_old_positions(entry.old_ids.cells, entry.ids.cells)
         if is_empty(self.ledger):
@@ -139,6 +139,8 @@ class CellState:
         else:
             arrival_w = scatter_limits(entry.arrivals, entry.ids.homes, fill=0)
             self.ledger = remap_image(self.ledger, homes, arrival_w)
+        if self.conditions is not None:
+            self.conditions = remap_array(self.conditions, cells, axis=1)
         if self.curtailment:
             self.curtailment = remap_fields(self.curtailment, homes, "shares")
         if self.shares:

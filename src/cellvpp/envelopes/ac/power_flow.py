@@ -34,7 +34,7 @@ def solve_power_flow(
             current_va[bus, phase] = np.conj(
                 power_va[bus, phase] * _compute_reciprocal(voltage_pu[bus, phase])
             )
-        if _sweep_tree(tree, no_load_pu, current_va, voltage_pu):
+        if sweep_tree(tree, no_load_pu, current_va, voltage_pu):
             return True
     return False
 
@@ -58,7 +58,7 @@ def compute_gradient(
             admittance = power_va[bus, phase] * inverse * inverse
             adjoint[bus, phase] = -np.conj(gradient[bus, phase]) * admittance
         adjoint[node] += np.conj(voltage_pu[node])
-        _sweep_tree(transposed, 0.0, adjoint, gradient)
+        sweep_tree(transposed, 0.0, adjoint, gradient)
     for bus, phase in np.ndindex(power_va.shape):
         gradient[bus, phase] *= np.conj(_compute_reciprocal(voltage_pu[bus, phase]))
 
@@ -69,7 +69,7 @@ def _compute_reciprocal(value: Any) -> Any:
 
 
 @inner_kernel
-def _sweep_tree(
+def sweep_tree(
     tree: AcTree, source_pu: float, current_va: ComplexArray, voltage_pu: ComplexArray
 ) -> bool:
     """Sum injections into branch currents, apply Ohm's law, and return whether no voltage moved."""

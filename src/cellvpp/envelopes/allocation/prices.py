@@ -72,10 +72,8 @@ def _assign_prices(tree: Tree, constraints: RecordArray) -> None:
         if constraint.kind == VOLTAGE:
             bus.deviation_price[phase, direction] += price
             bus.export_price[phase, direction] += price
-            if len(bus.deviation) > 1 and price > 0.0:
-                credit = tree.branches[constraint.bus].credit[phase, direction]
-                if direction == IMPORT or credit == 0.0:
-                    _assign_peak_price(bus, price * tree.unbalance_margin[direction])
+            if len(bus.deviation) > 1 and price > 0.0 and not tree.has_credit:
+                _assign_peak_price(bus, price * tree.unbalance_margin[direction])
         elif constraint.kind == IDLE_VOLTAGE:
             bus.deviation_price[phase, direction] += price
         elif constraint.kind == THERMAL:

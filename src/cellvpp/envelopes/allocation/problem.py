@@ -152,9 +152,7 @@ def list_constraints(tree: Tree, limits: Limits, constraints: RecordArray) -> in
                 headroom = limits.headroom[direction] + branch.relaxation[phase, direction]
                 if branch.is_leaf:  # deviations grow along every path, so these imply the others
                     key = (direction, index, phase)
-                    count += _list_voltage_constraints(
-                        branch, bus, key, headroom, constraints[count:]
-                    )
+                    count += _list_voltage_constraints(tree, key, headroom, constraints[count:])
                 may_overload = (
                     bus.squared_flow[phase, direction] > rating_va**2 * tree.min_squared_pu
                 )
@@ -168,13 +166,13 @@ def list_constraints(tree: Tree, limits: Limits, constraints: RecordArray) -> in
 
 @inline_kernel
 def _list_voltage_constraints(
-    branch: Record,
-    bus: Record,
+    tree: Tree,
     key: tuple[int, int, int],
     headroom: float,
     constraints: RecordArray,
 ) -> int:
     direction, index, phase = key
+    branch, bus = tree.branches[index], tree.buses[index]
     node, count = (phase, direction), 0
     for kind, deviation, exempt in (
         (VOLTAGE + 0, get_credited_deviation(bus, node), branch.exempt_credited_deviation[node]),
@@ -182,7 +180,7 @@ def _list_voltage_constraints(
     ):
         capacity = max(headroom, exempt)
         if len(bus.deviation) > 1:
-            applies = kind == VOLTAGE or branch.credit[node] > 0.0
+            applies = kind == VOLTAGE or tree.has_credit
         else:
             applies = (kind == IDLE_VOLTAGE) == (branch.exempt_deviation[node] > headroom)
         if applies and deviation > capacity:

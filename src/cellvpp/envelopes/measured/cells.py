@@ -1,6 +1,7 @@
 """The model of a shard's cells for one lease horizon, which follows their readings."""
 
 from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Final
 
 import numpy as np
@@ -11,6 +12,7 @@ from cellvpp.arrays import (
     PHASORS,
     UNKNOWN,
     BoolArray,
+    Float32Array,
     Float64Array,
     Int32Array,
     Int64Array,
@@ -18,17 +20,34 @@ from cellvpp.arrays import (
 from cellvpp.compiler import kernel
 from cellvpp.envelopes.hierarchy import CellModel, FeederModel
 from cellvpp.envelopes.measured import conditions, loads, solution
-from cellvpp.envelopes.measured.credit import HomeState
-from cellvpp.envelopes.measured.readings import ConnectionReadings, Readings, derive_home_states
+from cellvpp.envelopes.measured.export_effects import write_export_effects
+from cellvpp.envelopes.measured.readings import (
+    ANNOUNCED,
+    EXPORT_W,
+    LEAST_LIVE,
+    MOST_LIVE,
+    ConnectionReadings,
+    HomeState,
+    Readings,
+    derive_home_states,
+)
 from cellvpp.envelopes.planning import ChangeBound, Planning
 from cellvpp.envelopes.safety.grants import BAND, BAND_UNIT_PU
-from cellvpp.envelopes.safety.network import EXEMPTION_FIELDS, PHASE_SHARE, Network, get_branches
+from cellvpp.envelopes.safety.network import (
+    CREDIT,
+    EXEMPTION_FIELDS,
+    PHASE_SHARE,
+    Network,
+    get_branches,
+    sum_paths,
+)
 from cellvpp.vectorisation import get_span
 
 _BUSES_PER_SLICE: Final = 40_000  # over the squared phase count; a few milliseconds
 _ANCHOR_STEP_PU: Final = 0.001  # the resolution of a reading
 _LONE_CURVE_EXTENT: Final = 40_000  # 0.04 pu
 _THREE_PHASE_TOLERANCE: Final = 0.04  # of the allocation; 0.15 curtails two more points
+_MAX_FEEDER_VAR_PER_W: Final = 0.8  # of a cell's export: its absorption and its losses
 _SIGNS: Final = np.array([[1], [-1]])  # a band row is minus this times a voltage
 _NO_ANCHOR: Final = np.iinfo(np.int32).max
 _MIN_READING_FRACTION: Final = 0.9  # of a cell's homes, for an estimate of its terminal voltage
@@ -55,6 +74,11 @@ class MeasuredCells:
         self._home_counts = np.diff(self._home_start)
         self._ratio = np.sqrt(arrays.squared_ratio)
         cell_count, phase_count = len(self._ratio), network.buses["loss_w"].shape[1]
+        if phase_count > 1:
+            credited = self._bounds.network._replace(
+                credits=np.zeros(len(network.branches), CREDIT)
+            )
+            self._bounds = self._bounds._replace(network=credited)
         source_pu = np.sqrt(abs(feeders.arrays.source_squares))
         cell_counts = np.diff(feeders.arrays.network.connection_start)
         source_pu = source_pu.repeat(cell_counts, axis=1)
@@ -62,7 +86,7 @@ class MeasuredCells:
         step_pu = np.minimum(change.source_step_pu, half_width_pu)
         self._solutions = solution.create_solutions(
             network, source_pu.mean(axis=0) * self._ratio, step_pu
-        )
+        )._replace(kept_fraction=1.0 - planning.export_stop_fraction)
         best_bands = -(_SIGNS * source_pu[::-1] + 2 * step_pu) / BAND_UNIT_PU
         self.model = CellModel(
             arrays._replace(
@@ -76,6 +100,8 @@ class MeasuredCells:
         if phase_count > 1:
             tolerance = min(self.model.method.tolerance, _THREE_PHASE_TOLERANCE)
             self.model.method = self.model.method._replace(tolerance=tolerance)
+            for cell in range(cell_count):
+                self._write_export_effects(cell, self._solutions.absorption[cell])
         is_withheld = np.broadcast_to(
             ~planned.withholding.is_allowed, arrays.default_limits_w.shape
         )
@@ -87,6 +113,9 @@ class MeasuredCells:
         lone_bands = np.maximum(self._widest_bands, arrays.narrowest_bands - _LONE_CURVE_EXTENT)
         np.copyto(self._widest_bands, lone_bands, where=is_withheld & ~self._requires_band)
         self.allows_credit = allows_credit and planning.voltage_credit and phase_count > 1
+        self.allows_absorption = np.zeros(cell_count, np.bool_)
+        if self.allows_credit and planning.reactive_power:
+            self._allow_absorption(feeders.arrays.network)
         # A balanced cell under a narrow source band would gain nothing from them.
         self.needs_connection_readings = bool(
             phase_count > 1
@@ -110,7 +139,7 @@ class MeasuredCells:
         self._exact[conditions.TERMINAL_RANGE] = conditions.UNMEASURED_RANGE_PU / BAND_UNIT_PU
         self._exact[conditions.IS_UNRESPONSIVE] = 1
         self.conditions: Int32Array = np.full(self._exact.shape, UNKNOWN, np.int32)
-        self.credited_w = np.zeros(cell_count, np.int64)  # the export that earns credit
+        self.credited_w = np.zeros(cell_count, np.int64)  # the export and limits that earn credit
         # Per cell, counters of the changes to its load bounds, and to any part of its model.
         self.load_revision, self.revision = np.zeros((2, cell_count), np.int64)
 
@@ -140,13 +169,19 @@ class MeasuredCells:
                 readings.load_w,
                 connections,
                 self._planning.reactive_ratio,
+                self._bounds.change.drift_w,
                 self._power,
             )
-            self.credited_w = np.add.reduceat(homes.credited_w, self._home_start[:-1])
+            self.credited_w = np.add.reduceat(
+                homes.credited[EXPORT_W] + homes.charges_w.sum(axis=0), self._home_start[:-1]
+            )
             extras = self._power[loads.LAGGING_VAR :]
             exact[conditions.EXCESS_POWER] = np.add.reduceat(extras, self._home_start[:-1], axis=1)
             if self.allows_credit:
-                exact[conditions.UNBALANCED_EXPORT] = self._measure_imbalance_w(homes, connections)
+                self._store_absorption(connections)
+                exact[conditions.UNBALANCED_EXPORT] = self._measure_imbalance_w(
+                    homes, connections, readings.load_w != UNKNOWN
+                )
             voltage_mpu = self._select_voltages(readings.load_w, connections)
         for cells in self._slices:
             yield
@@ -155,7 +190,7 @@ class MeasuredCells:
             self.load_revision[cells] += is_stored
             self._has_exemptions[cells] |= exceeds
             if homes and voltage_mpu is not None:
-                solution.solve_cells(self._bounds, homes, self._solutions, cells)
+                self._solve_cells(homes, cells)
                 self._anchor_cells(voltage_mpu, cells)
             changed = cells[is_stored | self.allows_credit]
             self.revision[changed] += 1
@@ -187,14 +222,72 @@ class MeasuredCells:
         stop_mpu = (1000 * (np.sqrt(squared_pu) - solution.VOLTAGE_ERROR_PU) + 0.5).astype(np.int32)
         return np.stack([stop_mpu - round(1000 * solution.RESPONSE_WIDTH_PU), stop_mpu])
 
+    @contextmanager
+    def assume_absorption(self, cell: int, var_per_kw: int) -> Iterator[None]:
+        """Let `model` have only this absorption in `cell`, for a trial allocation."""
+        self._write_export_effects(cell, np.full(2, var_per_kw / 1000, np.float32))
+        try:
+            yield
+        finally:
+            self._write_export_effects(cell, self._solutions.absorption[cell])
+
+    def _write_export_effects(self, cell: int, absorption: Float32Array) -> None:
+        network, defaults_w = self._bounds.network, self.model.default_limits_w
+        write_export_effects(network, cell, absorption, defaults_w, self._solutions.paths)
+
+    def _allow_absorption(self, mv: Network) -> None:
+        """Where it could lower a terminal that a neighbour may need, it would block the export."""
+        reactance_pu = mv.branches["reactance_pu"][:, 0, -1].copy()
+        drop_pu = (
+            _MAX_FEEDER_VAR_PER_W * reactance_pu - mv.branches["resistance_pu"][:, 0, -1]
+        ).clip(0)
+        for path_pu in (reactance_pu, drop_pu):
+            sum_paths(mv.bus_start, mv.branches["parent"].astype(np.int32), path_pu)
+        first_cells, cell_counts = mv.connection_start[:-1], np.diff(mv.connection_start)
+        buses = mv.bus_start[:-1].repeat(cell_counts) + mv.connection_bus
+        has_weak_cell = np.logical_or.reduceat(self._requires_band, first_cells)
+        self.allows_absorption[:] = (drop_pu[buses] == 0) | ~has_weak_cell.repeat(cell_counts)
+        if mv.zones.size:  # their bounds on a tap's delay count only active power
+            is_regulated = np.logical_or.reduceat(mv.zones["is_regulated"], mv.bus_start[:-1])
+            self.allows_absorption &= ~is_regulated.repeat(cell_counts)
+        lv, is_lone = self._bounds.network, (cell_counts == 1).repeat(cell_counts)
+        lv.credits["feeder_reactance_pu"][lv.bus_start[:-1]] = reactance_pu[buses] * is_lone
+
+    def _store_absorption(self, readings: ConnectionReadings) -> None:
+        """A home that a model change adds has no ratio yet, and no export either."""
+        var_per_kw = readings.absorbed_var_per_kw
+        first_homes, absorption = self._home_start[:-1], self._solutions.absorption
+        largest = np.maximum.reduceat(var_per_kw, first_homes, axis=1)
+        least = largest[LEAST_LIVE].repeat(self._home_counts)
+        np.copyto(least, var_per_kw[LEAST_LIVE], where=readings.may_export)
+        absorption[:, 0] = np.minimum.reduceat(least, first_homes) / 1000
+        absorption[:, 1] = largest[MOST_LIVE] / 1000
+        self._exact[conditions.ABSORBED_VAR_PER_KW] = largest[ANNOUNCED]
+
+    def _solve_cells(self, homes: HomeState, cells: Int32Array) -> None:
+        bounds, solutions = self._bounds, self._solutions
+        if len(bounds.network.credits):
+            defaults_w = self.model.default_limits_w
+            solution.solve_three_phase_cells(bounds, homes, defaults_w, solutions, cells)
+        else:
+            power = homes.net_export_w, homes.net_export_var
+            solution.solve_home_voltages(bounds.network, power, solutions, cells)
+
     def _count_homes(self, is_counted: BoolArray) -> Int32Array:
         return np.add.reduceat(is_counted, self._home_start[:-1], dtype=np.int32)
 
-    def _measure_imbalance_w(self, homes: HomeState, readings: ConnectionReadings) -> Float64Array:
+    def _measure_imbalance_w(
+        self, homes: HomeState, readings: ConnectionReadings, is_known: BoolArray
+    ) -> Float64Array:
         """Return each cell's negative sequence of export. An offline home is at its charge."""
-        export_w = np.where(readings.may_export, homes.credited_w, readings.charges_w[EXPORT])
+        device_w = readings.baseline_w.clip(0) * is_known
+        export_w = np.where(readings.may_export, device_w, readings.charges_w[EXPORT])
+        absorbed_var = homes.credited[EXPORT_W] * (readings.absorbed_var_per_kw[ANNOUNCED] / 1000)
         phasors = (PHASE_SHARE @ PHASORS)[self._bounds.network.connection_set]
-        return np.abs(np.add.reduceat(phasors * export_w, self._home_start[:-1]))
+        active, reactive = np.add.reduceat(
+            phasors * [export_w, absorbed_var], self._home_start[:-1], axis=1
+        )
+        return np.asarray(np.abs([active + 1j * reactive, active - 1j * reactive]).max(axis=0))
 
     def _select_voltages(self, load_w: Int32Array, readings: ConnectionReadings) -> Int32Array:
         """Return the voltages that come with a power reading, and choose the cells with credit."""
@@ -265,9 +358,11 @@ def _add_measured_margins(bounds: loads.LoadBounds, planned: CellModel) -> loads
 
 
 def _create_unknown_readings(home_count: int) -> ConnectionReadings:
-    unknown, zeros = np.full(home_count, UNKNOWN, np.int32), np.zeros((2, home_count), np.int32)
+    unknown, zeros = np.full(home_count, UNKNOWN, np.int32), np.zeros((3, home_count), np.int32)
     nobody = np.zeros(home_count, np.bool_)
-    return ConnectionReadings(unknown, unknown, unknown, zeros[0], zeros[1], nobody, nobody, zeros)
+    return ConnectionReadings(
+        unknown, unknown, unknown, zeros[0], zeros[1], nobody, nobody, zeros[:2], zeros
+    )
 
 
 @kernel

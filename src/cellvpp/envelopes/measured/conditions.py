@@ -18,7 +18,8 @@ UNBALANCED_EXPORT: Final = 5
 REQUIRED_BANDS: Final = slice(6, 8)  # the least band rows under which the cell's defaults are safe
 TERMINAL_RANGE: Final = slice(8, 10)  # the highest, and minus the lowest, terminal voltage
 IS_UNRESPONSIVE: Final = 10  # 1 if a home that exports has no voltage thresholds
-CONDITION_ROW_COUNT: Final = 11
+ABSORBED_VAR_PER_KW: Final = 11  # the most that the homes may absorb, per kW of export
+CONDITION_ROW_COUNT: Final = 12
 
 UNMEASURED_RANGE_PU: Final = np.array([[2.0], [0.0]])
 
@@ -30,7 +31,7 @@ def hold_conditions(held: Int32Array, exact: Int64Array, home_counts: Int32Array
     slack = np.full_like(held, 1000)  # 1 kW, 1 kvar or 0.001 pu
     slack[TOTAL_LOAD] = 1000 + 50 * home_counts
     slack[PHASE_LOAD] = slack[UNBALANCED_EXPORT] = 1000 + 20 * home_counts
-    slack[IS_UNRESPONSIVE] = 0
+    slack[IS_UNRESPONSIVE] = slack[ABSORBED_VAR_PER_KW] = 0
     slack[POWER] *= exact[POWER] > 0
     is_kept = (exact <= held) & (held <= exact + _MAX_SLACK_FACTOR * slack)
     return np.where(is_kept, held, exact + slack).astype(np.int32)

@@ -8,6 +8,7 @@ from cellvpp.arrays import EXPORT, IMPORT, BoolArray, Float32Array, Float64Array
 from cellvpp.envelopes.hierarchy import FeederModel
 from cellvpp.envelopes.measured import loads
 from cellvpp.envelopes.measured.conditions import (
+    ABSORBED_VAR_PER_KW,
     IS_UNRESPONSIVE,
     POWER,
     REQUIRED_BANDS,
@@ -39,13 +40,14 @@ class MeasuredFeeders:
         arrays = planned.arrays
         self._planned, self._change, self._home_counts = planned, change, home_counts
         network = arrays.network._replace(zones=arrays.network.zones.copy())
+        network = network._replace(cell_losses=network.cell_losses.copy())
         self._bounds = loads.create_load_bounds(
             network, planning, change, may_exceed_planning=False
         )
         self._feeders = np.arange(len(arrays.root_rating_va), dtype=np.int32)
         roots = arrays.network.bus_start[:-1].repeat(np.diff(arrays.network.connection_start))
         self._cell_buses = roots + arrays.network.connection_bus
-        self._imbalance = np.zeros((2, 1), np.int32) - 1
+        self._imbalance = np.zeros((3, 1), np.int32) - 1
         self._full_ratings = planned.full_rating_factor
         self.model = planned.replace_arrays(
             arrays._replace(
@@ -62,10 +64,11 @@ class MeasuredFeeders:
         power = np.vstack([self._home_counts, conditions[POWER]])
         is_changed, exceeds = np.zeros((2, len(feeders)), np.bool_)
         # Stored bounds fall only with the flows, which the imbalance is no part of.
-        imbalance = conditions[[UNBALANCED_EXPORT, IS_UNRESPONSIVE]]
+        imbalance = conditions[[UNBALANCED_EXPORT, IS_UNRESPONSIVE, ABSORBED_VAR_PER_KW]]
         if (is_moved := (imbalance != self._imbalance).any(axis=0)).any():
             is_changed |= np.logical_or.reduceat(is_moved, arrays.network.connection_start[:-1])
             self._imbalance = imbalance
+            self._add_absorption(conditions[ABSORBED_VAR_PER_KW])
             self._mark_balanced_branches(conditions[IS_UNRESPONSIVE] > 0)
         loads.update_bounds(self._bounds, power, feeders, is_changed, exceeds)
         is_changed |= self._update_source_band(conditions[TERMINAL_RANGE], charges)
@@ -155,6 +158,13 @@ class MeasuredFeeders:
         return self.model.evaluate_fit(
             np.maximum(grants, self.model.default_grants), rating_factor, feeders
         )
+
+    def _add_absorption(self, var_per_kw: Int32Array) -> None:
+        """The feeder carries the reactive power that export absorbs, as it does a reactive loss."""
+        angles = self._bounds.network.cell_losses["export_angle"]
+        angles[:] = 0
+        np.maximum.at(angles, self._cell_buses, var_per_kw / 1000)
+        angles += self._planned.arrays.network.cell_losses["export_angle"]
 
     def _mark_balanced_branches(self, is_unresponsive: BoolArray) -> None:
         """Export has its measured imbalance only where every exporting home responds to voltage."""

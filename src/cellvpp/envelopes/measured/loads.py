@@ -50,6 +50,7 @@ _SLACK_STEP_W: Final = 1300.0
 _SLACK_DRIFT_W: Final = 40.0
 _MAX_SLACK_FACTOR: Final = 3.0  # a tree with more than this many times the slack is stored again
 _EXEMPT_DEVIATION: Final = 6e-5  # of squared voltage, that limits may add to the defaults' own
+_SPENT_SUPPLY_FRACTION: Final = 0.9  # of the room that self-supply leaves at a violated bus
 
 
 class LoadChange(NamedTuple):
@@ -107,7 +108,7 @@ def update_bounds(
     padded = LoadChange(change.step_w + slack.step_w, change.drift_w + slack.drift_w)
     for index in range(len(trees)):
         tree = trees[index] + 0  # widens to int64, so that callees compile once
-        _sum_power(network, tree, power, bounds.below)
+        sum_power(network, tree, power, bounds.below)
         is_stored[index] = is_stored[index] or _is_outdated(bounds, tree)
         if not is_stored[index]:
             continue
@@ -120,7 +121,7 @@ def update_bounds(
 
 
 @inner_kernel
-def _sum_power(network: Network, tree: int, power: Int32Array, below: Float64Array) -> None:
+def sum_power(network: Network, tree: int, power: Int32Array, below: Float64Array) -> None:
     branches = network.branches[network.bus_start[tree] : network.bus_start[tree + 1]]
     set_count = branches[0].resistance_pu.shape[1]
     below[: len(branches)].fill(0.0)
@@ -189,14 +190,14 @@ def _bound_branch(
         _bound_flow(bounds, planned, below, change, phase, result)
         for direction in range(2):
             node = phase, direction
-            measured, added = _bound_deviation(bounds, planned, below, change, node)
-            result.deviation[node] = imbalance + _replace_metered(
+            measured, added = bound_deviation(bounds, planned, below, change, node)
+            result.deviation[node] = imbalance + replace_metered(
                 bounds, planned.deviation[node], planned.metered_deviation[node], measured, added
             )
 
 
 @inline_kernel
-def _replace_metered(
+def replace_metered(
     bounds: LoadBounds, total: float, metered: float, measured: float, added: float
 ) -> float:
     ceiling = get_larger(metered, measured * bounds.may_exceed_planning)
@@ -229,12 +230,12 @@ def _bound_flow(
         (FIXED_GENERATION_VAR + 0, leading_var, 0.0),
     ):
         total, metered = planned.flow[phase, row], planned.metered_flow[phase, row]
-        result.flow[phase, row] = _replace_metered(bounds, total, metered, measured, added)
+        result.flow[phase, row] = replace_metered(bounds, total, metered, measured, added)
     result.min_load_share_w[phase] = get_smaller(planned.min_load_share_w[phase], load_w + drift_w)
 
 
 @inline_kernel
-def _bound_deviation(
+def bound_deviation(
     bounds: LoadBounds,
     branch: Record,
     below: Float64Array,
@@ -290,9 +291,10 @@ def update_exemptions(bounds: LoadBounds, defaults: Int32Array, trees: Int32Arra
                         get_idle_deviation(bus, node),
                         get_credited_deviation(bus, node),
                     )
-                    # Export may replace the load step, or it could never start to earn credit.
-                    if direction == IMPORT and branch.credit[node] > 0.0:
-                        credited = max(credited, min(idle, branch.max_exempt_drop[phase]))
+                    # Export may lower a bus nearly as far as load alone does without self-supply.
+                    if direction == IMPORT and tree.has_credit:
+                        room = min(idle, tree.credits[position].max_exempt_drop[phase]) - credited
+                        credited += _SPENT_SUPPLY_FRACTION * max(room, 0.0)
                     if len(bus.deviation) == 1:
                         credited = idle
                     branch.exempt_deviation[node] = idle + _EXEMPT_DEVIATION

@@ -70,6 +70,27 @@ MEASURED_MARGINS: Final = np.dtype(
 )
 
 
+# One for each LV bus of a three-phase model that follows readings; see `measured.credit`.
+CREDIT: Final = np.dtype(
+    [
+        # The same for all buses of a cell:
+        ("has_credit", np.uint32),
+        ("absorption", np.float32, (2,)),  # the least and the most var per exported watt
+        ("feeder_reactance_pu", np.float32),  # through which it lowers a lone cell's terminal
+        # The branch's deviation per exported watt, by phase, phase set and direction:
+        ("export_effect", np.float32, (3, 7, 2)),
+        ("mean_export_effect", np.float32, (3, 7, 2)),  # over both ends of `absorption`
+        ("default_effect", np.float32, (3, 2)),  # what the defaults add by not absorbing
+        # With credit, for the bus:
+        ("credit", np.float32, (3, 2)),  # taken off its deviation
+        ("idle_credit", np.float32, (3, 2)),  # taken off its deviation with no export
+        ("solved_idle", np.float32, (3, 2)),  # that deviation at the limits that were solved in AC
+        ("solved_drop", np.float32, (3,)),  # likewise its drop with export
+        ("max_exempt_drop", np.float32, (3,)),
+    ]
+)
+
+
 @cache
 def _get_branch_dtype(phase_count: int) -> np.dtype[Any]:
     return np.dtype(
@@ -98,9 +119,6 @@ def _get_branch_dtype(phase_count: int) -> np.dtype[Any]:
             ("exempt_deviation", np.float32, (phase_count, 2)),
             ("exempt_credited_deviation", np.float32, (phase_count, 2)),
             ("exempt_flow", np.float32, (phase_count, 2)),
-            # What is taken off the bus's `export_deviation`; see `measured.credit`.
-            ("credit", np.float32, (phase_count, 2)),
-            ("max_exempt_drop", np.float32, (phase_count,)),  # with credit
         ]
     )
 
@@ -148,6 +166,7 @@ class Network(NamedTuple):
     min_squared_pu: float
     max_squared_pu: float
     zones: RecordArray = np.zeros(0, ZONE)  # (buses,) or empty if there is no regulator
+    credits: RecordArray = np.zeros(0, CREDIT)  # (buses,) or empty
 
 
 def build_network(

@@ -171,6 +171,8 @@ class ShardSimulation:
             homes.equipment.solar_time_s, reactive_var, float(reactive_ratio)
         )
         homes.inverters.add_reactive_power(reactive_var)
+        if homes.leases.response:
+            reactive_var -= homes.leases.response.compute_absorbed_var(active_w)
         homes.equipment.export_var = reactive_var
         injections = Injections(active_w, reactive_var, self._source_pu, FIXED_SHARES)
         injections = self._tap_changers.advance_to(self._scheduler.now_s, injections)
@@ -253,13 +255,16 @@ class ShardSimulation:
                 homes.sensors.measure_voltages_mpu,
                 self._settings.physics_step_s,
             )
-            homes.leases.update_applied_limits()
         equipment.loads.factor = self._conditions.compute_load_factor(event_time_s)
         equipment.advance_to(
             solar_time_s,
             self._conditions.compute_irradiance(event_time_s),
             self._conditions.compute_surge_fraction(event_time_s),
         )
+        if homes.leases.response:
+            rating_va = self.grid.homes.solar_w + self.grid.homes.battery_w
+            homes.leases.response.update_export_caps(rating_va, equipment.powers)
+            homes.leases.update_applied_limits()
         homes.audit.observe_load(scheduler.now_s)
         homes.actuate_devices(is_step=True)
         homes.audit.record_step()
@@ -348,7 +353,7 @@ def _create_homes(
         leases.state,
         recorder,
         actuators.decay_s,
-        leases.response.thresholds_mpu if leases.response else None,
+        leases.response.terms if leases.response else None,
     )
     polled = PolledHomes(
         get_register(grid).is_polled, settings.field.poll_interval_s, field_generator
@@ -370,7 +375,13 @@ def derive_network_limits(
     change, bound = None, planning.direct_change
     if timing and planning.measured_state:
         horizon_s = timing.lease_expiry_s + timing.offer_validity_s
-        change = LoadChange(1000.0 * bound.load_step_kw, 1000.0 * bound.load_drift_kw, horizon_s)
+        change = LoadChange(
+            1000.0 * bound.load_step_kw,
+            1000.0 * bound.load_drift_kw,
+            horizon_s,
+            bound.source_step_pu,
+            planning.export_stop_fraction,
+        )
     band_pu = grid.source_voltage_pu + planning.source_tolerance_pu * np.array([[-1], [1]])
     if planning.source_voltage_pu is not None:
         band_pu[0], band_pu[1] = planning.source_voltage_pu

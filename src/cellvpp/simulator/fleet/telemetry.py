@@ -17,6 +17,7 @@ from cellvpp.protocol.gateway_frames import (
     ARRAY_AXES,
     LAPSED,
     OFFLINE,
+    REACTIVE_CONTROL,
     VOLTAGE_RESPONSE,
     Poll,
     Telemetry,
@@ -153,7 +154,9 @@ class TelemetryCollector:
         if self._needs_home_readings:
             answers["net_export_w"], answers["net_export_var"] = homes.sensors.measure_net_export()
             is_responsive = homes.polled.is_direct & bool(homes.leases.response)
-            answers["capabilities"] = is_responsive * np.uint8(VOLTAGE_RESPONSE)
+            # An inverter has one reactive mode at a time.
+            capabilities = VOLTAGE_RESPONSE | REACTIVE_CONTROL * (not homes.inverters.response)
+            answers["capabilities"] = is_responsive * np.uint8(capabilities)
         if self._needs_device_readings or self._needs_home_readings:
             answers[_READ_TIME] = np.full(len(status), homes.sensors.measured_s)
         return answers

@@ -2,6 +2,7 @@
 
 The limit falls toward its ramp with a first-order lag, and recovers at a fixed rate. A response
 starts after the physics step whose voltage causes it, so the audit sees every excursion.
+The limit also falls where the inverters cannot carry it with the reactive power that it absorbs.
 """
 
 import math
@@ -10,9 +11,11 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, BoolArray, Float32Array, Int32Array
+from cellvpp.arrays import EXPORT, MAX_HOME_POWER_W, BoolArray, Float32Array, Int32Array
 from cellvpp.audit.power_flow import Injections, PowerFlow
-from cellvpp.audit.true_state import ControllerState
+from cellvpp.audit.recent_state import TERM_COUNT, THRESHOLDS_MPU, VAR_PER_KW, read_response_terms
+from cellvpp.audit.true_state import ControllerState, HomePowers
+from cellvpp.envelopes.measured.inverters import InverterState
 from cellvpp.protocol.gateway_frames import Envelopes
 
 _MAX_RESPONSE_S: Final = 10.0  # for 95% of a reduction, or `settle_s` if that is less
@@ -31,13 +34,26 @@ class ThresholdResponse:
         self._time_constant_s = max(min(settle_s, _MAX_RESPONSE_S) / 3, 1e-3)
         self._factor = np.ones(len(state.is_leased), np.float32)
         self.settled_w = state.applied_w.copy()
-        self.thresholds_mpu = np.zeros_like(state.held_w)  # reduce and stop; 0 if there are none
+        self.terms = np.zeros((TERM_COUNT, len(state.is_leased)), np.int32)
+        self._cap_w = np.full(len(state.is_leased), MAX_HOME_POWER_W, np.int32)
 
     def accept_thresholds(self, frame: Envelopes, is_accepted: BoolArray) -> None:
-        for row, new in zip(
-            self.thresholds_mpu, (frame.export_reduce_mpu, frame.export_stop_mpu), strict=True
-        ):
-            np.copyto(row, 0 if new is None else new.clip(0), where=is_accepted)
+        np.copyto(self.terms, read_response_terms(frame), where=is_accepted)
+
+    def update_export_caps(self, rating_va: Int32Array, powers: HomePowers) -> None:
+        """A home that has settled on its default absorbs nothing."""
+        state, ratios = self._state, self.terms[VAR_PER_KW]
+        if ratios.any() or self._cap_w.min() < MAX_HOME_POWER_W:
+            ratios *= state.is_leased | (self.settled_w[EXPORT] > state.default_w[EXPORT])
+            inverters = InverterState.from_devices(
+                rating_va, powers.maximum_w, powers.actual_w, powers.load_w
+            )
+            self._cap_w[:] = inverters.compute_export_cap_w(ratios)
+
+    def compute_absorbed_var(self, net_export_w: Float32Array) -> Float32Array:
+        """An inverter that ignores its limit ignores this too."""
+        is_absorbing = (net_export_w > 0) & (net_export_w <= self.settled_w[EXPORT])
+        return np.asarray(net_export_w * is_absorbing * self.terms[VAR_PER_KW] / 1000, np.float32)
 
     def apply_limits(self) -> None:
         """After a lapse, the thresholds act only on what is left of the lease above the default."""
@@ -47,6 +63,7 @@ class ThresholdResponse:
             floor_w = state.default_w[EXPORT, homes] * ~state.is_leased[homes]
             reduced_w = self._factor[homes] * settled_w[EXPORT, homes]
             state.applied_w[EXPORT, homes] = np.maximum(reduced_w, floor_w)
+        np.minimum(state.applied_w[EXPORT], self._cap_w, out=state.applied_w[EXPORT])
 
     def follow_voltages(
         self,
@@ -70,14 +87,18 @@ class ThresholdResponse:
             active_w = np.where(
                 is_obedient, np.minimum(injections.active_w, limit_w), injections.active_w
             )
+            released_var = self.compute_absorbed_var(
+                injections.active_w
+            ) - self.compute_absorbed_var(active_w)
+            reduced = injections._replace(
+                active_w=active_w, reactive_var=injections.reactive_var + released_var
+            )
             for feeder in np.unique(feeder_home_start.searchsorted(homes, "right") - 1).tolist():
-                network.try_solve_feeders(
-                    injections._replace(active_w=active_w), range(feeder, feeder + 1)
-                )
+                network.try_solve_feeders(reduced, range(feeder, feeder + 1))
         np.maximum(factor, np.minimum(factor + _RECOVERY_PER_S * elapsed_s, target), out=factor)
 
     def _compute_ramp(self, voltage_mpu: Int32Array) -> Float32Array:
-        reduce_mpu, stop_mpu = self.thresholds_mpu
+        reduce_mpu, stop_mpu = self.terms[THRESHOLDS_MPU]
         ramp = np.ones(len(voltage_mpu), np.float32)
         homes = np.flatnonzero((voltage_mpu > reduce_mpu) & (stop_mpu > 0))
         width_mpu = (stop_mpu[homes] - reduce_mpu[homes]).clip(1)

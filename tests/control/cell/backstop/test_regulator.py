@@ -65,14 +65,16 @@ def test_limits_return_to_those_of_an_undisturbed_cluster():
     )
 
 
-def test_high_reading_stops_export_and_dispatch_in_its_cell_only():
+def test_high_reading_among_frozen_ones_stops_export_and_dispatch_in_its_cell_only():
     plant = Plant()
     plant.run_for(4, 5.0)
     other_homes = slice(plant.grid.lv.connection_start[1], None)
     other_limits_w = plant.get_limits_w()[:, other_homes]
     assert any(home.confirmed_w for home in plant.cluster.send_request(GetCell(0), CellView).homes)
-    plant.network.false_readings_mpu = {5: 1230}
-    assert plant.run_for(12, 5.0) == 0
+    plant.network.false_readings_mpu = dict.fromkeys(range(other_homes.start), 1060)
+    plant.run_for(4, 5.0)
+    plant.network.false_readings_mpu[5] = 1230
+    assert plant.run_for(24, 5.0) == 0
     cell = plant.cluster.send_request(GetCell(0), CellView)
     assert max(home.envelope.export_limit_w for home in cell.homes) == 0
     assert not any(home.confirmed_w for home in cell.homes)
@@ -135,6 +137,19 @@ def test_false_reading_at_the_highest_home_does_not_prevent_relief(reading_mpu):
     plant.network.false_readings_mpu = {highest_home: reading_mpu}
     plant.step_source_to(1.106)
     assert 0 < plant.run_for(60) <= 30
+
+
+@pytest.mark.parametrize(("phase_count", "reading_mpu"), [(1, 1200), (3, 1200), (3, 850)])
+def test_one_false_reading_costs_its_cell_little_export(phase_count, reading_mpu):
+    honest, plant = (Plant(phase_count, timing=SLOW_TIMING) for _ in range(2))
+    homes = slice(*plant.grid.lv.connection_start[:2])
+    highest_home = plant.network.measure_home_voltages_mpu()[homes].argmax()
+    plant.network.false_readings_mpu = {highest_home: reading_mpu}
+    assert honest.run_for(100) == plant.run_for(100) == 0
+    expected_w, export_w = (
+        np.array(run.network.net_export_w[-200:])[:, homes].sum(axis=1) for run in (honest, plant)
+    )
+    assert (export_w > 0.8 * expected_w).all() and export_w[-1] > 0.95 * expected_w[-1]
 
 
 def test_only_high_reading_is_relieved_although_its_recorded_phase_is_wrong():

@@ -10,10 +10,11 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import UNKNOWN, BoolArray, Float64Array, Int32Array, Int64Array
+from cellvpp.arrays import EXPORT, UNKNOWN, BoolArray, Float64Array, Int32Array, Int64Array
 from cellvpp.control.cell.backstop.adjustment import Adjustment, HomeState
 from cellvpp.control.cell.backstop.control_law import DEADBAND_PU, DIRECTION_SIGN, TARGET_MARGIN_PU
-from cellvpp.control.cell.backstop.home_power import sum_home_power
+from cellvpp.control.cell.backstop.corroboration import ReadingEvidence, corroborate_readings
+from cellvpp.control.cell.backstop.home_power import HomePower, sum_home_power
 from cellvpp.control.cell.backstop.response import TreeSelection
 from cellvpp.control.cell.health import compute_voltage_extremes_pu
 from cellvpp.control.cell.telemetry_store import TelemetryStore
@@ -29,6 +30,8 @@ SUSTAINED_S: Final = 60.0  # below the default, after which the stored default f
 
 _RELEASE_GAIN: Final = 0.5  # of the headroom, per time that a change takes to reach the readings
 _SUSPECT_READING_COUNT: Final = 3
+_REFUTED_LIMIT_FACTOR: Final = 0.7  # per reading; its own service cable may be the cause
+_OFFLINE_LOAD_W: Final = 2000
 _HOMES_PER_SLICE: Final = 3200
 
 
@@ -70,7 +73,9 @@ class VoltageBackstop:
         self._below_default_for_s = np.zeros((2, home_count), np.float32)
         self._previous_headroom_pu = np.zeros(home_count, np.float32)
         self._triggered_count = np.zeros(home_count, np.int32)  # consecutive readings
+        self._previous_mpu, self._unchanged_count = np.zeros((2, home_count), np.int32)
         self._is_phase_suspect = np.zeros(home_count, np.bool_)
+        self._is_refuted = np.zeros((2, home_count), np.bool_)
         # (2, homes); replaced rather than changed. Below zero, it bounds only the dispatch.
         self.ceilings_w = inherited_w
 
@@ -94,8 +99,11 @@ class VoltageBackstop:
         has_readings = headroom_pu[0] < np.inf
         is_active = self._has_ceilings | (headroom_pu.min(axis=0) < -DEADBAND_PU)
         is_active &= has_readings & (elapsed_s > 0)
+        previous_mpu, self._previous_mpu = self._previous_mpu, telemetry.voltage_mpu.copy()
         if not is_active.any():
             return
+        self._unchanged_count += telemetry.expand_to_homes(elapsed_s > 0)
+        self._unchanged_count *= (previous_mpu == telemetry.voltage_mpu) | (previous_mpu <= 0)
         ceilings_w = self.ceilings_w.copy()
         inputs = _Inputs(desired_w, leased_w, ceilings_w, setpoints_w)
         feeder_home_counts = np.bincount(self._cell_feeder, telemetry.home_counts * is_active)
@@ -124,6 +132,7 @@ class VoltageBackstop:
             ceilings_w[:, homes] = self._expire_ceilings(
                 cells, adjustment.ceilings_w, is_released, cell_elapsed_s
             )
+            self._limit_refuted_homes(cells, inputs)
             yield
         self.ceilings_w = ceilings_w
 
@@ -134,9 +143,13 @@ class VoltageBackstop:
         feeder_indices = np.unique(self._cell_feeder[is_selected])
         feeders = TreeSelection(self._model.feeders.arrays.network, feeder_indices)
         homes = cells.connections
+        power = sum_home_power(self._telemetry, inputs.setpoints_w, cells)
+        headroom_pu = self._measure_headroom_pu(homes)
+        evidence = self._collect_evidence(cells, power, inputs.leased_w.take(homes, axis=1))
+        self._is_refuted[:, homes] = corroborate_readings(cells, headroom_pu, evidence)
         state = HomeState(
-            sum_home_power(self._telemetry, inputs.setpoints_w, cells),
-            self._measure_headroom_pu(homes),
+            power,
+            headroom_pu,
             self._is_phase_suspect[homes],
             inputs.desired_w.take(homes, axis=1),
             inputs.leased_w.take(homes, axis=1),
@@ -146,6 +159,29 @@ class VoltageBackstop:
             is_reducible[homes],
         )
         return cells, feeders, Adjustment(cells, feeders, state)
+
+    def _collect_evidence(
+        self, cells: TreeSelection, power: HomePower, limits_w: Int32Array
+    ) -> ReadingEvidence:
+        telemetry, homes = self._telemetry, cells.connections
+        is_offline, metered_w = telemetry.status[homes] == OFFLINE, telemetry.net_export_w[homes]
+        net_w = power.compute_dispatched_w(limits_w) * [[1], [0]]
+        np.copyto(net_w[EXPORT], metered_w, where=(metered_w != UNKNOWN) & ~is_offline)
+        unknown_pu = cells.bound_deviation_pu((limits_w + float(_OFFLINE_LOAD_W)) * is_offline)
+        return ReadingEvidence(
+            self._triggered_count[homes],
+            self._unchanged_count[homes],
+            cells.compute_rise_pu(net_w, cells.phase_share),
+            (unknown_pu * cells.phase_share).sum(axis=1).max(axis=0),
+        )
+
+    def _limit_refuted_homes(self, cells: TreeSelection, inputs: _Inputs) -> None:
+        is_refuted = self._is_refuted[:, cells.connections]
+        directions, positions = is_refuted.nonzero()
+        limits = directions, cells.connections[positions]
+        reduced_w = _REFUTED_LIMIT_FACTOR * inputs.leased_w[limits]
+        inputs.ceilings_w[limits] = np.minimum(inputs.ceilings_w[limits], reduced_w)
+        self._has_ceilings[cells.trees] |= cells.reduce(np.logical_or, is_refuted).any(axis=0)
 
     def _consume_telemetry(self) -> Float64Array:
         """Return the time that each cell's new telemetry covers, or zero if it has none."""

@@ -206,6 +206,7 @@ class EnvelopeIssuer:
             evaluate_fit,
             context.now_s,
         )
+        self._measured.absorption.select_ratios(lease_round, context.now_s)
         callbacks = [on_sent, *self._awaiting_commit]
         self._awaiting_commit.clear()
         yield
@@ -290,6 +291,7 @@ class EnvelopeIssuer:
             *self._select_defaults(gateway, is_leased),
             export_reduce_mpu=reduce_mpu,
             export_stop_mpu=stop_mpu,
+            absorbed_var_per_kw=self._measured.absorption.list_sent_ratios(gateway.homes),
         )
 
     def _select_defaults(

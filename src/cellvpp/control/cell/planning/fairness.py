@@ -9,8 +9,9 @@ from cellvpp.arrays import EXPORT, KIND_COUNT, SOLAR, Float32Array, Int32Array
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.protocol.entries import CurtailmentDigest
 
-# A home that has lost the share s of its energy has the weight exp(WEIGHT_GAIN * s).
-WEIGHT_GAIN: Final = 8.0
+# A home that has lost the share s of its energy has the weight exp(gain * s). By phase count:
+# on three phases a far home's watt displaces several others. See journal/curtailment-weights.md.
+WEIGHT_GAINS: Final = {1: 8.0, 3: 1.0}
 MEMORY_S: Final = 3 * 86_400.0  # the time constant with which a loss is forgotten
 
 _SAMPLE_PERIOD_S: Final = 60.0
@@ -28,7 +29,9 @@ class CurtailmentMemory:
         solar_w: Int32Array,
         inherited: CurtailmentDigest | None,
         now_s: float,
+        phase_count: int = 1,
     ) -> None:
+        self._gain = WEIGHT_GAINS[phase_count]
         self._telemetry, self._solar_w = telemetry, solar_w
         self._sampled_s = self._logged_s = now_s
         self._logged = inherited or CurtailmentDigest(0.0, np.zeros(len(solar_w), np.uint8))
@@ -65,5 +68,5 @@ class CurtailmentMemory:
     def _update_weights(self) -> Float32Array:
         """Return each home's lost share."""
         shares: Float32Array = (self._lost_s / (self._available_s + _PRIOR_S)).clip(max=1)
-        self.weights[EXPORT] = np.exp(WEIGHT_GAIN * shares)
+        self.weights[EXPORT] = np.exp(self._gain * shares)
         return shares

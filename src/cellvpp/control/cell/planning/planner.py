@@ -10,9 +10,10 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import IMPORT, Float32Array, Int32Array
+from cellvpp.arrays import EXPORT, IMPORT, Float32Array, Int32Array
 from cellvpp.control.cell.charger_turns import ChargerTurns
 from cellvpp.control.cell.measured_state import MeasuredState
+from cellvpp.control.cell.planning.absorption_choice import AbsorptionChooser, CellPlans
 from cellvpp.control.cell.planning.condition_tracker import ConditionTracker
 from cellvpp.control.cell.planning.demand import (
     add_demand,
@@ -45,6 +46,10 @@ class EnvelopePlanner:
         self._measured = measured
         self._model = model = measured.get_model(Horizon.FAST)
         self._tracker = ConditionTracker(measured.fast) if measured.fast else None
+        fast = measured.fast
+        self._chooser = (
+            AbsorptionChooser(fast, measured) if fast and fast.allows_absorption.any() else None
+        )
         self._telemetry = telemetry
         self._curves = np.zeros((cell_count, CURVE_SIZE), np.float32)
         self._has_new_demand = np.ones(cell_count, np.bool_)
@@ -93,6 +98,9 @@ class EnvelopePlanner:
                 self.demand.need_w - self.desired_w,
                 demand,
             )
+        if (ratios := self._measured.absorption.list_sent_ratios(slice(None))) is not None:
+            cap_w = self._measured.estimate_inverters().compute_export_cap_w(ratios)
+            np.minimum(demand.request_w[EXPORT], cap_w, out=demand.request_w[EXPORT])
         adopt_material_changes(
             telemetry.table.home_start, demand, self.demand, self._has_new_demand
         )
@@ -122,6 +130,9 @@ class EnvelopePlanner:
             if start < stop:
                 self.plan_cells(outdated[start:stop], grants)
                 yield
+        if self._chooser and (requests := self._telemetry.list_requests()):
+            plans = CellPlans(self._model, self.demand, grants, self.desired_w)
+            yield from self._chooser.review_cells(plans, requests[0][1].received_s, is_overdue)
 
     def plan_cells(self, cells: Int32Array, grants: Int32Array) -> None:
         tracker, traced = self._tracker, cells[self._has_new_demand[cells]]

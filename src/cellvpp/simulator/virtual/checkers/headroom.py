@@ -8,7 +8,8 @@ from typing import Any
 import numpy as np
 
 from cellvpp.audit.power_flow import PowerFlow
-from cellvpp.audit.voltage import VoltageChecker
+from cellvpp.audit.recent_state import read_response_terms
+from cellvpp.audit.voltage import TOLERANCE_PU, VoltageChecker
 from cellvpp.audit.worst_case import Corners
 from cellvpp.errors import SafetyError
 from cellvpp.grid.substations import join_feeders
@@ -60,9 +61,9 @@ class HeadroomChecker:
         frame: Envelopes = packet.message
         if self._live.covers(frame):
             if self._response_terms is not None:
-                terms = frame.export_reduce_mpu, frame.export_stop_mpu
-                for row, sent in zip(self._response_terms, terms, strict=True):
-                    row[self._scopes[frame.gateway].homes] = 0 if sent is None else sent.clip(0)
+                self._response_terms[:, self._scopes[frame.gateway].homes] = read_response_terms(
+                    frame
+                )
             self._check_sums()
             self._check_voltages()
 
@@ -88,8 +89,10 @@ class HeadroomChecker:
         state = self._live.homes.audit.worst_case.capture_state()
         self._corners.set_state(state and state._replace(response_terms=self._response_terms))
         checker = VoltageChecker(grid, self._limits, self._corners.iterate_load_only_pu)
-        for corner in self._corners.iterate_injections(limits_w):
-            solution = self._corners.solve_corner(PowerFlow(self._corners.grid), corner, feeders)
+        for index, corner in enumerate(self._corners.iterate_injections(limits_w)):
+            solution = self._corners.solve_corner(
+                PowerFlow(self._corners.grid, TOLERANCE_PU), index, corner, feeders
+            )
             if solution.has_diverged.any():
                 raise SafetyError("P2: the worst case of the live envelopes does not converge")
             count, detail = checker.check_feeders(solution, feeders, corner.source_pu)
