@@ -8,6 +8,9 @@ import pytest
 from cellvpp.control.estimation.meters import sum_readings
 from cellvpp.market.offers import BASELINE_W, LAPSE_CHANGE_W, LEASED_HOME_COUNT, TOTAL_COUNT
 from cellvpp.protocol.messages import METERED_HOME_COUNT, METERED_NET_EXPORT
+from cellvpp.simulator.field_events import FieldLink
+from tests.control.estimation.test_estimates import measure_net_export_mw, read_metered_report
+from tests.control.support import start_cluster
 
 
 @pytest.mark.parametrize("leased_count", [96, 0], ids=["fresh offers", "inherited totals"])
@@ -17,3 +20,12 @@ def test_unmetered_homes_stay_on_their_defaults_while_meters_lag_a_lower_envelop
     totals[[BASELINE_W, LAPSE_CHANGE_W, LEASED_HOME_COUNT]] = 100 * 1200, -100 * 200, leased_count
     entry = sum_readings(1, [SimpleNamespace(power_w=power_w)], 100, totals)
     assert 1e6 * entry.net_export_mw == pytest.approx(96 * 3000 + 4 * 1000)
+
+
+def test_unmetered_homes_count_inside_their_envelopes_until_they_lapse():
+    cluster = start_cluster([FieldLink(at_s=12, offline=0.04)])
+    cluster.post_target(0)
+    cluster.run_for(14)
+    report = read_metered_report(cluster, cluster.post_target(0))
+    assert report.metered_home_fraction < 0.97
+    assert report.metered_net_export_mw == pytest.approx(measure_net_export_mw(cluster), abs=0.02)
