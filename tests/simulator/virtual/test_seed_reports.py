@@ -15,6 +15,10 @@ def test_reports_are_accurate(seed):
     assert run_seed(seed).failures == []
 
 
+def test_loop_opens_although_gateways_read_their_meters_at_different_times():
+    assert run_seed(566).failures == []
+
+
 def test_biased_estimate_fails_its_seed(monkeypatch):
     complete_estimate = Execution.complete_estimate
 

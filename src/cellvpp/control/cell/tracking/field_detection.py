@@ -46,7 +46,8 @@ class FieldDetector:
         tolerance_w = _TOLERANCE_FRACTION * np.abs(command_w).sum()
         tolerance_w += _TOLERANCE_HOME_W * reading.home_count.sum()
         if not np.abs(change_w - command_w).sum() <= tolerance_w:
-            self._matched_commands_w = []
+            if not self._is_step_partly_read(change_w, command_w, tolerance_w):
+                self._matched_commands_w = []
             return False
         matches_w = [*self._matched_commands_w, command_w][-_MIN_MATCH_COUNT:]
         self._matched_commands_w = matches_w
@@ -54,3 +55,13 @@ class FieldDetector:
         return len(matches_w) == _MIN_MATCH_COUNT and bool(
             step_w > _MIN_STEP_TOLERANCE_COUNT * tolerance_w
         )
+
+    def _is_step_partly_read(
+        self, change_w: Float64Array, command_w: Float64Array, tolerance_w: float
+    ) -> bool:
+        """Return whether some gateways read `command_w`, and the others the previous command."""
+        if not self._matched_commands_w:
+            return False
+        previous_errors_w = np.abs(change_w - self._matched_commands_w[-1])
+        errors_w = np.minimum(np.abs(change_w - command_w), previous_errors_w)
+        return bool(errors_w.sum() <= tolerance_w < previous_errors_w.sum())
