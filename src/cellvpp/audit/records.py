@@ -120,6 +120,7 @@ class IntervalSample(ShardRecord, frozen=True):
     devices: DeviceTotals
     voltage_min_pu: float  # since the previous sample
     voltage_max_pu: float
+    uncontrolled_home_count: int = 0  # whose change the setpoints of `sequence` do not determine
 
 
 class CellLabels(NamedTuple):

@@ -40,6 +40,10 @@ class TrackingMeter:
             cut_off_home_count=len(homes),
         )
 
+    def count_uncontrolled_homes(self, is_dispatched: BoolArray) -> int:
+        """Count the homes that lack the newest setpoints, have lapsed, or cannot follow them."""
+        return _count_uncontrolled_homes(self._powers, self._state, is_dispatched)
+
 
 @inline_kernel
 def _measure_home(powers: HomePowers, state: ControllerState, home: int) -> tuple[int, int, int]:
@@ -80,3 +84,16 @@ def _sum_homes(powers: HomePowers, state: ControllerState, homes: Int64Array) ->
         for index, change_w in enumerate(_measure_home(powers, state, home)):
             sums_w[index] += change_w
     return sums_w
+
+
+@kernel
+def _count_uncontrolled_homes(
+    powers: HomePowers, state: ControllerState, is_dispatched: BoolArray
+) -> int:
+    count = 0
+    for home in range(len(is_dispatched)):
+        _, minimum_w, maximum_w = _measure_home(powers, state, home)
+        setpoint_w = sum_devices(state.setpoint_w, home)
+        is_feasible = (minimum_w <= setpoint_w) & (setpoint_w <= maximum_w)
+        count += not (is_dispatched[home] & state.is_leased[home] & is_feasible)
+    return count
