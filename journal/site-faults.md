@@ -34,6 +34,13 @@ Over seeds 4 to 7, the first five rows cost 11 of 412 intervals, or 2.7 points. 
 and a power loss 8, because a quarter of the homes then lose their leases. With those, 422 of 516 are on target, against 480.
 All of this is without lease extensions.
 
+## The first poll
+
+On separate machines, Ruvela then had 107 of 120 intervals on target, and each of 6 missed deadlines was at a takeover. A second
+of a takeover was the gateway's wait for slow homes, although it had their answers to the previous head. `Poll.is_urgent` asks for
+those at once. Alone, on 9 nodes with five faults in seeds 8 to 10, it cut missed deadlines from 5 to 2, and raised the intervals
+on target from 172 to 177 of 189.
+
 ## Two liveness bugs
 
 - The tie between pre-votes was first broken only in an election's first round. Whole-system seed 1095 split five rounds in
