@@ -72,3 +72,14 @@ def test_new_head_publishes_no_empty_offers_before_its_first_telemetry(model, de
     release_packets(cluster, telemetry)
     cluster.wait_until(lambda: summaries)
     assert summaries[0].offers.available_w.any()
+
+
+def test_new_head_of_slow_homes_offers_from_the_stored_answers_of_their_gateway():
+    field = FieldSettings("realistic", battery_state_of_charge=0.6)
+    cluster = VirtualCluster(Scenario(grid=GridSpec(homes=200, cells=1, feeders=1), field=field))
+    cluster.wait_until_ready()
+    group = cluster.topology.shards[0].cell_group
+    cluster.kill_node(cluster.find_head_node(group), discard_unsynced=False)
+    cluster.run_for(0.3)
+    [head] = cluster.list_heads(group)
+    assert head.envelopes.offering.is_offering.mean() > 0.9

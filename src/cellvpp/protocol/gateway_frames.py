@@ -86,6 +86,7 @@ class Poll(GatewayFrame, frozen=True):
     needs_device_readings: bool = False  # `measured_w`, `battery_energy_wh`, `reading_age_ms`
     needs_home_readings: bool = False  # `net_export_*`, `capabilities`, `reading_age_ms`
     meter_period_s: float = 0.0  # of periodic `MeterReading`; 0 for none
+    is_urgent: bool = False  # a new head has no telemetry, and can start from the stored answers
 
 
 class Telemetry(GatewayFrame, frozen=True):

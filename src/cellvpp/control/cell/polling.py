@@ -114,7 +114,8 @@ class Poller:
         is_energy_due = self._poll_count % _ENERGY_POLL_PERIOD == 0
         needs_device_readings = self.needs_device_readings or is_energy_due
         options = needs_device_readings, needs_home_readings, self.meter_period_s
-        self._context.send_to_gateway(gateway.id, Poll(*gateway.header, *options))
+        is_urgent = self._poll_count == 1 and not gateway.request
+        self._context.send_to_gateway(gateway.id, Poll(*gateway.header, *options, is_urgent))
 
     def _retry_poll(self, poll_number: int, attempt_number: int) -> None:
         if poll_number != self._poll_count:

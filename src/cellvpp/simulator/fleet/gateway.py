@@ -82,6 +82,7 @@ class ShardGateway:
         self._polling_until_s, self._was_poll_repeated = -math.inf, False
         self._dispatch: _Dispatch | None = None
         self._unmetered: _Dispatch | None = None
+        self._collected_s = -math.inf  # when the newest poll of the homes ended
         self._acknowledgement: Acknowledgement | None = None  # of the highest lease id
         self._polled_envelopes: Envelopes | None = None  # what a polled home would fetch
         if len(homes.polled.indices):
@@ -137,18 +138,26 @@ class ShardGateway:
             self.telemetry.select_readings(frame)
             self.meters.has_kind_sums = frame.meter_period_s > 0
             self._schedule_periodic_reading()
+        age_s = self._scheduler.now_s - self._collected_s
+        has_answers = self.link.max_delay_s and age_s < self._settings.timing.offer_validity_s
+        if frame.is_urgent and has_answers:
+            self._send_telemetry(node_id)
         if self._scheduler.now_s < self._polling_until_s and node_id == self._polling_node:
             self._was_poll_repeated = True
             return
         self._polling_node, self._polling_until_s = node_id, math.inf
         # A slow home that is reported offline makes the dispatcher compensate for its lapse.
         timeout_s = self._settings.timing.renewal_s / 4
-        self.telemetry.start_poll(timeout_s, partial(self._send_telemetry, node_id))
+        self.telemetry.start_poll(timeout_s, partial(self._finish_poll, node_id))
 
-    def _send_telemetry(self, node_id: int) -> None:
+    def _finish_poll(self, node_id: int) -> None:
         # The head's last repeat can cross the answer.
         crossing_s = self._was_poll_repeated * self._settings.timing.retry_s / 2
         self._polling_until_s, self._was_poll_repeated = self._scheduler.now_s + crossing_s, False
+        self._collected_s = self._scheduler.now_s
+        self._send_telemetry(node_id)
+
+    def _send_telemetry(self, node_id: int) -> None:
         token = Token(self._settings.boot_id, self._scheduler.now_s)
         self._send(node_id, self.telemetry.create_telemetry(self._scope.header, token))
 
