@@ -41,6 +41,9 @@ of a takeover was the gateway's wait for slow homes, although it had their answe
 those at once. Alone, on 9 nodes with five faults in seeds 8 to 10, it cut missed deadlines from 5 to 2, and raised the intervals
 on target from 172 to 177 of 189.
 
+With that and the default lease extensions, seeds 4 to 7 have 448 of 516 on target, against 480 without faults: 6.2 points. The
+first five rows cost 1.5 points. A restart within 3 s costs 2.75 intervals, and a power loss 3.75, where the goal is 2.
+
 ## Two liveness bugs
 
 - The tie between pre-votes was first broken only in an election's first round. Whole-system seed 1095 split five rounds in
