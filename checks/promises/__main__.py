@@ -8,6 +8,7 @@ from pathlib import Path
 
 import uvloop
 
+from checks.promises.alignment import align_frames
 from checks.promises.deployment import Deployment
 from checks.promises.record import Record, RunSettings, encode_record
 from checks.promises.recording import record_run
@@ -25,6 +26,7 @@ def write_record(output_directory: Path, settings: RunSettings) -> None:
     try:
         uvloop.run(record_run(deployment, record))
     finally:
+        align_frames(record.frames, deployment.load_grids(record))
         record.true_samples = deployment.read_true_samples(wall_clock_offset_s)
         (output_directory / RECORD_NAME).write_bytes(encode_record(record))
 
@@ -33,6 +35,10 @@ def main() -> None:
     parser = argparse.ArgumentParser("python -m checks.promises", description=__doc__)
     parser.add_argument("--preset", choices=["town", "city", "ruvela"], default="city")
     parser.add_argument("--field", choices=["ideal", "realistic"], default="realistic")
+    parser.add_argument("--phases", type=int, choices=[1, 3], default=1)
+    parser.add_argument(
+        "--polled", action="store_true", help="add polled homes and CSIP-AUS clients"
+    )
     parser.add_argument("--short", action="store_true", help="inject only three faults")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--output", type=Path, default=time.strftime("runs/promises-%Y%m%d-%H%M%S"))
@@ -41,7 +47,14 @@ def main() -> None:
     if options.output.exists() != options.recheck:
         parser.error(f"{options.output} must exist with --recheck, and must not exist without it")
     if not options.recheck:
-        settings = RunSettings(options.preset, options.field, options.seed, options.short)
+        settings = RunSettings(
+            options.preset,
+            options.field,
+            options.seed,
+            options.short,
+            options.phases,
+            options.polled,
+        )
         write_record(options.output, settings)
     has_passed = check_record(options.output / RECORD_NAME)
     print(f"Output: {options.output}")

@@ -3,6 +3,7 @@
 The nodes bind `NODE_ADDRESS` and advertise `PROXY_ADDRESS`, so every peer dials the proxy.
 """
 
+import csv
 import shutil
 import socket
 import subprocess
@@ -13,11 +14,27 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from cellvpp.deployment.cluster_directory import ClusterDirectory
+from cellvpp.deployment.hosts import Host
+from cellvpp.deployment.provisioning import initialise_cluster
+from cellvpp.gateways.csip_aus.directory import GatewayDirectory
+from cellvpp.gateways.csip_aus.trial import create_test_client
+from cellvpp.grid.model import Grid
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
+from cellvpp.model.bundle import load_grid
+from cellvpp.model.index import load_index
 from cellvpp.runtime.records import RecordReader
-from checks.promises.promise import NEW_PLANNING
-from checks.promises.record import RunSettings, TrueSample
+from cellvpp.simulator.scenario import load_scenario
+from checks.promises.promise import (
+    CSIP_GATEWAY,
+    DESTINATION_FEEDER,
+    MOVED_CELL,
+    NEW_PLANNING,
+    POLLED_FRACTION,
+    POLLED_TERMS,
+)
+from checks.promises.record import Record, RunSettings, TrueSample
 
 PROXY_ADDRESS = "127.0.0.1"
 NODE_ADDRESS = "127.0.0.2"
@@ -26,7 +43,8 @@ GATEWAYS = (0, 1)
 EXECUTABLE = Path(sys.executable).with_name("cellvpp")
 SCENARIO_DELAY = timedelta(seconds=15)
 LIMIT_NAME = "storm"
-LIMIT_W_PER_HOME = 300
+LIMITS_W_PER_HOME = {"export_limit_mw": 300, "import_limit_mw": 1000}
+CLIENT_COUNT = 4
 APPLY_TIMEOUT_S = 400
 EVENT_COUNT_KEYS = {"solar_systems", "cells", "ev_chargers", "devices"}
 
@@ -36,12 +54,18 @@ class Deployment:
         self.processes: dict[str, subprocess.Popen] = {}
         self.proxy_sockets = [socket.create_server((PROXY_ADDRESS, 0)) for _ in NODES]
         self.api_sockets = [socket.create_server((PROXY_ADDRESS, 0)) for _ in NODES]
+        self.csip_socket = socket.create_server((PROXY_ADDRESS, 0))
         self._directory = directory
         self._host_directory = directory / "cluster/hosts/local"
         self._scenario_file = directory / "scenario.toml"
         scenario = msgspec.toml.decode(Path(__file__).with_name("scenario.toml").read_bytes())
         scenario["seed"], scenario["grid"]["preset"] = settings.seed, settings.preset
         scenario["field"] = {"model": settings.field_model}
+        scenario["grid"]["phases"] = settings.phase_count
+        if settings.has_polled_homes:
+            scenario["timing"] = {"polled": POLLED_TERMS}
+            scenario["field"]["polled_fraction"] = POLLED_FRACTION
+            scenario["field"]["poll_interval_s"] = POLLED_TERMS["renewal_s"]
         if settings.preset == "town":  # a tenth of the city, for which the events are sized
             for event in scenario["events"]:
                 event |= {key: event[key] // 10 for key in event.keys() & EVENT_COUNT_KEYS}
@@ -52,8 +76,10 @@ class Deployment:
             {"at_s": 0, "kind": "operator_limit", "name": LIMIT_NAME} | self.limit
         )
         self._scenario_file.write_bytes(msgspec.toml.encode(scenario))
-        self._run_init("cluster", {"fleets": len(GATEWAYS)})
+        client_count = CLIENT_COUNT * settings.has_polled_homes
+        self._initialise_cluster(client_count)
         self.config = self._configure_proxy()
+        self.client_files = dict(self._create_client() for _ in range(client_count))
         tokens_file = directory / "cluster/secrets/tokens.toml"
         self.tokens = msgspec.toml.decode(tokens_file.read_bytes())
         self.urls = [f"http://{NODE_ADDRESS}:{node['api_port']}" for node in self.config["nodes"]]
@@ -62,11 +88,14 @@ class Deployment:
         self.start_at = datetime.now(UTC) + SCENARIO_DELAY
 
     def start_process(self, command: str, index: int) -> None:
-        """Start `cellvpp node` or `cellvpp fleet`."""
+        """Start `cellvpp node`, `cellvpp fleet` or `cellvpp gateway csip-aus`."""
         arguments = [EXECUTABLE, command, "--data-dir", self._host_directory, "--id", str(index)]
         if command == "fleet":
             start_at = self.start_at.isoformat()
             arguments += ["--scenario", self._scenario_file, "--start-at", start_at]
+        elif command == "gateway":
+            port = str(self.csip_socket.getsockname()[1])
+            arguments[2:2] = ["csip-aus", "--bind-address", NODE_ADDRESS, "--port", port]
         name = f"{command}-{index}"
         with (self._directory / f"{name}.log").open("ab") as log:
             self.processes[name] = subprocess.Popen(arguments, stdout=log, stderr=log)
@@ -91,13 +120,27 @@ class Deployment:
             shutil.copytree(self._directory / f"stale-{node}", node_directory)
 
     def apply_model(self) -> None:
-        """Run `cellvpp model apply` with `NEW_PLANNING` until the new model is active."""
-        settings_file = self._directory / "new-settings.toml"
+        """Apply `NEW_PLANNING` and move `MOVED_CELL`, and wait until the new model is active."""
+        settings_file, tables = self._directory / "new-settings.toml", self._directory / "tables"
         settings_file.write_bytes(msgspec.toml.encode({"planning": NEW_PLANNING}))
-        options = ["--settings", settings_file, "--data-dir", self._directory / "cluster", "--yes"]
-        with (self._directory / "model-apply.log").open("ab") as log:
-            arguments = [EXECUTABLE, "model", "apply", *options]
-            subprocess.run(arguments, check=True, stdout=log, timeout=APPLY_TIMEOUT_S)
+        self._run_model_command("export", tables)
+        _move_cell(tables / "cells.csv")
+        self._run_model_command("apply", tables, "--settings", settings_file, "--yes")
+
+    def load_grids(self, record: Record) -> dict[int, list[Grid]]:
+        """Return the grid of each shard, by model version."""
+        digests = {1: self.config["model_digest"]}
+        for each in record.exchanges:
+            if (each.path, each.status) == ("/v1/model", 200):
+                model = each.response["change"] or each.response
+                digests[model["version"]] = model["digest"]
+        store = ClusterDirectory(self._host_directory).store
+        return {
+            version: [
+                load_grid(store, shard.bundle_digest) for shard in load_index(store, digest).shards
+            ]
+            for version, digest in digests.items()
+        }
 
     def read_true_samples(self, wall_clock_offset_s: float) -> list[TrueSample]:
         samples = []
@@ -117,17 +160,27 @@ class Deployment:
         layout = open_grid(GridSpec(**self.grid_table)).layout
         home_counts = np.diff(layout.home_start[layout.cell_start])
         feeders = [0, len(home_counts) - 1]
-        limit_w = LIMIT_W_PER_HOME * int(home_counts[feeders].sum())
-        return {"feeders": feeders, "export_limit_mw": limit_w / 1e6}
+        home_count = int(home_counts[feeders].sum())
+        limits_mw = {key: home_w * home_count / 1e6 for key, home_w in LIMITS_W_PER_HOME.items()}
+        return {"feeders": feeders} | limits_mw
 
-    def _run_init(self, name: str, host_options: dict) -> None:
-        host = {"name": "local", "address": PROXY_ADDRESS, "nodes": len(NODES)} | host_options
-        hosts_file = self._directory / f"{name}-hosts.toml"
-        hosts_file.write_bytes(msgspec.toml.encode({"hosts": [host]}))
-        options = ["--scenario", self._scenario_file, "--output", self._directory / name]
-        subprocess.run(
-            [EXECUTABLE, "init", hosts_file, *options], check=True, stdout=subprocess.PIPE
-        )
+    def _run_model_command(self, *options: str | Path) -> None:
+        arguments = [EXECUTABLE, "model", *options, "--data-dir", self._directory / "cluster"]
+        with (self._directory / "model.log").open("ab") as log:
+            subprocess.run(arguments, check=True, stdout=log, timeout=APPLY_TIMEOUT_S)
+
+    def _initialise_cluster(self, client_count: int) -> None:
+        """As `cellvpp init`, which has no option for external homes beside simulated fleets."""
+        spec = load_scenario(str(self._scenario_file)).create_cluster_spec()
+        spec = msgspec.structs.replace(spec, external_home_count=client_count)
+        host = Host("local", PROXY_ADDRESS, nodes=len(NODES), fleets=len(GATEWAYS))
+        initialise_cluster(ClusterDirectory(self._directory / "cluster"), spec, [host])
+
+    def _create_client(self) -> tuple[int, Path]:
+        """Return the home id and the configuration file of a new CSIP-AUS client."""
+        directory = GatewayDirectory(ClusterDirectory(self._host_directory), CSIP_GATEWAY)
+        home, config_file = create_test_client(directory, self.csip_socket.getsockname()[1])
+        return home.id, config_file
 
     def _configure_proxy(self) -> dict:
         cluster_file = self._host_directory / "cluster.toml"
@@ -139,3 +192,13 @@ class Deployment:
             node["api_port"] = self.api_sockets[node["id"]].getsockname()[1]
         cluster_file.write_bytes(msgspec.toml.encode(config))
         return config
+
+
+def _move_cell(cells_file: Path) -> None:
+    rows = list(csv.DictReader(cells_file.read_text(encoding="utf-8-sig").splitlines()))
+    neighbour = list({row["feeder"]: row for row in rows}.values())[DESTINATION_FEEDER]
+    rows[MOVED_CELL] |= {key: neighbour[key] for key in ("feeder", "bus")}
+    with cells_file.open("w", newline="") as file:
+        writer = csv.DictWriter(file, rows[0])
+        writer.writeheader()
+        writer.writerows(rows)

@@ -16,6 +16,7 @@ HEDGE_DELAY_S = 0.4
 TARGETS_W_PER_HOME = (-270, -130, -60, 0, 60, 130, 5000, -9000)  # the last two are infeasible
 HELD_INTERVAL_COUNT = 5
 LIMIT_PATH = f"/v1/limits/{LIMIT_NAME}"
+CLIENT_LIMIT_PATH = "/v1/limits/clients"
 
 
 class Desk:
@@ -115,6 +116,14 @@ class Desk:
                     tasks.create_task(self.send_request("/v1/dispatches", body))
                 for path in paths:
                     tasks.create_task(self.send_request(path))
+
+    async def watch_charges(self, homes: list[int]) -> None:
+        """Read the charges of `homes`, through an operator limit that is too large to bind."""
+        limit = {"homes": homes, "export_limit_mw": 1}
+        await self.send_request(CLIENT_LIMIT_PATH, limit, expected_status=200, method="PUT")
+        while True:
+            await asyncio.sleep(0.5)
+            await self.send_request(CLIENT_LIMIT_PATH)
 
     async def derate_feeders(self, feeder_count: int) -> None:
         for feeder in self._rng.sample(range(feeder_count), feeder_count // 3):

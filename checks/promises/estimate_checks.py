@@ -29,22 +29,28 @@ def check_net_export_estimate(record: Record) -> Results:
 def check_baseline_estimate(record: Record) -> Results:
     """`baseline_mw` includes 0.5 to 2 times the last metered baseline of a dead gateway."""
     outage, readings = record.get_gateway_outage(), group_readings(record)
-    last_frames: dict[int, Frame] = {}
+    newest_mw: dict[tuple[int, int], float] = {}
+    totals_mw = []  # by report: the baseline of the other gateways
     for report in record.history:
         frames = readings[report["sequence"]]
-        last_frames |= frames
-        missing_frames = [frame for cell, frame in last_frames.items() if cell not in frames]
-        if missing_frames and outage.started_s < record.get_issue_time_s(report) < outage.ended_s:
-            estimate_mw = report["baseline_mw"] - sum(map(_compute_baseline_mw, frames.values()))
-            ratio = estimate_mw / sum(map(_compute_baseline_mw, missing_frames))
-            yield 0.5 <= ratio <= 2, f"report {report['sequence']}: ratio {ratio:.2f}"
+        newest_mw |= {link: _compute_baseline_mw(frame) for link, frame in frames.items()}
+        dead_mw = sum(each_mw for (_, gateway), each_mw in newest_mw.items() if gateway == 0)
+        totals_mw.append(sum(newest_mw.values()) - dead_mw)
+        is_missing = all(gateway != 0 for _, gateway in frames)
+        if is_missing and outage.started_s < record.get_issue_time_s(report) < outage.ended_s:
+            # The plan's telemetry is up to two intervals older than its own readings.
+            ratios = [(report["baseline_mw"] - live_mw) / dead_mw for live_mw in totals_mw[-3:]]
+            yield (
+                min(ratios) <= 2 and max(ratios) >= 0.5,
+                f"report {report['sequence']}: ratio {min(ratios):.2f} to {max(ratios):.2f}",
+            )
 
 
-def group_readings(record: Record) -> dict[int, dict[int, Frame]]:
-    """Return each shard's first `MeterReading`, by sequence and shard."""
+def group_readings(record: Record) -> dict[int, dict[tuple[int, int], Frame]]:
+    """Return the first `MeterReading` of each sequence, by shard and gateway."""
     readings = defaultdict(dict)
     for frame in record.list_frames("MeterReading"):
-        readings[frame["sequence"]].setdefault(frame["shard"], frame)
+        readings[frame["sequence"]].setdefault(frame.link, frame)
     return readings
 
 

@@ -9,6 +9,7 @@ from functools import partial
 
 from checks.promises.deployment import GATEWAYS, NODES, Deployment
 from checks.promises.desk import LIMIT_PATH, Desk
+from checks.promises.promise import CSIP_GATEWAY
 from checks.promises.proxy import Link, Peer, Proxy
 from checks.promises.record import Phase, Record
 
@@ -48,9 +49,12 @@ class FaultPlayer:
         for fault in other_faults:
             await self._play_fault(fault)
         await self._desk.send_request(LIMIT_PATH, expected_status=200, method="DELETE")
+        if self._record.settings.has_polled_homes:
+            for duration_s in (1, LONG_FAULT_S):
+                await self._play_fault(partial(self._restart_gateway, CSIP_GATEWAY, duration_s))
         if not self._record.settings.is_short:
             # Simulated homes lose their stored defaults with their process, so none is lowered now.
-            await self._play_fault(self._restart_gateway)
+            await self._play_fault(partial(self._restart_gateway, 1, duration_s=1))
         await self._play_fault(self._restart_node_in_model_change)
 
     def _list_cluster_faults(self) -> list[Fault]:
@@ -172,7 +176,7 @@ class FaultPlayer:
 
     async def _disconnect_cell_head(self) -> Phase:
         head = self._record.list_frames("Setpoints")[-1].node
-        links = list_links([("gateway", gateway) for gateway in GATEWAYS], [head])
+        links = list_links([("gateway", gateway) for gateway in (*GATEWAYS, CSIP_GATEWAY)], [head])
         phase = await self._block_links(links, f"cut node {head} from the gateways", LONG_FAULT_S)
         phase.is_tolerated = True
         return phase
@@ -184,13 +188,15 @@ class FaultPlayer:
         phase.has_stable_heads = True
         return phase
 
-    async def _restart_gateway(self) -> Phase:
-        await asyncio.to_thread(self.kill_process, "fleet-1")
-        phase = await self._hold_fault("kill gateway 1", 1)
-        self._deployment.start_process("fleet", 1)
+    async def _restart_gateway(self, gateway: int, duration_s: float) -> Phase:
+        command = "gateway" if gateway == CSIP_GATEWAY else "fleet"
+        boot_count = self._count_leased_boots()
+        await asyncio.to_thread(self.kill_process, f"{command}-{gateway}")
+        phase = await self._hold_fault(f"kill gateway {gateway} for {duration_s} s", duration_s)
+        self._deployment.start_process(command, gateway)
         # The capacity counts the homes of the previous boot as leased for some more seconds.
         async with asyncio.timeout(RECOVERY_TIMEOUT_S):
-            while self._count_leased_boots() == len(GATEWAYS):
+            while self._count_leased_boots() == boot_count:
                 await asyncio.sleep(0.5)
         return phase
 

@@ -7,10 +7,19 @@ from itertools import accumulate
 
 import numpy as np
 
-from cellvpp.grid.model import Grid
+from cellvpp.grid.model import POLLED_CLASS, Grid
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
-from checks.promises.promise import CLOCK_DRIFT, OFFLINE, SETTLE_S
+from checks.promises.physics import locate_connections
+from checks.promises.promise import (
+    CLOCK_DRIFT,
+    DESTINATION_FEEDER,
+    MOVED_CELL,
+    OFFLINE,
+    POLLED_FRACTION,
+    POLLED_TERMS,
+    SETTLE_S,
+)
 from checks.promises.record import UNKNOWN, Frame, Record, get_token_key
 
 DIRECTIONS = ("export", "import")
@@ -30,12 +39,18 @@ class ShardEnvelopes:
         new_polls_s = [poll.sent_s for poll in polls if poll["model_version"] > first_version]
         self.activated_s = min(new_polls_s, default=np.inf)
         self._settled_ids = list(accumulate(map(_get_settled_ids, self.telemetry), np.maximum))
-        self._settle_s = SETTLE_S[record.settings.field_model]
-        self._home_counts = np.diff(grid.lv.connection_start)
+        is_polled = grid.get_contracts().lease_class == POLLED_CLASS
+        is_polled |= np.isin(grid.ids.homes, list(record.client_exchanges))
+        self.is_polled = is_polled
+        self.home_cells = np.arange(grid.cell_count).repeat(np.diff(grid.lv.connection_start))
+        self._settle_s = np.where(
+            is_polled, POLLED_TERMS["settle_s"], SETTLE_S[record.settings.field_model]
+        )
+        self._expiry_indices = self.home_cells + grid.cell_count * is_polled
         token_times = record.get_token_times()
+        # By round: each cell's expiry for direct homes, and then each cell's for polled homes.
         self._cell_expiries_s = [
-            token_times[get_token_key(frame)] + frame["duration_s"] / np.float64(1 - CLOCK_DRIFT)
-            for frame in self.rounds
+            token_times[get_token_key(frame)] + _compute_lifetimes_s(frame) for frame in self.rounds
         ]
 
     @cached_property
@@ -56,6 +71,28 @@ class ShardEnvelopes:
                 np.maximum(row, frame[f"{name}_limit_w"] * is_live, out=row)
         return limits_w
 
+    def get_measured_load_w(self, time_s: float) -> np.ndarray:
+        return _get_newest_values(self.telemetry, "load_w", time_s).clip(0)
+
+    def get_preferred_w(self, time_s: float) -> np.ndarray:
+        return _get_newest_values(self.telemetry, "preferred_w", time_s)
+
+    def compute_capacity_w(self, time_s: float) -> np.ndarray:
+        """Return each cell's lowest and highest change, by the protocol's rules for a home's power.
+
+        They are infinite for a cell whose homes are all offline.
+        """
+        export_w, import_w = (
+            _get_newest_values(self.rounds, f"{name}_limit_w", time_s) for name in DIRECTIONS
+        )
+        frame = next(each for each in reversed(self.telemetry) if each.sent_s <= time_s)
+        powers_w = np.array([frame[f"{name}_w"] for name in ("minimum", "maximum", "preferred")])
+        allowed_w = powers_w.clip(-import_w, (export_w + self.get_measured_load_w(time_s)).clip(0))
+        allowed_w = allowed_w.clip(*powers_w[:2])
+        is_online, starts = frame["status"] != OFFLINE, self.grid.lv.connection_start[:-1]
+        capacity_w = np.add.reduceat((allowed_w[:2] - allowed_w[2]) * is_online, starts, axis=1)
+        return np.where(np.add.reduceat(is_online, starts), capacity_w, [[-np.inf], [np.inf]])
+
     def find_leased_homes(self, delivered_by_s: float, unexpired_at_s: HomeTimes) -> np.ndarray:
         is_leased = np.zeros(self.grid.home_count, bool)
         for frame, is_unexpired in self._iterate_unexpired(delivered_by_s, unexpired_at_s):
@@ -70,9 +107,17 @@ class ShardEnvelopes:
                 leased_until_s = max(leased_until_s, expiries_s.max())
         return leased_until_s < end_s
 
-    def sum_by_feeder(self, limits_w: np.ndarray) -> np.ndarray:
-        first_homes = self.grid.lv.connection_start[self.grid.mv.connection_start[:-1]]
-        return np.add.reduceat(limits_w, first_homes, axis=1, dtype=np.int64)
+    def locate_cells(self, time_s: float) -> np.ndarray:
+        """Return the MV bus of each cell, in the model that is active at `time_s`."""
+        buses = locate_connections(self.grid.mv)
+        if self.id == 0 and time_s >= self.activated_s:
+            buses[MOVED_CELL] = buses[self.grid.mv.connection_start[DESTINATION_FEEDER + 1] - 1]
+        return buses
+
+    def sum_by_feeder(self, limits_w: np.ndarray, time_s: float) -> np.ndarray:
+        cell_w = np.add.reduceat(limits_w, self.grid.lv.connection_start[:-1], 1, np.int64)
+        feeders = self.grid.mv.bus_start.searchsorted(self.locate_cells(time_s), "right") - 1
+        return np.array([np.bincount(feeders, row_w, self.grid.feeder_count) for row_w in cell_w])
 
     def _iterate_default_changes(self) -> Iterator[tuple[float, np.ndarray]]:
         """Yield each time at which the (2, homes) largest defaults that homes may hold change.
@@ -80,7 +125,10 @@ class ShardEnvelopes:
         A home may hold the default that it last reported, or any that was sent with a lease newer
         than its settled one.
         """
-        stored_w = held_w = _stack_defaults(self.telemetry[0])
+        held_w = np.zeros((2, self.grid.home_count), np.int32)
+        for frame in reversed(self.telemetry):  # ends with each home's first report
+            held_w = np.where(frame["status"] == OFFLINE, held_w, _stack_defaults(frame))
+        stored_w = held_w
         yield -np.inf, held_w
         # By version: the flat indices and the values of the defaults that are not acknowledged.
         unacknowledged: dict[int, tuple[np.ndarray, np.ndarray]] = {}
@@ -110,8 +158,29 @@ class ShardEnvelopes:
         earliest_s = np.min(unexpired_at_s)
         for frame, expiries_s in zip(self.rounds, self._cell_expiries_s, strict=True):
             if frame.sent_s <= sent_by_s and expiries_s.max() > earliest_s:
-                is_unexpired = np.repeat(expiries_s, self._home_counts) > unexpired_at_s
-                yield frame, is_unexpired & (frame["export_limit_w"] >= 0)
+                is_unexpired = expiries_s.take(self._expiry_indices) > unexpired_at_s
+                yield frame, is_unexpired & (frame["export_limit_w"] != UNKNOWN)
+
+
+def _get_newest_values(frames: list[Frame], name: str, time_s: float) -> np.ndarray:
+    """Return each home's last known value of the array `name` at `time_s`, or else 0."""
+    values = np.zeros_like(frames[0][name])
+    is_missing = np.ones(len(values), bool)
+    for frame in reversed(frames[: bisect_right(frames, time_s, key=lambda each: each.sent_s)]):
+        is_known = (frame[name] != UNKNOWN) & (frame.fields.get("status") != OFFLINE)
+        np.copyto(values, frame[name], where=is_known & is_missing)
+        is_missing &= ~is_known
+        if not is_missing.any():
+            break
+    return values
+
+
+def _compute_lifetimes_s(envelopes: Frame) -> np.ndarray:
+    direct_s = envelopes["duration_s"].astype(float)
+    polled_s = np.zeros_like(direct_s)
+    if "polled_duration_s" in envelopes.fields:
+        polled_s += envelopes["polled_duration_s"] + POLLED_TERMS["clock_allowance_s"]
+    return np.concatenate([direct_s, polled_s]) / (1 - CLOCK_DRIFT)
 
 
 def _stack_defaults(frame: Frame) -> np.ndarray:
@@ -130,7 +199,9 @@ def _get_settled_ids(telemetry: Frame) -> np.ndarray:
 
 
 def iterate_shards(record: Record) -> Iterator[ShardEnvelopes]:
-    source = open_grid(GridSpec(**record.grid_table))
+    source = open_grid(
+        GridSpec(**record.grid_table), POLLED_FRACTION * record.settings.has_polled_homes
+    )
     first_cell = 0
     for shard_id, frames in sorted(record.group_frames("Envelopes").items()):
         end_cell = first_cell + len(frames[0]["duration_s"])

@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from checks.promises import (
+    csip_checks,
     envelope_checks,
     estimate_checks,
     limit_checks,
@@ -15,7 +16,8 @@ from checks.promises import (
     service_checks,
     true_power_checks,
 )
-from checks.promises.promise import Check
+from checks.promises.desk import CLIENT_LIMIT_PATH, LIMIT_PATH
+from checks.promises.promise import CSIP_GATEWAY, Check
 from checks.promises.record import Exchange, Record
 
 
@@ -37,15 +39,48 @@ def raise_export_limits(record: Record) -> None:
         frame["export_limit_w"][frame["export_limit_w"] > 0] += 200
 
 
+def double_export_limits(record: Record) -> None:
+    for frame in record.list_frames("Envelopes"):
+        frame["export_limit_w"][frame["export_limit_w"] > 0] *= 2
+
+
+def raise_voltages(record: Record) -> None:
+    """With three phases, an unbalanced corner binds long before the balanced one."""
+    (raise_export_limits if record.settings.phase_count == 1 else double_export_limits)(record)
+
+
 def raise_sent_defaults(record: Record) -> None:
     for frame in record.list_frames("Envelopes"):
         if "default_export_w" in frame.fields:
             frame["default_export_w"][frame["default_export_w"] >= 0] += 3000
 
 
+def raise_measured_voltage(record: Record) -> None:
+    record.list_frames("Telemetry")[-1].fields["voltage_range_pu"] = [1, 1.101]
+
+
+def shorten_polled_leases(record: Record) -> None:
+    for frame in record.list_frames("Envelopes"):
+        frame.fields["polled_duration_s"] -= 1
+
+
+def release_charges_with_gateway(record: Record) -> None:
+    crash = next(phase for phase in record.phases if f"gateway {CSIP_GATEWAY}" in phase.name)
+    for exchange in list_successes(record, CLIENT_LIMIT_PATH):
+        if exchange.started_s > crash.started_s:
+            exchange.response["permitted_export_mw"] = 0
+
+
+def drop_client_polls(record: Record) -> None:
+    for exchanges in record.client_exchanges.values():
+        exchanges[:] = [each for each in exchanges if each.started_s < record.phases[0].started_s]
+
+
 def activate_model_early(record: Record) -> None:
     for frame in record.list_frames("Poll"):
         frame.fields["model_version"] += frame.sent_s > record.phases[0].started_s
+    if record.settings.phase_count == 3:
+        double_export_limits(record)
 
 
 def report_limit_met_early(record: Record) -> None:
@@ -55,7 +90,7 @@ def report_limit_met_early(record: Record) -> None:
 
 def exceed_limit_in_sum(record: Record) -> None:
     """Give each of the two shards 51% of the limit, whatever target was in force."""
-    limit = next(exchange.body for exchange in record.exchanges if exchange.method == "PUT")
+    limit = next(exchange.body for exchange in list_successes(record, LIMIT_PATH) if exchange.body)
     for sample in record.true_samples:
         sample.net_export_w = round(0.51e6 * limit["export_limit_mw"])
 
@@ -129,6 +164,16 @@ def narrow_ranges(record: Record) -> None:
         report["expected_range_mw"] = [report["target_mw"]] * 2
 
 
+def lower_true_power(record: Record) -> None:
+    for sample in record.true_samples:
+        sample.change_w = sample.change_w and round(0.8 * sample.change_w)
+
+
+def discard_readings(record: Record) -> None:
+    for report in record.history:
+        report["metered_mw"] = report["metered_home_fraction"] = 0
+
+
 def misstate_metered_power(record: Record) -> None:
     next(report for report in record.history if report["metered_mw"])["metered_mw"] += 0.001
 
@@ -190,13 +235,18 @@ def remove_field(record: Record) -> None:
 MUTATIONS: dict[Check, Callable[[Record], None]] = {
     envelope_checks.check_lease_terms: extend_lease,
     envelope_checks.check_homes_obey_expiry: shorten_leases,
-    envelope_checks.check_voltages: raise_export_limits,
+    envelope_checks.check_voltages: raise_voltages,
+    envelope_checks.check_lapsed_phases: double_export_limits,
+    envelope_checks.check_measured_voltages: raise_measured_voltage,
     envelope_checks.check_default_voltages: raise_sent_defaults,
     envelope_checks.check_model_activation: activate_model_early,
     envelope_checks.check_published_headroom: raise_export_limits,
     envelope_checks.check_feeder_ratings: deepen_derates,
     limit_checks.check_limit_bounds_envelopes: report_limit_met_early,
     limit_checks.check_limit_bounds_true_power: exceed_limit_in_sum,
+    csip_checks.check_controls_fit_leases: shorten_polled_leases,
+    csip_checks.check_clients_are_charged: release_charges_with_gateway,
+    csip_checks.check_clients_keep_service: drop_client_polls,
     log_checks.check_quorum: remove_quorum,
     log_checks.check_setpoints_are_logged: send_correction_early,
     log_checks.check_one_head_per_epoch: add_second_head,
@@ -210,9 +260,11 @@ MUTATIONS: dict[Check, Callable[[Record], None]] = {
     report_checks.check_delivered_power: overstate_delivery,
     report_checks.check_shortfall_is_explicit: narrow_ranges,
     report_checks.check_metered_power: misstate_metered_power,
+    service_checks.check_readings_arrive: discard_readings,
     report_checks.check_setpoints_fit_target: exceed_infeasible_targets,
     report_checks.check_fallback_has_lapses: invent_fallback,
     true_power_checks.check_reports_match_true_power: narrow_ranges,
+    true_power_checks.check_expected_power: lower_true_power,
     report_checks.check_zero_targets: deliver_for_zero_target,
     report_checks.check_target_expiry: extend_setpoints,
     estimate_checks.check_net_export_estimate: overstate_net_export,

@@ -15,6 +15,10 @@ TRACKING_FRACTION = 0.02
 TRACKING_MW_PER_HOME = 2e-6
 OFFLINE, LAPSED, LEASED = 0, 1, 2  # the values of `Telemetry.status`
 NEW_PLANNING = {"voltage_max_pu": 1.09, "default_export_kw": 1.0}  # of the run's model change
+MOVED_CELL, DESTINATION_FEEDER = 0, 1  # that change connects it beside the feeder's last cell
+POLLED_TERMS = {"lease_s": 30.0, "renewal_s": 10.0, "settle_s": 15.0, "clock_allowance_s": 2.0}
+POLLED_FRACTION = 0.3  # of the simulated homes without a battery
+CSIP_GATEWAY = 2  # its homes are in cell 0
 
 # A check yields one result per case: whether the promise held, and a description of the case.
 Results = Iterator[tuple[bool, str]]

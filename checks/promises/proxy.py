@@ -7,12 +7,15 @@ import time
 import msgspec
 import numpy as np
 
+from checks.promises.alignment import DEVICE_FIELDS
+from checks.promises.promise import OFFLINE
 from checks.promises.record import (
     UNKNOWN,
     Frame,
     LogAcknowledgement,
     LogEntry,
     Record,
+    RunSettings,
     decode_array,
 )
 
@@ -22,8 +25,8 @@ Message = Frame | LogAcknowledgement
 
 STREAM_BUFFER_BYTES = 1 << 22
 ROUND_TAG, SHARES_TAG, REVISION_TAG = 1, 2, 14  # of log entries
-UNUSED_TELEMETRY_FIELDS = """voltage_mpu preferred_w minimum_w maximum_w measured_w
-    battery_energy_wh net_export_w net_export_var capabilities"""
+UNUSED_TELEMETRY_FIELDS = """measured_w battery_energy_wh net_export_w net_export_var capabilities
+    storable_wh fetched_duration_ms export_limit_w import_limit_w generation_cap_w load_cap_w"""
 
 
 async def read_payload(reader: asyncio.StreamReader) -> bytes:
@@ -34,13 +37,21 @@ def write_payload(writer: asyncio.StreamWriter, payload: bytes) -> None:
     writer.writelines([len(payload).to_bytes(4), payload])
 
 
-def decode_fields(payload: bytes) -> dict:
+def decode_fields(payload: bytes, settings: RunSettings) -> dict:
     """Decode a frame, and reduce the arrays that no check needs in full."""
     fields = msgspec.msgpack.decode(payload, ext_hook=decode_array)
     match fields["type"]:
         case "Telemetry":
             for key in UNUSED_TELEMETRY_FIELDS.split():
                 fields.pop(key, None)
+            if not settings.is_ideal and settings.phase_count == 1:
+                fields = {key: fields[key] for key in fields.keys() - DEVICE_FIELDS}
+            voltages_mpu = fields.pop("voltage_mpu")[fields["status"] != OFFLINE]
+            if len(known_mpu := voltages_mpu[voltages_mpu != UNKNOWN]):
+                fields["voltage_range_pu"] = [
+                    int(known_mpu.min()) / 1e3,
+                    int(known_mpu.max()) / 1e3,
+                ]
         case "Setpoints" | "MeterReading":
             fields["total_w"] = int(fields.pop("change_w").sum())
         case "Acknowledgement":
@@ -48,6 +59,9 @@ def decode_fields(payload: bytes) -> dict:
             confirmed_w[confirmed_w == UNKNOWN] = 0
             fields["total_w"] = int(confirmed_w.sum())
             fields["acting_bits"] = np.packbits(confirmed_w != 0)
+            if settings.is_ideal:
+                narrow_type = np.min_scalar_type(-1 - np.abs(confirmed_w).max())
+                fields["confirmed_w"] = confirmed_w.astype(narrow_type)
     return fields
 
 
@@ -128,7 +142,7 @@ class Proxy:
             return None
         if "gateway" not in ids:
             return self._record_replication(link[1][1], payload)
-        frame = Frame(ids["node"], time.monotonic(), decode_fields(payload))
+        frame = Frame(ids["node"], time.monotonic(), decode_fields(payload, self._record.settings))
         self._record.frames.append(frame)
         if frame["type"] == "Setpoints":
             self.setpoints_sent.set()

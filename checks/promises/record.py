@@ -35,6 +35,10 @@ class Frame(msgspec.Struct):
     def __getitem__(self, key: str) -> Any:
         return self.fields[key]
 
+    @property
+    def link(self) -> tuple[int, int]:
+        return self["shard"], self["gateway"]
+
 
 class LogEntry(msgspec.Struct):
     """A lease round, share or revision that a head sent to a follower."""
@@ -69,10 +73,13 @@ class RunSettings(msgspec.Struct):
     field_model: str
     seed: int
     is_short: bool
+    phase_count: int = 1
+    has_polled_homes: bool = False
 
     @property
     def is_ideal(self) -> bool:
-        return self.field_model == "ideal"
+        """Whether every home answers at once and follows its setpoints exactly."""
+        return self.field_model == "ideal" and not self.has_polled_homes
 
 
 class Phase(msgspec.Struct):
@@ -94,6 +101,7 @@ class Record(msgspec.Struct):
     grid_table: dict[str, Any]
     wall_clock_offset_s: float
     exchanges: list[Exchange] = []
+    client_exchanges: dict[int, list[Exchange]] = {}  # of the CSIP-AUS clients, by home id
     frames: list[Frame] = []
     log_entries: list[LogEntry] = []
     log_acknowledgements: list[LogAcknowledgement] = []
@@ -107,6 +115,13 @@ class Record(msgspec.Struct):
         groups: dict[int, list[Frame]] = {}
         for frame in self.list_frames(frame_type):
             groups.setdefault(frame["shard"], []).append(frame)
+        return groups
+
+    def group_frames_by_link(self, frame_type: str) -> dict[tuple[int, int], list[Frame]]:
+        """Like `group_frames`, by shard and gateway."""
+        groups: dict[tuple[int, int], list[Frame]] = {}
+        for frame in self.list_frames(frame_type):
+            groups.setdefault(frame.link, []).append(frame)
         return groups
 
     def list_frames(self, frame_type: str) -> list[Frame]:

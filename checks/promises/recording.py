@@ -1,14 +1,17 @@
 """Runs the cluster, its clients and the faults, and fills a `Record`."""
 
 import asyncio
+import contextlib
 import random
 from functools import partial
 
 import aiohttp
 
+from checks.promises.csip_clients import CsipClient
 from checks.promises.deployment import GATEWAYS, NODE_ADDRESS, NODES, Deployment
 from checks.promises.desk import RESPONSE_TIMEOUT, Desk, probe_routes
 from checks.promises.faults import FaultPlayer
+from checks.promises.promise import CSIP_GATEWAY
 from checks.promises.proxy import STREAM_BUFFER_BYTES, Proxy, relay_bytes
 from checks.promises.record import Record
 
@@ -27,7 +30,7 @@ async def record_run(deployment: Deployment, record: Record) -> None:
         )
         for node, listener in enumerate(deployment.proxy_sockets)
     ]
-    for listener in deployment.api_sockets:
+    for listener in (*deployment.api_sockets, deployment.csip_socket):
         relay = partial(relay_bytes, (NODE_ADDRESS, listener.getsockname()[1]))
         servers.append(await asyncio.start_server(relay, sock=listener))
     connector = aiohttp.TCPConnector(limit=0, limit_per_host=200)
@@ -35,30 +38,46 @@ async def record_run(deployment: Deployment, record: Record) -> None:
         rng = random.Random(record.settings.seed)
         desk = Desk(session, deployment.urls, deployment.tokens, record.exchanges, rng)
         player = FaultPlayer(deployment, proxy, desk, record)
+        clients = [
+            CsipClient(config_file, record.client_exchanges.setdefault(home, []))
+            for home, config_file in deployment.client_files.items()
+        ]
+        polls = asyncio.gather(
+            *(client.follow_controls(session, 2.3 * index) for index, client in enumerate(clients))
+        )
         try:
             for command, indices in (("node", NODES), ("fleet", GATEWAYS)):
                 for index in indices:
                     deployment.start_process(command, index)
-            await asyncio.wait_for(player.wait_until_healthy(), START_TIMEOUT_S)
+            if clients:
+                deployment.start_process("gateway", CSIP_GATEWAY)
+            async with asyncio.timeout(START_TIMEOUT_S):
+                while not all(client.schedule.controls for client in clients):
+                    await asyncio.sleep(0.5)
+                await player.wait_until_healthy()
             counts = {
                 "feeders": len((await desk.send_request("/v1/feeders")).response["is_fresh"]),
                 "cells": sum(gateway["cell_count"] for gateway in deployment.config["gateways"]),
-                "homes": record.count_elements("status"),
+                "homes": (await desk.send_request("/v1/capacity")).response["home_count"],
             }
-            await play_faults_under_load(player, desk, counts, record.settings.is_ideal)
+            await play_faults_under_load(player, desk, counts, record)
             await read_final_state(desk, record, counts)
         finally:
+            polls.cancel()
             for name in list(deployment.processes):
                 player.kill_process(name)
             for server in servers:
                 server.close()
             await asyncio.sleep(0.2)  # the relays see their connections close
+            with contextlib.suppress(asyncio.CancelledError):
+                await polls
 
 
 async def play_faults_under_load(
-    player: FaultPlayer, desk: Desk, counts: dict[str, int], is_ideal: bool
+    player: FaultPlayer, desk: Desk, counts: dict[str, int], record: Record
 ) -> None:
     """Two desks race in the ideal field. Realistic devices need a target that lasts an interval."""
+    is_ideal = record.settings.is_ideal
     post_targets = desk.post_targets if is_ideal else desk.post_held_targets
     client_ids = ["a", "b"] if is_ideal else ["a"]
     async with asyncio.TaskGroup() as tasks:
@@ -67,6 +86,8 @@ async def play_faults_under_load(
             tasks.create_task(desk.send_other_requests(counts)),
             tasks.create_task(desk.derate_feeders(counts["feeders"])),
         ]
+        if record.client_exchanges:
+            clients.append(tasks.create_task(desk.watch_charges(list(record.client_exchanges))))
         await player.play_faults()
         for client in clients:
             client.cancel()

@@ -1,6 +1,7 @@
 """P4: reports agree with themselves and with what homes confirmed, and targets expire."""
 
 from collections import defaultdict
+from itertools import product
 
 import numpy as np
 
@@ -16,6 +17,8 @@ from checks.promises.promise import (
     compute_tolerance_mw,
 )
 from checks.promises.record import Frame, Record, get_token_key
+
+REORDERING_S = 0.5  # by which a message on another connection can overtake a frame
 
 
 def check_report_arithmetic(record: Record) -> Results:
@@ -68,13 +71,17 @@ def check_shortfall_is_explicit(record: Record) -> Results:
         issued_s = record.get_issue_time_s(report)
         if answered_s.get(sequence, float("inf")) > issued_s + 4:
             continue  # no desk received it within its interval
-        in_force_mw = report["fallback_mw"] + 1e-6 * sum(
-            _find_change_in_force_w(
+        changes_w = [
+            _list_changes_in_force_w(
                 shard, acknowledgements[shard.id], expiries_s, sequence, answered_s[sequence]
             )
             for shard in shards
-        )
+        ]
         lowest_mw, highest_mw = report["expected_range_mw"]
+        in_force_mw = min(
+            (report["fallback_mw"] + sum(shards_w) / 1e6 for shards_w in product(*changes_w)),
+            key=lambda total_mw: abs(total_mw - (lowest_mw + highest_mw) / 2),
+        )
         tolerance_mw = compute_tolerance_mw(in_force_mw, home_count)
         yield (
             lowest_mw - tolerance_mw <= in_force_mw <= highest_mw + tolerance_mw,
@@ -229,16 +236,29 @@ def _get_expiries_s(record: Record) -> dict[tuple[int, int, int], float]:
     return dict(sorted(expiries_s))
 
 
-def _find_change_in_force_w(
+def _list_changes_in_force_w(
     shard: ShardEnvelopes,
     acknowledgements: list[Frame],
     expiries_s: dict,
     sequence: int,
-    time_s: float,
-) -> int:
-    """Return a shard's newest confirmed change for a dispatch up to `sequence`, if unexpired."""
-    for frame in sorted(acknowledgements, key=lambda each: each["lease_id"][1])[::-1]:
-        if frame.sent_s <= time_s and frame["lease_id"][1] <= sequence:
-            is_unexpired = expiries_s[shard.id, *frame["lease_id"]] > time_s
-            return frame["total_w"] * (is_unexpired and not shard.has_lapsed(frame.sent_s, time_s))
-    return 0
+    answered_s: float,
+) -> set[float]:
+    """Return each change that a shard held while the report `sequence` may have been made.
+
+    The first is its newest confirmed change. Later envelopes and weather can clip that.
+    """
+    frames = [
+        frame
+        for frame in sorted(acknowledgements, key=lambda each: each["lease_id"][1])
+        if frame.sent_s <= answered_s and frame["lease_id"][1] <= sequence
+    ]
+    if not frames or expiries_s[shard.id, *frames[-1]["lease_id"]] <= answered_s:
+        return {0}
+    if shard.has_lapsed(frames[-1].sent_s, answered_s):
+        return {0}
+    first_s = next(each.sent_s for each in frames if each["lease_id"] == frames[-1]["lease_id"])
+    return {frames[-1]["total_w"]} | {
+        frames[-1]["confirmed_w"].clip(*shard.compute_capacity_w(frame.sent_s)).sum()
+        for frame in shard.rounds + shard.telemetry
+        if first_s - REORDERING_S < frame.sent_s < answered_s + REORDERING_S
+    }

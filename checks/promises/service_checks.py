@@ -9,7 +9,7 @@ import numpy as np
 
 from checks.promises.live_envelopes import iterate_shards
 from checks.promises.promise import ENVELOPE_LEASE_S, INTERVAL_S, Results
-from checks.promises.record import Record
+from checks.promises.record import UNKNOWN, Record
 
 SLOW_DISPATCH_S = 1.0  # half of the report cutoff
 DOCUMENTED_STATUSES = {200, 401, 403, 404, 409, 413, 422, 429, 503}
@@ -35,23 +35,28 @@ FIELDS_BY_PATH_PREFIX = {
 def check_reports_continue(record: Record) -> Results:
     """A fault of one node costs at most one interval of reports that reach most of the cells."""
     cell_count = record.count_elements("stored_wh")
-    answered_s = {
-        post.response["sequence"]: post.finished_s
+    posts = {
+        post.response["sequence"]: post
         for post in reversed(record.list_posts())
         if post.status == 200 and post.response["unavailable_cell_count"] < 0.1 * cell_count
     }.values()
     for phase in record.phases:
         start_s = phase.started_s if phase.is_tolerated else phase.recovered_s
         end_s = phase.recovered_s + INTERVAL_S
-        times_s = sorted(time_s for time_s in answered_s if start_s < time_s < end_s)
+        times_s = sorted(
+            min(post.finished_s, end_s)
+            for post in posts
+            if start_s < post.finished_s and post.started_s < end_s
+        )
         gap_s = max(later - earlier for earlier, later in pairwise([start_s, *times_s, end_s]))
         yield bool(times_s) and gap_s <= 2 * INTERVAL_S, f"none for {gap_s:.1f} s in {phase.name!r}"
 
 
 def check_leases_continue(record: Record) -> Results:
     """A fault of one node lapses no lease of a home that stays online."""
-    for shard in iterate_shards(record):
-        rounds = [frame for frame in shard.rounds if frame.delivered_s < np.inf]
+    shards = list(iterate_shards(record))
+    for (shard_id, _), frames in record.group_frames_by_link("Envelopes").items():
+        shard, rounds = shards[shard_id], [frame for frame in frames if frame.delivered_s < np.inf]
         for previous, frame in pairwise(sorted(rounds, key=lambda each: each.delivered_s)):
             phases = [
                 phase
@@ -60,9 +65,28 @@ def check_leases_continue(record: Record) -> Results:
             ]
             if all(phase.is_tolerated for phase in phases):
                 is_leased = shard.find_leased_homes(previous.delivered_s, frame.delivered_s)
-                is_online = np.minimum(previous["export_limit_w"], frame["export_limit_w"]) >= 0
+                lowest_w = np.minimum(previous["export_limit_w"], frame["export_limit_w"])
+                is_online = lowest_w != UNKNOWN
                 count = (is_online & ~is_leased).sum()
                 yield count == 0, f"{count} homes had lapsed at {frame.delivered_s:.2f} s"
+
+
+def check_readings_arrive(record: Record) -> Results:
+    """A report has metered homes, unless a fault or a change of heads lost its readings."""
+    views = [each for each in record.exchanges if (each.path, each.status) == ("/v1/status", 200)]
+    for report in record.history:
+        start_s = record.get_issue_time_s(report) - INTERVAL_S / 2
+        end_s = start_s + 2 * INTERVAL_S
+        epochs = {
+            tuple(group["epoch"] for group in view.response["groups"])
+            for view in views
+            if start_s < view.finished_s < end_s
+        }
+        has_fault = any(
+            each.started_s < end_s and start_s < each.recovered_s for each in record.phases
+        )
+        if len(epochs) == 1 and not has_fault and end_s < views[-1].finished_s:
+            yield bool(report["metered_home_fraction"]), f"report {report['sequence']}"
 
 
 def check_heads_are_stable(record: Record) -> Results:

@@ -4,6 +4,7 @@ from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
 from itertools import groupby, pairwise
+from statistics import median
 
 from checks.promises.promise import INTERVAL_S, Results, compute_tolerance_mw
 from checks.promises.record import Record
@@ -11,6 +12,8 @@ from checks.promises.record import Record
 # The documented thresholds above which inaccurate reports are false.
 MAX_CONSECUTIVE_COUNT = 7
 MAX_INACCURATE_FRACTION = 0.05
+MAX_MEDIAN_ERROR = 0.1
+MIN_COMPARED_MW_PER_HOME = 40e-6
 
 
 def check_reports_match_true_power(record: Record) -> Results:
@@ -29,6 +32,20 @@ def check_reports_match_true_power(record: Record) -> Results:
         len(sequences) <= MAX_INACCURATE_FRACTION * len(results) + MAX_CONSECUTIVE_COUNT,
         f"{len(sequences)} of {len(results)} reports are inaccurate: {sequences}",
     )
+
+
+def check_expected_power(record: Record) -> Results:
+    """P4: however wide the ranges, `expected_mw` has a median error within 10% of true power."""
+    least_mw = MIN_COMPARED_MW_PER_HOME * record.count_elements("status")
+    for sign, name in ((1, "upward"), (-1, "downward")):
+        errors = [
+            abs(true_mw / report["expected_mw"] - 1)
+            for report, true_mw in iterate_true_changes(record)
+            if sign * report["expected_mw"] > least_mw
+        ]
+        if len(errors) > MAX_CONSECUTIVE_COUNT:
+            error = median(errors)
+            yield error <= MAX_MEDIAN_ERROR, f"{error:.1%} over {len(errors)} {name} reports"
 
 
 def iterate_true_changes(record: Record) -> Iterator[tuple[dict, float]]:

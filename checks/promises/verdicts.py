@@ -6,6 +6,7 @@ from multiprocessing import get_context
 from pathlib import Path
 
 from checks.promises import (
+    csip_checks,
     envelope_checks,
     estimate_checks,
     report_checks,
@@ -27,11 +28,17 @@ IDEAL_FIELD_CHECKS = {
     report_checks.check_zero_targets,
 }
 REALISTIC_FIELD_CHECKS = {true_power_checks.check_reports_match_true_power}
+POLLED_CHECKS = {
+    csip_checks.check_controls_fit_leases,
+    csip_checks.check_clients_are_charged,
+    csip_checks.check_clients_keep_service,
+}
 # A short run has no gateway outage, and ends before a derate is due.
 FULL_RUN_CHECKS = {
     envelope_checks.check_feeder_ratings,
     estimate_checks.check_baseline_estimate,
     service_checks.check_heads_are_stable,
+    service_checks.check_readings_arrive,
     service_checks.check_dead_gateway_delay,
 }
 
@@ -40,6 +47,15 @@ def select_checks(settings: RunSettings) -> list[Check]:
     excluded = REALISTIC_FIELD_CHECKS if settings.is_ideal else IDEAL_FIELD_CHECKS
     if settings.is_short:
         excluded = excluded | FULL_RUN_CHECKS
+    if not settings.has_polled_homes:
+        excluded = excluded | POLLED_CHECKS
+    # The three-phase grids are so weak that every default is zero.
+    is_balanced = settings.phase_count == 1
+    excluded = excluded | {
+        envelope_checks.check_lapsed_phases
+        if is_balanced
+        else envelope_checks.check_default_voltages
+    }
     return [check for check in MUTATIONS if check not in excluded]
 
 
