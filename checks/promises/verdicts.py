@@ -27,7 +27,10 @@ IDEAL_FIELD_CHECKS = {
     report_checks.check_setpoints_fit_target,
     report_checks.check_zero_targets,
 }
-REALISTIC_FIELD_CHECKS = {true_power_checks.check_reports_match_true_power}
+REALISTIC_FIELD_CHECKS = {
+    true_power_checks.check_reports_match_true_power,
+    true_power_checks.check_expected_power,
+}
 POLLED_CHECKS = {
     csip_checks.check_controls_fit_leases,
     csip_checks.check_clients_are_charged,
