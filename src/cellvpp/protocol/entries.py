@@ -56,9 +56,9 @@ class HomeDigest(Entry, frozen=True, tag=12):
 
     default_export_w: Int32Array  # (cells,) net export if every home were on its default limits
     lapse_change_w: Int32Array  # (cells,) that, less the baseline
-    expired_count: int  # unreachable homes whose baseline has become their default
-    recent_count: int  # the other unreachable homes
-    recent_lapse_change_w: int  # their sum
+    expired_counts: Int32Array  # (cells,) unreachable homes whose baseline is now their default
+    recent_counts: Int32Array  # (cells,) the other unreachable homes
+    recent_lapse_change_w: Int32Array  # (cells,) their sum
     expiry_s: Float64Array  # (cohorts,) of their leases, from the time of this entry
 
 

@@ -148,4 +148,5 @@ class CellState:
         if self.unresponsive:
             self.unresponsive = remap_fields(self.unresponsive, homes, "home_flags")
         if self.digest:
-            self.digest = remap_fields(self.digest, cells, "default_export_w", "lapse_change_w")
+            cell_fields = set(HomeDigest.__struct_fields__) - {"expiry_s"}
+            self.digest = remap_fields(self.digest, cells, *cell_fields)

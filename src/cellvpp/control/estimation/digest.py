@@ -1,6 +1,6 @@
 """Carries a cell head's estimate through a failover, in a log entry of bounded size.
 
-The digest keeps totals and the distribution of lease expiries, but not which home has which.
+The digest keeps totals by cell and the distribution of expiries, but not which home has which.
 """
 
 from typing import Final
@@ -19,30 +19,26 @@ _GOLDEN_RATIO: Final = (1 + 5**0.5) / 2
 
 
 def create_digest(
-    holders: Holders,
-    homes: Int64Array,
     default_export_w: Int64Array,
     lapse_change_w: Int64Array,
-    now_s: float,
-    baseline_memory_s: float,
+    unreachable_columns: list[Int64Array],
+    expiry_s: Float64Array,
 ) -> HomeDigest:
-    """Describe the unreachable `homes`, in cohorts of equal size in the order of their lapse."""
-    recent = homes[holders.sent_lease_expiry_s[homes] + baseline_memory_s > now_s]
-    recent = recent[np.argsort(holders.sent_lease_expiry_s[recent], kind="stable")]
-    cohorts = _assign_cohorts(len(recent), min(len(recent), MAX_COHORT_COUNT))
-    expiry_sums_s = np.bincount(cohorts, holders.sent_lease_expiry_s[recent] - now_s)
+    """The recent homes' `expiry_s` become cohorts of equal size, in the order of their lapse."""
+    cohorts = _assign_cohorts(len(expiry_s), min(len(expiry_s), MAX_COHORT_COUNT))
+    expired_counts, recent_counts, recent_change_w = np.array(unreachable_columns, np.int32)
     return HomeDigest(
         default_export_w.astype(np.int32),
         lapse_change_w.astype(np.int32),
-        len(homes) - len(recent),
-        len(recent),
-        int(holders.lapse_change_w[recent].sum()),
-        expiry_sums_s / np.bincount(cohorts),
+        expired_counts,
+        recent_counts,
+        recent_change_w,
+        np.bincount(cohorts, np.sort(expiry_s)) / np.bincount(cohorts),
     )
 
 
 def has_changed(digest: HomeDigest, logged: HomeDigest | None) -> bool:
-    if logged is None or digest.recent_count or logged.recent_count:
+    if logged is None or digest.recent_counts.any() or logged.recent_counts.any():
         return True
     totals_w, logged_w = np.array(
         [(entry.default_export_w, entry.lapse_change_w) for entry in (digest, logged)]
@@ -50,7 +46,7 @@ def has_changed(digest: HomeDigest, logged: HomeDigest | None) -> bool:
     has_moved = (
         np.abs(totals_w - logged_w).sum() > MATERIAL_BASELINE_CHANGE * np.abs(totals_w).sum()
     )
-    return bool(has_moved) or digest.expired_count != logged.expired_count
+    return bool(has_moved or (digest.expired_counts != logged.expired_counts).any())
 
 
 def divide_lapse_change_w(
@@ -66,19 +62,30 @@ def expand_digest(
     digest: HomeDigest,
     holders: Holders,
     homes: Int64Array,
+    cells: Int64Array,
     home_change_w: Float64Array,
     logged_s: float,
     lease_duration_s: Float64Array,
 ) -> None:
-    """Set the leases of the unreachable `homes`. Any beyond the digest's count were leased."""
-    homes = homes[np.argsort(homes * _GOLDEN_RATIO % 1)]  # spreads each cohort over the cells
-    logged_count = digest.expired_count + digest.recent_count
-    fraction = min(len(homes) / max(logged_count, 1), 1)
-    recent, expired, leased = np.split(homes, [round(fraction * digest.recent_count), logged_count])
-    expiry_s = logged_s + digest.expiry_s[_assign_cohorts(len(recent), len(digest.expiry_s))]
-    total_w, divided_w = fraction * digest.recent_lapse_change_w, home_change_w[recent]
+    """Set the leases of the unreachable `homes`, which are in the sorted `cells`.
+
+    In a cell with fewer than were logged, the recent ones have returned. Any more were leased.
+    """
+    homes = homes[np.lexsort((homes * _GOLDEN_RATIO % 1, cells))]
+    ranks = np.arange(len(homes)) - cells.searchsorted(cells) - digest.expired_counts[cells]
+    is_leased = ranks >= digest.recent_counts[cells]
+    is_recent = (ranks >= 0) & ~is_leased
+    recent, expired, leased = homes[is_recent], homes[ranks < 0], homes[is_leased]
+    cells, divided_w = cells[is_recent], home_change_w[recent]
+    mean_w = digest.recent_lapse_change_w[cells] / digest.recent_counts[cells]
     weights = np.abs(divided_w) + 1
-    recent_w = divided_w + (total_w - divided_w.sum()) * weights / max(weights.sum(), 1)
+    weights /= np.bincount(cells, weights)[cells]
+    recent_w = divided_w + np.bincount(cells, mean_w - divided_w)[cells] * weights
+    # Homes that were cut off together lapse in the order of their lease durations.
+    expiry_s = np.empty(len(recent))
+    expiry_s[np.lexsort((recent * _GOLDEN_RATIO % 1, lease_duration_s[recent]))] = (
+        logged_s + digest.expiry_s[_assign_cohorts(len(recent), len(digest.expiry_s))]
+    )
     for group, confirmed_s, sent_s, change_w in (
         (recent, expiry_s, expiry_s, recent_w),
         (expired, -np.inf, -np.inf, 0),

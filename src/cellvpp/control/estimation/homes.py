@@ -289,7 +289,8 @@ class HomeEstimator:
         """Continue the previous head's estimate. The time since it logged it counts as zero."""
         homes = np.flatnonzero(~self._was_ever_reachable)
         change_w = divide_lapse_change_w(digest, self._home_counts, self._solar_w)
-        expand_digest(digest, self._holders, homes, change_w, self._started_s, self._lease_s)
+        cells, holders = self._find_cells(homes), self._holders
+        expand_digest(digest, holders, homes, cells, change_w, self._started_s, self._lease_s)
         self._lapse_model.restore_homes(homes, self._holders.lapse_change_w[homes])
 
     def _follow_weather(self, state: RoundState, homes: Int64Array) -> None:
@@ -304,7 +305,7 @@ class HomeEstimator:
 
     def _add_baselines(self, homes: Int64Array, recent: Int64Array, totals: Int64Array) -> None:
         """A baseline is the neighbours' export on their defaults, less the home's lapse change."""
-        holders, memory_s = self._holders, self._timing.baseline_memory_s
+        holders = self._holders
         leased_counts, mean = totals[:, column.LEASED_HOME_COUNT], self._default_export_w
         leased_change_w = totals[:, column.LAPSE_CHANGE_W]
         mean.update_values(totals[:, column.BASELINE_W] + leased_change_w, leased_counts)
@@ -315,8 +316,13 @@ class HomeEstimator:
             totals[:, column.UNKNOWN_HOME_COUNT] = unreachable_counts
         change_w = self._sum_by_cell(recent, holders.lapse_change_w[recent])
         default_export_w = totals[:, column.BASELINE_W] + leased_change_w
+        recent_counts = np.diff(recent.searchsorted(self._table.home_start))
+        expired_counts = np.diff(homes.searchsorted(self._table.home_start)) - recent_counts
         self._digest = create_digest(
-            holders, homes, default_export_w, leased_change_w + change_w, self._updated_s, memory_s
+            default_export_w,
+            leased_change_w + change_w,
+            [expired_counts, recent_counts, change_w],
+            holders.sent_lease_expiry_s[recent] - self._updated_s,
         )
         fallback_w = self.forecast_w[:, 0, forecast.FALLBACK]
         totals[:, column.BASELINE_W] -= change_w
