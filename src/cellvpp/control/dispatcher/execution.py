@@ -1,7 +1,7 @@
 """One committed plan, from its shares going out to the moment that its report is due.
 
 The report is due when every addressed shard has given its final outcome; or a short grace after
-all have answered and little power is outstanding; or at the cutoff.
+all have answered for every cell and little power is outstanding; or at the cutoff.
 """
 
 from collections.abc import Callable
@@ -23,7 +23,7 @@ from cellvpp.protocol.messages import (
     Outcome,
 )
 
-_OUTSTANDING_FRACTION: Final = 0.005  # of the target
+_OUTSTANDING_FRACTION: Final = 0.005  # of the target, or of the shares if they are less
 
 
 class Execution:
@@ -121,9 +121,15 @@ class Execution:
             # The previous setpoints of the homes that have not answered.
             held_w = estimate_w[:, EXPECTED] - estimate_w[:, FALLBACK] - power_w[:, DELIVERED]
             outstanding_w = np.maximum(np.abs(power_w[:, UNCONFIRMED]), np.abs(held_w)).sum()
-            if outstanding_w <= _OUTSTANDING_FRACTION * abs(self.plan.target_w):
+            scale_w = min(abs(self.plan.target_w), np.abs(self.share_w).sum())
+            if outstanding_w <= _OUTSTANDING_FRACTION * scale_w and not self._has_silent_cells():
                 self._is_in_grace = True
                 self._context.call_later(self._context.timing.report_grace_s, self._finish_dispatch)
+
+    def _has_silent_cells(self) -> bool:
+        """Return whether a report would now list cells as unavailable that may still answer."""
+        feeders = self._market.feeders
+        return any(self.failed_cell_count[feeders[each]].any() for each in self._unfinished_shards)
 
     def _finish_dispatch(self) -> None:
         if self._is_due:

@@ -131,8 +131,8 @@ def tally_acknowledgement(
                 estimate_w[LOW] += min(change_w, 0)
                 estimate_w[HIGH] += max(change_w, 0)
                 continue
-            # On fast links, an offline home received every lease that was sent before it was cut.
-            is_counted = is_lagging & (has_offer[position] | sent.is_closed_loop)
+            # An offline home received every lease up to its cut, unless only its own link is slow.
+            is_counted = is_lagging & (has_offer[position] | sent.is_closed_loop & ~has_failed[row])
             estimate_w[FALLBACK] += int(probability * holders.lapse_change_w[home]) * is_counted
             if not is_missing:
                 _record_answer(holders, allowances, home, 0, sent.expiry_s)  # it is in `total_w`
