@@ -124,7 +124,8 @@ def check_published_headroom(record: Record) -> Results:
             feeder = view.response["id"] - shard.grid.first_feeder if view.status == 200 else -1
             if 0 <= feeder < shard.grid.feeder_count:
                 limits_w = shard.compute_live_limits(view.started_s, view.finished_s)
-                live_w = shard.sum_by_feeder(limits_w, view.started_s)[:, feeder]
+                cells = [cell["id"] - shard.grid.first_cell for cell in view.response["cells"]]
+                live_w = shard.sum_by_cell(limits_w)[:, cells].sum(axis=1)
                 headroom_w = [round(1e6 * view.response[f"{d}_headroom_mw"]) for d in DIRECTIONS]
                 yield (
                     (live_w <= headroom_w).all(),

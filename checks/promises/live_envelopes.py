@@ -114,8 +114,11 @@ class ShardEnvelopes:
             buses[MOVED_CELL] = buses[self.grid.mv.connection_start[DESTINATION_FEEDER + 1] - 1]
         return buses
 
+    def sum_by_cell(self, limits_w: np.ndarray) -> np.ndarray:
+        return np.add.reduceat(limits_w, self.grid.lv.connection_start[:-1], 1, np.int64)
+
     def sum_by_feeder(self, limits_w: np.ndarray, time_s: float) -> np.ndarray:
-        cell_w = np.add.reduceat(limits_w, self.grid.lv.connection_start[:-1], 1, np.int64)
+        cell_w = self.sum_by_cell(limits_w)
         feeders = self.grid.mv.bus_start.searchsorted(self.locate_cells(time_s), "right") - 1
         return np.array([np.bincount(feeders, row_w, self.grid.feeder_count) for row_w in cell_w])
 
