@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from cellvpp.arrays import EXPORT, IMPORT
+from cellvpp.arrays import EXPORT, IMPORT, SOLAR
 from cellvpp.audit import power_flow
 from cellvpp.audit.change_bound import LoadHistory
 from cellvpp.audit.held_envelopes import WorstCaseChecker
@@ -16,6 +16,7 @@ from cellvpp.grid.spec import GridSpec
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.fleet.shard import derive_network_limits
 from tests.audit.three_phase import convert_to_three_phase
+from tests.envelopes.cable import prepare_cable
 from tests.envelopes.model_support import build_single_cell
 
 
@@ -94,14 +95,14 @@ def test_import_corner_has_the_recent_load_the_drift_and_one_step_per_feeder():
     assert corner.terminal_va.real.sum() == pytest.approx(2 * 12_000)
 
 
-def create_checker(grid, planning, load_w, response_terms=None):
+def create_checker(grid, planning, load_w, response_terms=None, applied_w=0):
     """Return a `WorstCaseChecker`, the powers that it observes, and the list of its findings."""
     powers, findings = HomePowers(load_w, *np.zeros((5, 3, len(load_w)), np.int32)), []
     checker = WorstCaseChecker(
         grid,
         derive_network_limits(grid, planning, Timing()),
         powers,
-        ControllerState(None, *np.zeros((5, 2, len(load_w)), np.int32)),
+        ControllerState(None, *np.full((5, 2, len(load_w)), applied_w, np.int32)),
         response_terms,
         lambda kind, count, detail: findings.extend([detail] * count),
     )
@@ -135,6 +136,27 @@ def test_zero_limits_near_a_voltage_collapse_are_no_worse_than_load_alone(resist
     for _ in range(8):  # each warm start converges further
         list(checker.enqueue_check(np.zeros((2, 1), np.int32)))
     assert checker.network.voltages.minimum_pu[0] < 0.75 and not findings
+
+
+@pytest.mark.parametrize(
+    ("limit_w", "var_per_kw", "stop_mpu", "is_safe"),
+    [
+        (700, 600, 1085, True),
+        (1200, 600, 1085, False),  # too high before homes respond to two phases that stop
+        (700, 600, 1200, False),  # no response ends that together with the change bound
+    ],
+)
+def test_corners_of_credit_cover_a_lapse_and_the_response(
+    limit_w, var_per_kw, stop_mpu, is_safe, tmp_path
+):
+    spec, planning = prepare_cable(tmp_path)
+    terms = np.int32([[stop_mpu - 5], [stop_mpu], [var_per_kw]]).repeat(75, axis=1)
+    grid, load_w = open_grid(spec).build(range(1)), np.full(75, 300, np.int32)
+    checker, powers, findings = create_checker(grid, planning, load_w, terms, limit_w)
+    powers.maximum_w[SOLAR] = 5000
+    checker.observe_powers(0.0)
+    list(checker.enqueue_check(np.int32([[limit_w] * 75, [0] * 75])))
+    assert (not findings) == is_safe, findings
 
 
 @pytest.mark.parametrize(("step_w", "exit_count"), [(12_000, 0), (20_000, 1), (200_000, 3)])

@@ -3,6 +3,7 @@ from itertools import product
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from cellvpp.arrays import EXPORT, IMPORT, UNKNOWN
 from cellvpp.audit.power_flow import Injections, PowerFlow
@@ -118,18 +119,65 @@ def test_credit_releases_more_and_no_single_change_needs_the_response():
     assert np.min(extremes_pu) >= 0.94 and 1.088 < np.max(extremes_pu) <= 1.10
 
 
-@pytest.mark.parametrize("stopped_bits", range(1, 7))
-def test_credit_covers_whole_phases_that_stop_exporting(stopped_bits, tmp_path):
-    spec, planning = prepare_cable(tmp_path)
+@pytest.fixture(scope="module")
+def cable(tmp_path_factory):
+    return prepare_cable(tmp_path_factory.mktemp("cable"))
+
+
+@pytest.mark.parametrize("var_per_kw", [0, 600])
+def test_credit_covers_both_steps_at_once_and_the_stop_fraction_with_every_change(
+    var_per_kw, cable
+):
+    spec, planning = cable
     feeder = Feeder(3, planning, has_response=True, spec=spec)
+    feeder.var_per_kw = var_per_kw
+    assert feeder.converge()[EXPORT] > 80_000
+    solar_w, limits_w = feeder.demand.request_w[EXPORT], feeder.limits_w
+    for load_w in feeder.iterate_stepped_loads():
+        device_w = np.minimum(solar_w, limits_w[EXPORT] + feeder.load_w)
+        assert feeder.solve_extremes_pu(device_w, load_w, 0.005)[1] <= 1.10
+    for phase_bit in (1, 2, 4):
+        is_stopped = feeder.grid.lv.connection_phases == phase_bit
+        feeder.limits_w = limits_w * ~is_stopped
+        assert feeder.solve_extremes_pu(solar_w * ~is_stopped, feeder.load_w, -0.005)[0] >= 0.94
+        feeder.limits_w = limits_w * (1 - planning.export_stop_fraction * is_stopped)
+        device_w = np.minimum(solar_w, feeder.limits_w[EXPORT] + feeder.load_w + DRIFT_W)
+        for load_w in feeder.iterate_stepped_loads(DRIFT_W * is_stopped):
+            assert feeder.solve_extremes_pu(device_w, load_w, -0.005)[0] >= 0.94
+
+
+def test_absorption_releases_export_and_the_feeder_carries_its_reactive_power():
+    unity, absorbing = (Feeder(3, has_response=True) for _ in range(2))
+    absorbing.var_per_kw = 400
+    assert absorbing.converge()[EXPORT] > 1.05 * unity.converge()[EXPORT]
+    unity_va, absorbing_va = (
+        feeder.hierarchy.feeders.model.compute_loading(
+            unity.grants, np.float32([1]), np.int32([0])
+        ).root_va[EXPORT]
+        for feeder in (unity, absorbing)
+    )
+    assert absorbing_va > np.hypot(1, 0.4) * unity_va
+
+
+@pytest.mark.parametrize("var_per_kw", [0, 600])
+@pytest.mark.parametrize("stopped_bits", range(1, 7))
+def test_credit_covers_whole_phases_that_stop_exporting(stopped_bits, var_per_kw, cable):
+    spec, planning = cable
+    feeder = Feeder(3, replace(planning, export_stop_fraction=1), has_response=True, spec=spec)
+    feeder.var_per_kw = var_per_kw
     assert feeder.converge()[EXPORT] > 30_000
     is_stopped = feeder.grid.lv.connection_phases & stopped_bits > 0
     feeder.limits_w[EXPORT, is_stopped] = 0
     solar_w = feeder.demand.request_w[EXPORT]
     assert feeder.solve_extremes_pu(solar_w, feeder.load_w)[1] <= 1.10
     device_w = np.minimum(solar_w, feeder.limits_w[EXPORT] + feeder.load_w + DRIFT_W)
-    for load_w in feeder.iterate_stepped_loads(DRIFT_W * is_stopped):
-        assert feeder.solve_extremes_pu(device_w, load_w, -0.005)[0] >= 0.94
+    loads_w = list(feeder.iterate_stepped_loads(DRIFT_W * is_stopped))
+    lowest_pu, load_only_pu = (
+        min(feeder.solve_extremes_pu(power_w, load_w, -0.005)[0] for load_w in loads_w)
+        for power_w in (device_w, 0)
+    )
+    # Only with absorption does export reach the lower bound, which load alone puts below the limit.
+    assert lowest_pu >= (min(load_only_pu, 0.94) if var_per_kw else 0.94)
 
 
 def test_cell_without_a_response_leaves_its_neighbour_its_export():

@@ -197,7 +197,10 @@ class Corners:
     ) -> Solution:
         """Solve `corner`. If its case allows, homes respond while a voltage is too high."""
         solution = self._solve_precisely(power_flow, corner, feeders)
-        if self._terms is None or self._patterns[index].case in _SUDDEN_CASES:
+        bits, _, case = self._patterns[index]
+        if case == _Case.EXPORTING and solution.extremes_pu.max() > self._limits.voltage_max_pu:
+            return self._select_phase(solution, bits)  # the others may exceed their held limits
+        if self._terms is None or case in _SUDDEN_CASES:
             return solution
         cells = self.grid.mv.connection_start[[feeders.start, feeders.stop]]
         homes = slice(*self.grid.lv.connection_start[cells])
@@ -215,6 +218,14 @@ class Corners:
             reduced = corner._replace(active_w=active_w, reactive_var=reactive_var)
             solution = power_flow.try_solve_feeders(reduced, feeders)
         return solution
+
+    def _select_phase(self, solution: Solution, bits: int) -> Solution:
+        """Return `solution` with 1 pu on the phases that are not in `bits`."""
+        voltage_pu = solution.lv.voltage_pu.reshape(-1, 3).copy()
+        voltage_pu[:, bits >> np.arange(3) & 1 == 0] = 1
+        highest_pu = np.maximum.reduceat(abs(voltage_pu).max(axis=1), self.grid.lv.bus_start[:-1])
+        np.minimum(solution.extremes_pu[MAXIMUM], highest_pu, out=solution.extremes_pu[MAXIMUM])
+        return solution._replace(lv=solution.lv._replace(voltage_pu=voltage_pu.ravel()))
 
     def _compute_absorbed_var(self, active_w: Float32Array) -> Float32Array:
         ratios = 0 if self._terms is None else self._terms[VAR_PER_KW]
