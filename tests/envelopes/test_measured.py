@@ -174,7 +174,7 @@ def test_credit_covers_whole_phases_that_stop_exporting(stopped_bits, var_per_kw
     loads_w = list(feeder.iterate_stepped_loads(DRIFT_W * is_stopped))
     lowest_pu, load_only_pu = (
         min(feeder.solve_extremes_pu(power_w, load_w, -0.005)[0] for load_w in loads_w)
-        for power_w in (device_w, 0)
+        for power_w in (device_w, feeder.load_w * ~is_stopped)
     )
     # Only with absorption does export reach the lower bound, which load alone puts below the limit.
     assert lowest_pu >= (min(load_only_pu, 0.94) if var_per_kw else 0.94)
