@@ -148,12 +148,13 @@ class FieldAudit:
         self._recorder.append(records.StepSample(*header, *self._tracking.measure_step()))
 
     def record_interval(self, interval: int, devices: records.DeviceTotals) -> None:
-        shard, time_s = self._recorder.create_header()
+        header = self._recorder.create_header()
         sequence = self.dispatches.sequence
         tracking = self._tracking.measure_interval()
         range_pu = self._steps.network.voltages.pop_recent_range_pu()
+        count = self._tracking.count_uncontrolled_homes(self.leases.find_dispatched_homes(sequence))
         self._recorder.append(
-            records.IntervalSample(shard, time_s, interval, sequence, tracking, devices, *range_pu)
+            records.IntervalSample(*header, interval, sequence, tracking, devices, *range_pu, count)
         )
 
     def record_feeder(self, feeder: int, source_pu: Float32Array) -> None:

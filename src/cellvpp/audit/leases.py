@@ -105,6 +105,9 @@ class LeaseChecker:
             deadline_s,
         )
 
+    def find_dispatched_homes(self, sequence: int) -> BoolArray:
+        return np.asarray(self._sequences >= sequence)
+
     def observe_reboot(self, homes: Int32Array) -> None:
         self._sequences[homes] = 0
         self._envelopes_live_until_s = self._setpoints_live_until_s = -np.inf
