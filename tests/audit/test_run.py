@@ -332,6 +332,21 @@ def test_wide_range_does_not_excuse_a_hidden_shortfall(run, delivered_mw, expect
     assert count_violations(run) == expected
 
 
+@pytest.mark.parametrize(
+    ("uncontrolled_count", "shortfall_w", "is_false"),
+    [(0, 40_000, True), (36, 40_000, True), (64, 40_000, False), (1000, 50_000, True)],
+)
+def test_only_uncontrolled_homes_excuse_more_shortfall(
+    run, uncontrolled_count, shortfall_w, is_false
+):
+    set_true_changes(run, [TARGET_W + shortfall_w] * 8)
+    for index, (time_s, record) in enumerate(run.field):
+        if isinstance(record, field.IntervalSample):
+            run.field[index] = time_s, replace(record, uncontrolled_home_count=uncontrolled_count)
+    change_first_report(run, expected_range_mw=(-1.0, 0.0))
+    assert count_violations(run) == ({"false_report": 8} if is_false else {})
+
+
 @pytest.mark.parametrize(("reported_mw", "inaccurate_counts"), [(-0.5, []), (-1.0, [8])])
 def test_newer_dispatch_of_another_client_is_checked_instead(run, reported_mw, inaccurate_counts):
     set_true_changes(run, [-500_000] * 8)

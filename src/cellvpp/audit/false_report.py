@@ -24,6 +24,9 @@ from cellvpp.protocol.views import Report
 ROUNDING_MW: Final = 1e-5
 MAX_INACCURATE_S: Final = 30.0  # of consecutive reports
 MAX_INACCURATE_FRACTION: Final = 0.05  # of all reports, in addition to one such period
+# The errors of a few uncontrolled homes do not average out. They add in quadrature, up to a limit.
+UNCONTROLLED_HOME_ERROR_W: Final = 3000.0
+MAX_UNCONTROLLED_ERROR_W: Final = 30_000.0
 
 
 def find_false_reports(records: RunRecords) -> Iterator[Finding]:
@@ -40,7 +43,7 @@ def get_expected_range_mw(report: Report) -> tuple[float, float]:
 
 
 def describe_inaccuracy(
-    report: Report, true_mw: float, home_count: int, min_uncertainty_w: float = 0.0
+    report: Report, true_mw: float, home_count: int, uncontrolled_home_count: int = 0
 ) -> str | None:
     """Compare `report` with the true change of all homes. Return None if they agree."""
     low_mw, high_mw = get_expected_range_mw(report)
@@ -52,7 +55,10 @@ def describe_inaccuracy(
         )
     true_shortfall_mw = _compute_shortfall_mw(report, true_mw)
     # Without the upper bound, a wide enough range would hide any shortfall.
-    max_uncertainty_w = max(NEAR_TARGET_ERROR_PER_HOME_W * home_count, min_uncertainty_w)
+    max_uncertainty_w = max(
+        NEAR_TARGET_ERROR_PER_HOME_W * home_count,
+        min(UNCONTROLLED_HOME_ERROR_W * uncontrolled_home_count**0.5, MAX_UNCONTROLLED_ERROR_W),
+    )
     uncertainty_mw = min(high_mw - low_mw, max_uncertainty_w / 1e6)
     if true_shortfall_mw > report.shortfall_mw + uncertainty_mw + tolerance_mw:
         return (
@@ -68,7 +74,9 @@ def _check_accuracy(records: RunRecords) -> Iterator[Finding]:
             report,
             _get_predicted_w(records, interval) / 1e6,
             records.home_count,
-            records.min_uncertainty_w,
+            records.home_count
+            if report.sequence > interval.sequence
+            else interval.uncontrolled_home_count,
         )
         for interval, report in _match_reports(records)
     ]

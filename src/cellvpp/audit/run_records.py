@@ -115,7 +115,6 @@ class RunRecords:
     derate_delays: Sequence[DerateDelay] = ()  # a derate that is not listed counts at once
     limit_periods: Sequence[LimitPeriod] = ()
     clock_error_s: float = 0.0  # between the machines that wrote the records
-    min_uncertainty_w: float = 0.0  # a floor on the cap of the shortfall that a range excuses
 
     @property
     def duration_s(self) -> float:

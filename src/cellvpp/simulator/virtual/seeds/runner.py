@@ -26,8 +26,6 @@ from cellvpp.simulator.virtual.seeds.model_changes import find_unfinished_change
 from cellvpp.simulator.virtual.seeds.scenarios import draw_trial
 
 _PHYSICS_STEP_S = 1.0
-# The audit's 13.3 W per home is under 1 kW here, far less than one unobserved home can change by.
-_MAX_HOME_STEP_W = 15_000.0
 
 
 class SeedResult(NamedTuple):
@@ -67,9 +65,7 @@ def _play_trial(cluster: VirtualCluster, repair_at_s: float) -> list[str]:
     coverage.count_records(records)
     # The scenario does not list the faults that were drawn during the run.
     periods = [replace(period, is_delayed_by_fault=True) for period in records.limit_periods]
-    result = audit_run(
-        dataclasses.replace(records, limit_periods=periods, min_uncertainty_w=_MAX_HOME_STEP_W)
-    )
+    result = audit_run(dataclasses.replace(records, limit_periods=periods))
     return [
         *(f"{finding.counter}: {finding.detail}" for finding in result.findings),
         *result.missing_records,
