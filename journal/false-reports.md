@@ -93,7 +93,7 @@ can change by ten times as much. A wider range only turns one kind of inaccuracy
 | keep the cap | 6 of seeds 600 to 1,699 fail, and 10.1% of their reports are inaccurate |
 | add the error to `shortfall_mw` | not built: every small plant with an offline home would report a shortfall that it does not have |
 | a cap of 1.5 kW times the root of the home count, everywhere | dropped: it weakens the audit of every grid below 12,700 homes |
-| **a floor of 15 kW on the cap, in the seeds only** | none of those seeds fails; 4.5% are inaccurate |
+| a floor of 15 kW on the cap, in the seeds only (replaced in the third pass) | none of those seeds fails; 4.5% are inaccurate |
 
 Events after a report are not exempt. The allowance of 30 s and 5% covers them.
 
@@ -112,7 +112,7 @@ Events after a report are not exempt. The allowance of 30 s and 5% covers them.
 | the first, and delayed while they report a lapse | 0.97 | 1.39 | -4.32 |
 | **only in the report** | 0.80 | 1.87 | -5.11 |
 
-### What remains
+### What remained after the second pass
 
 - With leases of 12 s, all four of those runs have a finding: 9 of 30 reports in the last. Homes with a round trip near
   their lease lapse and return every few seconds, and no observed state predicts which.
@@ -121,3 +121,54 @@ Events after a report are not exempt. The allowance of 30 s and 5% covers them.
 - Seed 1738 fails. Almost no home is reachable for two minutes, and an EV surge moves the lapsed plant from -33 to +24 kW.
   The error per home assumes independence, which holds only while neighbours show the common changes. A common
   error that grows with the time since the last observation would cover it, and is not built.
+
+## Third pass
+
+### Homes that lapse and return every few seconds
+
+`after-infeasible` for 120 s, with seeds 3, 4 and 5. Every inaccurate report hid a shortfall; the range was right. A table
+of true lapses by observable state showed that the uniform probability was about the square root of the true one. But
+the real fault was a double count: the meters already put an offering home's lapse into `delivered_mw`.
+
+| option | inaccurate of 26 | mean error of `expected_mw`, MW | shortfall at 24 s, MW |
+| --- | --- | --- | --- |
+| before | 11 to 12 | 1.0 to 1.2 | 1.7 to 2.3 |
+| square every probability | 6 to 7 | 0.6 to 0.8 | 2.4 to 2.8 |
+| the same, with `max(2p - 1, 0)` in the fallback | 2 to 3 | 0.6 to 0.8 | 2.9 to 3.2 |
+| no metered home in the fallback, and its probability squared | 4 to 6 | 0.7 to 0.9 | 2.0 to 2.4 |
+| no metered home in either, and a delayed home counts as returned | 1 | 0.9 to 1.4 | 1.3 to 1.6, after a true -9 for -5 |
+| **the fourth row, with a margin on the lag of a delayed home** (seeds 3, 4, 6, 7 and 8) | 2 to 6 | 0.7 to 0.8 | 1.45 (seed 3) |
+
+Lags are multiples of the renewal period, and the threshold was one too, so jitter decided which homes were delayed.
+No run has a finding now, but 8 to 23% is above the audit's 5%: such links would still give one after a few minutes.
+
+### A correlated error
+
+A feeder whose shard has no reachable home adds 1.5 kW per EV charger and 0.5 kW per solar system to either end of
+the range, over 30 s from its earliest lapse. Both sizes are assumed. In seed 1738, 13 reports had the truth outside
+their range, and now one does. An unreachable cell beside reachable ones has no such term.
+
+### One cap for all runs
+
+The floor of 15 kW also excused intervals in which every home held its setpoints. The audit now counts the
+*uncontrolled* homes from the true state: those without the newest setpoints, lapsed, or saturated. I recorded 523 seeds
+from 1,690, and 16 earlier ones that had failed something, and applied each cap offline.
+
+| cap | mean excused per report, kW | inaccurate | findings in the 523; in the 16 |
+| --- | --- | --- | --- |
+| 13.3 W per home | 0.4 | 10.0% | 4; 11 |
+| 15 kW | 7.5 | 4.2% | 0; 0 |
+| 2.3 kW times the root of the count | 4.8 | 5.0% | 1; 1 |
+| **3 kW times the root** | 6.2 | 4.4% | 0; 0 |
+| 4 kW times the root | 7.9 | 3.9% | 0; 0 |
+
+It stops at 30 kW, so no grid of 2,250 homes or more is affected. It is stricter than the floor below 25 uncontrolled
+homes, and looser above. It is a bound, not an exact rule: it also excuses errors about those homes that a better
+estimator could avoid. An exact rule would need to know which telemetry had reached the dispatcher.
+
+### Others
+
+| symptom | cause | change |
+| --- | --- | --- |
+| `metered_net_export_mw` was 4.43 for a true 4.55, with 4% of homes just cut | unmetered homes counted on their defaults while their leases lived | the offers carry the unreachable homes' remaining lapse change; the error is under 0.02 |
+| seed 566 was 3% off target 36 s after its last fault | slow links had closed the loop. It never opened again, because one gateway's reading was 0.9 s older than the other's at every step. Saturated batteries then made the learnt gain fall to 0.6 | a reading in which some cells show the new command and the rest the old one does not reset the matches |
