@@ -65,7 +65,9 @@ These runs also paid for one unused handshake per client, which the benchmark no
 A handshake between memory buffers costs the server 3.4-4.0 ms inside OpenSSL 3.0.19 under that load,
 which alone bounds the rate at 250-290 a second. A signature check is only 0.08 ms of it. Omitting the
 authority from the client's chain, and GCM instead of CCM8, changed nothing measurable. The goal of 300
-was missed. A newer OpenSSL and an idle machine are untried.
+is missed there. The same code on conda-forge's Python 3.11 with OpenSSL 3.6.5 serves 420-480, against 120-140 in
+alternated runs. That interpreter is also about 30% faster on open connections, so most of the gain is OpenSSL's.
+pyOpenSSL would bring a current OpenSSL to every Python, but needs an adapter to the event loop; it was not built.
 
 The documents of a poll are string templates from the start; rendering them with `envoy-schema` was not
 timed. Its parser takes about 0.3 ms a document, which is most of a report's cost.
