@@ -113,7 +113,8 @@ The run with 30 million homes was not repeated.
 The first plan folded the ownership generation into the epoch: the destination would start above any epoch of
 the source. That needs a fence on the source's later epochs, or a delayed release from the source frees a lease
 of the destination. Using the model version as the generation needs neither. The source pins the homes to their
-defaults and the destination reserves those, so moved homes do not even lapse.
+defaults and the destination reserves those, so moved homes do not even lapse. It also reserves their last direct
+leases, because waiting for those [took too long](staggered-leases.md).
 
 A removed home has no position in the next model, so nothing can be charged for it there. The change waits until
 it has stored a default of zero, or the operator confirms that it is disconnected.
@@ -125,10 +126,10 @@ it has stored a default of zero, or the operator confirms that it is disconnecte
 | a weaker line, with lower defaults | 253,412 |
 | exchanged positions, with 2 and 3 rounds in flight | 49,395 and 566,472 |
 | a home removed and another added | 93,876 |
-| a move between shards, with 1 and 2 source rounds in flight | 66,962 and 385,952 |
+| a move between shards, with 1 and 2 source rounds in flight | 94,364 and 490,531 |
 | shorter leases | 147,591 |
 
-Each of 13 weakened rules has a counterexample. Two had none at first, because the charges include the previous
+Each of 14 weakened rules has a counterexample. Two had none at first, because the charges include the previous
 round: they need 3 rounds, and 2 source rounds, in flight. The check also showed that counting the old lease
 duration only at the activation is unsafe if a failover follows, so it is replicated until a head outlives it.
 

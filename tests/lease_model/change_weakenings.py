@@ -51,9 +51,9 @@ class SourceHasNoFence(ModelChange):
         return self.change.source.demands[-1]
 
 
-class SourceDoesNotWaitOutLeases(ModelChange):
+class SourceOmitsLiveLeases(ModelChange):
     def report_departure(self, image):
-        return to_tuple(image.defaults)[0]
+        return to_tuple(image.defaults) * 2
 
 
 class DestinationReservesNothing(ModelChange):
@@ -64,6 +64,11 @@ class DestinationReservesNothing(ModelChange):
 class DestinationDoesNotChargeArrival(ModelChange):
     def remap_at_activation(self, image, arrival):
         return super().remap_at_activation(image, np.zeros_like(arrival))
+
+
+class DestinationChargesOnlyTheDefault(ModelChange):
+    def remap_at_activation(self, image, arrival):
+        return super().remap_at_activation(image, arrival[:1] * 2)
 
 
 class HolderIgnoresGeneration(ModelChange):
@@ -81,8 +86,9 @@ WEAKENINGS = {
     InheritsForNewLeaseDuration: "shorter-leases",
     ForgetsOldLeasesAtFailover: "shorter-leases",
     SourceHasNoFence: "moved-home",
-    SourceDoesNotWaitOutLeases: "moved-leased-home",
+    SourceOmitsLiveLeases: "moved-leased-home",
     DestinationReservesNothing: "moved-home",
     DestinationDoesNotChargeArrival: "moved-home",
+    DestinationChargesOnlyTheDefault: "moved-leased-home",
     HolderIgnoresGeneration: "moved-home",
 }

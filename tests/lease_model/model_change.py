@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from cellvpp.leases import transition
-from cellvpp.leases.image import LedgerImage, compute_total_charges, remap_image
+from cellvpp.leases.image import Arrivals, LedgerImage, compute_total_charges, remap_image
 from cellvpp.leases.ledger import finish_round
 from cellvpp.leases.scaling import LimitScaler
 from tests.lease_model.configurations import check_cell_fit
@@ -29,6 +29,7 @@ from tests.lease_model.tier import (
 
 IDLE, PREPARING, READY, ACTIVE = "idle", "preparing", "ready", "active"
 NEW = -1  # the old position of a holder that the next model adds
+NO_ARRIVAL = ((0,), (0,))
 
 
 def create_network(capacity, defaults, demands, **options):
@@ -65,7 +66,9 @@ CHANGES = {
     "shorter-leases": Change(replace(_LINE, lease_ticks=2), _LINE, (0, 1)),
     "replaced-home": Change(_LINE, _LINE, (0, NEW)),
     "moved-home": _MOVE,
-    "moved-leased-home": _MOVE._replace(source=replace(_SINGLE, max_round_count=2)),
+    "moved-leased-home": _MOVE._replace(
+        new=create_network((4, 9), (1, 0), [(3, 0)]), source=replace(_SINGLE, max_round_count=2)
+    ),
 }
 
 
@@ -75,7 +78,7 @@ class ChangeState(NamedTuple):
     source: State | None = None  # until the moved holder accepts a lease of the next model
     old_lease_s: float = 0.0  # until the head logs that the old timing's leases have expired
     is_fenced: bool = False
-    departure: tuple | None = None  # the charge that the source has reported
+    departure: tuple | None = None  # the default and the charge that the source has reported
 
 
 def load_image(state):
@@ -149,7 +152,7 @@ class ModelChange:
             old.demands, product((True, False), repeat=len(old.defaults))
         ):
             defaults, limits, is_ready = self.plan_round(
-                shard.image, demand, is_reachable, state.departure or (0,)
+                shard.image, demand, is_reachable, state.departure or NO_ARRIVAL
             )
             if not self.is_capped(state):
                 defaults, limits = old.defaults, demand
@@ -172,7 +175,7 @@ class ModelChange:
 
     def activate(self, state):
         shard = state.shard
-        image = self.remap_at_activation(load_image(shard), state.departure or (0,))
+        image = self.remap_at_activation(load_image(shard), state.departure or NO_ARRIVAL)
         holder = HolderState(NOTHING_HELD, len(shard.messages), (0,))
         activated = self.new.create_initial_state()._replace(
             image=LedgerImage(*map(to_tuple, image)),
@@ -239,13 +242,17 @@ class ModelChange:
         return True
 
     def remap_for_check(self, image, arrival):
-        return remap_image(image, self.old_positions, to_array([arrival]))
+        return remap_image(
+            image, self.old_positions, Arrivals(*(to_array([row]) for row in arrival))
+        )
 
     def are_removed_released(self, image):
         return not compute_total_charges(image)[:, self.removed].any()
 
     def remap_at_activation(self, image, arrival):
-        return remap_image(image, self.old_positions, to_array([arrival]))
+        return remap_image(
+            image, self.old_positions, Arrivals(*(to_array([row]) for row in arrival))
+        )
 
     def get_old_lease_s(self):
         return 0.0 if self.old.lease_s == self.new.lease_s else max(self.old.compute_lifetimes())
@@ -258,7 +265,7 @@ class ModelChange:
 
     def report_departure(self, image):
         is_settled, charges = transition.measure_departures(image)
-        return to_tuple(charges)[0] if is_settled[0] else None
+        return tuple(to_tuple(row)[0] for row in charges) if is_settled[0] else None
 
     def orders_by_generation(self):
         """The model version is the ownership generation, which holders order before the epoch."""

@@ -3,6 +3,7 @@ from numpy.testing import assert_equal
 
 from cellvpp.leases.image import (
     NO_CEILING,
+    Arrivals,
     LedgerImage,
     apply_change,
     create_empty_image,
@@ -42,7 +43,7 @@ def test_unchanged_renewal_takes_a_few_bytes():
 
 def test_remapped_image_keeps_charges_and_gives_new_holders_their_default():
     image = LedgerImage(*np.arange(15, dtype=np.int32).reshape(5, 1, 3))
-    remapped = remap_image(image, np.array([2, -1, 0]), np.full((1, 3), 99, np.int32))
+    remapped = remap_image(image, np.array([2, -1, 0]), Arrivals(*np.full((2, 1, 3), 99, np.int32)))
     expected = [[2, 99, 0], [5, 99, 3], [8, NO_CEILING, 6], [11, 99, 9], [14, 99, 12]]
     assert np.concatenate(remapped[:5]).tolist() == expected
     assert_equal(decode_image(encode_image(remapped), (1, 3)), remapped)

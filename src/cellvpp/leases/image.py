@@ -37,6 +37,13 @@ class LedgerImage(NamedTuple):
     slow_charges: Int32Array | None = None
 
 
+class Arrivals(NamedTuple):
+    """What holders bring from another ledger. Both arrays have shape (rows, holders)."""
+
+    defaults: Int32Array
+    charges: Int32Array  # those, or a larger fast lease that may still be live
+
+
 def create_empty_image(shape: tuple[int, ...]) -> LedgerImage:
     """Return the image of a ledger that has issued nothing."""
     values = (_NO_LIMIT, _NO_LIMIT, NO_CEILING)
@@ -53,19 +60,16 @@ def compute_total_charges(image: LedgerImage) -> Int32Array:
     return np.asarray(np.maximum.reduce([array for array in charges if array is not None]))
 
 
-def remap_image(
-    image: LedgerImage, old_indices: Int32Array, new_defaults: Int32Array
-) -> LedgerImage:
+def remap_image(image: LedgerImage, old_indices: Int32Array, arrivals: Arrivals) -> LedgerImage:
     """Return the image for another order of holders.
 
     `old_indices` has each holder's index in `image`, or -1 for a new holder, which is charged its
-    column of `new_defaults`. A holder that is left out is no longer charged.
+    column of `arrivals`. A holder that is left out is no longer charged.
     """
     is_new = old_indices < 0
+    fills: dict[str, Any] = {"ceilings": NO_CEILING, "charges": arrivals.charges}
     arrays = {
-        name: np.where(
-            is_new, NO_CEILING if name == "ceilings" else new_defaults, array.take(old_indices, 1)
-        )
+        name: np.where(is_new, fills.get(name, arrivals.defaults), array.take(old_indices, 1))
         for name, array in image._asdict().items()
         if array is not None
     }

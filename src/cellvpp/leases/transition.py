@@ -14,7 +14,7 @@ import numpy as np
 
 from cellvpp.arrays import BoolArray, Int32Array
 from cellvpp.leases.horizons import Horizon
-from cellvpp.leases.image import LedgerImage, compute_total_charges
+from cellvpp.leases.image import Arrivals, LedgerImage, compute_total_charges
 from cellvpp.leases.scaling import BoundCheck, LimitScaler
 
 
@@ -54,11 +54,16 @@ def get_fence(image: LedgerImage) -> Int32Array:
     return image.limits if image.defaults is None else image.defaults
 
 
-def measure_departures(image: LedgerImage) -> tuple[BoolArray, Int32Array]:
-    """Mark the holders whose leases have been waited out, and return what they must be reserved."""
-    charges = compute_total_charges(image)
+def measure_departures(image: LedgerImage) -> tuple[BoolArray, Arrivals]:
+    """Mark the holders whose slow leases have been waited out, and return what to reserve for all.
+
+    A fast lease needs no wait: the destination's new head charges it for a full lifetime (rule 9).
+    """
     default_charges = compute_fixed_charges(image, is_reachable=np.zeros(1, np.bool_))
-    return np.asarray((charges <= default_charges).all(axis=0)), charges
+    is_settled = compute_total_charges(select_horizon(image, Horizon.SLOW)) <= default_charges
+    return np.asarray(is_settled.all(axis=0)), Arrivals(
+        default_charges, compute_total_charges(image)
+    )
 
 
 def plan_transition(

@@ -27,13 +27,14 @@ FIRST_MODEL: Final = ModelId(1, "")
 
 
 class MovedHomes(NamedTuple):
-    """Homes that change shard, with a limit in each direction."""
+    """Homes that change shard, with a default and a largest lease in each direction."""
 
     ids: Int32Array
-    limits_w: Int32Array  # (2, homes)
+    defaults_w: Int32Array  # (2, homes)
+    charges_w: Int32Array  # (2, homes) at least `defaults_w`
 
 
-NO_MOVED_HOMES: Final = MovedHomes(np.zeros(0, np.int32), np.zeros((2, 0), np.int32))
+NO_MOVED_HOMES: Final = MovedHomes(np.zeros(0, np.int32), *np.zeros((2, 2, 0), np.int32))
 
 
 class BlockingHome(msgspec.Struct, frozen=True):

@@ -136,6 +136,18 @@ def test_change_that_offline_homes_do_not_fit_names_them_and_changes_nothing():
     check_dispatch(cluster)
 
 
+def test_moved_homes_that_are_offline_bring_their_leases_to_the_new_shard():
+    cluster = start_cluster(FieldLink(at_s=0, offline=0.3))
+    started_s, old = cluster.loop.now_s, cluster.topology.index
+    index = apply_change(cluster, moved_cells=1)
+    assert cluster.loop.now_s < started_s + 18
+    shard = next(new for new in index.shards if len(new.homes) > len(old.shards[new.id].homes))
+    has_arrived = ~np.isin(shard.homes, old.shards[shard.id].homes)
+    cluster.run_for(8)
+    image = cluster.list_heads(shard.cell_group)[-1].state.ledger
+    assert ((image.charges > image.limits) & (image.limits == image.defaults))[:, has_arrived].any()
+
+
 def test_offline_removed_home_blocks_until_it_is_confirmed_disconnected():
     cluster = start_cluster(CutCells(at_s=0, cells=6, link="devices"))
     index = compile_change(cluster, removed_homes=3)

@@ -238,4 +238,5 @@ def _assume_arrivals(old: ModelIndex, new: ModelIndex, shard_id: int) -> MovedHo
     ids = np.asarray(new_ids)[find_old_positions(old_ids, new_ids) == ABSENT]
     ids = ids[ids < old.next_ids.homes]
     default_kw = [[old.planning.default_export_kw], [old.planning.default_import_kw]]
-    return MovedHomes(ids, np.rint(1000 * np.tile(default_kw, len(ids))).astype(np.int32))
+    default_w = np.rint(1000 * np.tile(default_kw, len(ids))).astype(np.int32)
+    return MovedHomes(ids, default_w, default_w)

@@ -280,5 +280,5 @@ def _find_mismatch(active: ModelIndex, index: ModelIndex) -> str | None:
 
 
 def _join_homes(parts: Iterable[MovedHomes]) -> MovedHomes:
-    ids, limits_w = zip(NO_MOVED_HOMES, *parts, strict=True)
-    return MovedHomes(np.concatenate(ids), np.concatenate(limits_w, axis=1))
+    fields = zip(NO_MOVED_HOMES, *parts, strict=True)
+    return MovedHomes(*(np.concatenate(arrays, axis=-1) for arrays in fields))

@@ -25,7 +25,13 @@ from cellvpp.envelopes.safety.grants import BAND_UNIT_PU
 from cellvpp.grid.ids import ABSENT
 from cellvpp.grid.selection import select_feeders
 from cellvpp.leases.horizons import Horizon
-from cellvpp.leases.image import NO_CEILING, LedgerImage, compute_total_charges, remap_image
+from cellvpp.leases.image import (
+    NO_CEILING,
+    Arrivals,
+    LedgerImage,
+    compute_total_charges,
+    remap_image,
+)
 from cellvpp.leases.scaling import LimitScaler
 from cellvpp.leases.transition import (
     Caps,
@@ -55,7 +61,7 @@ class Assessment(NamedTuple):
 
     caps: Caps  # in the active model's order of homes
     is_ready: bool
-    departures: MovedHomes  # those whose leases have been waited out
+    departures: MovedHomes  # those whose polled leases have been waited out
     blocking_home_count: int
     blocking_homes: list[BlockingHome]
 
@@ -103,10 +109,11 @@ class NextModel:
         self._has_same_supply = np.logical_and.reduceat(has_same_supply, first_feeders).repeat(
             np.diff(cell_start)
         )
-        self._arrival_w = np.zeros((2, 0), np.int32)
-        self._has_fitted = self._is_unchanged.copy()  # since `_arrival_w` last changed
+        self._arrival_w = np.zeros((2, 2, len(self._arriving)), np.int32)
+        self._has_fitted = self._is_unchanged.copy()  # since `_arrival_w` last rose
+        default_w = model.cells.default_limits_w[:, self._arriving]
         self.requested_defaults = MovedHomes(
-            new.homes.select_ids(self._arriving), model.cells.default_limits_w[:, self._arriving]
+            new.homes.select_ids(self._arriving), default_w, default_w
         )
 
     def assess_charges(
@@ -121,14 +128,16 @@ class NextModel:
         """Measure the committed `image`, and cap the round that follows it."""
         self._rating_factor = remap_array(neighbours.rating_factor, self._old_feeders, 1)
         default_w = self._model.cells.default_limits_w
-        reported_w = scatter_limits(neighbours.departures, self._model.shard.homes, _UNREPORTED)
-        unreported = self._arriving[reported_w[0, self._arriving] == _UNREPORTED]
+        reported_w = np.stack(
+            scatter_limits(neighbours.departures, self._model.shard.homes, _UNREPORTED)
+        )
+        unreported = self._arriving[reported_w[0, 0, self._arriving] == _UNREPORTED]
         arrival_w = reported_w.clip(min=0)
-        arrival_w[:, unreported] = default_w[:, unreported]
-        new_image = remap_image(image, self._old_homes, arrival_w)
+        arrival_w[..., unreported] = default_w[:, unreported]
+        new_image = remap_image(image, self._old_homes, Arrivals(*arrival_w))
         is_reachable = remap_array(is_reachable, self._old_homes, False)
-        if not np.array_equal(arrival_w[:, self._arriving], self._arrival_w):
-            self._arrival_w, self._has_fitted[:] = arrival_w[:, self._arriving], False
+        self._has_fitted &= (arrival_w[..., self._arriving] <= self._arrival_w).all()
+        self._arrival_w = arrival_w[..., self._arriving]
         yield
         horizons = self._list_horizons(image)
         yield from self._update_bounds(horizons, measured, compute_total_charges(new_image))
@@ -267,7 +276,7 @@ class NextModel:
 
     def _convert_caps(self, caps: Caps, image: LedgerImage, requested: MovedHomes) -> Caps:
         """A removed home gets nothing. One that leaves gets its default, which can only fall."""
-        requested_w = scatter_limits(requested, self._active.shard.homes, NO_CEILING)
+        requested_w = scatter_limits(requested, self._active.shard.homes, NO_CEILING).defaults
         fence_w = np.minimum(get_fence(image), requested_w)[:, self._leaving]
         caps = Caps(*(remap_array(cap_w, self._new_homes, axis=1) for cap_w in caps))
         for cap_w in caps:
@@ -277,7 +286,9 @@ class NextModel:
     def _list_departures(self, image: LedgerImage) -> MovedHomes:
         is_settled, charges_w = measure_departures(image)
         leaving = self._leaving[is_settled[self._leaving]]
-        return MovedHomes(self._active.shard.homes.select_ids(leaving), charges_w[:, leaving])
+        return MovedHomes(
+            self._active.shard.homes.select_ids(leaving), *np.stack(charges_w)[..., leaving]
+        )
 
     def _find_blocking_homes(
         self, image: LedgerImage, fixed_w: Int32Array, fits: BoolArray

@@ -8,6 +8,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from cellvpp.arrays import Int32Array
 from cellvpp.grid.ids import ABSENT, IdList
+from cellvpp.leases.image import Arrivals
 from cellvpp.market.offers import Offers
 from cellvpp.protocol.entries import (
     AbortModel,
@@ -90,9 +91,10 @@ def remap_unreachable(
     )
 
 
-def scatter_limits(homes: MovedHomes, ids: IdList, fill: int) -> Int32Array:
+def scatter_limits(homes: MovedHomes, ids: IdList, fill: int) -> Arrivals:
     """Return the limits of `homes` at their positions in `ids`, and `fill` at the others."""
-    limits_w = np.full((2, len(ids)), fill, np.int32)
+    limits_w = np.full((2, 2, len(ids)), fill, np.int32)
     positions = ids.find_positions(homes.ids)
-    limits_w[:, positions[positions != ABSENT]] = homes.limits_w[:, positions != ABSENT]
-    return limits_w
+    moved_w = np.stack([homes.defaults_w, homes.charges_w])
+    limits_w[..., positions[positions != ABSENT]] = moved_w[..., positions != ABSENT]
+    return Arrivals(*limits_w)
