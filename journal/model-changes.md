@@ -167,3 +167,16 @@ Seconds from the start of the compilation, with ideal devices and the dispatcher
 
 Both runs had 25 of 25 intervals on target, and no violation, lapse or missed deadline. Ruvela's tables have
 214 MB, and take 3.5 s to write and 3.3 s to read.
+
+Later runs followed the public regulation signal, with staggered leases, and had no violation. Other work kept the
+load average of the 32 cores between 30 and 80, so they do not show what an idle machine does.
+
+| run | killed | compiled | preparing | active | on target | missed deadlines | unforced lapses |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| ideal, seed 21 | 30 | 35.4 | 40.5 | 58.4 | 24 of 25 | 2 | 0 |
+| ideal, seed 22 | 42 | 27.5 | 32.7 | 60.4 | 22 of 25 | 5, from the activation on | 49,035 |
+| realistic, seed 21 | 30 | 37.9 | 45.2 | 114.3 | 3 of 35 | 9 | 10 |
+| ideal, seed 22, moved homes bring their leases | 38 | 34.2 | 40.6 | 63.3 | 25 of 25 | 0 | 0 |
+| the same, realistic | 38 | 37.4 | 49.5 | not by 92 | 3 of 25 | 21, from the start | 158,811 |
+
+Only the second kill fell within the preparation. The lapses of that run were not diagnosed.
