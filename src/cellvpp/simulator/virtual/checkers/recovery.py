@@ -3,7 +3,9 @@
 from collections.abc import Container, Iterator, Sequence
 from typing import Final
 
-from cellvpp.arrays import BoolArray
+import numpy as np
+
+from cellvpp.arrays import BoolArray, Float64Array
 from cellvpp.audit.deadlines import has_timely_report
 from cellvpp.audit.false_report import describe_inaccuracy
 from cellvpp.audit.records import Lapses
@@ -27,6 +29,10 @@ class PendingLeaseMonitor:
 
     def __init__(self, cluster: VirtualCluster) -> None:
         self._cluster = cluster
+        desk = cluster.scenario.desk  # whose last target starts with the repair
+        self._repair_index = desk.targets[-1].at_s / desk.interval_s
+        # When each home was last seen without a lapse, or during the faults.
+        self._excused_s: dict[CellHead, Float64Array] = {}
         self.post_indices: set[int] = set()
         self._first_seen_s: dict[CellHead, float] = {}
 
@@ -35,16 +41,20 @@ class PendingLeaseMonitor:
         for shard in self._cluster.topology.shards:
             for head in self._cluster.list_heads(shard.cell_group):
                 if isinstance(head, CellHead):
-                    is_waiting = self._find_waiting_homes(head)
+                    is_waiting = self._find_waiting_homes(head, post.index <= self._repair_index)
                     is_pending += is_waiting[~head.envelopes.offering.is_offering].tolist()
         if is_pending and all(is_pending):
             self.post_indices.add(post.index)
 
-    def _find_waiting_homes(self, head: CellHead) -> BoolArray:
-        now_s, polled = self._cluster.loop.now_s, head.context.timing.polled
-        age_s = now_s - self._first_seen_s.setdefault(head, now_s)
-        is_new_head = age_s < polled.renewal_s if polled else False
-        is_waiting: BoolArray = (head.telemetry.status == LAPSED) | is_new_head
+    def _find_waiting_homes(self, head: CellHead, has_faults: bool) -> BoolArray:
+        now_s, timing = self._cluster.loop.now_s, head.context.timing
+        poll_interval_s = timing.polled.renewal_s if timing.polled else 0
+        is_new_head = now_s - self._first_seen_s.setdefault(head, now_s) < poll_interval_s
+        is_lapsed = head.telemetry.status == LAPSED
+        excused_s = self._excused_s.setdefault(head, np.full(len(is_lapsed), now_s))
+        excused_s[~is_lapsed | has_faults] = now_s
+        timeout_s = 2 * (poll_interval_s + timing.renewal_s)
+        is_waiting: BoolArray = (is_lapsed & (now_s - excused_s <= timeout_s)) | is_new_head
         return is_waiting & head.model.register.is_polled
 
 

@@ -1,5 +1,6 @@
 """P4: no setpoint or cap outlives its target, and every answer to it is the same, true report."""
 
+import math
 from collections import defaultdict
 from collections.abc import Hashable
 
@@ -32,10 +33,11 @@ class ShortfallChecker:
         self._cluster = cluster
         self._posted_at_s: dict[str, float] = {}  # when a node last took the request
         self._request_ids: dict[int, str] = {}  # by sequence
+        self._planned_s: dict[int, float] = {}  # likewise
         self._reports: dict[str, Report] = {}
         self._confirmed_w: dict[int, list[tuple[Hashable, int]]] = defaultdict(list)  # by sequence
         self._requested_w: dict[int, list[tuple[Hashable, int]]] = defaultdict(list)
-        self._is_closed_loop = False  # in any shard
+        self._open_loop_s: dict[int, float] = {}  # by shard: when its last closed loop ended
         self._capped_w: dict[tuple[int, int], int] = {}  # signed ratings, by home id and sign
         cluster.network.add_observer(Telemetry, self._record_fetched_caps)
         cluster.network.add_observer(Envelopes, self._check_cap_validity)
@@ -52,13 +54,20 @@ class ShortfallChecker:
         report = remove_metering(post.report)
         if self._reports.setdefault(report.request_id, report) != report:
             raise SafetyError(f"P4: request {report.request_id} has two different reports")
-        requested_w = None if self._is_closed_loop else self._requested_w[report.sequence]
+        validity_s = self._cluster.fleet.machine.index.timing.target_validity_s
+        planned_s = self._planned_s[report.sequence]
+        is_closed_loop = any(planned_s < end_s + validity_s for end_s in self._open_loop_s.values())
+        requested_w = None if is_closed_loop else self._requested_w[report.sequence]
         powers_w = self._confirmed_w[report.sequence], requested_w
         if error := next(find_false_claims(report, *powers_w, [*self._capped_w.items()]), None):
             raise SafetyError(f"P4: report {report.sequence} has {error}")
 
     def _record_poll(self, packet: Packet) -> None:
-        self._is_closed_loop |= packet.message.meter_period_s > 0
+        shard = packet.message.shard
+        if packet.message.meter_period_s > 0:
+            self._open_loop_s[shard] = math.inf
+        elif packet.message.model_version and self._open_loop_s.get(shard) == math.inf:
+            self._open_loop_s[shard] = self._cluster.loop.now_s
 
     def _record_request(self, request: Request) -> None:
         if isinstance(request, PostTarget):
@@ -68,6 +77,7 @@ class ShortfallChecker:
         state = self._cluster.get_replicated_state(address, DISPATCHER_GROUP)
         if isinstance(state, DispatcherState) and (plan := state.open_plan):
             request_id = plan.request.request_id
+            self._planned_s.setdefault(plan.sequence, self._cluster.loop.now_s)
             if plan.sequence not in self._request_ids and request_id in self._request_ids.values():
                 raise SafetyError(f"P4: request {request_id} was dispatched twice")
             if self._request_ids.setdefault(plan.sequence, request_id) != request_id:
