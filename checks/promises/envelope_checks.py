@@ -66,7 +66,8 @@ def check_default_voltages(record: Record) -> Results:
     for shard in iterate_shards(record):
         end_times_s = [time_s for time_s, _ in shard.default_history[1:]] + [np.inf]
         for (_, defaults_w), end_s in zip(shard.default_history, end_times_s, strict=True):
-            yield _compare_voltages(shard, defaults_w, PLANNING_LOAD_W, np.nextafter(end_s, 0))
+            time_s = np.nextafter(end_s, 0)
+            yield _compare_voltages(shard, defaults_w, PLANNING_LOAD_W, time_s, is_leased=False)
 
 
 def check_voltages(record: Record) -> Results:
@@ -89,7 +90,8 @@ def check_lapsed_phases(record: Record) -> Results:
             limit_w = shard.compute_live_limits(time_s, time_s)[0]
             limit_w *= is_exporting[shard.home_cells, home_phases]
             export_w = np.minimum(shard.get_preferred_w(time_s).clip(0) - load_w, limit_w)
-            export_va = export_w - 1j * load_w * LOAD_VA_PER_W.imag
+            export_va = export_w * np.where(export_w > 0, shard.get_export_va_per_w(time_s), 1)
+            export_va -= 1j * load_w * LOAD_VA_PER_W.imag
             voltages_pu = solve_voltages(shard.grid, shard.locate_cells(time_s), export_va, 0)
             lowest_pu, highest_pu = voltages_pu.min(), voltages_pu.max()
             yield (
@@ -153,7 +155,11 @@ def check_feeder_ratings(record: Record) -> Results:
 
 
 def _compare_voltages(
-    shard: ShardEnvelopes, limits_w: np.ndarray, load_w: np.ndarray | int, time_s: float
+    shard: ShardEnvelopes,
+    limits_w: np.ndarray,
+    load_w: np.ndarray | int,
+    time_s: float,
+    is_leased: bool = True,
 ) -> tuple[bool, str]:
     """Solve both corners of `limits_w`, against the limits of the model active at `time_s`.
 
@@ -162,7 +168,8 @@ def _compare_voltages(
     export_w, import_w = limits_w
     solve_corner = partial(solve_voltages, shard.grid, shard.locate_cells(time_s))
     load_va = np.broadcast_to(load_w * LOAD_VA_PER_W, import_w.shape)
-    highest_pu = solve_corner(export_w, SOURCE_TOLERANCE_PU).max()
+    export_va = export_w * (shard.get_export_va_per_w(time_s) if is_leased else 1)
+    highest_pu = solve_corner(export_va, SOURCE_TOLERANCE_PU).max()
     lowest_pu, floor_pu = solve_corner(-import_w - load_va, -SOURCE_TOLERANCE_PU), VOLTAGE_MIN_PU
     if lowest_pu.min() < floor_pu:
         floor_pu = solve_corner(-load_va, -SOURCE_TOLERANCE_PU).clip(max=floor_pu)

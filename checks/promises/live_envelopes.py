@@ -77,6 +77,11 @@ class ShardEnvelopes:
     def get_preferred_w(self, time_s: float) -> np.ndarray:
         return _get_newest_values(self.telemetry, "preferred_w", time_s)
 
+    def get_export_va_per_w(self, time_s: float) -> np.ndarray:
+        """Return each home's complex power per exported watt, by its newest lease."""
+        ratios = _get_newest_values(self.rounds, "absorbed_var_per_kw", time_s, "export_limit_w")
+        return 1 - 1e-3j * ratios.clip(0)
+
     def compute_capacity_w(self, time_s: float) -> np.ndarray:
         """Return each cell's lowest and highest change, by the protocol's rules for a home's power.
 
@@ -165,13 +170,16 @@ class ShardEnvelopes:
                 yield frame, is_unexpired & (frame["export_limit_w"] != UNKNOWN)
 
 
-def _get_newest_values(frames: list[Frame], name: str, time_s: float) -> np.ndarray:
-    """Return each home's last known value of the array `name` at `time_s`, or else 0."""
-    values = np.zeros_like(frames[0][name])
+def _get_newest_values(
+    frames: list[Frame], name: str, time_s: float, key_name: str | None = None
+) -> np.ndarray:
+    """Return each home's `name` from its last frame with a known `key_name`, or else 0."""
+    key_name = key_name or name
+    values = np.zeros_like(frames[0][key_name])
     is_missing = np.ones(len(values), bool)
     for frame in reversed(frames[: bisect_right(frames, time_s, key=lambda each: each.sent_s)]):
-        is_known = (frame[name] != UNKNOWN) & (frame.fields.get("status") != OFFLINE)
-        np.copyto(values, frame[name], where=is_known & is_missing)
+        is_known = (frame[key_name] != UNKNOWN) & (frame.fields.get("status") != OFFLINE)
+        np.copyto(values, frame.fields.get(name, 0), where=is_known & is_missing)
         is_missing &= ~is_known
         if not is_missing.any():
             break
