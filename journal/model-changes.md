@@ -69,6 +69,8 @@ Least export limits in kW until 72 s, on the same grid with stricter credit:
 | a cell moves to the first feeder, from another shard | the same | 14, 123, 264, 60 |
 | 8 homes among 2,400 | 880, 398, 1,091, 1,046 | 829, 362, 1,042, 967 |
 
+Once cells absorbed reactive power, the 8 homes took the feeders from 72, 214, 279 and 60 kW to at least 51, 206, 279 and 59.
+
 What went wrong, or is left:
 
 - The first run still gave zero: the next model's withholding, which applies to defaults, also masked the leases.
