@@ -21,3 +21,12 @@ The table has the solar curtailed after 40 s at noon, in virtual time.
 
 Load earns little, because solar cancels the active load of 80% of homes, and only a part of the rest is firm. The last
 option ends the blocking, but the audit then finds corners beyond both a limit and load alone.
+
+We built none of them. Anchoring the cells' bounds to AC corners then narrowed the bands that they require, and the three
+feeders went to 70, 75 and 79%.
+
+## `cre21`
+
+It is not one cell there. With a ratio of 1.087, the tap changer's band and a source step within its delay already give
+1.098 pu, so all 79 cells are beyond the limit under a load step. It curtails 77% as built, with credit for load, and with
+no imbalance either. Only a lower tap, or a guarantee that does not cover neighbours' load steps, can release export.

@@ -46,5 +46,5 @@ but an AC solution with no device power confirms it on the low side, so a neighb
 | `smr8` | 0.934 |
 
 Export stays near zero on `cre21`, on `smr8`, and on 3 of 20 generated feeders with `size_skew = 1.0`. `cre21` is at 1.088 pu with no
-load, and `smr8` at 1.111 pu with no export. Removing the response's margin from the required band did not help `cre21`. Both probably
-need the feeder to take credit for load, and so a bound on how fast load falls.
+load, and `smr8` at 1.111 pu with no export. Removing the response's margin from the required band did not help `cre21`. We guessed that both
+need the feeder to take credit for load, [which was wrong](blocking-cells.md).

@@ -70,20 +70,22 @@ compilation of `hpk11` from 7.5 to 3.3 s, and of `smr8` from 15.8 to 9 s. Using 
 doubled the import of `smr8`, through contention for the interpreter. One planning slice of its 704 cells took 1.5 s
 and stalled the live cluster, so three-phase slices now have 100 homes.
 
+`smr8` still took 24 s, with seven passes of calibration. Two were for cells with no limit to calibrate, and two for
+plausibility checks that need no margins. Without them, the CPU time fell from 30-35 s to 26-28 s on a saturated machine.
+About 12 s of that are the long climbs, which now have eight threads.
+
 ## Live runs
 
 `python -m benchmarks.regulated_feeders SCRIPT --live`: 80 s on 3 nodes with default devices, a failover, and a source
 step of +3% at noon or -3% at 18:30. The audit found no violation. The excess is how far devices take a node, in
 OpenDSS and outside the tap's delay, beyond both its limit and its voltage under load alone.
 
-| network | excess at noon | at 18:30 | solar curtailed | by export limits, without batteries | optimum, without batteries |
-| --- | --- | --- | --- | --- | --- |
-| `cre21` with its tap changer | none | none | 77% | 90% | 37% |
-| `smr8` | **0.032 pu** | none | 77% | 90% | 48%; 62% after the step |
+| network | excess at noon | at 18:30 | on target | solar curtailed | by export limits, without batteries | optimum, without batteries |
+| --- | --- | --- | --- | --- | --- | --- |
+| `cre21` with its tap changer | none | none | 40 of 40 | 80% | 90% | 58%; 67% after the step |
+| `smr8` | none; [first 0.032 pu](self-supply.md) | none | 36 of 40 | 86% | 100% | 81%; 100% after the step |
 
-Both get almost no export. On `cre21` the bound on a terminal is 1.0115 pu with no device power, at a ratio of 1.087.
-On `smr8`, solar that only covers its own home's load raises the voltage, which no export limit can prevent; the audit
-allows that, because load alone may be zero too.
+Both get almost no export. At noon `smr8` has no generation left to dispatch.
 
 Using the measured imbalance of export in a zone's bound changed neither figure, and was removed. The first `smr8` runs
 reported up to 701 overloads, from comparing two corners that had both diverged at the planning load.

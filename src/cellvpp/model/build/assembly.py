@@ -57,7 +57,7 @@ from cellvpp.model.register import get_register
 ModelArrays = tuple[FeederArrays, CellArrays]
 
 _RELAXED_FIELDS: Final = ["is_rating_waived", "relaxation"]
-_CALIBRATION_THREAD_COUNT: Final = 4
+_CALIBRATION_THREAD_COUNT: Final = 8
 _MAX_EXCESS: Final = 1e4  # of squared voltage; a larger relaxation is too coarse in float32
 
 
@@ -119,7 +119,7 @@ def _reserve_defaults(
 def assemble_arrays(
     grid: Grid,
     planning: Planning,
-    climb_count: int = CLIMB_COUNT,
+    climb_count: int | None = CLIMB_COUNT,
     *,
     may_withhold: bool = False,
     margins: MarginCache | None = None,
@@ -127,8 +127,9 @@ def assemble_arrays(
     """Build the arrays of both models with no defaults.
 
     Unless `may_withhold`, raise `UnsafeNetworkError` if `grid` is unsafe with no device power.
+    Without a `climb_count`, three-phase cells get no margins, so the arrays are for checks only.
     """
-    withholding, margins = NO_WITHHOLDING, margins or MarginCache()
+    withholding = NO_WITHHOLDING
     arrays, checks = _build_arrays(grid, planning, climb_count, withholding, None, margins)
     while checks:  # margins that are fitted after a relaxation can expose further violations
         violations = list_violations(checks, grid)
@@ -146,10 +147,10 @@ def assemble_arrays(
 def _build_arrays(
     grid: Grid,
     planning: Planning,
-    climb_count: int,
+    climb_count: int | None,
     withholding: Withholding,
     relaxed: ModelArrays | None,
-    margins: MarginCache,
+    margins: MarginCache | None,
 ) -> tuple[ModelArrays, list[TreeCheck]]:
     """Build and check arrays that have the relaxations and waivers of `relaxed`."""
     source_pu = _get_source_band_pu(grid, planning) * grid.mv.voltage_ratio
@@ -161,7 +162,7 @@ def _build_arrays(
     grants = np.zeros((GRANT_ROW_COUNT, grid.cell_count), np.int32)
     limits_w = np.zeros((2, grid.home_count), np.int32)
     cell_arrays = CellArrays(lv, *create_scratch(lv), ratio**2, limits_w, grants, grants[:BAND])
-    if grid.lv.resistance_pu.shape[1] > 1:
+    if grid.lv.resistance_pu.shape[1] > 1 and climb_count is not None:
         model = CellModel(cell_arrays, planning, withholding)
         _calibrate_cells(grid, planning, model, range(grid.cell_count), climb_count, margins)
     mv = _build_mv_network(grid, planning, lv, source_pu, terminal_pu * ratio)
@@ -184,7 +185,7 @@ def _calibrate_cells(
     model: CellModel,
     cells: Iterable[int],
     climb_count: int,
-    margins: MarginCache,
+    margins: MarginCache | None,
     thread_count: int = 1,
 ) -> None:
     """Threads gain only where the climbs are long: otherwise they contend for the interpreter."""
@@ -193,18 +194,25 @@ def _calibrate_cells(
     installed_w = get_register(grid).installed_w
 
     def calibrate_cell(cell: int) -> None:
-        shared = model.arrays.network
-        arrays = model.arrays._replace(network=shared._replace(buses=np.zeros_like(shared.buses)))
-        own_model = CellModel(arrays, planning, model.withholding)  # with its own scratch space
         homes = slice(*grid.lv.connection_start[cell : cell + 2])
+        is_allowed = model.withholding.select_homes(homes).is_allowed
+        if not is_allowed.any():
+            return
+        shared = model.arrays.network
+        arrays = model.arrays._replace(
+            network=shared._replace(buses=np.zeros(len(shared.buses), shared.buses.dtype))
+        )
+        own_model = CellModel(arrays, planning, model.withholding)  # with its own scratch space
         limit_w = int(installed_w[:, homes].max(initial=MAX_HOUSEHOLD_POWER_W))
         calibration = Calibration(
             grid.lv, planning, own_model, cell, terminal_pu[:, cell], max_limit_w=limit_w
         )
-        is_allowed = model.withholding.select_homes(homes).is_allowed
         settings = planning, terminal_pu[:, cell], limit_w, is_allowed, climb_count
         fit_margins = partial(calibration.fit_margins, climb_count)
-        margins.calibrate_cell(grid.lv, model.arrays.network, cell, settings, fit_margins)
+        if margins:
+            margins.calibrate_cell(grid.lv, model.arrays.network, cell, settings, fit_margins)
+        else:
+            fit_margins()
 
     with ThreadPoolExecutor(thread_count) as pool:
         list(pool.map(calibrate_cell, cells))

@@ -62,8 +62,6 @@ class Calibration:
 
     def fit_margins(self, climb_count: int) -> None:
         """Raise the cell's `unbalance_margin`, and lower its ratings if a corner exceeds one."""
-        if not self._search.largest_limits_w.any():
-            return
         home_count = len(self._search.corners.home_bus)
         step_count = int(np.clip(_HOME_STEP_COUNT // home_count, *_STEP_COUNT_RANGE))
         for length in [0] + [step_count] * climb_count:

@@ -34,7 +34,7 @@ class MarginCache:
         """Call `fit`, or restore its result. `settings` holds its inputs other than the cell."""
         branches, margin = get_branches(network, cell), network.unbalance_margin[cell]
         key = xxhash.xxh3_128_digest(
-            encode_container((select_tree(forest, cell), branches, settings))
+            encode_container((select_tree(forest, cell), branches.tobytes(), settings))
         )
         deviation, rating_va = branches["deviation"][0], branches["rating_va"]
         if stored := self._current.get(key) or self._previous.get(key):

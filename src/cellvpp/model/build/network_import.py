@@ -145,7 +145,7 @@ class _Importer:
                 self._network, self.radial, self._sort_connections(load), self._nominal_v
             )
             try:
-                assemble_arrays(source.grid, load.planning, climb_count=0)
+                assemble_arrays(source.grid, load.planning, climb_count=None if is_assumed else 0)
                 return
             except UnsafeNetworkError as error:
                 is_minority = 2 * len(error.violations) < source.grid.cell_count
