@@ -82,3 +82,24 @@ limits, under the test's 90%. Its limits equalled those of a run with no change 
 and stayed at 97% when the change added no solar. So the new systems cause the fall, not the change.
 The test keeps 90% throughout without new solar, and up to the activation with it; afterwards it
 requires 80%. That last bound is weaker, and no second reader has checked it.
+
+## Second review
+
+I wrote none of the changes in the first column.
+
+| change | verdict |
+| --- | --- |
+| `setpoints_fit_target` allows a revision to grow by the limits of returning homes | Kept. The design requires that growth, and the plan's gross lapses are in no frame. The bound is loose: megawatts, where its failures were 14 to 95 kW. It applies only to revisions within 8 s of a return, and a plan's first frames are checked exactly |
+| `metered_power` accepts 0 MW from no homes | The arithmetic is right, but a cluster that metered nothing would pass. `readings_arrive` now requires metered homes wherever no fault or head change is near. A short run has too few such reports, so only the full run has it |
+| `voltages` uses measured load plus 200 W | Kept: it is what a lease promises. Its upper corner still has no load. `measured_voltages` now also checks every home's reading |
+| `net_export_estimate` allows 1.5 kW per unmetered home | Kept, as it is stricter at noon. Its mutation is now 1 W a home in the ideal field and 50 W in the realistic one, instead of 2% of a total that can be zero |
+| `homes_obey_expiry` dates a status by `reading_age_ms` | Kept. Acknowledgements and the ideal field are unchanged |
+| `shortfall_is_explicit` ends setpoints at a shard's lapse | Kept: rule 5 of the gateway protocol |
+| The recovery checker exempts lapsed polled homes | Too loose: a home that never got a lease stayed exempt. The exemption now ends two polls and two rounds after the repair or the lapse. With 16 s polls that is still after the run's end |
+| The seeds skip `delivered_mw` once any shard has closed its loop | Narrowed to the closed loop and one target validity after it: 141 instead of 229 of 2,708 reports in seeds 0 to 119, which all pass. In closed loop it is a prediction, which only the audit compares with true power |
+
+My own changes that let something pass, for another reader ([details](promise-check.md#the-second-check-of-030)):
+`shortfall_is_explicit` accepts clipped power; `baseline_estimate` accepts older readings; `reports_continue`
+counts a post that starts in its window; `net_export_estimate` adds the live leases of offline homes; the voltage
+checks excuse a bus that load alone takes below the limit, if the envelopes do not lower it; `lease_terms` and
+`feeder_ratings` allow the 36 s extension; `published_headroom` uses the cells that the view lists.

@@ -190,8 +190,6 @@ the check took its size from the report, so an invented fallback would have excu
 
 ## Left open
 
-- Realistic ranges are wide, such as -354 to 87 MW for a target of -81. So `reports_match_true_power` is weak:
-  on a record of 22 reports it still passed with true power halved. Its mutation narrows the ranges instead.
 - A restarted fleet forgets its homes' defaults and baselines, so no limit is in force during that fault.
 - The check assumes that the wall clock does not step. The kernel's log shows that the virtual machine was
   suspended and resumed during that run.
@@ -199,7 +197,7 @@ the check took its size from the report, so an invented fallback would have excu
   its record was not examined again.
 - `Driver._run_step` polls again, without a limit, whenever 50 ms have passed since its last call. By reading,
   a process whose every poll takes that long flushes no output. No run isolated this.
-- `baseline_estimate` uses a ratio, so a baseline near zero can fail it wrongly.
+- `baseline_estimate` uses a ratio, so a dead gateway whose baseline is near zero can fail it wrongly.
 - The omissions of the silent range that `docs/guarantees.md` lists.
 
 ## Open after the last runs of this version
@@ -218,3 +216,57 @@ The fix for homes that return before a dispatch first counted their revision as 
 committed, and 16 of about 2,300 seeds caught that. It now counts only once it is sent, and only as far as it
 replaces the fallback. Seed 496 then claimed 835 W too much, because the offers clipped that revision.
 That and the baseline's overshoot have [their fixes](dispatcher-reports.md).
+
+## The second check of 0.3.0
+
+The short form failed in over half of its runs. Two causes [had been fixed](dispatcher-reports.md). I looped
+three copies on a machine with a load of 35 to 160 on 32 cores, and kept every record.
+
+### Checks that were wrong
+
+| check | failure | why | now |
+| --- | --- | --- | --- |
+| `shortfall_is_explicit` | -2.084 MW in force, for a range of -1.998 to -1.964 | it took acknowledgements as final, but a report subtracts what newer envelopes clip (finding 9) | it computes each cell's capacity from the frames |
+| `limit_bounds_true_power` | vacuous in 4 of 17 runs | its mutation exposed nothing if a large curtailment was in force when the limit was set | the mutation inserts the excess |
+| `baseline_estimate` | ratios of -0.38 to 2.68 as a cloud cleared | it subtracted readings that were up to 8 s newer than the plan's telemetry | any of the last three readings |
+| `reports_continue` | no report in the 4 s after a recovery | with a post every 4.00 s, the window can fall between two answers | a post that starts in the window counts |
+| `reports_match_true_power` | passed with true power halved | it tests the documented promise, and ranges are wide | `expected_power` bounds the median error by 10%, and detects 20% |
+
+The first failure's record was lost, so I inferred its cause: -2.084 is one of that seed's targets. Two later
+runs had the case, at 13.52 MW confirmed for 11.403245 delivered and -110.47 for -103.384318. The new computation
+gives both to the watt. Widening the tolerance instead would have needed 16%.
+
+### Findings
+
+Every check passed on the run that showed finding 15. It came from comparing each ideal report with true power,
+which is not a check there, because saturated targets under cloud miss their range in 0 to 5 of 60 reports.
+
+| # | found by | failure | fix |
+| --- | --- | --- | --- |
+| 15 | live, ideal town | A limit was lifted just after a cut. The round that the homes never got replaced their lapse estimate. In virtual time, 22 reports in a row said -1.6 MW for a true -0.11 | the head polls after a round between polls, and restores the estimate of homes that are then offline |
+| 16 | live, three-phase town | A new head spread a cut's lapse over all unreachable homes, including those that were always offline. It outlasted the cut: 20 false reports in virtual time | the digest counts by cell |
+| 17 | live, realistic city | `fallback_mw` was 17 MW, 4 s after a gateway fell silent and while its leases lived. On slow links every home's reported lease is two rounds old | a wholly silent cell counts only certain lapses |
+| 18 | live, three-phase town | Reports of a target of 150 MW closed after 30 ms, with up to 99 of 150 healthy cells unavailable. The outstanding power was under 0.5% of that target | the fraction applies to the shares, and a silent cell keeps the report open |
+
+| option for 15, 2,000 homes, mean error of `expected_mw` | ideal | realistic, after the lapse |
+| --- | --- | --- |
+| before | 0.39 MW | 0.66 MW, outside the range |
+| poll, and restore offline homes | 0.00002 | 0.49, outside the range |
+| the same, but on slow links blend both leases and widen the range | 0.00002 | 0.20, inside the range |
+
+On slow links a cut shows up to 8 s late, so no head can tell which lease a home has. The audit still flags that
+realistic run, because it counts at most 13.3 W a home of a range. A failover loses the added width.
+
+My first fix for 17 counted a probable lapse only for homes whose last offer was delayed. That raised
+`after-infeasible`'s shortfall to 4.1 MW, against its limit of 1.5.
+
+### New coverage
+
+| question | chosen | rejected, not built |
+| --- | --- | --- |
+| several gateways in a shard, and a moved cell | rewrite all arrays into one order after the run | an order per frame in every check |
+| CSIP-AUS clients | a small client that records each exchange, and keeps a control that a restarted gateway omits | `py20305`, whose log shows only the applied limit |
+| whether the ledger covers what clients follow | `permitted_export_mw` of an operator limit on their homes, too large to bind | the frames alone, which cannot show an early release |
+| credit | one random set of exporting phases per cell and round | all corners with the threshold response: a stiff iteration for each of 270 rounds |
+
+`field.poll_interval_s` may now be 10 s instead of 60, so that polled leases expire within a run.
