@@ -73,6 +73,10 @@ class UnsafeNetworkError(InputError):
             f"{'; '.join(descriptions)}. Check load_kw, load_diversity_kw and source_voltage_pu"
         )
 
+    def __reduce__(self) -> tuple[type, tuple[Sequence[Violation]]]:
+        """Let a process pool return this error, whose `args` hold only the message."""
+        return type(self), (self.violations,)
+
 
 def evaluate_trees(
     feeder_arrays: FeederArrays, cell_arrays: CellArrays, feeders: Int32Array
@@ -108,9 +112,9 @@ def list_violations(checks: Sequence[TreeCheck], grid: Grid) -> list[Violation]:
             worst = np.where(is_violated, check.excess, -np.inf).argmax()
             bus, value = int(worst) // is_violated[0].size, float(check.values.flat[worst])
             name = (
-                f"cell {grid.first_cell + tree}"
+                f"cell {grid.ids.cells[tree]}"
                 if level == "lv"
-                else f"feeder {grid.first_feeder + tree}"
+                else f"feeder {grid.ids.feeders[tree]}"
             )
             violations.append(
                 Violation(level, tree, bus, kind, value, f"bus {bus} of {name}", is_violated)
