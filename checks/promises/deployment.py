@@ -124,8 +124,9 @@ class Deployment:
         settings_file, tables = self._directory / "new-settings.toml", self._directory / "tables"
         settings_file.write_bytes(msgspec.toml.encode({"planning": NEW_PLANNING}))
         self._run_model_command("export", tables)
-        _move_cell(tables / "cells.csv")
-        self._run_model_command("apply", tables, "--settings", settings_file, "--yes")
+        _move_cell(tables)
+        options = "--settings", settings_file, "--allow-withholding", "--yes"
+        self._run_model_command("apply", tables, *options)
 
     def load_grids(self, record: Record) -> dict[int, list[Grid]]:
         """Return the grid of each shard, by model version."""
@@ -194,11 +195,14 @@ class Deployment:
         return config
 
 
-def _move_cell(cells_file: Path) -> None:
-    rows = list(csv.DictReader(cells_file.read_text(encoding="utf-8-sig").splitlines()))
-    neighbour = list({row["feeder"]: row for row in rows}.values())[DESTINATION_FEEDER]
-    rows[MOVED_CELL] |= {key: neighbour[key] for key in ("feeder", "bus")}
-    with cells_file.open("w", newline="") as file:
+def _move_cell(tables: Path) -> None:
+    rows, buses = (
+        list(csv.DictReader((tables / name).read_text(encoding="utf-8-sig").splitlines()))
+        for name in ("cells.csv", "feeder_buses.csv")
+    )
+    bus = [bus for bus in buses if bus["name"] == "bus-0"][DESTINATION_FEEDER]
+    rows[MOVED_CELL] |= {"feeder": bus["feeder"], "bus": bus["name"]}
+    with (tables / "cells.csv").open("w", newline="") as file:
         writer = csv.DictWriter(file, rows[0])
         writer.writeheader()
         writer.writerows(rows)

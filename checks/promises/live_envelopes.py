@@ -116,7 +116,7 @@ class ShardEnvelopes:
         """Return the MV bus of each cell, in the model that is active at `time_s`."""
         buses = locate_connections(self.grid.mv)
         if self.id == 0 and time_s >= self.activated_s:
-            buses[MOVED_CELL] = buses[self.grid.mv.connection_start[DESTINATION_FEEDER + 1] - 1]
+            buses[MOVED_CELL] = self.grid.mv.bus_start[DESTINATION_FEEDER]
         return buses
 
     def sum_by_cell(self, limits_w: np.ndarray) -> np.ndarray:
