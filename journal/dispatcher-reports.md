@@ -93,7 +93,7 @@ I expected the limit to improve tracking through steps too. It does not, and it 
 | finding | change |
 | --- | --- |
 | Seed 496: a revision for returned homes counted as delivered in full, although the offers clipped it | it counts what the setpoints achieve |
-| `metered_mw` stayed null if every reading was lost, or if the readings preceded the report | 0 MW from no homes after 8 s, which late readings replace; early readings wait. Starting at 0 would mislead clients that poll for a value |
+| `metered_mw` stayed null if every reading was lost, or if the readings preceded the report | 0 MW from no homes after 8 s; early readings wait. Starting at 0 would mislead clients that poll for a value |
 | A live report had -763 kW of fallback from just-cut homes whose leases were all live | on fast links, only offering homes count a probable lapse |
 | A report expected 90 of 300 MW, with 23 MW of shortfall | none: the [shortfall's formula](false-reports.md) covers it. Cut cells now have a test |
 

@@ -31,13 +31,28 @@ def test_report_without_any_reading_is_metered_over_no_homes(has_restart):
     assert cluster.send_request(GetReport(sequence), Report).metered_net_export_mw is None
 
 
-def test_late_readings_replace_the_timeout():
+def test_late_readings_do_not_change_a_total_that_clients_may_have_read():
     cluster = start_cluster()
     packets = hold_messages(cluster, MeterReading)
     sequence = cluster.post_target(-0.5).sequence
     cluster.run_for(9)
     release_packets(cluster, packets)
     cluster.run_for(1)
+    assert read_metering(cluster, sequence) == (0, 0)
+
+
+def test_pause_of_every_node_does_not_time_out_buffered_readings():
+    cluster = start_cluster()
+    packets = hold_messages(cluster, MeterReading)
+    sequence = cluster.post_target(-0.5).sequence
+    for node in cluster.nodes:
+        node.process.pause()
+    cluster.run_for(11)
+    for node in cluster.nodes:
+        node.process.resume()
+    cluster.run_for(0.1)
+    release_packets(cluster, packets)
+    cluster.run_for(3)
     assert read_metering(cluster, sequence) == pytest.approx((-0.5, 1), rel=0.02)
 
 

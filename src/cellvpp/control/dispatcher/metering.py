@@ -1,7 +1,6 @@
 """Adds the metered power to each report, once its interval has ended."""
 
 import math
-from functools import partial
 
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.dispatcher.state import DispatcherState
@@ -13,7 +12,7 @@ from cellvpp.protocol.requests import ListReports
 
 
 class MeteringLog:
-    """A report without readings times out with 0 MW from no homes. Late readings replace that."""
+    """A report without readings times out with 0 MW from no homes. That is final too."""
 
     def __init__(self, context: HeadContext, state: DispatcherState, market: Market) -> None:
         self._context, self._state, self._market = context, state, market
@@ -36,10 +35,20 @@ class MeteringLog:
         if entry:
             self._commit_entry(entry)
         else:
-            timing = self._context.timing
-            timeout_s = timing.dispatch_interval_s + 2 * timing.report_cutoff_s
-            empty_entry = Metered(sequence, 0.0, math.nan, 0.0)
-            self._context.call_later(timeout_s, partial(self._commit_entry, empty_entry))
+            self._start_timeout(sequence)
+
+    def _start_timeout(self, sequence: int) -> None:
+        context, timing = self._context, self._context.timing
+        timeout_s = timing.dispatch_interval_s + 2 * timing.report_cutoff_s
+        due_s = context.now_s + timeout_s
+
+        def handle_timeout() -> None:
+            if context.now_s > due_s + timing.report_cutoff_s:
+                self._start_timeout(sequence)  # after a pause, readings may be in its buffers
+            else:
+                self._commit_entry(Metered(sequence, 0.0, math.nan, 0.0))
+
+        context.call_later(timeout_s, handle_timeout)
 
     def _sum_shards(self, sequence: int, readings: dict[int, Metering]) -> None:
         market, open_plan = self._market, self._state.open_plan

@@ -78,10 +78,8 @@ class DispatcherState:
                     self._remap_arrays(entry)
 
     def accepts_metered(self, entry: Metered) -> bool:
-        """Return whether `entry` is its report's first, or the first that covers any home."""
+        """Return whether `entry` is its report's first. A client may have stored that one."""
         report = self.archive.get(entry.sequence)
-        if report and report.metered_home_fraction == 0:
-            return bool(entry.home_fraction)
         return report is not None and report.metered_mw is None
 
     def create_snapshot(self) -> list[bytes]:
