@@ -32,7 +32,8 @@ The excess fell to 0.0000 pu, and `smr8` now curtails all solar that its batteri
 but that optimum held each terminal at its voltage under load alone. With the cells coupled, it is 81%, and 100% after
 the source step: any generation then raises a node that is already too high. The network needs lower taps.
 
-Lapsed and polled homes keep their self-supply, and one false reading in such a cell stops that of its feeder.
+Lapsed and polled homes keep their self-supply. In the realistic field, where 3% of homes are offline, an excess of up to
+0.003 pu therefore remains, and 0.018 pu while the first leases settle. A false reading in such a cell can stop its feeder's self-supply.
 
 ## A second cause
 
