@@ -19,6 +19,7 @@ from cellvpp.protocol.views import HomeView
 from cellvpp.simulator.field_events import FieldLink, HeatWave
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.limit_events import OperatorLimitEvent
+from cellvpp.simulator.model_events import ApplyModelEvent
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.checkers.promises import watch_promises
@@ -248,3 +249,16 @@ def test_limit_follows_its_homes_through_a_model_change():
     (view,) = list_limits(cluster).limits
     assert view.is_met and view.home_count == 121
     assert measure_export_w(cluster).max() <= 0 and not get_defaults_w(cluster)[EXPORT].any()
+
+
+def test_cell_that_moves_under_a_limit_exports_nothing_at_activation():
+    event = OperatorLimitEvent(at_s=0, name="storm", feeders=(0,), export_limit_mw=0)
+    scenario = Scenario(
+        grid=model_changes.GRID,
+        duration_s=80,
+        events=(event, ApplyModelEvent(at_s=12, moved_cells=2)),
+    )
+    run = VirtualRun(VirtualCluster(scenario, shard_count=1))
+    records = run.play_to_end()
+    assert model_changes.get_model(run.cluster).change.stage == "active"
+    assert audit_run(records).count_violations()["operator_limit"] == 0

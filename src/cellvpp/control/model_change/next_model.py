@@ -73,7 +73,7 @@ class NextModel:
         self, active: ShardModel, model: ShardModel, active_index: ModelIndex, index: ModelIndex
     ) -> None:
         old, new = active.shard, model.shard
-        self._active, self._model = active, model
+        self._active, self._model, self.index = active, model, index
         self._old_homes = find_old_positions(old.homes, new.homes)
         self._new_homes = find_old_positions(new.homes, old.homes)
         self._old_cells = find_old_positions(old.cells, new.cells)

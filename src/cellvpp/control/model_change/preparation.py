@@ -15,9 +15,10 @@ from cellvpp.arrays import Int32Array, UInt8Array
 from cellvpp.control.cell.measured_state import MeasuredState
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.host.context import HeadContext
+from cellvpp.control.limits.scope import mark_entering_homes
 from cellvpp.control.model_change.next_model import Assessment, Neighbours, NextModel
 from cellvpp.control.shard_model import ShardModel
-from cellvpp.leases.image import is_empty
+from cellvpp.leases.image import compute_total_charges, is_empty
 from cellvpp.leases.transition import Caps
 from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.protocol.entries import AbortModel, PrepareModel
@@ -70,6 +71,10 @@ class ModelPreparation:
             self._send_progress()
             return Caps(*map(np.minimum, desired, (image.defaults, image.limits)))  # nothing grows
         neighbours = self._get_neighbours(pending)
+        # An operator limit has no budget for these homes until the change is active.
+        limits, index = self._state.limit_table.limits.values(), self._context.topology.index
+        is_entering = mark_entering_homes(limits, index, next_model.index, self._model.shard)
+        desired = Caps(*(caps_w * ~is_entering for caps_w in desired))
         assessment = yield from next_model.assess_charges(
             image,
             desired,
@@ -79,7 +84,8 @@ class ModelPreparation:
             pending.are_removed_homes_disconnected,
         )
         self._assessments = {pending.change_id: assessment}
-        if assessment.is_ready and pending.arrivals is None:
+        is_charged = compute_total_charges(image)[is_entering & (status != OFFLINE)].any()
+        if assessment.is_ready and not is_charged and pending.arrivals is None:
             entry = replace(pending, arrivals=neighbours.departures)
             self._context.commit(entry, self._send_progress)
         else:
