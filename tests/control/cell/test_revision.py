@@ -75,3 +75,10 @@ def test_returned_power_counts_as_delivered_only_up_to_the_offers():
     for column_w in (power_w[:, DELIVERED], estimate_w[:, EXPECTED]):
         np.testing.assert_array_equal(column_w, -offered_w)
     assert not estimate_w[:, FALLBACK].any()
+
+
+def test_opposing_returns_in_another_cell_lower_the_delivered_power():
+    power_w = np.zeros((2, OUTCOME_COLUMN_COUNT), np.int64)
+    power_w[0, ESTIMATE][[EXPECTED, LOW, HIGH, FALLBACK]] = -4000
+    add_returned_power(power_w, np.array([[-4000, 1500]] * 2), is_absolute=False, is_sent=True)
+    assert power_w[:, DELIVERED].sum() == power_w[:, ESTIMATE][:, EXPECTED].sum() == -2500

@@ -92,6 +92,12 @@ def add_returned_power(
         power_w[:, UNCONFIRMED] += added_w
         estimate_w[:, EXPECTED] += added_w - unreplaced_w
         fallback_w -= unreplaced_w
+        if is_sent and np.sign(added_w.sum()) * replacing_w.sum() < 0:
+            # Delivered power cannot exceed the net power of the revision.
+            fraction = min(-replacing_w.sum() / added_w.sum(), 1)
+            opposing_w = (fraction * added_w).astype(np.int64)
+            power_w[:, DELIVERED] += opposing_w
+            power_w[:, UNCONFIRMED] -= opposing_w
 
 
 def compute_clipped_w(
