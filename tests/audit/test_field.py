@@ -174,3 +174,16 @@ def test_summary_and_feeder_sample_agree_with_the_interval_samples():
     assert (
         sum(item.limits_w[EXPORT].sum() for item in feeders) == head.state.default_w[EXPORT].sum()
     )
+
+
+def test_overloaded_fleet_checks_the_newest_round_and_counts_those_it_skips():
+    head = ScriptedHead(start_time_s=4 * 3600)
+    head.poll_homes()
+    for extra_w in (*range(1, 9), 12_000, 0):  # each round enqueues the check of the previous one
+        head.fleet.receive(0, head.create_envelopes(extra_w), head.now_s)
+    head.run_for(1)
+    head.fleet.record_summaries(head.now_s)
+    head.run_for(0)
+
+    assert len(list_violations(head, "voltage")) == 1
+    assert head.list_records(CellSummary)[0].skipped_worst_case_count == 9 - 4

@@ -207,6 +207,7 @@ class FieldAudit:
                 diverged_step_count=self._steps.network.diverged_count,
                 diverged_corner_count=worst_case.network.diverged_count,
                 skipped_step_count=skipped_step_count,
+                skipped_worst_case_count=worst_case.skipped_count,
                 curtailed_wh_by_cause=meter.get_energy_by_cause_wh(),
                 load_window_count=worst_case.loads.window_count if worst_case.loads else 0,
                 change_bound_exit_count=worst_case.loads.exit_count if worst_case.loads else 0,

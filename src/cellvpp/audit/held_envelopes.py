@@ -18,6 +18,7 @@ from cellvpp.grid.model import Grid
 
 _HOMES_PER_FULL_CHECK: Final = 2000
 _TAP_COST_FACTOR: Final = 5  # about how many more sweeps a corner takes with regulators
+_MAX_QUEUE_LENGTH: Final = 4  # each entry has 12 bytes a home, or 36 with three phases
 
 
 class WorstCaseChecker:
@@ -46,7 +47,7 @@ class WorstCaseChecker:
         )
         self._slices = split_into_slices(grid)
         self._queue: deque[tuple[Int32Array, RecentState | None]] = deque()  # the first is running
-        self._check_count = 0
+        self._check_count = self.skipped_count = 0
 
     def observe_powers(self, now_s: float) -> None:
         if self.loads:
@@ -63,7 +64,13 @@ class WorstCaseChecker:
         return RecentState(load_w, self._response_terms.copy(), self._supply.compute_peaks_w())
 
     def enqueue_check(self, held_w: Int32Array) -> Iterator[None] | None:
-        """Return the task that empties the queue, unless it is already running."""
+        """Return the task that empties the queue, unless it is already running.
+
+        A full queue drops its oldest waiting check, and counts it in `skipped_count`.
+        """
+        if len(self._queue) == _MAX_QUEUE_LENGTH:
+            del self._queue[1]
+            self.skipped_count += 1
         self._queue.append((held_w, self.capture_state()))
         return self._run_checks() if len(self._queue) == 1 else None
 

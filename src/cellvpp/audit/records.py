@@ -157,6 +157,7 @@ class CellSummary(ShardRecord, frozen=True):
     load_window_count: int = 0  # lease horizons, times cells
     change_bound_exit_count: int = 0  # those in which the load left the change bound
     dispatch_curtailed_wh: list[float] = []  # the part of `curtailed_wh` that dispatch caused
+    skipped_worst_case_count: int = 0  # lease rounds that an overloaded fleet did not check
 
 
 class FeederSample(ShardRecord, frozen=True):

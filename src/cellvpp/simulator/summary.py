@@ -59,6 +59,7 @@ class Summary(TrackingSummary, frozen=True, kw_only=True):
     change_bound_exit_count: int | None = None  # those in which the load left the change bound
     peak_loading: float | None = None
     diverged_corner_count: int = 0
+    skipped_worst_case_count: int = 0
     violations: dict[str, int]
     requested_target_met_count: int
     shortfall_mwh: float
@@ -83,6 +84,9 @@ class Summary(TrackingSummary, frozen=True, kw_only=True):
             "Cell-steps beyond a voltage limit through load alone or a source outside its planning "
             "band, where P1 guarantees nothing": self.excused_voltage_count,
             "Worst cases of a feeder whose power flow did not converge": self.diverged_corner_count,
+            "Lease rounds whose worst case an overloaded fleet did not check": (
+                self.skipped_worst_case_count
+            ),
             "Missed deadlines": self.missed_deadline_count,
             "Unforced lapses": self.unforced_lapse_count,
             "Intervals off target": self.dispatch_count - self.on_target_count,
@@ -143,6 +147,7 @@ def summarise_run(
         skipped_physics_step_count=sum(part.skipped_step_count for part in cells),
         peak_loading=round(peak_loading, 4) if planning.thermal_limits else None,
         diverged_corner_count=sum(part.diverged_corner_count for part in cells),
+        skipped_worst_case_count=sum(part.skipped_worst_case_count for part in cells),
         violations=result.count_violations(),
         requested_target_met_count=sum(score.requested_target_met for score in scores),
         shortfall_mwh=round(shortfall_mw * records.interval_s / 3600, 6),
