@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from cellvpp.arrays import BoolArray, Float64Array, Int64Array
-from cellvpp.compiler import kernel
+from cellvpp.compiler import borrowing_kernel, kernel
 
 
 class Holders(NamedTuple):
@@ -20,7 +20,7 @@ def create_holders(holder_count: int) -> Holders:
     return Holders(np.zeros(holder_count, np.int64), np.full(holder_count, -np.inf))
 
 
-@kernel
+@borrowing_kernel
 def accept_lease(
     holders: Holders,
     index: int,
@@ -33,9 +33,10 @@ def accept_lease(
 
     `has_own_token` says that the lease reached the holder with a token of its current boot.
     """
+    held_id, held_expiry_s = holders.lease_id[index], holders.expiry_s[index]
     is_accepted: bool = has_own_token & (lease_id > holders.lease_id[index])
-    holders.lease_id[index] = lease_id if is_accepted else holders.lease_id[index]
-    holders.expiry_s[index] = token_time_s + duration_s if is_accepted else holders.expiry_s[index]
+    holders.lease_id[index] = lease_id if is_accepted else held_id
+    holders.expiry_s[index] = token_time_s + duration_s if is_accepted else held_expiry_s
     return is_accepted
 
 

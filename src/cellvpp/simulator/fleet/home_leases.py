@@ -7,9 +7,10 @@ d / r true seconds.
 from typing import Final, NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from cellvpp.arrays import (
+    EXPORT,
+    IMPORT,
     KIND_COUNT,
     BoolArray,
     Float32Array,
@@ -32,7 +33,7 @@ from cellvpp.protocol.gateway_frames import (
     Setpoints,
 )
 from cellvpp.protocol.timing import Timing
-from cellvpp.simulator.fleet.settling import Settling, is_settling
+from cellvpp.simulator.fleet.settling import Settling, settle_homes
 from cellvpp.simulator.fleet.thresholds import ThresholdResponse
 from cellvpp.vectorisation import get_span
 
@@ -87,8 +88,7 @@ class HomeLeases:
         if follows_thresholds:
             self.response = ThresholdResponse(self.state, timing.margins.settle_s)
             self._settled = self.state._replace(applied_w=self.response.settled_w)
-        self._settling = Settling(self._settled, settle_delay_s)
-        self._settled_ids = np.zeros(count, np.int64)
+        self._settling = Settling.from_delays(settle_delay_s)
         self._last_boot_s = now_s
         self._oldest_token_s = -np.inf  # among the leased homes
         # Lower bounds on the next change of each kind, so that most updates cost nothing.
@@ -100,9 +100,8 @@ class HomeLeases:
         self, has_answered: BoolArray, polled_s: float, delay_s: Float32Array | None
     ) -> None:
         """Each home that has answered took its token at `polled_s` plus its `delay_s`."""
-        tokens_s = self._clocks.token_s
-        _record_tokens(tokens_s, has_answered, polled_s, delay_s)
-        self._oldest_token_s = _find_oldest_token_s(tokens_s, self.state.is_leased)
+        _record_tokens(self._clocks.token_s, has_answered, polled_s, delay_s)
+        self._oldest_token_s = _find_oldest_token_s(self._clocks.token_s, self.state.is_leased)
 
     def reboot_homes(self, homes: Int32Array, now_s: float) -> None:
         state = self.state
@@ -110,7 +109,8 @@ class HomeLeases:
         for holders in (self._envelopes, self._setpoints):
             holders.lease_id[homes] = 0
             holders.expiry_s[homes] = np.minimum(holders.expiry_s[homes], now_s)
-        state.is_leased[homes] = self._settled_ids[homes] = False
+        state.is_leased[homes] = self._settling.settled_ids[homes] = False
+        self._settling.settled_at_s[homes] = np.inf
         state.held_w[:, homes] = state.applied_w[:, homes] = state.default_w[:, homes]
         self._settled.applied_w[:, homes] = state.default_w[:, homes]
         state.setpoint_w[:, homes] = 0
@@ -119,27 +119,20 @@ class HomeLeases:
     def accept_envelopes(
         self, frame: Envelopes, is_delivered: BoolArray, now_s: float
     ) -> BoolArray:
-        _record_settled_ids(self._settled, self._envelopes, self._settled_ids)  # of the old leases
         is_offered = is_delivered & (frame.export_limit_w != NO_LEASE) & (frame.import_limit_w >= 0)
-        is_accepted, _ = self._offer_lease(
-            self._envelopes, frame, frame.duration_s, is_offered, now_s
-        )
-        for row_w, limit_w in zip(
-            self.state.held_w, (frame.export_limit_w, frame.import_limit_w), strict=True
-        ):
-            _copy_accepted(limit_w[None], is_accepted, row_w[None])
-        for row_w, new_w in zip(
-            self.state.default_w, (frame.default_export_w, frame.default_import_w), strict=True
-        ):
+        is_accepted = self._offer_lease(self._envelopes, frame, frame.duration_s, is_offered, now_s)
+        _copy_limits(frame.export_limit_w, NO_LEASE, is_accepted, self.state.held_w[EXPORT])
+        _copy_limits(frame.import_limit_w, 0, is_accepted, self.state.held_w[IMPORT])
+        for direction, new_w in enumerate((frame.default_export_w, frame.default_import_w)):
             if new_w is not None:
-                np.copyto(row_w, new_w, where=is_accepted & (new_w >= 0))
+                _copy_limits(new_w, 0, is_accepted, self.state.default_w[direction])
         if self.response:
             self.response.accept_thresholds(frame, is_accepted)
-        if (is_accepted > self.state.is_leased).any():
-            self.state.is_leased[:] |= is_accepted
-            self._oldest_token_s = _find_oldest_token_s(self._clocks.token_s, self.state.is_leased)
+        if len(new_homes := np.flatnonzero(is_accepted > self.state.is_leased)):
+            self.state.is_leased[new_homes] = True
+            self._oldest_token_s = min(self._oldest_token_s, self._clocks.token_s[new_homes].min())
         self.next_lapse_s = _find_earliest_s(self._envelopes.expiry_s, now_s)
-        self._settle_devices(now_s)
+        self._settle_devices(None, now_s)
         return is_accepted
 
     def will_accept_setpoints(self, frame: Setpoints, now_s: float) -> bool:
@@ -154,10 +147,9 @@ class HomeLeases:
         # Rounded down, so that the conversion to float32 never extends the lease.
         duration_s = np.full(len(frame.addressed), np.nextafter(np.float32(frame.duration_s), 0))
         is_offered = is_delivered & self.state.is_leased
-        is_accepted, expiry_s = self._offer_lease(
-            self._setpoints, frame, duration_s, is_offered, now_s
-        )
+        is_accepted = self._offer_lease(self._setpoints, frame, duration_s, is_offered, now_s)
         _copy_setpoints(table, frame.change_w, is_accepted, self.state.setpoint_w)
+        expiry_s = _find_earliest_s(self._setpoints.expiry_s, now_s)
         self._next_setpoint_expiry_s = min(self._next_setpoint_expiry_s, expiry_s)
         self._expire_setpoints(now_s)
         return is_accepted
@@ -176,18 +168,19 @@ class HomeLeases:
             state.is_leased[homes] = state.setpoint_w[:, homes] = 0
             state.held_w[:, homes] = state.default_w[:, homes]
             self.next_lapse_s = _find_earliest_s(self._envelopes.expiry_s, now_s)
-            self._is_settling = True
+            self._settle_devices(homes, now_s)
         self._expire_setpoints(now_s)
         if now_s >= self._next_forget_s:
             self._forget_envelopes(now_s)
-        if self._is_settling and (now_s > self._settled_s or has_lapsed is not None):
-            self._settle_devices(now_s)
+        if self._is_settling and now_s > self._settled_s:
+            self._settled_s, due_s = now_s, self._settling.settled_at_s
+            self._settle_devices(np.flatnonzero(due_s <= now_s), now_s)
+            self._is_settling = bool(due_s.min() < np.inf)
         return has_lapsed
 
     def report_leases(self) -> tuple[UInt8Array, Int32Array, Int32Array]:
         """Return each home's status, and the epoch and sequence of its newest settled lease."""
-        _record_settled_ids(self._settled, self._envelopes, self._settled_ids)
-        return _report_leases(self.state.is_leased, self._settled_ids)
+        return _report_leases(self.state.is_leased, self._settling.settled_ids)
 
     def _offer_lease(
         self,
@@ -196,35 +189,31 @@ class HomeLeases:
         duration_s: Float32Array,
         is_offered: BoolArray,
         now_s: float,
-    ) -> tuple[BoolArray, float]:
-        """Return the homes that accept, and the earliest of their expiry times."""
+    ) -> BoolArray:
+        """Return the homes that accept."""
         packed_id = frame.lease_id.pack()
         if isinstance(frame, Setpoints):
             packed_id = packed_id * REVISION_COUNT + frame.revision
         lease = (packed_id, float(frame.token.time_s))
-        homes = np.flatnonzero(is_offered).view(np.uint64)
-        return _offer_lease(self._clocks, holders, lease, duration_s, homes, now_s)
+        return _offer_lease(self._clocks, holders, lease, duration_s, is_offered, now_s)
 
     def _expire_setpoints(self, now_s: float) -> None:
         if now_s >= self._next_setpoint_expiry_s:
-            self.state.setpoint_w[:] *= self._setpoints.expiry_s > now_s
-            self._next_setpoint_expiry_s = _find_earliest_s(self._setpoints.expiry_s, now_s)
+            expiry_s = self._setpoints.expiry_s
+            has_expired = (self._next_setpoint_expiry_s <= expiry_s) & (expiry_s <= now_s)
+            self.state.setpoint_w[:, np.flatnonzero(has_expired)] = 0
+            self._next_setpoint_expiry_s = _find_earliest_s(expiry_s, now_s)
 
     def _forget_envelopes(self, now_s: float) -> None:
         memory_s, expiry_s = BASELINE_MEMORY_S, self._envelopes.expiry_s
-        _copy_accepted(self.state.default_w, expiry_s <= now_s - memory_s, self.state.remembered_w)
+        np.copyto(self.state.remembered_w, self.state.default_w, where=expiry_s <= now_s - memory_s)
         self._next_forget_s = _find_earliest_s(expiry_s, now_s - memory_s) + memory_s
 
-    def _settle_devices(self, now_s: float) -> None:
-        self._settled_s = now_s
-        self._is_settling = self._settling.apply_limits(self._envelopes.expiry_s, now_s)
-        self.update_applied_limits()
-
-    def update_applied_limits(self) -> None:
+    def _settle_devices(self, homes: Int64Array | None, now_s: float) -> None:
+        state, leases = self._settled, self._envelopes
+        self._is_settling |= settle_homes(self._settling, state, leases, homes, now_s)
         if self.response:
             self.response.apply_limits()
-        # A home would settle without a dispatch too, so its baseline follows the applied limits.
-        _copy_accepted(self.state.applied_w, self.state.is_leased, self.state.remembered_w)
 
 
 @kernel
@@ -233,33 +222,31 @@ def _offer_lease(
     holders: Holders,
     lease: tuple[int, float],
     duration_s: Float32Array,
-    homes: NDArray[np.uint64],
+    is_offered: BoolArray,
     now_s: float,
-) -> tuple[BoolArray, float]:
+) -> BoolArray:
     """Each home times the lease from its own token, and ignores one that has already expired."""
     lease_id, gateway_token_s = lease
-    is_accepted = np.zeros(len(clocks.token_s), np.bool_)
-    earliest_s = np.inf
-    cell_start = np.searchsorted(homes, clocks.home_start)
+    is_accepted = np.empty_like(is_offered)
     for cell in range(len(duration_s)):
         local_s = np.float64(duration_s[cell])
-        for index in range(cell_start[cell], cell_start[cell + 1]):
-            home = homes[np.uint64(index)]
+        for home in get_span(clocks.home_start, cell):
             token_s = min(clocks.token_s[home], gateway_token_s)
             true_s = local_s * clocks.true_s_per_local_s[home]
             is_valid = (token_s >= clocks.booted_at_s[home]) & (now_s < token_s + true_s)
+            is_valid &= is_offered[home]
             is_accepted[home] = accept_lease(holders, home, lease_id, is_valid, token_s, true_s)
-            if is_accepted[home] and token_s + true_s < earliest_s:
-                earliest_s = token_s + true_s
-    return is_accepted, earliest_s
+    return is_accepted
 
 
 @kernel
-def _copy_accepted(source_w: Int32Array, is_accepted: BoolArray, target_w: Int32Array) -> None:
-    for row in range(len(source_w)):
-        for home in range(len(is_accepted)):
-            new_w, old_w = source_w[row, home], target_w[row, home]
-            target_w[row, home] = new_w if is_accepted[home] else old_w
+def _copy_limits(
+    source_w: Int32Array, minimum_w: int, is_accepted: BoolArray, target_w: Int32Array
+) -> None:
+    """Copy the accepted elements that are at least `minimum_w`."""
+    for home in range(len(is_accepted)):
+        if is_accepted[home] & (source_w[home] >= minimum_w):
+            target_w[home] = source_w[home]
 
 
 @kernel
@@ -314,13 +301,6 @@ def _find_oldest_token_s(tokens_s: Float64Array, is_leased: BoolArray) -> float:
         if is_leased[home] and tokens_s[home] < oldest_s:
             oldest_s = tokens_s[home]
     return oldest_s
-
-
-@kernel
-def _record_settled_ids(state: ControllerState, holders: Holders, settled_ids: Int64Array) -> None:
-    for home in range(len(settled_ids)):
-        is_settled = state.is_leased[home] & (not is_settling(state, home))
-        settled_ids[home] = max(holders.lease_id[home] * is_settled, settled_ids[home])
 
 
 @kernel

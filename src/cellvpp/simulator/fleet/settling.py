@@ -1,49 +1,69 @@
 """A home's devices follow a higher limit at once, and a lower one after the home's own delay."""
 
+from typing import NamedTuple
+
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, Float32Array, Float64Array
+from cellvpp.arrays import EXPORT, IMPORT, Float32Array, Float64Array, Int64Array
 from cellvpp.audit.true_state import ControllerState
-from cellvpp.compiler import inline_kernel, kernel
+from cellvpp.compiler import borrowing_kernel, inline_kernel
+from cellvpp.leases.holder import Holders
 
 
-class Settling:
-    """Moves `state.applied_w` to `state.held_w`."""
+class Settling(NamedTuple):
+    """Arrays of shape (homes,)."""
 
-    def __init__(self, state: ControllerState, delay_s: Float32Array) -> None:
-        self._state, self._delay_s = state, delay_s
-        self._settled_at_s = np.full(len(delay_s), np.inf)
+    delay_s: Float32Array
+    settled_at_s: Float64Array  # infinite once the home has settled
+    settled_ids: Int64Array  # of the newest lease on which the home has settled
 
-    def apply_limits(self, expiry_s: Float64Array, now_s: float) -> bool:
-        """Return whether any home is still settling. A lapsed home settles from its `expiry_s`."""
-        return _apply_limits(self._state, expiry_s, self._delay_s, self._settled_at_s, now_s)
+    @classmethod
+    def from_delays(cls, delay_s: Float32Array) -> "Settling":
+        return cls(delay_s, np.full(len(delay_s), np.inf), np.zeros(len(delay_s), np.int64))
+
+
+@borrowing_kernel
+def settle_homes(
+    settling: Settling,
+    state: ControllerState,
+    leases: Holders,
+    homes: Int64Array | None,
+    now_s: float,
+) -> bool:
+    """Move `state.applied_w` to `state.held_w`. Return whether any of `homes` must still wait.
+
+    Call this when a home's lease changes, and at its `settled_at_s`. None selects every home, which
+    vectorises, and so is faster than a list of a quarter of them.
+    """
+    has_waiting_home = False
+    if homes is None:
+        for home in range(len(settling.delay_s)):
+            has_waiting_home |= _settle_home(settling, state, leases, home, now_s)
+    else:
+        for index in range(len(homes)):
+            has_waiting_home |= _settle_home(settling, state, leases, homes[index], now_s)
+    return has_waiting_home
 
 
 @inline_kernel
-def is_settling(state: ControllerState, home: int) -> bool:
-    return bool(
-        (state.applied_w[EXPORT, home] > state.held_w[EXPORT, home])
-        | (state.applied_w[IMPORT, home] > state.held_w[IMPORT, home])
-    )
-
-
-@kernel
-def _apply_limits(
-    state: ControllerState,
-    expiry_s: Float64Array,
-    delay_s: Float32Array,
-    settled_at_s: Float64Array,
-    now_s: float,
+def _settle_home(
+    settling: Settling, state: ControllerState, leases: Holders, home: int, now_s: float
 ) -> bool:
-    remaining_count = 0
-    for home in range(len(delay_s)):
-        due_s = min(settled_at_s[home], min(now_s, expiry_s[home]) + delay_s[home])
-        is_waiting = is_settling(state, home) & (now_s < due_s)
-        settled_at_s[home] = due_s if is_waiting else np.inf
-        remaining_count += is_waiting
-    for direction in range(2):
-        for home in range(len(delay_s)):
-            held_w = state.held_w[direction, home]
-            waiting_w = max(held_w, state.applied_w[direction, home])
-            state.applied_w[direction, home] = waiting_w if settled_at_s[home] < np.inf else held_w
-    return remaining_count > 0
+    """A lapsed home settles from its expiry. The baseline follows the applied limits."""
+    held_w = state.held_w[EXPORT, home], state.held_w[IMPORT, home]
+    applied_w = state.applied_w[EXPORT, home], state.applied_w[IMPORT, home]
+    due_s = min(now_s, leases.expiry_s[home]) + settling.delay_s[home]
+    due_s = min(settling.settled_at_s[home], due_s)
+    is_above = (applied_w[EXPORT] > held_w[EXPORT]) | (applied_w[IMPORT] > held_w[IMPORT])
+    is_waiting: bool = is_above & (now_s < due_s)
+    settling.settled_at_s[home] = due_s if is_waiting else np.inf
+    export_w = max(applied_w[EXPORT], held_w[EXPORT]) if is_waiting else held_w[EXPORT]
+    import_w = max(applied_w[IMPORT], held_w[IMPORT]) if is_waiting else held_w[IMPORT]
+    state.applied_w[EXPORT, home], state.applied_w[IMPORT, home] = export_w, import_w
+    # A boolean would compile to masked loads and stores, which double the time of this loop.
+    is_leased = state.is_leased.view(np.uint8)[home]
+    state.remembered_w[EXPORT, home] += is_leased * (export_w - state.remembered_w[EXPORT, home])
+    state.remembered_w[IMPORT, home] += is_leased * (import_w - state.remembered_w[IMPORT, home])
+    settled_id = leases.lease_id[home] * (is_leased - is_waiting)
+    settling.settled_ids[home] = max(settled_id, settling.settled_ids[home])
+    return is_waiting

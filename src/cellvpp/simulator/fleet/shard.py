@@ -264,7 +264,7 @@ class ShardSimulation:
         if homes.leases.response:
             rating_va = self.grid.homes.solar_w + self.grid.homes.battery_w
             homes.leases.response.update_export_caps(rating_va, equipment.powers)
-            homes.leases.update_applied_limits()
+            homes.leases.response.apply_limits()
         homes.audit.observe_load(scheduler.now_s)
         homes.actuate_devices(is_step=True)
         homes.audit.record_step()

@@ -11,10 +11,11 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, MAX_HOME_POWER_W, BoolArray, Float32Array, Int32Array
+from cellvpp.arrays import EXPORT, IMPORT, MAX_HOME_POWER_W, BoolArray, Float32Array, Int32Array
 from cellvpp.audit.power_flow import Injections, PowerFlow
 from cellvpp.audit.recent_state import TERM_COUNT, THRESHOLDS_MPU, VAR_PER_KW, read_response_terms
 from cellvpp.audit.true_state import ControllerState, HomePowers
+from cellvpp.compiler import kernel
 from cellvpp.envelopes.measured.inverters import InverterState
 from cellvpp.protocol.gateway_frames import Envelopes
 
@@ -57,13 +58,7 @@ class ThresholdResponse:
 
     def apply_limits(self) -> None:
         """After a lapse, the thresholds act only on what is left of the lease above the default."""
-        state, settled_w = self._state, self.settled_w
-        state.applied_w[:] = settled_w
-        if len(homes := np.flatnonzero((self._factor < 1) & (settled_w[EXPORT] > 0))):
-            floor_w = state.default_w[EXPORT, homes] * ~state.is_leased[homes]
-            reduced_w = self._factor[homes] * settled_w[EXPORT, homes]
-            state.applied_w[EXPORT, homes] = np.maximum(reduced_w, floor_w)
-        np.minimum(state.applied_w[EXPORT], self._cap_w, out=state.applied_w[EXPORT])
+        _apply_limits(self._state, self.settled_w, self._factor, self._cap_w)
 
     def follow_voltages(
         self,
@@ -104,3 +99,21 @@ class ThresholdResponse:
         width_mpu = (stop_mpu[homes] - reduce_mpu[homes]).clip(1)
         ramp[homes] = ((stop_mpu[homes] - voltage_mpu[homes]) / width_mpu).clip(0, 1)
         return ramp
+
+
+@kernel
+def _apply_limits(
+    state: ControllerState, settled_w: Int32Array, factor: Float32Array, cap_w: Int32Array
+) -> None:
+    for home in range(len(factor)):
+        limit_w = settled_w[EXPORT, home]
+        floor_w = state.default_w[EXPORT, home] * (not state.is_leased[home])
+        reduced_w = max(np.int32(np.float64(factor[home]) * limit_w), floor_w)
+        is_reduced = (factor[home] < 1) & (limit_w > 0)
+        state.applied_w[EXPORT, home] = min(reduced_w if is_reduced else limit_w, cap_w[home])
+    for home in range(len(factor)):
+        state.applied_w[IMPORT, home] = settled_w[IMPORT, home]
+    for direction in range(2):
+        for home in range(len(factor)):
+            if state.is_leased[home]:
+                state.remembered_w[direction, home] = state.applied_w[direction, home]
