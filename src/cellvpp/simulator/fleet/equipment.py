@@ -17,7 +17,7 @@ from cellvpp.audit.records import DeviceTotals
 from cellvpp.audit.true_state import HomePowers
 from cellvpp.compiler import kernel
 from cellvpp.grid.model import Grid
-from cellvpp.market.devices import DeviceTable, build_device_table
+from cellvpp.market.devices import build_device_table
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.fleet.batteries import TAPER_S, create_batteries, step_batteries
 from cellvpp.simulator.fleet.daily import DAY_S, HOUR_S
@@ -26,7 +26,6 @@ from cellvpp.simulator.fleet.profiles import FieldProfiles, ProfilePlayer
 from cellvpp.simulator.fleet.solar import SolarSystems
 from cellvpp.simulator.fleet.true_network import remove_reserved_load, separate_metered_power
 from cellvpp.simulator.fleet.vehicles import create_vehicles, step_vehicles
-from cellvpp.vectorisation import get_span
 
 _DAWN_S: Final = 6 * HOUR_S
 
@@ -135,14 +134,3 @@ def _sum_power_w(power_w: Int32Array) -> int:
     for home in range(len(power_w)):
         total_w += power_w[home]
     return total_w
-
-
-@kernel
-def gather_devices(table: DeviceTable, by_home_w: Int32Array) -> Int32Array:
-    """Convert shape (KIND_COUNT, homes) to the protocol's order, of shape (devices,)."""
-    by_device_w = np.empty(len(table.home), np.int32)
-    for band in range(len(table.band_start) - 1):
-        row_w = by_home_w[band % KIND_COUNT]
-        for device in get_span(table.band_start, band):
-            by_device_w[device] = row_w[np.uint32(table.home[device])]
-    return by_device_w

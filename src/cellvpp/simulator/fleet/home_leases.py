@@ -178,9 +178,9 @@ class HomeLeases:
             self._is_settling = bool(due_s.min() < np.inf)
         return has_lapsed
 
-    def report_leases(self) -> tuple[UInt8Array, Int32Array, Int32Array]:
+    def report_leases(self, homes: Int64Array) -> tuple[UInt8Array, Int32Array, Int32Array]:
         """Return each home's status, and the epoch and sequence of its newest settled lease."""
-        return _report_leases(self.state.is_leased, self._settling.settled_ids)
+        return _report_leases(self.state.is_leased[homes], self._settling.settled_ids[homes])
 
     def _offer_lease(
         self,

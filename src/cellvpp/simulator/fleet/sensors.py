@@ -2,11 +2,10 @@
 
 import numpy as np
 
-from cellvpp.arrays import BATTERY, SOLAR, BoolArray, Float32Array, Int32Array
-from cellvpp.audit.true_state import HomePowers, create_compact_zeros
+from cellvpp.arrays import BATTERY, SOLAR, BoolArray, Float32Array, Int32Array, Int64Array
+from cellvpp.audit.true_state import HomePowers, create_compact_zeros, sum_devices
 from cellvpp.compiler import kernel
 from cellvpp.simulator.field_settings import FieldModel
-from cellvpp.simulator.fleet.actuation import compute_injections
 from cellvpp.simulator.fleet.batteries import sum_energy_by_cell
 from cellvpp.simulator.fleet.equipment import Equipment
 
@@ -57,24 +56,19 @@ class Sensors:
         """Return the stored and the storable energy of the marked homes, of shape (2, cells)."""
         batteries, table = self._equipment.batteries, self._equipment.table
         return sum_energy_by_cell(
-            batteries, self._battery_gain * is_counted[batteries.home], table.home_start
+            batteries, self._battery_gain * is_counted.take(batteries.home), table.home_start
         )
 
-    def measure_usable_energy_wh(self) -> Int32Array:
-        """Return each device's energy above the owner's reserve, of shape (KIND_COUNT, homes)."""
-        batteries, usable_wh = (
-            self._equipment.batteries,
-            np.zeros_like(self.powers.actual_w, np.int32),
-        )
-        true_wh = (batteries.energy_wh - batteries.reserve_wh).clip(0)
-        usable_wh[BATTERY, batteries.home] = self._battery_gain * true_wh
-        return usable_wh
+    def measure_usable_energy_wh(self, is_counted: BoolArray) -> Int32Array:
+        """Return the energy above the owner's reserve, for each battery in the marked homes."""
+        batteries = self._equipment.batteries
+        indices = np.flatnonzero(is_counted.take(batteries.home))
+        true_wh = (batteries.energy_wh[indices] - batteries.reserve_wh[indices]).clip(0)
+        return np.asarray(self._battery_gain[indices] * true_wh, np.int32)
 
-    def measure_net_export(self) -> Int32Array:
-        """Return each home's net active and reactive export, of shape (2, homes)."""
-        export = compute_injections(self.powers, np.float32(0))
-        export[1] = self._equipment.export_var * (1 if self._gain is None else self._gain)
-        return export.astype(np.int32)
+    def measure_net_export(self, homes: Int64Array) -> Int32Array:
+        """Return the net active and reactive export of `homes`, of shape (2, homes)."""
+        return _measure_net_export(self.powers, self._equipment.export_var, self._gain, homes)
 
     def set_voltage_faults(self, readings_pu: dict[int, float | None]) -> None:
         """Fix the readings of some homes. None keeps a home's present reading."""
@@ -82,6 +76,18 @@ class Sensors:
             home: self.measure_voltages_mpu()[home] if pu is None else round(1000 * pu)
             for home, pu in readings_pu.items()
         }
+
+
+@kernel
+def _measure_net_export(
+    measured: HomePowers, true_var: Float32Array, gain: Float32Array | None, homes: Int64Array
+) -> Int32Array:
+    export = np.empty((2, len(homes)), np.int32)
+    for index in range(len(homes)):
+        home = np.uint64(homes[index])
+        export[0, index] = sum_devices(measured.actual_w, int(home)) - measured.load_w[home]
+        export[1, index] = true_var[home] if gain is None else true_var[home] * gain[home]
+    return export
 
 
 @kernel

@@ -1,0 +1,69 @@
+"""The answers of some of a shard's homes to a poll, stored without the other homes."""
+
+from typing import Any, Final, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cellvpp.arrays import KIND_COUNT, BoolArray, Int32Array, Int64Array
+from cellvpp.compiler import kernel
+from cellvpp.market.devices import DeviceTable
+from cellvpp.protocol.gateway_frames import ARRAY_AXES, Telemetry
+from cellvpp.vectorisation import get_span
+
+READ_TIME: Final = "read_s"  # becomes `reading_age_ms`
+AXES: Final = {**ARRAY_AXES[Telemetry], READ_TIME: "homes"}
+
+TelemetryArrays = dict[str, NDArray[Any]]  # by field name
+
+
+class Answers(NamedTuple):
+    """`arrays` has one element for each index in `homes` or in `devices`."""
+
+    homes: Int32Array
+    devices: Int32Array
+    arrays: TelemetryArrays
+
+    def copy_into(self, target: TelemetryArrays, table: DeviceTable, is_new: BoolArray) -> bool:
+        """Update the homes in `is_new` in the whole shard's arrays. Return whether that was all."""
+        is_copied = is_new.take(self.homes)
+        if is_copied.any():
+            is_device_copied = is_new.take(table.home.take(self.devices))
+            selections = {
+                "homes": (np.flatnonzero(is_copied), self.homes),
+                "devices": (np.flatnonzero(is_device_copied), self.devices),
+            }
+            for name in self.arrays.keys() & target:
+                _scatter_values(self.arrays[name], *selections[AXES[name]], target[name])
+        return bool(is_copied.all())
+
+
+@kernel
+def find_devices(table: DeviceTable, is_marked: BoolArray) -> tuple[Int32Array, Int64Array]:
+    """Return the devices of the marked homes, and their flat indices in (KIND_COUNT, homes)."""
+    devices, flat_indices = np.empty(len(table.home), np.int32), np.empty(len(table.home), np.int64)
+    count = np.uint64(0)
+    for band in range(len(table.band_start) - 1):
+        row_start = band % KIND_COUNT * len(is_marked)
+        for device in get_span(table.band_start, band):
+            home = np.uint32(table.home[device])
+            devices[count], flat_indices[count] = device, row_start + home
+            count += np.uint64(is_marked[home])
+    return devices[:count].copy(), flat_indices[:count]
+
+
+@kernel
+def gather_values(values: NDArray[Any], indices: Int64Array) -> NDArray[Any]:
+    """`values[indices]` without bounds checks."""
+    selected = np.empty(len(indices), values.dtype)
+    for index in range(len(indices)):
+        selected[index] = values[np.uint64(indices[index])]
+    return selected
+
+
+@kernel
+def _scatter_values(
+    values: NDArray[Any], selected: Int64Array, target_indices: Int32Array, target: NDArray[Any]
+) -> None:
+    for index in selected.view(np.uint64):
+        target[np.uint32(target_indices[index])] = values[index]
