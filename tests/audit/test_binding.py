@@ -3,7 +3,7 @@ import pytest
 
 from cellvpp.audit.binding import find_binding_elements
 from cellvpp.audit.power_flow import PowerFlow
-from cellvpp.audit.worst_case import Corners
+from cellvpp.audit.worst_case.corners import Corners
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec

@@ -9,7 +9,7 @@ from cellvpp.audit.excursions import ExcursionChecker
 from cellvpp.audit.power_flow import Injections, PowerFlow
 from cellvpp.audit.ratings import RatingChecker
 from cellvpp.audit.records import CellSummary, Violation
-from cellvpp.audit.worst_case import Corners
+from cellvpp.audit.worst_case.corners import Corners
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.spec import GridSpec
 from cellvpp.simulator.field_events import SourceVoltage

@@ -4,12 +4,12 @@ import pytest
 from cellvpp.arrays import EXPORT, IMPORT, SOLAR
 from cellvpp.audit import power_flow
 from cellvpp.audit.change_bound import LoadHistory
-from cellvpp.audit.held_envelopes import WorstCaseChecker
 from cellvpp.audit.power_flow import Injections, PowerFlow
 from cellvpp.audit.recent_state import RecentState
 from cellvpp.audit.true_state import ControllerState, HomePowers
 from cellvpp.audit.voltage import TOLERANCE_PU, VoltageChecker
-from cellvpp.audit.worst_case import Corners
+from cellvpp.audit.worst_case.checker import WorstCaseChecker
+from cellvpp.audit.worst_case.corners import Corners
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec

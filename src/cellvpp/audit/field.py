@@ -9,7 +9,6 @@ from cellvpp.audit import records
 from cellvpp.audit.binding import find_binding_elements
 from cellvpp.audit.curtailment import CurtailmentMeter
 from cellvpp.audit.dispatches import DispatchObserver
-from cellvpp.audit.held_envelopes import WorstCaseChecker
 from cellvpp.audit.leases import LeaseChecker
 from cellvpp.audit.power_flow import Injections, PowerFlow, Solution
 from cellvpp.audit.recorder import Recorder
@@ -18,6 +17,7 @@ from cellvpp.audit.substations import list_substation_ratings
 from cellvpp.audit.tracking import TrackingMeter
 from cellvpp.audit.true_state import ControllerState, HomePowers
 from cellvpp.audit.voltage import NetworkLimits
+from cellvpp.audit.worst_case.checker import WorstCaseChecker
 from cellvpp.compiler import kernel
 from cellvpp.grid.model import Grid
 from cellvpp.grid.substations import find_outlets, find_source_start, join_feeders

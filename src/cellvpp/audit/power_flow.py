@@ -173,10 +173,10 @@ class PowerFlow:
         self._diverged_feeders.remove(feeder)
 
 
-def split_into_slices(grid: Grid) -> list[range]:
-    """Divide the feeders into ranges that take about a millisecond to solve."""
+def split_into_slices(grid: Grid, bus_count: int | None = None) -> list[range]:
+    """Divide the feeders into ranges of about `bus_count` LV buses, or 1 ms of one solution."""
     first_buses = grid.lv.bus_start[grid.mv.connection_start[:-1]]
-    _, starts = np.unique(first_buses // _BUSES_PER_SLICE, return_index=True)
+    _, starts = np.unique(first_buses // (bus_count or _BUSES_PER_SLICE), return_index=True)
     return [range(start, stop) for start, stop in pairwise([*starts, grid.feeder_count])]
 
 

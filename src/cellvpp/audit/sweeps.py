@@ -27,7 +27,12 @@ ComplexArray = NDArray[np.complex64]
 Phasors = tuple[np.complex64, ...]
 
 # Below this voltage a connection has constant impedance, so that a collapse stays finite.
-_CONSTANT_POWER_MIN_PU: Final = 0.5
+CONSTANT_POWER_MIN_PU: Final = 0.5
+# By phase mask and phase.
+_PHASE_SHARES: Final = np.array(
+    [[(mask >> phase & 1) / max(mask.bit_count(), 1) for phase in range(3)] for mask in range(8)],
+    np.float32,
+)
 
 
 class Flow(NamedTuple):
@@ -60,13 +65,12 @@ def square_magnitude(value: np.complex64) -> np.float32:
 def get_phase_share(phase_mask: int, phase: int, phase_count: int) -> np.float32:
     if phase_count == 1:
         return np.float32(1)
-    connected_count = (phase_mask & 1) + (phase_mask >> 1 & 1) + (phase_mask >> 2 & 1)
-    return np.float32((phase_mask >> phase & 1) / connected_count)
+    return np.float32(_PHASE_SHARES[phase_mask & 7, phase])
 
 
 @inline_kernel
 def _compute_current(power_va: np.complex64, voltage_pu: np.complex64) -> np.complex64:
-    squared = max(square_magnitude(voltage_pu), np.float32(_CONSTANT_POWER_MIN_PU**2))
+    squared = max(square_magnitude(voltage_pu), np.float32(CONSTANT_POWER_MIN_PU**2))
     scale = np.float32(1) / squared
     return np.complex64(complex(power_va.real * scale, -power_va.imag * scale)) * voltage_pu
 

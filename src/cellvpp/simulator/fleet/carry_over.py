@@ -25,7 +25,7 @@ _FROM_MODEL: Final = frozenset(
         *("is_own", "is_polled", "is_direct", "noncompliant_homes", "profiles"),
         *("settle_s", "decay_s", "recovery_s", "slowest_rate", "reactive_ratio"),
         *("corners", "limits", "slices", "settings", "scheduler", "recorder", "homes", "link"),
-        *("model_default_w", "lapse_timer_s", "reserved", "time_constant_s", "change"),
+        *("model_default_w", "lapse_timer_s", "reserved", "time_constant_s", "change", "screen"),
     }
 )
 # A home that changes shard restarts the order of its leases.

@@ -65,3 +65,4 @@ def compile_model_kernels(phase_count: int, model: FieldModelName) -> None:
         scheduler.advance_to(0.0)
     scheduler.advance_to(settings.interval_s)
     scheduler.finish_tasks()
+    simulation.record_summary()

@@ -10,7 +10,7 @@ import numpy as np
 from cellvpp.audit.power_flow import PowerFlow
 from cellvpp.audit.recent_state import read_response_terms
 from cellvpp.audit.voltage import TOLERANCE_PU, VoltageChecker
-from cellvpp.audit.worst_case import Corners
+from cellvpp.audit.worst_case.corners import Corners
 from cellvpp.errors import SafetyError
 from cellvpp.grid.substations import join_feeders
 from cellvpp.model.bundle import load_grid

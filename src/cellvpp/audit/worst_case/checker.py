@@ -5,6 +5,8 @@ from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Final
 
+import numpy as np
+
 from cellvpp.arrays import Int32Array
 from cellvpp.audit.change_bound import LoadHistory
 from cellvpp.audit.network import NetworkChecker
@@ -13,7 +15,8 @@ from cellvpp.audit.recent_state import RecentState, SupplyHistory
 from cellvpp.audit.records import ViolationKind
 from cellvpp.audit.true_state import ControllerState, HomePowers
 from cellvpp.audit.voltage import TOLERANCE_PU, NetworkLimits
-from cellvpp.audit.worst_case import UNIFORM_CORNER_COUNT, Corners
+from cellvpp.audit.worst_case.corners import UNIFORM_CORNER_COUNT, Corners
+from cellvpp.audit.worst_case.screen import CornerScreen, can_screen
 from cellvpp.grid.model import Grid
 
 _HOMES_PER_FULL_CHECK: Final = 2000
@@ -45,6 +48,7 @@ class WorstCaseChecker:
         self._flows: dict[int, PowerFlow] = defaultdict(
             lambda: PowerFlow(self.corners.grid, change_pu=TOLERANCE_PU)
         )
+        self._screen = CornerScreen(self.corners, limits) if can_screen(grid) else None
         self._slices = split_into_slices(grid)
         self._queue: deque[tuple[Int32Array, RecentState | None]] = deque()  # the first is running
         self._check_count = self.skipped_count = 0
@@ -92,9 +96,16 @@ class WorstCaseChecker:
 
     def _check_corners(self, held_w: Int32Array) -> Iterator[None]:
         corners = self.corners
+        is_uncleared = np.ones((corners.count, self._grid.feeder_count), np.bool_)
+        if self._screen:
+            voltages = self.network.voltages
+            is_uncleared = yield from self._screen.find_uncleared_corners(held_w, voltages)
         for slot, index in enumerate(self._select_corners()):
+            slices = [feeders for feeders in self._slices if is_uncleared[index, feeders].any()]
+            if not slices:
+                continue
             corner, power_flow = corners.build_corner(index, held_w), self._flows[slot]
-            for feeders in self._slices:
+            for feeders in slices:
                 solution = corners.solve_corner(power_flow, index, corner, feeders)
                 corners.first_index = index
                 for kind, count, detail in self.network.find_violations(

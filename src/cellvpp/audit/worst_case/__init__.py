@@ -1,0 +1,1 @@
+"""Checks the worst case of the envelopes that homes hold."""
