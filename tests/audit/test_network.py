@@ -130,11 +130,10 @@ def test_large_shard_is_checked_in_every_corner_of_one_round(monkeypatch):
         return solve_corner(corners, *arguments)
 
     monkeypatch.setattr(Corners, "solve_corner", record_corner)
-    head.renew_leases(extra_w=1)
-    head.run_for(1)
-    corner_counts.clear()
-    head.renew_leases(extra_w=2)
-    head.run_for(1)
+    head.poll_homes()
+    frame = head.create_envelopes()
+    frame.export_limit_w[:] = frame.import_limit_w[:] = 8000  # unsafe in every corner
+    head.send_frame(frame, wait_s=1)
 
     assert len(corner_counts) == corner_counts[0] > 16
 

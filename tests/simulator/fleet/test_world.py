@@ -138,7 +138,8 @@ def test_response_relieves_voltage_inside_the_ratings_and_the_envelopes(step_pu,
     assert (sign * (step.voltage_pu - passive.voltage_pu)).min() > 0.005
     assert np.median(abs(step.voltage_pu - previous.voltage_pu)) < 2e-4
     homes, actual_w = head.homes.equipment.grid.homes, head.powers.actual_w
-    assert head.homes.sensors.measure_net_export()[1] == pytest.approx(step.net_export_var, abs=1)
+    _, measured_var = head.homes.sensors.measure_net_export(np.arange(len(step.load_w)))
+    assert measured_var == pytest.approx(step.net_export_var, abs=1)
     inverter_var = step.net_export_var - passive.net_export_var
     share = inverter_var / (homes.solar_w + homes.battery_w).clip(min=1)
     assert (sign * share[homes.solar_w > 0]).min() > 0.1
