@@ -11,7 +11,6 @@ from cellvpp.audit.power_flow import MINIMUM
 from cellvpp.audit.recent_state import EXPORTABLE, FIRM, LOAD, VAR_PER_KW
 from cellvpp.audit.sweeps import ComplexArray
 from cellvpp.audit.worst_case.lanes import (
-    LANE_COUNT,
     Lanes,
     broadcast_scalar,
     create_rows,

@@ -34,6 +34,9 @@ class Answers(NamedTuple):
                 "devices": (np.flatnonzero(is_device_copied), self.devices),
             }
             for name in self.arrays.keys() & target:
+                # A new model version can add a device that needs 32 bits.
+                dtype = np.result_type(self.arrays[name], target[name])
+                target[name] = target[name].astype(dtype, copy=False)
                 _scatter_values(self.arrays[name], *selections[AXES[name]], target[name])
         return bool(is_copied.all())
 
