@@ -1,4 +1,4 @@
-"""Samples a shard after each round, and publishes each finished period to the shard's replicas.
+"""Samples a shard every few rounds, and publishes each finished period to the shard's replicas.
 
 Nothing is logged, so a new head starts with empty sums, and that period shows less observed time.
 """
@@ -22,6 +22,7 @@ from cellvpp.market.offers import sum_by_parent
 from cellvpp.protocol.history import PERIOD_S, Column, HistoryRows
 
 _CELLS_PER_SLICE: Final = 64
+_SAMPLE_INTERVAL_S: Final = 10  # at least; a period's end is sampled at once
 
 
 class HistoryRecorder:
@@ -47,8 +48,12 @@ class HistoryRecorder:
         if previous and previous == self._requests:
             return  # a second round for the same telemetry
         now_s = self._context.settings.read_wall_clock().timestamp()
-        since_s = max(self._sampled_until_s, now_s - self._context.timing.offer_validity_s)
         start_s = int(self._sampled_until_s // PERIOD_S) * PERIOD_S
+        due_s = min(self._sampled_until_s + _SAMPLE_INTERVAL_S, start_s + PERIOD_S)
+        if self._sampled_until_s <= now_s < due_s:
+            return
+        max_age_s = _SAMPLE_INTERVAL_S + self._context.timing.renewal_s
+        since_s = max(self._sampled_until_s, now_s - max_age_s)
         sample, table = self._create_sample(setpoints_w), self._telemetry.table
         if now_s >= (end_s := start_s + PERIOD_S):
             add_sample(table, sample, max(end_s - since_s, 0.0), self._sums, self._leads_j)
