@@ -41,6 +41,10 @@ from cellvpp.protocol.messages import Grants, Summary
 
 # Inherited leases have already waited for the takeover, so their renewal comes before a full plan.
 _FIRST_OPTIMISATION_TIMEOUT_S: Final = 0.05
+# Offers are updated between rounds while this fraction of the offering homes is lagging, which
+# means that their reported lease is this many renewal periods older than settling explains.
+_LAGGING_FRACTION: Final = 0.01
+_LAG_PERIOD_COUNT: Final = 2.5
 
 
 class EnvelopeLoop:
@@ -61,7 +65,7 @@ class EnvelopeLoop:
         self._has_inherited = not is_empty(state.ledger)
         self._offered_s = self._summary_sent_s = -math.inf
         self._granted_token_s = -math.inf
-        self._lease_age_s = 0.0
+        self._lease_age_s, self._has_lagging_homes = 0.0, True
         self._refresh_duration_s = 0.0
         self.alarms = AlarmTable(context, model)
         self.measured = MeasuredState(context, model, telemetry, state.conditions)
@@ -99,16 +103,18 @@ class EnvelopeLoop:
         grants.accept(message)
         if self._context.is_own_token(message.token):
             self._granted_token_s = max(self._granted_token_s, message.token.time_s)
-        # A node that needs longer for one round cannot afford a second in the same period.
-        now_s = self._context.now_s
-        has_time = self._refresh_duration_s < self._context.timing.retry_s
+        # A second round in one period is not worth its cost to a slow node, or with slow devices.
+        now_s, timing = self._context.now_s, self._context.timing
+        has_time = self._refresh_duration_s < timing.retry_s
+        has_time &= timing.margins.settle_s < timing.renewal_s
         is_urgent = has_time and self.planner.try_schedule_refresh(grants.get_grants(now_s))
         if is_urgent or (grants.is_valid_at(deadline_s) & ~was_valid).any():
             self.refresh.request()
 
     def republish_offers(self) -> None:
-        """Update the offers' forecast, without a round of leases."""
-        self.refresh.start_if_idle(self._publish_offers())
+        """Update the forecast of lagging homes, without a round of leases."""
+        if self._has_lagging_homes:
+            self.refresh.start_if_idle(self._publish_offers())
 
     def resend_summary(self) -> None:
         if self._summary_sent_s > -math.inf:
@@ -184,9 +190,11 @@ class EnvelopeLoop:
         self.offering.set_ceilings(issuer.ledger.ceilings)
         self.offering.set_defaults(issuer.ledger.default_charges)
         limits_w = self.self_supply.apply_limits(issuer.ledger.limits)
-        self.offering.update(
-            limits_w, is_offering, issuer.expiry_s, issuer.compute_lease_lags_s(), now_s
-        )
+        lags_s, timing = issuer.compute_lease_lags_s(), self._context.timing
+        self.offering.update(limits_w, is_offering, issuer.expiry_s, lags_s, now_s)
+        is_lagging = lags_s > timing.margins.settle_s + _LAG_PERIOD_COUNT * timing.renewal_s
+        lagging_count = np.count_nonzero(is_lagging & is_offering)
+        self._has_lagging_homes = bool(lagging_count > _LAGGING_FRACTION * len(is_offering))
         self._offered_s = now_s
         self._lease_age_s = estimate_lease_age_s(
             issuer.expiry_s,
