@@ -136,7 +136,7 @@ class DispatchLoop:
         if frame.is_final:
             active.awaited_gateways.remove(gateway.id)
         if not active.awaited_gateways:  # otherwise the next dispatch would wait for this pass
-            self._context.call_after_pause(self._offering.estimator.store_answers)
+            self._context.call_after_pause(self._offering.estimator.store_incomplete_answers)
         waited_s = self._context.now_s - active.started_s
         is_slow = waited_s > _SLOW_LINK_FRACTION * self._context.timing.report_cutoff_s
         if frame.is_final and (is_slow or self._tracker.is_closed_loop):

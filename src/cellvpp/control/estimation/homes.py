@@ -46,7 +46,7 @@ from cellvpp.market.shortfall import PlanTerms
 from cellvpp.model.gateway_scope import GatewayScope
 from cellvpp.protocol import forecast
 from cellvpp.protocol.entries import HomeDigest
-from cellvpp.protocol.gateway_frames import LEASED, OFFLINE
+from cellvpp.protocol.gateway_frames import LEASED, NO_ANSWER, OFFLINE
 from cellvpp.protocol.messages import ESTIMATE, OUTCOME_COLUMN_COUNT
 from cellvpp.protocol.timing import Timing
 
@@ -96,6 +96,7 @@ class HomeEstimator:
         self._was_ever_reachable = np.zeros(home_count, np.bool_)
         # By gateway, with their expiry. They are stored later, off the critical path.
         self._pending_answers: dict[int | None, tuple[Answers, float]] = {}
+        self._has_incomplete_answers = False  # among those pending
         self._unacknowledged: dict[int, tuple[SentSetpoints, Int64Array]] = {}  # with its homes
         self._awaiting_readings: dict[int, UnacknowledgedSetpoints] = {}  # once they are stored
         self._has_slow_links: dict[int, bool] = {}  # as of its newest acknowledgement
@@ -121,7 +122,7 @@ class HomeEstimator:
 
     def record_round(self, state: RoundState, totals: Int64Array, now_s: float) -> None:
         """Update the forecast, and add the unreachable homes to the cells' offer `totals`."""
-        self.store_answers()
+        self._store_answers()
         self._updated_s, is_reachable = now_s, state.limits.is_offering.copy()
         is_reachable[self._find_delayed_homes(state)] = False
         returned = np.flatnonzero(is_reachable & ~self._is_offering)
@@ -153,7 +154,7 @@ class HomeEstimator:
 
     def start_dispatch(self, terms: PlanTerms, now_s: float) -> forecast.Horizon:
         """Return the horizon of a new dispatch. The same lapses are certain as in its plan."""
-        self.store_answers()
+        self.store_incomplete_answers()
         self.clear_share_correction()
         self._terms = terms
         step = int(forecast.find_forecast_steps(self._timing, np.array(now_s - self._updated_s)))
@@ -173,6 +174,13 @@ class HomeEstimator:
         self, sent: SentSetpoints, gateway: GatewayScope, confirmed_w: Int32Array, is_waiting: bool
     ) -> Tally:
         answers, cell_count = Answers(confirmed_w, gateway.home_indices), gateway.lengths["cells"]
+        if (
+            sent.has_allowance
+            or self.unconfirmed.error_w is not None
+            or not sent.is_offering.all()
+            or NO_ANSWER in confirmed_w
+        ):
+            self._prepare_incomplete_answers()
         self._pending_answers[gateway.id] = answers, sent.expiry_s
         self._unacknowledged.pop(gateway.id, None)
         self._awaiting_readings.pop(gateway.id, None)
@@ -191,6 +199,7 @@ class HomeEstimator:
 
     def record_missing_acknowledgement(self, sent: SentSetpoints, gateway: GatewayScope) -> None:
         """Count `sent` in later estimates, unless `tally_answers` for `gateway` comes first."""
+        self._prepare_incomplete_answers()
         self._unacknowledged[gateway.id] = sent, gateway.home_indices
 
     def needs_readings(self) -> bool:
@@ -204,7 +213,7 @@ class HomeEstimator:
         scope = telemetry.gateways[gateway_id].homes
         self.unconfirmed.record_telemetry(scope, telemetry.status[scope] != OFFLINE, now_s)
         if gateway_id in self._unacknowledged:
-            self.store_answers()
+            self._store_answers()
         if setpoints := self._awaiting_readings.get(gateway_id):
             homes = setpoints.homes
             export_w = telemetry.net_export_w[homes].astype(np.float64)
@@ -220,7 +229,19 @@ class HomeEstimator:
             return self._digest
         return None
 
-    def store_answers(self) -> None:
+    def store_incomplete_answers(self) -> None:
+        """Complete answers can wait, because the next complete ones replace them entirely."""
+        if self._has_incomplete_answers:
+            self._store_answers()
+
+    def _prepare_incomplete_answers(self) -> None:
+        """Store any complete answers, because a home that does not answer keeps its last."""
+        if not self._has_incomplete_answers:
+            self._store_answers()
+        self._has_incomplete_answers = True
+
+    def _store_answers(self) -> None:
+        self._has_incomplete_answers = False
         while self._pending_answers:
             _, answers = self._pending_answers.popitem()
             record_answers(self._holders, self._allowances, self._reported, *answers)
