@@ -22,6 +22,7 @@ from cellvpp.leases.horizons import FitEvaluator, Horizon
 from cellvpp.leases.image import NO_CEILING, LedgerImage
 from cellvpp.leases.live_leases import LiveLeases
 from cellvpp.leases.scaling import LimitScaler
+from cellvpp.leases.selection import select_limits
 from cellvpp.leases.terms import LeaseId
 
 
@@ -172,9 +173,9 @@ class Ledger:
         for horizon in horizons:
             desired, is_requesting = requests.get(horizon, nobody)
             target = np.maximum(np.minimum(desired, ceilings), defaults)
-            np.copyto(target, defaults, where=~is_requesting)
+            target = select_limits(is_requesting, target, defaults)
             plan = yield from planner.plan_limits(horizon, target, self._newest[horizon], defaults)
-            longer = apply_ceilings(np.where(is_requesting, plan.limits, longer), ceilings)
+            longer = apply_ceilings(select_limits(is_requesting, plan.limits, longer), ceilings)
             planned[horizon] = plan._replace(limits=longer)
         self._charge_round(planned, requests, now_s)
         image = self._create_image(charges[Horizon.FAST], ceilings)

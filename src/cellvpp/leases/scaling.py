@@ -9,6 +9,7 @@ import numpy as np
 from cellvpp.arrays import BoolArray, Float64Array, Int32Array
 from cellvpp.compiler import kernel
 from cellvpp.leases.horizons import FitEvaluator, Horizon
+from cellvpp.leases.selection import select_limits
 from cellvpp.vectorisation import get_span
 
 # A `FitEvaluator` whose horizons have been chosen.
@@ -77,7 +78,9 @@ class LimitScaler:
         self, trial: Int32Array, fallback: Int32Array, parents: Int32Array, evaluate_fit: BoundCheck
     ) -> Int32Array:
         """Return `trial` for those of `parents` that it fits, and `fallback` elsewhere."""
-        return np.where(self.mark_holders(parents[evaluate_fit(trial, parents)]), trial, fallback)
+        return select_limits(
+            self.mark_holders(parents[evaluate_fit(trial, parents)]), trial, fallback
+        )
 
 
 @kernel

@@ -56,4 +56,5 @@ def sum_by_parent(values: Int64Array, child_start: Int32Array) -> Int64Array:
 
 def sum_spans(values: Int32Array, start: Int32Array) -> Int64Array:
     """Sum `values` from each element of `start` to the next. A span may be empty."""
-    return np.diff(np.append(0, np.cumsum(values))[start])
+    sums = np.add.reduceat(np.append(values, np.int32(0)), start, dtype=np.int64)
+    return np.where(np.diff(start), sums[:-1], 0)

@@ -52,14 +52,15 @@ class ChargerTurns:
         `allocate` reads `demand` and `weights`, which are changed during this call only.
         """
         defaults_w, desired_w = (rows_w[IMPORT] for rows_w in limits_w)
-        spans = zip(self._home_start[cells], self._home_start[cells + 1], strict=True)
-        homes = np.concatenate([np.arange(start, stop) for start, stop in spans])
-        homes = homes[demand.need_w[IMPORT, homes] >= MINIMUM_CHARGING_W]
+        start, stop = self._home_start[[cells.min(), cells.max() + 1]]
+        homes = start + np.flatnonzero(demand.need_w[IMPORT, start:stop] >= MINIMUM_CHARGING_W)
+        home_cells = self._home_start.searchsorted(homes, side="right") - 1
+        is_planned = np.bincount(cells)[home_cells] > 0
+        homes, home_cells = homes[is_planned], home_cells[is_planned]
         minimum_w = _compute_minimums_w(demand, homes)
         was_paused = desired_w[homes] < minimum_w
         allocate(cells)
         self._is_shared[cells] = False
-        home_cells = self._home_start.searchsorted(homes, side="right") - 1
         is_starved = desired_w[homes] < minimum_w
         extra_w, cost_w = desired_w[homes] - defaults_w[homes], minimum_w - defaults_w[homes]
         for cell in np.unique(home_cells[is_starved]):

@@ -124,8 +124,8 @@ class EnvelopeIssuer:
         if not self._sent_rounds:
             return np.zeros(len(settled_ids))
         round_ids, sent_s = map(np.array, zip(*self._sent_rounds, strict=True))
-        indices = round_ids.searchsorted(settled_ids, side="right")
-        lags_s: Float64Array = np.append(0, sent_s[-1] - sent_s)[indices]
+        indices = settled_ids - (round_ids[0] - 1)  # the ids are consecutive
+        lags_s: Float64Array = np.append(0, sent_s[-1] - sent_s).take(indices, mode="clip")
         if polled := self._classes.get(Horizon.SLOW):
             # A polled home reports before the lease that it has just fetched can settle.
             np.minimum(lags_s, polled.terms.renewal_s, out=lags_s, where=polled.is_member)

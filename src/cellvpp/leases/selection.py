@@ -1,0 +1,17 @@
+"""A choice between two arrays of limits, for each holder."""
+
+import numpy as np
+
+from cellvpp.arrays import BoolArray, Int32Array
+from cellvpp.compiler import kernel
+
+
+@kernel
+def select_limits(is_selected: BoolArray, limits: Int32Array, others: Int32Array) -> Int32Array:
+    """Return `np.where(is_selected, limits, others)`, which NumPy does not vectorise."""
+    result = np.empty(limits.shape, np.int32)
+    for row in range(len(limits)):
+        for holder in range(len(is_selected)):
+            limit, other = limits[row, holder], others[row, holder]
+            result[row, holder] = limit if is_selected[holder] else other
+    return result
