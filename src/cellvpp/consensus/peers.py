@@ -14,6 +14,9 @@ from cellvpp.consensus.timing import ConsensusTiming
 # No election depends on a peer that shares no group, so it gets fewer heartbeats. An idle one
 # gets a multiple of this period, so that all idle peers together cost about one message per tick.
 DISTANT_PERIOD_TICKS: Final = 10
+# A neighbour gets at least this many heartbeats per failure timeout, or else one per tick.
+_HEARTBEATS_PER_TIMEOUT: Final = 6
+_MAX_NEIGHBOUR_PERIOD_TICKS: Final = 3
 
 
 @dataclass(slots=True)
@@ -57,6 +60,8 @@ class Peers:
         self.is_announcement_stale = False
         self._outbox = outbox
         self._timing = timing
+        period_ticks = max(timing.missed_heartbeat_limit // _HEARTBEATS_PER_TIMEOUT, 1)
+        self._neighbour_period_ticks = min(period_ticks, _MAX_NEIGHBOUR_PERIOD_TICKS)
         self._announcement = Announcement(1, [], False, self.drain_counts)
         self._sequence = 0
 
@@ -156,7 +161,9 @@ class Peers:
                 self.suspect_node(node)
             phase = self.tick_count + node
             if phase % peer.promised_period_ticks == 0 or (
-                phase % DISTANT_PERIOD_TICKS == 0 and not self._is_idle(node, peer)
+                phase % DISTANT_PERIOD_TICKS == 0
+                and peer.promised_period_ticks > DISTANT_PERIOD_TICKS
+                and not self._is_idle(node, peer)
             ):
                 self._send_heartbeat(node, peer)
         self.tick_count += 1
@@ -167,6 +174,17 @@ class Peers:
         if peer := self.by_node.get(node):
             peer.is_heard = False
             self._set_reachable(node, peer, False)
+
+    def is_routine_heartbeat(self, node: int, heartbeat: Heartbeat) -> bool:
+        """Return whether `heartbeat` needs no action before the next tick."""
+        peer = self.by_node.get(node)
+        return (
+            peer is not None
+            and peer.is_reachable
+            and heartbeat.boot_id == peer.boot_id
+            and heartbeat.heard_incarnation == self.identity.incarnation
+            and heartbeat.announcement is None
+        )
 
     def handle_heartbeat(self, node: int, heartbeat: Heartbeat) -> Announcement | None:
         """Return the sender's announcement if it is new."""
@@ -198,7 +216,8 @@ class Peers:
 
     def _get_timeout_ticks(self, period_ticks: int) -> int:
         """A distant peer may miss only one heartbeat."""
-        return self._timing.missed_heartbeat_limit + 2 * (period_ticks - 1)
+        extra_ticks = max(period_ticks - self._neighbour_period_ticks, 0)
+        return self._timing.missed_heartbeat_limit + 2 * extra_ticks
 
     def _is_idle(self, node: int, peer: Peer) -> bool:
         """Return whether neither side depends on the other, or has anything to tell it."""
@@ -213,7 +232,7 @@ class Peers:
     def _choose_period_ticks(self, node: int, peer: Peer) -> int:
         if self._is_idle(node, peer):
             return DISTANT_PERIOD_TICKS * max(len(self.by_node) // DISTANT_PERIOD_TICKS, 1)
-        return 1 if node in self.neighbours else DISTANT_PERIOD_TICKS
+        return self._neighbour_period_ticks if node in self.neighbours else DISTANT_PERIOD_TICKS
 
     def _set_reachable(self, node: int, peer: Peer, is_reachable: bool) -> None:
         if peer.is_reachable != is_reachable:

@@ -89,12 +89,15 @@ class Driver(ABC):
         for signal_number in (signal.SIGINT, signal.SIGTERM):
             self._loop.add_signal_handler(signal_number, self.stop_requested.set)
 
-    def deliver_input(self, method: Callable[..., object], *arguments: object) -> None:
+    def deliver_input(
+        self, method: Callable[..., object], *arguments: object, needs_step: bool = True
+    ) -> None:
         """Call the machine's `method` with `arguments` and the time, and schedule a step."""
         if self._outcome.done():
             return
-        self._has_input = True
-        self._schedule_step()
+        if needs_step:
+            self._has_input = True
+            self._schedule_step()
         try:
             method(*arguments, self.clock())
         except ProtocolError:

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Final
 
+from cellvpp.consensus.messages import Heartbeat
 from cellvpp.consensus.storage import WriteBatch
 from cellvpp.control.host.settings import NodeInfo
 from cellvpp.control.node import ControlNode, Output
@@ -178,7 +179,9 @@ class NodeRuntime(Driver):
             return
         node = self.node
         receive = node.receive_from_node if peer.kind == "node" else node.receive_from_gateway
-        self.deliver_input(receive, peer.id, message)
+        peers = node.replicas.peers
+        is_routine = type(message) is Heartbeat and peers.is_routine_heartbeat(peer.id, message)
+        self.deliver_input(receive, peer.id, message, needs_step=not is_routine)
 
     def run_background(self, now_s: float) -> None:
         self.node.run_background(now_s)
