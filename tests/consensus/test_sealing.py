@@ -4,6 +4,7 @@ import pytest
 
 from cellvpp.simulator.virtual.disk import VirtualDisk
 from checks.harness.consensus import start_cluster
+from tests.simulator.virtual.clusters import EXTENSION_S
 
 
 def start_sealed_cluster(replica_count=3):
@@ -43,7 +44,7 @@ def test_demoted_node_cannot_replace_a_voter_of_a_sealed_group():
     cluster.run_for(5.0)
     health = cluster.get_host(leader).describe_cluster().groups[0]
     assert f"start or reconnect node {follower};" in health.detail
-    cluster.run_for(20.0)
+    cluster.run_for(20.0 + EXTENSION_S)
     cluster.processes[leader].operations.force_recovery([follower])
     cluster.run_until(cluster.is_served, 1.0)
     assert len(cluster.get_machine(*cluster.list_servers()).commands) == 1
