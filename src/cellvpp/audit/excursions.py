@@ -41,6 +41,10 @@ class ExcursionTimers:
         self.beyond_s[span][has_ended] = self.relievable_s[span][has_ended] = 0
 
 
+def _replace_active_power(injections: Injections, active_w: Float32Array) -> Injections:
+    return injections._replace(active_w=active_w)
+
+
 class ExcursionChecker:
     def __init__(
         self,
@@ -48,10 +52,11 @@ class ExcursionChecker:
         limits: NetworkLimits,
         load_w: Int32Array,
         limit_export: Callable[[Float32Array], Float32Array],
+        replace_power: Callable[[Injections, Float32Array], Injections] = _replace_active_power,
     ) -> None:
         """`limit_export` returns what a net export would become under zero export limits."""
         self._grid, self._limits, self._load_w = grid, limits, load_w
-        self._limit_export = limit_export
+        self._limit_export, self._replace_power = limit_export, replace_power
         self.longest_s = 0.0
         self._timers = ExcursionTimers(grid.cell_count)
         self._is_reported = np.zeros(grid.cell_count, np.bool_)
@@ -95,7 +100,7 @@ class ExcursionChecker:
         relieved_pu = np.maximum(excess_pu - MIN_RELIEF_PU, 0)
         is_relievable = excess_pu <= TOLERANCE_PU
         for index, active_w in enumerate(self._iterate_limited_powers(injections.active_w)):
-            probe = injections._replace(active_w=active_w)
+            probe = self._replace_power(injections, active_w)
             extremes_pu = self._probe_flows[index].try_solve_feeders(probe, feeders).extremes_pu
             is_relievable |= self._limits.compute_excess_pu(extremes_pu[:, cells]) <= relieved_pu
             if is_relievable.all():

@@ -11,6 +11,7 @@ from cellvpp.audit.assumptions import AssumedWorld
 from cellvpp.audit.excursions import ExcursionChecker
 from cellvpp.audit.network import AssumedStep, NetworkChecker
 from cellvpp.audit.power_flow import Injections, PowerFlow, Solution
+from cellvpp.audit.recent_state import VAR_PER_KW
 from cellvpp.audit.records import ViolationKind
 from cellvpp.audit.true_state import HomePowers
 from cellvpp.audit.voltage import LoadOnlyVoltages, NetworkLimits
@@ -34,13 +35,16 @@ class StepChecker:
         limits: NetworkLimits,
         powers: HomePowers,
         iterate_load_only_pu: LoadOnlyVoltages,
+        response_terms: Int32Array | None = None,
     ) -> None:
-        self._world, self._powers = world, powers
+        self._world, self._powers, self._response_terms = world, powers, response_terms
         self._solve_load_only: Callable[[], Solution]
         if limits.change:  # the worst load is no excuse where leases rest on the measured one
             iterate_load_only_pu = self._iterate_load_only_pu
         self.network = NetworkChecker(world.grid, limits, iterate_load_only_pu)
-        self.excursions = ExcursionChecker(world.grid, limits, powers.load_w, self._limit_export)
+        self.excursions = ExcursionChecker(
+            world.grid, limits, powers.load_w, self._limit_export, self._replace_power
+        )
         self._assumed_world: AssumedWorld | None = None
         if world.may_break_assumptions:
             self._assumed_world = AssumedWorld(records, limits, powers.load_w, world.excess_solar_w)
@@ -55,7 +59,7 @@ class StepChecker:
             active_w = np.maximum(
                 self._limit_export(injections.active_w), -self._powers.load_w, dtype=np.float32
             )
-            load_only = injections._replace(active_w=active_w)
+            load_only = self._replace_power(injections, active_w)
             return PowerFlow(self._world.grid).try_solve_feeders(load_only, feeders)
 
         assumed, self._solve_load_only = None, solve_load_only
@@ -71,6 +75,16 @@ class StepChecker:
         lv = self._world.grid.lv
         nodes = slice(*lv.bus_start[cell : cell + 2] * lv.resistance_pu.shape[1])
         yield np.abs(self._solve_load_only().lv.voltage_pu[nodes])
+
+    def _replace_power(self, injections: Injections, active_w: Float32Array) -> Injections:
+        """Export that is removed no longer absorbs reactive power."""
+        reactive_var = injections.reactive_var
+        if self._response_terms is not None:
+            removed_w = injections.active_w.clip(0) - active_w.clip(0)
+            removed_w[self._world.excess_solar_w > 0] = 0
+            ratios = self._response_terms[VAR_PER_KW].astype(np.float32) / 1000
+            reactive_var = reactive_var + removed_w * ratios
+        return injections._replace(active_w=active_w, reactive_var=reactive_var)
 
     def _limit_export(self, active_w: Float32Array) -> Float32Array:
         """Return the net export under zero export limits, which noncompliant solar ignores."""

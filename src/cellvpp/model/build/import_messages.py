@@ -103,7 +103,7 @@ def list_notes(
         f"source voltage {source_min_pu:.4f} to {source_max_pu:.4f} pu of its own base, so "
         f"{source_min_pu * no_load_v[0]:.1f} to {source_max_pu * no_load_v[-1]:.1f} V at no load",
         load.describe_bound(),
-        f"{planning.policy} policy; devices at unity power factor; defaults of up to "
+        f"{planning.policy} policy; defaults, at unity power factor, of up to "
         f"{planning.default_export_kw:g} kW export and {planning.default_import_kw:g} kW import",
         *network.assumptions.format_lines(MAX_NAME_COUNT),
         *connections.assumptions.format_lines(MAX_NAME_COUNT),

@@ -51,7 +51,7 @@ IGNORED_CLASSES: Final = {
     **dict.fromkeys(("energymeter", "monitor", "sensor"), "meters are ignored"),
     **dict.fromkeys(
         DEVICE_CONTROL_CLASSES,
-        "device controls are ignored; devices follow their envelopes at unity power factor",
+        "device controls are ignored; devices follow their envelopes",
     ),
     "capcontrol": "capacitor controls are ignored; each capacitor may be on or off",
 }
