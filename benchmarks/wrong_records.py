@@ -62,7 +62,7 @@ def measure_scenario(scenario: Scenario) -> None:
                 solve_highest_pu(shard, scenario, cluster.loop.now_s - cluster.origin_s)
             )
             powers, ids = shard.homes.equipment.powers, np.asarray(shard.grid.ids.homes)
-            limit_w = shard.homes.leases.state.applied_w[EXPORT]
+            limit_w = shard.homes.leases.state.applied_w[EXPORT].clip(0)
             is_above = powers.actual_w.sum(axis=0) - powers.load_w > limit_w + MIN_EXCESS_W
             streak_s[ids] = (streak_s[ids] + scenario.desk.interval_s) * is_above
         np.maximum(longest_s, streak_s, out=longest_s)

@@ -77,4 +77,14 @@ Disobedient inverters needed no change: the reduction that they ignore decays, a
 
 We built a filter that clipped a lone reading to what its own and unobserved power can explain, so
 that a false one would not zero its cell. It left a true lone reading, among frozen ones, at 1.105 pu,
-and was removed. The anomaly list names such a home instead.
+and was removed. The second version counts only readings that have changed since the lone one
+triggered. Until there are two, it trusts the lone one 0.006 pu further each period, and those small
+reductions move every live meter. With 15 s devices and a false 1.2 pu at the highest home:
+
+| cell | export before | at its lowest now | after 100 s |
+| --- | --- | --- | --- |
+| balanced | limits of zero | 85% | 96% |
+| three-phase | not measured | 96% | 97% |
+
+The true reading among frozen ones is still relieved within 28 s. Two false readings in one cell
+corroborate each other, and can still take it to zero.
