@@ -31,3 +31,9 @@ curve carries its homes' mean weight.
 
 The shares are logged every 15 minutes if they have changed, at a byte per home. The memory of three
 days was not tuned.
+
+## Three phases
+
+On the five real feeders a far home's watt displaces several others, and a gain of 8 cost 5.9 points in the
+first hour alone: 23.4 against 17.5 above the optimum. Three-phase grids therefore have a gain of 1. We did not
+measure what that does to their share of heavy losers.

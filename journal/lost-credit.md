@@ -20,8 +20,82 @@ The gap is in points above the optimum, from `python -m benchmarks.curtailment -
 
 Removing only the low side's credit was no better than the last row on three ENWL feeders: offline, they got 0.04% of their
 requests or less. A lapsed or limited home still covers its own load, however, and that power is worth 26 to 31% there.
-Safety outranks curtailment, so we pay 21 points for it. The further 33 would only remove an overvoltage that needs two
+Safety outranks curtailment, so we paid 21 points for it. The further 33 would only remove an overvoltage that needs two
 changes at once, and that homes end by themselves.
+
+## Where the gap came from
+
+At noon the lower limit bound three of the five feeders. Its bound was 0.03 to 0.04 pu beyond the limit with no export at all, of
+which stored slack was up to 0.018 and the calibrated margin about 0.01. Export could then use only the room that self-supply
+leaves. A throwaway closed loop on dense matrices gave each margin's own cost, in points above the optimum:
+
+| the only margin | gap | all margins of the upper limit | gap |
+| --- | --- | --- | --- |
+| none | 2.1 | the largest of the three changes | 12.8 |
+| the drift | 4.5 | their sum | 23.7 |
+| the source step | 6.4 | the largest, or whole phases stopping | 26.3 |
+| the load step | 12.8 | everything at once | 44.2 |
+| the lower limit: a phase stops, with every change | 14.9 | | |
+
+So the 12 kW step alone uses up the goal of 12 points. That loop proved about 5 points too optimistic on the upper limit, and
+over 10 on the lower one, where it counted on the other phases' load.
+
+## Options in the product
+
+`python -m benchmarks.curtailment --seed 4242 --hours 9 12 14 --minutes 4`, a seed that we had not tuned on. None had a finding.
+
+| option | gap |
+| --- | --- |
+| `voltage_credit = false` | 73.5 |
+| **the default: AC corners, [reactive power](reactive-power.md), `export_stop_fraction = 0.5`** | 20.0 |
+| `reactive_power = false` | 30.9 |
+| `export_stop_fraction = 1` | 30.2 |
+| `policy = "max-total"` | 13.9 |
+
+These are from seed 77 and 8 minutes, on the way there:
+
+| version | gap |
+| --- | --- |
+| a whole phase stops with every change; all changes at once on the upper limit | 31.8 |
+| only 75%, 50% or 10% of a phase stops, on both limits | 21.1, 18.2, 17.8 |
+| any homes stop, or half with every change; credit for the load of homes without solar | 20.2 |
+| half the margins that a dense AC search showed to be unused | 18.2 |
+| the load step or the drift, not both, on the upper limit (chosen) | 18.3 |
+
+- **Any homes can still stop at once with no excursion.** We gave up only the coincidence of that with the whole change bound.
+  A lapse is rarely unforeseen: an offline home loses its credit at once, and keeps its lease for 8 s or more.
+- **The response cannot replace the room for a lapse.** In the ideal field a lapse takes two physics steps, and the response starts
+  after the first. It would save about 2 points (rows 2 and 3). Nor does it bound the dip: holding their own voltage takes only a fifth off
+  the other phases' export.
+- The last row gains nothing here. But with all changes at once, a weak generated cell took 40 s to grow from zero export.
+- Fairness costs 6 points. We kept it, because `max-total` leaves the far homes nothing.
+- Not built: leases of two lengths on each phase, so that no lapse can stop more than half of it.
+
+`python -m benchmarks.lost_credit --seed 4242` solves traced steps with each sudden event. The extremes of five feeders:
+
+| event | pu |
+| --- | --- |
+| a zero operator limit on one or two phases, as simulated | 1.0819 |
+| the worst homes stop at once | 1.0993 |
+| the load step and the source step | 1.0962 |
+| half a phase stops, with every change | 0.9418 |
+| a whole phase does, which is not covered | 0.9225 |
+| every change with no device power | 0.9380 |
+
+Two mistakes cost time. The audit's step corner gave the other phases their recent peak export, which under cloud was far above their
+limits: 41 false findings. And one tuning run changed nothing, because the kernel cache missed a module in `from package import a, b`.
+
+## Import
+
+With 40% EVs at 19:00, the share of EV homes with limits under 100 W, while every home is above 1.01 pu:
+
+| feeder | 1-1 | 2-1 | 3-1 | 14-1 |
+| --- | --- | --- | --- | --- |
+| calibrated margins | 68% | 100% | 98% | 100% |
+| AC corners | 16% | 100% | 96% | 85% |
+
+Where it remains, load plus the change bound reaches 0.94 pu in the model; in AC it nearly does at noon. Import thresholds would let EVs
+charge, but a shower would then cause a real undervoltage until they respond, inside the stated bounds. We did not build them.
 
 ## Cells that block their feeder
 

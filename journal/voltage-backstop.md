@@ -88,3 +88,9 @@ reductions move every live meter. With 15 s devices and a false 1.2 pu at the hi
 
 The true reading among frozen ones is still relieved within 28 s. Two false readings in one cell
 corroborate each other, and can still take it to zero.
+
+## What `wrong-records` leaves
+
+On three phases, 324 of 11,250 cell-intervals are above 1.10 pu. In 271 of them, load and disobedient solar alone are
+too, and they set the peak of 1.126 pu. The other 53 reach 1.1065 pu, and none is relievable for 30 s. 79% of solar is
+curtailed, because such a cell blocks its feeder's export.
