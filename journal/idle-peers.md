@@ -25,3 +25,18 @@ messages removed 38% of it. A profile showed no hot function, only steps and soc
 remainder is the 20 heartbeats a second to and from each node that shares a group, which set the failover
 time; I did not isolate them. Placing all of a node's groups on the same two peers would cut them, but
 send all its heads to those two.
+
+## The neighbours' heartbeats
+
+A profile of one of 30 nodes confirmed that remainder: 212 heartbeats and 156 steps a second. The table has the median
+of 30 nodes on one machine, without TLS, for 10 s of one run each, at a load of 60 to 68 on 32 cores.
+
+| change | % of a core |
+| --- | --- |
+| none | 5.45 |
+| no step for a heartbeat that changes nothing | 5.05 |
+| and a heartbeat every third tick, which `missed_heartbeat_limit = 20` allows | 3.6 |
+
+The first gain is close to the noise: another unchanged run gave 5.74. The second applies only with a long timeout,
+as in several sites. The goal is still missed. 99 nodes overloaded that machine, so they have no new figure.
+Two followers of one group could exchange fewer heartbeats; that was not built.
