@@ -1,6 +1,7 @@
 """The newest telemetry of a shard's homes, and the gateways that it comes through."""
 
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Final
 
 import numpy as np
@@ -57,10 +58,25 @@ class TelemetryStore:
         )
         self.measured_w, self.battery_energy_wh = np.full((2, device_count), UNKNOWN, np.int32)
         self.capabilities = np.zeros(home_count, np.uint8)
-        # The lease that each polled home fetched last. The load cap precedes the generation cap.
-        self.fetched_s, self.fetched_expiry_s = np.full((2, home_count), -np.inf)
-        self.fetched_limits_w, self.caps_w = np.full((2, 2, home_count), UNKNOWN, np.int32)
         self._present_readings: set[tuple[int, str]] = set()  # (gateway id, field name)
+
+    # The lease that each polled home fetched last. A shard of direct homes allocates none of these.
+    @cached_property
+    def fetched_s(self) -> Float64Array:
+        return np.full(len(self.status), -np.inf)
+
+    @cached_property
+    def fetched_expiry_s(self) -> Float64Array:
+        return np.full(len(self.status), -np.inf)
+
+    @cached_property
+    def fetched_limits_w(self) -> Int32Array:
+        return np.full((2, len(self.status)), UNKNOWN, np.int32)
+
+    @cached_property
+    def caps_w(self) -> Int32Array:
+        """The load cap precedes the generation cap."""
+        return np.full((2, len(self.status)), UNKNOWN, np.int32)
 
     def store(self, gateway: Gateway, frame: Telemetry, now_s: float) -> None:
         previous = gateway.request.token if gateway.request else None
