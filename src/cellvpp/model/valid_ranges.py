@@ -12,6 +12,7 @@ from cellvpp.arrays import (
     KIND_COUNT,
     MAX_HOME_POWER_W,
     SOLAR,
+    UNKNOWN,
     Int32Array,
     Selection,
     UInt8Array,
@@ -38,6 +39,30 @@ class ValidRange(NamedTuple):
     def select_rows(self, rows: Selection) -> "ValidRange":
         return ValidRange(*(bounds[rows] for bounds in self))
 
+    def find_faults(self, values: NDArray[Any]) -> NDArray[np.intp]:
+        return _find_outside(values, self.low_threshold, self.high_threshold)
+
+
+class RatedRange(NamedTuple):
+    """A `ValidRange` per home or device. It computes thresholds only for the values outside it."""
+
+    minimum: Int32Array
+    maximum: Int32Array
+    includes_load: bool = False  # `minimum` is lower by `MAX_LOAD_W`, which has no tolerance
+
+    def select_rows(self, rows: Selection) -> "RatedRange":
+        return RatedRange(self.minimum[rows], self.maximum[rows], self.includes_load)
+
+    def find_faults(self, values: NDArray[Any]) -> NDArray[np.intp]:
+        if not len(outside := _find_outside(values, self.minimum, self.maximum)):
+            return outside
+        minimum, maximum, _ = self.select_rows(outside)
+        scale = maximum - minimum - MAX_LOAD_W if self.includes_load else None
+        return outside[_create_range(minimum, maximum, scale=scale).find_faults(values[outside])]
+
+
+FieldRange = ValidRange | RatedRange
+
 
 class SumRanges(NamedTuple):
     """The valid ranges of the sums over a cell's homes."""
@@ -57,21 +82,21 @@ class ValidRanges:
         self._homes, self._table = homes, table
 
     @cached_property
-    def device_w(self) -> ValidRange:
+    def device_w(self) -> RatedRange:
         kinds = self._list_device_kinds()
         rating_w = self._compute_ratings_w()[kinds, self._table.home]
-        return _create_range(-rating_w * (kinds != SOLAR), rating_w * (kinds != EV_CHARGER))
+        return RatedRange(-rating_w * (kinds != SOLAR), rating_w * (kinds != EV_CHARGER))
 
     @cached_property
-    def device_energy_wh(self) -> ValidRange:
+    def device_energy_wh(self) -> RatedRange:
         capacity_wh = self._compute_capacities_wh()
-        return _create_range(np.zeros_like(capacity_wh), capacity_wh)
+        return RatedRange(np.broadcast_to(np.int32(0), capacity_wh.shape), capacity_wh)
 
     @cached_property
-    def home_net_export_w(self) -> ValidRange:
+    def home_net_export_w(self) -> RatedRange:
         ratings_w = self._compute_ratings_w()
         export_w, import_w = (ratings_w[BATTERY] + ratings_w[kind] for kind in (SOLAR, EV_CHARGER))
-        return _create_range(-import_w - MAX_LOAD_W, export_w, scale=export_w + import_w)
+        return RatedRange(-import_w - MAX_LOAD_W, export_w, includes_load=True)
 
     @cached_property
     def home_change_threshold_w(self) -> Int32Array:
@@ -115,6 +140,22 @@ class ValidRanges:
     def _list_device_kinds(self) -> UInt8Array:
         band_sizes = np.diff(self._table.band_start)
         return (np.arange(len(band_sizes)) % KIND_COUNT).astype(np.uint8).repeat(band_sizes)
+
+
+def is_inside(values: NDArray[Any], lowest: NDArray[Any], highest: NDArray[Any]) -> bool:
+    if lowest.ndim:
+        return not ((values < lowest).any() or (values > highest).any())
+    return bool(lowest <= values.min() and values.max() <= highest)
+
+
+def _find_outside(
+    values: NDArray[Any], lowest: NDArray[Any], highest: NDArray[Any]
+) -> NDArray[np.intp]:
+    """Return the indices of the known `values` below `lowest` or above `highest`."""
+    if is_inside(values, lowest, highest):
+        return np.zeros(0, np.intp)
+    outside = np.flatnonzero((values < lowest) | (values > highest))
+    return outside.compress(values[outside] != UNKNOWN)
 
 
 def _create_range(

@@ -14,7 +14,7 @@ An `UNKNOWN` value is no fault. Where the head needs a value, it gets one that o
 """
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from itertools import pairwise
 from typing import Any, Final
 
@@ -31,7 +31,14 @@ from cellvpp.errors import ProtocolError
 from cellvpp.leases.terms import LeaseId
 from cellvpp.market.devices import DeviceRanges
 from cellvpp.model.gateway_scope import find_shard_indices
-from cellvpp.model.valid_ranges import ABSOLUTE_TOLERANCE, MAX_LOAD_W, ValidRange, ValidRanges
+from cellvpp.model.valid_ranges import (
+    ABSOLUTE_TOLERANCE,
+    MAX_LOAD_W,
+    FieldRange,
+    ValidRange,
+    ValidRanges,
+    is_inside,
+)
 from cellvpp.protocol.gateway_frames import (
     ARRAY_AXES,
     LEASED,
@@ -154,7 +161,7 @@ class FrameValidator:
     def _validate_readings(
         self, gateway: Gateway, frame: Telemetry, is_online: BoolArray
     ) -> dict[str, Any]:
-        ranges = {
+        ranges: dict[str, FieldRange] = {
             "reading_age_ms": _AGE_MS,
             "measured_w": self._ranges.device_w,
             "battery_energy_wh": self._ranges.device_energy_wh,
@@ -226,7 +233,7 @@ class FrameValidator:
         gateway: Gateway,
         frame: FieldFrame,
         name: str,
-        valid: ValidRange,
+        valid: FieldRange,
         is_reporting: BoolArray | None = None,
     ) -> Int32Array:
         values: Int32Array = getattr(frame, name)
@@ -240,10 +247,10 @@ class FrameValidator:
         gateway: Gateway,
         frame: FieldFrame,
         name: str,
-        valid: ValidRange,
+        valid: FieldRange,
         is_reporting: BoolArray | None = None,
     ) -> NDArray[Any]:
-        if _is_inside(values := getattr(frame, name), valid.minimum, valid.maximum):
+        if is_inside(values := getattr(frame, name), valid.minimum, valid.maximum):
             return np.asarray(values)
         self._report_faults(gateway, frame, name, valid, is_reporting)
         return _clip_to_range(getattr(frame, name), valid)
@@ -253,7 +260,7 @@ class FrameValidator:
         gateway: Gateway,
         frame: FieldFrame,
         name: str,
-        valid: ValidRange,
+        valid: FieldRange,
         is_reporting: BoolArray | None = None,
     ) -> NDArray[np.intp]:
         """Set an alarm for the values of field `name` beyond the thresholds; return their indices.
@@ -261,11 +268,7 @@ class FrameValidator:
         `is_reporting` marks those of the gateway's homes whose values count.
         """
         values, axis = getattr(frame, name), ARRAY_AXES[type(frame)][name]
-        if _is_inside(values, valid.low_threshold, valid.high_threshold):
-            return np.zeros(0, np.intp)
-        faults = np.flatnonzero((values < valid.low_threshold) | (values > valid.high_threshold))
-        faults = faults.compress(values[faults] != UNKNOWN)
-        if not len(faults):
+        if not len(faults := valid.find_faults(values)):
             return faults
         owners = find_shard_indices(getattr(gateway, axis), faults)
         if axis == "devices":
@@ -288,8 +291,8 @@ class FrameValidator:
 
 
 def _select_ranges(
-    gateway: Gateway, frame: FieldFrame, ranges: dict[str, ValidRange]
-) -> Iterator[tuple[str, ValidRange]]:
+    gateway: Gateway, frame: FieldFrame, ranges: Mapping[str, FieldRange]
+) -> Iterator[tuple[str, FieldRange]]:
     """Yield the gateway's rows of the range of each field that `frame` has."""
     for name, valid in ranges.items():
         if getattr(frame, name) is not None:
@@ -318,13 +321,7 @@ def _count_larger(values: Int32Array, bounds: Int32Array) -> int:
     return count
 
 
-def _is_inside(values: NDArray[Any], lowest: NDArray[Any], highest: NDArray[Any]) -> bool:
-    if lowest.ndim:
-        return not ((values < lowest).any() or (values > highest).any())
-    return bool(lowest <= values.min() and values.max() <= highest)
-
-
-def _clip_to_range(values: NDArray[Any], valid: ValidRange) -> NDArray[Any]:
+def _clip_to_range(values: NDArray[Any], valid: FieldRange) -> NDArray[Any]:
     clipped: NDArray[Any] = np.minimum(np.maximum(values, valid.minimum), valid.maximum)
     return clipped
 
