@@ -20,6 +20,7 @@ from cellvpp.envelopes.measured.cells import bound_unmetered_deviations
 from cellvpp.envelopes.measured.solution import create_solutions, solve_home_voltages
 from cellvpp.leases.ledger import Ledger
 from cellvpp.protocol.gateway_frames import OFFLINE
+from cellvpp.sparse_arrays import create_sparse_zeros
 
 ASSESSMENT_PERIOD_S: Final = 60.0
 CONFIRMATION_COUNT: Final = 3  # of consecutive assessments
@@ -30,29 +31,30 @@ _HOMES_PER_SLICE: Final = 6400
 
 
 class EvidenceTable:
-    """One slot per home or cell."""
+    """One slot per home or cell. Only a confirmed element's is written, and has a `duration_s`."""
 
     def __init__(self, figure_count: int, element_count: int) -> None:
         self._streaks = np.zeros(element_count, np.uint8)
-        self.confirmed_s = np.full(element_count, -np.inf)
-        self.duration_s = np.zeros(element_count, np.float32)
-        self.evidence = np.zeros((figure_count, element_count), np.float32)
+        self.confirmed_s = create_sparse_zeros((element_count,), np.float64)
+        self.duration_s = create_sparse_zeros((element_count,), np.float32)
+        self.evidence = create_sparse_zeros((figure_count, element_count), np.float32)
 
     def record_observation(self, span: Selection, observation: Observation, now_s: float) -> None:
         previous = self._streaks[span]
         streaks = (previous + 1).clip(max=CONFIRMATION_COUNT) * observation.is_anomalous
         is_confirmed = streaks == CONFIRMATION_COUNT
         period_counts = np.where(previous < CONFIRMATION_COUNT, CONFIRMATION_COUNT - 1, 1)
-        self.duration_s[span] += ASSESSMENT_PERIOD_S * period_counts * is_confirmed
-        self.confirmed_s[span] = np.where(is_confirmed, now_s, self.confirmed_s[span])
-        self.evidence[:, span] = np.where(
-            is_confirmed, observation.evidence, self.evidence[:, span]
-        )
+        elements = np.arange(*span.indices(len(self._streaks))) if isinstance(span, slice) else span
+        confirmed = elements[is_confirmed]
+        self.duration_s[confirmed] += ASSESSMENT_PERIOD_S * period_counts[is_confirmed]
+        self.confirmed_s[confirmed] = now_s
+        self.evidence[:, confirmed] = observation.evidence[:, is_confirmed]
         self._streaks[span] = streaks
 
     def rank_elements(self, now_s: float) -> Int64Array:
         """Return the elements that were confirmed within `RETENTION_S`, the worst first."""
-        elements = np.flatnonzero(self.confirmed_s > now_s - RETENTION_S)
+        elements = np.flatnonzero(self.duration_s)
+        elements = elements[self.confirmed_s[elements] > now_s - RETENTION_S]
         return elements[np.argsort(-abs(self.evidence[0, elements]), kind="stable")]
 
 

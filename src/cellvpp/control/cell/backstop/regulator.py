@@ -24,6 +24,7 @@ from cellvpp.envelopes.planning import Planning
 from cellvpp.leases.image import NO_CEILING
 from cellvpp.protocol.gateway_frames import OFFLINE
 from cellvpp.protocol.timing import Timing
+from cellvpp.sparse_arrays import create_sparse_zeros
 
 HOLD_S: Final = 60.0
 SUSTAINED_S: Final = 60.0  # below the default, after which the stored default follows
@@ -64,18 +65,19 @@ class VoltageBackstop:
         self._received_s = np.full(cell_count, -np.inf)  # of the newest telemetry that was used
         self._released_for_s = np.zeros((2, cell_count))
         self._has_ceilings = telemetry.count_homes((inherited_w != NO_CEILING).any(axis=0)) > 0
-        self._pending_w, self._rising_w = np.zeros((2, 2, home_count), np.float32)
+        self._pending_w, self._rising_w = create_sparse_zeros((2, 2, home_count), np.float32)
         self._is_polled = model.register.is_polled
         # All homes share a reduction. Then the direct homes cover what the polled ones do later.
         self._passes = [np.ones(home_count, np.bool_), ~self._is_polled][
             : 1 + self._is_polled.any()
         ]
-        self._below_default_for_s = np.zeros((2, home_count), np.float32)
-        self._previous_headroom_pu = np.zeros(home_count, np.float32)
-        self._triggered_count = np.zeros(home_count, np.int32)  # consecutive readings
-        self._previous_mpu, self._unchanged_count = np.zeros((2, home_count), np.int32)
-        self._is_phase_suspect = np.zeros(home_count, np.bool_)
-        self._is_refuted = np.zeros((2, home_count), np.bool_)
+        self._below_default_for_s = create_sparse_zeros((2, home_count), np.float32)
+        self._previous_headroom_pu = create_sparse_zeros((home_count,), np.float32)
+        self._triggered_count = create_sparse_zeros((home_count,), np.int32)  # consecutive readings
+        self._previous_mpu = create_sparse_zeros((home_count,), np.int32)
+        self._unchanged_count = create_sparse_zeros((home_count,), np.int32)
+        self._is_phase_suspect = create_sparse_zeros((home_count,), np.bool_)
+        self._is_refuted = create_sparse_zeros((2, home_count), np.bool_)
         # (2, homes); replaced rather than changed. Below zero, it bounds only the dispatch.
         self.ceilings_w = inherited_w
 
