@@ -70,7 +70,10 @@ def _match_names(grid: Grid, previous: Grid, axis: Axis) -> Int32Array:
     names, previous_names = grid.list_names(axis), previous.list_names(axis)
     if np.array_equal(names, previous_names):
         return np.arange(len(names), dtype=np.int32)
-    distinct, codes = np.unique(np.concatenate([names, previous_names]), return_inverse=True)
+    # `return_index` selects a merge sort, which takes linear time for names in sorted runs.
+    distinct, _, codes = np.unique(
+        np.concatenate([names, previous_names]), return_index=True, return_inverse=True
+    )
     codes, previous_codes = np.split(codes, [len(names)])
     for counts in (np.bincount(codes), np.bincount(previous_codes)):
         if counts.max() > 1:
