@@ -44,7 +44,8 @@ def measure_change(options: argparse.Namespace, directory: Path) -> dict[str, An
         scenario["desk"] = {"regulation_mw": PEAK_TARGET_MW[options.preset]}
     scenario["field"] = {"model": options.field, "battery_state_of_charge": 0.6}
     scenario["timing"] = {"lease_extension_s": options.extension_s}
-    scenario_path, output_directory = directory / "scenario.toml", directory / "output"
+    scenario_path = directory / "scenario.toml"
+    output_directory = Path(options.output or directory / "output")
     scenario_path.write_bytes(msgspec.toml.encode(scenario))
     arguments = "simulate", str(scenario_path), "--output", str(output_directory)
     command = [sys.executable, "-m", "cellvpp", *arguments]
@@ -75,6 +76,7 @@ if __name__ == "__main__":
     parser.add_argument("--duration-s", type=float, default=100)
     parser.add_argument("--extension-s", type=float, default=Timing().lease_extension_s)
     parser.add_argument("--kill-after-s", type=float, default=30)
+    parser.add_argument("--output", help="a new directory that keeps the run's records and logs")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
         print(json.dumps(vars(arguments) | measure_change(arguments, Path(directory))))
