@@ -64,5 +64,28 @@ The search runs the real `Replica`, so no separate model can drift from it. Proc
 and their transitions memoised. Resetting followers' commit indices and superseded match indices cut
 the smallest case from 5,192 states to 1,777 (measured together with correction 2). With 5 replicas
 and more than one restart, the restarts must come before any campaign or reconfiguration to finish at
-all: 5.5 million states in 365 s for a restart of all five. The bounds are in `docs/replication.md`.
+all: 5.5 million states in 365 s for a restart of all five. The bounds are below.
 The search checks safety only, and I ran the larger bounds only after correction 2.
+
+With sealing and the log marker added, the search finds no violation within these bounds:
+
+| name | replicas | campaigns | restarts | damaged disks | also | states |
+| --- | --- | --- | --- | --- | --- | --- |
+| `three-restarts` | 3 | 1 | 3 | 1 | | 148,318 |
+| `three-campaigns` | 3 | 2 | 2 | 1 | | 393,683 |
+| `three-all` | 3 | 2 | 3 | 1 | a command; restarts come first | 224,831 |
+| `three-unsynced` | 3 | 1 | 1 | 1 | a command; the head's fsync is its own step | 50,150 |
+| `three-first-boot` | 3 | 2 | 1 | 1 | from empty disks | 10,092 |
+| `three-moving` | 3 | 1 | 1 | 1 | a replica moves to a fourth node | 377,010 |
+| `three-sealing` | 3 | 2 | 1 | 1 | the group is sealed | 121,710 |
+| `three-unsealing` | 3 | 2 | 2 | 1 | from a sealed group | 815,793 |
+| `three-seal-cycle` | 3 | 1 | 2 | 1 | sealed and unsealed, up to 8 entries | 705,281 |
+| `three-marker` | 3 | 2 | 2 | 1 | an intact disk may keep its incarnation | 525,858 |
+| `three-marker-unsynced` | 3 | 2 | 1 | 0 | the same; a command; the head's fsync is its own step | 732,357 |
+| `three-marker-sealing` | 3 | 1 | 2 | 1 | an intact disk may keep its incarnation; the group is sealed | 349,334 |
+| `five-sealing` | 5 | 1 | 1 | 1 | the group is sealed | 4,157,628 |
+| `five-unsealing` | 5 | 1 | 2 | 2 | from a sealed group | 10,056,835 |
+| `five-one` | 5 | 1 | 1 | 1 | | 72,052 |
+| `five-minority` | 5 | 1 | 2 | 2 | restarts come first | 809,614 |
+| `five-majority` | 5 | 1 | 3 | 2 | restarts come first | 1,751,924 |
+| `five-all` | 5 | 1 | 5 | 2 | restarts come first | 5,490,230 |
