@@ -1,10 +1,19 @@
 """The meter readings and change notices of a shard's homes, as their gateway receives them."""
 
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import EV_CHARGER, KIND_COUNT, SOLAR, BoolArray, Float32Array, Int32Array
+from cellvpp.arrays import (
+    EV_CHARGER,
+    KIND_COUNT,
+    SOLAR,
+    BoolArray,
+    Float32Array,
+    Int32Array,
+    Int64Array,
+    UInt8Array,
+)
 from cellvpp.audit.true_state import (
     REMEMBERED,
     ControllerState,
@@ -12,10 +21,11 @@ from cellvpp.audit.true_state import (
     compute_baseline_w,
     sum_devices,
 )
-from cellvpp.compiler import kernel
-from cellvpp.simulator.fleet.actuation import compute_baseline
+from cellvpp.compiler import inline_kernel, kernel
+from cellvpp.simulator.fleet.actuation import compute_baseline, get_devices
 from cellvpp.simulator.fleet.arrivals import Impairments
-from cellvpp.simulator.fleet.uplink import Sample, Uplink
+from cellvpp.simulator.fleet.uplink import Uplink, compute_buckets
+from cellvpp.vectorisation import get_span, narrow_int32
 
 CHANGE_THRESHOLD_W: Final = 100
 
@@ -23,11 +33,21 @@ CHANGE_THRESHOLD_W: Final = 100
 _CHANGE: Final = 0
 _NET_EXPORT: Final = 1
 _HOME_COUNT: Final = 2
-_ROW_COUNT: Final = 3
-# Further rows of the sums:
+_FIRST_KIND: Final = 3  # each kind's power, and then its change
+_ROW_COUNT: Final = _FIRST_KIND + 2 * KIND_COUNT
+# The sums have one more row before those of the kinds.
 _MEAN_AGE: Final = 3
 _KIND_POWER: Final = slice(4, 4 + KIND_COUNT)
 _KIND_CHANGE: Final = slice(4 + KIND_COUNT, 4 + 2 * KIND_COUNT)
+
+_BLOCK_LENGTH: Final = 400  # homes whose readings stay in the first-level cache
+
+
+class _Senders(NamedTuple):
+    home_start: Int32Array
+    is_reachable: BoolArray
+    buckets: UInt8Array  # of each home's link delay
+    bucket_count: int
 
 
 class Meters:
@@ -48,7 +68,7 @@ class Meters:
         self._report_sums = np.zeros((_KIND_CHANGE.stop, len(home_start) - 1))
         self._measured, self._state = measured, state
         self._readings, self._changes = Uplink(home_start, _ROW_COUNT), Uplink(home_start, 1)
-        self._kind_readings = Uplink(home_start, 2 * KIND_COUNT)
+        self._home_start, self._buckets = home_start, np.zeros(home_start[-1], np.uint8)
         self.has_kind_sums = False
         self._is_reachable = is_direct.copy()
         self._delay_s: Float32Array | None = None
@@ -66,9 +86,9 @@ class Meters:
         previous_s = self._delay_s
         delay_s = self._delay_s = impairments.delay_s if impairments else None
         if delay_s is not previous_s and np.any(delay_s != previous_s):
-            self._readings.set_delays(delay_s)
-            self._kind_readings.set_delays(delay_s)
-            self._changes.set_delays(delay_s)
+            self._buckets[:] = 0 if delay_s is None else compute_buckets(delay_s)
+            for uplink in (self._readings, self._changes):
+                uplink.set_bucket_count(int(self._buckets.max()) + 1)
 
     def set_faults(self, factor: Float32Array, is_frozen: BoolArray, now_s: float) -> None:
         """Multiply each cell's powers by `factor`, or repeat its present reading."""
@@ -80,8 +100,9 @@ class Meters:
         """Run one physics step. Return each cell's number of change notices that have arrived."""
         if self.has_delay:
             self._send_readings(now_s)
-        has_changed = _find_changes(self._measured, self._is_reachable, self._noticed_w)
-        self._changes.send_sample(tuple(has_changed), self._is_reachable, now_s)
+        self._changes.send_sample(
+            _count_changes(self._measured, self._get_senders(), self._noticed_w), now_s
+        )
         counts: Int32Array = self._changes.pop_arrivals(now_s)[0]
         return counts
 
@@ -89,11 +110,8 @@ class Meters:
         """Replace the reports of the polled homes that are due. One that is not served has none."""
         columns = np.flatnonzero(is_due[self._polled_homes])
         homes = self._polled_homes[columns]
-        totals, kinds = (
-            [row[homes] for row in read(self._measured, self._state)]
-            for read in (_read_meters, _read_devices)
-        )
-        reports = np.vstack([totals, np.full(len(homes), now_s), kinds]) * is_served[homes]
+        readings = _read_meters(self._measured, self._state, homes).astype(np.float64)
+        reports = np.insert(readings, _MEAN_AGE, now_s, axis=0) * is_served[homes]
         reports[_KIND_CHANGE] = 0  # it covers only the homes that take setpoints
         cells = self._polled_start.searchsorted(columns, side="right") - 1
         np.add.at(self._report_sums.T, cells, (reports - self._reports[:, columns]).T)
@@ -108,7 +126,7 @@ class Meters:
     def _read_sums(self, now_s: float) -> Int32Array:
         if not self.has_delay:
             self._send_readings(now_s)
-        totals, kinds = self._readings.sum_newest(now_s), self._kind_readings.sum_newest(now_s)
+        totals, kinds = np.split(self._readings.sum_newest(now_s), [_FIRST_KIND])
         time_s = now_s * totals[_HOME_COUNT] - self._readings.sum_ages_s(_HOME_COUNT, now_s)
         true_sums = np.vstack([totals, time_s, kinds]) + self._report_sums
         sums, counts = true_sums * self._factor, true_sums[_HOME_COUNT]
@@ -117,51 +135,115 @@ class Meters:
         return np.where(self._is_frozen, self._frozen_sums, np.rint(sums).astype(np.int32))
 
     def _send_readings(self, now_s: float) -> None:
-        readings = _read_meters(self._measured, self._state)
-        self._readings.send_sample(readings, self._is_reachable, now_s)
-        if self.has_kind_sums:
-            readings = _read_devices(self._measured, self._state)
-            self._kind_readings.send_sample(readings, self._is_reachable, now_s)
+        sums = _sum_readings(self._measured, self._state, self._get_senders(), self.has_kind_sums)
+        self._readings.send_sample(sums, now_s)
+
+    def _get_senders(self) -> _Senders:
+        bucket_count = self._readings.bucket_count
+        return _Senders(self._home_start, self._is_reachable, self._buckets, bucket_count)
 
 
-def _read_devices(measured: HomePowers, state: ControllerState) -> Sample:
-    """Return each kind's power, and then its change."""
-    return (*measured.actual_w.astype(np.int32, copy=False), *_measure_changes(measured, state))
+@inline_kernel
+def _to_unsigned(index: int) -> int:
+    """An unsigned index needs no wraparound check, which prevents vectorisation."""
+    return np.uint64(index)  # type: ignore[return-value]
+
+
+@inline_kernel
+def _read_totals(
+    measured: HomePowers, state: ControllerState, home: int, readings: Int32Array, column: int
+) -> None:
+    total_w = sum_devices(measured.actual_w, home)
+    readings[_CHANGE, column] = total_w - compute_baseline_w(measured, state, home)
+    readings[_NET_EXPORT, column] = total_w - measured.load_w[home]
+    readings[_HOME_COUNT, column] = 1
+
+
+@inline_kernel
+def _read_devices(
+    measured: HomePowers, state: ControllerState, home: int, readings: Int32Array, column: int
+) -> None:
+    baseline_w = compute_baseline(measured, state.remembered_w, home).power_w
+    battery_w, ev_charger_w, solar_w = get_devices(measured.actual_w, home)
+    rounding_w = measured.rounding_w[REMEMBERED, home]
+    readings[_FIRST_KIND, column] = battery_w
+    readings[_FIRST_KIND + 1, column] = ev_charger_w
+    readings[_FIRST_KIND + 2, column] = solar_w
+    readings[_FIRST_KIND + 3, column] = battery_w - baseline_w[0]
+    readings[_FIRST_KIND + 4, column] = ev_charger_w - baseline_w[1] - rounding_w
+    readings[_FIRST_KIND + 5, column] = solar_w - baseline_w[2]
 
 
 @kernel
-def _measure_changes(measured: HomePowers, state: ControllerState) -> Int32Array:
-    change_w = np.empty(measured.actual_w.shape, np.int32)
-    for home in range(len(measured.load_w)):
-        baseline_w = compute_baseline(measured, state.remembered_w, home).power_w
-        rounding_w = measured.rounding_w[REMEMBERED, home]
-        change_w[0, home] = measured.actual_w[0, home] - baseline_w[0]
-        change_w[1, home] = measured.actual_w[1, home] - baseline_w[1] - rounding_w
-        change_w[2, home] = measured.actual_w[2, home] - baseline_w[2]
-    return change_w
+def _read_meters(measured: HomePowers, state: ControllerState, homes: Int64Array) -> Int32Array:
+    readings = np.empty((_ROW_COUNT, len(homes)), np.int32)
+    for column, home in enumerate(homes):
+        _read_totals(measured, state, home, readings, column)
+        _read_devices(measured, state, home, readings, column)
+    return readings
 
 
 @kernel
-def _read_meters(measured: HomePowers, state: ControllerState) -> Sample:
-    readings = np.empty((_ROW_COUNT, len(measured.load_w)), np.int32)
-    for home in range(len(measured.load_w)):
-        total_w = sum_devices(measured.actual_w, home)
-        readings[_CHANGE, home] = total_w - compute_baseline_w(measured, state, home)
-        readings[_NET_EXPORT, home] = total_w - measured.load_w[home]
-        readings[_HOME_COUNT, home] = 1
-    return readings[_CHANGE], readings[_NET_EXPORT], readings[_HOME_COUNT]
-
-
-@kernel
-def _find_changes(
-    measured: HomePowers, is_reachable: BoolArray, noticed_w: Int32Array
+def _sum_readings(
+    measured: HomePowers, state: ControllerState, senders: _Senders, has_kinds: bool
 ) -> Int32Array:
-    """Return 1, in shape (1, homes), where solar plus EV demand has moved from `noticed_w`."""
-    changes = np.empty((1, len(noticed_w)), np.int32)
+    """Return the sums of the reachable homes' readings, of shape (buckets, rows, cells)."""
+    home_start, bucket_count = senders.home_start, senders.bucket_count
+    sums = np.empty((bucket_count, _ROW_COUNT, len(home_start) - 1), np.int32)
+    totals = np.zeros((bucket_count + 1, _ROW_COUNT), np.int32)  # the last is of unreachable homes
+    readings = np.zeros((_ROW_COUNT, _BLOCK_LENGTH), np.int32)
+    cell = 0
+    for start in range(0, home_start[-1], _BLOCK_LENGTH):
+        length = min(home_start[-1] - start, _BLOCK_LENGTH)
+        for column in range(length):
+            _read_totals(measured, state, _to_unsigned(start + column), readings, column)
+        for column in range(length * has_kinds):
+            _read_devices(measured, state, _to_unsigned(start + column), readings, column)
+        while cell < sums.shape[2]:
+            first, stop = max(home_start[cell] - start, 0), home_start[cell + 1] - start
+            columns = range(_to_unsigned(first), _to_unsigned(min(stop, length)))
+            _add_readings(readings, columns, _to_unsigned(start), senders, totals)
+            if stop > length:
+                break
+            for bucket in range(bucket_count):
+                for row in range(_ROW_COUNT):
+                    sums[bucket, row, cell], totals[bucket, row] = totals[bucket, row], 0
+            cell += 1
+    return sums
+
+
+@inline_kernel
+def _add_readings(
+    readings: Int32Array, columns: range, first_home: int, senders: _Senders, totals: Int32Array
+) -> None:
+    if senders.bucket_count == 1:
+        for row in range(_ROW_COUNT):
+            total = totals[0, row]
+            for column in columns:  # this loop vectorises
+                reading = readings[row, column] * senders.is_reachable[first_home + column]
+                total = narrow_int32(total + reading)
+            totals[0, row] = total
+        return
+    for column in columns:
+        home = first_home + column
+        bucket = senders.buckets[home] if senders.is_reachable[home] else senders.bucket_count
+        for row in range(_ROW_COUNT):
+            totals[_to_unsigned(bucket), row] += readings[row, column]
+
+
+@kernel
+def _count_changes(measured: HomePowers, senders: _Senders, noticed_w: Int32Array) -> Int32Array:
+    """Count the homes whose solar plus EV demand has left `noticed_w`, as (buckets, 1, cells)."""
+    has_changed = np.empty_like(senders.is_reachable)
     for home in range(len(noticed_w)):
         power_w = measured.preferred_w[SOLAR, home] + measured.preferred_w[EV_CHARGER, home]
         previous_w = noticed_w[home]
-        has_changed = is_reachable[home] & (abs(power_w - previous_w) > CHANGE_THRESHOLD_W)
-        noticed_w[home] = power_w if has_changed else previous_w
-        changes[0, home] = has_changed
-    return changes
+        is_notified = senders.is_reachable[home] & (abs(power_w - previous_w) > CHANGE_THRESHOLD_W)
+        noticed_w[home] = power_w if is_notified else previous_w
+        has_changed[home] = is_notified
+    counts = np.zeros((senders.bucket_count, 1, len(senders.home_start) - 1), np.int32)
+    for cell in range(counts.shape[2]):
+        for index in get_span(senders.home_start, cell):
+            if has_changed[index]:
+                counts[senders.buckets[index], 0, cell] += 1
+    return counts

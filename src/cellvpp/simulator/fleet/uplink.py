@@ -11,43 +11,29 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float32Array, Float64Array, Int32Array, UInt8Array
-from cellvpp.compiler import inline_kernel, kernel
-from cellvpp.vectorisation import get_span
+from cellvpp.arrays import Float32Array, Float64Array, Int32Array, UInt8Array
 
 _BUCKET_S: Final = 0.1  # link delays are rounded up to multiples of this
 _MAX_BUCKET_COUNT: Final = 100  # the gateway discards a sample that takes longer
 
-# Rows of shape (homes,). Numba specialises on a tuple's length, which unrolls the loop over rows.
-Sample = tuple[Int32Array, ...]
-
 
 class Uplink:
-    """Each sample has shape (`row_count`, homes), and each sum (`row_count`, cells)."""
+    """A sample has shape (`bucket_count`, `row_count`, cells), and a sum (`row_count`, cells)."""
 
     def __init__(self, home_start: Int32Array, row_count: int) -> None:
-        self._home_start = home_start
         self._shape = (row_count, len(home_start) - 1)
-        self._buckets = np.zeros(0, np.uint8)
-        self._bucket_count = 1
+        self.bucket_count = 1
         self._samples: deque[tuple[float, Int32Array]] = deque()  # newest first
         self._popped_s = -math.inf
 
-    def set_delays(self, delay_s: Float32Array | None) -> None:
+    def set_bucket_count(self, bucket_count: int) -> None:
         """Drop the samples in flight, whose sums assume the previous delays."""
         self._samples.clear()
-        self._bucket_count = 1
-        if delay_s is not None:
-            buckets = np.ceil(delay_s / _BUCKET_S).clip(max=_MAX_BUCKET_COUNT)
-            self._buckets = buckets.astype(np.uint8)
-            self._bucket_count = int(buckets.max()) + 1
+        self.bucket_count = bucket_count
 
-    def send_sample(self, values: Sample, is_reachable: BoolArray, now_s: float) -> None:
-        sums = _sum_by_bucket(
-            values, is_reachable, self._home_start, self._buckets, self._bucket_count
-        )
+    def send_sample(self, sums: Int32Array, now_s: float) -> None:
         samples = self._samples
-        while len(samples) > 1 and samples[-2][0] + self._bucket_count * _BUCKET_S < samples[0][0]:
+        while len(samples) > 1 and samples[-2][0] + self.bucket_count * _BUCKET_S < samples[0][0]:
             samples.pop()
         samples.appendleft((now_s, sums))
 
@@ -79,42 +65,9 @@ class Uplink:
             start = stop
 
 
+def compute_buckets(delay_s: Float32Array) -> UInt8Array:
+    return np.asarray(np.ceil(delay_s / _BUCKET_S).clip(max=_MAX_BUCKET_COUNT), np.uint8)
+
+
 def _count_arrived_buckets(age_s: float) -> int:
     return min(int(age_s / _BUCKET_S + 1e-6) + 1, _MAX_BUCKET_COUNT) if age_s >= 0 else 0
-
-
-@kernel
-def _sum_by_bucket(
-    values: Sample,
-    is_reachable: BoolArray,
-    home_start: Int32Array,
-    buckets: UInt8Array,
-    bucket_count: int,
-) -> Int32Array:
-    """Return the sums of the reachable homes' `values`, of shape (buckets, rows, cells)."""
-    sums = np.empty((bucket_count, len(values), len(home_start) - 1), np.int32)
-    totals = np.zeros(bucket_count * len(values), np.int32)
-    for cell in range(len(home_start) - 1):
-        if bucket_count == 1:
-            for row in range(len(values)):
-                total = 0
-                for home in get_span(home_start, cell):  # this loop vectorises
-                    total += values[row][home] * is_reachable[home]
-                totals[row] = total
-        else:
-            _add_homes(values, is_reachable, buckets, get_span(home_start, cell), totals)
-        for bucket in range(bucket_count):
-            for row in range(len(values)):
-                index = bucket * len(values) + row
-                sums[bucket, row, cell], totals[index] = totals[index], 0
-    return sums
-
-
-@inline_kernel
-def _add_homes(
-    values: Sample, is_reachable: BoolArray, buckets: UInt8Array, homes: range, totals: Int32Array
-) -> None:
-    for home in homes:
-        start, weight = buckets[home] * len(values), is_reachable[home]
-        for row in range(len(values)):
-            totals[np.uint32(start + row)] += values[row][home] * weight
