@@ -85,17 +85,16 @@ class Actuators:
         for response, row_w in zip(self._responses, change_w, strict=True):
             response.follow_commands(row_w, now_s, is_step)
         has_steps = self._model.has_ev_current_steps
-        powers.actual_w[:], self.availability_error_w = _apply_changes(
-            powers, state, change_w, self._availability_error, has_steps
-        )
+        errors = self._availability_error, self.availability_error_w
+        _apply_changes(powers, state, change_w, *errors, has_steps)
         if has_steps:
-            _round_baselines(powers, state, self._ev_homes)
+            _round_lapsed_baselines(powers, state, self._ev_homes)
 
 
 @kernel
 def _compute_changes(powers: HomePowers, state: ControllerState) -> Int32Array:
     """Return each device's command minus its baseline, of shape (KIND_COUNT, homes)."""
-    change_w = np.empty_like(powers.actual_w)
+    change_w = np.empty(powers.actual_w.shape, np.int32)
     for home in range(len(powers.load_w)):
         baseline = compute_baseline(powers, state.applied_w, home)
         command_w = compute_command(baseline, get_devices(state.setpoint_w, home))
@@ -133,14 +132,16 @@ def _apply_changes(
     state: ControllerState,
     change_w: Int32Array,
     availability_error: Float32Array,
+    errors_w: Int32Array,
     has_steps: bool,
-) -> tuple[Int32Array, Int32Array]:
-    """Return the device powers, (KIND_COUNT, homes), and the availability errors, (homes,).
+) -> None:
+    """Set `powers.actual_w`, `powers.rounding_w` of leased homes, and the availability `errors_w`.
 
     A controller curtails from its estimate of the available power, so the estimate's error is also
     in the output. That error is at most the curtailment, so an uncurtailed inverter has none.
     """
-    actual_w, errors_w = np.empty_like(change_w), np.empty_like(powers.load_w)
+    # New arrays cannot alias the inputs. The loop would need too many checks to vectorise.
+    actual_w, rounding_w = np.empty_like(powers.actual_w), np.empty_like(powers.rounding_w[0])
     for home in range(len(errors_w)):
         baseline = compute_baseline(powers, state.applied_w, home)
         available_w = powers.maximum_w[SOLAR, home]
@@ -153,24 +154,31 @@ def _apply_changes(
         actual_w[0, home], actual_w[1, home], actual_w[2, home] = enforce_envelope(
             baseline, (battery_w, ev_w, narrow_int32(solar_w)), has_steps
         )
-    return actual_w, errors_w
+        is_connected = has_steps & (powers.minimum_w[EV_CHARGER, home] != 0)
+        rounding_w[home] = _compute_rounding_w(baseline) * is_connected
+    _copy_row(rounding_w, powers.rounding_w[APPLIED])
+    _copy_row(rounding_w, powers.rounding_w[REMEMBERED])
+    _copy_row(actual_w.ravel(), powers.actual_w.ravel())
 
 
 @inline_kernel
-def _compute_rounding_w(powers: HomePowers, limits_w: Int32Array, home: int) -> int:
-    baseline = compute_baseline(powers, limits_w, home)
-    exact_w, rounded_w = baseline.power_w, enforce_envelope(baseline, baseline.power_w, True)
-    return rounded_w[0] + rounded_w[1] + rounded_w[2] - exact_w[0] - exact_w[1] - exact_w[2]
+def _copy_row(source_w: Int32Array, target_w: Int32Array) -> None:
+    for index in range(len(source_w)):
+        target_w[index] = source_w[index]
+
+
+@inline_kernel
+def _compute_rounding_w(baseline: Baseline) -> int:
+    rounded_w = enforce_envelope(baseline, baseline.power_w, True)
+    return narrow_int32(sum_powers(rounded_w) - sum_powers(baseline.power_w))
 
 
 @borrowing_kernel
-def _round_baselines(powers: HomePowers, state: ControllerState, ev_homes: Int32Array) -> None:
+def _round_lapsed_baselines(
+    powers: HomePowers, state: ControllerState, ev_homes: Int32Array
+) -> None:
+    """Only a lapsed home remembers other limits than its applied ones."""
     for home in ev_homes:
-        powers.rounding_w[APPLIED, home] = powers.rounding_w[REMEMBERED, home] = 0
-    for home in ev_homes:
-        if powers.minimum_w[EV_CHARGER, home]:  # a vehicle is connected
-            rounding_w = _compute_rounding_w(powers, state.applied_w, home)
-            powers.rounding_w[APPLIED, home] = rounding_w
-            if not state.is_leased[home]:  # a leased home remembers its applied limits
-                rounding_w = _compute_rounding_w(powers, state.remembered_w, home)
-            powers.rounding_w[REMEMBERED, home] = rounding_w
+        if not state.is_leased[home] and powers.minimum_w[EV_CHARGER, home]:
+            baseline = compute_baseline(powers, state.remembered_w, home)
+            powers.rounding_w[REMEMBERED, home] = _compute_rounding_w(baseline)
