@@ -167,10 +167,10 @@ class FieldAudit:
                 is_leased=state.is_leased[homes].copy(),
                 limits_w=state.held_w[:, homes].copy(),
                 load_w=powers.load_w[homes].copy(),
-                preferred_w=powers.preferred_w[:, homes].copy(),
-                minimum_w=powers.minimum_w[:, homes].copy(),
-                maximum_w=powers.maximum_w[:, homes].copy(),
-                power_w=powers.actual_w[:, homes].copy(),
+                preferred_w=powers.preferred_w[:, homes].astype(np.int32),
+                minimum_w=powers.minimum_w[:, homes].astype(np.int32),
+                maximum_w=powers.maximum_w[:, homes].astype(np.int32),
+                power_w=powers.actual_w[:, homes].astype(np.int32),
                 source_voltage_pu=float(
                     source_pu.repeat(np.diff(find_source_start(self._grid)))[feeder]
                 ),

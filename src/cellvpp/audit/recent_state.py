@@ -54,7 +54,8 @@ class SupplyHistory:
             previous_w[:], peak_w[:], self._start_s = peak_w.copy(), 0, time_s
         solar_w = np.multiply(powers.maximum_w[SOLAR], _MAX_AVAILABILITY_GAIN, dtype=np.float32)
         firm_w = (_FIRM_SOLAR_FRACTION * solar_w).astype(np.int32)
-        firm_w += powers.minimum_w[BATTERY] + powers.minimum_w[EV_CHARGER]
+        firm_w += powers.minimum_w[BATTERY]
+        firm_w += powers.minimum_w[EV_CHARGER]
         export_w = solar_w.astype(np.int32) + powers.maximum_w[BATTERY]
         np.maximum(peak_w[FIRM], firm_w, out=peak_w[FIRM])
         np.maximum(peak_w[LOAD], powers.load_w, out=peak_w[LOAD])

@@ -91,6 +91,7 @@ class StepChecker:
         powers, homes = self._powers, self._world.noncompliant_homes
         limited_w = np.minimum(active_w, 0)
         lowest_w = powers.actual_w[SOLAR, homes].astype(np.float32) - powers.load_w[homes]
-        lowest_w += powers.minimum_w[BATTERY, homes] + powers.minimum_w[EV_CHARGER, homes]
+        lowest_w += powers.minimum_w[BATTERY, homes]
+        lowest_w += powers.minimum_w[EV_CHARGER, homes]
         limited_w[homes] = np.minimum(active_w[homes], lowest_w.clip(min=0))
         return np.asarray(limited_w)

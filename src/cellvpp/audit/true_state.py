@@ -19,7 +19,10 @@ REMEMBERED: Final = 1
 
 
 class HomePowers(NamedTuple):
-    """Per-device arrays have shape (KIND_COUNT, homes), with 0 for an absent device."""
+    """Per-device arrays have shape (KIND_COUNT, homes), with 0 for an absent device.
+
+    All but `load_w` are int16 if the ratings allow it, so widen them before adding rows in NumPy.
+    """
 
     load_w: Int32Array  # (homes,) uncontrolled
     preferred_w: Int32Array

@@ -14,11 +14,11 @@ from cellvpp.arrays import (
 )
 from cellvpp.audit.power_flow import PowerFlow
 from cellvpp.audit.records import DeviceTotals
-from cellvpp.audit.true_state import HomePowers
+from cellvpp.audit.true_state import HomePowers, create_compact_zeros
 from cellvpp.compiler import kernel
-from cellvpp.grid.model import Grid
+from cellvpp.grid.model import Grid, Homes
 from cellvpp.market.devices import build_device_table
-from cellvpp.simulator.field_settings import FieldSettings
+from cellvpp.simulator.field_settings import FieldModel, FieldSettings
 from cellvpp.simulator.fleet.batteries import TAPER_S, create_batteries, step_batteries
 from cellvpp.simulator.fleet.daily import DAY_S, HOUR_S
 from cellvpp.simulator.fleet.load import Loads
@@ -44,12 +44,15 @@ class Equipment:
         self.table = build_device_table(
             home_start, homes.battery_w, homes.ev_charger_w, homes.solar_w
         )
-        preferred_w, minimum_w, maximum_w, actual_w = np.zeros(
-            (4, KIND_COUNT, grid.home_count), np.int32
+        model = field.create_model()
+        bound_w = _compute_power_bound_w(homes, model)
+        self.powers = HomePowers(
+            np.zeros(grid.home_count, np.int32),
+            *(
+                create_compact_zeros((rows, grid.home_count), bound_w)
+                for rows in [KIND_COUNT] * 4 + [2]
+            ),
         )
-        load_w, rounding_w = np.zeros_like(actual_w[0]), np.zeros((2, grid.home_count), np.int32)
-        self.powers = HomePowers(load_w, preferred_w, minimum_w, maximum_w, actual_w, rounding_w)
-        self.highest_rating_w = int(np.max((homes.battery_w, homes.ev_charger_w, homes.solar_w)))
         self.export_var = np.zeros(grid.home_count, np.float32)  # net, at the last physics step
         self.solar_time_s = float(solar_time_s)
         load_player = ProfilePlayer(profiles.load, grid)
@@ -65,7 +68,7 @@ class Equipment:
         # Last, because the number of values that it draws depends on `solar_time_s`.
         self.batteries = create_batteries(homes, solar_time_s, generator)
         self._departure_count = self._undercharged_count = 0
-        model, batteries = field.create_model(), self.batteries
+        batteries = self.batteries
         self._has_ev_current_steps = model.has_ev_current_steps
         if field.battery_state_of_charge is not None:
             energy_wh = field.battery_state_of_charge * batteries.capacity_wh
@@ -125,6 +128,12 @@ class Equipment:
         for time_s in [*np.arange(start_s, self.solar_time_s, TAPER_S).tolist(), self.solar_time_s]:
             self._step_batteries(time_s, irradiance, time_s - previous_s)
             self.powers.actual_w[BATTERY], previous_s = self.powers.preferred_w[BATTERY], time_s
+
+
+def _compute_power_bound_w(homes: Homes, model: FieldModel) -> float:
+    """Return a bound on the true and the measured power of any device."""
+    rating_w = int(np.max((homes.battery_w, homes.ev_charger_w, homes.solar_w)))
+    return rating_w * (1 + model.meter_gain_error) * (1 + model.availability_error) + 1
 
 
 @kernel

@@ -54,6 +54,8 @@ class Fleet:
                 settings, shard, profiles, scheduler, recorder, self._send_frame
             )
             scheduler.finish_tasks()
+            if self.simulations[shard.id].homes.equipment.powers.actual_w.itemsize > 2:
+                compile_model_kernels(self.index.phase_count, settings.field.model, True)
 
     def start_scenario(self, origin_s: float) -> None:
         """Start the time of day, the events and the samples at local time `origin_s`."""

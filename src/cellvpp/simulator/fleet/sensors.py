@@ -3,7 +3,7 @@
 import numpy as np
 
 from cellvpp.arrays import BATTERY, SOLAR, BoolArray, Float32Array, Int32Array, Int64Array
-from cellvpp.audit.true_state import HomePowers, create_compact_zeros, sum_devices
+from cellvpp.audit.true_state import HomePowers, sum_devices
 from cellvpp.compiler import kernel
 from cellvpp.simulator.field_settings import FieldModel
 from cellvpp.simulator.fleet.batteries import sum_energy_by_cell
@@ -25,10 +25,7 @@ class Sensors:
         self._gain: Float32Array | None = None
         if model.meter_gain_error or model.availability_error:
             self._gain = gain
-            bound_w = equipment.highest_rating_w * gain.max() * (1 + model.availability_error) + 1
-            load_w, *devices_w = equipment.powers
-            arrays = (create_compact_zeros(power_w.shape, bound_w) for power_w in devices_w)
-            self.powers = HomePowers(load_w.copy(), *arrays)
+            self.powers = HomePowers(*map(np.zeros_like, equipment.powers))
         errors_mpu = np.rint(1000 * model.voltage_error_pu * voltage_errors)
         self._voltage_error_mpu = errors_mpu.astype(np.int8)
         self._false_voltages_mpu: dict[int, int] = {}  # by home
@@ -105,7 +102,9 @@ def _measure_powers(
     measured: HomePowers,
 ) -> None:
     """measured = gain * true, with the estimate of available solar in place of its true value."""
-    available_w = true.maximum_w[SOLAR] + availability_error_w
+    available_w = np.empty_like(true.maximum_w[SOLAR])
+    for index in range(len(available_w)):
+        available_w[index] = true.maximum_w[SOLAR, index] + availability_error_w[index]
     battery_w = true.preferred_w[BATTERY].copy()
     for home in battery_homes:
         if availability_error_w[home]:

@@ -221,7 +221,7 @@ class ShardSimulation:
                 *self._recorder.create_header(),
                 row_time_s=row_time_s,
                 load_w=equipment.powers.load_w + np.rint(fixed.load_w).astype(np.int32),
-                solar_available_w=equipment.powers.maximum_w[SOLAR].copy(),
+                solar_available_w=equipment.powers.maximum_w[SOLAR].astype(np.int32),
                 net_export_w=injections.active_w + fixed.export_w,
                 net_export_var=injections.reactive_var + fixed.export_var,
                 export_limit_w=export_limit_w,

@@ -47,8 +47,9 @@ class SolarSystems:
         """`irradiance`, of shape (cells,), is the fraction that the scenario's clouds transmit."""
         self._compute_modelled_power(solar_time_s, irradiance, available_w)
         if profiles := self._profiles:
-            profiles.set_power(solar_time_s, available_w)
-            shaded_w = available_w * np.repeat(irradiance, np.diff(self._home_start))
+            profile_w = available_w.astype(np.int32)  # a profile can exceed the ratings
+            profiles.set_power(solar_time_s, profile_w)
+            shaded_w = profile_w * np.repeat(irradiance, np.diff(self._home_start))
             shaded_w = np.minimum(shaded_w, self._rating_w)
             np.copyto(available_w, shaded_w, "unsafe", where=profiles.has_profile)
 

@@ -47,7 +47,7 @@ class ThresholdResponse:
         if ratios.any() or self._cap_w.min() < MAX_HOME_POWER_W:
             ratios *= state.is_leased | (self.settled_w[EXPORT] > state.default_w[EXPORT])
             inverters = InverterState.from_devices(
-                rating_va, powers.maximum_w, powers.actual_w, powers.load_w
+                rating_va, powers.maximum_w.astype(np.int32), powers.actual_w, powers.load_w
             )
             self._cap_w[:] = inverters.compute_export_cap_w(ratios)
 

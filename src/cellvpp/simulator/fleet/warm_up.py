@@ -8,6 +8,7 @@ import numpy as np
 from cellvpp.audit.recorder import Recorder
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.minimal import MinimalGrid
+from cellvpp.grid.model import Grid
 from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.model.compiler import compile_in_memory
 from cellvpp.narrowing import compile_narrowing_kernels
@@ -22,15 +23,27 @@ from cellvpp.simulator.fleet.settings import FleetSettings
 from cellvpp.simulator.fleet.shard import ShardSimulation
 
 
+class _LargeDeviceGrid(MinimalGrid):
+    """Its device powers need 32 bits, for which the kernels have other signatures."""
+
+    def build(self, feeders: range) -> Grid:
+        grid = super().build(feeders)
+        grid.homes.solar_w[grid.homes.solar_w.argmax()] = np.iinfo(np.int16).max
+        return grid
+
+
 def compile_kernels(phase_count: int) -> None:
     for model in get_args(FieldModelName):
         compile_model_kernels(phase_count, model)
 
 
 @cache
-def compile_model_kernels(phase_count: int, model: FieldModelName) -> None:
+def compile_model_kernels(
+    phase_count: int, model: FieldModelName, has_large_device: bool = False
+) -> None:
     """Play one interval on a grid of one cell, and discard the output."""
-    index, store = compile_in_memory(MinimalGrid(phase_count), Planning(), Timing())
+    source = (_LargeDeviceGrid if has_large_device else MinimalGrid)(phase_count)
+    index, store = compile_in_memory(source, Planning(), Timing())
     (shard,) = index.shards
     compile_narrowing_kernels()
     event = FieldLink(at_s=0, duplicate=1)
