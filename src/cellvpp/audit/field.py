@@ -24,7 +24,7 @@ from cellvpp.grid.substations import find_outlets, find_source_start, join_feede
 from cellvpp.market.devices import DeviceTable
 from cellvpp.protocol.gateway_frames import Setpoints
 from cellvpp.protocol.timing import Timing
-from cellvpp.vectorisation import get_span
+from cellvpp.vectorisation import get_span, narrow_int32
 
 
 class FieldAudit:
@@ -87,15 +87,13 @@ class FieldAudit:
 
     def observe_held_envelopes(self) -> None:
         """Record the sums if they changed, and keep the envelopes for a check if any grew."""
-        held_w = self._state.held_w
-        if held_w.min() < 0:  # a negative export limit still admits zero net export, at zero load
-            held_w = held_w.clip(0)
-        if _copy_and_detect_growth(held_w.ravel(), self._previous_held_w.ravel()):
+        held_w = self._previous_held_w
+        has_grown, sums_w = _copy_limits(self._state.held_w, held_w, self._feeder_home_start)
+        if has_grown:
             if self._unchecked_held_w is None:
                 self._unchecked_held_w = held_w.copy()
             else:
                 np.maximum(self._unchecked_held_w, held_w, out=self._unchecked_held_w)
-        sums_w = _sum_by_feeder(held_w, self._feeder_home_start)
         if (sums_w != self._held_sums_w).any():
             self._held_sums_w = sums_w
             header = self._recorder.create_header()
@@ -231,22 +229,26 @@ def _label_cells(grid: Grid) -> records.CellLabels:
     )
 
 
-@kernel
-def _copy_and_detect_growth(limits_w: Int32Array, previous_w: Int32Array) -> bool:
-    has_grown = False
-    for index in range(len(limits_w)):
-        has_grown |= limits_w[index] > previous_w[index]
-        previous_w[index] = limits_w[index]
-    return has_grown
-
-
-@kernel
 def _sum_by_feeder(limits_w: Int32Array, home_start: Int32Array) -> Int64Array:
+    sums_w = np.cumulative_sum(limits_w, axis=1, dtype=np.int64, include_initial=True)
+    return np.diff(sums_w.take(home_start, axis=1))
+
+
+@kernel
+def _copy_limits(
+    limits_w: Int32Array, previous_w: Int32Array, home_start: Int32Array
+) -> tuple[bool, Int64Array]:
+    """Update `previous_w`. Return whether any limit grew, and the sums by feeder."""
     sums_w = np.empty((2, len(home_start) - 1), np.int64)
+    has_grown = False
     for direction in range(2):
         for feeder in range(len(home_start) - 1):
             total_w = 0
             for home in get_span(home_start, feeder):
-                total_w += limits_w[direction, home]
+                # A negative export limit still admits zero net export, at zero load.
+                limit_w = max(limits_w[direction, home], narrow_int32(0))
+                has_grown |= limit_w > previous_w[direction, home]
+                previous_w[direction, home] = limit_w
+                total_w += limit_w
             sums_w[direction, feeder] = total_w
-    return sums_w
+    return has_grown, sums_w

@@ -53,7 +53,7 @@ class _ReplacedLimits(NamedTuple):
 class LeaseChecker:
     def __init__(self, default_w: Int32Array, timing: Timing, decay_s: float = 0.0) -> None:
         """Devices may take `decay_s` to return to their baseline once their setpoints end."""
-        self._decay_s, self._highest_w = decay_s, 0
+        self._decay_s, self._highest_w = decay_s, int(default_w.max(initial=0))
         # By lease id, with the time by which all its homes have settled.
         self._replaced: dict[object, tuple[float, _ReplacedLimits]] = {}
         home_count = default_w.shape[1]
@@ -72,9 +72,8 @@ class LeaseChecker:
         self, frame: Envelopes, is_accepted: BoolArray, home_start: Int32Array, now_s: float
     ) -> None:
         deadline_s = frame.token.time_s + frame.duration_s.astype(np.float64) / self._slowest_rate
-        limits_w = (frame.export_limit_w.clip(0), frame.import_limit_w)
-        held_w = self._permissions.limits_w
-        highest_w = self._highest_w = max(self._highest_w, held_w.max())
+        limits_w = (frame.export_limit_w, frame.import_limit_w)
+        held_w, highest_w = self._permissions.limits_w, self._highest_w
         if (key := (frame.lease_id, highest_w > np.iinfo(np.int16).max)) in self._replaced:
             _, replaced = self._replaced[key]
         else:
@@ -84,9 +83,10 @@ class LeaseChecker:
                 np.zeros(len(is_accepted), np.float32),
             )
         self._replaced[key] = now_s + self._permissions.settle_s, replaced
-        _record_replaced(self._permissions, is_accepted, replaced, now_s)
+        new_w = _replace_limits(self._permissions, is_accepted, limits_w, replaced, now_s)
+        self._highest_w = max(highest_w, new_w)
         self._record_defaults(frame, is_accepted, now_s)
-        _record_envelopes(self._permissions, is_accepted, limits_w, deadline_s, home_start)
+        _record_deadlines(self._permissions, is_accepted, deadline_s, home_start)
         for cap_w in (frame.generation_cap_w, frame.load_cap_w):
             if cap_w is not None:
                 deadlines_s = self._permissions.setpoint_deadline_s, self._permissions.deadline_s
@@ -125,8 +125,9 @@ class LeaseChecker:
         if self._setpoints_live_until_s < now_s <= self._envelopes_live_until_s:
             self._setpoints_live_until_s = permissions.setpoint_deadline_s.min()
         if not (now_s <= self._envelopes_live_until_s and now_s <= self._setpoints_live_until_s):
-            expired_count = _count_expired(permissions, state.is_leased, now_s)
-            dispatched_count = _count_dispatched(permissions, powers, state, now_s, self._decay_s)
+            expired_count, dispatched_count = _count_expired(
+                permissions, powers, state, now_s, self._decay_s
+            )
         return {
             "hold an expired lease": expired_count,
             "exceed their envelope": self._count_outside(powers, now_s),
@@ -149,41 +150,46 @@ class LeaseChecker:
     def _count_outside(self, powers: HomePowers, now_s: float) -> int:
         """Count the homes beyond their default and every limit that they held within `settle_s`."""
         self._replaced = {key: item for key, item in self._replaced.items() if item[0] >= now_s}
-        unpermitted_w = _find_unpermitted_w(self._permissions, powers, now_s)
-        homes = np.flatnonzero((unpermitted_w[EXPORT] | unpermitted_w[IMPORT]) != 0)
+        homes = np.flatnonzero(_find_homes_outside(self._permissions, powers, now_s))
+        unpermitted_w = _list_unpermitted_w(self._permissions, powers, now_s, homes)
         for _, replaced in reversed(self._replaced.values()):
             homes = homes[: _clear_permitted(replaced, now_s, unpermitted_w, homes)]
         return len(homes)
 
 
 @kernel
-def _record_replaced(
-    permissions: _Permissions, is_accepted: BoolArray, replaced: _ReplacedLimits, now_s: float
-) -> None:
+def _replace_limits(
+    permissions: _Permissions,
+    is_accepted: BoolArray,
+    limits_w: tuple[Int32Array, Int32Array],
+    replaced: _ReplacedLimits,
+    now_s: float,
+) -> int:
+    """Return the highest of `limits_w`."""
+    highest_w = narrow_int32(0)
     for direction in range(2):
+        row_w = limits_w[direction]
         for home in range(len(is_accepted)):
-            new_w, old_w = permissions.limits_w[direction, home], replaced.limits_w[direction, home]
-            replaced.limits_w[direction, home] = new_w if is_accepted[home] else old_w
+            new_w, held_w = max(row_w[home], narrow_int32(0)), permissions.limits_w[direction, home]
+            old_w = replaced.limits_w[direction, home]
+            replaced.limits_w[direction, home] = held_w if is_accepted[home] else old_w
+            permissions.limits_w[direction, home] = new_w if is_accepted[home] else held_w
+            highest_w = max(highest_w, new_w)
     offset_s = permissions.settle_s - replaced.origin_s
     for home in range(len(is_accepted)):
         new_s = np.float32(min(permissions.deadline_s[home], now_s) + offset_s)
         old_s = replaced.settled_after_s[home]
         replaced.settled_after_s[home] = new_s if is_accepted[home] else old_s
+    return highest_w
 
 
 @kernel
-def _record_envelopes(
+def _record_deadlines(
     permissions: _Permissions,
     is_accepted: BoolArray,
-    limits_w: tuple[Int32Array, Int32Array],
     deadline_s: Float64Array,
     home_start: Int32Array,
 ) -> None:
-    for direction in range(2):
-        row_w = limits_w[direction]
-        for home in range(len(is_accepted)):
-            new_w, old_w = row_w[home], permissions.limits_w[direction, home]
-            permissions.limits_w[direction, home] = new_w if is_accepted[home] else old_w
     for cell in range(len(deadline_s)):
         cell_deadline_s = deadline_s[cell]
         for index in get_span(home_start, cell):
@@ -209,25 +215,38 @@ def _record_setpoints(
 
 
 @kernel
-def _count_expired(permissions: _Permissions, is_leased: BoolArray, now_s: float) -> int:
-    count = 0
-    for home in range(len(is_leased)):
-        count += is_leased[home] & (now_s > permissions.deadline_s[home])
-    return count
+def _find_homes_outside(permissions: _Permissions, powers: HomePowers, now_s: float) -> BoolArray:
+    """Mark the homes that are beyond both their default and their newest limit."""
+    is_outside = np.empty(len(powers.load_w), np.bool_)
+    for home in range(len(is_outside)):
+        export_w, import_w = _compute_unpermitted_w(permissions, powers, now_s, home)
+        is_outside[home] = (export_w | import_w) != 0
+    return is_outside
 
 
 @kernel
-def _find_unpermitted_w(permissions: _Permissions, powers: HomePowers, now_s: float) -> Int32Array:
-    """Return the export and import, (2, homes), or 0 where the default or newest limit allows."""
-    unpermitted_w = np.empty_like(permissions.limits_w)
-    settled_s = now_s - permissions.settle_s
-    for home in range(len(powers.load_w)):
-        total_w = sum_devices(powers.actual_w, home)
-        is_live = settled_s <= permissions.deadline_s[home]
-        export_w = total_w - powers.load_w[home]
-        unpermitted_w[EXPORT, home] = _keep_excess_w(permissions, EXPORT, home, is_live, export_w)
-        unpermitted_w[IMPORT, home] = _keep_excess_w(permissions, IMPORT, home, is_live, -total_w)
+def _list_unpermitted_w(
+    permissions: _Permissions, powers: HomePowers, now_s: float, homes: Int64Array
+) -> Int32Array:
+    """Return an array of shape (2, len(`homes`))."""
+    unpermitted_w = np.empty((2, len(homes)), np.int32)
+    for index, home in enumerate(homes):
+        powers_w = _compute_unpermitted_w(permissions, powers, now_s, home)
+        unpermitted_w[EXPORT, index], unpermitted_w[IMPORT, index] = powers_w
     return unpermitted_w
+
+
+@inline_kernel
+def _compute_unpermitted_w(
+    permissions: _Permissions, powers: HomePowers, now_s: float, home: int
+) -> tuple[int, int]:
+    """Return the home's export and import, or 0 where the default or newest limit allows it."""
+    total_w = sum_devices(powers.actual_w, home)
+    is_live = now_s - permissions.settle_s <= permissions.deadline_s[home]
+    return (
+        _keep_excess_w(permissions, EXPORT, home, is_live, total_w - powers.load_w[home]),
+        _keep_excess_w(permissions, IMPORT, home, is_live, -total_w),
+    )
 
 
 @inline_kernel
@@ -243,30 +262,34 @@ def _keep_excess_w(
 def _clear_permitted(
     replaced: _ReplacedLimits, now_s: float, unpermitted_w: Int32Array, homes: Int64Array
 ) -> int:
-    """Move the `homes` that are still beyond their limits to the front, and count them."""
+    """Move the `homes` still beyond their limits, and their powers, to the front. Count them."""
     elapsed_s, count = np.float32(now_s - replaced.origin_s), 0
-    for home in homes:
+    for index, home in enumerate(homes):
         has_settled = elapsed_s > replaced.settled_after_s[home]
         for direction in range(2):
-            power_w = unpermitted_w[direction, home]
+            power_w = unpermitted_w[direction, index]
             is_excess = has_settled | (power_w > replaced.limits_w[direction, home])
-            unpermitted_w[direction, home] = power_w * is_excess
+            unpermitted_w[direction, count] = power_w * is_excess
         homes[count] = home
-        count += (unpermitted_w[EXPORT, home] | unpermitted_w[IMPORT, home]) != 0
+        count += (unpermitted_w[EXPORT, count] | unpermitted_w[IMPORT, count]) != 0
     return count
 
 
 @kernel
-def _count_dispatched(
+def _count_expired(
     permissions: _Permissions,
     powers: HomePowers,
     state: ControllerState,
     now_s: float,
     decay_s: float,
-) -> int:
-    """Count the homes that command expired setpoints, or are off their baseline `decay_s` later."""
-    count = 0
+) -> tuple[int, int]:
+    """Count the homes that hold an expired lease, and those that follow expired setpoints.
+
+    The latter still command the setpoints, or are off their baseline `decay_s` later.
+    """
+    lease_count = count = 0
     for home in range(len(powers.load_w)):
+        lease_count += state.is_leased[home] & (now_s > permissions.deadline_s[home])
         baseline_w = clamp_total(powers.preferred_w, state.applied_w, powers.load_w, home)
         baseline_w += powers.rounding_w[APPLIED, home]
         is_off_baseline = sum_devices(powers.actual_w, home) != baseline_w
@@ -274,4 +297,4 @@ def _count_dispatched(
         is_commanding = (setpoint_w[0, home] | setpoint_w[1, home] | setpoint_w[2, home]) != 0
         expired_s = now_s - min(permissions.deadline_s[home], permissions.setpoint_deadline_s[home])
         count += ((expired_s > 0) & is_commanding) | ((expired_s > decay_s) & is_off_baseline)
-    return count
+    return lease_count, count
