@@ -18,6 +18,7 @@ from cellvpp.audit.true_state import ControllerState, HomePowers
 from cellvpp.compiler import kernel
 from cellvpp.envelopes.measured.inverters import InverterState
 from cellvpp.protocol.gateway_frames import Envelopes
+from cellvpp.simulator.fleet.link import select_answers
 
 _MAX_RESPONSE_S: Final = 10.0  # for 95% of a reduction, or `settle_s` if that is less
 _RECOVERY_PER_S: Final = 0.02
@@ -39,7 +40,8 @@ class ThresholdResponse:
         self._cap_w = np.full(len(state.is_leased), MAX_HOME_POWER_W, np.int32)
 
     def accept_thresholds(self, frame: Envelopes, is_accepted: BoolArray) -> None:
-        np.copyto(self.terms, read_response_terms(frame), where=is_accepted)
+        for row, new in zip(self.terms, read_response_terms(frame), strict=True):
+            row[:] = select_answers(is_accepted, new, row)
 
     def update_export_caps(self, rating_va: Int32Array, powers: HomePowers) -> None:
         """A home that has settled on its default absorbs nothing."""
@@ -53,8 +55,7 @@ class ThresholdResponse:
 
     def compute_absorbed_var(self, net_export_w: Float32Array) -> Float32Array:
         """An inverter that ignores its limit ignores this too."""
-        is_absorbing = (net_export_w > 0) & (net_export_w <= self.settled_w[EXPORT])
-        return np.asarray(net_export_w * is_absorbing * self.terms[VAR_PER_KW] / 1000, np.float32)
+        return _compute_absorbed_var(net_export_w, self.settled_w[EXPORT], self.terms[VAR_PER_KW])
 
     def apply_limits(self) -> None:
         """After a lapse, the thresholds act only on what is left of the lease above the default."""
@@ -76,20 +77,18 @@ class ThresholdResponse:
             target = self._compute_ramp(measure_voltages_mpu())
             if not len(homes := np.flatnonzero(target < factor - _MIN_REDUCTION)):
                 break
-            factor[homes] += gain * (target - factor)[homes]
-            limit_w = factor * self.settled_w[EXPORT].astype(np.float32)
-            is_obedient = injections.active_w <= self.settled_w[EXPORT]
-            active_w = np.where(
-                is_obedient, np.minimum(injections.active_w, limit_w), injections.active_w
-            )
+            factor[homes] += gain * (target[homes] - factor[homes])
+            active_w = _limit_export(injections.active_w, self.settled_w[EXPORT], factor)
             released_var = self.compute_absorbed_var(
                 injections.active_w
             ) - self.compute_absorbed_var(active_w)
             reduced = injections._replace(
                 active_w=active_w, reactive_var=injections.reactive_var + released_var
             )
-            for feeder in np.unique(feeder_home_start.searchsorted(homes, "right") - 1).tolist():
-                network.try_solve_feeders(reduced, range(feeder, feeder + 1))
+            has_reduction = np.diff(homes.searchsorted(feeder_home_start)) > 0
+            edges = np.flatnonzero(np.diff(has_reduction, prepend=False, append=False))
+            for start, stop in edges.reshape(-1, 2).tolist():
+                network.try_solve_feeders(reduced, range(start, stop))
         np.maximum(factor, np.minimum(factor + _RECOVERY_PER_S * elapsed_s, target), out=factor)
 
     def _compute_ramp(self, voltage_mpu: Int32Array) -> Float32Array:
@@ -99,6 +98,31 @@ class ThresholdResponse:
         width_mpu = (stop_mpu[homes] - reduce_mpu[homes]).clip(1)
         ramp[homes] = ((stop_mpu[homes] - voltage_mpu[homes]) / width_mpu).clip(0, 1)
         return ramp
+
+
+@kernel
+def _compute_absorbed_var(
+    net_export_w: Float32Array, limit_w: Int32Array, var_per_kw: Int32Array
+) -> Float32Array:
+    absorbed_var = np.empty_like(net_export_w)
+    for home in range(len(net_export_w)):
+        export_w = np.float64(net_export_w[home])
+        is_absorbing = (export_w > 0) & (export_w <= limit_w[home])
+        absorbed_var[home] = export_w * is_absorbing * var_per_kw[home] / 1000
+    return absorbed_var
+
+
+@kernel
+def _limit_export(
+    active_w: Float32Array, limit_w: Int32Array, factor: Float32Array
+) -> Float32Array:
+    """Return the net export under `factor` * `limit_w`, except where it ignores `limit_w`."""
+    limited_w = np.empty_like(active_w)
+    for home in range(len(active_w)):
+        export_w = active_w[home]
+        reduced_w = min(export_w, factor[home] * np.float32(limit_w[home]))
+        limited_w[home] = reduced_w if export_w <= limit_w[home] else export_w
+    return limited_w
 
 
 @kernel
