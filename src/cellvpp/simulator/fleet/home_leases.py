@@ -195,6 +195,7 @@ class HomeLeases:
         if isinstance(frame, Setpoints):
             packed_id = packed_id * REVISION_COUNT + frame.revision
         lease = (packed_id, float(frame.token.time_s))
+        duration_s = duration_s.repeat(np.diff(self._clocks.home_start))
         return _offer_lease(self._clocks, holders, lease, duration_s, is_offered, now_s)
 
     def _expire_setpoints(self, now_s: float) -> None:
@@ -228,14 +229,12 @@ def _offer_lease(
     """Each home times the lease from its own token, and ignores one that has already expired."""
     lease_id, gateway_token_s = lease
     is_accepted = np.empty_like(is_offered)
-    for cell in range(len(duration_s)):
-        local_s = np.float64(duration_s[cell])
-        for home in get_span(clocks.home_start, cell):
-            token_s = min(clocks.token_s[home], gateway_token_s)
-            true_s = local_s * clocks.true_s_per_local_s[home]
-            is_valid = (token_s >= clocks.booted_at_s[home]) & (now_s < token_s + true_s)
-            is_valid &= is_offered[home]
-            is_accepted[home] = accept_lease(holders, home, lease_id, is_valid, token_s, true_s)
+    for home in range(len(is_offered)):
+        token_s = min(clocks.token_s[home], gateway_token_s)
+        true_s = np.float64(duration_s[home]) * clocks.true_s_per_local_s[home]
+        is_valid = (token_s >= clocks.booted_at_s[home]) & (now_s < token_s + true_s)
+        is_valid &= is_offered[home]
+        is_accepted[home] = accept_lease(holders, home, lease_id, is_valid, token_s, true_s)
     return is_accepted
 
 

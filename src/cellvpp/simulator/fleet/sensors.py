@@ -33,14 +33,7 @@ class Sensors:
     def measure_powers(self, availability_error_w: Int32Array, now_s: float) -> None:
         self.measured_s = now_s
         if self._gain is not None:
-            equipment = self._equipment
-            _measure_powers(
-                equipment.powers,
-                equipment.batteries.home,
-                availability_error_w,
-                self._gain,
-                self.powers,
-            )
+            _measure_powers(self._equipment.powers, availability_error_w, self._gain, self.powers)
 
     def measure_voltages_mpu(self) -> Int32Array:
         voltages_mpu = self._equipment.network.measure_home_voltages_mpu()
@@ -96,20 +89,18 @@ def _apply_gain(true_w: Int32Array, gain: Float32Array, measured_w: Int32Array) 
 @kernel
 def _measure_powers(
     true: HomePowers,
-    battery_homes: Int32Array,
     availability_error_w: Int32Array,
     gain: Float32Array,
     measured: HomePowers,
 ) -> None:
     """measured = gain * true, with the estimate of available solar in place of its true value."""
-    available_w = np.empty_like(true.maximum_w[SOLAR])
-    for index in range(len(available_w)):
-        available_w[index] = true.maximum_w[SOLAR, index] + availability_error_w[index]
-    battery_w = true.preferred_w[BATTERY].copy()
-    for home in battery_homes:
-        if availability_error_w[home]:
-            deficit_w = max(true.load_w[home] - available_w[home], true.minimum_w[BATTERY, home])
-            battery_w[home] = min(deficit_w, true.maximum_w[BATTERY, home])
+    available_w, battery_w = np.empty_like(true.actual_w[0]), np.empty_like(true.actual_w[0])
+    for home in range(len(gain)):
+        error_w, true_w = availability_error_w[home], true.preferred_w[BATTERY, home]
+        available_w[home] = estimate_w = true.maximum_w[SOLAR, home] + error_w
+        deficit_w = max(np.int32(true.load_w[home] - estimate_w), true.minimum_w[BATTERY, home])
+        deficit_w = min(deficit_w, true.maximum_w[BATTERY, home])
+        battery_w[home] = deficit_w if error_w else true_w
     _apply_gain(true.load_w, gain, measured.load_w)
     for kind, preferred_w in enumerate((battery_w, true.preferred_w[1], available_w)):
         maximum_w = available_w if kind == SOLAR else true.maximum_w[kind]

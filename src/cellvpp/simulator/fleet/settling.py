@@ -1,6 +1,7 @@
 """A home's devices follow a higher limit at once, and a lower one after the home's own delay."""
 
-from typing import NamedTuple
+from collections.abc import Iterable
+from typing import Final, NamedTuple
 
 import numpy as np
 
@@ -8,6 +9,8 @@ from cellvpp.arrays import EXPORT, IMPORT, Float32Array, Float64Array, Int64Arra
 from cellvpp.audit.true_state import ControllerState
 from cellvpp.compiler import borrowing_kernel, inline_kernel
 from cellvpp.leases.holder import Holders
+
+_BLOCK_LENGTH: Final = 2048  # homes whose state stays in the cache between two loops
 
 
 class Settling(NamedTuple):
@@ -35,35 +38,40 @@ def settle_homes(
     Call this when a home's lease changes, and at its `settled_at_s`. None selects every home, which
     vectorises, and so is faster than a list of a quarter of them.
     """
-    has_waiting_home = False
-    if homes is None:
-        for home in range(len(settling.delay_s)):
-            has_waiting_home |= _settle_home(settling, state, leases, home, now_s)
-    else:
-        for index in range(len(homes)):
-            has_waiting_home |= _settle_home(settling, state, leases, homes[index], now_s)
+    if homes is not None:
+        return _settle_block(settling, state, leases, homes, now_s)
+    has_waiting_home, count = False, len(settling.delay_s)
+    for start in range(0, count, _BLOCK_LENGTH):
+        block = range(np.uint64(start), np.uint64(min(start + _BLOCK_LENGTH, count)))
+        has_waiting_home |= _settle_block(settling, state, leases, block, now_s)
     return has_waiting_home
 
 
 @inline_kernel
-def _settle_home(
-    settling: Settling, state: ControllerState, leases: Holders, home: int, now_s: float
+def _settle_block(
+    settling: Settling, state: ControllerState, leases: Holders, homes: Iterable[int], now_s: float
 ) -> bool:
-    """A lapsed home settles from its expiry. The baseline follows the applied limits."""
-    held_w = state.held_w[EXPORT, home], state.held_w[IMPORT, home]
-    applied_w = state.applied_w[EXPORT, home], state.applied_w[IMPORT, home]
-    due_s = min(now_s, leases.expiry_s[home]) + settling.delay_s[home]
-    due_s = min(settling.settled_at_s[home], due_s)
-    is_above = (applied_w[EXPORT] > held_w[EXPORT]) | (applied_w[IMPORT] > held_w[IMPORT])
-    is_waiting: bool = is_above & (now_s < due_s)
-    settling.settled_at_s[home] = due_s if is_waiting else np.inf
-    export_w = max(applied_w[EXPORT], held_w[EXPORT]) if is_waiting else held_w[EXPORT]
-    import_w = max(applied_w[IMPORT], held_w[IMPORT]) if is_waiting else held_w[IMPORT]
-    state.applied_w[EXPORT, home], state.applied_w[IMPORT, home] = export_w, import_w
-    # A boolean would compile to masked loads and stores, which double the time of this loop.
-    is_leased = state.is_leased.view(np.uint8)[home]
-    state.remembered_w[EXPORT, home] += is_leased * (export_w - state.remembered_w[EXPORT, home])
-    state.remembered_w[IMPORT, home] += is_leased * (import_w - state.remembered_w[IMPORT, home])
-    settled_id = leases.lease_id[home] * (is_leased - is_waiting)
-    settling.settled_ids[home] = max(settled_id, settling.settled_ids[home])
-    return is_waiting
+    """A lapsed home settles from its expiry. One fused loop takes twice as long as these."""
+    held_w, applied_w, settled_at_s = state.held_w, state.applied_w, settling.settled_at_s
+    has_waiting_home = False
+    for home in homes:
+        due_s = min(settled_at_s[home], min(now_s, leases.expiry_s[home]) + settling.delay_s[home])
+        is_waiting = applied_w[EXPORT, home] > held_w[EXPORT, home]
+        is_waiting |= applied_w[IMPORT, home] > held_w[IMPORT, home]
+        is_waiting &= now_s < due_s
+        settled_at_s[home] = due_s if is_waiting else np.inf
+        has_waiting_home |= is_waiting
+    for direction in range(2):
+        for home in homes:
+            limit_w, old_w = held_w[direction, home], state.remembered_w[direction, home]
+            waiting_w = max(limit_w, applied_w[direction, home])
+            applied_w[direction, home] = new_w = (
+                waiting_w if settled_at_s[home] < np.inf else limit_w
+            )
+            # A home would settle without a dispatch too, so its baseline follows.
+            state.remembered_w[direction, home] = new_w if state.is_leased[home] else old_w
+    for home in homes:
+        is_settled = state.is_leased[home] & (settled_at_s[home] == np.inf)
+        settled_id = leases.lease_id[home] * is_settled
+        settling.settled_ids[home] = max(settled_id, settling.settled_ids[home])
+    return has_waiting_home
