@@ -46,7 +46,7 @@ class Actuators:
         self.availability_error_w = np.zeros(len(errors), np.int32)
         self.decay_s = compute_decay_s(max(high_s for _, high_s in model.response_s), step_s)
         self._rank_seed = int(generator.integers(2**63))
-        self._is_exact, self._failed_fraction = False, np.nan
+        self.is_exact, self._failed_fraction = False, np.nan
         self.set_failed_fraction(0.0)
 
     def set_failed_fraction(self, fraction: float) -> None:
@@ -59,7 +59,7 @@ class Actuators:
         for response in self._responses:
             is_responsive = response.devices.is_responsive
             is_responsive[:] = generator.random(len(is_responsive), np.float32) >= fraction
-        self._is_exact = not (
+        self.is_exact = not (
             fraction or self.decay_s or model.has_ev_current_steps or model.availability_error
         )
 
@@ -78,7 +78,7 @@ class Actuators:
     def update_powers(
         self, powers: HomePowers, state: ControllerState, now_s: float, is_step: bool
     ) -> None:
-        if self._is_exact:
+        if self.is_exact:
             actuate_devices(powers, state)
             return
         change_w = _compute_changes(powers, state)

@@ -95,6 +95,7 @@ class HomeLeases:
         self.next_lapse_s = self._next_forget_s = self._next_setpoint_expiry_s = np.inf
         self._is_settling = False
         self._settled_s = -np.inf
+        self.has_new_commands = True  # set with each change of the applied limits or setpoints
 
     def record_tokens(
         self, has_answered: BoolArray, polled_s: float, delay_s: Float32Array | None
@@ -113,7 +114,7 @@ class HomeLeases:
         self._settling.settled_at_s[homes] = np.inf
         state.held_w[:, homes] = state.applied_w[:, homes] = state.default_w[:, homes]
         self._settled.applied_w[:, homes] = state.default_w[:, homes]
-        state.setpoint_w[:, homes] = 0
+        state.setpoint_w[:, homes], self.has_new_commands = 0, True
         self._next_forget_s = min(self._next_forget_s, now_s + BASELINE_MEMORY_S)
 
     def accept_envelopes(
@@ -149,6 +150,7 @@ class HomeLeases:
         is_offered = is_delivered & self.state.is_leased
         is_accepted = self._offer_lease(self._setpoints, frame, duration_s, is_offered, now_s)
         _copy_setpoints(table, frame.change_w, is_accepted, self.state.setpoint_w)
+        self.has_new_commands = True
         expiry_s = _find_earliest_s(self._setpoints.expiry_s, now_s)
         self._next_setpoint_expiry_s = min(self._next_setpoint_expiry_s, expiry_s)
         self._expire_setpoints(now_s)
@@ -202,7 +204,7 @@ class HomeLeases:
         if now_s >= self._next_setpoint_expiry_s:
             expiry_s = self._setpoints.expiry_s
             has_expired = (self._next_setpoint_expiry_s <= expiry_s) & (expiry_s <= now_s)
-            self.state.setpoint_w[:, np.flatnonzero(has_expired)] = 0
+            self.state.setpoint_w[:, np.flatnonzero(has_expired)], self.has_new_commands = 0, True
             self._next_setpoint_expiry_s = _find_earliest_s(expiry_s, now_s)
 
     def _forget_envelopes(self, now_s: float) -> None:
@@ -211,7 +213,9 @@ class HomeLeases:
         self._next_forget_s = _find_earliest_s(expiry_s, now_s - memory_s) + memory_s
 
     def _settle_devices(self, homes: Int64Array | None, now_s: float) -> None:
-        state, leases = self._settled, self._envelopes
+        if homes is not None and not len(homes):
+            return
+        state, leases, self.has_new_commands = self._settled, self._envelopes, True
         self._is_settling |= settle_homes(self._settling, state, leases, homes, now_s)
         if self.response:
             self.response.apply_limits()

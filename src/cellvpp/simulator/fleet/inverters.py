@@ -20,6 +20,10 @@ class Inverters:
         self.noncompliant_homes = np.sort(generator.choice(solar_homes, count, replace=False))
         self.excess_solar_w = np.zeros(len(homes.solar_w), np.int32)
 
+    @property
+    def has_overrides(self) -> bool:
+        return bool(self.response or len(self.noncompliant_homes))
+
     def override_powers(self, powers: HomePowers, state: ControllerState) -> None:
         """Change `powers.actual_w` from what the commands give to what the inverters produce."""
         if self.response:

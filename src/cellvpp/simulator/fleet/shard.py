@@ -143,6 +143,7 @@ class ShardSimulation:
         self._impairments = conditions.compute_impairments(time_s)
         self._update_links()
         homes.actuators.set_failed_fraction(conditions.compute_failed_fraction(time_s))
+        homes.leases.has_new_commands = True
         self.gateways.set_meter_faults(
             *conditions.compute_meter_faults(time_s), self._scheduler.now_s
         )
