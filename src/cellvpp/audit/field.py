@@ -49,7 +49,9 @@ class FieldAudit:
             joined, limits, powers, state, response_terms, self._record_violation
         )
         iterate_load_only_pu = self.worst_case.corners.iterate_load_only_pu
-        self._steps = StepChecker(joined, world, limits, powers, iterate_load_only_pu)
+        self._steps = StepChecker(
+            joined, world, limits, powers, iterate_load_only_pu, response_terms
+        )
         self.curtailment = CurtailmentMeter(grid.lv.connection_start)
         self.dispatches = DispatchObserver(devices, recorder)
         self._tracking = TrackingMeter(powers, state)
