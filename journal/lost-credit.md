@@ -68,6 +68,10 @@ These are from seed 77 and 8 minutes, on the way there:
   after the first. It would save about 2 points (rows 2 and 3). Nor does it bound the dip: holding their own voltage takes only a fifth off
   the other phases' export.
 - The last row gains nothing here. But with all changes at once, a weak generated cell took 40 s to grow from zero export.
+- A cell's required band still covers the step and the drift together. With only the larger, the audit found a cell 0.0004 pu beyond
+  load alone, with almost no export of its own: other cells do not respond to its voltage. That costs 1.2 points on a generated grid.
+- Limits now follow load more closely. A generated feeder with little headroom moved between 47 and 112 kW in 160 s with no event,
+  and fell from 95 to 64 kW for 20 s when 30 solar systems were added.
 - Fairness costs 6 points. We kept it, because `max-total` leaves the far homes nothing.
 - Not built: leases of two lengths on each phase, so that no lapse can stop more than half of it.
 

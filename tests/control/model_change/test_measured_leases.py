@@ -41,13 +41,13 @@ def sum_export_limits_w(cluster):
     [
         ({"added_homes": 1}, 0.9),
         ({"replaced_transformers": 1}, 0.9),
-        ({"replaced_transformers": 1, "added_solar_systems": 30}, 0.75),
+        ({"replaced_transformers": 1, "added_solar_systems": 30}, 0.65),
     ],
 )
 def test_changed_and_unchanged_feeders_keep_their_leases(edits, fraction):
-    """New solar systems change the allocation once they report, which is after the activation."""
+    """Once new solar reports, export moves to it, and regains its credit over about 20 s."""
     cluster = start_cluster(grid=GRID, field=FieldSettings(model="realistic"))
-    cluster.run_for(12)
+    cluster.run_for(32)  # limits grow with their credit
     initial_w = sum_export_limits_w(cluster)
     assert (initial_w > 50_000).all()
     index = compile_change(cluster, **edits)

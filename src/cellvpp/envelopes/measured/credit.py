@@ -188,8 +188,9 @@ def write_credit(
                 (tree.min_squared_pu, drop_headroom),
                 kept_fraction,
             )
+            # Other cells do not respond to this voltage, so they leave room for every change.
             # Export above the limits is a change of its own. The backstop covers it plus another.
-            change = _get_sudden_rise(path, phase) - path.excess_rise[phase]
+            change = path.change[phase, EXPORT] - path.excess_rise[phase]
             idle_rise = max(idle_rise, path.zero_limit_rise[phase] + max(change, 0.0))
     _mark_unimplied_buses(tree, paths)
     return idle_rise
