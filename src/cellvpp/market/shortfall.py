@@ -22,6 +22,7 @@ class PlanTerms(NamedTuple):
     fallback_w: int | None = None  # that the plan assumed of the shard, if its head remembers
     correction: int = 0  # orders the plans of one dispatch
     cap_fraction: float = 0.0  # see `Plan`
+    deferred_w: int = 0  # that the shard adds late in the interval; see `compute_deferred_w`
 
 
 def compute_offset_w(target_w: int, totals: Int64Array) -> int:
@@ -36,6 +37,14 @@ def compute_offset_w(target_w: int, totals: Int64Array) -> int:
     if target_w < 0:
         return min(fallback_w, max(int(totals[UNREACHABLE_LOW_W]), target_w))
     return fallback_w
+
+
+def compute_deferred_w(target_w: int, totals: Int64Array, pending_w: int) -> int:
+    """Return the power that must wait for the lapses of `pending_w`, which are part of `totals`."""
+    in_doubt = totals.copy()
+    in_doubt[FALLBACK_W] -= pending_w
+    in_doubt[UNREACHABLE_HIGH_W if pending_w < 0 else UNREACHABLE_LOW_W] -= pending_w
+    return compute_offset_w(target_w, in_doubt) - compute_offset_w(target_w, totals)
 
 
 def compute_doubt_fraction(target_w: int, totals: Int64Array) -> float:

@@ -6,6 +6,9 @@ An estimate refers to the end of a dispatch interval. A lapse is *certain* once 
 that was sent has expired. It is *in doubt* if the newest lease that the holder confirmed expires
 before the interval ends: the holder may have a newer one, or reconnect in time. A lapse takes
 effect at a time that is assumed to be uniform within `settle_s` of the expiry.
+
+Extended leases end a few at a time. Their lapse also counts as certain if the newest one expires
+within the interval: a holder that returns before then is dispatched to the same power.
 """
 
 from typing import Final, NamedTuple
@@ -23,12 +26,15 @@ HIGH: Final = 2
 FALLBACK: Final = 3  # the part of EXPECTED that certain lapses make
 EXPIRED: Final = 4  # certain lapses that will have become part of the baseline
 POLLED: Final = 5  # the change that the caps of polled homes make
-ESTIMATE_COLUMN_COUNT: Final = 6
+PENDING: Final = 6  # the part of FALLBACK whose leases expire within the interval
+ESTIMATE_COLUMN_COUNT: Final = 7
 
 # A *forecast* has an estimate for each step of an offer's validity in which a dispatch may start.
 FORECAST_STEP_COUNT: Final = 7
 
 LAPSE_CHANGE_ERROR: Final = 0.05  # relative; assumed, as the weather comes from neighbours
+# Of `lease_extension_s`. It bounds the part of a mass lapse that counts before it happens.
+_MAX_LOOKAHEAD_FRACTION: Final = 1 / 8
 
 
 class Holders(NamedTuple):
@@ -49,7 +55,9 @@ class Horizon(NamedTuple):
     """The times that an estimate compares expiries with."""
 
     start_s: float  # of the interval
+    lookahead_s: float  # a lease that expires this soon after `start_s` counts as a certain lapse
     earliest_end_s: float
+    expected_end_s: float
     latest_end_s: float
     baseline_memory_s: float
     # Reports include the error of a certain lapse in their range. Plans offset its expected size.
@@ -70,14 +78,21 @@ def create_report_horizon(timing: Timing, start_s: float) -> Horizon:
     end_s = start_s + timing.dispatch_interval_s
     memory_s = float(timing.baseline_memory_s)
     settle_s = float(timing.margins.settle_s)
-    return Horizon(start_s + drift_s, end_s - drift_s, end_s + drift_s, memory_s, True, settle_s)
+    planned_s = timing.dispatch_interval_s + timing.offer_validity_s / FORECAST_STEP_COUNT / 2
+    lookahead_s = min(_MAX_LOOKAHEAD_FRACTION * timing.lease_extension_s, planned_s) - drift_s
+    ends_s = end_s - drift_s, end_s, end_s + drift_s
+    return Horizon(start_s + drift_s, max(lookahead_s, 0.0), *ends_s, memory_s, True, settle_s)
 
 
 def create_plan_horizon(timing: Timing, offered_s: float, step: int) -> Horizon:
     """Return a horizon for every interval that starts in `step` of a forecast."""
     step_s = timing.offer_validity_s / FORECAST_STEP_COUNT
     horizon = create_report_horizon(timing, offered_s + step * step_s)
-    return horizon._replace(latest_end_s=horizon.latest_end_s + step_s, includes_errors=False)
+    return horizon._replace(
+        expected_end_s=horizon.expected_end_s + step_s / 2,
+        latest_end_s=horizon.latest_end_s + step_s,
+        includes_errors=False,
+    )
 
 
 def find_forecast_steps(timing: Timing, age_s: Float64Array) -> Int64Array:
@@ -90,30 +105,34 @@ def estimate_holder(holders: Holders, index: int, horizon: Horizon) -> tuple[int
     """Return the estimate of one unreachable holder, as EXPECTED, LOW, HIGH and FALLBACK."""
     lapse_w, expiry_s = int(holders.lapse_change_w[index]), holders.sent_lease_expiry_s[index]
     earliest_lapse_s = holders.confirmed_lease_expiry_s[index]
-    elapsed_s, settled_w = max(horizon.earliest_end_s - expiry_s, 0), lapse_w
+    elapsed_s, settled_w = max(horizon.expected_end_s - expiry_s, 0), lapse_w
     if elapsed_s < horizon.settle_s:
         settled_w = round(lapse_w * elapsed_s / horizon.settle_s)
-    if expiry_s <= horizon.start_s:
-        is_recent = expiry_s + horizon.baseline_memory_s > horizon.earliest_end_s
-        fallback_w = least_w = most_w = settled_w * is_recent
+    has_setpoints = min(holders.range_expiry_s[index], expiry_s) > horizon.start_s
+    low_w, high_w = holders.low_w[index] * has_setpoints, holders.high_w[index] * has_setpoints
+    if expiry_s <= horizon.start_s + horizon.lookahead_s and low_w == high_w:
+        baseline_expiry_s = expiry_s + horizon.baseline_memory_s
+        fallback_w = least_w = most_w = settled_w * (baseline_expiry_s > horizon.expected_end_s)
         if horizon.includes_errors:
             must_count = earliest_lapse_s + horizon.baseline_memory_s > horizon.latest_end_s
-            must_count &= elapsed_s >= horizon.settle_s
+            must_count &= expiry_s <= min(
+                horizon.start_s, horizon.earliest_end_s - horizon.settle_s
+            )
             least_w = round(lapse_w * (1 - LAPSE_CHANGE_ERROR)) * must_count
-            most_w = round(lapse_w * (1 + LAPSE_CHANGE_ERROR)) * is_recent
+            most_w = round(lapse_w * (1 + LAPSE_CHANGE_ERROR))
+            most_w *= baseline_expiry_s > horizon.earliest_end_s
         if holders.return_s[index] < horizon.earliest_end_s:
             fallback_w, least_w, most_w = 0, 0, most_w * horizon.includes_errors
         return fallback_w, min(least_w, most_w), max(least_w, most_w), fallback_w
     expected_w = holders.setpoint_w[index] * (
         holders.setpoint_expiry_s[index] > horizon.latest_end_s
     )
-    if expiry_s < horizon.earliest_end_s:
+    if expiry_s < horizon.expected_end_s:
         expected_w = settled_w
     lapse_w = round(lapse_w * (1 + LAPSE_CHANGE_ERROR * horizon.includes_errors))
     possible_lapse_w = lapse_w * (earliest_lapse_s < horizon.latest_end_s)
-    has_setpoints = holders.range_expiry_s[index] > horizon.start_s
-    low_w = min(holders.low_w[index] * has_setpoints, possible_lapse_w, expected_w)
-    high_w = max(holders.high_w[index] * has_setpoints, possible_lapse_w, expected_w)
+    low_w = min(low_w, possible_lapse_w, expected_w)
+    high_w = max(high_w, possible_lapse_w, expected_w)
     return expected_w, low_w, high_w, 0
 
 
@@ -130,7 +149,8 @@ def sum_estimates(
         sums_w[row, LOW] += low_w
         sums_w[row, HIGH] += high_w
         sums_w[row, FALLBACK] += fallback_w
-        expired_by_s = min(horizon.start_s, horizon.earliest_end_s - horizon.baseline_memory_s)
+        sums_w[row, PENDING] += fallback_w * (holders.sent_lease_expiry_s[index] > horizon.start_s)
+        expired_by_s = min(horizon.start_s, horizon.expected_end_s - horizon.baseline_memory_s)
         if holders.sent_lease_expiry_s[index] <= expired_by_s:
             sums_w[row, EXPIRED] += holders.lapse_change_w[index]
     return sums_w

@@ -73,9 +73,9 @@ def test_extended_leases_are_offset_once_they_have_ended(includes_dispatcher_hea
     true_mw, expected_mw, target_mw = play_outage(
         Target(0, -0.5), 1.7, includes_dispatcher_head, Timing().lease_extension_s
     )
-    # Two intervals in doubt about the last setpoints, and one for each of the two cells' lapses.
-    assert np.count_nonzero(np.abs(true_mw - target_mw) > 0.04) <= 4
-    assert np.count_nonzero(np.abs(true_mw - expected_mw) > 0.04) <= 1
+    # One interval in doubt about the last setpoints, and one for each of the two cells' lapses.
+    assert np.count_nonzero(np.abs(true_mw - target_mw) > 0.04) <= 3
+    np.testing.assert_allclose(expected_mw, true_mw, atol=0.04)
 
 
 def test_retried_summary_renews_neither_offers_nor_leases():

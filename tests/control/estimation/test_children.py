@@ -7,7 +7,7 @@ from cellvpp.control.estimation.children import OfferTable, estimate_baselines_w
 from cellvpp.control.estimation.staggered_cells import StaggeredCells
 from cellvpp.market import offers as column
 from cellvpp.protocol.entries import UnreachableChildren
-from cellvpp.protocol.forecast import ESTIMATE_COLUMN_COUNT, EXPIRED, FORECAST_STEP_COUNT
+from cellvpp.protocol.forecast import ESTIMATE_COLUMN_COUNT, EXPIRED, FORECAST_STEP_COUNT, PENDING
 from cellvpp.protocol.timing import Timing
 
 
@@ -26,7 +26,7 @@ def create_table():
         offers=offers, forecast_w=forecast_w, present=np.array([True]), age_s=0, lease_age_s=0
     )
     table.update_offers(slice(None), summary, 0.0)
-    table.record_outcome(np.array([[200, 200, 200, 0, 0, 0]]), summary.present, 0.0)
+    table.record_outcome(np.array([[200, 200, 200, 0, 0, 0, 0]]), summary.present, 0.0)
     return table
 
 
@@ -44,7 +44,8 @@ def test_offer_is_withdrawn_when_its_validity_ends():
     [
         (1.0, [200, 0, 200, 0]),
         (10.0, [0, -300, 200, 0]),
-        (18.0, [-300, -300, 0, 0]),
+        (15.0, [0, -300, 0, 0]),
+        (18.0, [-300, -300, -300, -300]),
         (30.0, [-300, -300, -300, -300]),
         (330.0, [0, 0, 0, 0]),
     ],
@@ -54,6 +55,13 @@ def test_unreachable_cell_moves_from_its_setpoint_through_doubt_to_its_default(n
     table.withdraw_offers(slice(None))
     assert table.estimate_for_plan(now_s)[0, :EXPIRED].tolist() == expected
     assert table.get_offers(now_s).totals[0, column.UNKNOWN_HOME_COUNT] == 10 * (now_s > 320)
+
+
+def test_lapse_within_the_interval_is_in_doubt_while_the_homes_may_be_renewed():
+    table = create_table()
+    assert table.estimate_for_plan(18.0)[0, PENDING] == -300
+    table.record_lease_status(slice(None), False, 16.0)
+    assert table.estimate_for_plan(18.0)[0, :EXPIRED].tolist() == [-300, -300, 0, 0]
 
 
 def test_children_logged_without_the_unknown_count_are_inherited():

@@ -16,6 +16,7 @@ from cellvpp.control.cell.revision import (
     Revision,
     add_returned_power,
     compute_clipped_w,
+    divide_deferred_w,
     find_cells_above_ceilings,
     plan_revision,
 )
@@ -48,6 +49,7 @@ from cellvpp.protocol.messages import (
 )
 
 _METERING_POINT: Final = 0.9  # of the dispatch interval
+_DEFERRAL_POINT: Final = 0.85  # likewise; when setpoints start to offset the interval's lapses
 # A gateway that waited this fraction of `report_cutoff_s` has slow links: missing homes are late.
 _SLOW_LINK_FRACTION: Final = 0.5
 _MIN_RETURNED_HOME_W: Final = 10  # of ended lapses, at which a correction precedes the next target
@@ -262,6 +264,14 @@ class DispatchLoop:
             self._offering.estimator.clear_share_correction()
             self._commit_revision(active, revision)
 
+    def _add_deferred_power(self, shares: AcceptedShares) -> None:
+        active, offering = self._get_unexpired_dispatch(), self._offering
+        if active and active.shares is shares:
+            offering.estimator.share_correction_w += divide_deferred_w(
+                active.total_share_w, shares.terms.deferred_w, offering.offers.available_w
+            )
+            self._revise_setpoints(active)
+
     def _can_revise(self, active: ActiveDispatch) -> bool:
         is_newest = active.shares.sequence == self._proposed_sequence
         return is_newest and not active.is_revising and active.revision + 1 < REVISION_COUNT
@@ -353,6 +363,9 @@ class DispatchLoop:
             share_w = shares.share_w.astype(np.int64)
             band_w = split_shares(share_w, offering.offers.available_w).astype(np.int32)
         self._tracker.record_command(band_w, deadlines.expiry_s)
+        if shares.terms.deferred_w:
+            delay_s = _DEFERRAL_POINT * self._context.timing.dispatch_interval_s
+            self._context.call_later(delay_s, lambda: self._add_deferred_power(shares))
         if not self.active.awaited_gateways:
             self._send_outcome(self.active)
 

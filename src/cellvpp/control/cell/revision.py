@@ -7,6 +7,7 @@ import numpy as np
 from cellvpp.arrays import KIND_COUNT, BoolArray, Int32Array, Int64Array
 from cellvpp.compiler import kernel
 from cellvpp.control.cell.offering import CellOffering
+from cellvpp.market.clearing import clear_offers
 from cellvpp.market.devices import DeviceTable
 from cellvpp.market.offers import DOWN, UP, sum_spans
 from cellvpp.market.setpoints import compute_remainder_w
@@ -55,6 +56,13 @@ def plan_revision(
     clipped_w = remainder_w - compute_remainder_w(requested_w, available_w)
     returned_w = np.array([correction_w, (correction_w - clipped_w) * addressed])
     return Revision(addressed, setpoints_w, band_w.reshape(-1, KIND_COUNT), returned_w)
+
+
+def divide_deferred_w(share_w: int, deferred_w: int, available_w: Int64Array) -> Int64Array:
+    """Return each cell's part of `deferred_w`, which follows `share_w` in the merit order."""
+    bounds = np.array([0, len(available_w)], np.int32)
+    final_w = clear_offers(np.array([share_w + deferred_w]), available_w, bounds)
+    return final_w - clear_offers(np.array([share_w]), available_w, bounds)
 
 
 def find_cells_above_ceilings(

@@ -15,10 +15,15 @@ from cellvpp.market import offers as column
 from cellvpp.market.clearing import clear_offers, compute_allowance_w
 from cellvpp.market.endurance import limit_to_horizon
 from cellvpp.market.offers import BAND_NAMES, DOWN, UP
-from cellvpp.market.shortfall import PlanTerms, compute_doubt_fraction, compute_offset_w
+from cellvpp.market.shortfall import (
+    PlanTerms,
+    compute_deferred_w,
+    compute_doubt_fraction,
+    compute_offset_w,
+)
 from cellvpp.model.topology import Shard
 from cellvpp.protocol.entries import Plan
-from cellvpp.protocol.forecast import EXPIRED, FALLBACK, HIGH, LOW, POLLED
+from cellvpp.protocol.forecast import EXPIRED, FALLBACK, HIGH, LOW, PENDING, POLLED
 from cellvpp.protocol.grid_health import HealthTable
 from cellvpp.protocol.messages import MeteredBaseline, Summary
 from cellvpp.protocol.requests import PostTarget
@@ -43,6 +48,7 @@ class Market:
         self.offers = OfferTable(cells, home_counts.astype(np.int64), timing)
         self.caps = CapPlanner(timing)
         self._newest_fallback = 0, np.zeros(0, np.int64)  # a plan's sequence, and (feeders,)
+        self._deferred_w = np.zeros(len(self.cell_counts), np.int64)  # of the same plan
         # By shard, with the arrival time.
         self._metered_baselines: dict[int, tuple[MeteredBaseline, float]] = {}
         self.links = [ShareLink(context, shard.feeder_group) for shard in topology.shards]
@@ -108,6 +114,11 @@ class Market:
         polled_w = int(estimate_w[POLLED])
         change_w = np.array([target_w - polled_w - compute_offset_w(target_w - polled_w, totals)])
         share_w = clear_offers(change_w, available_w, self._feeder_bounds)
+        self._deferred_w = np.zeros_like(share_w)
+        if estimate_w[PENDING] and not self.has_metered_baselines():  # slow devices start at once
+            change_w -= compute_deferred_w(target_w - polled_w, totals, int(estimate_w[PENDING]))
+            final_w, share_w = share_w, clear_offers(change_w, available_w, self._feeder_bounds)
+            self._deferred_w = final_w - share_w
         allowance_w = compute_allowance_w(int(change_w[0] - share_w.sum()), self._device_count)
         cap_fraction = self.caps.plan_fraction(
             target_w, available_w.sum(axis=0), totals, self._context.now_s
@@ -123,6 +134,10 @@ class Market:
             cap_fraction,
         )
 
+    def get_deferred_w(self, plan: Plan, feeders: slice | BoolArray = np.s_[:]) -> int:
+        """Return the power that `feeders` add to their shares of `plan` late in its interval."""
+        return int(self._deferred_w[feeders].sum()) if self.has_created(plan) else 0
+
     def create_terms(self, plan: Plan, shard: int) -> PlanTerms:
         sequence, fallback_w = self._newest_fallback
         return PlanTerms(
@@ -130,6 +145,7 @@ class Market:
             plan.request.net_export_mw is not None,
             int(fallback_w[self.feeders[shard]].sum()) if sequence == plan.sequence else None,
             cap_fraction=plan.cap_fraction,
+            deferred_w=self.get_deferred_w(plan, self.feeders[shard]),
         )
 
     def describe_capacity(self, horizon_s: float = 0.0) -> Capacity:

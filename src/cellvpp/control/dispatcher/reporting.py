@@ -42,6 +42,9 @@ def build_report(
         execution.has_answered, np.minimum(missing_count, market.cell_counts), market.cell_counts
     )
     estimate_w = power_w[ESTIMATE]
+    deferred_w = market.get_deferred_w(plan, execution.has_answered)
+    estimate_w[EXPECTED] += deferred_w
+    estimate_w[HIGH if deferred_w > 0 else LOW] += deferred_w
     delivered_w = power_w[DELIVERED] + estimate_w[POLLED]
     counted_w = delivered_w + estimate_w[FALLBACK]
     deviation = compute_deviation(plan.target_w, counted_w, estimate_w[EXPECTED])
@@ -98,7 +101,8 @@ def _find_causes(
     power_w = (sign * execution.power_w.sum(axis=0)).tolist()
     offset_w = sign * compute_offset_w(plan.direct_target_w, plan.totals)
     uncleared_w = max(sign * (plan.direct_target_w - int(execution.share_w.sum())) - offset_w, 0)
-    unfetched_w = min(max(sign * compute_unfetched_w(plan), 0), uncleared_w)
+    unsent_w = compute_unfetched_w(plan) + market.get_deferred_w(plan)
+    unfetched_w = min(max(sign * unsent_w, 0), uncleared_w)
     uncleared_w -= unfetched_w
     uncommitted_w = sign * int(execution.share_w[~execution.has_answered].sum())
     missing_w = _sum_missing_offers(context, market, execution, offers, uncleared_w)

@@ -201,8 +201,8 @@ def _compute_lapse_probability(
     confirmed_s, sent_s = holders.confirmed_lease_expiry_s[home], holders.sent_lease_expiry_s[home]
     start_s, end_s = horizon.start_s, horizon.earliest_end_s
     is_in_doubt = confirmed_s < start_s and sent_s >= end_s
-    is_in_doubt |= is_lagging and confirmed_s < end_s and sent_s > start_s
-    if is_in_doubt and confirmed_s > -np.inf:
+    is_in_doubt |= is_lagging and confirmed_s < end_s
+    if is_in_doubt and sent_s > start_s + horizon.lookahead_s and confirmed_s > -np.inf:
         return min(float((end_s - confirmed_s) / (sent_s - confirmed_s)), 1.0)
     return 0.0
 

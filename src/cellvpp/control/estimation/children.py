@@ -42,6 +42,7 @@ class OfferTable:
         self._holders = forecast.create_holders(child_count)
         # As the gateways' answers suggest. Unlike the confirmed expiry, it bounds no range.
         self._probable_expiry_s = np.full(child_count, -np.inf)
+        self._may_be_renewing = np.zeros(child_count, np.bool_)  # its homes report no lapse yet
 
     def update_offers(self, children: slice, summary: Summary, now_s: float) -> None:
         """Store `summary`. The `children` that it does not speak for become unreachable."""
@@ -67,10 +68,12 @@ class OfferTable:
 
     def record_probable_expiry(self, children: slice, expiry_s: float) -> None:
         self._probable_expiry_s[children] = self._probable_expiry_s[children].clip(expiry_s)
+        self._may_be_renewing[children] = True
 
     def record_lease_status(self, children: slice, has_lapsed: bool, now_s: float) -> None:
         """Note what the homes of unreachable `children` say. It stands for one renewal period."""
         expiry_s = self._holders.sent_lease_expiry_s[children]
+        self._may_be_renewing[children] = not has_lapsed
         if has_lapsed:
             np.minimum(expiry_s, now_s, out=expiry_s)
         else:
@@ -132,8 +135,8 @@ class OfferTable:
         if len(children := np.flatnonzero(~self.find_reachable(now_s))):
             horizon = forecast.create_plan_horizon(self._timing, now_s, step or 0)
             if step is None:
-                end_s = forecast.create_report_horizon(self._timing, now_s).latest_end_s
-                horizon = horizon._replace(latest_end_s=end_s)
+                horizon = forecast.create_report_horizon(self._timing, now_s)
+                horizon = horizon._replace(includes_errors=False)
             estimate_w[children] = self._estimate_children(children, horizon)
             estimate_w[children[self._find_expired_baselines(children, now_s)]] = 0
         return estimate_w
@@ -224,7 +227,7 @@ class OfferTable:
     def _record_contact(self, children: Int64Array, offered_s: float | Float64Array) -> None:
         """A summary follows a round of envelopes, and a cell can renew until its grant expires."""
         holders, timing = self._holders, self._timing
-        self._offered_s[children] = offered_s
+        self._offered_s[children], self._may_be_renewing[children] = offered_s, False
         holders.lapse_change_w[children] = self._offers.totals[children, column.LAPSE_CHANGE_W]
         holders.lapse_change_w[children] -= self._get_polled_lapse_change_w(children)
         holders.confirmed_lease_expiry_s[children] = offered_s + timing.envelope_lease_s
@@ -272,18 +275,26 @@ class OfferTable:
         self, children: Int64Array, cells: CellHolders, horizon: forecast.Horizon
     ) -> Int64Array:
         """Slow homes report a lapse up to a renewal period late, so it settles from before that."""
-        selection = np.arange(len(cells.rows)), cells.rows, len(children), horizon
+        may_be_renewing = self._may_be_renewing[children][cells.rows]
+
+        def sum_estimates(holders: forecast.Holders) -> Int64Array:
+            sums_w = np.zeros((len(children), forecast.ESTIMATE_COLUMN_COUNT), np.int64)
+            for flag, lookahead_s in ((True, 0.0), (False, horizon.lookahead_s)):
+                indices = np.flatnonzero(may_be_renewing == flag)
+                selection = indices, cells.rows[indices], len(children)
+                sums_w += forecast.sum_estimates(
+                    holders, *selection, horizon._replace(lookahead_s=lookahead_s)
+                )
+            return sums_w
+
         sent_s = cells.holders.sent_lease_expiry_s
         is_settling = sent_s <= horizon.start_s
         is_settling &= sent_s > horizon.earliest_end_s - horizon.settle_s
         earliest_s = sent_s - self._timing.renewal_s * is_settling
         expiry_s = self._estimate_expiries_s(children).clip(earliest_s, sent_s)
-        estimate_w = forecast.sum_estimates(
-            cells.holders._replace(sent_lease_expiry_s=expiry_s), *selection
-        )
+        estimate_w = sum_estimates(cells.holders._replace(sent_lease_expiry_s=expiry_s))
         if horizon.includes_errors:
-            bounds_w = forecast.sum_estimates(cells.holders, *selection)
-            estimate_w[:, [LOW, HIGH]] = bounds_w[:, [LOW, HIGH]]
+            estimate_w[:, [LOW, HIGH]] = sum_estimates(cells.holders)[:, [LOW, HIGH]]
         return estimate_w
 
     def _get_polled_lapse_change_w(self, children: Int64Array) -> Int64Array:

@@ -375,7 +375,7 @@ class HomeEstimator:
         """Return how far each cell's reachable baselines have moved from their defaults."""
         holders = self._holders
         expiry_s = holders.sent_lease_expiry_s + horizon.baseline_memory_s
-        planned_w = holders.lapse_change_w * (expiry_s > horizon.earliest_end_s)
+        planned_w = holders.lapse_change_w * (expiry_s > horizon.expected_end_s)
         change_w = (planned_w - state.flexibility.lapse_change_w)[homes]
         return self._sum_by_cell(homes, change_w)
 
