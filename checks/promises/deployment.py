@@ -28,11 +28,10 @@ from cellvpp.runtime.records import RecordReader
 from cellvpp.simulator.scenario import load_scenario
 from checks.promises.promise import (
     CSIP_GATEWAY,
-    DESTINATION_FEEDER,
-    MOVED_CELL,
     NEW_PLANNING,
     POLLED_FRACTION,
     POLLED_TERMS,
+    choose_cell_move,
 )
 from checks.promises.record import Record, RunSettings, TrueSample
 
@@ -120,11 +119,14 @@ class Deployment:
             shutil.copytree(self._directory / f"stale-{node}", node_directory)
 
     def apply_model(self) -> None:
-        """Apply `NEW_PLANNING` and move `MOVED_CELL`, and wait until the new model is active."""
+        """Apply `NEW_PLANNING` and move a cell, and wait until the new model is active."""
         settings_file, tables = self._directory / "new-settings.toml", self._directory / "tables"
         settings_file.write_bytes(msgspec.toml.encode({"planning": NEW_PLANNING}))
         self._run_model_command("export", tables)
-        _move_cell(tables)
+        grids = self._load_shard_grids(self.config["model_digest"])
+        grid = next(grid for grid in grids if grid.feeder_count > 1)
+        cell, feeder = choose_cell_move(grid)
+        _move_cell(tables, grid.first_cell + cell, grid.first_feeder + feeder)
         options = "--settings", settings_file, "--allow-withholding", "--yes"
         self._run_model_command("apply", tables, *options)
 
@@ -135,13 +137,7 @@ class Deployment:
             if (each.path, each.status) == ("/v1/model", 200):
                 model = each.response["change"] or each.response
                 digests[model["version"]] = model["digest"]
-        store = ClusterDirectory(self._host_directory).store
-        return {
-            version: [
-                load_grid(store, shard.bundle_digest) for shard in load_index(store, digest).shards
-            ]
-            for version, digest in digests.items()
-        }
+        return {version: self._load_shard_grids(digest) for version, digest in digests.items()}
 
     def read_true_samples(self, wall_clock_offset_s: float) -> list[TrueSample]:
         samples = []
@@ -155,6 +151,10 @@ class Deployment:
                     _shape, power_w = fields["power_w"]
                     samples.append(TrueSample(*header, int(power_w[0]), None))
         return sorted(samples, key=lambda sample: sample.time_s)
+
+    def _load_shard_grids(self, digest: str) -> list[Grid]:
+        store = ClusterDirectory(self._host_directory).store
+        return [load_grid(store, shard.bundle_digest) for shard in load_index(store, digest).shards]
 
     def _create_limit(self) -> dict:
         """Return an operator limit on the first and the last feeder, which are in two shards."""
@@ -195,13 +195,13 @@ class Deployment:
         return config
 
 
-def _move_cell(tables: Path) -> None:
+def _move_cell(tables: Path, cell: int, feeder: int) -> None:
     rows, buses = (
         list(csv.DictReader((tables / name).read_text(encoding="utf-8-sig").splitlines()))
         for name in ("cells.csv", "feeder_buses.csv")
     )
-    bus = [bus for bus in buses if bus["name"] == "bus-0"][DESTINATION_FEEDER]
-    rows[MOVED_CELL] |= {"feeder": bus["feeder"], "bus": bus["name"]}
+    bus = [bus for bus in buses if bus["name"] == "bus-0"][feeder]
+    rows[cell] |= {"feeder": bus["feeder"], "bus": bus["name"]}
     with (tables / "cells.csv").open("w", newline="") as file:
         writer = csv.DictWriter(file, rows[0])
         writer.writeheader()

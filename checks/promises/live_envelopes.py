@@ -13,12 +13,11 @@ from cellvpp.grid.spec import GridSpec
 from checks.promises.physics import locate_connections
 from checks.promises.promise import (
     CLOCK_DRIFT,
-    DESTINATION_FEEDER,
-    MOVED_CELL,
     OFFLINE,
     POLLED_FRACTION,
     POLLED_TERMS,
     SETTLE_S,
+    choose_cell_move,
 )
 from checks.promises.record import UNKNOWN, Frame, Record, get_token_key
 
@@ -30,8 +29,8 @@ HomeTimes = float | np.ndarray  # one time for all homes, or one for each
 class ShardEnvelopes:
     """An envelope is live from when a node sends it, delivered or not, until release or expiry."""
 
-    def __init__(self, record: Record, shard_id: int, grid: Grid) -> None:
-        self.id, self.grid = shard_id, grid
+    def __init__(self, record: Record, shard_id: int, grid: Grid, has_moved_cell: bool) -> None:
+        self.id, self.grid, self._has_moved_cell = shard_id, grid, has_moved_cell
         self.rounds = record.group_frames("Envelopes")[shard_id]
         self.telemetry = record.group_frames("Telemetry")[shard_id]
         polls = record.group_frames("Poll")[shard_id]
@@ -115,8 +114,9 @@ class ShardEnvelopes:
     def locate_cells(self, time_s: float) -> np.ndarray:
         """Return the MV bus of each cell, in the model that is active at `time_s`."""
         buses = locate_connections(self.grid.mv)
-        if self.id == 0 and time_s >= self.activated_s:
-            buses[MOVED_CELL] = self.grid.mv.bus_start[DESTINATION_FEEDER]
+        if self._has_moved_cell and time_s >= self.activated_s:
+            cell, feeder = choose_cell_move(self.grid)
+            buses[cell] = self.grid.mv.bus_start[feeder]
         return buses
 
     def sum_by_cell(self, limits_w: np.ndarray) -> np.ndarray:
@@ -213,9 +213,11 @@ def iterate_shards(record: Record) -> Iterator[ShardEnvelopes]:
     source = open_grid(
         GridSpec(**record.grid_table), POLLED_FRACTION * record.settings.has_polled_homes
     )
-    first_cell = 0
+    first_cell, is_move_pending = 0, True
     for shard_id, frames in sorted(record.group_frames("Envelopes").items()):
         end_cell = first_cell + len(frames[0]["duration_s"])
         feeders = range(*source.layout.cell_start.searchsorted([first_cell, end_cell]))
-        yield ShardEnvelopes(record, shard_id, source.build(feeders))
+        has_moved_cell = is_move_pending and len(feeders) > 1
+        is_move_pending &= not has_moved_cell
+        yield ShardEnvelopes(record, shard_id, source.build(feeders), has_moved_cell)
         first_cell = end_cell

@@ -2,6 +2,9 @@
 
 from collections.abc import Callable, Iterator
 
+import numpy as np
+
+from cellvpp.grid.model import Grid
 from checks.promises.record import Record
 
 ENVELOPE_LEASE_S = 12.0
@@ -15,7 +18,6 @@ TRACKING_FRACTION = 0.02
 TRACKING_MW_PER_HOME = 2e-6
 OFFLINE, LAPSED, LEASED = 0, 1, 2  # the values of `Telemetry.status`
 NEW_PLANNING = {"voltage_max_pu": 1.09, "default_export_kw": 1.0}  # of the run's model change
-MOVED_CELL, DESTINATION_FEEDER = 0, 1  # that change connects it to the feeder's first bus
 POLLED_TERMS = {"lease_s": 30.0, "renewal_s": 10.0, "settle_s": 15.0, "clock_allowance_s": 2.0}
 POLLED_FRACTION = 0.3  # of the simulated homes without a battery
 CSIP_GATEWAY = 2  # its homes are in cell 0
@@ -27,3 +29,16 @@ Check = Callable[[Record], Results]
 
 def compute_tolerance_mw(power_mw: float, home_count: int) -> float:
     return max(TRACKING_FRACTION * abs(power_mw), TRACKING_MW_PER_HOME * home_count)
+
+
+def choose_cell_move(grid: Grid) -> tuple[int, int]:
+    """Return the cell that the model change moves, and the feeder to whose first bus it moves.
+
+    `grid` is the first shard with several feeders. Of the cells of its first two, that cell is the
+    smallest in relation to the other feeder.
+    """
+    cell_start, home_start = grid.mv.connection_start, grid.lv.connection_start
+    destinations = np.repeat([1, 0], np.diff(cell_start[:3]))
+    feeder_home_counts = np.diff(home_start[cell_start[:3]])[destinations]
+    cell = int((np.diff(home_start)[: cell_start[2]] / feeder_home_counts).argmin())
+    return cell, int(destinations[cell])
