@@ -25,6 +25,7 @@ from cellvpp.audit.sweeps import (
     Flow,
     Phasors,
     create_flow,
+    get_only_phase,
     get_phase_share,
     square_magnitude,
     sum_bus_power,
@@ -157,9 +158,11 @@ class PowerFlow:
         )
         return solution
 
-    def measure_home_voltages_pu(self) -> Float32Array:
-        """Return each home's voltage: the mean over its phases."""
-        return _measure_voltages_pu(self._grid.lv, self._phasors, self._lv_voltage_pu)
+    def measure_home_voltages_pu(self, feeders: range | None = None) -> Float32Array:
+        """Return the mean over its phases for each home of `feeders`, or of the grid."""
+        grid, feeders = self._grid, feeders or range(self._grid.feeder_count)
+        start, stop = grid.mv.connection_start[[feeders.start, feeders.stop]].tolist()
+        return _measure_voltages_pu(grid.lv, self._phasors, (start, stop), self._lv_voltage_pu)
 
     def measure_home_voltages_mpu(self) -> Int32Array:
         return _convert_to_mpu(self.measure_home_voltages_pu())
@@ -245,20 +248,28 @@ def _solve_feeders(
 
 
 @kernel
-def _measure_voltages_pu(lv: Forest, phasors: Phasors, voltage_pu: ComplexArray) -> Float32Array:
-    phase_count = len(phasors)
+def _measure_voltages_pu(
+    lv: Forest, phasors: Phasors, cell_span: tuple[int, int], voltage_pu: ComplexArray
+) -> Float32Array:
+    phase_count, (start, stop) = len(phasors), cell_span
+    voltage_pu = voltage_pu[lv.bus_start[start] * phase_count : lv.bus_start[stop] * phase_count]
     magnitude_pu = np.empty(len(voltage_pu), np.float32)
     for index in range(len(voltage_pu)):
         magnitude_pu[index] = np.sqrt(square_magnitude(voltage_pu[index]))
-    mean_pu = np.zeros(len(lv.connection_bus), np.float32)
-    for cell in range(len(lv.bus_start) - 1):
-        first_bus = lv.bus_start[cell]
+    mean_pu = np.empty(len(lv.connection_bus), np.float32)
+    for cell in range(start, stop):
+        first_bus = lv.bus_start[cell] - lv.bus_start[start]
         for home in get_span(lv.connection_start, cell):
+            first_node = (first_bus + lv.connection_bus[home]) * phase_count
+            only_phase = get_only_phase(lv.connection_phases[home], phase_count)
+            if only_phase >= 0:
+                mean_pu[home] = magnitude_pu[np.uint32(first_node + only_phase)]
+                continue
+            mean_pu[home] = 0
             for phase in range(phase_count):
-                node = np.uint32((first_bus + lv.connection_bus[home]) * phase_count + phase)
                 share = get_phase_share(lv.connection_phases[home], phase, phase_count)
-                mean_pu[home] += share * magnitude_pu[node]
-    return mean_pu
+                mean_pu[home] += share * magnitude_pu[np.uint32(first_node + phase)]
+    return mean_pu[lv.connection_start[start] : lv.connection_start[stop]]
 
 
 @kernel

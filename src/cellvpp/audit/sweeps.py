@@ -69,6 +69,14 @@ def get_phase_share(phase_mask: int, phase: int, phase_count: int) -> np.float32
 
 
 @inline_kernel
+def get_only_phase(phase_mask: int, phase_count: int) -> int:
+    """Return the phase of a connection, or -1 if it has several."""
+    if phase_count == 1:
+        return 0
+    return -1 if phase_mask & (phase_mask - 1) else phase_mask >> 1
+
+
+@inline_kernel
 def _compute_current(power_va: np.complex64, voltage_pu: np.complex64) -> np.complex64:
     squared = max(square_magnitude(voltage_pu), np.float32(CONSTANT_POWER_MIN_PU**2))
     scale = np.float32(1) / squared
@@ -97,8 +105,14 @@ def sum_bus_power(forest: Forest, phasors: Phasors, tree: int, flow: Flow) -> No
         power_va[index] = 0
     for connection in get_span(forest.connection_start, tree):
         active_w, reactive_var = flow.active_w[connection], flow.reactive_var[connection]
+        first_node = forest.connection_bus[connection] * phase_count
+        only_phase = get_only_phase(forest.connection_phases[connection], phase_count)
+        if only_phase >= 0:
+            node = np.uint32(first_node + only_phase)
+            power_va[node] += np.complex64(complex(active_w, reactive_var))
+            continue
         for phase in range(phase_count):
-            node = np.uint32(forest.connection_bus[connection] * phase_count + phase)
+            node = np.uint32(first_node + phase)
             share = get_phase_share(forest.connection_phases[connection], phase, phase_count)
             power_va[node] += np.complex64(complex(active_w * share, reactive_var * share))
     if forest.fixed_power.size:

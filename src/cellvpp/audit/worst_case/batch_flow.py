@@ -9,7 +9,7 @@ import numpy as np
 
 from cellvpp.arrays import PHASORS, Float32Array
 from cellvpp.audit.imbalance import NegativeSequence
-from cellvpp.audit.sweeps import CONSTANT_POWER_MIN_PU, get_phase_share
+from cellvpp.audit.sweeps import CONSTANT_POWER_MIN_PU, get_only_phase, get_phase_share
 from cellvpp.audit.worst_case.lanes import (
     Lanes,
     broadcast_scalar,
@@ -76,6 +76,16 @@ def add_to_row(array: Float32Array, row: int, value: Lanes) -> None:
     store_row(array, row, load_row(array, row) + value)
 
 
+@inline_kernel
+def add_connection_power(flow: BatchFlow, first_node: int, phases: int, power_va: Lanes) -> None:
+    only_phase = get_only_phase(phases, 3)
+    if only_phase >= 0:
+        add_to_row(flow.power_va, first_node + only_phase, power_va)
+        return
+    for phase in range(3):
+        add_to_row(flow.power_va, first_node + phase, get_phase_share(phases, phase, 3) * power_va)
+
+
 @inner_kernel
 def reset_voltages(forest: Forest, trees: Trees, source_pu: Lanes, flow: BatchFlow) -> None:
     for bus in range(forest.bus_start[trees.stop] - trees.first_bus):
@@ -98,9 +108,7 @@ def sum_bus_power(forest: Forest, trees: Trees, load_share: Lanes, flow: BatchFl
         for connection in range(forest.connection_start[tree], forest.connection_start[tree + 1]):
             bus = forest.bus_start[tree] - trees.first_bus + forest.connection_bus[connection]
             power_va = load_row(flow.connection_va, connection - trees.first_connection)
-            for phase in range(3):
-                share = get_phase_share(forest.connection_phases[connection], phase, 3)
-                add_to_row(flow.power_va, 3 * bus + phase, share * power_va)
+            add_connection_power(flow, 3 * bus, forest.connection_phases[connection], power_va)
 
 
 @inner_kernel

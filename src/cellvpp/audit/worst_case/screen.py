@@ -15,13 +15,13 @@ from cellvpp.audit import ratings
 from cellvpp.audit.imbalance import NegativeSequence, create_negative_sequence
 from cellvpp.audit.power_flow import MAXIMUM, MINIMUM, split_into_slices
 from cellvpp.audit.recent_state import VAR_PER_KW
-from cellvpp.audit.sweeps import get_phase_share
+from cellvpp.audit.sweeps import get_only_phase, get_phase_share
 from cellvpp.audit.voltage import TOLERANCE_PU, NetworkLimits, VoltageChecker
 from cellvpp.audit.worst_case.batch_flow import (
     FeederFlow,
     Trees,
+    add_connection_power,
     add_negative_sequence_currents,
-    add_to_row,
     create_batch_flow,
     locate_trees,
     reset_voltages,
@@ -283,9 +283,9 @@ def _reduce_exports(
                 continue
             row, phases = np.int64(home) - cells.first_connection, lv.connection_phases[home]
             first_node = 3 * (lv.bus_start[cell] - cells.first_bus + lv.connection_bus[home])
-            is_single_phase = phases & (phases - 1) == 0
-            if is_single_phase:
-                voltage_pu = load_row(workspace.magnitude_pu, first_node + (phases >> 1))
+            only_phase = get_only_phase(phases, 3)
+            if only_phase >= 0:
+                voltage_pu = load_row(workspace.magnitude_pu, first_node + only_phase)
             else:
                 voltage_pu = broadcast_scalar(0.0)
                 for phase in range(3):
@@ -298,12 +298,7 @@ def _reduce_exports(
             change_w = gain * min(limit_w * ramp - export_w, 0.0)
             store_row(workspace.export_w, row, export_w + change_w)
             change_va = make_complex(change_w, -1e-3 * terms[VAR_PER_KW, home] * change_w)
-            if is_single_phase:
-                add_to_row(flow.power_va, first_node + (phases >> 1), change_va)
-            else:
-                for phase in range(3):
-                    share = get_phase_share(phases, phase, 3)
-                    add_to_row(flow.power_va, first_node + phase, share * change_va)
+            add_connection_power(flow, first_node, phases, change_va)
 
 
 @inner_kernel
