@@ -114,8 +114,12 @@ class CornerScreen:
             for bits, edge, case in corners.patterns
         ]
         self._indices = _split_into_batches(np.argsort(ranks, kind="stable").astype(np.int32))
-        load_only = _split_into_batches(np.arange(corners.first_credit_index, dtype=np.int32))
-        batches = [*self._indices, *load_only]
+        # Fewer corners of load alone only narrow the bounds. IDLE replaces the lighter UNSUPPLIED.
+        load_only = {
+            pattern[:2]: index
+            for index, pattern in enumerate(corners.patterns[: corners.first_credit_index])
+        }
+        batches = [*self._indices, *_split_into_batches(np.array([*load_only.values()], np.int32))]
         coefficients = [
             corners.tabulate_corners(indices, envelope_share=batch < len(self._indices))
             for batch, indices in enumerate(batches)
