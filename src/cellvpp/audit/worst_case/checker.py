@@ -7,7 +7,7 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import Int32Array
+from cellvpp.arrays import BoolArray, Int32Array
 from cellvpp.audit.change_bound import LoadHistory
 from cellvpp.audit.network import NetworkChecker
 from cellvpp.audit.power_flow import PowerFlow, split_into_slices
@@ -16,6 +16,7 @@ from cellvpp.audit.records import ViolationKind
 from cellvpp.audit.true_state import ControllerState, HomePowers
 from cellvpp.audit.voltage import TOLERANCE_PU, NetworkLimits
 from cellvpp.audit.worst_case.corners import UNIFORM_CORNER_COUNT, Corners
+from cellvpp.audit.worst_case.injections import SUDDEN_CASES
 from cellvpp.audit.worst_case.screen import CornerScreen, can_screen
 from cellvpp.grid.model import Grid
 
@@ -94,6 +95,12 @@ class WorstCaseChecker:
         stride = max(min(stride, len(mixed)), 1)
         return [*range(UNIFORM_CORNER_COUNT), *mixed[self._check_count % stride :: stride]]
 
+    def _select_feeders(self, index: int, is_uncleared: BoolArray) -> list[range]:
+        """A response solves every feeder of its range at each step, until the last is done."""
+        if self._screen and self.corners.patterns[index].case not in SUDDEN_CASES:
+            return [range(feeder, feeder + 1) for feeder in np.flatnonzero(is_uncleared).tolist()]
+        return [feeders for feeders in self._slices if is_uncleared[feeders].any()]
+
     def _check_corners(self, held_w: Int32Array) -> Iterator[None]:
         corners = self.corners
         is_uncleared = np.ones((corners.count, self._grid.feeder_count), np.bool_)
@@ -101,7 +108,7 @@ class WorstCaseChecker:
             voltages = self.network.voltages
             is_uncleared = yield from self._screen.find_uncleared_corners(held_w, voltages)
         for slot, index in enumerate(self._select_corners()):
-            slices = [feeders for feeders in self._slices if is_uncleared[index, feeders].any()]
+            slices = self._select_feeders(index, is_uncleared[index])
             if not slices:
                 continue
             corner, power_flow = corners.build_corner(index, held_w), self._flows[slot]

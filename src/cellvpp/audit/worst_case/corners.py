@@ -198,7 +198,7 @@ class Corners:
         for _ in range(MAX_RESPONSE_STEP_COUNT):
             if solution.extremes_pu[MAXIMUM].max() <= self._limits.voltage_max_pu:
                 break
-            below_pu = stop_pu - power_flow.measure_home_voltages_pu()[homes]
+            below_pu = stop_pu - power_flow.measure_home_voltages_pu(feeders)
             allowed_w = limit_w * (below_pu / (stop_pu - reduce_pu).clip(1e-4)).clip(0, 1)
             reduction_w = RESPONSE_GAIN * (active_w - allowed_w).clip(0) * (stop_pu > 0)
             if not reduction_w.any():
