@@ -5,7 +5,6 @@ had time to arrive, so the history costs no memory per home.
 """
 
 import math
-from collections import deque
 from collections.abc import Iterator
 from typing import Final
 
@@ -23,7 +22,8 @@ class Uplink:
     def __init__(self, home_start: Int32Array, row_count: int) -> None:
         self._shape = (row_count, len(home_start) - 1)
         self.bucket_count = 1
-        self._samples: deque[tuple[float, Int32Array]] = deque()  # newest first
+        # Newest first: the time, the first bucket that is still needed, and the sums from it.
+        self._samples: list[tuple[float, int, Int32Array]] = []
         self._popped_s = -math.inf
 
     def set_bucket_count(self, bucket_count: int) -> None:
@@ -32,10 +32,13 @@ class Uplink:
         self.bucket_count = bucket_count
 
     def send_sample(self, sums: Int32Array, now_s: float) -> None:
-        samples = self._samples
-        while len(samples) > 1 and samples[-2][0] + self.bucket_count * _BUCKET_S < samples[0][0]:
-            samples.pop()
-        samples.appendleft((now_s, sums))
+        """Call `pop_arrivals`, if at all, between any two samples."""
+        samples, self._samples = self._samples, [(now_s, 0, sums)]
+        start = 0
+        for sent_s, first, old_sums in samples:
+            if start < self.bucket_count:
+                self._samples.append((sent_s, start, old_sums[start - first :].copy()))
+            start = _count_arrived_buckets(samples[0][0] - sent_s)
 
     def sum_newest(self, now_s: float) -> Int32Array:
         """Sum each home's newest sample that has arrived."""
@@ -50,18 +53,18 @@ class Uplink:
     def pop_arrivals(self, now_s: float) -> Int32Array:
         """Sum every sample that has arrived since the previous call."""
         total = np.zeros(self._shape, np.int32)
-        for sent_s, sums in self._samples:
-            start = _count_arrived_buckets(self._popped_s - sent_s)
-            stop = _count_arrived_buckets(now_s - sent_s)
+        for sent_s, first, sums in self._samples:
+            start = _count_arrived_buckets(self._popped_s - sent_s) - first
+            stop = _count_arrived_buckets(now_s - sent_s) - first
             total += sums[start:stop].sum(axis=0, dtype=np.int32)
         self._popped_s = now_s
         return total
 
     def _iterate_newest(self, now_s: float) -> Iterator[tuple[float, Int32Array]]:
         start = 0
-        for sent_s, sums in self._samples:
+        for sent_s, first, sums in self._samples:
             stop = _count_arrived_buckets(now_s - sent_s)
-            yield now_s - sent_s, sums[start:stop].sum(axis=0, dtype=np.int32)
+            yield now_s - sent_s, sums[start - first : stop - first].sum(axis=0, dtype=np.int32)
             start = stop
 
 
