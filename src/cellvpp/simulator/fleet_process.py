@@ -19,7 +19,7 @@ from cellvpp.protocol.gateway_frames import FieldFrame, HeadFrame
 from cellvpp.runtime.clock import read_monotonic_s
 from cellvpp.runtime.driver import Driver
 from cellvpp.runtime.process.logs import configure_logging
-from cellvpp.runtime.process.tuning import tune_interpreter
+from cellvpp.runtime.process.tuning import release_memory, tune_interpreter
 from cellvpp.runtime.records import RecordWriter
 from cellvpp.runtime.transport.endpoint import Endpoint
 from cellvpp.runtime.transport.handshake import Hello, NodeAddress, Peer
@@ -132,6 +132,7 @@ def run_fleet(directory: ClusterDirectory, gateway_id: int, plan: FieldPlan | No
         records = RecordWriter(directory.records, local.name)
         runtime = FleetRuntime(fleet, endpoint, records, announced_nodes)
         runtime.handle_stop_signals()
+        release_memory()
         tune_interpreter()
         _logger.info("started", extra={"shard_count": len(settings.shards)})
         plan_follower = runtime.follow_plan(directory, len(settings.events))

@@ -25,6 +25,7 @@ from cellvpp.simulator.fleet.actuation import (
 )
 from cellvpp.simulator.fleet.response import DeviceResponse, compute_decay_s
 from cellvpp.simulator.fleet.vehicles import CURRENT_STEP_W, round_down_charging
+from cellvpp.sparse_arrays import create_sparse_zeros
 from cellvpp.vectorisation import narrow_int32
 
 
@@ -41,9 +42,11 @@ class Actuators:
             for rating_w, span_s in zip(ratings_w, model.response_s, strict=True)
         ]
         errors = model.availability_error * generator.uniform(-1, 1, len(homes.solar_w))
-        self._availability_error = errors.astype(np.float32)
+        self._availability_error = create_sparse_zeros(errors.shape, np.float32)
+        if model.availability_error:
+            self._availability_error[:] = errors
         # What each controller believes to be available, minus what is.
-        self.availability_error_w = np.zeros(len(errors), np.int32)
+        self.availability_error_w = create_sparse_zeros(errors.shape, np.int32)
         self.decay_s = compute_decay_s(max(high_s for _, high_s in model.response_s), step_s)
         self._rank_seed = int(generator.integers(2**63))
         self.is_exact, self._failed_fraction = False, np.nan

@@ -26,6 +26,7 @@ from cellvpp.simulator.fleet.profiles import FieldProfiles, ProfilePlayer
 from cellvpp.simulator.fleet.solar import SolarSystems
 from cellvpp.simulator.fleet.true_network import remove_reserved_load, separate_metered_power
 from cellvpp.simulator.fleet.vehicles import create_vehicles, step_vehicles
+from cellvpp.sparse_arrays import create_sparse_zeros
 
 _DAWN_S: Final = 6 * HOUR_S
 
@@ -46,13 +47,11 @@ class Equipment:
         )
         model = field.create_model()
         bound_w = _compute_power_bound_w(homes, model)
-        self.powers = HomePowers(
-            np.zeros(grid.home_count, np.int32),
-            *(
-                create_compact_zeros((rows, grid.home_count), bound_w)
-                for rows in [KIND_COUNT] * 4 + [2]
-            ),
-        )
+        devices_w = create_compact_zeros((4, KIND_COUNT, grid.home_count), bound_w)
+        preferred_w, minimum_w, maximum_w, actual_w = devices_w
+        load_w = np.zeros(grid.home_count, np.int32)
+        rounding_w = create_sparse_zeros((2, grid.home_count), devices_w.dtype)
+        self.powers = HomePowers(load_w, preferred_w, minimum_w, maximum_w, actual_w, rounding_w)
         self.export_var = np.zeros(grid.home_count, np.float32)  # net, at the last physics step
         self.solar_time_s = float(solar_time_s)
         load_player = ProfilePlayer(profiles.load, grid)

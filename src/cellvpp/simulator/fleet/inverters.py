@@ -7,6 +7,7 @@ from cellvpp.audit.true_state import ControllerState, HomePowers
 from cellvpp.grid.model import Homes
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.fleet.voltage_response import VoltageResponse
+from cellvpp.sparse_arrays import create_sparse_zeros
 
 
 class Inverters:
@@ -18,7 +19,7 @@ class Inverters:
         solar_homes = np.flatnonzero(homes.solar_w)
         count = int(field.noncompliant_fraction * len(solar_homes) + generator.random())
         self.noncompliant_homes = np.sort(generator.choice(solar_homes, count, replace=False))
-        self.excess_solar_w = np.zeros(len(homes.solar_w), np.int32)
+        self.excess_solar_w = create_sparse_zeros(homes.solar_w.shape, np.int32)
 
     @property
     def has_overrides(self) -> bool:

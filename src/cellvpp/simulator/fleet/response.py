@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from cellvpp.arrays import BoolArray, Float32Array, Int32Array
 from cellvpp.compiler import kernel
 from cellvpp.simulator.field_settings import Span
+from cellvpp.sparse_arrays import create_sparse_zeros
 from cellvpp.vectorisation import get_span
 
 _SPEED_COUNT: Final = 256  # distinct response times of one device kind
@@ -49,7 +50,10 @@ class DeviceResponse:
         order = np.argsort(speed, kind="stable")
         speed_start = np.searchsorted(speed[order], np.arange(_SPEED_COUNT + 1)).astype(np.int32)
         self.devices = _Devices(
-            home[order], speed_start, np.ones(len(home), np.bool_), np.zeros(len(home), np.float32)
+            home[order],
+            speed_start,
+            np.ones(len(home), np.bool_),
+            create_sparse_zeros(home.shape, np.float32),
         )
         self._response_s = np.linspace(*span_s, _SPEED_COUNT)
         self._has_lag = span_s[1] > 0
