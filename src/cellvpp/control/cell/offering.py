@@ -111,6 +111,7 @@ class CellOffering:
             lease_expiry_s,
             is_lapsed,
             lease_lag_s,
+            telemetry.fetched_s if self._is_polled.any() else np.zeros(0),
         )
         self.estimator.record_round(state, totals, now_s)
         if not is_offering.all():

@@ -63,6 +63,7 @@ class RoundState(NamedTuple):
     lease_expiry_s: Float64Array  # (homes,) -inf before this head's first lease
     is_lapsed: BoolArray  # (homes,) by its own telemetry
     lease_lag_s: Float64Array  # (homes,) from the lease that it has reported to the newest round
+    fetched_s: Float64Array  # (homes,) a polled home's last fetch, or -inf; empty without any
 
 
 class HomeEstimator:
@@ -285,15 +286,17 @@ class HomeEstimator:
         _store_leases(self._holders, state, is_reachable, expiry_s, self._reported, self._updated_s)
         self._is_offering, self._is_reachable = state.limits.is_offering, is_reachable
         self._was_ever_reachable |= state.limits.is_offering
-        if self._timing.polled:
+        if self._timing.polled and len(state.fetched_s):
             self._predict_returns(state, self._timing.polled.renewal_s)
 
     def _predict_returns(self, state: RoundState, poll_interval_s: float) -> None:
-        """A polled home requests a lease when it reports its lapse, and fetches it a poll later."""
+        """A lapsed polled home fetches its lease at its next poll, in phase with its last."""
         now_s, renewal_s, return_s = self._updated_s, self._timing.renewal_s, self._holders.return_s
         is_waiting = self._reported.is_polled & state.is_lapsed & (state.lease_expiry_s > now_s)
         return_s[~is_waiting] = np.inf
-        return_s[is_waiting & (return_s == np.inf)] = now_s - renewal_s / 2 + poll_interval_s
+        homes = np.flatnonzero(is_waiting & (return_s == np.inf))
+        age_s = np.nan_to_num(now_s - state.fetched_s[homes], posinf=renewal_s / 2)
+        return_s[homes] = now_s + poll_interval_s - age_s % poll_interval_s
         return_s[return_s < now_s - renewal_s] += poll_interval_s
 
     def _inherit_setpoints(self, offered_w: Int32Array, added_homes: Int32Array | None) -> None:
