@@ -70,6 +70,9 @@ These are from seed 77 and 8 minutes, on the way there:
 - The last row gains nothing here. But with all changes at once, a weak generated cell took 40 s to grow from zero export.
 - A cell's required band still covers the step and the drift together. With only the larger, the audit found a cell 0.0004 pu beyond
   load alone, with almost no export of its own: other cells do not respond to its voltage. That costs 1.2 points on a generated grid.
+- It does not cover the end of the high phase's load on top of that. We had claimed so, and the audit's corner for it gave 15 findings,
+  up to 1.1057 pu, in 2 of 1,250 generated cells. Covering it took a generated grid from 55% to 86% curtailed, so we withdrew the
+  claim, and that corner now keeps the load.
 - Limits now follow load more closely. A generated feeder with little headroom moved between 47 and 112 kW in 160 s with no event,
   and fell from 95 to 64 kW for 20 s when 30 solar systems were added.
 - Fairness costs 6 points. We kept it, because `max-total` leaves the far homes nothing.

@@ -33,7 +33,7 @@ _OMITS_DRIFT: Final = 15
 _OMITS_STEP: Final = 16
 _IS_SUPPLIED: Final = 17
 _KEPT_FRACTION: Final = 18  # of the recent export
-_IS_SUDDEN: Final = 19
+_KEEPS_LOAD: Final = 19
 # These describe the check.
 MAY_RESPOND: Final = 20
 IS_UNCHECKED: Final = 21  # and the next 2 rows, by phase
@@ -88,8 +88,9 @@ def tabulate_patterns(
         bits, edge, case = patterns[lane % len(patterns)]
         is_steady = bool(bits) and case in (Case.UNSUPPLIED, Case.LAPSED)
         kept_fraction = 1 - export_stop_fraction if edge == MINIMUM else case == Case.EXPORTING
+        keeps_load = case not in PLAIN_CASES and edge != MINIMUM
         column[_IS_EXPORTING:_IS_LOWERED] = is_exporting = bits >> np.arange(4) & 1
-        column[_IS_LOWERED:_EXPORT_SHARE] = (np.arange(8) & bits > 0) * (case in SUDDEN_CASES)
+        column[_IS_LOWERED:_EXPORT_SHARE] = (np.arange(8) & bits > 0) * keeps_load
         column[_EXPORT_SHARE] = envelope_share * (case != Case.IDLE)
         column[_IMPORT_SHARE] = envelope_share
         column[IS_MINIMUM] = edge == MINIMUM
@@ -97,7 +98,7 @@ def tabulate_patterns(
         column[_OMITS_STEP] = is_steady
         column[_IS_SUPPLIED] = case not in PLAIN_CASES
         column[_KEPT_FRACTION] = kept_fraction * (case not in PLAIN_CASES)
-        column[_IS_SUDDEN] = case in SUDDEN_CASES
+        column[_KEEPS_LOAD] = keeps_load
         column[MAY_RESPOND] = bool(bits and column[_EXPORT_SHARE]) and case not in SUDDEN_CASES
         column[IS_UNCHECKED:] = (1 - is_exporting[:3]) * (case == Case.EXPORTING)
     return coefficients
@@ -132,11 +133,11 @@ def compute_cell_power(
             # No solar power is counted on to cover the step.
             drawn_w -= load_row(coefficients, _IS_SUPPLIED) * min(peak_w[FIRM, home], unstepped_w)
             drawn_w -= peak_w[EXPORTABLE, home] * load_row(coefficients, _KEPT_FRACTION)
-            # In a sudden case, no load has ended.
+            # In credit's cases of the upper limit, no load has ended.
             is_lowering = load_row(coefficients, _IS_LOWERED + inputs.lowered_phases[home])
             load_w = max(load_w, peak_w[LOAD, home] * is_lowering)
             kept_w = peak_w[LOAD, home] * (peak_w[EXPORTABLE, home] + peak_w[FIRM, home] == 0)
-            export_w -= kept_w * load_row(coefficients, _IS_SUDDEN)
+            export_w -= kept_w * load_row(coefficients, _KEEPS_LOAD)
         active_w = is_exporting * export_w - (1.0 - is_exporting) * drawn_w
         reactive_var = -inputs.reactive_ratio * load_w
         if inputs.response_terms.size:
