@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 
 from cellvpp.audit.leases import LeaseChecker
+from cellvpp.audit.lowered_limits import LoweredLimits, raise_to_lowered_limits
 from cellvpp.audit.true_state import ControllerState, HomePowers
 from cellvpp.leases.terms import LeaseId, LeaseMargins, Token
 from cellvpp.protocol.gateway_frames import Envelopes, Setpoints
@@ -58,3 +59,12 @@ def test_each_replaced_limit_is_permitted_for_exactly_the_settle_time(first_w):
     for now_s, permitted_w in ((19, first_w), (19.01, 3000), (23, 3000), (23.01, 1000)):
         powers.actual_w[0] = permitted_w, permitted_w + 1
         assert checker.check_homes(powers, state, float(now_s))["exceed their envelope"] == 1
+
+
+def test_lowered_limit_follows_its_home_into_the_next_model_version():
+    lowered = LoweredLimits.from_times(0, np.arange(3), np.int32([7, 8, 9]), np.array([5.0, 5, 1]))
+    permitted_w = np.zeros((2, 2), np.int32)
+
+    raise_to_lowered_limits(lowered.renumber_homes(np.array([1, -1, 0])), 2.0, permitted_w)
+
+    assert permitted_w.tolist() == [[0, 7], [0, 0]]

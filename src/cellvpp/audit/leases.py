@@ -11,22 +11,20 @@ import numpy as np
 from cellvpp.arrays import (
     EXPORT,
     IMPORT,
-    MAX_HOME_POWER_W,
     BoolArray,
-    Float32Array,
     Float64Array,
     Int32Array,
     Int64Array,
 )
+from cellvpp.audit.lowered_limits import LoweredLimits, raise_to_lowered_limits
 from cellvpp.audit.true_state import (
     APPLIED,
     ControllerState,
     HomePowers,
     clamp_total,
-    create_compact_zeros,
     sum_devices,
 )
-from cellvpp.compiler import inline_kernel, kernel
+from cellvpp.compiler import kernel
 from cellvpp.protocol.gateway_frames import Envelopes, Setpoints
 from cellvpp.protocol.timing import Timing
 from cellvpp.vectorisation import get_span, narrow_int32
@@ -42,20 +40,11 @@ class _Permissions(NamedTuple):
     settle_s: float
 
 
-class _ReplacedLimits(NamedTuple):
-    """The limits that one round replaced. Each stays permitted while its home may settle."""
-
-    origin_s: float
-    limits_w: Int32Array  # (2, homes)
-    settled_after_s: Float32Array  # counted from `origin_s`
-
-
 class LeaseChecker:
     def __init__(self, default_w: Int32Array, timing: Timing, decay_s: float = 0.0) -> None:
         """Devices may take `decay_s` to return to their baseline once their setpoints end."""
-        self._decay_s, self._highest_w = decay_s, int(default_w.max(initial=0))
-        # By lease id, with the time by which all its homes have settled.
-        self._replaced: dict[object, tuple[float, _ReplacedLimits]] = {}
+        self._decay_s = decay_s
+        self._lowered: list[LoweredLimits] = []
         home_count = default_w.shape[1]
         self._slowest_rate = 1 - timing.margins.clock_drift
         self._sequences = np.zeros(home_count, np.int64)
@@ -72,20 +61,15 @@ class LeaseChecker:
         self, frame: Envelopes, is_accepted: BoolArray, home_start: Int32Array, now_s: float
     ) -> None:
         deadline_s = frame.token.time_s + frame.duration_s.astype(np.float64) / self._slowest_rate
-        limits_w = (frame.export_limit_w, frame.import_limit_w)
-        held_w, highest_w = self._permissions.limits_w, self._highest_w
-        if (key := (frame.lease_id, highest_w > np.iinfo(np.int16).max)) in self._replaced:
-            _, replaced = self._replaced[key]
-        else:
-            replaced = _ReplacedLimits(
-                now_s,
-                create_compact_zeros(held_w.shape, highest_w),
-                np.zeros(len(is_accepted), np.float32),
-            )
-        self._replaced[key] = now_s + self._permissions.settle_s, replaced
-        new_w = _replace_limits(self._permissions, is_accepted, limits_w, replaced, now_s)
-        self._highest_w = max(highest_w, new_w)
-        self._record_defaults(frame, is_accepted, now_s)
+        permissions = self._permissions
+        for direction, new_w in enumerate((frame.export_limit_w, frame.import_limit_w)):
+            homes, old_w = _replace_limits(new_w, is_accepted, permissions.limits_w[direction])
+            self._keep_lowered(direction, homes, old_w, permissions.deadline_s[homes], now_s)
+        for direction, default_w in enumerate((frame.default_export_w, frame.default_import_w)):
+            if default_w is not None:
+                is_new = is_accepted & (default_w >= 0)
+                homes, old_w = _replace_limits(default_w, is_new, permissions.default_w[direction])
+                self._keep_lowered(direction, homes, old_w, np.full(len(homes), np.inf), now_s)
         _record_deadlines(self._permissions, is_accepted, deadline_s, home_start)
         for cap_w in (frame.generation_cap_w, frame.load_cap_w):
             if cap_w is not None:
@@ -112,8 +96,8 @@ class LeaseChecker:
         self._sequences[homes] = 0
         self._envelopes_live_until_s = self._setpoints_live_until_s = -np.inf
         self._permissions.deadline_s[homes] = -np.inf
-        for _, replaced in self._replaced.values():
-            replaced.limits_w[:, homes] = 0
+        for lowered in self._lowered:
+            lowered.limits_w[np.isin(lowered.homes, homes)] = 0
         self._permissions.setpoint_deadline_s[homes] = -np.inf
 
     def check_homes(
@@ -134,53 +118,47 @@ class LeaseChecker:
             "follow an expired setpoint": dispatched_count,
         }
 
-    def _record_defaults(self, frame: Envelopes, is_accepted: BoolArray, now_s: float) -> None:
-        """A default that the frame replaces stays permitted while its home may settle."""
-        default_w, settle_s = self._permissions.default_w, self._permissions.settle_s
-        for direction, new_w in enumerate((frame.default_export_w, frame.default_import_w)):
-            if new_w is None:
-                continue
-            is_replaced = is_accepted & (new_w >= 0)
-            if (is_replaced & (new_w < default_w[direction])).any():
-                settled_after_s = np.full(len(new_w), settle_s, np.float32)
-                replaced = _ReplacedLimits(now_s, default_w * is_replaced, settled_after_s)
-                self._replaced[object()] = now_s + settle_s, replaced
-            np.copyto(default_w[direction], new_w, where=is_replaced)
+    def _keep_lowered(
+        self,
+        direction: int,
+        homes: Int64Array,
+        old_w: Int32Array,
+        deadline_s: Float64Array,
+        now_s: float,
+    ) -> None:
+        settled_s = np.minimum(deadline_s, now_s) + self._permissions.settle_s
+        if len(live := np.flatnonzero(settled_s >= now_s)):
+            lowered = LoweredLimits.from_times(direction, homes[live], old_w[live], settled_s[live])
+            self._lowered.append(lowered)
 
     def _count_outside(self, powers: HomePowers, now_s: float) -> int:
         """Count the homes beyond their default and every limit that they held within `settle_s`."""
-        self._replaced = {key: item for key, item in self._replaced.items() if item[0] >= now_s}
-        homes = np.flatnonzero(_find_homes_outside(self._permissions, powers, now_s))
-        unpermitted_w = _list_unpermitted_w(self._permissions, powers, now_s, homes)
-        for _, replaced in reversed(self._replaced.values()):
-            homes = homes[: _clear_permitted(replaced, now_s, unpermitted_w, homes)]
-        return len(homes)
+        self._lowered = [lowered for lowered in self._lowered if lowered.end_s >= now_s]
+        permitted_w = np.array(self._permissions.default_w, copy=bool(self._lowered))
+        for lowered in self._lowered:
+            raise_to_lowered_limits(lowered, now_s, permitted_w)
+        return _count_outside(self._permissions, permitted_w, powers, now_s)
+
+
+def _replace_limits(
+    new_w: Int32Array, is_accepted: BoolArray, limits_w: Int32Array
+) -> tuple[Int64Array, Int32Array]:
+    """Return the homes whose limit falls, and their previous limits."""
+    is_lowered, previous_w = _store_limits(new_w, is_accepted, limits_w)
+    homes = np.flatnonzero(is_lowered)
+    return homes, previous_w[homes]
 
 
 @kernel
-def _replace_limits(
-    permissions: _Permissions,
-    is_accepted: BoolArray,
-    limits_w: tuple[Int32Array, Int32Array],
-    replaced: _ReplacedLimits,
-    now_s: float,
-) -> int:
-    """Return the highest of `limits_w`."""
-    highest_w = narrow_int32(0)
-    for direction in range(2):
-        row_w = limits_w[direction]
-        for home in range(len(is_accepted)):
-            new_w, held_w = max(row_w[home], narrow_int32(0)), permissions.limits_w[direction, home]
-            old_w = replaced.limits_w[direction, home]
-            replaced.limits_w[direction, home] = held_w if is_accepted[home] else old_w
-            permissions.limits_w[direction, home] = new_w if is_accepted[home] else held_w
-            highest_w = max(highest_w, new_w)
-    offset_s = permissions.settle_s - replaced.origin_s
+def _store_limits(
+    new_w: Int32Array, is_accepted: BoolArray, limits_w: Int32Array
+) -> tuple[BoolArray, Int32Array]:
+    is_lowered, previous_w = np.empty_like(is_accepted), np.empty_like(limits_w)
     for home in range(len(is_accepted)):
-        new_s = np.float32(min(permissions.deadline_s[home], now_s) + offset_s)
-        old_s = replaced.settled_after_s[home]
-        replaced.settled_after_s[home] = new_s if is_accepted[home] else old_s
-    return highest_w
+        old_w, limit_w = limits_w[home], max(new_w[home], narrow_int32(0))
+        limits_w[home] = limit_w = limit_w if is_accepted[home] else old_w
+        is_lowered[home], previous_w[home] = limit_w < old_w, old_w
+    return is_lowered, previous_w
 
 
 @kernel
@@ -215,63 +193,17 @@ def _record_setpoints(
 
 
 @kernel
-def _find_homes_outside(permissions: _Permissions, powers: HomePowers, now_s: float) -> BoolArray:
-    """Mark the homes that are beyond both their default and their newest limit."""
-    is_outside = np.empty(len(powers.load_w), np.bool_)
-    for home in range(len(is_outside)):
-        export_w, import_w = _compute_unpermitted_w(permissions, powers, now_s, home)
-        is_outside[home] = (export_w | import_w) != 0
-    return is_outside
-
-
-@kernel
-def _list_unpermitted_w(
-    permissions: _Permissions, powers: HomePowers, now_s: float, homes: Int64Array
-) -> Int32Array:
-    """Return an array of shape (2, len(`homes`))."""
-    unpermitted_w = np.empty((2, len(homes)), np.int32)
-    for index, home in enumerate(homes):
-        powers_w = _compute_unpermitted_w(permissions, powers, now_s, home)
-        unpermitted_w[EXPORT, index], unpermitted_w[IMPORT, index] = powers_w
-    return unpermitted_w
-
-
-@inline_kernel
-def _compute_unpermitted_w(
-    permissions: _Permissions, powers: HomePowers, now_s: float, home: int
-) -> tuple[int, int]:
-    """Return the home's export and import, or 0 where the default or newest limit allows it."""
-    total_w = sum_devices(powers.actual_w, home)
-    is_live = now_s - permissions.settle_s <= permissions.deadline_s[home]
-    return (
-        _keep_excess_w(permissions, EXPORT, home, is_live, total_w - powers.load_w[home]),
-        _keep_excess_w(permissions, IMPORT, home, is_live, -total_w),
-    )
-
-
-@inline_kernel
-def _keep_excess_w(
-    permissions: _Permissions, direction: int, home: int, is_live: bool, power_w: int
+def _count_outside(
+    permissions: _Permissions, permitted_w: Int32Array, powers: HomePowers, now_s: float
 ) -> int:
-    limit_w = narrow_int32(permissions.limits_w[direction, home] * is_live)
-    is_excess = narrow_int32(power_w) > max(permissions.default_w[direction, home], limit_w)
-    return narrow_int32(min(narrow_int32(power_w), narrow_int32(MAX_HOME_POWER_W + 1)) * is_excess)
-
-
-@kernel
-def _clear_permitted(
-    replaced: _ReplacedLimits, now_s: float, unpermitted_w: Int32Array, homes: Int64Array
-) -> int:
-    """Move the `homes` still beyond their limits, and their powers, to the front. Count them."""
-    elapsed_s, count = np.float32(now_s - replaced.origin_s), 0
-    for index, home in enumerate(homes):
-        has_settled = elapsed_s > replaced.settled_after_s[home]
-        for direction in range(2):
-            power_w = unpermitted_w[direction, index]
-            is_excess = has_settled | (power_w > replaced.limits_w[direction, home])
-            unpermitted_w[direction, count] = power_w * is_excess
-        homes[count] = home
-        count += (unpermitted_w[EXPORT, count] | unpermitted_w[IMPORT, count]) != 0
+    """Count the homes that are beyond both `permitted_w` and their newest limit."""
+    count, settled_s = 0, now_s - permissions.settle_s
+    for home in range(len(powers.load_w)):
+        total_w = sum_devices(powers.actual_w, home)
+        is_live = settled_s <= permissions.deadline_s[home]
+        export_w = max(permitted_w[EXPORT, home], permissions.limits_w[EXPORT, home] * is_live)
+        import_w = max(permitted_w[IMPORT, home], permissions.limits_w[IMPORT, home] * is_live)
+        count += (total_w - powers.load_w[home] > export_w) | (-total_w > import_w)
     return count
 
 

@@ -32,7 +32,7 @@ _FROM_MODEL: Final = frozenset(
 _PER_SHARD: Final = frozenset({"lease_id", "settled_ids"})
 # Scalars that bound a value over all homes, and so must also cover those from other shards.
 _LOWER_BOUND: Final = re.compile("next_.*_s|oldest_.*_s|.*_live_until_s")
-_UPPER_BOUND: Final = re.compile("highest_w|last_boot_s|is_settling")
+_UPPER_BOUND: Final = re.compile("last_boot_s|is_settling")
 # Other arrays are per home, or are not carried over: a small grid can have as many cells as rows.
 _PER_CELL: Final = frozenset(
     {
@@ -124,21 +124,18 @@ class StateCopier:
             matches = [self.matches["cells"]] if name in _PER_CELL else matches
             if match := next((match for match in matches if match.fits(old, new)), None):
                 match.copy_values(old, new)
-        elif name == "replaced":  # the audit's earlier limits, by lease id
-            for key, value in old.items():
-                new[key if self.is_same_shard else object()] = self._remap_value(value, "homes")
+        elif name == "lowered":  # the audit's earlier limits
+            homes = self.matches["homes"]
+            new_indices = np.full(homes.old_count, ABSENT)
+            new_indices[homes.old] = homes.new
+            new.extend(limits.renumber_homes(new_indices) for limits in old)
         elif name in ("received", "reports"):  # a gateway's stored answers, by field
             for field, values in old.items():
                 new[field] = self._remap_value(values, ARRAY_AXES[Telemetry].get(field, "homes"))
         elif type(new) is list or _is_stateful(new):
             self.copy_object(old, new)
 
-    def _remap_value(self, value: Any, axis: str) -> Any:
-        if isinstance(value, tuple):
-            items = [self._remap_value(item, axis) for item in value]
-            return getattr(value, "_make", tuple)(items)
-        if not isinstance(value, np.ndarray):
-            return value
+    def _remap_value(self, value: NDArray[Any], axis: str) -> NDArray[Any]:
         remapped = np.zeros((*value.shape[:-1], self.matches[axis].new_count), value.dtype)
         self.matches[axis].copy_values(value, remapped)
         return remapped

@@ -41,7 +41,7 @@ def compile_kernels(phase_count: int) -> None:
 def compile_model_kernels(
     phase_count: int, model: FieldModelName, has_large_device: bool = False
 ) -> None:
-    """Play one interval on a grid of one cell, and discard the output."""
+    """Play two intervals on a grid of one cell, and discard the output."""
     source = (_LargeDeviceGrid if has_large_device else MinimalGrid)(phase_count)
     index, store = compile_in_memory(source, Planning(), Timing())
     (shard,) = index.shards
@@ -77,5 +77,15 @@ def compile_model_kernels(
         simulation.gateways.receive_frame(0, frame)
         scheduler.advance_to(0.0)
     scheduler.advance_to(settings.interval_s)
+    scheduler.finish_tasks()
+    # A lease with thresholds that any voltage exceeds, a lower one, and its lapse.
+    for sequence, export_w in enumerate((1, 0), 2):
+        simulation.homes.leases.record_tokens(limit_w == 0, scheduler.now_s, None)
+        lease = (*header, Token(settings.boot_id, scheduler.now_s), LeaseId(1, sequence))
+        arrays = np.ones(1, np.float32), limit_w + export_w, limit_w
+        envelopes = Envelopes(*lease, *arrays, export_stop_mpu=limit_w + 1)
+        simulation.homes.deliver_envelopes(envelopes, limit_w == 0)
+    simulation.homes.actuate_devices()
+    scheduler.advance_to(2 * settings.interval_s)
     scheduler.finish_tasks()
     simulation.record_summary()
