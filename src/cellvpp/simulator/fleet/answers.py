@@ -34,11 +34,23 @@ class Answers(NamedTuple):
                 "devices": (np.flatnonzero(is_device_copied), self.devices),
             }
             for name in self.arrays.keys() & target:
-                # A new model version can add a device that needs 32 bits.
                 dtype = np.result_type(self.arrays[name], target[name])
                 target[name] = target[name].astype(dtype, copy=False)
-                _scatter_values(self.arrays[name], *selections[AXES[name]], target[name])
+                values = self.arrays[name].astype(dtype, copy=False)
+                _scatter_values(values, *selections[AXES[name]], target[name])
         return bool(is_copied.all())
+
+
+def narrow_arrays(arrays: TelemetryArrays) -> TelemetryArrays:
+    """Convert each int32 array to int16 if its values fit."""
+    limits = np.iinfo(np.int16)
+    return arrays | {
+        name: values.astype(np.int16)
+        for name, values in arrays.items()
+        if values.dtype == np.int32
+        and limits.min <= values.min(initial=0)
+        and values.max(initial=0) <= limits.max
+    }
 
 
 @kernel

@@ -26,6 +26,7 @@ from cellvpp.simulator.fleet.answers import (
     TelemetryArrays,
     find_devices,
     gather_values,
+    narrow_arrays,
 )
 from cellvpp.simulator.fleet.homes import SimulatedHomes
 from cellvpp.simulator.fleet.link import Exchange, Link, Transfer, select_answers
@@ -65,11 +66,12 @@ class TelemetryCollector:
         cell_sums: TelemetryArrays = {}
         has_delay = self._link.max_delay_s > 0
         if has_delay and not self._received:
-            self._received = self._read_shard()
+            self._received = narrow_arrays(self._read_shard())
 
         def read_homes(is_delivered: BoolArray) -> None:
             if has_delay:
-                answers.append(self._read_homes(is_delivered))
+                part = self._read_homes(is_delivered)
+                answers.append(part._replace(arrays=narrow_arrays(part.arrays)))
                 self._add_missing_arrays(self._received, answers[-1])
                 if not cell_sums:
                     cell_sums.update(self._read_cell_sums())
@@ -92,8 +94,12 @@ class TelemetryCollector:
         self._receive_answers(token.time_s)
         if not self._link.max_delay_s:
             self._received = {}
-        arrays = {name: values.copy() for name, values in self._received.items()}
-        arrays = arrays or self._read_shard()
+        arrays: TelemetryArrays = {
+            name: values.astype(
+                np.int32 if values.dtype == np.int16 else values.dtype, copy=bool(self._received)
+            )
+            for name, values in (self._received or self._read_shard()).items()
+        }
         is_online, polled = self._is_online, self._homes.polled
         if len(polled.indices):
             self._insert_reports(arrays)
@@ -106,9 +112,6 @@ class TelemetryCollector:
         arrays["status"] = select_answers(is_online, arrays["status"], offline)
         if (read_s := arrays.pop(READ_TIME, None)) is not None:
             arrays["reading_age_ms"] = np.rint(1000 * (token.time_s - read_s)).astype(np.int32)
-        for name, values in arrays.items():
-            if values.dtype == np.int16:
-                arrays[name] = values.astype(np.int32)
         gateway, shard, model_version = header
         return Telemetry(gateway, shard, model_version, token, self._envelope_id, **arrays)
 
@@ -148,7 +151,7 @@ class TelemetryCollector:
 
     def _add_missing_arrays(self, target: TelemetryArrays, answers: Answers) -> None:
         if answers.arrays.keys() - target:
-            target |= self._read_shard() | target
+            target |= narrow_arrays(self._read_shard()) | target
 
     def _read_shard(self) -> TelemetryArrays:
         return self._read_homes(np.ones_like(self.is_own)).arrays | self._read_cell_sums()
