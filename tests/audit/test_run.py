@@ -33,8 +33,7 @@ from cellvpp.simulator.tracking_summary import Statistics, summarise_tracking
 DISPATCH_COUNT = 10
 TARGET_W = -1_000_000
 RATING_W = 5_000_000
-TIMING = Timing(lease_extension_s=0)  # so that a derate binds within the run
-PENDING_S = compute_pending_time_s(TIMING)
+PENDING_S = compute_pending_time_s(Timing(lease_extension_s=0))  # for reachable homes
 
 
 def create_struct(struct_type, **fields):
@@ -94,7 +93,8 @@ def run():
     index, _ = compile_in_memory(source, Planning(), Timing())
     return RunRecords(
         topology=Topology(index),
-        timing=TIMING,
+        timing=Timing(),
+        are_homes_reachable=True,
         node_count=3,
         placement=dict.fromkeys(range(3), (0, 1, 2)),
         origin_s=0.0,
@@ -217,6 +217,13 @@ def test_clock_error_excuses_only_nearby_records(run, clock_error_s, expected):
 @pytest.mark.parametrize(("delay_s", "expected"), [(-0.1, {}), (0.1, {"headroom": 1})])
 def test_derate_binds_after_the_pending_time(run, delay_s, expected):
     run.field.extend([create_ratings(2.0, 0.5), create_held(2 + PENDING_S + delay_s, 2_500_000)])
+    assert count_violations(run) == expected
+
+
+@pytest.mark.parametrize(("delay_s", "expected"), [(5.0, {}), (5.2, {"headroom": 1})])
+def test_unreachable_homes_may_hold_a_derated_lease_for_its_extension(run, delay_s, expected):
+    run.field.extend([create_ratings(2.0, 0.5), create_held(2 + PENDING_S + delay_s, 2_500_000)])
+    run = dataclasses.replace(run, timing=Timing(lease_extension_s=5), are_homes_reachable=False)
     assert count_violations(run) == expected
 
 

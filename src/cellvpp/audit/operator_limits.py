@@ -92,7 +92,7 @@ def _compare_with_limit(
         excesses_w["export"] = power_w[:, _NET_EXPORT] - 1e6 * limit.export_limit_mw
     if limit.import_limit_mw is not None:
         # Devices need only make room for load that has lasted as long as a lease can.
-        timing = records.timing
+        timing = records.binding_timing
         window_s = timing.renewal_s + timing.compute_lifetime_s(timing.polled or timing.direct)
         starts = enumerate(times_s.searchsorted(times_s - window_s))
         load_w = [power_w[start : index + 1, _VISIBLE_LOAD].min() for index, start in starts]

@@ -115,6 +115,13 @@ class RunRecords:
     derate_delays: Sequence[DerateDelay] = ()  # a derate that is not listed counts at once
     limit_periods: Sequence[LimitPeriod] = ()
     clock_error_s: float = 0.0  # between the machines that wrote the records
+    are_homes_reachable: bool = False  # by every round, so that none stays on an old lease
+
+    @property
+    def binding_timing(self) -> Timing:
+        """`timing`, with the durations for which homes may act on an outdated lease."""
+        extension_s = 0 if self.are_homes_reachable else self.timing.lease_extension_s
+        return msgspec.structs.replace(self.timing, lease_extension_s=extension_s)
 
     @property
     def duration_s(self) -> float:

@@ -51,7 +51,7 @@ class OperatorLimitEvent(Event, frozen=True, kw_only=True, tag="operator_limit")
         """Return the audit's record of this limit, before it is met."""
         is_delayed = any(
             event.at_s < self.at_s + timing.renewal_s
-            and self.at_s < event.end_s + timing.longest_grant_lease_s
+            and self.at_s < event.end_s + timing.grant_lease_s
             for event in events
             if not isinstance(event, FieldEvent | OperatorLimitEvent)
             or (isinstance(event, CutCells) and event.link == "feeder")

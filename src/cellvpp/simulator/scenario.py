@@ -12,7 +12,7 @@ from cellvpp.deployment.cluster_file import ClusterSpec
 from cellvpp.deployment.settings import ClusterSettings, resolve_network
 from cellvpp.errors import InputError
 from cellvpp.grid.model import Layout
-from cellvpp.simulator.field_events import CutCells, FieldEvent, check_event
+from cellvpp.simulator.field_events import CutCells, FieldEvent, FieldLink, check_event
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.limit_events import OperatorLimitEvent, check_limit_events
 from cellvpp.simulator.model_events import ApplyModelEvent
@@ -72,6 +72,13 @@ class Scenario(ClusterSettings, frozen=True):
     @property
     def node_events(self) -> list[NodeEvent]:
         return [event for event in self.events if isinstance(event, NodeFault)]
+
+    @property
+    def keeps_homes_reachable(self) -> bool:
+        return not self.field.create_model().offline_fraction and not any(
+            isinstance(event, CutCells | FieldLink | NodeFault | ApplyModelEvent)
+            for event in self.events
+        )
 
     def list_dispatch_targets(self) -> list[Target]:
         """Return the time and the target of every dispatch."""

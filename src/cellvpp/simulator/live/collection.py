@@ -64,6 +64,7 @@ def collect_records(
         derate_delays=entries[DerateDelay],
         limit_periods=list({period.limit.name: period for period in entries[LimitPeriod]}.values()),
         clock_error_s=clock_error_s,
+        are_homes_reachable=scenario.keeps_homes_reachable,
     )
 
 

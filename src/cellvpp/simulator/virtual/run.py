@@ -80,6 +80,7 @@ class VirtualRun:
             outages=self.faults.outages,
             derate_delays=self.faults.derate_delays,
             limit_periods=[player.period for player in self._limit_players],
+            are_homes_reachable=scenario.keeps_homes_reachable,
         )
 
     def _read_stored_reports(self) -> list[Report] | None:

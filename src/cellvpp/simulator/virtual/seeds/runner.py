@@ -65,7 +65,9 @@ def _play_trial(cluster: VirtualCluster, repair_at_s: float) -> list[str]:
     coverage.count_records(records)
     # The scenario does not list the faults that were drawn during the run.
     periods = [replace(period, is_delayed_by_fault=True) for period in records.limit_periods]
-    result = audit_run(dataclasses.replace(records, limit_periods=periods))
+    result = audit_run(
+        dataclasses.replace(records, limit_periods=periods, are_homes_reachable=False)
+    )
     return [
         *(f"{finding.counter}: {finding.detail}" for finding in result.findings),
         *result.missing_records,
