@@ -59,13 +59,45 @@ head is staggered too, and a cell's whole timeline is the old one, shifted.
 | on target: `offline-up`, of 90; mean error | 22; 8.5% | 5; 9.8% |
 | intervals off target while a shard has no quorum, ideal and realistic | 0.8 and 6.8 | 5.0 and 9.0 |
 
-I had expected the cost to be curtailment. It is the count of intervals on target. A lapse is offset only once it
-is certain, so each interval in which some homes lapse misses by their power, and there are now eight such
-intervals in place of two or three. Offsetting lapses that will be certain by the interval's end would recover
-some of them, but overshoots if the link returns in time. In exchange, an outage of under 14 s lapses nothing.
+I had expected the cost to be curtailment. It is the count of intervals on target. A lapse was offset only once it
+was certain, so each interval in which some homes lapsed missed by their power: eight intervals in place of two or
+three. The next section recovers most of that. In exchange, an outage of under 14 s lapses nothing.
 
 The realistic change at first took 76 s, against 36 s without extensions: a moved cell waited out the lease of every
 home that had gone offline. The destination now reserves such leases, and rule 9 charges them there.
 
 The live promise check then failed on a fallback that came too early. The cause was older: a home's lag was measured
 between send times, but a round without new telemetry extends no lease.
+
+## Offsetting a lapse within its interval
+
+The head knows which leases end before the interval does. The last three rows are four runs of `town` with ideal
+devices and a target of 4 MW, in which 25 cells are cut for 21 to 39 s. Every figure is one run.
+
+| such a lapse is offset | by the next target | at once, by the plan | **by a revision at 3.4 s** |
+| --- | --- | --- | --- |
+| on target: `offline-churn`, of 225 | 169 | 202 | 202 |
+| on target: `offline-up`, of 90 | 5 | 16 | 17 |
+| on target, of 56 | 31 | 41 | 41 |
+| largest overshoot in any physics step, MW | 0.40 | 2.39 | 0.41 |
+| mean error over the physics steps, MW | 0.17 | 0.21 | 0.15 |
+
+The plan alone restores the score, which looks only at an interval's end. But it passes the target by up to 60% until
+the homes lapse, which P4 forbids. I had feared a link that returns in time instead, and that is harmless: a cell
+already holds returned homes at the power that the plan assumed. Now the plan counts the lapse, and logs with the
+shares the power that each shard adds later. The report expects that power, and lists it as an unconfirmed shortfall.
+A correction every second would also lower the error within the interval; I did not build it.
+
+Slow devices need the whole interval, so a closed loop starts at once. It gains mostly from a second change: a lapse
+settled until the interval's earliest end, which the drift over a 48 s lease had moved 1.5 s before the expected one.
+With 25 cells cut and -8 MW, the mean error on two seeds fell from 1.20 and 1.32 MW to 0.96 and 1.01 MW.
+
+What remains:
+
+- **A lapse that helps the target** is in doubt for one renewal period, if the homes did not confirm their last lease.
+  P4 counts it at its far end, so `offline-failover` is 3 to 6% short for seven intervals.
+- **Setpoints that may have arrived** cost two intervals for each cut. An early lapse used to coincide with them.
+- **The ledger charges the longest lease,** so neighbours get a lapsed home's capacity up to 30 s late. `offline-up`
+  is 1.5 to 3 MW short of 6 MW for four intervals. An expiry per cell would end that.
+- **A shard without a quorum** may still be renewing, so its first lapse is never offset in advance. With a helping
+  lapse it costs as many intervals as before.

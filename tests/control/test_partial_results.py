@@ -13,7 +13,6 @@ from cellvpp.protocol.gateway_frames import (
 )
 from cellvpp.protocol.messages import Reply, Shares, Summary
 from cellvpp.protocol.requests import DerateFeeder, GetReport, ListReports, Refusal
-from cellvpp.protocol.timing import Timing
 from cellvpp.protocol.views import Report, ReportPage
 from cellvpp.simulator.field_events import CutCells
 from cellvpp.simulator.fleet.telemetry import TelemetryCollector
@@ -120,8 +119,7 @@ def test_previous_setpoints_of_cut_cells_count_when_their_shard_fails_next():
 
 @pytest.mark.parametrize("killed_node", range(3))
 def test_previous_setpoints_count_when_a_head_dies_just_after_the_gateway(killed_node):
-    """The leases outlast the third interval, so that no lapse ends a setpoint."""
-    cluster = start_cluster(timing=Timing(envelope_lease_s=16, grant_lease_s=24))
+    cluster = start_cluster()
     cluster.post_target(-2.0)
     hold_messages(cluster, GatewayFrame)
     cluster.kill_node(killed_node)

@@ -3,7 +3,6 @@ from itertools import product
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from cellvpp.arrays import EXPORT, IMPORT, UNKNOWN
 from cellvpp.audit.power_flow import Injections, PowerFlow
@@ -163,7 +162,7 @@ def test_absorption_releases_export_and_the_feeder_carries_its_reactive_power():
 @pytest.mark.parametrize("stopped_bits", range(1, 7))
 def test_credit_covers_whole_phases_that_stop_exporting(stopped_bits, var_per_kw, cable):
     spec, planning = cable
-    feeder = Feeder(3, replace(planning, export_stop_fraction=1), has_response=True, spec=spec)
+    feeder = Feeder(3, planning, has_response=True, spec=spec)
     feeder.var_per_kw = var_per_kw
     assert feeder.converge()[EXPORT] > 30_000
     is_stopped = feeder.grid.lv.connection_phases & stopped_bits > 0

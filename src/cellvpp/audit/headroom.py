@@ -135,11 +135,10 @@ def _check_shard(
         for _, version, record in reversed(versions.ratings)
     }
     error_s, pending_s = records.clock_error_s, compute_pending_time_s(records.binding_timing)
-    charged_for_s = compute_pending_time_s(records.timing)
     delays = [delay for delay in records.derate_delays if delay.feeder in feeder_ids]
 
-    def get_rating_w(since_s: float, time_s: float) -> Any:
-        start_s = _find_pending_start_s(delays, since_s)
+    def get_rating_w(charged_s: float, time_s: float) -> Any:
+        start_s = _find_pending_start_s(delays, charged_s - pending_s)
         return rating.get_values(start_s, time_s + error_s).max(axis=0)
 
     def has_one_version(time_s: float, duration_s: float = 0.0) -> bool:
@@ -149,9 +148,9 @@ def _check_shard(
     def compare(claim: str, time_s: float, value_w: Any, limit_w: Any) -> Iterator[Finding]:
         return _compare_sums(claim, time_s - records.origin_s, feeder_ids, value_w, limit_w)
 
-    charge_times_s = _list_charge_times_s(history, charged_for_s)
+    charge_times_s = _list_charge_times_s(history, compute_pending_time_s(records.timing))
     for (time_s, headroom_w), charged_s in zip(publications, charge_times_s, strict=True):
-        rating_w = get_rating_w(charged_s - charged_for_s, time_s)
+        rating_w = get_rating_w(charged_s, time_s)
         if has_one_version(time_s):
             yield from compare("headroom exceeds the rating", time_s, headroom_w, rating_w)
 
@@ -177,7 +176,7 @@ def _check_shard(
                 own_w = by_version[version].get_values(time_s - error_s, time_s + error_s)
                 headroom_w = np.maximum(headroom_w, own_w.max(axis=0))
         yield from compare("held envelopes exceed the headroom", time_s, held_w, headroom_w)
-        rating_w = get_rating_w(time_s - pending_s, time_s)
+        rating_w = get_rating_w(time_s, time_s)
         yield from compare("held envelopes exceed the rating", time_s, held_w, rating_w)
 
 

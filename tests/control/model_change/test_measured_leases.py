@@ -60,6 +60,7 @@ def test_changed_and_unchanged_feeders_keep_their_leases(edits, fraction):
         least_w = (fraction if cluster.fleet.machine.index.version == 2 else 0.9) * initial_w
         cluster.run_for(2)
         assert (sum_export_limits_w(cluster) > least_w).all()
+    assert (sum_export_limits_w(cluster) > 0.9 * initial_w).all()
     assert get_model(cluster).version == 2
     assert list_faults(cluster, Violation) == []
     assert not any(record.unforced_count for record in list_faults(cluster, Lapses))

@@ -74,7 +74,7 @@ def test_high_reading_among_frozen_ones_stops_export_and_dispatch_in_its_cell_on
     plant.network.false_readings_mpu = dict.fromkeys(range(other_homes.start), 1060)
     plant.run_for(4, 5.0)
     plant.network.false_readings_mpu[5] = 1230
-    assert plant.run_for(24, 5.0) == 0
+    assert plant.run_for(12, 5.0) == 0
     cell = plant.cluster.send_request(GetCell(0), CellView)
     assert max(home.envelope.export_limit_w for home in cell.homes) == 0
     assert not any(home.confirmed_w for home in cell.homes)
