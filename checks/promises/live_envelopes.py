@@ -133,10 +133,9 @@ class ShardEnvelopes:
         A home may hold the default that it last reported, or any that was sent with a lease newer
         than its settled one.
         """
-        held_w = np.zeros((2, self.grid.home_count), np.int32)
-        for frame in reversed(self.telemetry):  # ends with each home's first report
-            held_w = np.where(frame["status"] == OFFLINE, held_w, _stack_defaults(frame))
-        stored_w = held_w
+        # A simulated gateway's first frame has the defaults of its offline homes too.
+        first_frames = {frame["gateway"]: frame for frame in reversed(self.telemetry)}.values()
+        stored_w = held_w = np.max([*map(_stack_defaults, first_frames)], axis=0, initial=0)
         yield -np.inf, held_w
         # By version: the flat indices and the values of the defaults that are not acknowledged.
         unacknowledged: dict[int, tuple[np.ndarray, np.ndarray]] = {}
