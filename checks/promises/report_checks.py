@@ -19,6 +19,8 @@ from checks.promises.promise import (
 from checks.promises.record import Frame, Record, get_token_key
 
 REORDERING_S = 0.5  # by which a message on another connection can overtake a frame
+# A plan counts leases that expire within 4.5 s, and the slowest clock ends one up to 1 s later.
+LOOKAHEAD_S = INTERVAL_S + 1.5
 
 
 def check_report_arithmetic(record: Record) -> Results:
@@ -127,10 +129,7 @@ def check_setpoints_fit_target(record: Record) -> Results:
 
 def check_fallback_has_lapses(record: Record) -> Results:
     """P4: `fallback_mw` is at most the former limits of the homes without a live lease."""
-    ends_s = [
-        record.get_issue_time_s(report) + report["latency_ms"] / 1e3 + INTERVAL_S
-        for report in record.history
-    ]
+    ends_s = [_get_lookahead_end_s(record, report) for report in record.history]
     bounds_w = np.zeros((len(ends_s), 2))
     for shard in iterate_shards(record):
         limits_w = _find_largest_limits_w(shard.rounds)
@@ -138,7 +137,7 @@ def check_fallback_has_lapses(record: Record) -> Results:
             # A head learns that a lapse has ended only from the next telemetry.
             known_s = record.get_issue_time_s(report) - INTERVAL_S
             is_lapsed = ~shard.find_leased_homes(known_s, known_s)
-            is_lapsed |= ~shard.find_leased_homes(end_s - INTERVAL_S, end_s)
+            is_lapsed |= ~shard.find_leased_homes(end_s - LOOKAHEAD_S, end_s)
             for frame in shard.telemetry:
                 if known_s - INTERVAL_S < frame.sent_s < end_s:
                     is_lapsed |= frame["status"] == LAPSED
@@ -152,13 +151,18 @@ def check_fallback_has_lapses(record: Record) -> Results:
 
 
 def check_zero_targets(record: Record) -> Results:
-    """P4: a zero target delivers no more than offsets `unconfirmed_mw`."""
+    """P4: a zero target delivers no more than offsets `unconfirmed_mw`, less its pending lapses."""
+    shards = list(iterate_shards(record))
     for report in record.history:
         if report["target_mw"] == 0:
+            issued_s = record.get_issue_time_s(report)
+            end_s = _get_lookahead_end_s(record, report)
+            down_mw, up_mw = sum(_bound_pending_w(each, issued_s, end_s) for each in shards) / 1e6
             delivered_mw, offset_mw = report["delivered_mw"], -report["unconfirmed_mw"]
+            lowest_mw, highest_mw = min(offset_mw - down_mw, 0), max(offset_mw + up_mw, 0)
             yield (
-                min(offset_mw, 0) - ROUNDING_MW <= delivered_mw <= max(offset_mw, 0) + ROUNDING_MW,
-                f"report {report['sequence']}: {delivered_mw} MW, not 0 to {offset_mw} MW",
+                lowest_mw - ROUNDING_MW <= delivered_mw <= highest_mw + ROUNDING_MW,
+                f"report {report['sequence']}: {delivered_mw} MW, not {lowest_mw} to {highest_mw}",
             )
 
 
@@ -196,6 +200,16 @@ def _compute_added_power_w(record: Record, report: dict, frames: list[Frame]) ->
     export_w, import_w = _find_largest_limits_w(record.group_frames("Envelopes")[shard])
     lapse_bound_w = int((import_w if sign > 0 else export_w)[has_returned].sum())
     return sign * largest["total_w"] - min(increase_w, lapse_bound_w)
+
+
+def _get_lookahead_end_s(record: Record, report: dict) -> float:
+    return record.get_issue_time_s(report) + report["latency_ms"] / 1e3 + LOOKAHEAD_S
+
+
+def _bound_pending_w(shard: ShardEnvelopes, start_s: float, end_s: float) -> np.ndarray:
+    """Return the export and import limits of the homes whose leases end in that period."""
+    is_pending = shard.find_leased_homes(start_s, start_s) & ~shard.find_leased_homes(end_s, end_s)
+    return np.array([row_w[is_pending].sum() for row_w in _find_largest_limits_w(shard.rounds)])
 
 
 def _find_largest_limits_w(rounds: list[Frame]) -> list[np.ndarray]:
