@@ -102,4 +102,6 @@ My own changes that let something pass, for another reader ([details](promise-ch
 `shortfall_is_explicit` accepts clipped power; `baseline_estimate` accepts older readings; `reports_continue`
 counts a post that starts in its window; `net_export_estimate` adds the live leases of offline homes; the voltage
 checks excuse a bus that load alone takes below the limit, if the envelopes do not lower it; `lease_terms` and
-`feeder_ratings` allow the 36 s extension; `published_headroom` uses the cells that the view lists.
+`feeder_ratings` allow the 36 s extension; `published_headroom` uses the cells that the view lists;
+`zero_targets` and `fallback_has_lapses` allow for leases that end within 5.5 s. `test_late_readings_replace_the_timeout`
+now asserts the opposite, which is what 0.2.0 promises.

@@ -230,6 +230,7 @@ three copies on a machine with a load of 35 to 160 on 32 cores, and kept every r
 | `limit_bounds_true_power` | vacuous in 4 of 17 runs | its mutation exposed nothing if a large curtailment was in force when the limit was set | the mutation inserts the excess |
 | `baseline_estimate` | ratios of -0.38 to 2.68 as a cloud cleared | it subtracted readings that were up to 8 s newer than the plan's telemetry | any of the last three readings |
 | `reports_continue` | no report in the 4 s after a recovery | with a post every 4.00 s, the window can fall between two answers | a post that starts in the window counts |
+| `zero_targets` | 89,293 W against 88,739 | plans had just begun to count lapses within the interval, and to offset them only near its end | it allows for the homes whose leases end in that interval |
 | `reports_match_true_power` | passed with true power halved | it tests the documented promise, and ranges are wide | `expected_power` bounds the median error by 10%, and detects 20% |
 
 The first failure's record was lost, so I inferred its cause: -2.084 is one of that seed's targets. Two later
@@ -247,6 +248,8 @@ which is not a check there, because saturated targets under cloud miss their ran
 | 16 | live, three-phase town | A new head spread a cut's lapse over all unreachable homes, including those that were always offline. It outlasted the cut: 20 false reports in virtual time | the digest counts by cell |
 | 17 | live, realistic city | `fallback_mw` was 17 MW, 4 s after a gateway fell silent and while its leases lived. On slow links every home's reported lease is two rounds old | a wholly silent cell counts only certain lapses |
 | 18 | live, three-phase town | Reports of a target of 150 MW closed after 30 ms, with up to 99 of 150 healthy cells unavailable. The outstanding power was under 0.5% of that target | the fraction applies to the shares, and a silent cell keeps the report open |
+| 19 | live, ideal town | After a pause of all nodes, clients read `metered_mw` = 0 for a report, and later 20.2. The timeout fired before the buffered readings, which then replaced it | the first value is final, and the timeout restarts after a pause |
+| 20 | live, three-phase town | `model apply` refused an unsafe model with a traceback: a worker's error could not be rebuilt. Its message also named cells by position | the error defines `__reduce__`, and uses ids |
 
 | option for 15, 2,000 homes, mean error of `expected_mw` | ideal | realistic, after the lapse |
 | --- | --- | --- |
@@ -270,3 +273,26 @@ My first fix for 17 counted a probable lapse only for homes whose last offer was
 | credit | one random set of exporting phases per cell and round | all corners with the threshold response: a stiff iteration for each of 270 rounds |
 
 `field.poll_interval_s` may now be 10 s instead of 60, so that polled leases expire within a run.
+
+Two of my own changes were wrong. A feeder view can span the activation that moves a cell, which failed 1 short run
+of 10. And taking each home's first online report omitted the defaults of homes that are never online, which failed
+`feeder_ratings` on `city`.
+
+### Runs
+
+| grid | field | seed | code | result |
+| --- | --- | --- | --- | --- |
+| city | realistic | 1 | 4fb35f5 | 30 of 33: finding 17, and two wrong checks |
+| town | ideal | 4 | 0221da4 | all but `durability`: finding 19 |
+| city | realistic | 2 | with fixes 15 to 20 | 36 of 36, once my error in `feeder_ratings` was corrected |
+| town, three phases, short | realistic | 5 | the same | 32 of 32. The model change took 166 s |
+| town, polled | realistic | 3 | the same | 37 of 39 |
+
+### Left open
+
+- The polled run fails `baseline_estimate`. A dead gateway had 56% of the homes, under an EV surge. As the others'
+  cloud cleared, its estimate followed them: `baseline_mw` read 16.7 for a true 6.1, and stayed 3 MW high.
+- It also fails `expected_power`, with a median error of 10.4% in upward reports. Its true power was inside the
+  range throughout that outage.
+- At saturation under a moving cloud, realistic `city` expected -466 MW for a true -376. Five of six reports
+  in a row were outside their range.
