@@ -60,3 +60,22 @@ already behaved so; `test_leasing_the_slack_of_a_default_grant_has_a_counterexam
 Time is discrete, so a drift of 1% never moves an expiry. The model uses 50%, with the grantor's
 clock fast and the holders' slow. Rules 2, 3 and 7 live in the heads, which the model restates in a
 few lines. Directed cluster tests and mutants cover the real heads.
+
+## With every rule of 0.3.0
+
+| configuration | adds | rounds in flight | states, all safe | time |
+| --- | --- | --- | --- | --- |
+| `cell` | leased grants and a default grant | 3 | 643,908 | 60 s |
+| `cell-bands` | grants that trade budget against voltage band | 3 | 700,566 | 75 s |
+| `cell-ceilings` | a ceiling below the default | 3 | 1,537,443 | 171 s |
+| `cell-long-leases` | longer leases and delayed grants | 3 | 6,186,174 | 644 s |
+| `cell-extensions` | rounds of different durations | 2 | 53,596 | 4 s |
+| `cell-merged-slots` | more live leases than slots | 3 | 316,288 | 42 s |
+| `cell-defaults` | changing defaults and default grants | 3 | 5,143,791 | 669 s |
+| `cell-classes` | a polled home and slow grants | 3 | 4,116,264 | 450 s |
+| `cell-defaults-and-classes` | both | 2 | 3,868,096 | 426 s |
+| `feeder` | a voltage band per cell, and derates | 3 | 459,499 | 56 s |
+| `feeder-narrow-defaults` | default bands that block all growth | 3 | 6,030 | 1 s |
+| `feeder-defaults` | default grants that move between cells | 2 | 452,295 | 63 s |
+| `feeder-classes` | slow grants | 2 | 874,709 | 135 s |
+| `feeder-defaults-and-classes` | both | 1 | 87,313 | 18 s |
