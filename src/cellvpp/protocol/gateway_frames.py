@@ -153,8 +153,6 @@ class Envelopes(GatewayFrame, frozen=True):
     # A limit falls linearly to zero as the home's own voltage goes from `reduce` to `stop`.
     export_reduce_mpu: OptionalPerHome = None
     export_stop_mpu: OptionalPerHome = None
-    import_reduce_mpu: OptionalPerHome = None
-    import_stop_mpu: OptionalPerHome = None
     absorbed_var_per_kw: OptionalPerHome = None  # of net export; it has priority in the inverters
 
 
