@@ -7,9 +7,9 @@ from cellvpp.deployment.cluster_directory import ClusterDirectory
 from checks.harness.processes import run_cli
 
 
-def run_init(directory, settings_text, *arguments):
+def run_init(directory, settings_text, *arguments, field="fleets = 1"):
     hosts_path, settings_path = directory / "hosts.toml", directory / "settings.toml"
-    hosts_path.write_text('hosts = [{ name = "a", address = "127.0.0.1", nodes = 3, fleets = 1 }]')
+    hosts_path.write_text(f'hosts = [{{ name = "a", address = "127.0.0.1", nodes = 3, {field} }}]')
     settings_path.write_text(settings_text)
     return run_cli(
         "init", hosts_path, "--settings", settings_path, "--output", directory / "out", *arguments
@@ -21,6 +21,14 @@ def test_settings_file_gives_the_network_and_the_timing(tmp_path):
     assert run_init(tmp_path, 'grid.network = "tables"\ntiming.grant_lease_s = 25') == 0
     index = ClusterDirectory(tmp_path / "out").load_index()
     assert (len(index.ids.homes), index.timing.grant_lease_s) == (30, 25)
+
+
+@pytest.mark.parametrize(("line", "expected_s"), [("", 15), ("timing.margins.settle_s = 1", 1)])
+def test_real_gateways_get_a_real_settle_time_unless_it_is_stated(tmp_path, line, expected_s):
+    settings_text = "grid = { homes = 20, cells = 1, feeders = 1 }\n" + line
+    gateways = "gateways = [{ first_cell = 0, cell_count = 1 }]"
+    assert run_init(tmp_path, settings_text, field=gateways) == 0
+    assert ClusterDirectory(tmp_path / "out").load_index().timing.margins.settle_s == expected_s
 
 
 @pytest.mark.parametrize(

@@ -1,7 +1,7 @@
 """`cellvpp init`: the files of a cluster on several machines."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any, Final
 
 import typer
 from msgspec.structs import replace
@@ -11,11 +11,13 @@ from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.cluster_file import read_toml_file
 from cellvpp.deployment.hosts import HostsFile
 from cellvpp.deployment.provisioning import initialise_cluster, list_host_names
-from cellvpp.deployment.settings import ClusterSettings, resolve_network
+from cellvpp.deployment.settings import ClusterSettings, get_stated_settle_s, resolve_network
 from cellvpp.errors import InputError
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.build.preparation import check_preset_planning
-from cellvpp.simulator.scenario import load_scenario
+from cellvpp.simulator.scenario import find_scenario_file, load_scenario
+
+_REAL_SETTLE_S: Final = 15.0  # that grid codes give a real inverter to follow a lower limit
 
 
 def run_command(
@@ -37,9 +39,13 @@ def run_command(
             raise InputError(f"{settings_path} needs a [grid] table with a network or a preset")
         settings = replace(settings, grid=resolve_network(settings.grid, settings_path.parent))
     elif scenario_name and not settings_path:
-        settings = load_scenario(scenario_name)
+        settings_path = find_scenario_file(scenario_name)
+        settings = load_scenario(settings_path)
     else:
         raise InputError("pass exactly one of --settings and --scenario")
+    table = read_toml_file(settings_path, dict[str, Any])
+    if any(host.gateways for host in hosts) and get_stated_settle_s(table) is None:
+        settings = replace(settings, timing=settings.timing.extend_settle_time(_REAL_SETTLE_S))
     spec = settings.create_cluster_spec()
     check_preset_planning(spec.grid, spec.planning)
     config = initialise_cluster(ClusterDirectory(output_directory), spec, hosts)

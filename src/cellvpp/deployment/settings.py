@@ -1,7 +1,7 @@
 """The settings file of `cellvpp init`. A scenario has the same tables, and more."""
 
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 import msgspec
 from msgspec.structs import replace
@@ -52,3 +52,9 @@ def resolve_network(grid: GridSpec, directory: Path) -> GridSpec:
     if grid.network is None:
         return grid
     return replace(grid, network=str((directory / grid.network).resolve()))
+
+
+def get_stated_settle_s(table: dict[str, Any]) -> float | None:
+    """Return the `settle_s` that a valid settings or scenario file states."""
+    settle_s: float | None = table.get("timing", {}).get("margins", {}).get("settle_s")
+    return settle_s

@@ -4,6 +4,7 @@ import math
 from typing import Final
 
 import msgspec
+from msgspec.structs import replace
 
 from cellvpp.errors import InputError
 from cellvpp.leases.terms import LeaseClass, LeaseMargins
@@ -17,6 +18,7 @@ _ORDERED_DURATIONS: Final = (
     ("request_timeout_s", "target_validity_s"),
     ("dispatch_interval_s", "target_validity_s"),
 )
+_GRANT_SLACK_S: Final = 3.0  # beyond the shortest valid grant lease, as in the default timing
 _MAX_CUTOFF_LOSS_FRACTION: Final = 1 / 16  # of `report_cutoff_s`, to the drift margin of one hop
 
 
@@ -99,6 +101,15 @@ class Timing(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         """The time after a head's end by which no home acts on any lease that came from it."""
         longest_s = self.slow_grant_lease_s if self.polled else self.longest_grant_lease_s
         return self.margins.compute_expiry_s(0.0, longest_s)
+
+    def extend_settle_time(self, settle_s: float) -> "Timing":
+        """Return this timing with at least `settle_s`, and a grant lease that covers it."""
+        if settle_s <= self.margins.settle_s:
+            return self
+        margins = replace(self.margins, settle_s=settle_s)
+        minimum_s = margins.compute_expiry_s(self.renewal_s, self.envelope_lease_s)
+        grant_lease_s = max(self.grant_lease_s, math.ceil(minimum_s) + _GRANT_SLACK_S)
+        return replace(self, grant_lease_s=grant_lease_s, margins=margins)
 
     def compute_margins(self, lease_class: LeaseClass) -> LeaseMargins:
         """Return the margins of rule 8, in which a clock allowance adds to the settle time."""

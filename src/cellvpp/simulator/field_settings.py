@@ -1,6 +1,5 @@
 """The scenario's `[field]` table, and the values that each field model stands for."""
 
-import math
 from pathlib import Path
 from typing import Annotated, Final, Literal, NamedTuple
 
@@ -14,8 +13,6 @@ from cellvpp.simulator.field_events import Fraction
 
 FieldModelName = Literal["ideal", "realistic"]
 Span = tuple[float, float]  # each home or device draws a fixed value uniformly from it
-
-_GRANT_SLACK_S: Final = 3.0  # beyond the shortest valid grant lease, as in the default timing
 
 
 class FieldModel(NamedTuple):
@@ -110,13 +107,7 @@ class FieldSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             scale = self.poll_interval_s / default.renewal_s
             polled = LeaseClass(*(scale * value_s for value_s in msgspec.structs.astuple(default)))
             timing = replace(timing, polled=polled)
-        settle_s, margins = FIELD_MODELS[self.model].settle_s, timing.margins
-        if settle_s is None or settle_s <= margins.settle_s:
-            return timing
-        margins = replace(margins, settle_s=settle_s)
-        minimum_s = margins.compute_expiry_s(timing.renewal_s, timing.envelope_lease_s)
-        grant_lease_s = max(timing.grant_lease_s, math.ceil(minimum_s) + _GRANT_SLACK_S)
-        return replace(timing, grant_lease_s=grant_lease_s, margins=margins)
+        return timing.extend_settle_time(FIELD_MODELS[self.model].settle_s or 0)
 
 
 IDEAL_FIELD: Final = FieldSettings()

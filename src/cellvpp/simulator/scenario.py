@@ -9,7 +9,7 @@ import msgspec
 from msgspec.structs import force_setattr, replace
 
 from cellvpp.deployment.cluster_file import ClusterSpec
-from cellvpp.deployment.settings import ClusterSettings, resolve_network
+from cellvpp.deployment.settings import ClusterSettings, get_stated_settle_s, resolve_network
 from cellvpp.errors import InputError
 from cellvpp.grid.model import Layout
 from cellvpp.simulator.field_events import CutCells, FieldEvent, FieldLink, check_event
@@ -105,7 +105,7 @@ def list_bundled_names() -> list[str]:
 
 def load_scenario(name_or_path: str | Path) -> Scenario:
     """Read a scenario file or a bundled scenario. Paths in a file are relative to that file."""
-    path = _find_scenario_file(name_or_path)
+    path = find_scenario_file(name_or_path)
     try:
         table = tomllib.loads(path.read_text(encoding="utf-8-sig"))
         _refuse_non_finite(table, "$")
@@ -119,9 +119,7 @@ def load_scenario(name_or_path: str | Path) -> Scenario:
 
     grid, desk, timing = scenario.grid, scenario.desk, scenario.timing
     settle_s = timing.margins.settle_s
-    if (
-        stated_s := table.get("timing", {}).get("margins", {}).get("settle_s", settle_s)
-    ) < settle_s:
+    if (stated_s := get_stated_settle_s(table)) is not None and stated_s < settle_s:
         raise InputError(
             f"{path}: settle_s = {stated_s:g}, but devices of the {scenario.field.model} field "
             f"take up to {settle_s:g} s"
@@ -143,7 +141,7 @@ def load_scenario(name_or_path: str | Path) -> Scenario:
     return replace(scenario, events=events, grid=grid, field=field, desk=desk, timing=timing)
 
 
-def _find_scenario_file(name_or_path: str | Path) -> Path:
+def find_scenario_file(name_or_path: str | Path) -> Path:
     if Path(name_or_path).is_file():
         return Path(name_or_path)
     if name_or_path in list_bundled_names():
