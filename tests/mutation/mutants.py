@@ -109,8 +109,8 @@ MUTANTS = {
         LEDGER_TESTS + "test_rule_6_no_holder_grows_while_charges_exceed_the_grant",
     ),
     "rule-7-home-releases-before-settling": Mutant(
-        "simulator.fleet.home_leases",
-        " & (not is_settling(state, home))",
+        "simulator.fleet.settling",
+        " & (settled_at_s[home] == np.inf)",
         "",
         HOME_TESTS + "test_home_releases_a_larger_lease_only_after_it_has_settled",
         is_in_kernel=True,

@@ -1,5 +1,6 @@
 """The answers of some of a shard's homes to a poll, stored without the other homes."""
 
+from functools import cache
 from typing import Any, Final, NamedTuple
 
 import numpy as np
@@ -39,6 +40,14 @@ class Answers(NamedTuple):
                 values = self.arrays[name].astype(dtype, copy=False)
                 _scatter_values(values, *selections[AXES[name]], target[name])
         return bool(is_copied.all())
+
+
+@cache
+def compile_answer_kernels() -> None:
+    """The values of the answers decide which element types occur, and when."""
+    for dtype in (np.uint8, np.int16, np.int32, np.float64):
+        values = np.zeros(0, dtype)
+        _scatter_values(values, np.zeros(0, np.int64), np.zeros(0, np.int32), values)
 
 
 def narrow_arrays(arrays: TelemetryArrays) -> TelemetryArrays:

@@ -67,6 +67,7 @@ class Meters:
         self._reports = np.zeros((_KIND_CHANGE.stop, len(self._polled_homes)))
         self._report_sums = np.zeros((_KIND_CHANGE.stop, len(home_start) - 1))
         self._measured, self._state = measured, state
+        _read_meters(measured, state, self._polled_homes[:0])  # loads the kernel before the run
         self._readings, self._changes = Uplink(home_start, _ROW_COUNT), Uplink(home_start, 1)
         self._home_start, self._buckets = home_start, np.zeros(home_start[-1], np.uint8)
         self.has_kind_sums = False

@@ -24,6 +24,7 @@ from cellvpp.simulator.fleet.answers import (
     READ_TIME,
     Answers,
     TelemetryArrays,
+    compile_answer_kernels,
     find_devices,
     gather_values,
     narrow_arrays,
@@ -42,6 +43,7 @@ class _Poll(NamedTuple):
 
 class TelemetryCollector:
     def __init__(self, homes: SimulatedHomes, link: Link, own_homes: Selection) -> None:
+        compile_answer_kernels()
         self.is_own = np.zeros(len(homes.leases.state.is_leased), np.bool_)
         self.is_own[own_homes] = True
         self._needs_device_readings = self._needs_home_readings = False
@@ -143,11 +145,12 @@ class TelemetryCollector:
             homes.leases.record_tokens(is_sending, sent_s, -impairments.delay_s)
 
     def _insert_reports(self, arrays: TelemetryArrays) -> None:
-        is_polled = self._homes.polled.is_polled
-        masks = {"homes": is_polled, "devices": is_polled.take(self._homes.equipment.table.home)}
+        polled, table = self._homes.polled, self._homes.equipment.table
+        devices = np.flatnonzero(polled.is_polled.take(table.home))
+        by_axis = {"homes": polled.indices, "devices": devices}
         for name in self._reports.keys() & arrays:
-            if (mask := masks.get(AXES[name])) is not None:
-                arrays[name] = select_answers(mask, self._reports[name], arrays[name])
+            if (indices := by_axis.get(AXES[name])) is not None:
+                arrays[name][indices] = self._reports[name][indices]
 
     def _add_missing_arrays(self, target: TelemetryArrays, answers: Answers) -> None:
         if answers.arrays.keys() - target:
