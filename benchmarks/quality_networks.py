@@ -44,6 +44,8 @@ def create_network_scenario(path, seed, directory):
     """Return the scenario, the imported grid's source, and the planning limits that apply."""
     grid = {"seed": seed, "network": str(path), **PENETRATIONS}
     scenario = create_scenario(seed, "12:00", 60, grid=grid, events=FAILOVERS)
+    # Feeder samples hold no reactive power.
+    scenario = replace(scenario, planning=replace(scenario.planning, reactive_power=False))
     spec, planning = prepare_grid(scenario.grid, scenario.planning, directory)
     source = open_grid(spec)
     home_count = len(source.names.homes)
