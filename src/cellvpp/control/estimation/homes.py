@@ -76,7 +76,7 @@ class HomeEstimator:
         self._solar_w = ratings.solar_w
         solar_counts = np.diff(self._table.band_start)[SOLAR::KIND_COUNT]
         extension_s = compute_extensions_s(solar_counts, timing.lease_extension_s)
-        self._lease_s = (timing.envelope_lease_s + extension_s).repeat(self._home_counts)
+        self._cell_lease_s = timing.envelope_lease_s + extension_s
         up_w = 2 * ratings.battery_w + ratings.ev_charger_w
         rated_w = np.minimum([up_w, up_w + ratings.solar_w], MAX_HOME_POWER_W).astype(np.int32)
         self._allowances = Allowances(np.zeros_like(rated_w), rated_w)
@@ -278,10 +278,11 @@ class HomeEstimator:
         margin_s = (timing.renewal_s / 2 + timing.margins.settle_s) * self._is_reachable
         margin_s += timing.retry_s  # lags are multiples of `renewal_s`, apart from this jitter
         reports_lease = state.limits.is_offering & ~(state.is_lapsed | self._reported.is_polled)
-        return np.flatnonzero(reports_lease & (state.lease_lag_s > self._lease_s + margin_s))
+        lease_s = self._cell_lease_s.repeat(self._home_counts)
+        return np.flatnonzero(reports_lease & (state.lease_lag_s > lease_s + margin_s))
 
     def _record_leases(self, state: RoundState, is_reachable: BoolArray) -> None:
-        inherited_s = self._started_s + self._lease_s
+        inherited_s = (self._started_s + self._cell_lease_s).repeat(self._home_counts)
         expiry_s = np.where(state.lease_expiry_s > -np.inf, state.lease_expiry_s, inherited_s)
         _store_leases(self._holders, state, is_reachable, expiry_s, self._reported, self._updated_s)
         self._is_offering, self._is_reachable = state.limits.is_offering, is_reachable
@@ -314,7 +315,8 @@ class HomeEstimator:
         homes = np.flatnonzero(~self._was_ever_reachable)
         change_w = divide_lapse_change_w(digest, self._home_counts, self._solar_w)
         cells, holders = self._find_cells(homes), self._holders
-        expand_digest(digest, holders, homes, cells, change_w, self._started_s, self._lease_s)
+        lease_s = self._cell_lease_s.repeat(self._home_counts)
+        expand_digest(digest, holders, homes, cells, change_w, self._started_s, lease_s)
         self._lapse_model.restore_homes(homes, self._holders.lapse_change_w[homes])
 
     def _follow_weather(self, state: RoundState, homes: Int64Array) -> None:
