@@ -222,9 +222,12 @@ class Ledger:
 
     def _charge_defaults(self, defaults: Int32Array, sequence: int) -> None:
         """Charge `defaults` beside the newest, until holders acknowledge a later `sequence`."""
-        if Horizon.DEFAULT not in self._live:
-            self._live[Horizon.DEFAULT] = LiveLeases(defaults.shape)
         is_larger = np.logical_or.reduce(defaults > self.defaults)
+        if Horizon.DEFAULT not in self._live:
+            if not is_larger.any():
+                self.default_charges = self.defaults
+                return
+            self._live[Horizon.DEFAULT] = LiveLeases(defaults.shape)
         self._live[Horizon.DEFAULT].add_round(sequence, defaults, is_larger)
         self._update_default_charges()
 

@@ -99,8 +99,9 @@ class ValidRanges:
         return RatedRange(-import_w - MAX_LOAD_W, export_w, includes_load=True)
 
     @cached_property
-    def home_change_threshold_w(self) -> Int32Array:
-        return self.build_home_change_range().high_threshold.copy()
+    def largest_home_change_w(self) -> Int32Array:
+        ratings_w = self._compute_ratings_w()
+        return np.asarray(2 * ratings_w[BATTERY] + ratings_w[EV_CHARGER] + ratings_w[SOLAR])
 
     @cached_property
     def sums(self) -> SumRanges:
@@ -120,11 +121,6 @@ class ValidRanges:
             _create_range(zeros, capacity_wh, counts),
             ValidRange(*np.array([zeros, counts, zeros, counts], np.int32)),
         )
-
-    def build_home_change_range(self) -> ValidRange:
-        ratings_w = self._compute_ratings_w()
-        span_w = 2 * ratings_w[BATTERY] + ratings_w[EV_CHARGER] + ratings_w[SOLAR]
-        return _create_range(-span_w, span_w)
 
     def _compute_ratings_w(self) -> Int32Array:
         """Return the rated powers, of shape (KIND_COUNT, homes)."""

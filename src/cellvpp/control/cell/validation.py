@@ -35,6 +35,7 @@ from cellvpp.model.valid_ranges import (
     ABSOLUTE_TOLERANCE,
     MAX_LOAD_W,
     FieldRange,
+    RatedRange,
     ValidRange,
     ValidRanges,
     is_inside,
@@ -202,10 +203,10 @@ class FrameValidator:
     def _validate_acknowledgement(
         self, gateway: Gateway, frame: Acknowledgement
     ) -> Acknowledgement:
-        thresholds_w = self._ranges.home_change_threshold_w[gateway.homes]
-        if not _count_larger(frame.confirmed_w, thresholds_w):
+        largest_w = self._ranges.largest_home_change_w[gateway.homes]
+        if not _count_larger(frame.confirmed_w, largest_w):
             return frame
-        valid = self._ranges.build_home_change_range().select_rows(gateway.homes)
+        valid = RatedRange(-largest_w, largest_w)
         return replace(
             frame, confirmed_w=self._discard_faults(gateway, frame, "confirmed_w", valid)
         )
