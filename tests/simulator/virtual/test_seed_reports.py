@@ -28,3 +28,7 @@ def test_biased_estimate_fails_its_seed(monkeypatch):
 
     monkeypatch.setattr(Execution, "complete_estimate", complete_biased_estimate)
     assert any("reports were inaccurate" in failure for failure in run_seed(94).failures)
+
+
+def test_new_head_takes_the_lapse_of_a_polled_home_from_its_fetched_limits():
+    assert run_seed(6476).failures == []

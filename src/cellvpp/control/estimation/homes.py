@@ -326,7 +326,8 @@ class HomeEstimator:
         )
         # A lapsed polled home sends its own readings while it waits for its lease.
         online = homes[state.is_lapsed[homes] & self._reported.is_polled[homes]]
-        online = online[self._was_ever_reachable[online]]
+        # A new head knows its last lease only from the gateway's record of its fetch.
+        online = online[self._was_ever_reachable[online] | np.isfinite(state.fetched_s[online])]
         self._holders.lapse_change_w[online] = state.flexibility.lapse_change_w[online]
 
     def _add_baselines(self, homes: Int64Array, recent: Int64Array, totals: Int64Array) -> None:
