@@ -17,7 +17,7 @@ from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.scheduler import Task
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.envelopes.measured.cells import bound_unmetered_deviations
-from cellvpp.envelopes.measured.solution import create_solutions, solve_home_voltages
+from cellvpp.envelopes.measured.solution import CellSolutions, create_solutions, solve_home_voltages
 from cellvpp.leases.ledger import Ledger
 from cellvpp.protocol.gateway_frames import OFFLINE
 from cellvpp.sparse_arrays import create_sparse_zeros
@@ -65,8 +65,7 @@ class AnomalyMonitor:
         self._context, self._telemetry = context, telemetry
         self._network = network = model.cells.arrays.network
         self._is_polled = model.register.is_polled
-        no_load_pu = np.sqrt(model.cells.arrays.squared_ratio)
-        self._solutions = create_solutions(network, no_load_pu, np.zeros_like(no_load_pu))
+        self._no_load_pu = np.sqrt(model.cells.arrays.squared_ratio)  # each assessment corrects it
         self._unmetered_pu = bound_unmetered_deviations(network).max(axis=0) / 2
         polled = context.timing.polled
         terms = polled if polled and self._is_polled.any() else context.timing.direct
@@ -75,7 +74,7 @@ class AnomalyMonitor:
         )  # of the slowest home's reading
         self._due_s = context.now_s + model.shard.stagger * ASSESSMENT_PERIOD_S
         self.homes = EvidenceTable(3, len(telemetry.status))
-        self.cells = EvidenceTable(4, len(no_load_pu))
+        self.cells = EvidenceTable(4, len(self._no_load_pu))
 
     def needs_readings(self) -> bool:
         """Return whether to poll for power readings, which a gateway may need a period to fetch."""
@@ -91,12 +90,14 @@ class AnomalyMonitor:
         period_count = math.floor((self._context.now_s - self._due_s) / ASSESSMENT_PERIOD_S)
         self._due_s += (period_count + 1) * ASSESSMENT_PERIOD_S
         slice_index = telemetry.table.home_start[:-1] // _HOMES_PER_SLICE
+        no_load_pu = self._no_load_pu
+        solutions = create_solutions(self._network, no_load_pu, np.zeros_like(no_load_pu))
         for index in np.unique(slice_index):
             yield
             cells = TreeSelection(self._network, np.flatnonzero(slice_index == index))
-            self._assess_cells(cells, ledger)
+            self._assess_cells(cells, ledger, solutions)
 
-    def _assess_cells(self, cells: TreeSelection, ledger: Ledger) -> None:
+    def _assess_cells(self, cells: TreeSelection, ledger: Ledger, solutions: CellSolutions) -> None:
         context, telemetry, now_s = self._context, self._telemetry, self._context.now_s
         homes = slice(cells.connections[0], cells.connections[-1] + 1)
         is_known = (telemetry.status[homes] != OFFLINE) & (telemetry.net_export_w[homes] != UNKNOWN)
@@ -120,7 +121,7 @@ class AnomalyMonitor:
         net_w, net_var = np.zeros((2, len(telemetry.status)), np.int32)
         net_w[homes] = np.where(is_known, telemetry.net_export_w[homes], -mean_load_w)
         net_var[homes] = np.where(is_known & (export_var != UNKNOWN), export_var, expected_var)
-        solutions, trees = self._solutions, cells.trees.astype(np.int32)
+        trees = cells.trees.astype(np.int32)
         solve_home_voltages(self._network, (net_w, net_var), solutions, trees)
         range_w = np.stack([charges_w[EXPORT] + mean_load_w, charges_w[IMPORT] + _UNKNOWN_LOAD_W])
         uncertainty_pu = cells.bound_deviation_pu(range_w * ~is_fresh).max(axis=(0, 1))
