@@ -24,6 +24,8 @@ from cellvpp.protocol.requests import GetCell, GetFeeder, GetHome
 from cellvpp.simulator import field_events as events
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.fleet import warm_up as fleet_warm_up
+from cellvpp.simulator.model_events import ApplyModelEvent
+from cellvpp.simulator.virtual.model_player import ModelPlayer
 from tests.control.support import start_cluster
 from tests.simulator.virtual import clusters
 
@@ -55,6 +57,11 @@ cluster = clusters.start_cluster(field=FieldSettings(polled_fraction=0.7, poll_i
 for _ in range(6):
     cluster.post_target(-20)
     cluster.run_for(4)
+cluster = clusters.start_cluster()
+event = ApplyModelEvent(at_s=0, added_solar_systems=10, planning={"default_export_kw": 0.2})
+ModelPlayer(cluster).start_event(event)
+cluster.wait_until(lambda: cluster.fleet.machine.index.version == 2, 60)
+cluster.run_for(8)
 """
 
 

@@ -5,13 +5,15 @@ from cellvpp.grid.spec import GridSpec
 from cellvpp.model.build.preparation import prepare_grid
 from cellvpp.protocol.requests import GetHome
 from cellvpp.protocol.views import HomeView
+from cellvpp.simulator.model_events import ApplyModelEvent
+from cellvpp.simulator.virtual.model_player import ModelPlayer
 from tests.control.cell.backstop.support import CELL_GROUP, Plant
 
 HOMES_PER_CELL = 10
 HIGH_CELL = slice(0, HOMES_PER_CELL)
 
 
-def start_plant(directory, high_no_load_pu):
+def write_network(directory, high_no_load_pu):
     """Three cells with solar at noon. The first is at `high_no_load_pu`, less 0.005 pu per kW."""
     cells = {"high": high_no_load_pu * 0.3984, "east": 0.41, "west": 0.41}
     tables = {
@@ -24,10 +26,19 @@ def start_plant(directory, high_no_load_pu):
     }
     for name, rows in tables.items():
         (directory / f"{name}.csv").write_text("\n".join(rows))
+
+
+def start_plant(directory, high_no_load_pu):
+    write_network(directory, high_no_load_pu)
     spec, planning = prepare_grid(GridSpec(network=str(directory)), Planning(), directory)
     plant = Plant(1, spec, start_time="12:00", planning=planning)
     plant.run_for(12)
     return plant
+
+
+def list_violations(plant):
+    records = plant.cluster.environment.field_records
+    return [record for _, record in records if isinstance(record, Violation)]
 
 
 def get_device_power_w(plant):
@@ -53,11 +64,38 @@ def test_no_device_adds_to_an_overvoltage_of_load_alone_through_a_failover(tmp_p
         assert plant.network.extremes_pu[-1][1] > 1.10
         assert not get_device_power_w(plant).any()
 
-    records = plant.cluster.environment.field_records
-    assert not [record for _, record in records if isinstance(record, Violation)]
+    assert not list_violations(plant)
     home = plant.cluster.send_request(GetHome(HOMES_PER_CELL), HomeView)
     assert home.envelope.export_limit_w < -home.load_w
     assert home.binding_constraint.startswith("export: a measured voltage")
     plant.step_source_to(1.05)
     plant.run_for(12)
     assert plant.get_limits_w()[EXPORT].min() >= 0
+
+
+def test_no_device_adds_to_an_overvoltage_of_load_alone_through_a_model_change(tmp_path):
+    plant = start_plant(tmp_path, 1.13)
+    cluster, fleet = plant.cluster, plant.cluster.fleet.machine
+    event = ApplyModelEvent(at_s=0, replaced_transformers=3, transformer_factor=1.1)
+    ModelPlayer(cluster).start_event(event)
+
+    for _ in range(60):
+        cluster.run_for(0.5)
+        (plant.shard,) = fleet.simulations.values()
+        assert not get_device_power_w(plant).any()
+
+    assert fleet.index.version == 2
+
+
+def test_cell_that_a_new_tap_exposes_gets_negative_limits_in_its_first_rounds(tmp_path):
+    plant = start_plant(tmp_path, 1.05)
+    cluster, fleet = plant.cluster, plant.cluster.fleet.machine
+    write_network(tmp_path, 1.13)
+    ModelPlayer(cluster).start_event(ApplyModelEvent(at_s=0, network=str(tmp_path)))
+
+    cluster.wait_until(lambda: fleet.index.version == 2, 60)
+    (plant.shard,) = fleet.simulations.values()
+    assert plant.get_limits_w()[EXPORT, HIGH_CELL].max() <= 0
+    cluster.wait_until(lambda: not get_device_power_w(plant).any(), 8)
+    cluster.run_for(20)
+    assert not list_violations(plant)
