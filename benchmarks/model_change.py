@@ -75,7 +75,7 @@ if __name__ == "__main__":
     parser.add_argument("--signal", help="a table of at_s and export_change_mw; default: generated")
     parser.add_argument("--duration-s", type=float, default=100)
     parser.add_argument("--extension-s", type=float, default=Timing().lease_extension_s)
-    parser.add_argument("--kill-after-s", type=float, default=30)
+    parser.add_argument("--kill-after-s", type=float, default=24)
     parser.add_argument("--output", help="a new directory that keeps the run's records and logs")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:

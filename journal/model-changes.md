@@ -182,3 +182,44 @@ load average of the 32 cores between 30 and 80, so they do not show what an idle
 | the same, realistic | 38 | 37.4 | 49.5 | not by 92 | 3 of 25 | 21, from the start | 158,811 |
 
 Only the second kill fell within the preparation. The lapses of that run were not diagnosed.
+
+On 32 idle cores, also without a violation:
+
+| run | killed | compiled | preparing | active | on target | missed deadlines | unforced lapses |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| ideal, seed 22 | a cell head at 24 | 16.7 | 19.2 | 37.5 | 17 of 17 | 0 | 0 |
+| ideal, seed 23 | the dispatcher's at 22 | 14.3 | 16.4 | 33.0 | 17 of 17 | 0 | 0 |
+| realistic, seed 22 | a cell head at 26 | 19.2 | 21.9 | 60.1 | 22 of 25 | 1 | 10 |
+| ideal, seed 24, [cheaper head start](head-memory.md) | a cell head at 22 | 19.7 | 22.1 | 37.4 | 16 of 16 | 0 | 0 |
+| the same, realistic, seed 22 | a cell head at 26 | 16.1 | 18.3 | 47.9 | 19 of 21 | 0 | 12 |
+| again | a cell head at 26 | 15.0 | 17.3 | 52.0 | 18 of 21 | 0 | 9 |
+
+In the third run, three nodes stalled for 0.23 to 0.37 s, two seconds after the activation, and six heads moved. The
+last three, which also had a faster fleet and faster rounds, each had at most one stall above 0.2 s, of up to 0.28 s.
+I did not establish whether the realistic lapses are in the moved cells.
+
+### The 49,035 lapses
+
+That run's logs were not kept, so the benchmark now has `--output`. The count is a fifth of a shard, which is what
+staggered leases lose 24 s after their last renewal. With five missed deadlines in a row, that suggests one shard or
+gateway stopping for 20 s at the activation. The cause is still unknown.
+
+| guess | test | result |
+| --- | --- | --- |
+| overload | the same seed at a load average near 60, killed in the preparation | clean, active at 50.1 s |
+| heads return to the restarted node just after a report, which is also when the activation starts | 490 virtual runs of 6 nodes, with a kill, delayed messages, and pauses of up to 3 s | no shard went over 7.4 s without a round |
+| a process compiles a kernel at the activation | Numba's cache log in a live run | true of every gateway, but a cold cache cost no deadline on an idle machine; that kernel has since been removed |
+
+### Compilation
+
+| change | seconds | verdict |
+| --- | --- | --- |
+| a merge sort to match names | 5.5 to 3.7, on a busy machine | kept; most of the rest formats default names |
+| four threads for the shards | 3.9 to 3.5, likewise | dropped |
+
+## Negative export limits
+
+They [follow readings](self-supply.md) in the active model's exposed cells, and ignore the next model. They only lower
+limits that already fit both models, and no reading of the next network exists before it is switched. In tests, they
+held through an activation. A cell that a new tap exposed had zero limits at the activation, and its devices stopped
+1.2 s later. If that tap is switched while a change is held, only the zero limits apply until the confirmation.
