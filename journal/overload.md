@@ -47,7 +47,7 @@ Before the latter, delivery timers took 42% of an overloaded fleet, which stalle
 
 ## Missed
 
-`docs/benchmarks.md` has the figures.
+This was the state before `fleet-passes.md` and `corner-screen.md`.
 
 - **2 cores and 4 GiB.** The run needs 3 cores and 6.2 GB. On 2 cores, renewals themselves are late, so skipping steps
   does not prevent lapses. Memory still rises by 1.7 GB there; the queue of worst-case checks has no bound, and is the

@@ -45,15 +45,16 @@ minutes timed them: nodes stalled for up to 2.4 s before the first dispatch, and
 ## The fit of version 0.3.0
 
 The peak now counts mapped files once. The model is 150 MB a process, and a home takes 1,300 B in the ideal field,
-1,800 B in the realistic one, and 800 B more with three phases.
+1,600 B in the realistic one, and 1,100 B more with three phases.
 
 | run | processes | measured | model |
 | --- | --- | --- | --- |
-| ideal `ruvela`, 32 cores | 19 | 6.2 GB | 6.8 GB |
-| realistic `ruvela`, 4 cores | 6 | 6.2 GB | 6.3 GB |
-| realistic `ruvela`, 8 cores | 8 | 6.6 GB | 6.6 GB |
-| the same with three phases | 8 | 8.9 GB | 9.0 GB |
-| `national` | 25 | 41.2 GB | 42.8 GB |
-| realistic `ruvela`, overloaded on 2 cores | 5 | 7.9 GB | 6.2 GB |
+| ideal `ruvela`, 8 cores, a killed node | 8 | 4.9 GB | 5.1 GB |
+| realistic `ruvela`, likewise; it used 2.0 cores | 6 | 5.4 GB | 5.7 GB |
+| with three phases and no fault, overloaded | 10 | 9.5 GB | 9.6 GB |
+| `national`, before `fleet-passes.md` | 25 | 41.2 GB | 42.8 GB |
+
+The first fit had 1,800 and 800 B. Realistic `ruvela` then took 6.2 GB in 6 processes, 6.6 GB in 8, 7.9 GB overloaded on
+2 cores, and 8.9 GB with three phases.
 
 The estimate of cores is a sum, so it does not warn that each of `national`'s 8 nodes needs most of one core.
