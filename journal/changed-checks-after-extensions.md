@@ -1,6 +1,6 @@
 # Second review of changed checks
 
-This continues [changed-checks.md](changed-checks.md) from d710e6c, for the tests, the audit, the virtual cluster and
+This continues [changed-checks.md](changed-checks.md) from d710e6c to a12f154, for the tests, the audit, the virtual cluster and
 the simulated polled homes. I wrote none of these changes. Where the reason was not evident, I restored the old value
 and ran the test.
 
@@ -29,6 +29,10 @@ and ran the test.
   falls to 70%, and is below 90% for 22 s. That is a cost of the product. The test now also requires 90% at the end.
 - **Credit promises less.** The lower limit covers the change bound only while half of a phase's export stops. The
   audit's corners follow that promise. Its new corners skip ratings; the old ones keep them.
+- **A new corner was narrowed after it found 1.106 pu** ([lost-credit.md](lost-credit.md)). The promise was withdrawn
+  instead of kept, so this is an open miss. Every corner of d710e6c remains.
+- **The audit does not check that a home obeys a negative limit,** or any other below its default.
+  `test_self_supply.py` checks true device power instead.
 - **Only a quarter of the seeds use the default extension,** and half use none, so that leases end within a run.
 - **A report may understate its shortfall by up to 30 kW,** inside its range, if homes are uncontrolled. That matters
   below 2,250 homes. In exchange, the seeds now fail on inaccurate reports.
@@ -43,7 +47,7 @@ and ran the test.
 | Waits that grew by the extension | each waits for a lapse or for `recover`; two cases of `test_recovery.py` fail without. The tests of rules 7 and 9 became stricter |
 | No extension in `test_outage_costs…`, `test_retried_summary…`, `test_controller_that_ignores_offline…`, `test_polled_lease_that_outlasts…` and `after-infeasible` | each plays the timeline that it played before. Only the first has a counterpart with the default |
 | The change bound's horizon of 65 s | a live lease can rest on a reading that old |
-| `moved-leased-home` has capacity 4 | needed: with 3, a destination that charges only the default has no counterexample in 551,198 states |
+| `moved-leased-home` has capacity 4 | needed: with 3, a destination that charges only the default has no counterexample. The rules are also safe with 3, over 551,198 states |
 | The simulated gateway tolerates one missed poll | not softer: the CSIP-AUS gateway's timeout is two polls, and the controller sees stale data for longer |
 | A polled lapse after two offline polls is forced | a default lease spans two polls, so the home missed both |
 | `test_new_cell_head_charges_polled_leases…` waits 130 s | follows from that timeout. Both bounds after the failover are unchanged |
@@ -54,6 +58,10 @@ and ran the test.
 | `test_takeover_ends_the_pause` | its mechanism is gone, and two tests cover the successor |
 | The crash marker in the consensus model check | only adds restarts, and has a weakening with a counterexample |
 | Late meter readings no longer replace a timeout | the behaviour changed, and the test is as exact |
+| The seeds count voltage thresholds from when they are sent | needed for the limits of the same frame. A home that misses a frame is given thresholds that it lacks, but the audit uses the held ones |
+| The backstop's single high reading is now among frozen ones | by design; a new test bounds the cost of one false reading among live ones |
+| `opendss_solver.py` scales a 120 V circuit; a test's reserved solar is 1,068 kW | the same limits per unit, and the same assertions beyond a larger control range |
+| The lease checker stores only lowered limits | a limit that was not lowered is still the newest one |
 | The audit screens corners in batches | I bisected 40 random grids and envelopes to the limit of safety. All 480 checks, 402 of them unsafe, gave equal counts with and without the screen |
 
 I changed one expectation myself, and no second reader has checked it: in `test_children.py`, a lease that ends 2 s
