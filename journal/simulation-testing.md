@@ -67,3 +67,25 @@ Seed 4206 caught a pre-vote rule that delayed elections; see [partial-partitions
 
 A target that arrives between an activation and an added home's first lease can still fall short, and its
 report says so: by 679 W of 9,000 W in seed 1857. The new head assumes that every home holds its cell's mean setpoint.
+
+## A pass over 10,000 seeds with caps and staggered leases
+
+The pass ran in seven parts, each on a newer commit, and 25 seeds failed. A seed costs 2.1 to 2.7 CPU-seconds on a busy
+machine. [false-reports.md](false-reports.md) has the closed loop's failures.
+
+| Seeds | Symptom | Cause | Fix |
+| --- | --- | --- | --- |
+| 2877 | export above a limit that was met | a model change moved a cell onto the limited feeder | the preparation first takes such homes to zero |
+| 9837 | import above a limit that was met | a home with a large load became unreachable, and counted with its neighbours' mean | the head reserves its last known load. A new head does not know it |
+| 3297 | `delivered_mw` beyond what was sent | a revision counted in one cell, while the opposite one in another stayed unconfirmed | only their net counts |
+| 3618 | a fallback after its homes had returned | gateways report a lapse when the lease ends, but the return was predicted one poll after that report | it follows the last fetch. On 37 polled seeds the mean error after the repair fell from 1.60 to 1.45 kW |
+| 6476 | a fallback of -3.1 kW for a true -7.8 | a new head ignored the limits that the gateway says a lapsed home had fetched | it uses them: 1.13 kW |
+
+These still fail:
+
+| Seeds | Symptom | What is known |
+| --- | --- | --- |
+| 2376, 2625, 3618, 6344, 7306, 9667, 9991 | polled homes keep the last intervals off target | in 2625 a capped home's load steps between polls. In 2376 and 6344 a model activates within 3 s of the final period or inside it, and polled homes are lapsed. The last three are not diagnosed |
+| 2485, 4369, 4883, 5006 | too many inaccurate reports in a run of 300 s | clouds and surges over lapsed homes that nothing observes. A cap of 5 kW instead of 3 would pass them; I left it |
+| 7823 | 2.5% off target | one of 16 homes saturates for one interval. That is two mismatched readings, which closes the loop |
+| 9701 | no cell is available 24 s after the repair | not diagnosed |

@@ -32,3 +32,7 @@ def test_biased_estimate_fails_its_seed(monkeypatch):
 
 def test_new_head_takes_the_lapse_of_a_polled_home_from_its_fetched_limits():
     assert run_seed(6476).failures == []
+
+
+def test_import_limit_reserves_the_last_load_of_an_unreachable_home():
+    assert run_seed(9837).failures == []

@@ -40,6 +40,7 @@ class _ShardLimit:
     total_home_count: int  # in all shards
     fractions: Float64Array  # (2,)
     is_acknowledged: BoolArray  # (homes,) its charge has been inside its caps in this epoch
+    last_load_w: Int32Array  # (homes,) when it was last online in this epoch
 
 
 class LimitEnforcer:
@@ -108,6 +109,7 @@ class LimitEnforcer:
             int(division.home_counts.sum()),
             division.fractions[:, shard.id],
             np.zeros(len(homes), np.bool_),
+            np.zeros(len(homes), np.int32),
         )
 
     def _apply_limit(
@@ -123,6 +125,9 @@ class LimitEnforcer:
         mean_w = (
             home_load_w[is_online].mean() if is_online.any() else bound_w / part.total_home_count
         )
+        # An offline home may still have a large load.
+        np.copyto(part.last_load_w, home_load_w, where=is_online)
+        mean_w += (part.last_load_w[~is_online] - mean_w).sum().clip(0) / len(homes)
         load_w, total_load_w = int(mean_w * len(homes)), mean_w * part.total_home_count
         if version in self._other_load_w and self._context.now_s < self._other_load_expiry_s:
             total_load_w = load_w + self._other_load_w[version]
