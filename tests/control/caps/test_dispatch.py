@@ -4,10 +4,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from cellvpp.arrays import SOLAR
+from cellvpp.arrays import EXPORT, SOLAR
 from cellvpp.audit.run import audit_run
 from cellvpp.errors import SafetyError
 from cellvpp.grid.spec import GridSpec
+from cellvpp.market.offers import POLLED_DOWN_W
 from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.protocol.requests import GetCapacity
@@ -73,6 +74,22 @@ def test_capacity_is_what_an_infeasible_target_gets_at_once_and_after_a_poll_int
     assert capacity.polled_delay_s == POLL_INTERVAL_S
     assert true_mw[20] == pytest.approx(direct_mw, abs=0.15 * abs(polled_mw))
     assert true_mw[-1] - direct_mw == pytest.approx(polled_mw, rel=0.15)
+
+
+def test_offers_use_the_sent_limits_and_held_caps_use_the_fetched_limits():
+    cluster = start_run({0: TARGET_MW}, 48).cluster
+    cluster.run_for(44)
+    head = cluster.list_heads(CELL_GROUP)[-1]
+    issuer, offering = head.envelopes.issuer, head.envelopes.offering
+    leases = issuer.is_leased, issuer.expiry_s, issuer.compute_lease_lags_s()
+    limits_w = issuer.ledger.limits.copy()
+    offering.update(limits_w, *leases, head.context.now_s)
+    offered_w = offering.offers.totals[:, POLLED_DOWN_W].sum()
+    held_w = offering.caps.device_change_w.sum()
+    limits_w[EXPORT] = 0
+    offering.update(limits_w, *leases, head.context.now_s)
+    assert 0 < offering.offers.totals[:, POLLED_DOWN_W].sum() < offered_w / 2
+    assert offering.caps.device_change_w.sum() == held_w < 0
 
 
 def test_caps_end_one_poll_interval_after_their_target_without_any_node():

@@ -69,7 +69,7 @@ class CapDispatch:
         self._shares: AcceptedShares | None = None
         self._expiry_s = self._updated_s = 0.0
         # As of the newest offers:
-        self._powers: PolledPowers | None = None
+        self._powers: PolledPowers | None = None  # within the limits that were sent
         self._offers_w = np.zeros((2, len(homes)))
         self._forecast = CapForecast(*np.zeros((4, FORECAST_STEP_COUNT, cell_count)))
         self._total_offers_w = np.zeros(2)
@@ -110,6 +110,7 @@ class CapDispatch:
     def update_offers(
         self,
         limits: HomeLimits,
+        sent_limits: HomeLimits,
         flexibility: Flexibility,
         unresponsive: Int64Array,
         totals: Int64Array,
@@ -117,11 +118,14 @@ class CapDispatch:
     ) -> None:
         """Update the forecast, and add the polled homes' offers and weather to `totals`.
 
+        Homes hold `limits`, and fetch their next caps together with `sent_limits`.
         Until a reading verifies it, a device is as likely to be `unresponsive` as a direct one.
         """
         devices, estimator, ranges = self._devices, self._estimator, self._telemetry.powers
         reported = devices.read_powers(ranges, flexibility.device_baseline_w, limits)
         powers = devices.apply_weather(reported, ranges.preferred_w, limits.is_offering)
+        sent = devices.read_powers(ranges, flexibility.device_baseline_w, sent_limits)
+        sent = sent._replace(device_w=powers.device_w)
         bands = self._telemetry.table.band_start.searchsorted(unresponsive, side="right") - 1
         counts = np.bincount(bands % KIND_COUNT, minlength=KIND_COUNT)
         gains = self._direct_gains * (1 - counts / self._direct_counts.clip(1))
@@ -130,9 +134,10 @@ class CapDispatch:
         # A lapsed home fetches its caps together with its next lease.
         is_offering = (self._telemetry.status[devices.homes] == LAPSED) | is_leased
         is_offering &= np.isfinite(estimator.fetched_s)
-        self._offers_w = compute_offers_w(powers, is_offering & self._is_dispatchable)
-        self._powers, self._updated_s = powers, now_s
-        self._forecast = estimator.compute_forecast(reported, powers, self._sent_caps_w, now_s)
+        self._offers_w = compute_offers_w(sent, is_offering & self._is_dispatchable)
+        self._powers, self._updated_s = sent, now_s
+        sent_w = compute_changes_w(sent, self._sent_caps_w)
+        self._forecast = estimator.compute_forecast(reported, powers, sent_w, now_s)
         weather_w = compute_baselines_w(powers) - compute_baselines_w(reported)
         totals[:, BASELINE_W] += self._sum_by_cell(weather_w[None] * is_leased)[0].astype(np.int64)
         offers_w = self._sum_by_cell(self._offers_w * estimator.gains)

@@ -10,7 +10,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import UNKNOWN, BoolArray, Float64Array, Int32Array, Int64Array
+from cellvpp.arrays import UNKNOWN, BoolArray, Float64Array, Int64Array
 from cellvpp.compiler import inline_kernel, kernel
 from cellvpp.control.caps.powers import (
     CAPPED_KINDS,
@@ -124,11 +124,14 @@ class CapEstimator:
         return self._is_online & is_due
 
     def compute_forecast(
-        self, reported: PolledPowers, present: PolledPowers, sent_caps_w: Int32Array, now_s: float
+        self, reported: PolledPowers, present: PolledPowers, sent_w: Float64Array, now_s: float
     ) -> CapForecast:
-        """`present` is `reported` in the present weather. The range covers both."""
-        stages_w = self._previous_caps_w, self.held_caps_w, sent_caps_w
-        previous_w, held_w, sent_w = (compute_changes_w(present, caps_w) for caps_w in stages_w)
+        """`present` is `reported` in the present weather. The range covers both.
+
+        `sent_w` is the change that each home makes once it has fetched the newest caps.
+        """
+        stages_w = self._previous_caps_w, self.held_caps_w
+        previous_w, held_w = (compute_changes_w(present, caps_w) for caps_w in stages_w)
         homes = _CappedHomes(
             (previous_w, held_w, sent_w),
             compute_changes_w(reported, self.held_caps_w),

@@ -21,6 +21,7 @@ def compile_cap_kernels() -> None:
     telemetry, limits_w = TelemetryStore(table, {}), np.zeros((2, home_count), np.int32)
     is_offering = np.zeros(home_count, np.bool_)
     limits = HomeLimits(is_offering, telemetry.load_w, limits_w, limits_w, limits_w, is_offering)
+    flexibility, totals = create_flexibility(table), create_offers(1).totals
     CapDispatch(telemetry, register, Timing(), LeaseClass()).update_offers(
-        limits, create_flexibility(table), np.zeros(0, np.int64), create_offers(1).totals, 0.0
+        limits, limits, flexibility, np.zeros(0, np.int64), totals, 0.0
     )

@@ -67,7 +67,7 @@ class CellOffering:
         now_s: float,
     ) -> None:
         """Recompute the offers from the newest telemetry and the envelopes that homes hold."""
-        telemetry = self._telemetry
+        telemetry, sent_limits_w = self._telemetry, limits_w
         is_lapsed = telemetry.status == LAPSED
         # A polled home stays on its default until it fetches the lease that it was sent.
         is_offering = is_leased & ~(is_lapsed & self._is_polled)
@@ -103,7 +103,10 @@ class CellOffering:
         totals[:, column.UNAVAILABLE_CELL_COUNT] = has_no_lease & (telemetry.home_counts > 0)
         if self.caps:
             unresponsive = self.compliance.unresponsive
-            self.caps.update_offers(homes, self.flexibility, unresponsive, totals, now_s)
+            sent = homes._replace(
+                limits_w=sent_limits_w, dispatch_limits_w=np.minimum(sent_limits_w, self.ceilings_w)
+            )
+            self.caps.update_offers(homes, sent, self.flexibility, unresponsive, totals, now_s)
         state = RoundState(
             homes,
             self.flexibility,
