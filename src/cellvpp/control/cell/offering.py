@@ -68,12 +68,14 @@ class CellOffering:
     ) -> None:
         """Recompute the offers from the newest telemetry and the envelopes that homes hold."""
         telemetry, sent_limits_w = self._telemetry, limits_w
-        is_lapsed = telemetry.status == LAPSED
+        is_lapsed, default_w = telemetry.status == LAPSED, self._default_limits_w
         # A polled home stays on its default until it fetches the lease that it was sent.
         is_offering = is_leased & ~(is_lapsed & self._is_polled)
         if self._is_polled.any():  # it then keeps that lease through many newer rounds
             fetched_w, fetched_expiry_s = telemetry.fetched_limits_w, telemetry.fetched_expiry_s
             limits_w = np.where(self._is_polled & (fetched_w != UNKNOWN), fetched_w, limits_w)
+            # The ledger charges an upper bound, and a lapsed home reports the default in force.
+            default_w = np.where(self._is_polled & is_lapsed, telemetry.default_w, default_w)
             has_fetched = self._is_polled & np.isfinite(fetched_expiry_s) & ~is_lapsed
             lease_expiry_s = np.where(has_fetched, fetched_expiry_s, lease_expiry_s)
             lease_lag_s = lease_lag_s * ~has_fetched
@@ -88,7 +90,7 @@ class CellOffering:
             is_offering,
             telemetry.load_w,
             limits_w,
-            self._default_limits_w,
+            default_w,
             dispatch_limits_w,
             self._is_dispatchable,
         )
