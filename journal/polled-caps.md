@@ -68,3 +68,22 @@ A lapse after two missed polls counts as forced.
   `polled_mw` now omits their independent error. That was not enough: the prior counted only the direct devices
   already listed as unresponsive, and now also has the closed loop's gain.
 - In NumPy, a round of 250,000 homes took 30 ms without caps and 120 ms with them. With kernels it takes 14 and 25.
+
+## Five seeds that failed the recovery check
+
+All five ended off target with polled homes, so we assumed one cause in the caps. Printing each home's true change
+beside the head's estimate showed five causes, and caps in only two of the seeds.
+
+| seed | cause | result |
+| --- | --- | --- |
+| 3618 | A cap was computed from the home's fetched export limit, 5,740 W, but arrived with a lease of 937 W. It made no change, where 4.4 kW was expected. | Fixed: offers, new caps and their forecast use the limits that were sent. Held caps still use the fetched ones. |
+| 6476, 6344 | A new head divided the digest's lapse change among homes that were reporting their own: 4.0 kW for a true 11.3 in 6344. | Fixed: it uses their readings once the gateway has reported a fetch. That alone gave 7.6 kW. |
+| 6344 | The lapse change used the default that the ledger charges, 1,500 W, while three homes were on 746, 0 and 0 W. | Fixed: a lapsed polled home counts with the default that it reports. The estimate is now 11.3 kW. |
+| 2625 | The load of the only capped home fell by 596 W within 1.5 s after its poll. The home was at its export limit, so its baseline fell too, and the cap's change with it. | Not fixed: no reading shows it for 16 s. The true power is inside the reported range. |
+| 2376 | Two model changes took effect 8 s apart, in the last 12 s. Each replaces the simulated gateway, which serves the homes that are due before it has a lease for them. Six homes lapsed after two such polls, and the head expected their return at the second. | Not fixed: it is a defect of the simulator, as the CSIP-AUS gateway keeps leases across versions. The seed passed in an experiment that delayed those polls until the first lease. |
+
+A round's caps are chosen from the previous round's limits, so a limit that moves in the round before a fetch still
+changes the cap's effect. The next forecast includes that, and direct homes offset it.
+
+With the three fixes together, the last 12 s of 210 other seeds with polled homes went from 95.4% to 97.7% on target.
+14 seeds improved and one got worse. The first 300 seeds with polled homes all pass.
