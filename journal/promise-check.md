@@ -287,6 +287,10 @@ of 10. And taking each home's first online report omitted the defaults of homes 
 | city | realistic | 2 | with fixes 15 to 20 | 36 of 36, once my error in `feeder_ratings` was corrected |
 | town, three phases, short | realistic | 5 | the same | 32 of 32. The model change took 166 s |
 | town, polled | realistic | 3 | the same | 37 of 39 |
+| city | realistic | 6 | 4c9e2fc | 36 of 36 |
+| town | ideal | 4 | 4c9e2fc | 38 of 38 |
+
+After the last change of a check, the short form passed 33 runs of 33, five at a time, at a load of up to 90.
 
 ### Left open
 
