@@ -88,4 +88,4 @@ These still fail:
 | 2376, 2625, 3618, 6344, 7306, 9667, 9991 | polled homes keep the last intervals off target | in 2625 a capped home's load steps between polls. In 2376 and 6344 a model activates within 3 s of the final period or inside it, and polled homes are lapsed. The last three are not diagnosed |
 | 2485, 4369, 4883, 5006 | too many inaccurate reports in a run of 300 s | clouds and surges over lapsed homes that nothing observes. A cap of 5 kW instead of 3 would pass them; I left it |
 | 7823 | 2.5% off target | one of 16 homes saturates for one interval. That is two mismatched readings, which closes the loop |
-| 9701 | a feeder group has no head for 28 s | node 1 voted for a candidate that then restarted with an empty disk. By reading, it waits out its backoff, because `_is_candidate_pending` ignores the incarnation, while node 2 gets no pre-vote |
+| 9701 | a feeder group has no head for 28 s | node 1 voted for a candidate that then restarted with an empty disk. It waited out its backoff, because `_is_candidate_pending` ignored the incarnation, while node 2 got no pre-vote. The seed passes since that compares incarnations |

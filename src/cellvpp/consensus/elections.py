@@ -4,12 +4,14 @@ The live voters of a group without a leader campaign in the order of its placeme
 apart. So votes do not split, and a dead node's groups spread as the placement spreads them.
 """
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 from random import Random
 from typing import Final
 
 from cellvpp.consensus.directory import Directory
 from cellvpp.consensus.membership import (
+    Member,
     Membership,
     create_reformed_membership,
     create_unanimous_membership,
@@ -33,6 +35,7 @@ class _Timer:
 
     waited_ticks: int = 0
     candidate: int | None = None
+    candidate_members: Sequence[Member] = ()  # its incarnation at the vote, if it was reachable
     deadline_tick: int = 0
     voted_tick: int = 0
     priority_until_tick: int = 0  # this node's newest campaign precedes those of later ranks
@@ -97,6 +100,7 @@ class Elections:
             timeout_ticks = self._timeout_ticks * timer.backoff_factor
             jitter_ticks = self._random.randint(0, timeout_ticks // 2)
             timer.candidate, timer.voted_tick = candidate, self._peers.tick_count
+            timer.candidate_members = self._peers.list_reachable_members((candidate,))
             timer.deadline_tick = self._peers.tick_count + timeout_ticks + jitter_ticks
             timer.backoff_factor = min(2 * timer.backoff_factor, MAX_BACKOFF_FACTOR)
 
@@ -141,11 +145,11 @@ class Elections:
         return sender in order and self._peers.identity.node in order[: order.index(sender)]
 
     def _is_candidate_pending(self, timer: _Timer) -> bool:
-        return (
-            timer.candidate is not None
-            and self._peers.is_reachable(timer.candidate)
-            and self._peers.tick_count < timer.deadline_tick
-        )
+        """A candidate that has restarted has forgotten its campaign."""
+        if timer.candidate is None or self._peers.tick_count >= timer.deadline_tick:
+            return False
+        members = self._peers.list_reachable_members((timer.candidate,))
+        return bool(members) and all(member in members for member in timer.candidate_members)
 
     def _run_timer(self, replica: Replica, timer: _Timer) -> None:
         peers = self._peers

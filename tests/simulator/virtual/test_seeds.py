@@ -73,3 +73,7 @@ def test_failing_seed_exits_with_1_and_a_replay_command(monkeypatch, capsys):
 def test_trace_of_several_seeds_is_refused(capsys):
     assert run_cli("seeds", "--trace") == 2
     assert "--trace needs --count 1" in capsys.readouterr().err
+
+
+def test_voter_does_not_wait_for_a_candidate_that_has_restarted():
+    assert run_seed(9701).failures == []
