@@ -87,3 +87,6 @@ changes the cap's effect. The next forecast includes that, and direct homes offs
 
 With the three fixes together, the last 12 s of 210 other seeds with polled homes went from 95.4% to 97.7% on target.
 14 seeds improved and one got worse. The first 300 seeds with polled homes all pass.
+
+Seeds 7306 and 9667 had failed too, and pass since; we did not isolate why. Seed 9991 still fails: a polled home
+lapses after a model change in the last 12 s. It passed in the same experiment as 2376.
