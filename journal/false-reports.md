@@ -172,3 +172,29 @@ estimator could avoid. An exact rule would need to know which telemetry had reac
 | --- | --- | --- |
 | `metered_net_export_mw` was 4.43 for a true 4.55, with 4% of homes just cut | unmetered homes counted on their defaults while their leases lived | the offers carry the unreachable homes' remaining lapse change; the error is under 0.02 |
 | seed 566 was 3% off target 36 s after its last fault | slow links had closed the loop. It never opened again, because one gateway's reading was 0.9 s older than the other's at every step. Saturated batteries then made the learnt gain fall to 0.6 | a reading in which some cells show the new command and the rest the old one does not reset the matches |
+
+## Fourth pass: seeds 2485, 4369, 4883 and 5006
+
+Each has 300 s of faults on 30 to 50 homes in one shard, so no other shard shows the weather. I printed every inaccurate
+report, and the true change by class of home beside the cell head's estimate.
+
+| seed | false claim | cause | could the product know? | result |
+| --- | --- | --- | --- | --- |
+| 5006, 88 to 116 s | 8 reports in a row; `fallback_mw` is -1.5 kW for a true +22, and 7 ranges miss | an EV surge began while no home was reachable. `NeighbourMean` compared only cells that were measured in consecutive rounds, so the cells that stayed unreachable never got that change | yes, from 20 homes that had returned | fixed: the head estimates +17 kW, and the seed has 3 inaccurate reports instead of 13 |
+| 4369, 108 to 124 s | 5 of its 12 inaccurate reports; `shortfall_mw` credits a fallback of -17.6 kW, for a true +3.4. The range is right | a cloud over a lapsed plant with no reachable home | no | **still fails** |
+| 2485, 248 to 288 s | 7 of its 11; first a fallback of -17.7 kW for a true +21, then about 0 for -50 | five new cell heads in 50 s, while EV surges start and end, and most homes have lapsed in a reboot | in part: neighbours' chargers show both steps, but an inherited home has no limits or charger state to apply them to | **still fails** |
+| 4883, 32 to 40 s | `shortfall_mw` credits a fallback of -33 kW, for a true 0 to +12. The range is right | a new head inherits the children's lapse change without its polled part, so it counts -45 kW as lapsed while those longer leases still hold | yes, its predecessor knew that part | **still fails** |
+
+Seed 4369 showed a second defect. When a feeder without available cells also became unreachable, its correlated error
+restarted from 0, and the range narrowed from [-76, 41] to [-42, 22] kW. Such a feeder now keeps its whole error.
+On seeds 0 to 299, both changes together leave 310 of 6,295 reports inaccurate, instead of 312 of 6,296. None fails.
+
+### What remains
+
+- In 4369, only a shortfall that omits an unobserved fallback would be true. I did not build it: under a clear sky, from
+  132 to 180 s, the same fallback is right within 0.5 kW, so those reports would be wrong by 18 kW instead.
+- Its other 7 reports: four have links with 6 s of delay, and two have a reboot or the end of an EV surge within their
+  interval. At 68 s, 16 s after those links recovered, the loop is still closed. It commands 25.7 kW for a share of
+  8.9 and predicts 7.9, but the homes respond at once. The meters had shown that for seconds; the loop opens by 73 s.
+- 2485 needs each cell's margin, surplus and fraction of active chargers in the digest. Two of the three inaccurate
+  reports left in 5006 have the same cause: an inherited lapse change stays at +19 kW after the surge has ended.

@@ -15,12 +15,13 @@ def create_cells(count):
     return StaggeredCells(np.ones(count, int), np.zeros(count), np.ones(count))
 
 
-def create_table():
+def create_table(unavailable_cell_count=0):
     """One cell of 10 homes that offered at time 0 and confirmed a setpoint of +200 W."""
     table = OfferTable(create_cells(1), np.array([10]), Timing())
     offers = column.create_offers(1)
     offers.available_w[0] = [[400, 100, 0], [0, 0, 900]]
     offers.totals[0, [column.BASELINE_W, column.LAPSE_CHANGE_W]] = 1000, -300
+    offers.totals[0, column.UNAVAILABLE_CELL_COUNT] = unavailable_cell_count
     forecast_w = np.zeros((1, FORECAST_STEP_COUNT, ESTIMATE_COLUMN_COUNT), np.int64)
     summary = SimpleNamespace(
         offers=offers, forecast_w=forecast_w, present=np.array([True]), age_s=0, lease_age_s=0
@@ -37,6 +38,17 @@ def test_offer_is_withdrawn_when_its_validity_ends():
     assert not available_w.any()
     columns = [column.LOST_UP_W, column.LOST_DOWN_W, column.UNAVAILABLE_CELL_COUNT]
     assert totals[0, columns].tolist() == [500, 900, 1]
+
+
+@pytest.mark.parametrize(
+    ("unavailable_cell_count", "expected_s"), [(0, Timing().envelope_lease_s), (1, -np.inf)]
+)
+def test_withdrawal_does_not_restart_the_time_without_available_cells(
+    unavailable_cell_count, expected_s
+):
+    table = create_table(unavailable_cell_count)
+    table.withdraw_offers(slice(None))
+    assert table.estimate_unavailable_since_s().tolist() == [expected_s]
 
 
 @pytest.mark.parametrize(

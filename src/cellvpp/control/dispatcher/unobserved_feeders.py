@@ -19,8 +19,7 @@ def estimate_unobserved_errors_w(context: HeadContext, market: Market) -> Int64A
     is_unobserved = offers.get_offers(now_s).totals[:, UNKNOWN_HOME_COUNT] == 0
     for feeders in market.feeders:
         is_unobserved[feeders] &= not is_available[feeders].any()
-    # A reachable feeder's summary does not say since when its cells are unavailable.
-    lapse_s = np.where(offers.find_reachable(now_s), -np.inf, offers.get_earliest_lapses_s())
+    lapse_s = offers.estimate_unavailable_since_s()
     lapsed_for_s = now_s + context.timing.dispatch_interval_s - lapse_s
     device_counts = np.add.reduceat(layout.device_counts, layout.cell_start[:-1], dtype=np.int64)
     errors_w = compute_correlated_errors_w(device_counts, lapsed_for_s)

@@ -126,6 +126,14 @@ class OfferTable:
     def get_earliest_lapses_s(self) -> Float64Array:
         return self._holders.confirmed_lease_expiry_s
 
+    def estimate_unavailable_since_s(self) -> Float64Array:
+        """Return the earliest lapses, or -inf if a child's last summary had no available cell.
+
+        A summary does not say since when its cells are unavailable.
+        """
+        was_available = self._offers.totals[:, column.UNAVAILABLE_CELL_COUNT] < self._cells.counts
+        return np.where(was_available, self.get_earliest_lapses_s(), -np.inf)
+
     def estimate_for_plan(self, now_s: float, step: int | None = None) -> Int64Array:
         """Estimate each child's unreachable homes, for a plan now or within a forecast `step`."""
         steps = forecast.find_forecast_steps(self._timing, now_s - self._offered_s) + (step or 0)

@@ -25,6 +25,8 @@ class NeighbourMean:
         is_measured = weights > 0
         measured = sums / np.maximum(weights, 1)
         common_weights = weights * self._was_measured
+        if not common_weights.any():  # returning cells measure the change during a total outage
+            common_weights = weights * self._is_known
         shard_change = (measured - self.values) @ common_weights / max(common_weights.sum(), 1)
         shard_mean = sums.sum() / max(weights.sum(), 1)
         inferred = np.where(self._is_known, self.values + shard_change, shard_mean)
