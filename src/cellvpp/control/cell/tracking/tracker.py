@@ -56,6 +56,7 @@ _MAX_LATE_FRACTION: Final = 0.1  # of a gateway's offering homes, in open loop
 _MIN_CORRECTION_FRACTION: Final = 0.005
 _MIN_CORRECTION_HOME_W: Final = 1.0
 _SOLAR_MARGIN: Final = 0.04
+_SATURATION_FRACTION: Final = 0.5  # of the offered solar, above which some inverters reach zero
 _MAX_LINK_DELAY_S: Final = 5.0
 
 
@@ -220,10 +221,12 @@ class Tracker:
         offering_counts = self._offering.offers.totals[:, LEASED_HOME_COUNT]
         weights = offering_counts / max(offering_counts.sum(), 1)
         predicted_w = observer.predict_bands_w(end_s).sum(axis=1)
-        predicted_w += weights * observer.compute_residual_w(now_s)
+        loss_w = self._predict_curtailment_loss_w(end_s)
+        predicted_w += weights * (observer.compute_residual_w(now_s) + max(loss_w, 0))
         low_w, high_w = observer.compute_error_range_w(
             end_s, now_s, int(offering_counts.sum()), has_corrections
         )
+        low_w, high_w = low_w - abs(loss_w), high_w + abs(loss_w)
         shift_w = (predicted_w.astype(np.int64) - power_w[:, DELIVERED]) * ~has_failed
         power_w[:, DELIVERED] += shift_w
         estimate_w = power_w[:, ESTIMATE]
@@ -232,6 +235,14 @@ class Tracker:
             end_w = select(estimate_w[:, column], predicted_w + self._unexplained_w)
             end_w = np.where(self._unexplained_w, end_w, estimate_w[:, column])
             estimate_w[:, column] = end_w + weights * error_w
+
+    def _predict_curtailment_loss_w(self, end_s: float) -> float:
+        """An inverter at zero curtails its whole baseline, so its change follows the weather."""
+        offered_w = max(int(self._offering.offers.available_w[:, DOWN, SOLAR].sum()), 1)
+        fraction = -float(self.observer.commands.band_w[:, SOLAR].sum()) / offered_w
+        saturation = min(max(fraction - _SATURATION_FRACTION, 0) / (1 - _SATURATION_FRACTION), 1)
+        lead_s = max(end_s - self._context.now_s, 0) + self.observer.model.link_delay_s
+        return -self._trend.slope_w_per_s * lead_s * saturation
 
     def _update_estimates(self, all_homes: ShardReading) -> None:
         self._record_expiry()
