@@ -2,6 +2,7 @@
 
 import pytest
 
+from cellvpp.consensus.messages import AppendAccepted
 from cellvpp.grid.spec import GridSpec
 from cellvpp.protocol.gateway_frames import MeterReading
 from cellvpp.protocol.messages import Outcome
@@ -37,6 +38,28 @@ def test_late_readings_do_not_change_a_total_that_clients_may_have_read():
     sequence = cluster.post_target(-0.5).sequence
     cluster.run_for(9)
     release_packets(cluster, packets)
+    cluster.run_for(1)
+    assert read_metering(cluster, sequence) == (0, 0)
+
+
+def test_readings_during_the_commit_of_the_timeout_do_not_replace_it():
+    cluster = start_cluster()
+    readings = hold_messages(cluster, MeterReading)
+    sequence = cluster.post_target(-0.5).sequence
+    cluster.run_for(7.95)
+    cluster.network.drop_rules.clear()
+    acknowledgements = hold_messages(cluster, AppendAccepted)
+    cluster.run_for(0.1)
+    timeout_count = len(acknowledgements)
+    for packet in readings:
+        cluster.network.deliver_packet(packet)
+    cluster.run_for(0.05)
+    assert read_metering(cluster, sequence) == (None, None)
+    for packet in acknowledgements[:timeout_count]:
+        cluster.network.deliver_packet(packet)
+    cluster.run_for(0.01)
+    assert read_metering(cluster, sequence) == (0, 0)
+    release_packets(cluster, acknowledgements[timeout_count:])
     cluster.run_for(1)
     assert read_metering(cluster, sequence) == (0, 0)
 

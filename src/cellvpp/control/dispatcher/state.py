@@ -64,8 +64,9 @@ class DispatcherState:
                 if baselines_w is not None:
                     self.baselines_w = baselines_w
             case Metered(sequence, change_mw, net_export_mw, home_fraction) as metered:
-                # A timeout can be proposed while the readings' entry is still being committed.
-                if home_fraction != 0 or self.accepts_metered(metered):
+                # A timeout and readings can both be proposed before either is committed.
+                # An entry without `home_fraction` is from before 0.3.0, and always applies.
+                if home_fraction is None or self.accepts_metered(metered):
                     known_mw = None if math.isnan(net_export_mw) else net_export_mw
                     self.archive.set_metered(sequence, change_mw, known_mw, home_fraction)
             case LimitTable() as table:
