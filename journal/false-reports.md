@@ -183,7 +183,7 @@ report, and the true change by class of home beside the cell head's estimate.
 | 5006, 88 to 116 s | 8 reports in a row; `fallback_mw` is -1.5 kW for a true +22, and 7 ranges miss | an EV surge began while no home was reachable. `NeighbourMean` compared only cells that were measured in consecutive rounds, so the cells that stayed unreachable never got that change | yes, from 20 homes that had returned | fixed: the head estimates +17 kW, and the seed has 3 inaccurate reports instead of 13 |
 | 4369, 108 to 124 s | 5 of its 12 inaccurate reports; `shortfall_mw` credits a fallback of -17.6 kW, for a true +3.4. The range is right | a cloud over a lapsed plant with no reachable home | no | **still fails** |
 | 2485, 248 to 288 s | 7 of its 11; first a fallback of -17.7 kW for a true +21, then about 0 for -50 | five new cell heads in 50 s, while EV surges start and end, and most homes have lapsed in a reboot | in part: neighbours' chargers show both steps, but an inherited home has no limits or charger state to apply them to | **still fails** |
-| 4883, 32 to 40 s | `shortfall_mw` credits a fallback of -33 kW, for a true 0 to +12. The range is right | a new head inherits the children's lapse change without its polled part, so it counts -45 kW as lapsed while those longer leases still hold | yes, its predecessor knew that part | **still fails** |
+| 4883, 32 to 40 s | `shortfall_mw` credits a fallback of -33 kW, for a true 0 to +12. The range is right | a new head inherits the children's lapse change without its polled part, so it counts -45 kW as lapsed while those longer leases still hold | yes, its predecessor knew that part | fixed: it is a fourth logged column, and the seed has 7 inaccurate reports instead of 11 |
 
 Seed 4369 showed a second defect. When a feeder without available cells also became unreachable, its correlated error
 restarted from 0, and the range narrowed from [-76, 41] to [-42, 22] kW. Such a feeder now keeps its whole error.

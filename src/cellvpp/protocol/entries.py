@@ -136,7 +136,7 @@ class Reported(Entry, frozen=True, tag=5):
 
     report: Report
     unreachable_feeders: UnreachableChildren | None = None
-    baselines_w: Int64Array | None = None  # (feeders, 3) if they have moved
+    baselines_w: Int64Array | None = None  # (feeders, 4) if they have moved; 3 columns in 0.2.0
 
 
 class Metered(Entry, frozen=True, tag=6):
@@ -156,7 +156,7 @@ class UnreachableCells(Entry, frozen=True, tag=8):
     """Replaces what a shard's feeders last knew of their unreachable cells."""
 
     cells: UnreachableChildren | None
-    baselines_w: Int64Array | None = None  # (cells, 3) if they have moved
+    baselines_w: Int64Array | None = None  # (cells, 4) if they have moved; 3 columns in 0.2.0
 
 
 class EpochStart(Entry, frozen=True, tag=9):

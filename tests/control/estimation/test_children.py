@@ -15,13 +15,14 @@ def create_cells(count):
     return StaggeredCells(np.ones(count, int), np.zeros(count), np.ones(count))
 
 
-def create_table(unavailable_cell_count=0):
+def create_table(unavailable_cell_count=0, polled_lapse_change_w=0):
     """One cell of 10 homes that offered at time 0 and confirmed a setpoint of +200 W."""
     table = OfferTable(create_cells(1), np.array([10]), Timing())
     offers = column.create_offers(1)
     offers.available_w[0] = [[400, 100, 0], [0, 0, 900]]
     offers.totals[0, [column.BASELINE_W, column.LAPSE_CHANGE_W]] = 1000, -300
     offers.totals[0, column.UNAVAILABLE_CELL_COUNT] = unavailable_cell_count
+    offers.totals[0, column.POLLED_LAPSE_CHANGE_W] = polled_lapse_change_w
     forecast_w = np.zeros((1, FORECAST_STEP_COUNT, ESTIMATE_COLUMN_COUNT), np.int64)
     summary = SimpleNamespace(
         offers=offers, forecast_w=forecast_w, present=np.array([True]), age_s=0, lease_age_s=0
@@ -83,6 +84,20 @@ def test_children_logged_without_the_unknown_count_are_inherited():
     table = OfferTable(create_cells(1), np.array([10]), Timing())
     table.inherit_estimates(None, children, 500.0)
     assert table.estimate_for_plan(500.0)[0, :EXPIRED].tolist() == [-300] * 4
+
+
+def test_new_head_does_not_count_polled_homes_as_lapsed_when_direct_leases_expire():
+    baselines_w = create_table(polled_lapse_change_w=-200).describe_moved_baselines(None)
+    table = OfferTable(create_cells(1), np.array([10]), Timing())
+    table.inherit_estimates(baselines_w, None, 0.0)
+    assert table.estimate_for_plan(30.0)[0, :EXPIRED].tolist() == [-100] * 4
+
+
+def test_baselines_logged_without_the_polled_column_are_replaced_only_if_it_is_not_zero():
+    logged_w = np.array([[1000, -300, 0]])
+    assert create_table().describe_moved_baselines(logged_w) is None
+    baselines_w = create_table(polled_lapse_change_w=-200).describe_moved_baselines(logged_w)
+    assert baselines_w.tolist() == [[1000, -300, 0, -200]]
 
 
 def test_baseline_of_zero_is_known():

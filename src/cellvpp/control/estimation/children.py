@@ -23,6 +23,7 @@ from cellvpp.protocol.messages import Summary
 from cellvpp.protocol.timing import Timing
 
 _BASELINE_COLUMNS: Final = slice(column.BASELINE_W, column.FALLBACK_W + 1)
+_LOGGED_COLUMNS: Final[Int64Array] = np.r_[_BASELINE_COLUMNS, column.POLLED_LAPSE_CHANGE_W]
 _LEASE_SAMPLE_COUNT: Final = 1000
 
 
@@ -192,12 +193,14 @@ class OfferTable:
         )
 
     def describe_moved_baselines(self, logged_w: Int64Array | None) -> Int64Array | None:
-        """Return each child's baseline, lapse change and fallback, unless `logged_w` is close.
+        """Return each child's `_LOGGED_COLUMNS`, unless `logged_w` is close.
 
         A new head needs them for the children that became unreachable before the old one noticed.
         """
-        baselines_w = self._offers.totals[:, _BASELINE_COLUMNS].copy()
-        change_w = baselines_w if logged_w is None else baselines_w - logged_w
+        baselines_w = self._offers.totals.take(_LOGGED_COLUMNS, axis=1)
+        change_w = baselines_w.copy()
+        if logged_w is not None:
+            change_w[:, : logged_w.shape[1]] -= logged_w  # 0.2.0 logged fewer columns
         has_moved = np.abs(change_w).sum() > MATERIAL_BASELINE_CHANGE * np.abs(baselines_w).sum()
         return baselines_w if has_moved else None
 
@@ -207,7 +210,7 @@ class OfferTable:
         """Continue a previous head's estimates. The time since it logged them counts as zero."""
         holders, (available_w, totals) = self._holders, self._offers
         if baselines_w is not None:
-            totals[:, _BASELINE_COLUMNS] = baselines_w
+            totals[:, _LOGGED_COLUMNS[: baselines_w.shape[1]]] = baselines_w
             self._record_contact(np.flatnonzero(baselines_w.any(axis=1)), now_s)
         if children:
             indices, logged_totals = children.indices, children.offers.totals
