@@ -189,5 +189,6 @@ def _compute_ratings_w(
     """No derate goes below the defaults."""
     grid, mv = shard.grid, shard.grid.mv
     rating_w = np.add.reduceat(mv.rating_va * (mv.parent < 0), mv.bus_start[:-1])
+    rating_w *= mv.resistance_pu.shape[1]  # `rating_va` is per phase
     rating_w *= [factors.get(grid.first_feeder + index, 1) for index in range(grid.feeder_count)]
     return np.maximum(rating_w, shard.sum_by_feeder(shard.default_history[0][1], time_s))
