@@ -105,3 +105,30 @@ checks excuse a bus that load alone takes below the limit, if the envelopes do n
 `feeder_ratings` allow the 36 s extension; `published_headroom` uses the cells that the view lists;
 `zero_targets` and `fallback_has_lapses` allow for leases that end within 5.5 s. `test_late_readings_replace_the_timeout`
 now asserts the opposite, which is what 0.2.0 promises.
+
+## Third review
+
+I wrote none of those changes. Besides reading them, I ran stricter variants on the four full records
+[of 95ede1b](promise-check.md#the-final-check-of-030). None of the tightenings is made yet, so that the short form
+stays as it was in its 33 passing runs.
+
+| change | still tests the promise? | tighten by |
+| --- | --- | --- |
+| `shortfall_is_explicit` | Yes. Each candidate comes from the frames, and the tolerance is unchanged. But the unclipped total stays a candidate, so a report that ignores clipping passes. None of 424 reports needed a clipped one | dropping the unclipped total once a round precedes the answer by 0.5 s |
+| `zero_targets` | Yes, in the 50 of 57 reports with no pending lapse. In the others it allows up to 84 MW; 3 needed an allowance | using the lapse change instead of the run's largest limits, and checking the deferred revision's frames |
+| `fallback_has_lapses` | Yes: 5.5 s is the plan's lookahead plus the clock drift. All 780 reports also pass with 4 s | |
+| `baseline_estimate` | Only roughly. A ratio to the last reading says little about accuracy: it passed 185 MW for a true 51. It accepts any value between its three ratios. With the last reading subtracted from the estimate, 25 of 75 ideal reports still pass | bounding the error per home against the true baseline |
+| `net_export_estimate` | Only in that an estimate exists, and for at most 5% of the homes. The one report of 509 that needed the leases had an estimate of 1.48 MW, and they added 20.1 MW to its bound | counting only unmetered homes, each up to its devices' ratings |
+| `reports_continue` | Yes for a fault of one node, where the gap is computed as before. After a lost quorum, the first answer may now take the client's 56 s timeout. The slowest took 4.0 s | requiring it within two intervals |
+| `lease_terms` | Yes, for the documented 48 s. A cell with an 18 s term could issue 48 s, but the other checks use each frame's duration | each cell's own term, which all 2,073 rounds of the first model version fit |
+| `feeder_ratings` | Yes. The extension is documented, and both `city` records fail without it | each cell's own extension |
+| `published_headroom` | Yes, but it trusts the view: one that omitted a cell and its headroom would pass | requiring the cells of the old or the new model, as in all 6,336 views |
+| voltages where load alone violates | Yes. The exemption is documented, applies per bus and phase, and allows no further drop. No case in these records used it | a mutation of the import limits, as only export is mutated |
+| the reversed late-readings test | Yes, it matches "added once". It missed [finding 21](promise-check.md#the-final-check-of-030), which now has a test | |
+| the 18 s case of `test_children.py` | Yes. That lease ends within the interval, so the plan counts its lapse. The values are still exact, a 15 s case covers the uncertain period, and a new test keeps the old values where homes may be renewed | |
+
+One loosening was not listed: `voltages` applies the newest lease's reactive absorption to every live limit, whether
+or not that lease was delivered. It should use the least ratio of the live leases.
+
+My own change, for another reader: `feeder_ratings` multiplies `rating_va` by the phase count, because `Forest`
+defines it per phase. Runs with one phase are unaffected.

@@ -300,3 +300,52 @@ After the last change of a check, the short form passed 33 runs of 33, five at a
   range throughout that outage.
 - At saturation under a moving cloud, realistic `city` expected -466 MW for a true -376. Five of six reports
   in a row were outside their range.
+
+## The final check of 0.3.0
+
+I wrote neither the system nor the checks. The four runs used commit `95ede1b` and seed 1. They ran once each, side by
+side, at a load of up to 106 on 32 cores. None passed every check. No failure was a violation of P1, P2 or P3.
+
+| grid | field | passed | the system's failures | the check's errors |
+| --- | --- | --- | --- | --- |
+| city | realistic | 34 of 36 | `baseline_estimate`, `expected_power` | |
+| city | ideal | 37 of 38 | `baseline_estimate` | |
+| town, polled | realistic | 35 of 39 | `expected_power` | `baseline_estimate`, `cell_order`, `metered_power` |
+| town, three phases | realistic | 34 of 36 | | `feeder_ratings`; `setpoints_are_logged` was vacuous |
+
+Three short runs of `town` with seed 7 came first, on `baa2764`. The ideal one passed 33 of 33, and the polled one 35
+of 35. The three-phase one had no verdict: finding 22.
+
+### Findings
+
+| # | found by | failure | fix |
+| --- | --- | --- | --- |
+| 21 | reading, then virtual time | Readings that arrived while the metering timeout's entry was being committed still replaced it. A client read 0 MW, and then -0.5 | in `95ede1b`, only the first entry applies |
+| 22 | live, three-phase town | The change to `voltage_max_pu` 1.09 aborted at its timeout. The error said that about 1,900 homes had not acknowledged lower limits, and the three that I sampled were acknowledging | none |
+| 23 | live, city | A cut gateway's baseline misses a cloud over its homes. In the ideal field, `baseline_mw` was 185 for a true 51 as one arrived. In the realistic field it was 274 for 379 as one cleared | none |
+| 24 | live, realistic city and polled town | The median error of `expected_mw` exceeds 10%: 19.2% upward and 11.4% downward on `city`, and 11.4% upward on `town` | none |
+
+Finding 22 also occurs on `95ede1b` in virtual time, with no node fault or moved cell, and aborts after 352 s. My first guess
+was that new readings kept the live leases from fitting. But one feeder fails `MeasuredBounds.evaluate_fit` even with zero
+limits: one cell's least grant needs a terminal voltage of 0.9818 pu, and the feeder can offer 0.9683.
+
+Such a preparation is expensive, because a lower `voltage_max_pu` suspends credit. In the full three-phase run, the live
+export limits fell from 21.7 to 0.06 MW, and were 0.56 MW at the record's end, 23 s after the activation. I did not measure their
+recovery. In virtual time, seed 1 without events was still preparing after 280 s, with 1.3 MW of limits. It had 37.6 MW
+before, and a cluster that starts with the new settings has 7.5 MW. No check bounds that loss.
+
+In finding 24, true power was inside the range in 92 of 93 reports on `city`, and in 97 of 101 on `town`. On `city`, the
+gateway outage and the time after the fleet's restart explain the upward error, which is 7.6% without them. They explain neither
+other figure. After that restart, `fallback_mw` stayed near -5 MW, about the size of the error.
+
+### Checks that were wrong
+
+Only the first is corrected. The next three run in the short form, which I left unchanged.
+
+| check | failure | why | on the same record |
+| --- | --- | --- | --- |
+| `feeder_ratings` | 110 of 447, such as 3.5 MW for 3.33 MVA | that is the rating of one phase | with all three it passes, and detects its mutation |
+| `cell_order` | 1 of 1,686 | it merges a shard's two connections, whose frames the proxy read 0.1 ms apart | each connection is in order |
+| `metered_power` | 1 of 124 | it keeps a gateway's first reading, but a new head got a second | the sum with the second matches to the watt |
+| `setpoints_are_logged` | vacuous | the mutation moved a retry to the time of the same revision's first frame | it detects a mutation of a revision's first frame |
+| `baseline_estimate`, polled | 12 of 12 | it compares with the last reading, -7.1 MW, but the true value rose to 3.7 | `baseline_mw` followed, up to 5.9 MW too low |
