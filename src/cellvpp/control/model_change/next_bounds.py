@@ -78,9 +78,19 @@ class MeasuredBounds(PlannedBounds):
             allows_credit=has_thresholds and horizon == Horizon.FAST,
         )
         self._home_start = model.grid.lv.connection_start
+        self._default_limits_w = model.cells.default_limits_w
         home_counts = np.diff(self._home_start)
         self._measured_feeders = MeasuredFeeders(model.feeders, home_counts, planning, change)
         self.cells, self._feeders = self.measured_cells.model, self._measured_feeders.model
+
+    def evaluate_fit(
+        self, rating_factor: Float32Array, limits_w: Int32Array, feeders: Int32Array
+    ) -> BoolArray:
+        """The model's defaults always fit, as in a round, even where load alone leaves no room."""
+        is_above_default = (limits_w > self._default_limits_w).any(axis=0)
+        home_start = self._home_start[self._feeders.arrays.network.connection_start[:-1]]
+        needs_room: BoolArray = np.logical_or.reduceat(is_above_default, home_start)[feeders]
+        return super().evaluate_fit(rating_factor, limits_w, feeders) | ~needs_room
 
     def update_conditions(
         self, readings: Readings, charges_w: Int32Array, active_terminal_range: Int32Array
