@@ -98,7 +98,11 @@ def exceed_limit_in_sum(record: Record) -> None:
 def send_correction_early(record: Record) -> None:
     """Send the newest revision at the time of its predecessor, which is before its commit."""
     for frames in record.group_frames("Setpoints").values():
-        pairs = [pair for pair in pairwise(frames) if "revision" in pair[1].fields]
+        pairs = [
+            (previous, frame)
+            for previous, frame in pairwise(frames)
+            if frame.fields.get("revision", 0) > previous.fields.get("revision", 0)
+        ]
         for previous, frame in pairs[-1:]:
             frame.sent_s = previous.sent_s
 

@@ -5,7 +5,6 @@ from itertools import product
 
 import numpy as np
 
-from checks.promises.estimate_checks import group_readings
 from checks.promises.live_envelopes import DIRECTIONS, ShardEnvelopes, iterate_shards
 from checks.promises.promise import (
     CLOCK_DRIFT,
@@ -96,15 +95,19 @@ def check_shortfall_is_explicit(record: Record) -> Results:
 
 def check_metered_power(record: Record) -> Results:
     """`metered_mw` and `metered_home_fraction` are the sums of the same shards' readings."""
-    readings, home_count = group_readings(record), record.count_elements("status")
+    # By sequence and link. A gateway can send another reading to a new head.
+    rows, home_count = defaultdict(lambda: defaultdict(set)), record.count_elements("status")
+    for frame in record.list_frames("MeterReading"):
+        row = frame["total_w"] / 1e6, frame["home_count"].sum() / home_count
+        rows[frame["sequence"]][frame.link].add(row)
     for report in record.history:
         metered_mw, fraction = report["metered_mw"], report["metered_home_fraction"]
         if metered_mw is not None:
-            frames = readings[report["sequence"]].values()
-            rows = np.array([(frame["total_w"], frame["home_count"].sum()) for frame in frames])
-            rows = rows.reshape(-1, 2) / (1e6, home_count)
             yield (
-                _is_subset_sum(rows, np.array([metered_mw, fraction])),
+                any(
+                    _is_subset_sum(np.array(choice), np.array([metered_mw, fraction]))
+                    for choice in product(*rows[report["sequence"]].values())
+                ),
                 f"report {report['sequence']}: no sum is {metered_mw} MW from {fraction:.2%}",
             )
 
