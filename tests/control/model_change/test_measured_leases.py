@@ -5,7 +5,11 @@ import pytest
 
 from cellvpp.arrays import EXPORT
 from cellvpp.audit.records import Lapses, Violation
+from cellvpp.control.model_change.next_bounds import MeasuredBounds, PlannedBounds
+from cellvpp.envelopes.measured.conditions import TERMINAL_RANGE
+from cellvpp.envelopes.measured.readings import Readings
 from cellvpp.grid.spec import GridSpec
+from cellvpp.leases.horizons import Horizon
 from cellvpp.model.physics_digest import mark_unchanged_feeders
 from cellvpp.protocol.model_change import ModelView
 from cellvpp.protocol.requests import DecideChange
@@ -79,3 +83,21 @@ def test_leases_fall_only_as_far_as_the_readings_on_a_weaker_network_require():
     wait_for_stage(cluster, "active")
     cluster.run_for(8)
     assert list_faults(cluster, Violation) == []
+
+
+def test_defaults_fit_the_next_model_although_load_alone_leaves_no_room():
+    cluster = start_cluster(grid=GRID)
+    head = cluster.list_heads(cluster.topology.shards[1].cell_group)[-1]
+    model, planning = head.model, head.context.settings.planning
+    bounds = MeasuredBounds(model, planning, planning, Horizon.FAST)
+    defaults_w, measured = model.cells.default_limits_w, head.envelopes.measured
+    readings = Readings(np.full(defaults_w.shape[1], 3000, np.int32))
+    terminal_range = measured.fast.conditions[TERMINAL_RANGE]
+    list(bounds.update_conditions(readings, defaults_w, terminal_range))
+    feeders = np.arange(model.grid.feeder_count, dtype=np.int32)
+    rating_factor = np.ones(len(feeders), np.float32)
+
+    has_room = PlannedBounds.evaluate_fit(bounds, rating_factor, defaults_w, feeders)
+    assert not has_room.all()
+    assert bounds.evaluate_fit(rating_factor, defaults_w, feeders).all()
+    assert not bounds.evaluate_fit(rating_factor, defaults_w + 1, feeders)[~has_room].any()
