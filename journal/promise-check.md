@@ -321,7 +321,7 @@ of 35. The three-phase one had no verdict: finding 22.
 | # | found by | failure | fix |
 | --- | --- | --- | --- |
 | 21 | reading, then virtual time | Readings that arrived while the metering timeout's entry was being committed still replaced it. A client read 0 MW, and then -0.5 | in `95ede1b`, only the first entry applies |
-| 22 | live, three-phase town | The change to `voltage_max_pu` 1.09 aborted at its timeout. The error said that about 1,900 homes had not acknowledged lower limits, and the three that I sampled were acknowledging | none |
+| 22 | live, three-phase town | The change to `voltage_max_pu` 1.09 aborted at its timeout. The error said that about 1,900 homes had not acknowledged lower limits, and the three that I sampled were acknowledging | limits up to the next model's defaults always fit; the case then activates after 76 s |
 | 23 | live, city | A cut gateway's baseline misses a cloud over its homes. In the ideal field, `baseline_mw` was 185 for a true 51 as one arrived. In the realistic field it was 274 for 379 as one cleared | none |
 | 24 | live, realistic city and polled town | The median error of `expected_mw` exceeds 10%: 19.2% upward and 11.4% downward on `city`, and 11.4% upward on `town` | none |
 
@@ -340,7 +340,8 @@ other figure. After that restart, `fallback_mw` stayed near -5 MW, about the siz
 
 ### Checks that were wrong
 
-Only the first is corrected. The next three run in the short form, which I left unchanged.
+`feeder_ratings` was corrected at once. `metered_power` and the mutation were corrected afterwards as this table suggests, with no
+second reader. The other two are unchanged.
 
 | check | failure | why | on the same record |
 | --- | --- | --- | --- |

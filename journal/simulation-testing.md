@@ -81,7 +81,7 @@ machine. [false-reports.md](false-reports.md) has the closed loop's failures.
 | 3618 | a fallback after its homes had returned | gateways report a lapse when the lease ends, but the return was predicted one poll after that report | it follows the last fetch. On 37 polled seeds the mean error after the repair fell from 1.60 to 1.45 kW |
 | 6476 | a fallback of -3.1 kW for a true -7.8 | a new head ignored the limits that the gateway says a lapsed home had fetched | it uses them: 1.13 kW |
 
-These still fail:
+These failed at the end of that pass:
 
 | Seeds | Symptom | What is known |
 | --- | --- | --- |
@@ -89,3 +89,15 @@ These still fail:
 | 2485, 4369, 4883, 5006 | too many inaccurate reports in a run of 300 s | clouds and surges over lapsed homes that nothing observes. A cap of 5 kW instead of 3 would pass them; I left it |
 | 7823 | 2.5% off target | one of 16 homes saturates for one interval. That is two mismatched readings, which closes the loop |
 | 9701 | a feeder group has no head for 28 s | node 1 voted for a candidate that then restarted with an empty disk. It waited out its backoff, because `_is_candidate_pending` ignored the incarnation, while node 2 got no pre-vote. The seed passes since that compares incarnations |
+
+## All 10,000 seeds on one commit
+
+On 95ede1b, 9,992 passed. Of all seeds, 4,375 activated a model change and 3,380 sent polled leases.
+
+| Seeds | Failure | Cause |
+| --- | --- | --- |
+| 2376, 2625, 9991 | the last three intervals are off target | [polled homes](polled-caps.md) |
+| 7823 | the same | one saturated home closes the loop |
+| 2485, 4369 | 11 of 67 and 12 of 77 reports are inaccurate | [homes that nothing observes](false-reports.md) |
+| 4238 | 12 of 84 reports are inaccurate | not diagnosed |
+| 6391 | caps outlive target 3 by 0.3 s | the checker takes the newest committed target, but those caps belong to target 2. With that target the seed passes. The checker is unchanged |
