@@ -90,3 +90,12 @@ With the three fixes together, the last 12 s of 210 other seeds with polled home
 
 Seeds 7306 and 9667 had failed too, and pass since; we did not isolate why. Seed 9991 still fails: a polled home
 lapses after a model change in the last 12 s. It passed in the same experiment as 2376.
+
+## A home that was never verified
+
+In one run of the py20305 test, the inverter held its cap for 60 s while reports kept its power unconfirmed. Verification
+needed a reading from 0.9 poll intervals after the newest fetch, and each renewal restarted that time. So a client that reads
+just after each fetch is never verified. That phase is inferred, because the run kept no reading times. The time now counts from
+the first fetch of an unchanged cap. A cap that changes at every poll still needs a late reading.
+
+My first guess was that the gateway had lost its estimate of the available solar. The reports' unconfirmed 5 kW refuted that.

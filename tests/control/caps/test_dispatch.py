@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from cellvpp.arrays import EXPORT, SOLAR
 from cellvpp.audit.run import audit_run
+from cellvpp.control.caps.estimator import CapEstimator
 from cellvpp.errors import SafetyError
 from cellvpp.grid.spec import GridSpec
 from cellvpp.market.offers import POLLED_DOWN_W
@@ -149,3 +150,18 @@ def test_checkers_refuse_unlogged_and_overlong_caps(target_mw, error):
     frame = replace(frame, load_cap_w=frame.import_limit_w, cap_validity_s=2 * frame.cap_validity_s)
     with pytest.raises(SafetyError, match=error):
         cluster.network.send_packet(replace(packet, message=frame))
+
+
+def test_reading_just_after_a_renewal_of_the_same_cap_verifies_it(monkeypatch):
+    _, expected_reports = finish_run(start_run({0: 0, 16: -9}, 120))
+    verify_responses = CapEstimator._verify_responses
+
+    def verify_early_readings(estimator, reported):
+        with monkeypatch.context() as patch:
+            read_s = estimator.fetched_s + 1
+            patch.setattr(estimator._telemetry, "compute_reading_times_s", lambda: read_s)
+            verify_responses(estimator, reported)
+
+    monkeypatch.setattr(CapEstimator, "_verify_responses", verify_early_readings)
+    _, reports = finish_run(start_run({0: 0, 16: -9}, 120))
+    assert reports[-1].polled_mw == pytest.approx(expected_reports[-1].polled_mw, rel=0.01)

@@ -86,6 +86,7 @@ class CapEstimator:
         home_count = len(devices.homes)
         self._previous_caps_w = self.held_caps_w = np.full((2, home_count), UNKNOWN, np.int32)
         self.fetched_s = self._expiry_s = np.full(home_count, -np.inf)
+        self._held_since_s = self.fetched_s  # the first fetch of the held caps
         self._is_online = np.zeros(home_count, np.bool_)
         self._responses = np.full((2, home_count), np.nan)  # 1 or 0 once verified
         self.gains = np.ones((2, home_count))  # the expected fraction of a change that it makes
@@ -113,6 +114,8 @@ class CapEstimator:
             [caps_w, self._previous_caps_w, self.held_caps_w],
             UNKNOWN,
         )
+        is_renewed = (caps_w == self.held_caps_w).all(axis=0) & (fetched_s < self._expiry_s)
+        self._held_since_s = np.where(is_renewed, self._held_since_s, fetched_s)
         self.held_caps_w, self.fetched_s = caps_w, fetched_s
         self._expiry_s = telemetry.fetched_expiry_s[homes]
 
@@ -161,7 +164,7 @@ class CapEstimator:
         """Compare each reading with the caps that the home held before this telemetry."""
         telemetry, terms = self._telemetry, self._terms
         read_s = telemetry.compute_reading_times_s()[self._devices.homes]
-        is_recent = read_s >= self.fetched_s + _MIN_HELD_FRACTION * terms.renewal_s
+        is_recent = read_s >= self._held_since_s + _MIN_HELD_FRACTION * terms.renewal_s
         is_recent &= read_s < self._expiry_s - terms.clock_allowance_s
         homes = np.flatnonzero(is_recent & self._is_online)
         change_w = np.abs(compute_changes_w(reported, self.held_caps_w)[homes])
