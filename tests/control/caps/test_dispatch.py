@@ -158,7 +158,8 @@ def test_reading_just_after_a_renewal_of_the_same_cap_verifies_it(monkeypatch):
 
     def verify_early_readings(estimator, reported):
         with monkeypatch.context() as patch:
-            read_s = estimator.fetched_s + 1
+            read_s = estimator._telemetry.compute_reading_times_s()
+            read_s[estimator._devices.homes] = estimator.fetched_s + 1
             patch.setattr(estimator._telemetry, "compute_reading_times_s", lambda: read_s)
             verify_responses(estimator, reported)
 
