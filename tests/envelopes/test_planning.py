@@ -13,12 +13,21 @@ from cellvpp.errors import InputError
         ("load_kw", -1.0),
         ("power_factor", math.nan),
         ("policy", "fastest"),
+        ("emergency_voltage_max_pu", 1.09),
+        ("emergency_voltage_min_pu", 0.95),
+        ("minimum_headroom_fraction", 25.0),
         ("source_voltage_pu", (1.02, 0.98)),
     ],
 )
 def test_invalid_value_is_refused_by_name(name, value):
     with pytest.raises(InputError, match=name):
         Planning(**{name: value})
+
+
+def test_default_emergency_band_contains_a_wider_normal_band():
+    assert Planning().emergency_band_pu == (0.90, 1.13)
+    assert Planning(voltage_min_pu=0.85, voltage_max_pu=1.15).emergency_band_pu == (0.85, 1.15)
+    assert Planning(emergency_voltage_max_pu=1.11).emergency_band_pu == (0.90, 1.11)
 
 
 def test_load_bound_per_home_falls_with_the_home_count():

@@ -12,10 +12,14 @@ from cellvpp.errors import InputError
 
 Policy = Literal["proportional", "equal", "max-total"]
 
+_DEFAULT_EMERGENCY_BAND_PU = (0.90, 1.13)
 _RANGES = {
     "nominal_voltage_v": (50.0, 1000.0),
     "voltage_min_pu": (0.8, 0.999),
     "voltage_max_pu": (1.001, 1.2),
+    "emergency_voltage_min_pu": (0.8, 0.999),
+    "emergency_voltage_max_pu": (1.001, 1.2),
+    "minimum_headroom_fraction": (0.0, 1.0),
     "source_tolerance_pu": (0.0, 0.1),
     "load_kw": (0.0, 1000.0),
     "load_diversity_kw": (0.0, 1000.0),
@@ -63,6 +67,11 @@ class Planning(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     nominal_voltage_v: float = 230.0
     voltage_min_pu: float = 0.94
     voltage_max_pu: float = 1.10
+    # The limits for the seconds after a disturbance. Read them through `emergency_band_pu`.
+    emergency_voltage_min_pu: float = _DEFAULT_EMERGENCY_BAND_PU[0]
+    emergency_voltage_max_pu: float = _DEFAULT_EMERGENCY_BAND_PU[1]
+    # The part of a bus's voltage headroom that the reserve for the change bound never takes.
+    minimum_headroom_fraction: float = 0.25
     # The band of every source. None: each source's own setpoint, +- `source_tolerance_pu`.
     source_voltage_pu: tuple[float, float] | None = None
     source_tolerance_pu: float = 0.005
@@ -97,6 +106,23 @@ class Planning(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             raise InputError(
                 f"source_voltage_pu must be a minimum and a maximum from 0.8 to 1.2, not {band_pu}"
             )
+        sides = zip(("min", "max"), self.emergency_band_pu, _DEFAULT_EMERGENCY_BAND_PU, strict=True)
+        for side, effective_pu, default_pu in sides:
+            name = f"voltage_{side}_pu"
+            stated_pu = getattr(self, f"emergency_{name}")
+            if stated_pu not in (effective_pu, default_pu):
+                raise InputError(
+                    f"emergency_{name} = {stated_pu} is inside the normal band; "
+                    f"it must be at or beyond {name} = {getattr(self, name)}"
+                )
+
+    @property
+    def emergency_band_pu(self) -> tuple[float, float]:
+        """The emergency limits. A normal limit beyond a default emergency limit replaces it."""
+        return (
+            min(self.emergency_voltage_min_pu, self.voltage_min_pu),
+            max(self.emergency_voltage_max_pu, self.voltage_max_pu),
+        )
 
     @property
     def reactive_ratio(self) -> float:

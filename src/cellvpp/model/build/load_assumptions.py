@@ -53,6 +53,8 @@ def list_plausibility_checks(load: LoadAssumption) -> list[LoadAssumption]:
         load_kw=_MEAN_LOAD_KW,
         voltage_min_pu=min(no_load.voltage_min_pu, 0.85),
         voltage_max_pu=1.2,
+        emergency_voltage_min_pu=0.8,
+        emergency_voltage_max_pu=1.2,
     )
     return [
         LoadAssumption(planning, covers_file_loads=False, covers_large_loads=False)
