@@ -262,6 +262,7 @@ class ControlNode:
             scheduler.has_ready_task and not outbox.local_messages,
         )
         outbox.clear()
+        scheduler.load.record_step(now_s, now_s if output.has_background_work else output.wake_at_s)
         return output
 
     def get_status(self) -> Status:

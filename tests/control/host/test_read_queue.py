@@ -5,14 +5,14 @@ from cellvpp.protocol.requests import GetCell, GetHome, ListFeeders, Refusal
 from tests.control.support import start_cluster
 
 
-def test_reads_share_one_task_and_a_retry_is_answered_once():
+def test_reads_follow_renewals_and_a_retry_is_answered_once():
     scheduler, slices = Scheduler(0.0), []
     queue = ReadQueue(scheduler, lambda call: slices.append(call.request.id))
     for cell in (0, 1, 0, 2):
         assert queue.try_enqueue(Call(2, 0, (1, cell), GetCell(cell), None))
     scheduler.start_task(2, (slices.append("envelopes") for _ in range(2)))
     scheduler.finish_tasks()
-    assert slices == [0, "envelopes", 1, "envelopes", 2]
+    assert slices == ["envelopes", "envelopes", 0, 1, 2]
 
 
 def test_large_reads_wait_for_an_imminent_dispatch_and_overflow_is_refused():

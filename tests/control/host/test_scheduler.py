@@ -1,6 +1,7 @@
 import pytest
 
 from cellvpp.control.host.scheduler import Scheduler
+from cellvpp.control.host.shedding import Priority
 
 
 def create_scheduler():
@@ -37,6 +38,24 @@ def test_urgent_task_runs_first_for_half_a_second():
     for scheduler.now_s in (0.0, 0.4, 0.6, 0.7):
         scheduler.run_slice()
     assert groups == [2, 2, 1, 2]
+
+
+def test_tasks_run_in_the_order_of_their_priorities():
+    scheduler, slices = Scheduler(0.0), []
+    for priority in reversed(Priority):
+        scheduler.start_task(1, map(slices.append, [priority] * 2), priority)
+    scheduler.finish_tasks()
+    assert slices == sorted([*Priority] * 2)
+
+
+def test_lowest_priority_gets_a_slice_each_second_beside_endless_renewals():
+    scheduler, slices = Scheduler(0.0), []
+    for priority in (Priority.RENEWAL, Priority.HISTORY_AND_VIEWS):
+        scheduler.start_task(1, map(slices.append, [priority] * 1000), priority)
+    for index in range(1000):
+        scheduler.now_s = index / 100
+        scheduler.run_slice()
+    assert 10 <= slices.count(Priority.HISTORY_AND_VIEWS) <= 15
 
 
 def test_cancelled_group_loses_only_its_own_timers_and_tasks():

@@ -8,6 +8,7 @@ import numpy as np
 from cellvpp.arrays import Float32Array, Float64Array, Int32Array
 from cellvpp.control.host.context import HeadContext, Respond
 from cellvpp.control.host.scheduler import Task
+from cellvpp.control.host.shedding import Priority
 from cellvpp.grid.model import Grid
 from cellvpp.protocol.history import Column
 from cellvpp.protocol.rankings import SORT_KEYS, RankedElement, Ranking, merge_rankings
@@ -34,7 +35,7 @@ class Ranker:
             respond(Refusal("overloaded", f"{_MAX_TASK_COUNT} rankings are in progress"))
             return
         self._task_count += 1
-        self._context.start_task(self._rank_shard(request, respond))
+        self._context.start_task(self._rank_shard(request, respond), Priority.HISTORY_AND_VIEWS)
 
     def _rank_shard(self, request: RankElements, respond: Respond) -> Task:
         grid, sample_cells, parts = self._grid, self._create_sampler(), []

@@ -4,12 +4,19 @@ from collections.abc import Callable
 
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.scheduler import Task
+from cellvpp.control.host.shedding import Priority
 
 
 class CoalescingTask:
     """Merges requests, so that no queue grows with their rate. A run ends by calling `finish`."""
 
-    def __init__(self, context: HeadContext, create_task: Callable[[], Task]) -> None:
+    def __init__(
+        self,
+        context: HeadContext,
+        create_task: Callable[[], Task],
+        priority: Priority = Priority.RENEWAL,
+    ) -> None:
+        self._priority = priority
         self._context = context
         self._create_task = create_task
         self._is_running = False
@@ -27,7 +34,7 @@ class CoalescingTask:
         if not self._is_running:
             self._is_running, self._is_requested = True, False
             self.requested_s = self._context.now_s
-            self._context.start_task(task)
+            self._context.start_task(task, self._priority)
 
     def finish(self) -> None:
         self._is_running = False

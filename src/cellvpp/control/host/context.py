@@ -1,5 +1,6 @@
 """Everything that a head can do to the world outside it, for the length of one epoch."""
 
+import math
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -9,6 +10,7 @@ from cellvpp.consensus.host import ReplicaHost
 from cellvpp.control.host.outbox import Outbox
 from cellvpp.control.host.scheduler import Callback, Scheduler, Task
 from cellvpp.control.host.settings import NodeSettings
+from cellvpp.control.host.shedding import SHED_PERIOD_FACTOR, Priority
 from cellvpp.control.model_change.catalog import ModelCatalog
 from cellvpp.leases.terms import LeaseRequest, Token
 from cellvpp.protocol.entries import Entry
@@ -83,8 +85,20 @@ class HeadContext:
     def call_during_write(self, callback: Callback) -> None:
         self._scheduler.call_during_write(self.group, callback)
 
-    def start_task(self, task: Task) -> None:
-        self._scheduler.start_task(self.group, task)
+    def start_task(self, task: Task, priority: Priority = Priority.RENEWAL) -> None:
+        self._scheduler.start_task(self.group, task, priority)
+
+    def is_shed(self, priority: Priority) -> bool:
+        """Return whether the node is so overloaded that work of `priority` must run less often."""
+        return self._scheduler.load.is_shed(priority)
+
+    def scale_period_s(self, period_s: float, priority: Priority) -> float:
+        """Return `period_s`, lengthened while `priority` is shed."""
+        return period_s * SHED_PERIOD_FACTOR if self.is_shed(priority) else period_s
+
+    def compute_backoff_s(self, retry_count: int) -> float:
+        """Return the delay after `retry_count` retries: `retry_s`, doubling up to `renewal_s`."""
+        return min(math.ldexp(self.timing.retry_s, min(retry_count, 32)), self.timing.renewal_s)
 
     def close(self) -> None:
         self._scheduler.cancel_group(self.group)

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from typing import Final
 
 from cellvpp.control.host.scheduler import Scheduler, Task
+from cellvpp.control.host.shedding import Priority
 from cellvpp.protocol.messages import Call
 
 MAX_QUEUED_CALL_COUNT: Final = 64
@@ -23,7 +24,7 @@ class ReadQueue:
         if key not in self._calls and len(self._calls) >= MAX_QUEUED_CALL_COUNT:
             return False
         if not self._calls:
-            self._scheduler.start_task(None, self._answer_calls())
+            self._scheduler.start_task(None, self._answer_calls(), Priority.HISTORY_AND_VIEWS)
         self._calls[key] = call
         return True
 

@@ -3,9 +3,10 @@
 import heapq
 import itertools
 import math
-from collections import deque
 from collections.abc import Callable, Iterator
 from typing import Final, NamedTuple
+
+from cellvpp.control.host.shedding import LoadShedder, Priority
 
 # A task does at most a few milliseconds of work between yields.
 Task = Iterator[None]
@@ -23,12 +24,16 @@ _PAUSE_LEAD_S: Final = 0.03
 _STARVATION_TIMEOUT_S: Final = 0.5
 _PAUSE_SUSPENSION_S: Final = 10.0
 _MAX_URGENT_S: Final = 0.5  # for which one urgent task may delay all others
+# A waiting task gains one priority level in this time, so no task starves.
+_AGING_S: Final = 0.25
 
 
 class _QueuedTask(NamedTuple):
     group: int | None
     task: Task
     started_s: float
+    priority: int
+    queued_s: float  # for its next slice
 
 
 class Scheduler:
@@ -36,11 +41,12 @@ class Scheduler:
 
     def __init__(self, now_s: float) -> None:
         self.now_s = now_s
+        self.load = LoadShedder(now_s)
         self.urgent_groups: set[int] = set()  # their tasks run first, and also during a pause
         self._timers: list[tuple[float, int, int | None, Callback]] = []
         self._write_callbacks: dict[int, Callback] = {}
         self._timer_ids = itertools.count()
-        self._tasks: deque[_QueuedTask] = deque()
+        self._tasks: list[_QueuedTask] = []
         self._paused_at_s = -math.inf
         self._pause_s = _MIN_PAUSE_S
         self._expected_dispatch_s = math.inf
@@ -62,22 +68,24 @@ class Scheduler:
         while self._write_callbacks:
             self.call_at(self.now_s, *self._write_callbacks.popitem())
 
-    def start_task(self, group: int | None, task: Task) -> None:
-        self._tasks.append(_QueuedTask(group, task, self.now_s))
+    def start_task(self, group: int | None, task: Task, priority: int = Priority.RENEWAL) -> None:
+        self._tasks.append(_QueuedTask(group, task, self.now_s, priority, self.now_s))
 
     def find_overdue_groups(self, timeout_s: float) -> set[int]:
-        """Return the groups that have a task that started more than `timeout_s` ago."""
+        """Return the groups that have a renewal task that started more than `timeout_s` ago."""
         return {
             group
-            for group, _, started_s in self._tasks
-            if group is not None and self.now_s > started_s + timeout_s
+            for group, _, started_s, priority, _ in self._tasks
+            if group is not None
+            and priority == Priority.RENEWAL
+            and self.now_s > started_s + timeout_s
         }
 
     def cancel_group(self, group: int) -> None:
         self.urgent_groups.discard(group)
         self._write_callbacks.pop(group, None)
         self._timers = sorted(timer for timer in self._timers if timer[2] != group)
-        self._tasks = deque(task for task in self._tasks if task.group != group)
+        self._tasks = [task for task in self._tasks if task.group != group]
 
     def pause_tasks(self) -> None:
         """Keep the thread free for a dispatch that is passing through this node."""
@@ -99,7 +107,7 @@ class Scheduler:
             heapq.heappop(self._timers)[3]()
 
     def run_slice(self) -> None:
-        """Advance an urgent task, or else the one that has waited longest, to its next yield."""
+        """Run one slice of an urgent task, or else of the first by priority and waiting time."""
         if self.has_ready_task:
             self._advance_task()
 
@@ -139,7 +147,9 @@ class Scheduler:
         return None
 
     def _advance_task(self) -> None:
-        queued = self._find_urgent_task() or self._tasks[0]
+        queued = self._find_urgent_task() or min(
+            self._tasks, key=lambda each: each.queued_s + _AGING_S * each.priority
+        )
         self._tasks.remove(queued)
         if next(queued.task, StopIteration) is None:
-            self._tasks.append(queued)
+            self._tasks.append(queued._replace(queued_s=self.now_s))
