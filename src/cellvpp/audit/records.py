@@ -98,6 +98,8 @@ class DeviceTotals(msgspec.Struct, frozen=True):
     ev_required_wh: float  # what the connected vehicles still need before departure
     ev_departure_count: int  # since the start
     ev_undercharged_count: int  # departures before the required energy was delivered
+    ev_requested_wh: float = 0.0  # since the start: the chargers' power without limit or dispatch
+    ev_delivered_wh: float = 0.0
 
     @property
     def net_export_w(self) -> int:

@@ -6,7 +6,12 @@ import typer
 
 from cellvpp.audit.run_records import DeskRecord
 from cellvpp.cli.output import format_report
-from cellvpp.simulator.report.figures import MISSING, compute_verdict, list_tracking_figures
+from cellvpp.simulator.report.figures import (
+    MISSING,
+    compute_verdict,
+    describe_service,
+    list_tracking_figures,
+)
 from cellvpp.simulator.summary import Summary
 
 
@@ -40,6 +45,8 @@ def print_summary(summary: Summary) -> None:
         typer.secho(f"  {line}", fg="red")
     verdict = compute_verdict(summary)
     typer.secho(verdict.text, fg=verdict.terminal_color, bold=True)
+    if service := describe_service(summary):
+        typer.secho(service, bold=True)
     for warning in summary.list_warnings():
         typer.secho(f"warning: {warning}", fg="yellow")
 

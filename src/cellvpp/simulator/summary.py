@@ -8,7 +8,12 @@ import msgspec
 import numpy as np
 
 from cellvpp.audit import ratings
-from cellvpp.audit.records import CURTAILMENT_BIN_COUNT, CURTAILMENT_CAUSES, CellSummary
+from cellvpp.audit.records import (
+    CURTAILMENT_BIN_COUNT,
+    CURTAILMENT_CAUSES,
+    CellSummary,
+    IntervalSample,
+)
 from cellvpp.audit.run import AuditResult
 from cellvpp.audit.run_records import RunRecords
 from cellvpp.simulator.scenario import Scenario
@@ -67,6 +72,10 @@ class Summary(TrackingSummary, frozen=True, kw_only=True):
     curtailed_mwh_by_cause: dict[str, float] = msgspec.field(default_factory=dict)
     solar_available_mwh: float
     curtailment_histogram: list[int]
+    ev_requested_mwh: float | None = None  # the EV keys are None in the output of 0.3.0
+    ev_delivered_mwh: float | None = None
+    ev_departure_count: int | None = None
+    ev_undercharged_count: int | None = None
     cpu_s: dict[str, float | None]
     peak_rss_mb: float | None
     startup_s: float | None
@@ -87,6 +96,7 @@ class Summary(TrackingSummary, frozen=True, kw_only=True):
             "Lease rounds whose worst case an overloaded fleet did not check": (
                 self.skipped_worst_case_count
             ),
+            "Vehicles that departed undercharged": self.ev_undercharged_count,
             "Missed deadlines": self.missed_deadline_count,
             "Unforced lapses": self.unforced_lapse_count,
             "Intervals off target": self.dispatch_count - self.on_target_count,
@@ -103,6 +113,8 @@ def summarise_run(
     scores, shards, planning = result.scores, records.topology.shards, scenario.planning
     end_s = records.dispatch_count * records.interval_s
     cells = list_cell_summaries(records)
+    samples = records.list_field_records(IntervalSample)
+    devices = {sample.shard: sample.devices for sample in samples}.values()  # each shard's newest
     latencies_ms = [score.desk_latency_ms for score in scores if score.desk_latency_ms is not None]
     shortfall_mw = sum(score.true_shortfall_mw or 0.0 for score in scores)
     histograms = [np.zeros(CURTAILMENT_BIN_COUNT, np.int64)]
@@ -160,6 +172,10 @@ def summarise_run(
             sum(float(part.solar_available_wh.sum()) for part in cells) / 1e6, 6
         ),
         curtailment_histogram=np.sum(histograms, axis=0).tolist(),
+        ev_requested_mwh=round(sum(part.ev_requested_wh for part in devices) / 1e6, 6),
+        ev_delivered_mwh=round(sum(part.ev_delivered_wh for part in devices) / 1e6, 6),
+        ev_departure_count=sum(part.ev_departure_count for part in devices),
+        ev_undercharged_count=sum(part.ev_undercharged_count for part in devices),
         cpu_s={"control": execution.control_cpu_s, "fleet": execution.fleet_cpu_s},
         peak_rss_mb=execution.peak_rss_mb,
         startup_s=execution.startup_s,

@@ -45,6 +45,9 @@ def test_whole_day_fills_and_empties_batteries_and_charges_every_vehicle():
     assert solar_w.argmax() == pytest.approx(12 * 60, abs=60)
     assert charge[16 * 60] > 0.85 and charge[6 * 60] < 0.55
     assert list_totals(head, "ev_departure_count")[-1] == 120
+    charged_wh = pytest.approx(-list_totals(head, "ev_charger_w").sum() / 60, rel=0.01)
+    assert list_totals(head, "ev_requested_wh")[-1] == charged_wh
+    assert list_totals(head, "ev_delivered_wh")[-1] == charged_wh
     assert list_totals(head, "ev_undercharged_count")[-1] == 0
     assert {record.kind for record in head.list_records(Violation)} <= {"voltage", "overload"}
 
@@ -63,6 +66,7 @@ def test_vehicles_without_import_capacity_depart_undercharged():
     head.send_frame(frame, wait_s=15 * HOUR_S)
 
     assert list_totals(head, "ev_undercharged_count")[-1] > 50
+    assert list_totals(head, "ev_delivered_wh")[-1] < 0.1 * list_totals(head, "ev_requested_wh")[-1]
 
 
 def test_discharge_loses_energy_and_stops_at_the_owners_reserve():

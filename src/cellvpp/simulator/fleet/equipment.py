@@ -67,6 +67,7 @@ class Equipment:
         # Last, because the number of values that it draws depends on `solar_time_s`.
         self.batteries = create_batteries(homes, solar_time_s, generator)
         self._departure_count = self._undercharged_count = 0
+        self._ev_requested_wh = self._ev_delivered_wh = 0.0
         batteries = self.batteries
         self._has_ev_current_steps = model.has_ev_current_steps
         if field.battery_state_of_charge is not None:
@@ -83,6 +84,9 @@ class Equipment:
         """Integrate the actual powers up to `solar_time_s`, and update all the other powers."""
         elapsed_s, self.solar_time_s = solar_time_s - self.solar_time_s, solar_time_s
         self._step_batteries(solar_time_s, irradiance, elapsed_s)
+        elapsed_h = elapsed_s / HOUR_S
+        self._ev_requested_wh -= _sum_power_w(self.powers.preferred_w[EV_CHARGER]) * elapsed_h
+        self._ev_delivered_wh -= _sum_power_w(self.powers.actual_w[EV_CHARGER]) * elapsed_h
         counts = step_vehicles(
             self._vehicles,
             self.powers,
@@ -108,6 +112,8 @@ class Equipment:
             ev_required_wh=float(np.maximum(vehicles.required_wh, 0).sum()),
             ev_departure_count=self._departure_count,
             ev_undercharged_count=self._undercharged_count,
+            ev_requested_wh=self._ev_requested_wh,
+            ev_delivered_wh=self._ev_delivered_wh,
         )
 
     def _step_batteries(

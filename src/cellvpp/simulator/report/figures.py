@@ -125,6 +125,26 @@ def _format_curtailment(summary: Summary) -> str:
     return f"{total} ({details})" if details else total
 
 
+def _format_charging(summary: Summary) -> str:
+    if summary.ev_delivered_mwh is None or summary.ev_requested_mwh is None:
+        return MISSING
+    return f"{format_energy(summary.ev_delivered_mwh)} of {format_energy(summary.ev_requested_mwh)}"
+
+
+def describe_service(summary: Summary) -> str:
+    """Return what customers got. It follows the verdict, because zero limits keep every promise."""
+    clauses = []
+    if available_mwh := summary.solar_available_mwh:
+        clauses.append(f"{summary.curtailed_mwh / available_mwh:.1%} of solar energy curtailed")
+    if requested_mwh := summary.ev_requested_mwh:
+        withheld_mwh = max(requested_mwh - (summary.ev_delivered_mwh or 0), 0)
+        clauses.append(f"{withheld_mwh / requested_mwh:.1%} of requested EV energy not delivered")
+    if departure_count := summary.ev_departure_count:
+        undercharged_count = summary.ev_undercharged_count
+        clauses.append(f"{undercharged_count:,} of {departure_count:,} vehicles left undercharged")
+    return f"Service: {'; '.join(clauses)}." if clauses else ""
+
+
 def list_tracking_figures(summary: Summary) -> dict[str, str]:
     """Return the figures that lead the terminal's summary and the report, by label."""
     of_all = f"of {summary.dispatch_count:,}"
@@ -134,6 +154,10 @@ def list_tracking_figures(summary: Summary) -> dict[str, str]:
         "Mean error": _format_errors(summary.tracking_error_mw),
         "Settling time": _format_settling(summary),
         "Solar curtailed": _format_curtailment(summary),
+        "EV energy delivered": _format_charging(summary),
+        "Vehicles undercharged": _format_number(
+            summary.ev_undercharged_count, f"{{:,}} of {summary.ev_departure_count or 0:,}"
+        ),
         "End-of-interval error": _format_errors(summary.end_error_mw),
         "Intervals on target": f"{summary.on_target_count:,} {of_all}",
         "Intervals near target": _format_number(

@@ -16,6 +16,7 @@ from cellvpp.simulator.report.figures import (
     PROMISES,
     compute_promise_verdict,
     compute_verdict,
+    describe_service,
     format_energy,
     list_figures,
 )
@@ -70,6 +71,7 @@ def _create_context(run: Run, label: str) -> dict[str, Any]:
         "summary": run.summary,
         "figures": list_figures(run),
         "verdict": compute_verdict(run.summary),
+        "service": describe_service(run.summary),
         "verdicts": [
             (promise, compute_promise_verdict(run.summary, promise)) for promise in PROMISES
         ],
