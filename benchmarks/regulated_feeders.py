@@ -18,18 +18,14 @@ from tempfile import TemporaryDirectory
 
 import msgspec
 import numpy as np
-from scipy import sparse
-from scipy.optimize import linprog
 
-from cellvpp.audit.power_flow import Injections, PowerFlow
+from cellvpp.audit.power_flow import Injections
 from cellvpp.audit.records import TraceStep
 from cellvpp.audit.run import audit_run
-from cellvpp.grid.importers.network import compute_sequence_impedances
-from cellvpp.grid.selection import select_tree
 from cellvpp.simulator.scenario import load_scenario
 from cellvpp.simulator.virtual.run import run_virtual
 from checks.importers.agreement import SHUNT_SHARES, import_grid
-from checks.reference.perfect_information import DenseNetwork
+from checks.reference.perfect_information import compute_optimal_output_kw
 from checks.replay.circuit import Circuit
 from checks.workloads.quality_runs import run_live
 
@@ -94,56 +90,9 @@ def replay_step(circuit, grid, names, step, source_pu, planning):
 
 
 def compute_best_output_kw(grid, step, source_pu, planning):
-    flow, load_kva = PowerFlow(grid), (step.load_w - 1j * step.net_export_var) / 1000
     powers = np.float32([-step.load_w, step.net_export_var])
-    solution = flow.solve_feeders(
-        Injections(*powers, np.float32([source_pu]), SHUNT_SHARES, taps=step.taps), range(1)
-    )
-    terminal_pu = abs(solution.mv.voltage_pu).reshape(-1, 3).mean(axis=1)[grid.mv.connection_bus]
-    available_kw, home_start = step.solar_available_w / 1000, grid.lv.connection_start
-    constraints = []
-    for cell, no_load_pu in enumerate(terminal_pu * flow.tapped.lv.voltage_ratio):
-        ideal = grid.mv._replace(resistance_pu=np.zeros((1, 3, 3)), reactance_pu=0)
-        network = DenseNetwork(grid._replace(mv=ideal, lv=select_tree(grid.lv, cell)))
-        network.no_load_pu = no_load_pu
-        constraints.append(
-            network.list_constraints(load_kva[slice(*home_start[cell : cell + 2])], planning)
-        )
-        is_kept = ~constraints[-1][2]
-        is_kept[network.home_nodes] = True
-        constraints[-1] = [part[is_kept] for part in constraints[-1]]
-    rows, limits, is_voltage = zip(*constraints, strict=True)
-
-    # The variables are the homes' output, the cells' totals and the rise of their no-load voltages.
-    identity = sparse.eye(grid.cell_count)
-    totals = sparse.block_diag([np.ones((1, count)) for count in np.diff(home_start)])
-    rises = sparse.block_diag([1.0 * mask[:, None] for mask in is_voltage])
-    coupling = grid.lv.voltage_ratio[:, None] * compute_terminal_sensitivities(grid)
-    matrix = sparse.block_array(
-        [
-            [sparse.block_diag(rows), None, rises],
-            [totals, -identity, None],
-            [None, coupling, -identity],
-        ]
-    )
-    upper = np.r_[*limits, np.zeros(2 * grid.cell_count)]
-    bounds = [(0, power_kw) for power_kw in available_kw] + [(0, None)] * (2 * grid.cell_count)
-    cost = -1.0 * (np.arange(len(bounds)) < grid.home_count)
-    return -linprog(cost, 1000 * matrix, 1000 * upper, bounds=bounds, method="highs-ipm").fun
-
-
-def compute_terminal_sensitivities(grid):
-    """Return the rise of each terminal, in pu per kW of each cell. A regulator holds its bus."""
-    mv = grid.mv
-    is_regulated = np.resize(grid.regulators.tap_step, len(mv.parent)) != 0
-    is_on_path, is_in_zone = np.eye(len(mv.parent), dtype=bool), np.diag(~is_regulated)
-    for bus in range(1, len(mv.parent)):
-        is_on_path[bus] |= is_on_path[mv.parent[bus]]
-        is_in_zone[bus] |= is_in_zone[mv.parent[bus]] & ~is_regulated[bus]
-    impedance_pu = compute_sequence_impedances(mv.resistance_pu + 1j * mv.reactance_pu)[:, 1]
-    return (is_in_zone[mv.connection_bus] * 1000 * impedance_pu.real / 3) @ is_on_path[
-        mv.connection_bus
-    ].T
+    load_alone = Injections(*powers, np.float32([source_pu]), SHUNT_SHARES, taps=step.taps)
+    return compute_optimal_output_kw(grid, step.solar_available_w / 1000, load_alone, planning)
 
 
 def main():

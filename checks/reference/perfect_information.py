@@ -1,10 +1,15 @@
-"""The least curtailment of one transformer area, for a controller that knows every load.
+"""The least curtailment of a transformer area or a feeder, for a controller that knows every load.
 
 It is a linear optimum on the no-load sensitivities, at unity power factor, with no margin.
 """
 
 import numpy as np
+from scipy import sparse
 from scipy.optimize import linprog
+
+from cellvpp.audit.power_flow import PowerFlow
+from cellvpp.grid.importers.network import compute_sequence_impedances
+from cellvpp.grid.selection import select_tree
 
 
 class DenseNetwork:
@@ -55,3 +60,57 @@ class DenseNetwork:
             rows = np.vstack([rows, self.is_carried])
             limits = np.r_[limits, self.rating_kw + self.is_carried @ load_kva.real]
         return rows, limits, np.arange(len(limits)) < len(voltage_pu)
+
+
+def compute_optimal_output_kw(grid, available_kw, load_alone, planning):
+    """Return the most solar power that one three-phase feeder admits, beside `load_alone`."""
+    load_kva = -(load_alone.active_w + 1j * load_alone.reactive_var) / 1000
+    if grid.cell_count == 1:
+        return DenseNetwork(grid).compute_best_output_kw(available_kw, load_kva, planning)
+    flow = PowerFlow(grid)
+    solution = flow.solve_feeders(load_alone, range(1))
+    terminal_pu = abs(solution.mv.voltage_pu).reshape(-1, 3).mean(axis=1)[grid.mv.connection_bus]
+    home_start = grid.lv.connection_start
+    constraints = []
+    for cell, no_load_pu in enumerate(terminal_pu * flow.tapped.lv.voltage_ratio):
+        ideal = grid.mv._replace(resistance_pu=np.zeros((1, 3, 3)), reactance_pu=0)
+        network = DenseNetwork(grid._replace(mv=ideal, lv=select_tree(grid.lv, cell)))
+        network.no_load_pu = no_load_pu
+        constraints.append(
+            network.list_constraints(load_kva[slice(*home_start[cell : cell + 2])], planning)
+        )
+        is_kept = ~constraints[-1][2]
+        is_kept[network.home_nodes] = True
+        constraints[-1] = [part[is_kept] for part in constraints[-1]]
+    rows, limits, is_voltage = zip(*constraints, strict=True)
+
+    # The variables are the homes' output, the cells' totals and the rise of their no-load voltages.
+    identity = sparse.eye(grid.cell_count)
+    totals = sparse.block_diag([np.ones((1, count)) for count in np.diff(home_start)])
+    rises = sparse.block_diag([1.0 * mask[:, None] for mask in is_voltage])
+    coupling = grid.lv.voltage_ratio[:, None] * compute_terminal_sensitivities(grid)
+    matrix = sparse.block_array(
+        [
+            [sparse.block_diag(rows), None, rises],
+            [totals, -identity, None],
+            [None, coupling, -identity],
+        ]
+    )
+    upper = np.r_[*limits, np.zeros(2 * grid.cell_count)]
+    bounds = [(0, power_kw) for power_kw in available_kw] + [(0, None)] * (2 * grid.cell_count)
+    cost = -1.0 * (np.arange(len(bounds)) < grid.home_count)
+    return -linprog(cost, 1000 * matrix, 1000 * upper, bounds=bounds, method="highs-ipm").fun
+
+
+def compute_terminal_sensitivities(grid):
+    """Return the rise of each terminal, in pu per kW of each cell. A regulator holds its bus."""
+    mv = grid.mv
+    is_regulated = np.resize(grid.regulators.tap_step, len(mv.parent)) != 0
+    is_on_path, is_in_zone = np.eye(len(mv.parent), dtype=bool), np.diag(~is_regulated)
+    for bus in range(1, len(mv.parent)):
+        is_on_path[bus] |= is_on_path[mv.parent[bus]]
+        is_in_zone[bus] |= is_in_zone[mv.parent[bus]] & ~is_regulated[bus]
+    impedance_pu = compute_sequence_impedances(mv.resistance_pu + 1j * mv.reactance_pu)[:, 1]
+    return (is_in_zone[mv.connection_bus] * 1000 * impedance_pu.real / 3) @ is_on_path[
+        mv.connection_bus
+    ].T

@@ -1,0 +1,1 @@
+"""Every goal for envelopes, dispatch and overload, measured by one command."""
