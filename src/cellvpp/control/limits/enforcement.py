@@ -65,6 +65,13 @@ class LimitEnforcer:
         self._no_caps_w = np.broadcast_to(np.int32(NO_CEILING), issuer.ledger.limits.shape)
         # (2, homes) of the newest round, where a limit withholds power.
         self.caps_w: Int32Array = self._no_caps_w
+        self.uncapped_w: Int32Array = self._no_caps_w  # that round's target before any limit
+        self.cap_versions: Int32Array = self._no_caps_w  # of the limit that set each cap
+
+    @property
+    def limit_names(self) -> dict[int, str]:
+        """The limits of the newest round, by version."""
+        return {version: part.limit.name for version, part in self._parts.items()}
 
     def handle_command(self, command: LimitCommand, on_new_table: Callable[[], None]) -> None:
         context, table = self._context, command.table
@@ -84,18 +91,24 @@ class LimitEnforcer:
             if version not in self._parts:
                 yield
             parts[version] = self._parts.get(version) or self._locate_limit(limit)
-        self._parts, caps = parts, target
+        caps, versions = target, self._no_caps_w
         # The narrowest go first, so that a wider limit gives what they withhold to other homes.
         for version, part in sorted(parts.items(), key=lambda item: len(item[1].homes)):
             if len(part.homes):
                 if caps is target:
                     caps = Caps(target.defaults.copy(), np.maximum(*target))
                     charges_w = self._issuer.ledger.compute_charges(self._context.now_s)
+                    versions = np.zeros_like(caps.limits)
+                previous_w = caps.limits[:, part.homes]
                 usages[version] = self._apply_limit(version, part, caps, need_w, charges_w)
+                is_lowered = caps.limits[:, part.homes] < previous_w
+                versions[:, part.homes] = np.where(is_lowered, version, versions[:, part.homes])
                 yield
-        self._usages, self.caps_w = usages, self._no_caps_w
+        self._parts, self._usages, self.cap_versions = parts, usages, versions
+        self.caps_w = self.uncapped_w = self._no_caps_w
         if usages:
-            self.caps_w = np.where(caps.limits < np.maximum(*target), caps.limits, NO_CEILING)
+            self.uncapped_w = np.maximum(*target)
+            self.caps_w = np.where(caps.limits < self.uncapped_w, caps.limits, NO_CEILING)
         if table.version:
             self._send_progress(self._state.limit_table.version)
         return caps
