@@ -1,3 +1,5 @@
+import shutil
+import time
 from io import BytesIO
 from pathlib import Path
 
@@ -73,6 +75,17 @@ def test_marker_file_serves_one_process_at_a_time(tmp_path):
         with open_marker(tmp_path / "marker") as first, open_marker(tmp_path / "marker") as second:
             assert first.choose_incarnation(boot_id) == 1
             assert second is None
+
+
+@pytest.mark.parametrize("restore", [shutil.copyfile, shutil.copy2, shutil.move])
+def test_restored_copy_of_a_marker_is_void(tmp_path, restore):
+    with open_marker(tmp_path / "marker") as marker:
+        marker.choose_incarnation(1)
+    shutil.copy2(tmp_path / "marker", tmp_path / "copy")
+    time.sleep(0.05)
+    restore(tmp_path / "copy", tmp_path / "marker")
+    with open_marker(tmp_path / "marker") as marker:
+        assert marker.choose_incarnation(2) == 2
 
 
 def test_symbolic_link_or_missing_directory_gives_no_marker(tmp_path):

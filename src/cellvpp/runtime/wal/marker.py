@@ -1,12 +1,14 @@
 """A record in shared memory by which a restarted process proves that its log is not old.
 
-It survives the process but not the machine, and no backup or disk image includes it.
+It survives the process but not the machine. The record holds the time of its own write, so a copy
+is void: the kernel gives the copy a later change time, which no tool can set back.
 """
 
 import fcntl
 import logging
 import os
 import struct
+import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -14,8 +16,9 @@ from typing import BinaryIO, Final, NamedTuple
 
 SHARED_MEMORY_DIRECTORY: Final = Path("/dev/shm")
 
-_FORMAT: Final = struct.Struct("<3Q")
+_FORMAT: Final = struct.Struct("<4Q")
 _CHECKSUM_MODULUS: Final = 1 << 64
+_MAX_WRITE_DELAY_NS: Final = 20_000_000  # twice the resolution of a file's change time
 
 _logger = logging.getLogger(__name__)
 
@@ -24,6 +27,7 @@ class _Record(NamedTuple):
     incarnation: int
     first_segment: int
     checksum: int  # the sum of the checksums of all synced frames, from `first_segment` on
+    written_ns: int  # on the wall clock
 
 
 class LogMarker:
@@ -50,7 +54,7 @@ class LogMarker:
 
     def choose_incarnation(self, boot_id: int) -> int:
         """Return the previous incarnation if the recovered log is complete, and else `boot_id`."""
-        record = self._read_record()
+        record = _read_record(self._file)
         self._incarnation = record.incarnation if record and self._matches_log(record) else boot_id
         self._store_record()
         return self._incarnation
@@ -66,16 +70,18 @@ class LogMarker:
         )
         return (checksum - record.checksum) % _CHECKSUM_MODULUS in (0, self._last_checksum)
 
-    def _read_record(self) -> _Record | None:
-        self._file.seek(0)
-        content = self._file.read(_FORMAT.size)
-        return _Record(*_FORMAT.unpack(content)) if len(content) == _FORMAT.size else None
-
     def _store_record(self) -> None:
         if self._incarnation is not None:
             checksum = sum(self._checksums.values()) % _CHECKSUM_MODULUS
+            record = _Record(self._incarnation, self._first_segment, checksum, time.time_ns())
             self._file.seek(0)
-            self._file.write(_FORMAT.pack(self._incarnation, self._first_segment, checksum))
+            self._file.write(_FORMAT.pack(*record))
+
+
+def _read_record(file: BinaryIO) -> _Record | None:
+    file.seek(0)
+    content = file.read(_FORMAT.size)
+    return _Record(*_FORMAT.unpack(content)) if len(content) == _FORMAT.size else None
 
 
 @contextmanager
@@ -92,7 +98,9 @@ def open_marker(path: Path) -> Iterator[LogMarker | None]:
             if status.st_uid != os.geteuid() or status.st_nlink != 1:
                 raise PermissionError(f"{path} has another owner or another hard link")
             fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            marker = LogMarker(file)
+            marker, record = LogMarker(file), _read_record(file)
+            if record and abs(status.st_ctime_ns - record.written_ns) > _MAX_WRITE_DELAY_NS:
+                marker.clear_record()
         except OSError as error:
             _logger.warning("no log marker", extra={"reason": repr(error)})
             marker = None
