@@ -3,13 +3,16 @@
 import asyncio
 import contextlib
 import socket
+import tempfile
 from datetime import UTC, datetime, timedelta
+from pathlib import Path
 
 import aiohttp
 import msgspec
 from prometheus_client import CollectorRegistry
 
 from cellvpp.api.server import serve_api
+from cellvpp.control.dispatcher.operator_log import OperatorLog
 from cellvpp.control.dispatcher.report_archive import ReportArchive
 from cellvpp.protocol import requests, views
 from cellvpp.runtime.credentials import ClientConfig
@@ -45,6 +48,8 @@ class FakeNode:
         self.address = self.socket.getsockname()
         self.url = f"http://127.0.0.1:{self.address[1]}"
         self.registry = CollectorRegistry()
+        self._directory = tempfile.TemporaryDirectory()
+        self.node_directory = Path(self._directory.name)
         self.requests = []
         self.refusal = None
         self.is_frozen = False
@@ -52,6 +57,8 @@ class FakeNode:
         self.server_task = None
 
     async def submit(self, request):
+        if isinstance(request, requests.LogOperation | requests.ListOperations):
+            return self.cluster.answer_log_request(request)
         self.requests.append(request)
         if self.is_frozen:
             await asyncio.Event().wait()
@@ -103,6 +110,8 @@ class FakeCluster:
     def __init__(self, node_count, http):
         self.http = http
         self.archive = ReportArchive()
+        self.operator_log = OperatorLog([])
+        self.has_log_quorum = True
         self.last_sequence = 0
         self.head = 0
         self.nodes = [FakeNode(node_id, self) for node_id in range(node_count)]
@@ -113,6 +122,14 @@ class FakeCluster:
         report = create_report(self.last_sequence, **overrides)
         self.archive.add(report)
         return report
+
+    def answer_log_request(self, request):
+        if not self.has_log_quorum:
+            return requests.Refusal("unavailable", "no head")
+        if isinstance(request, requests.ListOperations):
+            return msgspec.json.encode(self.operator_log.list_page(request))
+        self.operator_log.store_operation(request.operation)
+        return msgspec.json.encode(request.operation)
 
     async def send_request(self, method, path, token=TOKENS.operate, headers=(), **options):
         """Call node 0, and return the status code and the body, parsed if it is JSON."""

@@ -37,7 +37,8 @@ def run_rekey(operator, *options):
 
 
 async def list_permissions(node_tokens, token):
-    return await AdmissionControl(node_tokens, ApiLimits()).admit_request(f"Bearer {token}", None)
+    caller = await AdmissionControl(node_tokens, ApiLimits()).admit_request(f"Bearer {token}", None)
+    return caller.permissions
 
 
 @run_async
@@ -147,3 +148,21 @@ async def test_new_token_is_never_sent_to_a_revoked_certificate(operator, node_i
     assert (tokens.dispatch.encode() in b"".join(requests)) != is_revoked
     assert ("certificate of node-3 is revoked" in str(raised.value)) == is_revoked
     assert raised.value.is_outcome_unknown != is_revoked
+
+
+def test_personal_token_names_its_owner_until_it_is_revoked(operator, capsys):
+    def run_token(*arguments):
+        capsys.readouterr()
+        return run_cli("token", *arguments, "--data-dir", operator.path)
+
+    host = get_host_directory(operator, "a")
+    assert run_token("issue", "Operator 1", "--permission", "dispatch") == 0
+    token, expected = capsys.readouterr().out.strip(), (["read", "dispatch"], "Operator 1")
+    assert host.load_tokens().identify_caller(token) == expected
+    assert token not in host.tokens_file.read_text()
+    for name in ("operator 1", "", "line\nbreak"):
+        assert run_token("issue", name, "--permission", "read") == 2
+    assert run_rekey(operator, "--tokens").identify_caller(token) == expected
+    assert run_token("revoke", "operator 1") == 0
+    assert host.load_tokens().identify_caller(token) == ([], None)
+    assert run_token("revoke", "operator 1") == 2

@@ -5,19 +5,15 @@ their own, so no volume of reads can use up the desk's.
 """
 
 import asyncio
-import hmac
 import time
 from collections.abc import Callable
-from typing import Final, Literal
+from typing import Final
 
 import msgspec
 
 from cellvpp.api.errors import ApiError
-from cellvpp.runtime.tokens import Tokens
+from cellvpp.runtime.tokens import Caller, Permission, Tokens
 from cellvpp.runtime.transport.rate_limiter import RateLimiter
-
-Permission = Literal["read", "dispatch", "operate"]
-_PERMISSIONS: Final[list[Permission]] = ["read", "dispatch", "operate"]
 
 # A refusal costs event-loop time too. Past `refusals_per_s`, each is delayed by this much, which
 # bounds the request rate of a client that retries in a tight loop.
@@ -45,19 +41,17 @@ class AdmissionControl:
         self._limiters: dict[tuple[str, Permission | None], RateLimiter] = {}
         self._refusal_limiter = RateLimiter(limits.refusals_per_s, clock)
 
-    async def admit_request(
-        self, authorization: str, required: Permission | None
-    ) -> list[Permission]:
-        """Return the permissions of the `authorization` header, or raise `ApiError`."""
+    async def admit_request(self, authorization: str, required: Permission | None) -> Caller:
+        """Return whom the `authorization` header identifies, or raise `ApiError`."""
         scheme, _, token = authorization.partition(" ")
-        permissions = _get_permissions(self._tokens, token) if scheme.lower() == "bearer" else []
+        caller = self._tokens.identify_caller(token if scheme.lower() == "bearer" else "")
         try:
-            _check_permission(permissions, required)
-            self._check_rate(token if permissions else "", required)
+            _check_permission(caller.permissions, required)
+            self._check_rate(token if caller.permissions else "", required)
         except ApiError:
             await self.throttle_refusal()
             raise
-        return permissions
+        return caller
 
     async def throttle_refusal(self) -> None:
         if not self._refusal_limiter.try_acquire():
@@ -73,17 +67,6 @@ class AdmissionControl:
                 "rate_limited",
                 f"more than {rate_per_s:g} {required or 'public'} requests per second",
             )
-
-
-def _get_permissions(tokens: Tokens, token: str) -> list[Permission]:
-    """Return the permission of `token` and all lower ones, or none if it is unknown."""
-    granted_count = 0
-    for token_set in (tokens, *tokens.list_unexpired()):
-        for count, permission in enumerate(_PERMISSIONS, start=1):
-            expected = getattr(token_set, permission)
-            if token and hmac.compare_digest(token.encode(), expected.encode()):
-                granted_count = count
-    return _PERMISSIONS[:granted_count]
 
 
 def _check_permission(permissions: list[Permission], required: Permission | None) -> None:

@@ -18,6 +18,7 @@ from cellvpp.api.console_files import create_console_endpoints, create_static_en
 from cellvpp.api.endpoint import JSON_MEDIA_TYPE, Call, Endpoint, Services, create_json_response
 from cellvpp.api.errors import ApiError
 from cellvpp.api.openapi import create_openapi_document
+from cellvpp.api.operation_recorder import OperationRecorder
 from cellvpp.api.routes import (
     anomalies,
     dispatches,
@@ -27,6 +28,7 @@ from cellvpp.api.routes import (
     model,
     monitoring,
     operations,
+    operator_log,
     rankings,
     unresponsive,
 )
@@ -41,6 +43,7 @@ ENDPOINTS: Final = (
     *grid.ENDPOINTS,
     *rankings.ENDPOINTS,
     *operations.ENDPOINTS,
+    *operator_log.ENDPOINTS,
     *model.ENDPOINTS,
     *limits.ENDPOINTS,
     *unresponsive.ENDPOINTS,
@@ -59,6 +62,7 @@ class RequestPipeline:
     services: Services
     admission: AdmissionControl
     connections: ConnectionTable
+    recorder: OperationRecorder
     max_body_bytes: int
 
     async def handle_request(self, endpoint: Endpoint, request: Request) -> Response:
@@ -74,15 +78,19 @@ class RequestPipeline:
 
     async def _call_handler(self, endpoint: Endpoint, request: Request) -> Response:
         authorization = request.headers.get("authorization", "")
-        permissions = await self.admission.admit_request(authorization, endpoint.permission)
+        caller = await self.admission.admit_request(authorization, endpoint.permission)
         if endpoint.permission in ("dispatch", "operate"):
             self.connections.mark_as_writer((request.scope["client"], request.scope["server"]))
         parameters_type, body_type = endpoint.get_input_types()
         parameters = parse_parameters(request, parameters_type)
         max_body_bytes = endpoint.max_body_bytes or self.max_body_bytes
         body = await parse_body(request, body_type, max_body_bytes) if body_type else None
-        call = Call(self.services, parameters, body, request.headers, permissions)
-        return await endpoint.handler(call)
+        call = Call(self.services, parameters, body, request.headers, caller)
+        if endpoint.logged_as is None:
+            return await endpoint.handler(call)
+        arguments = msgspec.to_builtins(parameters) | msgspec.to_builtins(body or {})
+        async with self.recorder.record_operation(endpoint.logged_as, caller.name, arguments):
+            return await endpoint.handler(call)
 
     async def refuse_route(self, reason: str, request: Request, _: Exception) -> Response:
         await self.admission.throttle_refusal()

@@ -1,6 +1,7 @@
 """What the API needs from the node that it runs in."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
+from pathlib import Path
 from typing import Protocol
 
 import msgspec
@@ -8,6 +9,7 @@ from prometheus_client import CollectorRegistry
 
 from cellvpp.api.errors import ApiError
 from cellvpp.api.schemas import SimulationEventKind
+from cellvpp.consensus.storage import Record
 from cellvpp.grid.ids import Axis
 from cellvpp.model.directory import NamedAxis
 from cellvpp.model.store import ModelStore
@@ -35,6 +37,13 @@ class NodeBackend(Backend, Protocol):
     @property
     def model_store(self) -> ModelStore:
         """The node's model files. It may be used on any thread."""
+
+    @property
+    def node_directory(self) -> Path:
+        """Where the node keeps what must survive its restart."""
+
+    def export_group(self, group: int) -> Iterator[Record] | None:
+        """Return a checkpoint of `group`, or None unless this node is its head."""
 
     def find_by_name(self, axis: NamedAxis, name: str) -> dict[int, str]:
         """Return the matching names by id. This reads the disk, and may run on any thread."""

@@ -21,6 +21,7 @@ from cellvpp.protocol import views
 from cellvpp.protocol.anomalies import AnomalyList
 from cellvpp.protocol.limits import LimitList, LimitView
 from cellvpp.protocol.model_change import ChangeOptions, ModelView
+from cellvpp.protocol.operator_log import Operation, OperationPage
 from cellvpp.protocol.unresponsive import UnresponsivePage
 from cellvpp.runtime.credentials import ClientConfig
 
@@ -260,6 +261,21 @@ class Client:
     async def recover_groups(self, lost_nodes: list[int]) -> views.Status:
         body = _validate_input(schemas.Recovery, lost_nodes=lost_nodes)
         return await self._post("/v1/recovery", body, views.Status)
+
+    async def iterate_operations(self, descending: bool = False) -> AsyncIterator[Operation]:
+        """Yield the operator log, oldest first unless `descending`."""
+        query: dict[str, int] = {"descending": int(descending)}
+        while True:
+            page = await self._get(f"/v1/operations?{urlencode(query)}", OperationPage)
+            for operation in page.operations:
+                yield operation
+            if page.next_cursor is None:
+                return
+            query["cursor"] = page.next_cursor
+
+    async def get_checkpoint(self, group: int) -> bytes:
+        """Return the committed state of `group` as frames of the log, from its head."""
+        return await self._session.send_in_turn(f"/v1/groups/{group}/checkpoint", None, 1)
 
     async def get_model(self) -> ModelView:
         return await self._get("/v1/model", ModelView)

@@ -9,11 +9,12 @@ import msgspec
 from starlette.datastructures import Headers
 from starlette.responses import Response
 
-from cellvpp.api.admission import Permission
 from cellvpp.api.backend import Backend, EventInjector, NodeBackend, fetch_view_json
 from cellvpp.api.metrics import ApiMetrics
 from cellvpp.api.schemas import Input
+from cellvpp.protocol.operator_log import OperationKind
 from cellvpp.protocol.requests import Request
+from cellvpp.runtime.tokens import Caller, Permission
 
 JSON_MEDIA_TYPE: Final = "application/json"
 BINARY_MEDIA_TYPE: Final = "application/octet-stream"
@@ -43,7 +44,7 @@ class Call(Generic[ParametersT, BodyT]):
     parameters: ParametersT  # of the path and the query together
     body: BodyT
     headers: Headers
-    permissions: list[Permission]
+    caller: Caller
 
 
 @dataclass(frozen=True)
@@ -56,6 +57,7 @@ class Endpoint:
     response: type | str  # the struct that is returned as JSON, or another media type
     permission: Permission | None = "read"  # None needs no token
     max_body_bytes: int | None = None  # instead of the server's limit
+    logged_as: OperationKind | None = None  # in the operator log
 
     def get_input_types(self) -> tuple[type[Input], type[Input] | type[bytearray] | None]:
         """Return the structs of the parameters and the body, from the handler's annotation."""

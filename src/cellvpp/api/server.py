@@ -16,6 +16,7 @@ from cellvpp.api.backend import EventInjector, NodeBackend
 from cellvpp.api.connections import ConnectionTable, create_protocol_class
 from cellvpp.api.endpoint import Services
 from cellvpp.api.metrics import ApiMetrics
+from cellvpp.api.operation_recorder import OperationRecorder
 from cellvpp.api.read_cache import ReadCache
 from cellvpp.api.read_throttle import ReadThrottle
 from cellvpp.api.report_stream import POLL_INTERVAL_S
@@ -79,7 +80,8 @@ async def serve_api(
     )
     connections = ConnectionTable(limit_pool_size(limits.max_connection_count))
     admission = AdmissionControl(tokens, limits)
-    pipeline = RequestPipeline(services, admission, connections, limits.max_body_bytes)
+    recorder = OperationRecorder(backend, backend.node_directory / "operations")
+    pipeline = RequestPipeline(services, admission, connections, recorder, limits.max_body_bytes)
     config = uvicorn.Config(
         create_application(pipeline),
         http=create_protocol_class(connections, limits.max_header_bytes),
@@ -98,6 +100,7 @@ async def serve_api(
         with listening_socket:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(server.serve(sockets=[]))
+                tasks.create_task(recorder.commit_stored_operations())
                 await accept_connections(listening_socket, partial(server.accept_connection, tls))
     finally:
         await server.close_connections()

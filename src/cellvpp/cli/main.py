@@ -34,6 +34,7 @@ COMMAND_SUMMARIES: Final = {
     "drain": "Move every replica off a node.",
     "recover": "Continue after a majority of replicas is lost permanently.",
     "rekey": "Renew the certificates, replace the tokens, or revoke a key.",
+    "token": "Issue, list and revoke the API tokens of named people.",
     "migrate": "Convert the directory of an earlier release.",
     "wait": "Wait until every group has all of its replicas.",
     "desk": "Play a scenario's targets against a running cluster.",

@@ -47,11 +47,11 @@ def run_command(
         raise InputError("--overlap-s requires --tokens or --revoke-node")
     operator = ClusterDirectory(operator_path)
     renew_secrets(operator, overlap, revoked_node_ids or (), revoked_gateway_ids or ())
-    config = operator.load_config()
+    config, tokens = operator.load_config(), operator.load_tokens()
     typer.echo("Copy each of these directories over its host's:")
     print_hosts(config, list_host_names(config), operator_path)
     if overlap:
-        expires_at = operator.load_tokens().previous[0].expires_at
+        expires_at = tokens.previous[0].expires_at
         typer.echo(
             "After the restarts, give each desk its new token. "
             f"The old tokens expire at {expires_at:%Y-%m-%dT%H:%M:%SZ}."
@@ -61,4 +61,6 @@ def run_command(
             "A restarted node refuses the old tokens. Give each desk its new token and URLs "
             "after the first node's restart, and before the last."
         )
+    if overlap is not None and (names := [person.name for person in tokens.previous[0].people]):
+        typer.echo(f"Personal tokens end with the old ones. Issue new ones to: {', '.join(names)}")
     typer.echo("Next, on one host at a time, gateways first: systemctl restart cellvpp")

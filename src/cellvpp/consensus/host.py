@@ -5,7 +5,8 @@ sends `Ready.messages` at once, writes `Ready.write_batch` meanwhile, and calls 
 after the fsync. Messages that depend on a write are held back here until then.
 """
 
-from collections.abc import Callable, Iterable, Mapping, Sequence
+import itertools
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from random import Random
 from typing import Final
 
@@ -30,7 +31,14 @@ from cellvpp.consensus.messages import (
 from cellvpp.consensus.outbox import Outbox
 from cellvpp.consensus.peers import DISTANT_PERIOD_TICKS, Peers
 from cellvpp.consensus.replica_table import ReplicaTable
-from cellvpp.consensus.storage import HighWaterMarks, RecoveredState, WriteBatch
+from cellvpp.consensus.storage import (
+    DrainRecord,
+    HighWaterMarks,
+    Record,
+    RecoveredState,
+    WriteBatch,
+    generate_checkpoint,
+)
 from cellvpp.consensus.timing import ConsensusTiming
 from cellvpp.errors import SafetyError
 
@@ -179,6 +187,14 @@ class ReplicaHost:
     def has_quorum(self, group: int) -> bool:
         """Return whether a quorum of `group` has been heard within the failure timeout."""
         return self.peers.has_quorum(self._directory.claims[group].membership)
+
+    def export_group(self, group: int) -> Iterator[Record] | None:
+        """Return records that replay to the committed state of `group`, if this node serves it."""
+        replica = self.replicas.get(group)
+        if not (replica and replica.leader and replica.leader.is_serving):
+            return None
+        checkpoint = generate_checkpoint(group, replica.term, replica.create_snapshot())
+        return itertools.chain([DrainRecord(self.peers.drain_counts)], checkpoint)
 
     def describe_cluster(self) -> ClusterHealth:
         return describe_cluster(self.replicas, self.peers, self._directory)

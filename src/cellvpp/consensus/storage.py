@@ -5,13 +5,14 @@ replays to a valid and possibly old state, and a damaged disk is no worse than a
 """
 
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 import msgspec
 
 from cellvpp.consensus.log import ORIGIN, Entry, Log, Position
 from cellvpp.consensus.membership import Membership
-from cellvpp.consensus.snapshots import Chunk, ChunkAssembler
+from cellvpp.consensus.snapshots import Chunk, ChunkAssembler, ChunkReader, Snapshot
 
 
 class GroupRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -62,6 +63,15 @@ class HighWaterMarks(msgspec.Struct, frozen=True, array_like=True, tag=6):
 
 
 Record = TermRecord | EntriesRecord | ChunkRecord | TombstoneRecord | DrainRecord | HighWaterMarks
+
+
+def generate_checkpoint(group: int, term: int, snapshot: Snapshot) -> Iterator[ChunkRecord]:
+    """Yield the records of a replica that holds `snapshot`, and no entry after it."""
+    reader, is_last = ChunkReader(snapshot), False
+    while not is_last:
+        chunk = reader.read_chunk()
+        is_last = chunk.is_last
+        yield ChunkRecord(group, term, ORIGIN, chunk, ())
 
 
 class WriteBatch(msgspec.Struct, frozen=True, gc=False):

@@ -28,7 +28,7 @@ from cellvpp.deployment.hosts import Host, create_cluster_config, import_network
 from cellvpp.deployment.manifest import encode_manifest
 from cellvpp.errors import InputError
 from cellvpp.model.index import load_index
-from cellvpp.runtime.tokens import generate_tokens, rotate_tokens
+from cellvpp.runtime.tokens import Tokens, generate_tokens, rotate_tokens
 
 
 def get_host_directory(operator: ClusterDirectory, host_name: str) -> ClusterDirectory:
@@ -146,9 +146,7 @@ def _write_host_directories(
     operator: ClusterDirectory, authority: bytes, rekeyed_host_names: Iterable[str]
 ) -> None:
     """Update the cluster file of every host, and the secrets of `rekeyed_host_names`."""
-    config, tokens = operator.load_config(), operator.load_tokens()
-    # Expired tokens are withheld, so that a host with a slow wall clock cannot accept them.
-    tokens = replace(tokens, previous=tokens.list_unexpired())
+    config = operator.load_config()
     for host_name in rekeyed_host_names:
         directory = get_host_directory(operator, host_name)
         write_file_atomically(directory.host_file, encode_toml(HostIdentity(host_name)))
@@ -159,10 +157,19 @@ def _write_host_directories(
             validity = choose_validity(peer)
             certificate = issue_certificate(authority, peer.name, address, generation, validity)
             write_file_atomically(directory.get_key_file(peer.name), certificate)
-            if peer.kind == "node":
-                directory.save_tokens(tokens)
+    distribute_tokens(operator, operator.load_tokens())
     distribute_config(operator, config)
     operator.write_client_file()
+
+
+def distribute_tokens(operator: ClusterDirectory, tokens: Tokens) -> None:
+    """Save `tokens` in `operator`, and in the directory of each host that has a node."""
+    operator.save_tokens(tokens)
+    # Expired tokens are withheld, so that a host with a slow wall clock cannot accept them.
+    tokens = replace(tokens, previous=tokens.list_unexpired())
+    for host_name in {node.host for node in operator.load_config().active_nodes}:
+        if (directory := get_host_directory(operator, host_name)).host_file.exists():
+            directory.save_tokens(tokens)
 
 
 def distribute_config(operator: ClusterDirectory, config: ClusterConfig) -> None:

@@ -25,6 +25,7 @@ from cellvpp.protocol.model_change import (
     MovedHomes,
     Stage,
 )
+from cellvpp.protocol.operator_log import Operation
 from cellvpp.protocol.requests import PostTarget
 from cellvpp.protocol.views import Report
 
@@ -226,6 +227,12 @@ class LimitTable(Entry, frozen=True, tag=30):
     deletion_version: int = 0  # the newest that lifted one
 
 
+class LoggedOperation(Entry, frozen=True, tag=60):
+    """Adds an operator's request, or its outcome, to the operator log."""
+
+    operation: Operation
+
+
 class CurtailmentDigest(Entry, frozen=True, tag=31):
     """The share of its solar energy that each home has lately lost to the network."""
 
@@ -262,7 +269,15 @@ CellEntry = (
 )
 FeederEntry = ModelEntry | LeaseRound | Derate | UnreachableCells
 DispatcherEntry = (
-    ModelEntry | ModelChange | LimitTable | Plan | Reported | Metered | Barrier | EpochStart
+    ModelEntry
+    | ModelChange
+    | LimitTable
+    | Plan
+    | Reported
+    | Metered
+    | Barrier
+    | EpochStart
+    | LoggedOperation
 )
 
 
@@ -312,3 +327,4 @@ class DispatcherSnapshot(msgspec.Struct, frozen=True):
     model: ModelState = ModelState()
     change: ModelChange | None = None
     limit_table: LimitTable = LimitTable()
+    operations: list[Operation] = []

@@ -8,6 +8,7 @@ import msgspec
 from cellvpp.grid.ids import Axis
 from cellvpp.protocol.limits import OperatorLimit
 from cellvpp.protocol.model_change import ChangeOptions
+from cellvpp.protocol.operator_log import Operation
 from cellvpp.protocol.rankings import Criterion
 
 
@@ -162,6 +163,20 @@ class DeleteLimit(BaseRequest, frozen=True):
     read_version: int
 
 
+class LogOperation(BaseRequest, frozen=True):
+    """Answered by its `Operation` once a majority has logged it."""
+
+    operation: Operation
+
+
+class ListOperations(BaseRequest, frozen=True):
+    """Answered by an `OperationPage`. `cursor` is the last number of the previous page."""
+
+    limit: int = 100
+    cursor: int | None = None
+    descending: bool = False
+
+
 LimitRequest = ListLimits | SetLimit | DeleteLimit
 ModelRequest = GetModel | ApplyModel | DecideChange
 # These may take effect without an answer.
@@ -194,6 +209,8 @@ HeadRequest = (
     | RankElements
     | ModelRequest
     | LimitRequest
+    | LogOperation
+    | ListOperations
 )
 Request = HeadRequest | OperatorRequest
 

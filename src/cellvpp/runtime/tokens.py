@@ -4,21 +4,44 @@ A token is `SECRET`, or `SECRET.revoked-4-5` once nodes 4 and 5 are revoked. A d
 replacing its token after a revocation, so the token is what tells its client whom to distrust.
 """
 
+import hashlib
+import hmac
 import re
 import secrets
 from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta
-from typing import Annotated, Final
+from typing import Annotated, Final, Literal, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
+from cellvpp.errors import InputError
+
 TOKENS_FILE: Final = "secrets/tokens.toml"  # relative to a data directory
 MAX_PREVIOUS_COUNT: Final = 8
+MAX_NAME_LENGTH: Final = 64
+
+Permission = Literal["read", "dispatch", "operate"]
+PERMISSIONS: Final[list[Permission]] = ["read", "dispatch", "operate"]
+
+
+class Caller(NamedTuple):
+    """What a token proves. Only a personal token has a `name`."""
+
+    permissions: list[Permission]
+    name: str | None = None
+
+
+class PersonalToken(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A named person's token. Reading its SHA-256 `digest` does not let anyone act as them."""
+
+    name: str
+    permission: Permission
+    digest: str
 
 
 class TokenSet(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    """One token for each permission."""
+    """One shared token for each permission."""
 
     read: str
     dispatch: str
@@ -29,28 +52,73 @@ class PreviousTokens(TokenSet, frozen=True):
     """Replaced tokens, which nodes accept until `expires_at`."""
 
     expires_at: Annotated[datetime, msgspec.Meta(tz=True)]
+    people: tuple[PersonalToken, ...] = ()
 
 
 class Tokens(TokenSet, frozen=True):
     """The content of `tokens.toml`. `previous` is ordered newest first."""
 
     previous: tuple[PreviousTokens, ...] = ()
+    people: tuple[PersonalToken, ...] = ()
 
     def list_unexpired(self) -> tuple[PreviousTokens, ...]:
         return tuple(tokens for tokens in self.previous if tokens.expires_at > datetime.now(UTC))
 
+    def identify_caller(self, token: str) -> Caller:
+        """Return the permission of `token` and all lower ones, or none if it is unknown."""
+        caller, digest = Caller([]), _compute_digest(token)
+        token_sets: list[Tokens | PreviousTokens] = [self, *self.list_unexpired()]
+        for tokens in token_sets:
+            for count, permission in enumerate(PERMISSIONS, start=1):
+                expected = getattr(tokens, permission)
+                if token and hmac.compare_digest(token.encode(), expected.encode()):
+                    caller = Caller(PERMISSIONS[:count])
+            for person in tokens.people:
+                if person.digest == digest:
+                    count = PERMISSIONS.index(person.permission) + 1
+                    caller = Caller(PERMISSIONS[:count], person.name)
+        return caller
+
 
 def generate_tokens(revoked_node_ids: Sequence[int] = ()) -> Tokens:
-    suffix = "-".join([".revoked", *map(str, revoked_node_ids)]) if revoked_node_ids else ""
-    read, dispatch, operate = (secrets.token_hex(24) + suffix for _ in TokenSet.__struct_fields__)
+    read, dispatch, operate = (_generate_token(revoked_node_ids) for _ in PERMISSIONS)
     return Tokens(read, dispatch, operate)
+
+
+def add_personal_token(
+    tokens: Tokens, name: str, permission: Permission, revoked_node_ids: Sequence[int]
+) -> tuple[Tokens, str]:
+    """Return `tokens` with a new personal token, and that token."""
+    if not (name.isprintable() and 0 < len(name) <= MAX_NAME_LENGTH and name == name.strip()):
+        raise InputError(
+            f"name {name!r} must have 1 to {MAX_NAME_LENGTH} printable characters, "
+            "with no space at either end"
+        )
+    if any(person.name.casefold() == name.casefold() for person in tokens.people):
+        raise InputError(f"{name!r} already has a token; revoke it first")
+    token = _generate_token(revoked_node_ids)
+    person = PersonalToken(name, permission, _compute_digest(token))
+    return replace(tokens, people=(*tokens.people, person)), token
+
+
+def remove_personal_token(tokens: Tokens, name: str) -> Tokens:
+    """Return `tokens` without the present and previous tokens of `name`."""
+
+    def exclude_name(people: tuple[PersonalToken, ...]) -> tuple[PersonalToken, ...]:
+        return tuple(person for person in people if person.name.casefold() != name.casefold())
+
+    previous = tuple(replace(old, people=exclude_name(old.people)) for old in tokens.previous)
+    remaining = replace(tokens, previous=previous, people=exclude_name(tokens.people))
+    if remaining == tokens:
+        raise InputError(f"{name!r} has no token")
+    return remaining
 
 
 def rotate_tokens(current: Tokens, overlap: timedelta, revoked_node_ids: Sequence[int]) -> Tokens:
     """Return new tokens. No earlier token stays valid for longer than `overlap`."""
     expires_at = datetime.now(UTC) + overlap
     previous = (
-        PreviousTokens(current.read, current.dispatch, current.operate, expires_at),
+        PreviousTokens(current.read, current.dispatch, current.operate, expires_at, current.people),
         *(replace(old, expires_at=min(old.expires_at, expires_at)) for old in current.previous),
     )
     return replace(generate_tokens(revoked_node_ids), previous=previous[:MAX_PREVIOUS_COUNT])
@@ -59,3 +127,12 @@ def rotate_tokens(current: Tokens, overlap: timedelta, revoked_node_ids: Sequenc
 def parse_revoked_node_ids(token: str) -> set[int]:
     """Return the nodes that must never receive `token`."""
     return set(map(int, re.findall(r"-(\d+)", token.partition(".revoked")[2])))
+
+
+def _generate_token(revoked_node_ids: Sequence[int]) -> str:
+    suffix = "-".join([".revoked", *map(str, revoked_node_ids)]) if revoked_node_ids else ""
+    return secrets.token_hex(24) + suffix
+
+
+def _compute_digest(token: str) -> str:
+    return hashlib.sha256(token.encode()).hexdigest()

@@ -15,7 +15,9 @@ from cellvpp.runtime.process.node_runtime import NodeRuntime
 def test_requests_are_refused_once_the_node_has_stopped(tmp_path):
     async def collect_responses():
         node, endpoint, write_batch, records = (MagicMock() for _ in range(4))
-        runtime = NodeRuntime(node, endpoint, write_batch, records, tmp_path, read_monotonic_s)
+        runtime = NodeRuntime(
+            node, endpoint, write_batch, records, tmp_path, tmp_path, read_monotonic_s
+        )
         node.advance.side_effect = OSError("the node stops at its first step")
         running = asyncio.create_task(runtime.run_until_stopped([]))
         try:
@@ -37,7 +39,9 @@ def test_stopped_head_is_freed_without_an_automatic_collection(tmp_path):
 
     async def stop_head():
         node, endpoint, write_batch, records = (MagicMock() for _ in range(4))
-        runtime = NodeRuntime(node, endpoint, write_batch, records, tmp_path, read_monotonic_s)
+        runtime = NodeRuntime(
+            node, endpoint, write_batch, records, tmp_path, tmp_path, read_monotonic_s
+        )
         replica = RoleReplica(MagicMock(), CyclicHead)
         node.role_replicas = {1: replica}
         replica.start_leading(1)

@@ -81,12 +81,24 @@ ENDPOINTS: Final = (
     Endpoint("GET", "/v1/capacity", get_capacity, views.Capacity),
     Endpoint("GET", "/v1/feeders", list_feeders, views.FeederTable),
     Endpoint("GET", "/v1/feeders/{id}", get_feeder, views.FeederView),
-    Endpoint("POST", "/v1/feeders/{id}/derate", derate_feeder, views.FeederView, "operate"),
+    Endpoint(
+        "POST",
+        "/v1/feeders/{id}/derate",
+        derate_feeder,
+        views.FeederView,
+        "operate",
+        logged_as="derate",
+    ),
     Endpoint("GET", "/v1/cells", find_cells, CellList),
     Endpoint("GET", "/v1/cells/{id}", get_cell, views.CellView),
     Endpoint("GET", "/v1/homes", find_homes, HomeList),
     Endpoint("GET", "/v1/homes/{id}", get_home, views.HomeView),
     Endpoint(
-        "POST", "/v1/homes/{id}/disconnection", confirm_disconnection, views.HomeView, "operate"
+        "POST",
+        "/v1/homes/{id}/disconnection",
+        confirm_disconnection,
+        views.HomeView,
+        "operate",
+        logged_as="confirm_disconnection",
     ),
 )

@@ -78,6 +78,15 @@ def _find_limit(limits: LimitList, name: str) -> LimitView:
 ENDPOINTS: Final = (
     Endpoint("GET", "/v1/limits", list_limits, LimitList),
     Endpoint("GET", "/v1/limits/{name}", get_limit, LimitView),
-    Endpoint("PUT", "/v1/limits/{name}", set_limit, LimitView, "operate", _MAX_BODY_BYTES),
-    Endpoint("DELETE", "/v1/limits/{name}", delete_limit, Acknowledgement, "operate"),
+    Endpoint(
+        "PUT", "/v1/limits/{name}", set_limit, LimitView, "operate", _MAX_BODY_BYTES, "set_limit"
+    ),
+    Endpoint(
+        "DELETE",
+        "/v1/limits/{name}",
+        delete_limit,
+        Acknowledgement,
+        "operate",
+        logged_as="lift_limit",
+    ),
 )

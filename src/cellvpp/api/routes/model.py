@@ -69,9 +69,30 @@ async def get_model_file(call: Call[ModelFile, None]) -> Response:
 
 ENDPOINTS: Final = (
     Endpoint("GET", "/v1/model", get_model, ModelView),
-    Endpoint("POST", "/v1/model/changes", start_model_change, ModelView, "operate"),
-    Endpoint("POST", "/v1/model/changes/{id}/confirm", confirm_model_change, ModelView, "operate"),
-    Endpoint("POST", "/v1/model/changes/{id}/abort", abort_model_change, ModelView, "operate"),
+    Endpoint(
+        "POST",
+        "/v1/model/changes",
+        start_model_change,
+        ModelView,
+        "operate",
+        logged_as="start_model_change",
+    ),
+    Endpoint(
+        "POST",
+        "/v1/model/changes/{id}/confirm",
+        confirm_model_change,
+        ModelView,
+        "operate",
+        logged_as="confirm_model_change",
+    ),
+    Endpoint(
+        "POST",
+        "/v1/model/changes/{id}/abort",
+        abort_model_change,
+        ModelView,
+        "operate",
+        logged_as="abort_model_change",
+    ),
     Endpoint("POST", "/v1/model/files", store_model_file, ModelFile, "operate"),
     Endpoint("GET", "/v1/model/files/{digest}", get_model_file, BINARY_MEDIA_TYPE, "operate"),
 )

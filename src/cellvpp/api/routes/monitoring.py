@@ -9,7 +9,6 @@ import msgspec
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 from starlette.responses import Response
 
-from cellvpp.api.admission import Permission
 from cellvpp.api.backend import Backend, fetch_view_json
 from cellvpp.api.endpoint import Call, Endpoint, create_json_response
 from cellvpp.api.errors import ApiError
@@ -17,6 +16,7 @@ from cellvpp.api.metrics import ViewCollector
 from cellvpp.api.schemas import Acknowledgement, Input
 from cellvpp.protocol.requests import GetCapacity, ListFeeders, ListReports, Request
 from cellvpp.protocol.views import Capacity, FeederTable, ReportPage, Status
+from cellvpp.runtime.tokens import Permission
 
 # Above the 0.21 s that a read can wait for a dispatch, and below the console's 1 s hedge delay.
 VIEW_TIMEOUT_S: Final = 0.75
@@ -32,6 +32,7 @@ class Overview(msgspec.Struct, frozen=True):
     feeders: FeederTable | None
     reports: ReportPage | None
     permissions: list[Permission]
+    operator: str  # the name of a personal token; empty for a shared one
     is_simulation: bool
 
 
@@ -57,7 +58,8 @@ async def get_overview(call: Call[Input, None]) -> Response:
         reports=reports,
         status=cache.get_status(),
         created_at=datetime.now(UTC),
-        permissions=call.permissions,
+        permissions=call.caller.permissions,
+        operator=call.caller.name or "",
         is_simulation=call.services.inject_event is not None,
     )
     return create_json_response(overview)

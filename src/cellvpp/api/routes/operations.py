@@ -1,10 +1,18 @@
-"""Routes that change the cluster. All need the operate token."""
+"""Routes that change or copy the cluster. All need the operate token."""
 
+import asyncio
+from collections.abc import AsyncIterator
 from typing import Final
 
-from starlette.responses import Response
+from starlette.responses import Response, StreamingResponse
 
-from cellvpp.api.endpoint import Call, Endpoint, create_json_response, forward_request
+from cellvpp.api.endpoint import (
+    BINARY_MEDIA_TYPE,
+    Call,
+    Endpoint,
+    create_json_response,
+    forward_request,
+)
 from cellvpp.api.errors import ApiError
 from cellvpp.api.schemas import (
     Acknowledgement,
@@ -16,6 +24,7 @@ from cellvpp.api.schemas import (
 )
 from cellvpp.protocol.requests import DrainNode, RecoverGroups
 from cellvpp.protocol.views import Status
+from cellvpp.runtime.wal.format import EXPORTED_SEGMENT, encode_frame
 
 
 async def drain_node(call: Call[IdParameters, Drain]) -> Response:
@@ -26,6 +35,20 @@ async def drain_node(call: Call[IdParameters, Drain]) -> Response:
 async def recover_groups(call: Call[Input, Recovery]) -> Response:
     """Re-form the groups that lost their majority. Entries only on `lost_nodes` are lost."""
     return await forward_request(call, RecoverGroups(call.body.lost_nodes))
+
+
+async def get_checkpoint(call: Call[IdParameters, None]) -> Response:
+    """Return a group's committed state as frames of the log. Only the group's head answers."""
+    records = call.services.backend.export_group(call.parameters.id)
+    if records is None:
+        raise ApiError("unavailable", f"this node is not the head of group {call.parameters.id}")
+
+    async def generate_frames() -> AsyncIterator[bytes]:
+        for record in records:
+            yield encode_frame([record], EXPORTED_SEGMENT)
+            await asyncio.sleep(0)  # a fast reader never makes the transport wait
+
+    return StreamingResponse(generate_frames(), media_type=BINARY_MEDIA_TYPE)
 
 
 async def start_simulation_event(call: Call[Input, SimulationEvent]) -> Response:
@@ -40,7 +63,8 @@ async def start_simulation_event(call: Call[Input, SimulationEvent]) -> Response
 
 
 ENDPOINTS: Final = (
-    Endpoint("POST", "/v1/nodes/{id}/drain", drain_node, Status, "operate"),
-    Endpoint("POST", "/v1/recovery", recover_groups, Status, "operate"),
+    Endpoint("POST", "/v1/nodes/{id}/drain", drain_node, Status, "operate", logged_as="drain"),
+    Endpoint("POST", "/v1/recovery", recover_groups, Status, "operate", logged_as="recover"),
+    Endpoint("GET", "/v1/groups/{id}/checkpoint", get_checkpoint, BINARY_MEDIA_TYPE, "operate"),
     Endpoint("POST", "/v1/simulation/events", start_simulation_event, Acknowledgement, "operate"),
 )

@@ -13,6 +13,7 @@ from cellvpp.control.estimation.lease_probe import LeaseProbe
 from cellvpp.control.host.context import HeadContext, Respond
 from cellvpp.control.limits.coordinator import LimitCoordinator
 from cellvpp.control.model_change.coordinator import ChangeCoordinator
+from cellvpp.protocol.entries import LoggedOperation
 from cellvpp.protocol.messages import (
     Beacon,
     Call,
@@ -30,7 +31,9 @@ from cellvpp.protocol.requests import (
     GetReport,
     LimitRequest,
     ListFeeders,
+    ListOperations,
     ListReports,
+    LogOperation,
     ModelRequest,
     PostTarget,
     Refusal,
@@ -103,6 +106,11 @@ class DispatcherHead:
             case ListReports() as query:
                 is_found = query.request_id is None or archive.find(query.request_id) is not None
                 self._confirm_unless(is_found, lambda: respond(archive.list_page(query)))
+            case LogOperation(operation):
+                self.context.commit(LoggedOperation(operation), lambda: respond(operation))
+            case ListOperations() as page:
+                log = self.state.operator_log
+                self.context.confirm_leadership(lambda: respond(log.list_page(page)))
             case request if isinstance(request, ModelRequest):
                 self._changes.handle_request(request, respond)
             case request if isinstance(request, LimitRequest):

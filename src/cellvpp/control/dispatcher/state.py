@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from cellvpp.arrays import Int64Array
 from cellvpp.codec import ENCODER, create_decoder
 from cellvpp.control.dispatcher.client_sequences import ClientSequences
+from cellvpp.control.dispatcher.operator_log import OperatorLog
 from cellvpp.control.dispatcher.report_archive import ReportArchive
 from cellvpp.control.model_change.state import (
     apply_model_entry,
@@ -22,6 +23,7 @@ from cellvpp.protocol.entries import (
     DispatcherSnapshot,
     EpochStart,
     LimitTable,
+    LoggedOperation,
     Metered,
     ModelChange,
     ModelEntry,
@@ -50,6 +52,7 @@ class DispatcherState:
         self.unreachable_feeders: UnreachableChildren | None = None  # as of the newest report
         self.baselines_w: Int64Array | None = None
         self.archive = ReportArchive()
+        self.operator_log = OperatorLog([])
 
     def apply(self, data: bytes) -> None:
         match _ENTRY_DECODER.decode(data):
@@ -63,12 +66,10 @@ class DispatcherState:
                 self.unreachable_feeders = unreachable_feeders
                 if baselines_w is not None:
                     self.baselines_w = baselines_w
-            case Metered(sequence, change_mw, net_export_mw, home_fraction) as metered:
-                # A timeout and readings can both be proposed before either is committed.
-                # An entry without `home_fraction` is from before 0.3.0, and always applies.
-                if home_fraction is None or self.accepts_metered(metered):
-                    known_mw = None if math.isnan(net_export_mw) else net_export_mw
-                    self.archive.set_metered(sequence, change_mw, known_mw, home_fraction)
+            case Metered() as metered:
+                self._add_metered(metered)
+            case LoggedOperation(operation):
+                self.operator_log.store_operation(operation)
             case LimitTable() as table:
                 self.limit_table = table
             case ModelChange() as change:
@@ -97,6 +98,7 @@ class DispatcherState:
             model=self.model,
             change=self.change,
             limit_table=self.limit_table,
+            operations=self.operator_log.operations,
         )
         return [ENCODER.encode(header), *client_segments, *self.archive.create_snapshot()]
 
@@ -105,6 +107,7 @@ class DispatcherState:
         self.last_sequence, self.last_epoch = header.last_sequence, header.last_epoch
         self.model, self.change = header.model, header.change
         self.limit_table = header.limit_table
+        self.operator_log = OperatorLog(header.operations)
         self.open_plan = header.open_plan
         self.reported_plan = header.reported_plan
         archive_start = 1 + header.client_segment_count
@@ -117,6 +120,13 @@ class DispatcherState:
         self.open_plan = plan
         if plan.request.client_sequence is not None:
             self.client_sequences.set_sequence(plan.request.client_id, plan.request.client_sequence)
+
+    def _add_metered(self, entry: Metered) -> None:
+        # A timeout and readings can both be proposed before either is committed.
+        # An entry without `home_fraction` is from before 0.3.0, and always applies.
+        if entry.home_fraction is None or self.accepts_metered(entry):
+            known_mw = None if math.isnan(entry.net_export_mw) else entry.net_export_mw
+            self.archive.set_metered(entry.sequence, entry.change_mw, known_mw, entry.home_fraction)
 
     def _remap_arrays(self, entry: ActivateModel) -> None:
         old, new = entry.old_ids.feeders, entry.ids.feeders

@@ -95,6 +95,7 @@ async def _serve_node(
             endpoint._replace(listener=peer_socket),
             store.write,
             RecordWriter(directory.records, local.name),
+            log_directory,
             directory.get_history_directory(node_id),
             environment.clock,
             environment.is_unreachable,

@@ -50,12 +50,15 @@ class NodeRuntime(Driver):
         endpoint: Endpoint,
         write_batch: Callable[[WriteBatch], object],
         records: RecordWriter,
+        node_directory: Path,
         history_directory: Path,
         clock: Clock,
         is_unreachable: Callable[[Peer], bool] | None = None,
     ) -> None:
         super().__init__(clock)
         self.node = node
+        self.node_directory = node_directory
+        self.export_group = node.replicas.export_group
         self.transport = Transport(
             endpoint,
             self,

@@ -21,6 +21,7 @@ from cellvpp.consensus.storage import Record
 from cellvpp.errors import InputError
 
 FORMAT_VERSION: Final = 1
+EXPORTED_SEGMENT: Final = 0  # seeds the frames of a backup; a log's segments count from 1
 
 _MAGIC: Final = b"\xc1WAL"  # C1 occurs neither in UTF-8 text nor as a MessagePack type
 _PREFIX: Final = struct.Struct("<4sQ")

@@ -1,0 +1,99 @@
+"""Writes operators' requests to the operator log.
+
+    store on this node -> commit -> run the request -> store its outcome -> commit -> delete
+
+Whatever is stored but not committed is sent again, also after a restart of this node.
+"""
+
+import asyncio
+import secrets
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Any, Final
+
+import msgspec
+from msgspec.structs import replace
+
+from cellvpp.api.backend import Backend
+from cellvpp.api.errors import ApiError
+from cellvpp.deployment.files import write_file_atomically
+from cellvpp.protocol.operator_log import Operation, OperationKind
+from cellvpp.protocol.requests import LogOperation
+
+_COMMIT_TIMEOUT_S: Final = 1.0
+_RETRY_INTERVAL_S: Final = 1.0
+_MAX_LISTED_ID_COUNT: Final = 100
+# These protect the network or repair the cluster, so they must not need the dispatcher's quorum.
+_URGENT_KINDS: Final = ("derate", "confirm_disconnection", "drain", "recover")
+
+
+class OperationRecorder:
+    """Keeps one file in `directory` for each operation whose newest record is uncommitted."""
+
+    def __init__(self, backend: Backend, directory: Path) -> None:
+        self._backend = backend
+        self._directory = directory
+        self._uncommitted = asyncio.Queue[Operation]()
+        for path in sorted(directory.glob("*.json"), key=lambda path: path.stat().st_mtime_ns):
+            self._uncommitted.put_nowait(msgspec.json.decode(path.read_bytes(), type=Operation))
+
+    @asynccontextmanager
+    async def record_operation(
+        self, kind: OperationKind, operator: str | None, arguments: dict[str, Any]
+    ) -> AsyncIterator[None]:
+        """Log the request that the block runs. Raises `ApiError` instead if it may not run."""
+        operation = Operation(
+            id=secrets.token_hex(8),
+            requested_at=datetime.now(UTC),
+            operator=operator,
+            kind=kind,
+            arguments={name: _shorten_list(value) for name, value in arguments.items()},
+        )
+        is_urgent, is_committed = kind in _URGENT_KINDS, False
+        await self._store_operation(operation)
+        try:
+            is_committed = await self._try_commit(
+                operation, _COMMIT_TIMEOUT_S if is_urgent else None
+            )
+            if not (is_committed or is_urgent):
+                raise ApiError("unavailable", "dispatcher group 0 could not log the request")
+            yield
+            operation = replace(operation, outcome="done")
+        except ApiError as error:
+            outcome = "unknown" if error.is_outcome_unknown else "refused"
+            operation = replace(operation, outcome=outcome, error=str(error))
+            raise
+        finally:
+            await self._store_operation(operation)
+            if is_committed and await self._try_commit(operation, _COMMIT_TIMEOUT_S):
+                self._get_path(operation).unlink()
+            else:
+                self._uncommitted.put_nowait(operation)
+
+    async def commit_stored_operations(self) -> None:
+        while True:
+            operation = await self._uncommitted.get()
+            while not await self._try_commit(operation, None):
+                await asyncio.sleep(_RETRY_INTERVAL_S)
+            self._get_path(operation).unlink()
+
+    async def _try_commit(self, operation: Operation, timeout_s: float | None) -> bool:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                return isinstance(await self._backend.submit(LogOperation(operation)), bytes)
+        return False
+
+    async def _store_operation(self, operation: Operation) -> None:
+        content = msgspec.json.encode(operation)
+        await asyncio.to_thread(write_file_atomically, self._get_path(operation), content)
+
+    def _get_path(self, operation: Operation) -> Path:
+        return self._directory / f"{operation.id}.json"
+
+
+def _shorten_list(value: Any) -> Any:
+    if isinstance(value, list | tuple) and len(value) > _MAX_LISTED_ID_COUNT:
+        return [*value[:_MAX_LISTED_ID_COUNT], f"and {len(value) - _MAX_LISTED_ID_COUNT} more"]
+    return value

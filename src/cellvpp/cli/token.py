@@ -1,0 +1,61 @@
+"""`cellvpp token`: personal API tokens, whose names the operator log records."""
+
+from typing import Annotated
+
+import typer
+
+from cellvpp.cli.host_options import OperatorPath
+from cellvpp.deployment.cluster_directory import ClusterDirectory
+from cellvpp.deployment.provisioning import distribute_tokens
+from cellvpp.runtime.tokens import (
+    TOKENS_FILE,
+    Permission,
+    add_personal_token,
+    remove_personal_token,
+)
+
+app = typer.Typer(help="Issue, list and revoke the API tokens of named people.")
+
+Name = Annotated[str, typer.Argument(help="The person, as the operator log will name them.")]
+
+
+@app.command("issue")
+def issue_token(
+    name: Name,
+    operator_path: OperatorPath,
+    permission: Annotated[Permission, typer.Option(help="Each includes those before it.")],
+) -> None:
+    """Print a new token. Only its digest is stored, so it cannot be shown again."""
+    operator = ClusterDirectory(operator_path)
+    revoked_node_ids = operator.load_config().revoked_nodes
+    with operator.lock("token"):
+        tokens, token = add_personal_token(
+            operator.load_tokens(), name, permission, revoked_node_ids
+        )
+        distribute_tokens(operator, tokens)
+    typer.echo(token)
+    _print_next_step("accept")
+
+
+@app.command("revoke")
+def revoke_token(name: Name, operator_path: OperatorPath) -> None:
+    """Remove a person's token."""
+    operator = ClusterDirectory(operator_path)
+    with operator.lock("token"):
+        distribute_tokens(operator, remove_personal_token(operator.load_tokens(), name))
+    _print_next_step("refuse")
+
+
+@app.command("list")
+def list_tokens(operator_path: OperatorPath) -> None:
+    """Print the permission and the name of each personal token."""
+    for person in ClusterDirectory(operator_path).load_tokens().people:
+        typer.echo(f"{person.permission:<9}{person.name}")
+
+
+def _print_next_step(verb: str) -> None:
+    typer.echo(
+        f"Nodes {verb} the token once they restart with the new {TOKENS_FILE}: "
+        "copy each host's directory again, and restart one host at a time.",
+        err=True,
+    )
