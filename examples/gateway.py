@@ -201,9 +201,9 @@ class HomeStore:
         entries = json.loads(path.read_text()) if path.exists() else []
         self.homes = {home_id: Home(*fields) for home_id, *fields in entries}
 
-    def register_home(self, home_id, name, ratings_w):
+    def register_home(self, home_id, name, ratings_w, initial_export_w):
         if home_id not in self.homes:
-            self.homes[home_id] = Home(name, ratings_w)
+            self.homes[home_id] = Home(name, ratings_w, (initial_export_w, 0))
         home = self.homes[home_id]
         home.name, home.ratings_w = name, ratings_w
         return home
@@ -230,6 +230,7 @@ class Register:
                 home_id,
                 names.read(frame["name_lengths"][index]).decode(),
                 {kind: frame[f"{kind}_w"][index] for kind in KINDS},
+                frame["initial_export_w"][index] if "initial_export_w" in frame else 0,
             )
             for index, home_id in enumerate(frame["home_ids"])
         ]

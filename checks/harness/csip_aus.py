@@ -77,7 +77,7 @@ class Gateway:
     def _fill_homes(self, value):
         return np.full(self._home_count, value, np.int32)
 
-    def send_register(self, shard, version):
+    def send_register(self, shard, version, initial_export_w=None):
         self.header, count = (0, shard, version), self._home_count
         register = HomeRegister(
             *self.header,
@@ -89,6 +89,7 @@ class Gateway:
             self._fill_homes(6),
             np.ones(count, np.uint8),
             *map(self._fill_homes, (0, 0, 0, 5000)),
+            initial_export_w,
         )
         self.uplink.receive_frame(0, register, self.now_s)
 

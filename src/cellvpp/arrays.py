@@ -35,3 +35,5 @@ KIND_COUNT: Final = 3
 MAX_HOME_POWER_W: Final = 1_000_000
 # The largest default or allowance. Only a home whose ratings exceed it can get a larger envelope.
 MAX_HOUSEHOLD_POWER_W: Final = 32_000
+# The export limit under which a home's devices supply no net power, not even to its own load.
+NO_GENERATION_W: Final = -MAX_HOME_POWER_W

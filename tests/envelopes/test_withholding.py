@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from cellvpp.arrays import EXPORT, IMPORT
+from cellvpp.arrays import EXPORT, IMPORT, NO_GENERATION_W
 from cellvpp.envelopes.models import allocate_hierarchy
 from cellvpp.envelopes.study import study_network
 from cellvpp.model.build.assembly import assemble_arrays, build_models
@@ -22,6 +22,7 @@ def test_import_is_withheld_and_export_is_kept(load_kw, rating_va):
     limits_w, grants = allocate_hierarchy(*models, create_demand(grid, 5000))
 
     assert limits_w[EXPORT].min() > 1000
+    assert cell_model.signed_defaults_w[EXPORT].min() > 0
     assert not limits_w[IMPORT].any()
     assert not cell_model.default_limits_w[IMPORT].any()
     assert cell_model.evaluate_fit(limits_w, grants, list_indices(1)).all()
@@ -41,6 +42,15 @@ def test_export_on_other_phases_is_withheld_only_with_neutral_impedance(neutral_
     limits_w, _ = allocate_hierarchy(*models, create_demand(grid, 1000))
 
     assert (limits_w > 0).tolist() == expected
+
+
+def test_default_forbids_generation_where_load_alone_can_cause_an_overvoltage():
+    grid = build_single_cell([-1, 0], [1e-6, 4e-6], home_bus=[0, 1])
+    _, model = build_models(grid, create_planning(load_kw=1, source_voltage_pu=(1.1, 1.12)))
+
+    assert (model.signed_defaults_w[EXPORT] == NO_GENERATION_W).all()
+    assert model.signed_defaults_w[IMPORT].min() > 0
+    assert model.evaluate_fit(model.signed_defaults_w, model.default_grants, list_indices(1)).all()
 
 
 def test_bus_just_inside_its_limit_above_a_violated_bus_keeps_slack():

@@ -10,7 +10,7 @@ from typing import Final, Self
 
 import numpy as np
 
-from cellvpp.arrays import GRANT_ROW_COUNT, BoolArray, Float32Array, Int32Array, Int64Array
+from cellvpp.arrays import EXPORT, GRANT_ROW_COUNT, BoolArray, Float32Array, Int32Array, Int64Array
 from cellvpp.envelopes.allocation import cells as cell_kernels
 from cellvpp.envelopes.allocation import feeders as feeder_kernels
 from cellvpp.envelopes.allocation.cells import CellArrays
@@ -47,11 +47,16 @@ class CellModel:
         planning: Planning,
         withholding: Withholding = NO_WITHHOLDING,
         cap_w: Int32Array | None = None,
+        signed_defaults_w: Int32Array | None = None,
     ) -> None:
+        """Homes store `signed_defaults_w`. `default_limits_w` has 0 in place of a negative one."""
         self.arrays, self.withholding = arrays, withholding
         self.cap_w = None if cap_w is None or cap_w.min() == NO_CAP else cap_w
         self.method = _CELL_METHODS[planning.policy]
         self.default_limits_w = arrays.default_limits_w
+        self.signed_defaults_w = (
+            self.default_limits_w if signed_defaults_w is None else signed_defaults_w
+        )
         self.default_grants = arrays.default_grants
 
     def compute_curves(self, demand: Demand, cells: Int32Array, curves: Float32Array) -> None:
@@ -69,8 +74,11 @@ class CellModel:
     def compute_least_grants(self, limits_w: Int32Array, cells: Int32Array) -> Int64Array:
         """Return the least grants under which `limits_w` are safe, of shape (4, len(cells)).
 
-        A cell with a nonzero limit in a withheld direction needs a band that no feeder grants.
+        A cell with a positive limit in a withheld direction needs a band that no feeder grants.
+        A negative limit needs as much as 0, because load may be zero.
         """
+        if limits_w[EXPORT].min() < 0:
+            limits_w = limits_w.clip(0)
         grants = np.empty((GRANT_ROW_COUNT, len(cells)), np.int64)
         network, squared_ratio = self.arrays.network, self.arrays.squared_ratio
         cell_kernels.compute_least_grants(network, squared_ratio, limits_w, cells, grants)

@@ -1,7 +1,8 @@
 """Zero limits for the homes that would worsen a violation that uncontrolled power can cause.
 
 No allocation can keep such a constraint, so the models relax it. In exchange, every home whose
-power moves it toward violation gets no capacity in that direction.
+power moves it toward violation gets no capacity in that direction. Under a zero export limit a home
+still supplies its own load, which moves voltages as export does, so its default forbids that too.
 """
 
 from collections.abc import Sequence
@@ -9,7 +10,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import IMPORT, BoolArray, Int32Array
+from cellvpp.arrays import EXPORT, IMPORT, BoolArray, Int32Array
 from cellvpp.envelopes.allocation.problem import THERMAL, VOLTAGE
 from cellvpp.envelopes.safety.network import PHASE_SHARE, Network, get_branches
 from cellvpp.envelopes.safety.paths import mark_ancestors, mark_descendants
@@ -58,6 +59,20 @@ def withhold_capacity(
         _assign_cause(cell_cause, index, mv, tree, is_violated)
     inherited = cell_cause.repeat(np.diff(lv.connection_start), axis=1)
     return Withholding((*previous.violations, *violations), np.where(cause < 0, inherited, cause))
+
+
+def mark_withheld_generation(withholding: Withholding, mv: Network, lv: Network) -> BoolArray:
+    """Mark the homes that would worsen a violation by supplying their own load, (homes,) or (1,).
+
+    An overload by load is no cause: self-supply can only lower the power through a branch.
+    """
+    violations = [
+        violation
+        for violation in withholding.violations
+        if violation.kind != "overload" or violation.is_violated[..., EXPORT].any()
+    ]
+    cause = withhold_capacity(NO_WITHHOLDING, violations, mv, lv) if violations else NO_WITHHOLDING
+    return np.asarray(~cause.is_allowed[EXPORT])
 
 
 def relax_constraints(check: TreeCheck, withholding: Withholding, mv: Network, lv: Network) -> None:

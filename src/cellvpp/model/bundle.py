@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from cellvpp.arrays import UInt8Array
+from cellvpp.arrays import Int32Array, UInt8Array
 from cellvpp.envelopes.allocation.cells import CellArrays
 from cellvpp.envelopes.allocation.feeders import FeederArrays
 from cellvpp.envelopes.hierarchy import CellModel, FeederModel
@@ -11,6 +11,7 @@ from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.withholding import Withholding
 from cellvpp.errors import InputError
 from cellvpp.grid.model import Grid
+from cellvpp.model.build.defaults import compute_signed_defaults
 from cellvpp.model.container import decode_container
 from cellvpp.model.index import COMPILER_VERSION
 from cellvpp.model.store import ModelStore, load_record
@@ -35,13 +36,19 @@ class Bundle(NamedTuple):
     withholding: Withholding
     calibrations: UInt8Array  # of a `MarginCache`, for the next version
 
+    def compute_signed_defaults_w(self) -> Int32Array:
+        """Derived on load, so that a bundle of an earlier release gets negative defaults too."""
+        return compute_signed_defaults(
+            self.feeder_arrays, self.cell_arrays, self.withholding, self.grid.homes
+        )
+
     def create_models(self) -> tuple[FeederModel, CellModel]:
-        cap_w = self.grid.get_contracts().cap_w
+        cap_w, defaults_w = self.grid.get_contracts().cap_w, self.compute_signed_defaults_w()
         return (
             FeederModel(
                 self.feeder_arrays, self.planning, Outlets.from_grid(self.grid, self.planning)
             ),
-            CellModel(self.cell_arrays, self.planning, self.withholding, cap_w),
+            CellModel(self.cell_arrays, self.planning, self.withholding, cap_w, defaults_w),
         )
 
 

@@ -50,7 +50,8 @@ def compare_models(old: ModelIndex, new: ModelIndex, store: ModelStore) -> Model
     for table, old_rows, new_rows in zip(ModelTables._fields, before, after, strict=True):
         parts += _compare_rows(table, old_rows, new_rows)
     export_kw, import_kw = (
-        float(after.homes[name].sum()) - float(before.homes[name].sum()) for name in DEFAULT_COLUMNS
+        float(after.homes[name].clip(0).sum()) - float(before.homes[name].clip(0).sum())
+        for name in DEFAULT_COLUMNS
     )
     return ModelDiff(pl.concat(parts, how="diagonal"), (export_kw, import_kw))
 
@@ -58,7 +59,7 @@ def compare_models(old: ModelIndex, new: ModelIndex, store: ModelStore) -> Model
 def _tabulate_shards(shards: Sequence[Shard], store: ModelStore) -> ModelTables:
     bundles = [load_bundle(store, shard.bundle_digest) for shard in shards]
     tables = tabulate_grid(concatenate_grids([bundle.grid for bundle in bundles]))
-    default_kw = np.hstack([bundle.cell_arrays.default_limits_w for bundle in bundles]) / 1000
+    default_kw = np.hstack([bundle.compute_signed_defaults_w() for bundle in bundles]) / 1000
     defaults = map(pl.Series, DEFAULT_COLUMNS, default_kw)
     return tables._replace(homes=tables.homes.with_columns(defaults))
 

@@ -78,6 +78,8 @@ class HomeRegister(GatewayFrame, frozen=True):
     battery_wh: PerHome
     ev_charger_w: PerHome
     solar_w: PerHome
+    # The default export limit of a home that has no stored default: 0, or negative. Absent: all 0.
+    initial_export_w: OptionalPerHome = None
 
 
 class Poll(GatewayFrame, frozen=True):
@@ -134,7 +136,7 @@ class Envelopes(GatewayFrame, frozen=True):
     """A lease for each home that asked. In an optional array, `UNKNOWN` means no such term.
 
     A home keeps the sum of its device powers between `-import_limit_w` and `export_limit_w` plus
-    its uncontrolled load, or zero if that is more: a direct home's export limit can be negative.
+    its uncontrolled load, or zero if that is more: an export limit or default can be negative.
     """
 
     token: Token

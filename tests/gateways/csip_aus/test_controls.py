@@ -3,7 +3,7 @@ import random
 import numpy as np
 import pytest
 
-from cellvpp.arrays import UNKNOWN
+from cellvpp.arrays import NO_GENERATION_W, UNKNOWN
 from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.protocol.gateway_frames import LAPSED, LEASED, NO_ANSWER, OFFLINE, Setpoints
 from cellvpp.protocol.timing import Timing
@@ -210,3 +210,19 @@ def test_dispatch_is_confirmed_as_zero_and_the_cap_is_metered(gateway):
     assert not gateway.uplink.pop_due_readings(gateway.now_s + 2)
     ((_, reading),) = gateway.uplink.pop_due_readings(gateway.now_s + 3)
     assert (reading.sequence, reading.change_w[0], reading.net_export_w[0]) == (8, -2000, 1000)
+
+
+def test_negative_export_limit_and_default_are_served_as_no_generation(gateway):
+    gateway.send_lease(1, export_w=-300, default_export_w=NO_GENERATION_W)
+    for control in (gateway.get_default(), gateway.list_controls()[0]):
+        assert get_export_limit_w(control) == control.DERControlBase_.opModGenLimW.value == 0
+    gateway.send_response()
+    gateway.now_s += TERMS.settle_s + 1
+    assert gateway.send_reading(-800) == 1
+    telemetry = gateway.get_telemetry()
+    assert (telemetry.default_export_w[0], telemetry.preferred_w[0]) == (NO_GENERATION_W, 5000)
+
+
+def test_restarted_gateway_serves_the_negative_default_of_the_register(gateway):
+    gateway.send_register(shard=0, version=2, initial_export_w=np.int32([NO_GENERATION_W, 0, 0]))
+    assert gateway.get_default().DERControlBase_.opModGenLimW.value == 0

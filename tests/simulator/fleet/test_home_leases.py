@@ -1,6 +1,7 @@
 import msgspec
 import numpy as np
 
+from cellvpp.arrays import EXPORT, NO_GENERATION_W, UNKNOWN
 from cellvpp.audit.records import IntervalSample, Violation
 from cellvpp.leases.terms import LeaseId
 from cellvpp.protocol.gateway_frames import LAPSED, NO_LEASE, MeterReading
@@ -135,3 +136,16 @@ def test_new_lease_does_not_revive_setpoints_dropped_at_a_lapse():
 
     assert not head.state.setpoint_w.any()
     assert not head.send_setpoints(frame).confirmed_w.any()
+
+
+def test_lapsed_home_follows_a_negative_default_and_ignores_an_unknown_one():
+    head = ScriptedHead()
+    head.poll_homes()
+    expected_w = head.state.default_w[EXPORT].copy()
+    expected_w[::2] = NO_GENERATION_W
+    sent_w = np.int32([NO_GENERATION_W, UNKNOWN] * 600)
+
+    head.send_frame(msgspec.structs.replace(head.create_envelopes(), default_export_w=sent_w))
+    head.run_for(15)
+
+    assert np.array_equal(head.state.applied_w[EXPORT], expected_w)

@@ -20,6 +20,9 @@ function formatWithPrefix(value, unit) {
 }
 
 export const formatWatts = (powerW) => formatWithPrefix(powerW, "W");
+const NO_GENERATION_W = -1e6;
+export const formatExportLimit = (limitW) =>
+  limitW <= NO_GENERATION_W ? "No generation" : formatWatts(limitW);
 export const formatWattHours = (energyWh) => formatWithPrefix(energyWh, "Wh");
 export const formatMw = (powerMw) => formatWatts(powerMw == null ? null : 1e6 * powerMw);
 export const formatMwh = (energyMwh) => formatWattHours(1e6 * energyMwh);

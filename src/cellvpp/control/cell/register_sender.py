@@ -4,6 +4,7 @@ import math
 
 import numpy as np
 
+from cellvpp.arrays import EXPORT
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.scheduler import Task
 from cellvpp.control.shard_model import ShardModel
@@ -31,6 +32,7 @@ class RegisterSender:
         yield
         name_lengths = np.strings.str_len(names).astype(np.int32)
         is_text = np.arange(names.itemsize) < name_lengths[:, None]
+        initial_export_w = self._model.cells.signed_defaults_w[EXPORT, gateway.homes].clip(max=0)
         frame = HomeRegister(
             *gateway.header,
             settle_s=context.timing.margins.settle_s,
@@ -43,6 +45,7 @@ class RegisterSender:
                 name: getattr(register, name)[gateway.homes]
                 for name in ("lease_class", "battery_w", "battery_wh", "ev_charger_w", "solar_w")
             },
+            initial_export_w=initial_export_w if initial_export_w.any() else None,
         )
         context.send_to_gateway(gateway.id, frame)
         self._sent_s[gateway.id] = context.now_s

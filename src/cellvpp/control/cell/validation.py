@@ -22,7 +22,14 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from cellvpp.arrays import KIND_COUNT, MAX_HOME_POWER_W, UNKNOWN, BoolArray, Int32Array
+from cellvpp.arrays import (
+    KIND_COUNT,
+    MAX_HOME_POWER_W,
+    NO_GENERATION_W,
+    UNKNOWN,
+    BoolArray,
+    Int32Array,
+)
 from cellvpp.compiler import kernel
 from cellvpp.control.cell.alarms import AlarmTable
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
@@ -65,6 +72,8 @@ _STATUS: Final = _create_fixed_range(OFFLINE, LEASED)
 _VOLTAGE_MPU: Final = _create_fixed_range(500, 1500)
 _LOAD_W: Final = _create_fixed_range(0, MAX_LOAD_W, ABSOLUTE_TOLERANCE)
 _LIMIT_W: Final = _create_fixed_range(0, MAX_HOME_POWER_W)
+_EXPORT_LIMIT_W: Final = _create_fixed_range(NO_GENERATION_W, MAX_HOME_POWER_W)
+_DEFAULT_RANGES: Final = {"default_export_w": _EXPORT_LIMIT_W, "default_import_w": _LIMIT_W}
 _REACTIVE_VAR: Final = _create_fixed_range(-MAX_LOAD_W, MAX_LOAD_W)
 _AGE_MS: Final = _create_fixed_range(0, 86_400_000)
 _MAX_LEASE_ID: Final = LeaseId.unpack(np.iinfo(np.int64).max)
@@ -123,8 +132,9 @@ class FrameValidator:
             **self._validate_releases(gateway, frame, is_online),
             **self._validate_readings(gateway, frame, is_online),
             **{
-                name: self._clip_values(gateway, frame, name, _LIMIT_W, is_online) * is_online
-                for name in ("default_export_w", "default_import_w")
+                name: self._clip_values(gateway, frame, name, valid, is_online)
+                * (is_online & (getattr(frame, name) != UNKNOWN))
+                for name, valid in _DEFAULT_RANGES.items()
             },
             load_w=load_w,
             stored_wh=self._clip_values(gateway, frame, "stored_wh", energy_wh),
@@ -170,7 +180,7 @@ class FrameValidator:
             "net_export_var": _REACTIVE_VAR,
             "fetch_age_ms": _AGE_MS,
             "fetched_duration_ms": _AGE_MS,
-            "export_limit_w": _LIMIT_W,
+            "export_limit_w": _EXPORT_LIMIT_W,
             "import_limit_w": _LIMIT_W,
             "generation_cap_w": _LIMIT_W,
             "load_cap_w": _LIMIT_W,

@@ -8,7 +8,7 @@ from typing import Final, NamedTuple
 import numpy as np
 from envoy_schema.server.schema.sep2.event import EventStatusType
 
-from cellvpp.arrays import UNKNOWN
+from cellvpp.arrays import NO_GENERATION_W, UNKNOWN
 from cellvpp.gateways.csip_aus.homes import HomeTable, get_followed_limits_w
 from cellvpp.gateways.csip_aus.reports import POWER_TOLERANCE_W
 from cellvpp.leases.terms import LeaseClass
@@ -18,12 +18,16 @@ _MAX_CONTROLS_PER_RENEWAL: Final = 4
 
 
 class Limits(NamedTuple):
-    """Magnitudes. `UNKNOWN` means no such limit."""
+    """Magnitudes, except that `export_w` can be negative. `UNKNOWN` means no such limit."""
 
     export_w: int = UNKNOWN
     import_w: int = UNKNOWN
     generation_w: int = UNKNOWN
     load_w: int = UNKNOWN
+
+    @property
+    def forbids_generation(self) -> bool:
+        return UNKNOWN < self.export_w < 0
 
     @property
     def has_cap(self) -> bool:
@@ -72,9 +76,9 @@ class ControlIssuer:
         return math.floor(monotonic_s + self.unix_offset_s)
 
     def serve_default(self, schedule: Schedule, home: int | None) -> Limits:
-        """Return the default limits, which are 0 until the home's first lease."""
+        """Return the default limits, which for a home in no register are the safest."""
         if home is None:
-            return Limits(0, 0)
+            return Limits(NO_GENERATION_W, 0)
         row = self._homes.rows[home]
         row["served_default_w"] = row["default_w"]
         schedule.default_version = int(row["default_version"])
@@ -119,13 +123,16 @@ class ControlIssuer:
         """
         row = self._homes.rows[home]
         export_limit_w = import_limit_w = 0
+        has_forbidden_generation = row["device_export_w"] > POWER_TOLERANCE_W
         for control in reversed(schedule.controls):
+            has_forbidden_generation &= control.limits.forbids_generation
             export_limit_w = max(export_limit_w, control.limits.export_w)
             import_limit_w = max(import_limit_w, control.limits.import_w)
             if (
                 control.started_s + self._terms.settle_s <= reading_s
                 and export_w <= export_limit_w + POWER_TOLERANCE_W
                 and import_w <= import_limit_w + POWER_TOLERANCE_W
+                and not has_forbidden_generation
                 and control.shard == row["shard"]
                 and control.default_version <= schedule.default_version
             ):

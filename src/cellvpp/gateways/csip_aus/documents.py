@@ -110,7 +110,12 @@ def render_list(
 
 
 def _render_limits(limits: Limits, ramp_s: float | None = None) -> str:
-    """An absent cap is sent as one that cannot bind, because py20305 keeps an omitted cap."""
+    """An absent cap is sent as one that cannot bind, because py20305 keeps an omitted cap.
+
+    `opModExpLimW` is a magnitude, so a negative export limit becomes the stricter generation cap 0.
+    """
+    if limits.forbids_generation:
+        limits = limits._replace(export_w=0, generation_w=0)
     generation_w, load_w = [MAX_HOME_POWER_W if cap_w == UNKNOWN else cap_w for cap_w in limits[2:]]
     ramp = (
         "" if ramp_s is None else f"<rampTms>{min(round(100 * ramp_s), _MAX_RAMP_TIME)}</rampTms>"

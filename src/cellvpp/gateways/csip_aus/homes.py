@@ -63,6 +63,9 @@ class HomeTable:
         by_id = self._index_by_id
         indices = [by_id.setdefault(home, len(by_id)) for home in register.home_ids.tolist()]
         self.rows = np.concatenate([self.rows, _INITIAL_ROW.repeat(len(by_id) - len(self.rows))])
+        initial_w = 0 if register.initial_export_w is None else register.initial_export_w
+        default_w, has_lease = self.rows["default_w"][:, 0], self.rows["lease_id"][indices] > 0
+        default_w[indices] = np.where(has_lease, default_w[indices], initial_w)
         spans = pairwise([0, *register.name_lengths.cumsum().tolist()])
         for index, span, lease_class in zip(indices, spans, register.lease_class, strict=True):
             name = register.names[slice(*span)].decode()

@@ -152,6 +152,8 @@ class ShardReport:
                 get_followed_limits_w(self._rows, now_s),
             )
         )
+        for limits_w in (previous_w, followed_w):  # a negative limit is served as no generation
+            np.copyto(limits_w[0], np.fmin(self._site_w - self._solar_w, 0), where=limits_w[0] < 0)
         elapsed_s = np.nan_to_num(now_s - self._age_ms / 1000 - self._rows["started_s"])
         rise_w = self._register.frame.solar_w * elapsed_s.clip(0, 2 * ramp_s) / ramp_s
         return np.where(elapsed_s < 0, previous_w, np.minimum(followed_w, previous_w + rise_w))

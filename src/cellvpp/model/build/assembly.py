@@ -48,7 +48,7 @@ from cellvpp.envelopes.withholding import (
 from cellvpp.grid.model import FIXED_LOAD_VAR, FIXED_LOAD_W, FIXED_ROW_COUNT, Forest, Grid
 from cellvpp.model.build.calibration import CLIMB_COUNT, Calibration
 from cellvpp.model.build.cell_losses import bound_cell_losses
-from cellvpp.model.build.defaults import compute_defaults
+from cellvpp.model.build.defaults import compute_defaults, compute_signed_defaults
 from cellvpp.model.build.equipment import add_zones, apply_reverse_ratings
 from cellvpp.model.build.imbalance import add_cell_imbalance
 from cellvpp.model.build.margin_cache import MarginCache
@@ -89,8 +89,9 @@ def build_models(
     # Compile the kernels of `find_binding_constraints` now, not on a running node's event loop.
     compute_extremes(cell_arrays.network, 0, defaults_w, np.ones(2))
     compute_sensitivity_row(cell_arrays.network, 0, 0)
+    signed_w = compute_signed_defaults(feeder_arrays, cell_arrays, withholding, grid.homes)
     return FeederModel(feeder_arrays, planning), CellModel(
-        cell_arrays, planning, withholding, cap_w
+        cell_arrays, planning, withholding, cap_w, signed_w
     )
 
 

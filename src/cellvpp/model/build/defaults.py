@@ -3,13 +3,27 @@
 import msgspec
 import numpy as np
 
-from cellvpp.arrays import Int32Array
+from cellvpp.arrays import EXPORT, NO_GENERATION_W, Int32Array
 from cellvpp.envelopes.allocation.cells import CellArrays
 from cellvpp.envelopes.allocation.curves import EXTENT, HALF_SIZE, POINT_COUNT, POINT_FRACTIONS
 from cellvpp.envelopes.allocation.feeders import FeederArrays
 from cellvpp.envelopes.hierarchy import CellModel, FeederModel
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.grants import BAND, BAND_UNIT_PU, Demand
+from cellvpp.envelopes.withholding import Withholding, mark_withheld_generation
+from cellvpp.grid.model import Homes
+
+
+def compute_signed_defaults(
+    feeder_arrays: FeederArrays, cell_arrays: CellArrays, withholding: Withholding, homes: Homes
+) -> Int32Array:
+    """Return the defaults to store: `NO_GENERATION_W` where self-supply worsens a violation."""
+    is_withheld = mark_withheld_generation(withholding, feeder_arrays.network, cell_arrays.network)
+    if not is_withheld.any():
+        return cell_arrays.default_limits_w
+    defaults_w = cell_arrays.default_limits_w.copy()
+    defaults_w[EXPORT, is_withheld & (homes.solar_w + homes.battery_w > 0)] = NO_GENERATION_W
+    return defaults_w
 
 
 def compute_defaults(

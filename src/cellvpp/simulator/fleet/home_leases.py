@@ -12,6 +12,7 @@ from cellvpp.arrays import (
     EXPORT,
     IMPORT,
     KIND_COUNT,
+    UNKNOWN,
     BoolArray,
     Float32Array,
     Float64Array,
@@ -124,9 +125,12 @@ class HomeLeases:
         is_accepted = self._offer_lease(self._envelopes, frame, frame.duration_s, is_offered, now_s)
         _copy_limits(frame.export_limit_w, NO_LEASE, is_accepted, self.state.held_w[EXPORT])
         _copy_limits(frame.import_limit_w, 0, is_accepted, self.state.held_w[IMPORT])
-        for direction, new_w in enumerate((frame.default_export_w, frame.default_import_w)):
+        for direction, new_w, minimum_w in (
+            (EXPORT, frame.default_export_w, UNKNOWN + 1),
+            (IMPORT, frame.default_import_w, 0),
+        ):
             if new_w is not None:
-                _copy_limits(new_w, 0, is_accepted, self.state.default_w[direction])
+                _copy_limits(new_w, minimum_w, is_accepted, self.state.default_w[direction])
         if self.response:
             self.response.accept_thresholds(frame, is_accepted)
         if len(new_homes := np.flatnonzero(is_accepted > self.state.is_leased)):

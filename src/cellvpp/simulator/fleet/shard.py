@@ -334,7 +334,7 @@ def _create_homes(
     if model.offline_fraction:
         homes = range(grid.first_home, grid.first_home + grid.home_count)
         churn = OfflineChurn(homes, model, timing.envelope_lease_s, field_generator)
-    default_w = bundle.cell_arrays.default_limits_w.astype(np.int32)
+    default_w = bundle.compute_signed_defaults_w().astype(np.int32)
     leases = HomeLeases(
         default_w,
         grid.lv.connection_start,

@@ -30,10 +30,10 @@ class ShardSuccession:
                 self._sources.append((old, StateCopier(matches, is_same_shard)))
 
     def carry_over_state(self) -> None:
-        """A home that this process did not simulate starts as a new one, with a default of zero."""
+        """A home that this process did not simulate starts with a default of zero or less."""
         new, state = self._new, self._new.homes.leases.state
         for limits_w in (state.default_w, state.held_w, state.applied_w, state.remembered_w):
-            limits_w[:] = 0
+            np.minimum(limits_w, 0, out=limits_w)
         for old, copier in self._sources:
             copier.copy_object(old.homes, new.homes)
         old, copier = self._sources[0]

@@ -11,6 +11,7 @@ import {
 } from "../elements.js";
 import {
   formatCount,
+  formatExportLimit,
   formatLabel,
   formatVoltage,
   formatVoltageRange,
@@ -48,7 +49,7 @@ export function createCellView(context) {
     Voltage: createSortableColumn((home) => home.voltage_pu, formatVoltage),
     "Net export": createSortableColumn((home) => home.net_export_w, formatWatts),
     Curtailed: createSortableColumn((home) => home.curtailed_w, formatWatts),
-    "Export limit": createSortableColumn((home) => home.envelope.export_limit_w, formatWatts),
+    "Export limit": createSortableColumn((home) => home.envelope.export_limit_w, formatExportLimit),
     "Import limit": createSortableColumn((home) => home.envelope.import_limit_w, formatWatts),
     "Binding constraint": describeConstraint,
   });

@@ -1,7 +1,13 @@
 // One home: its envelope, lease, present power, devices and history.
 
 import { createCard, createHeading, createNamedLink } from "../elements.js";
-import { formatDeviceKind, formatVoltage, formatWattHours, formatWatts } from "../format.js";
+import {
+  formatDeviceKind,
+  formatExportLimit,
+  formatVoltage,
+  formatWattHours,
+  formatWatts,
+} from "../format.js";
 import { createTable } from "../table.js";
 import {
   createLinkState,
@@ -62,8 +68,8 @@ export function createHomeView(context) {
     tiles: {
       "Net export": describeExport,
       "Export limit": (home) => [
-        formatWatts(home.envelope.export_limit_w),
-        `${formatWatts(home.default.export_limit_w)} without a lease.`,
+        formatExportLimit(home.envelope.export_limit_w),
+        `${formatExportLimit(home.default.export_limit_w)} without a lease.`,
       ],
       "Envelope lease": describeHomeLease,
       Voltage: (home) => [formatVoltage(home.voltage_pu), "From the home's newest telemetry."],
