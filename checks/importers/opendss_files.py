@@ -66,6 +66,15 @@ def write_file(rng, directory):
         lines.append(draw_uncontrolled_element(rng, index))
     if rng.random() < 0.2:
         lines += rng.choice(CONTROLS).splitlines()
+    if rng.random() < 0.15:
+        lines.append(f"new capacitor.grounded bus1=mv1 kv=11 kvar={rng.integers(300, 1200)}")
+    if rng.random() < 0.15:
+        exponents = f"cvrwatts={rng.uniform(0, 4):.1f} cvrvars={rng.uniform(0, 8):.1f}"
+        lines.append(f"batchedit load..* model=4 {exponents}")
+    if rng.random() < 0.1:
+        lines.append(
+            "new transformer.idle buses=[mv1 idle] conns=[delta delta] kvs=[11 0.415] kvas=[50 50]"
+        )
     engine = create_engine()
     engine.Text.Commands(lines)
     lines += [draw_mutation(rng, engine) for _ in range(rng.integers(1, 5))]
@@ -117,12 +126,17 @@ def draw_regulator(rng, bus):
     units = [f"phases=3 buses=[{bus} zone] kvs=[11 11]"]
     if rng.random() < 0.5:
         units = [f"phases=1 buses=[{bus}.{node} zone.{node}] kvs=[6.35 6.35]" for node in (1, 2, 3)]
-    lines = ["set maxcontroliter=100"]
+    lines, is_compensated = ["set maxcontroliter=100"], rng.random() < 0.6
     for index, unit in enumerate(units):
         lines += [
             f"new transformer.regulator{index} {unit} {windings}",
             f"new regcontrol.regulator{index} transformer=regulator{index} {control}",
         ]
+        if is_compensated:  # a low `ctprim`, so that these few homes move the tap
+            lines.append(
+                f"~ r={rng.uniform(-0.5, 3):.1f} x={rng.uniform(-1, 5):.1f} reversible=no "
+                f"ctprim={rng.choice([20, 50, 200])} vlimit={rng.choice([0, 0, 103])}"
+            )
     return lines
 
 
@@ -137,6 +151,7 @@ def draw_single_phase_cell(rng, name):
             f"new transformer.{name}_isolator phases=1 buses=[{bus}.{nodes} {name}_wire.1] "
             "kvs=[11 12.7] kvas=[100 100] xhl=3"
         )
+        lines += draw_electrode(rng, f"{name}_isolator", 2, f"{name}_wire", 1)
         bus, nodes, voltage_kv = f"{name}_wire", 1, 12.7
     count, rating_kva = rng.integers(1, 3), rng.choice([25, 50])
     secondaries = " ".join([f"{name}.1.0", f"{name}.0.2"][:count])
@@ -149,12 +164,22 @@ def draw_single_phase_cell(rng, name):
         f"new line.{name}_main phases={count} bus1={name} bus2={name}_house r1=0.6 x1=0.1 "
         f"r0=1.8 x0=0.3 length={rng.uniform(0.02, 0.15):.3f} normamps=150",
     ]
+    if supply < 2:
+        lines += draw_electrode(rng, name, 1, f"{name}_end", nodes)
     for home in range(rng.integers(1, 4)):
         connection = f"bus1={name}_house.{rng.integers(count) + 1} kv=0.24"
         if count == 2 and rng.random() < 0.3:
             connection = f"bus1={name}_house.1.2 kv=0.48"
         lines.append(f"new load.{name}_{home} {connection} phases=1 kw={rng.integers(4)} pf=0.95")
     return lines
+
+
+def draw_electrode(rng, transformer, winding, bus, node):
+    """Return a winding's current solidly, by a reactor or by the winding's own `rneut`."""
+    edit = f"edit transformer.{transformer} wdg={winding} bus={bus}.{node}.4"
+    resistance_ohm = rng.choice([2, 30, 100])
+    reactor = f"new reactor.{transformer} phases=1 bus1={bus}.4 r={resistance_ohm} x=0"
+    return [[], [edit, reactor], [f"{edit} rneut={resistance_ohm}"]][rng.integers(3)]
 
 
 def draw_cell(rng, cell):

@@ -12,6 +12,7 @@ import opendssdirect
 from checks.reference.ac_solvers import MAX_LOW_VOLTAGE_V, DivergenceError, Solution
 
 DEVICE_CLASSES = ("PVSystem.", "Storage.", "Generator.")
+UNLOADED_BUS = "idle"  # a delta secondary with no customer, and so no voltage limit
 OTHER_CONTROL_CLASSES = ["capcontrol", "expcontrol", "fuse", "invcontrol", "recloser", "relay"]
 OTHER_CONTROL_CLASSES += ["storagecontroller", "swtcontrol"]
 
@@ -56,6 +57,7 @@ class StateSolver:
         self._neutral = [nodes.index(node) if node in nodes else -1 for node in neutrals]
         voltage_v = self._get_voltages_v()
         self._is_low_voltage = (voltage_v > 100) & (voltage_v < MAX_LOW_VOLTAGE_V)
+        self._is_low_voltage &= ~np.char.startswith(nodes, f"{UNLOADED_BUS}.")
         # The limits are per unit of 230 V, unless the whole circuit is a 120 V supply.
         is_120_v = (voltage_v[self._is_low_voltage] < 135).all()
         self._voltage_factor = 230 / 120 if is_120_v else 1.0

@@ -156,6 +156,8 @@ class PowerFlow:
             self._negative_sequence,
             solution,
         )
+        if self.tapped.taps.size:
+            self.tapped.measure_currents(solution.mv, solution.lv, feeders)
         return solution
 
     def measure_home_voltages_pu(self, feeders: range | None = None) -> Float32Array:

@@ -9,8 +9,9 @@ from typing import Final
 import numpy as np
 
 from cellvpp.arrays import PHASORS, BoolArray, Float64Array
+from cellvpp.audit.compensation import Compensators
 from cellvpp.audit.imbalance import NegativeSequence
-from cellvpp.audit.sweeps import ComplexArray
+from cellvpp.audit.sweeps import ComplexArray, Flow
 from cellvpp.grid.model import Grid
 
 _RATIO_TOLERANCE: Final = 2e-5
@@ -45,6 +46,11 @@ class TappedGrid:
         self._sensed_phasors = np.exp(1j * np.radians(self.regulators.sensed_angle_deg)) * np.where(
             self.regulators.is_per_phase, PHASORS[:, None], 1
         )
+        is_outside = [self._multiply_along_paths(row) for row in 1 - np.eye(len(self._buses))]
+        is_below = np.array(is_outside)[:, self._cell_zone] == 0
+        self._compensators = Compensators(
+            grid, negative, self._buses, self._sensed_phasors, cell_buses, is_below
+        )
         self.set_taps(np.tile(self.regulators.initial_tap.astype(np.float64), (3, 1)))
 
     def set_taps(self, taps: Float64Array) -> None:
@@ -76,6 +82,11 @@ class TappedGrid:
         imbalance_pu = ((self._ratios / mean_ratio - 1) * self._sensed_phasors**2).mean(axis=0)
         negative.tap_source_pu[buses] = imbalance_pu / self.gain[buses]
 
+    def measure_currents(self, mv: Flow, lv: Flow, feeders: range) -> None:
+        """Give the line drop compensators of `feeders` the currents of a sweep."""
+        with np.errstate(all="ignore"):  # the currents of a feeder that diverged can overflow
+            self._compensators.measure_currents(mv, lv, self._mark_regulators(feeders))
+
     def restore_currents(self, current_pu: ComplexArray) -> None:
         """Convert the MV currents of a solution to each zone's own base, in place."""
         by_bus = current_pu.reshape(len(self.gain), -1)
@@ -88,7 +99,8 @@ class TappedGrid:
         direction = np.exp(1j * np.angle(self._voltage_pu[self._buses, 0]))
         negative_pu = self._negative.voltage_pu[self._buses] / direction / self._sensed_phasors**2
         zero_pu = positive_pu * (self._ratios / self._ratios.mean(axis=0) - 1) / 2
-        sensed_pu = self.gain[self._buses] * abs(positive_pu + negative_pu + zero_pu)
+        gain, rise_pu = self.gain[self._buses], self._compensators.rise_pu
+        sensed_pu = abs(gain * (positive_pu + negative_pu + zero_pu) + rise_pu / gain)
         return np.asarray(np.nan_to_num(sensed_pu, nan=1).clip(0.1, 10))
 
     def find_tap_directions(self) -> Float64Array:
@@ -109,9 +121,12 @@ class TappedGrid:
         target_pu = low_pu + (high_pu - low_pu) * (band_position + 1) / 2
         taps = regulators.compute_taps(self._ratios * target_pu / self.measure_sensed_pu())
         is_moved = abs((taps - self.taps) * regulators.tap_step) > _RATIO_TOLERANCE
-        is_moved &= (feeders.start <= self._feeders) & (self._feeders < feeders.stop)
+        is_moved &= self._mark_regulators(feeders)
         self.set_taps(np.where(is_moved, taps, self.taps))
         return bool(is_moved.any())
+
+    def _mark_regulators(self, feeders: range) -> BoolArray:
+        return np.asarray((feeders.start <= self._feeders) & (self._feeders < feeders.stop))
 
     def _multiply_along_paths(self, values: Float64Array) -> Float64Array:
         """Return each regulator's value times those of the regulators above it, and a final 1."""

@@ -56,6 +56,25 @@ class Regulators(NamedTuple):
         return np.asarray(taps.clip(self.min_tap, self.max_tap))
 
 
+class Compensation(NamedTuple):
+    """By MV bus: its regulator's line drop compensator, on each phase that a control senses.
+
+    The control keeps |V - (R + j X) I| in the band, for that phase's current I into the zone.
+    """
+
+    compensation_resistance_a_pu: Float32Array = _EMPTY
+    compensation_resistance_b_pu: Float32Array = _EMPTY
+    compensation_resistance_c_pu: Float32Array = _EMPTY
+    compensation_reactance_a_pu: Float32Array = _EMPTY
+    compensation_reactance_b_pu: Float32Array = _EMPTY
+    compensation_reactance_c_pu: Float32Array = _EMPTY
+
+    def get_impedance_pu(self, bus_count: int) -> ComplexArray:
+        """Return R + j X, of shape (3, buses), on a base of 1 W per phase."""
+        parts = np.array([np.resize(part, bus_count) for part in self], np.float64)
+        return np.asarray(parts[:3] + 1j * parts[3:])
+
+
 class Charging(NamedTuple):
     """By MV bus: the sum of Q u^2 over its phases, for line charging Q at the unit phasor u."""
 
@@ -82,4 +101,5 @@ EQUIPMENT_RECORDS: Final[dict[str, tuple[Any, str]]] = {
     "regulators": (Regulators, "mv_buses"),
     "charging": (Charging, "mv_buses"),
     "substations": (Substations, "mv_buses"),
+    "compensation": (Compensation, "mv_buses"),
 }

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from cellvpp.arrays import BoolArray, Float32Array, Int32Array, UInt8Array
-from cellvpp.grid.equipment import Charging, Regulators, Substations, Supplies
+from cellvpp.grid.equipment import Charging, Compensation, Regulators, Substations, Supplies
 from cellvpp.grid.ids import Axis, GridIds
 from cellvpp.grid.names import (
     NameArray,
@@ -130,6 +130,7 @@ class Grid(NamedTuple):
     regulators: Regulators = Regulators()
     charging: Charging = Charging()
     substations: Substations = Substations()
+    compensation: Compensation = Compensation()
 
     @property
     def first_feeder(self) -> int:

@@ -14,6 +14,7 @@ from cellvpp.envelopes.models import Demand
 from cellvpp.envelopes.planning import ChangeBound, Planning
 from cellvpp.errors import InputError
 from cellvpp.grid.equipment import EQUIPMENT_RECORDS
+from cellvpp.grid.importers.formats import read_network
 from cellvpp.grid.stored import StoredGrid
 from cellvpp.model.build.assembly import build_models
 from cellvpp.model.compiler import compile_in_memory, load_whole_grid
@@ -98,7 +99,8 @@ def test_renumbered_service_keeps_its_true_phase():
 
 
 def test_equipment_survives_a_bundle_and_its_tables(tmp_path):
-    grid = import_grid(write_variant(tmp_path, VARIANTS["120 V"] + VARIANTS["autotransformers"]))
+    commands = VARIANTS["120 V"] + VARIANTS["autotransformers"] + "regcontrol.zone.r=2 x=1"
+    grid = import_grid(write_variant(tmp_path, commands))
     bundled = load_whole_grid(*compile_in_memory(StoredGrid(grid), STATED_BOUND, Timing()))
 
     write_tables(tabulate_grid(bundled), tmp_path)
@@ -112,7 +114,9 @@ def test_equipment_survives_a_bundle_and_its_tables(tmp_path):
 @pytest.mark.parametrize(
     ("commands", "message"),
     [
-        ("edit regcontrol.zone r=3", "line drop compensation"),
+        ("edit regcontrol.zone r=3 ctprim=-1", "compensation without a positive CTPrim"),
+        ("edit regcontrol.zone vlimit=100", "VLimit below the top of the band"),
+        ("edit regcontrol.zone reversible=yes", "'reversible' is not modelled"),
         ("edit regcontrol.zone bus=input", "remote bus"),
         ("edit regcontrol.zone band=0.1", "a band from one tap step"),
         ("edit regcontrol.b vreg=99", "parallel regulators with different settings"),
@@ -126,6 +130,22 @@ def test_equipment_survives_a_bundle_and_its_tables(tmp_path):
 def test_unsupported_setting_is_refused(tmp_path, commands, message):
     with pytest.raises(InputError, match=message):
         import_grid(write_variant(tmp_path, commands))
+
+
+def test_earth_electrodes_are_in_series_with_their_windings(tmp_path):
+    script = RURAL_FEEDER.with_name("earth-electrodes.dss").read_text()
+    (path := tmp_path / "master.dss").write_text(f"{script}\nbatchedit reactor..* r=50")
+
+    # Each electrode drops 0.006 pu.
+    assert compare_case(path, import_grid(path), (-6, -6, 1.0)).error_pu < 5e-4
+
+
+def test_series_reactor_has_only_a_stated_rating(tmp_path):
+    commands = "vsource.source.bus1=far_grid\nnew reactor.r bus1=far_grid bus2=grid x=3"
+
+    for rating, expected_a in (("", np.inf), (" normamps=50", 50)):
+        network = read_network(write_variant(tmp_path, commands + rating))
+        assert network.branches[-1].rating_a == expected_a
 
 
 def test_fuse_limits_the_rating_of_its_line(tmp_path):
@@ -209,8 +229,8 @@ def test_feeders_share_the_reverse_rating_of_their_substation(tmp_path):
         assert max(abs(current_pu) / grid.mv.rating_va) == pytest.approx(expected_loading, abs=0.01)
 
 
-@pytest.mark.parametrize("side", ["hv", "lv"])
-def test_tap_agrees_with_pandapower(tmp_path, side):
+@pytest.mark.parametrize(("side", "transformers"), [("hv", 0), ("lv", 0), ("hv", [0])])
+def test_tap_agrees_with_pandapower(tmp_path, side, transformers):
     net = pandapower.create_empty_network()
     high, medium, low = (pandapower.create_bus(net, voltage_kv) for voltage_kv in (110, 20, 0.4))
     pandapower.create_ext_grid(net, high, vm_pu=1.05)
@@ -218,7 +238,7 @@ def test_tap_agrees_with_pandapower(tmp_path, side):
     pandapower.create_transformer(net, medium, low, "0.4 MVA 20/0.4 kV")
     pandapower.create_load(net, low, p_mw=0)
     net.trafo.loc[0, "tap_side"] = side
-    DiscreteTapControl(net, 0, 0.99, 1.01)
+    DiscreteTapControl(net, transformers, 0.99, 1.01)
     pandapower.to_json(net, str(path := tmp_path / "net.json"))
     pandapower.runpp(net, run_control=True, numba=False)
     flow = PowerFlow(grid := import_grid(path))

@@ -86,7 +86,8 @@ def test_library_name_never_reaches_the_engine(tmp_path, commands):
         ("redirect absent.dss", "line 4: the file 'absent.dss' does not exist"),
         ("line.main.linecode=absent", "(?s)line 4: .*absent"),
         ("edit vsource.source daily=default", "property 'daily' is not modelled: Vsource.source"),
-        ("batchedit load..* cvrwatts=3", "property 'cvrwatts' is not modelled: Load"),
+        ("batchedit load..* rneut=0", "property 'rneut' is not modelled: Load"),
+        ("load.home.model=4 cvrwatts=-1", "CVRwatts outside 0 to 10 is not modelled: Load.home"),
         ("new load.a rneut=1 enabled=no\nnew load.b like=a enabled=yes", "'rneut'.*Load.b"),
         ("new gendispatcher.peak element=line.main", "not modelled: GenDispatcher.peak"),
         ("new reactor.r bus1=house rmatrix=[1|0 1|0 0 1]", "'rmatrix'.*Reactor.r"),
@@ -130,9 +131,30 @@ def test_script_saved_on_windows_is_read(tmp_path):
     (tmp_path / "parts").mkdir()
     (tmp_path / "parts" / "load.dss").write_bytes(b"load.home.kw=2 ! 20 \xb0C\r\n")
     path = tmp_path / "Master.dss"
-    path.write_text(CIRCUIT + "redirect parts\\load.dss", "utf-8-sig", newline="\r\n")
+    path.write_text(CIRCUIT + "redirect Parts\\LOAD.dss", "utf-8-sig", newline="\r\n")
 
     assert read_network(path).loads[0].power_va.real == 2000
+
+
+@pytest.mark.parametrize(
+    "commands",
+    [
+        "set year=0 loadmodel=powerflow allowduplicates=false",
+        "load.home.rneut=5\nload.home.rneut=-1 xneut=3 %mean=40",
+        "load.home.cvrwatts=-1 cvrvars=9",
+        "vsource.source.bus2=source.0.0.0",
+    ],
+)
+def test_setting_with_no_effect_gives_the_same_grid(tmp_path, commands):
+    expected = import_file(write_script(tmp_path, "")).source.fingerprint
+
+    assert import_file(write_script(tmp_path, commands)).source.fingerprint == expected
+
+
+def test_exponent_above_two_enlarges_only_its_own_power(tmp_path):
+    path = write_script(tmp_path, "load.home.model=4 kvar=1 cvrwatts=0.8 cvrvars=4 vmaxpu=1.1")
+
+    assert read_network(path).loads[0].power_va == pytest.approx(1000 + 1210j)
 
 
 def test_allowlist_has_only_names_that_the_engine_defines():

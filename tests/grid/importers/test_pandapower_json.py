@@ -164,7 +164,7 @@ def test_unsupported_elements_are_named(net, tmp_path):
     DiscreteTapControl(net, 0, 0.99, 1.01, side="hv")
     net.line.loc[1, "r_ohm_per_km"] = math.nan
 
-    with pytest.raises(InputError, match=r"(?s)turbine.*DiscreteTapControl.*equivalent.*street"):
+    with pytest.raises(InputError, match=r"(?s)turbine.*hv side.*equivalent.*street"):
         import_file(save(net, tmp_path))
 
 

@@ -47,7 +47,11 @@ def _refer_prices_to_input(tree: Tree, index: int) -> None:
     for phase in range(len(bus.deviation)):
         for direction in range(2):
             node = phase, direction
-            band_price += bus.deviation_price[node] * (not zone.is_at_last_tap[node])
+            price = bus.deviation_price[node] * (not zone.is_at_last_tap[node])
+            band_price += price
+            for other in range(len(bus.flow_price)):
+                for flow in range(2):
+                    bus.flow_price[other, flow] += price * zone.compensation_per_w[direction, flow]
             bus.deviation_price[node] *= zone.last_tap_gain[direction] * zone.is_at_last_tap[node]
             bus.export_price[node] *= zone.last_tap_gain[direction] * zone.is_at_last_tap[node]
     while index < len(tree.branches):

@@ -3,7 +3,7 @@
 The bus is within its band, or else at its last tap. With g that tap's squared ratio, each bound on
 the squared voltage is the worse of the band's edge and g times the bound on the regulator's input.
 Until a tap moves, a change at the input passes through. So the band widens by the change bound, and
-by the swing of all budgets from one end to the other.
+by the swing of all budgets from one end to the other. Line drop compensation moves it further.
 """
 
 from typing import Any, Final
@@ -22,6 +22,7 @@ ZONE: Final = np.dtype(
         ("last_tap_gain", np.float32, (2,)),
         ("last_tap_deviation", np.float32, (2,)),  # with no deviation at the input
         ("imbalance_gain", np.float32),  # the part of the input's imbalance that remains
+        ("compensation_per_w", np.float32, (2, 2)),  # by the directions of the bound and the budget
         ("is_at_last_tap", np.uint16, (3, 2)),  # by phase and direction, at the last evaluation
     ]
 )
@@ -51,6 +52,10 @@ def regulate_bus(
         for direction in range(2):
             node, gain = (phase, direction), zone.last_tap_gain[direction]
             in_band = zone.band_deviation[direction] + swing
+            for phase_set in range(len(bus.power_w)):
+                for flow in range(2):
+                    per_w = zone.compensation_per_w[direction, flow]
+                    in_band += per_w * bus.power_w[phase_set, flow]
             at_last_tap = zone.last_tap_deviation[direction] + gain * bus.deviation[node]
             bus.deviation[node], bus.export_deviation[node] = max(in_band, at_last_tap), 0.0
             zone.is_at_last_tap[node] = at_last_tap > in_band

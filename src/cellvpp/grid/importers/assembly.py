@@ -16,10 +16,12 @@ from cellvpp.grid.importers.connections import Connections
 from cellvpp.grid.importers.equipment import (
     choose_nominal_voltages_v,
     tabulate_charging,
+    tabulate_compensation,
     tabulate_regulators,
     tabulate_substations,
     tabulate_supplies,
 )
+from cellvpp.grid.importers.grounding import compute_loop_gains
 from cellvpp.grid.importers.network import (
     ALL_PHASES,
     NEGATIVE_SEQUENCE,
@@ -71,6 +73,7 @@ def assemble_grid(
     sources, cell_feeder = np.unique(table.source[cell_roots], return_inverse=True)
     _move_fixed_power_upstream(table, cell_roots)
     if network.phase_count == 3:
+        _amplify_zero_sequence(table, compute_loop_gains(network, radial))
         _add_upstream_imbalance(table, radial, cell_roots)
         _fold_shared_zero_sequence(table, radial, connections)
         _replace_feeder_zero_sequence(table)
@@ -116,6 +119,7 @@ def assemble_grid(
             feeder_buses, np.pad(connections.charging_var, (0, len(network.sources)))[mv_buses]
         ),
         substations=tabulate_substations(feeder_buses),
+        compensation=tabulate_compensation(feeder_buses),
     )
     return StoredGrid(grid)
 
@@ -224,6 +228,14 @@ def _apply_line_charging(
     table.voltage_ratio[:] /= np.where(table.cell_root < 0, 1, 1 - rise_pu)
     table.rating_va[:] = np.sqrt(np.maximum(table.rating_va**2 - flow_var**2, 0))
     return rise_pu, flow_var
+
+
+def _amplify_zero_sequence(table: _BusTable, loop_gains: Float64Array) -> None:
+    """Divide each zero-sequence impedance by 1 - `loop_gains`, the feedback of grounded banks."""
+    buses = np.flatnonzero(loop_gains)
+    impedance_pu, gains = table.impedance_pu[buses], loop_gains[buses]
+    added_pu = compute_sequence_impedances(impedance_pu)[:, ZERO_SEQUENCE] * gains / (1 - gains)
+    table.impedance_pu[buses] += added_pu[:, None, None] * SEQUENCE_PROJECTORS[ZERO_SEQUENCE]
 
 
 def _add_upstream_imbalance(

@@ -10,6 +10,7 @@ from typing import Final
 import numpy as np
 
 from cellvpp.arrays import PHASORS, ComplexArray, Float64Array
+from cellvpp.grid.importers.grounding import compute_loop_gains
 from cellvpp.grid.importers.network import (
     ALL_PHASES,
     SEQUENCE_PROJECTORS,
@@ -30,7 +31,7 @@ _EARTHED_NEUTRAL_TOLERANCE: Final = 0.1
 _MEDIUM_VOLTAGE_TOLERANCE_PU: Final = 2e-3  # no home is there; it detects a missing ground
 _SOLVER_TOLERANCE_PU: Final = 1e-5
 _MAX_SWEEP_COUNT: Final = 50
-# By phase mask. A three-phase shunt may be ungrounded, so its zero sequence is left out.
+# By phase mask. The last is for a three-phase shunt with no ground.
 _SHUNT_MATRICES: Final = [
     *(np.diag(mask >> np.arange(3) & 1) for mask in range(ALL_PHASES)),
     np.eye(3) - SEQUENCE_PROJECTORS[ZERO_SEQUENCE],
@@ -119,10 +120,14 @@ class _PowerFlow:
         self._voltage_transfer = np.array([bus.transfer for bus in buses])
         self._current_transfer = self._voltage_transfer.conj().swapaxes(1, 2)
         self._admittance_pu = np.zeros((len(buses), 3, 3), np.complex128)
+        loop_gains = compute_loop_gains(network, radial)
         for shunt in network.shunts:
             if (index := radial.find_bus(shunt.bus)) is not None:
                 admittance_pu = shunt.admittance_s * voltage_v[index] ** 2
-                self._admittance_pu[index] += admittance_pu * _SHUNT_MATRICES[shunt.phases]
+                matrix = _SHUNT_MATRICES[shunt.phases]
+                if shunt.is_grounded and shunt.phases == ALL_PHASES and loop_gains[index]:
+                    matrix = np.eye(3)
+                self._admittance_pu[index] += admittance_pu * matrix
 
     def draw_injections(self) -> ComplexArray:
         """Return consumed power of shape (cases, points). The first case is no load.

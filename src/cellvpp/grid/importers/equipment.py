@@ -6,7 +6,7 @@ from typing import Final
 import numpy as np
 
 from cellvpp.arrays import PHASORS, Float64Array
-from cellvpp.grid.equipment import Charging, Regulators, Substations, Supplies
+from cellvpp.grid.equipment import Charging, Compensation, Regulators, Substations, Supplies
 from cellvpp.grid.importers.network import ALL_PHASES
 from cellvpp.grid.importers.radial import TracedBus
 
@@ -74,6 +74,15 @@ def tabulate_regulators(
         for name, array in regulators._asdict().items():
             array[index] = values[name]
     return regulators
+
+
+def tabulate_compensation(buses: Sequence[TracedBus]) -> Compensation:
+    impedance_pu = np.zeros((3, len(buses)), np.complex64)
+    for index, bus in enumerate(buses):
+        if control := bus.branch.tap_control:
+            impedance_pu[:, index] = np.divide(control.compensation_ohm, bus.voltage_v**2)
+    parts = np.concatenate([impedance_pu.real, impedance_pu.imag])
+    return Compensation(*parts) if parts.any() else Compensation()
 
 
 def tabulate_charging(buses: Sequence[TracedBus], charging_var: Float64Array) -> Charging:

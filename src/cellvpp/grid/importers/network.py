@@ -63,6 +63,7 @@ class TapControl(NamedTuple):
     is_per_phase: bool = False
     sensed_phase: int = 0
     tap_reactance_ohm: float = 0.0
+    compensation_ohm: tuple[complex, ...] = (0j, 0j, 0j)  # by phase; see `Compensation`
 
     @property
     def target_v(self) -> float:
@@ -122,6 +123,7 @@ class Shunt(NamedTuple):
     admittance_s: complex  # of each phase to ground
     phases: int = ALL_PHASES
     is_line_charging: bool = False  # always connected, unlike a capacitor bank
+    is_grounded: bool = False  # a three-phase bank whose star point carries current
 
 
 class Device(NamedTuple):
@@ -154,6 +156,7 @@ class Defect(NamedTuple):
     element: str
     buses: tuple[str, ...]
     is_skippable: bool = True
+    affects_only_connections: bool = False  # so it is harmless in a cell with no load or device
 
 
 class DivergenceError(Exception):

@@ -61,7 +61,10 @@ def align_phases(network: Network, radial: RadialNetwork) -> list[Defect]:
             else:
                 branch = _add_third_phase(branch)
         if (control := branch.tap_control) is not None:
-            control = control._replace(sensed_phase=order[control.sensed_phase])
+            control = control._replace(
+                sensed_phase=order[control.sensed_phase],
+                compensation_ohm=tuple(np.take(control.compensation_ohm, conductors)),
+            )
         radial.buses[index] = bus._replace(
             branch=branch._replace(tap_control=control),
             phases=_renumber_phases(bus.phases, order),

@@ -193,12 +193,27 @@ class RadialNetwork:
         return merged
 
     def _merge_controls(self, branches: list[Branch]) -> TapControl | None:
-        controls = [branch.tap_control for branch in branches]
-        if len({each and each._replace(sensed_phase=0, initial_tap=0) for each in controls}) > 1:
-            cause = "parallel regulators with different settings are not modelled"
-            self.defects.append(Defect(cause, branches[0].name, (branches[0].to_bus,)))
+        controls = [branch.tap_control for branch in branches if branch.tap_control]
+        if not controls:
+            return None
         is_per_phase = branches[0].phases != branches[1].phases
-        return controls[0] and controls[0]._replace(is_per_phase=is_per_phase)
+        compensations_ohm = np.array([each.compensation_ohm for each in controls])
+        settings = {
+            each._replace(sensed_phase=0, initial_tap=0, compensation_ohm=()) for each in controls
+        }
+        is_bypassed = len(controls) < len(branches)
+        refusals = {
+            "a regulator on only some phases of a line is": is_bypassed and is_per_phase,
+            "a regulator in parallel with an unregulated branch is": is_bypassed,
+            "parallel regulators with different settings are": len(settings) > 1,
+            "line drop compensation on transformers that share a phase is": not is_per_phase
+            and compensations_ohm.any(),
+        }
+        if subject := next(filter(refusals.get, refusals), None):
+            name = " + ".join(branch.name for branch in branches)
+            self.defects.append(Defect(f"{subject} not modelled", name, (branches[0].to_bus,)))
+        compensation_ohm = tuple(compensations_ohm.sum(axis=0))
+        return controls[0]._replace(is_per_phase=is_per_phase, compensation_ohm=compensation_ohm)
 
 
 def _trace_conductors(

@@ -45,6 +45,9 @@ def validate_network(
         *_find_invalid_regulators(network, radial),
         *_find_open_phase_transformers(radial),
     ]
+    defects, traced_defects = (
+        _remove_harmless_defects(network, radial, each) for each in (defects, traced_defects)
+    )
     affected_buses = _find_affected_buses(network, radial, defects)
     follow_on_defects: list[Defect] = []
     for defect in traced_defects:
@@ -55,6 +58,19 @@ def validate_network(
     disagreements = find_disagreements(network, radial, skipped_roots)
     defects = disagreements + align_phases(network, radial)
     return radial, skipped_roots | _skip_cells(network, radial, defects, skip_invalid_cells)
+
+
+def _remove_harmless_defects(
+    network: Network, radial: RadialNetwork, defects: list[Defect]
+) -> list[Defect]:
+    elements: list[Load | Device] = [*network.loads, *network.fixed_loads, *network.devices]
+    used_roots = {-1, *(radial.find_cell_root(element.bus) for element in elements)}
+    return [
+        defect
+        for defect in defects
+        if not defect.affects_only_connections
+        or not used_roots.isdisjoint(map(radial.find_cell_root, defect.buses))
+    ]
 
 
 def _remove_unsupplied_shunt_phases(network: Network, radial: RadialNetwork) -> None:
@@ -236,4 +252,4 @@ def _find_voltage_level_defects(
                 f"{nominal_voltage_v:g} V; set --nominal-voltage-v "
                 "(planning.nominal_voltage_v in a scenario)"
             )
-            yield Defect(cause, bus.branch.name, (bus.name,))
+            yield Defect(cause, bus.branch.name, (bus.name,), affects_only_connections=True)

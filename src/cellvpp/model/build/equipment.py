@@ -9,6 +9,7 @@ from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.network import Network, sum_paths
 from cellvpp.envelopes.safety.zones import ZONE
 from cellvpp.grid.model import FIXED_GENERATION_W, Grid
+from cellvpp.model.build.compensation import bound_compensation
 from cellvpp.model.build.imbalance import sum_cells_below
 
 # The most that a negative sequence at the input moves a cell's phase, relative to a sensed phase.
@@ -42,6 +43,8 @@ def add_zones(
     )
     band_deviation = _SIGNS * (band_squares - source_squares) + gain * imbalance[buses]
     band_deviation += _bound_delayed_change(network, grid, planning, source_pu[:, feeders])
+    compensation, zones["compensation_per_w"][buses] = bound_compensation(grid, planning)
+    band_deviation += compensation.T
     zones["is_regulated"][buses], zones["imbalance_gain"][buses] = 1, gain
     zones["band_deviation"][buses], zones["last_tap_gain"][buses] = band_deviation.T, tap_squares.T
     zones["last_tap_deviation"][buses] = (_SIGNS * (tap_squares - 1) * source_squares).T

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from cellvpp.arrays import MAX_HOME_POWER_W, Float32Array, Float64Array, Int32Array
 from cellvpp.errors import InputError
 from cellvpp.grid import model
-from cellvpp.grid.equipment import Charging, Regulators, Substations, Supplies
+from cellvpp.grid.equipment import Charging, Compensation, Regulators, Substations, Supplies
 from cellvpp.grid.ids import create_ids
 from cellvpp.grid.model import Contracts, Forest, Grid, Homes, accumulate_starts
 from cellvpp.grid.names import NO_NAMES, NameArray, Names
@@ -103,6 +103,7 @@ def assemble_grid(tables: ModelTables) -> Grid:
         regulators=_read_regulators(mv_buses),
         charging=Charging(**_read_equipment(mv_buses, "charging")),
         substations=Substations(**_read_equipment(mv_buses, "substations")),
+        compensation=Compensation(**_read_equipment(mv_buses, "compensation")),
     )
 
 

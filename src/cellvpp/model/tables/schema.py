@@ -6,7 +6,7 @@ from typing import Final, NamedTuple
 import polars as pl
 
 from cellvpp.arrays import MAX_HOME_POWER_W
-from cellvpp.grid.equipment import Charging
+from cellvpp.grid.equipment import Charging, Compensation
 
 PHASE_NAMES: Final = ("A", "B", "AB", "C", "AC", "BC", "ABC")  # by bit mask, from 1
 DEFAULT_BUS_PREFIX: Final = "bus-"
@@ -70,6 +70,7 @@ EQUIPMENT_COLUMNS: Final[dict[str, tuple[str, dict[str, tuple[float, float]]]]] 
         },
     ),
     "charging": ("feeder_buses", dict.fromkeys(Charging._fields, (-1e12, 1e12))),
+    "compensation": ("feeder_buses", dict.fromkeys(Compensation._fields, (-100, 100))),
     "substations": (
         "feeder_buses",
         {"reverse_derating": (0, 1), **dict.fromkeys(("busbar", "supply_busbar"), (1, 1e6))},
@@ -79,7 +80,7 @@ EQUIPMENT_COLUMNS: Final[dict[str, tuple[str, dict[str, tuple[float, float]]]]] 
 
 def get_equipment_factor(name: str) -> float:
     """Return the value in a column of `EQUIPMENT_COLUMNS` per unit of its field."""
-    return PER_MVA if name == "tap_reactance_pu" else 1
+    return PER_MVA if name in ("tap_reactance_pu", *Compensation._fields) else 1
 
 
 def list_matrix_columns(quantity: str, phase_count: int) -> list[str]:

@@ -1,7 +1,8 @@
 """The OpenDSS commands, options, classes and properties that the reader understands.
 
 An accepted name is passed to the engine. An ignored name has no effect on the imported network, and
-is not passed on: that includes all that only write files. Any other name is refused.
+is not passed on: that includes all that only write files. Any other name is refused, unless its
+value switches it off.
 """
 
 from typing import Final
@@ -73,7 +74,7 @@ ACCEPTED_PROPERTIES: Final = {
     "vsource": _split_names(
         _ELEMENT,
         "angle basekv basemva bus1 frequency isc1 isc3 model mvasc1 mvasc3 pu puz0 puz1 puz2 r0 r1",
-        "sequence x0 x0r0 x1 x1r1 z0 z1 z2",
+        "puzideal sequence x0 x0r0 x1 x1r1 z0 z1 z2",
     ),
     "line": _split_names(
         _ELEMENT,
@@ -98,10 +99,12 @@ ACCEPTED_PROPERTIES: Final = {
     "transformer": _split_names(_ELEMENT, _WINDINGS, "bus buses leadlag normamps xfmrcode"),
     "xfmrcode": _split_names(_WINDINGS, "like phases"),
     "regcontrol": _split_names(
-        "band bus ctprim delay enabled maxtapchange ptphase ptratio r tapdelay tapnum tapwinding",
-        "transformer vreg winding x",
+        "band bus ctprim delay enabled like maxtapchange ptphase ptratio r remoteptratio tapdelay",
+        "tapnum tapwinding transformer vlimit vreg winding x",
     ),
-    "load": _split_names(_INJECTION, "allocationfactor cfactor kw kwh kwhdays status xfkva"),
+    "load": _split_names(
+        _INJECTION, "allocationfactor cfactor cvrvars cvrwatts kw kwh kwhdays status xfkva"
+    ),
     "generator": _split_names(_INJECTION, "kw mva"),
     "pvsystem": _split_names(_INJECTION, "%pmpp irradiance pmpp"),
     "storage": _split_names(_INJECTION, "%idlingkw %kwrated kwhrated kwrated"),
@@ -121,6 +124,24 @@ ACCEPTED_VALUES: Final = {
     "transformer.phases": ("1", "2", "3"),
     "transformer.windings": ("2", "3", "4"),  # it crashes on 1
 }
+_NO: Final = "[nf].*"
+_ZERO: Final = r"[-+0., ]+"
+# Patterns of the values with which an option, or a property that is not modelled, has no effect.
+INACTIVE_VALUES: Final = {
+    "year": _ZERO,
+    "cktmodel": "m.*",
+    "loadmodel": "p.*",
+    **dict.fromkeys(("allowduplicates", "longlinecorrection", "parallel", "seasonrating"), _NO),
+    "vsource.bus2": r"[^.]+(\.0){3}",
+    "reactor.parallel": _NO,
+    **dict.fromkeys(("capacitor.harm", "capacitor.r", "capacitor.xl"), _ZERO),
+    **dict.fromkeys(("regcontrol.cogen", "regcontrol.inversetime", "regcontrol.reversible"), _NO),
+    "regcontrol.ldc_z": _ZERO,
+    "load.rneut": r"-[1-9][\d.]*",
+    **dict.fromkeys(("pvsystem.controlmode", "storage.controlmode"), "gfl"),
+    "storage.%idlingkvar": _ZERO,
+    "loadshape.interpolation": "avg",
+}
 # An element of any other class gets only these, so that a refusal can locate it.
 LOCATION_PROPERTIES: Final = _split_names("bus bus1 bus2 buses enabled phases wdg windings")
 
@@ -132,21 +153,31 @@ _THERMAL_MODEL: Final = "flrise hsrise m n rdcohms thermal"
 # These only select an operating point within the ratings, or apply to dynamics and harmonics.
 _INVERTER_OPERATION: Final = (
     "%cutin %cutout %pminkvarmax %pminnovars %r %x balanced dutystart effcurve kp kvarmax "
-    "kvarmaxabs kvdc limitcurrent pfpriority pitol safevoltage varfollowinverter wattpriority"
+    "kvarmaxabs kvdc limitcurrent pfpriority pitol safevoltage varfollowinverter wattpriority "
+    "amplimit amplimitgain safemode"
 )
 _TRIP_SETTINGS: Final = (
     "delay fusecurve groundcurve grounddelayed groundfast groundinst groundtrip numfast phasecurve "
     "phasedelayed phasefast phaseinst phasetrip recloseintervals reset shots "
-    "tdgrdelayed tdgrfast tdground tdphase tdphdelayed tdphfast type"
+    "tdgrdelayed tdgrfast tdground tdphase tdphdelayed tdphfast type "
+    "46%pickup 46baseamps 46isqt 47%pickup basefreq breakertime kvbase overtrip overvoltcurve "
+    "undertrip undervoltcurve"
 )
 IGNORED_PROPERTIES_BY_CLASS: Final = {
     "vsource": _split_names("scantype"),
     "transformer": _split_names(_THERMAL_MODEL, "bank core sub subname xrconst"),
     "xfmrcode": _split_names(_THERMAL_MODEL),
-    "load": _split_names("%seriesrl numcust puxharm relweight vlowpu vminemerg vminnorm xrharm"),
+    # These apply only with a refused setting: `reversible`, `cogen`, `year`, `rneut` or model 8.
+    "regcontrol": _split_names(
+        "basefreq reset rev_z revband revdelay revneutral revr revthreshold revvreg revx"
+    ),
+    "load": _split_names(
+        "growth xneut zipv",
+        "%mean %seriesrl %stddev numcust puxharm relweight vlowpu vminemerg vminnorm xrharm",
+    ),
     "generator": _split_names(
         "%fuel %reserve balanced d dispmode dispvalue dutystart forceon fuelkwh h maxkvar minkvar",
-        "pvfactor status usefuel vpu xd xdp xdpp xrdp",
+        "pvfactor refuel status usefuel vpu xd xdp xdpp xrdp",
     ),
     "pvsystem": _split_names(_INVERTER_OPERATION, "p-tcurve tdaily tduty temperature tyearly"),
     "storage": _split_names(

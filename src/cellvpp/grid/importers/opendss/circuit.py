@@ -1,6 +1,5 @@
 """Conversion of the engine's circuit into a `Network`, element by element."""
 
-from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
 from typing import Any, Final
@@ -11,11 +10,12 @@ import opendssdirect
 from cellvpp.grid.importers.network import Network
 from cellvpp.grid.importers.opendss.allowlist import DEVICE_CONTROL_CLASSES, IGNORED_CLASSES
 from cellvpp.grid.importers.opendss.controls import apply_fuse_ratings, read_switch_control
-from cellvpp.grid.importers.opendss.elements import GROUND, Element, ReturnPaths
+from cellvpp.grid.importers.opendss.elements import Element, ReturnPaths
 from cellvpp.grid.importers.opendss.impedances import connect_capacitors, read_impedance
 from cellvpp.grid.importers.opendss.injections import InjectionReader
 from cellvpp.grid.importers.opendss.power_flow import solve_power_flows
 from cellvpp.grid.importers.opendss.regulators import RegulatorReader
+from cellvpp.grid.importers.opendss.returns import apply_return_paths
 from cellvpp.grid.importers.opendss.script import ScriptRunner, list_engine_names
 from cellvpp.grid.importers.opendss.sources import SourceReader
 from cellvpp.grid.importers.opendss.transformers import read_transformer
@@ -77,9 +77,8 @@ def read_circuit(script: ScriptRunner) -> Network:
     sources.add_sources()
     apply_fuse_ratings(network, engine)
     regulators.attach_controls()
-    _apply_electrodes(network, paths)
     _report_withheld(network, script)
-    _refuse_return_paths(network, paths)
+    apply_return_paths(network, paths)
     network.engine = partial(solve_power_flows, engine, paths)
     return network
 
@@ -132,35 +131,3 @@ def _report_defaults(network: Network, element: Element) -> None:
     for key, default in _DEFAULT_PROPERTIES.get(_get_class(element.name), {}).items():
         if element.get_number(key) == default:
             network.assumptions.add(f"{key} = {default}, the OpenDSS default", element.name)
-
-
-def _apply_electrodes(network: Network, paths: ReturnPaths) -> None:
-    """Add a star point's impedance to its transformer, if all current returns by the ground."""
-    transformers = {
-        branch.to_bus: index for index, branch in enumerate(network.branches) if branch.turns_ratio
-    }
-    used_nodes = {(bus, node) for _, bus, node in paths.returns}
-    star_admittances_s: dict[int, complex] = defaultdict(complex)
-    for name, bus, node, admittance_s in paths.electrodes:
-        if node != paths.neutral_by_bus.get(bus):
-            continue
-        if bus not in transformers:
-            network.assumptions.add("earths a neutral, which is taken to carry all current", name)
-            network.earthed_neutral_buses.append(bus)
-        elif admittance_s and (bus, node) not in used_nodes:
-            star_admittances_s[transformers[bus]] += admittance_s
-    for index, admittance_s in star_admittances_s.items():
-        branch = network.branches[index]
-        impedance_ohm = branch.impedance_ohm + 1 / admittance_s
-        network.branches[index] = branch._replace(impedance_ohm=impedance_ohm)
-
-
-def _refuse_return_paths(network: Network, paths: ReturnPaths) -> None:
-    """Refuse a second return path beside an explicit neutral, and a return with no conductor."""
-    star_points = {branch.to_bus for branch in network.branches if branch.turns_ratio}
-    star_points.update(source.bus for source in network.sources)
-    for name, bus, node in paths.returns:
-        if node not in (GROUND, paths.neutral_by_bus.get(bus)):
-            network.add_unmodelled("a return node that is not a line's neutral", name, bus)
-        elif node == GROUND and bus in paths.neutral_by_bus and bus not in star_points:
-            network.add_unmodelled("a ground return beside an explicit neutral", name, bus)

@@ -55,6 +55,7 @@ class ReturnPaths:
     neutral_by_bus: dict[str, int] = field(default_factory=dict)  # an explicit neutral's node
     returns: list[tuple[str, str, int]] = field(default_factory=list)  # element, bus and node
     node_by_point: dict[str, int] = field(default_factory=dict)  # by load or device name
+    node_by_primary: dict[str, int] = field(default_factory=dict)  # by single-phase transformer
     # The element, bus, node and admittance of each connection from a neutral to the ground.
     electrodes: list[tuple[str, str, int, complex]] = field(default_factory=list)
 

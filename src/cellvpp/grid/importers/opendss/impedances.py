@@ -20,6 +20,7 @@ from cellvpp.grid.importers.opendss.elements import (
 )
 
 _DEFAULT_LINE_RATING_A: Final = 400
+_DEFAULT_REACTOR_RATING_A: Final = 100 / 12.47 / math.sqrt(3)  # of the default kvar and kV
 
 
 def connect_capacitors(engine: Any) -> None:
@@ -65,9 +66,10 @@ def _add_shunts(
     phasors = PHASORS[phases]
     if total_s := phasors.conj() @ admittance_s[conductors][:, conductors] @ phasors:
         is_line = element.name.startswith("Line.")
+        is_grounded = len(element.nodes) == 2 and not any(element.nodes[1])
         for bus, nodes in zip(buses, element.nodes, strict=False):
             mask = build_phase_mask(node - 1 for node in nodes if node in PHASE_NODES)
-            network.shunts.append(Shunt(bus, total_s / len(phases), mask, is_line))
+            network.shunts.append(Shunt(bus, total_s / len(phases), mask, is_line, is_grounded))
 
 
 def _add_branch(
@@ -97,7 +99,7 @@ def _add_branch(
     rating_a = element.engine.CktElement.NormalAmps()
     if rating_a == _DEFAULT_LINE_RATING_A:
         network.assumptions.add(f"rating {rating_a:g} A, the OpenDSS default", element.name)
-    elif rating_a <= 0:
+    elif rating_a <= 0 or math.isclose(rating_a, _DEFAULT_REACTOR_RATING_A):
         network.assumptions.add("no rating, so no thermal limit", element.name)
         rating_a = math.inf
     conductor_ohm = invert_admittance(series_s[conductors][:, conductors])

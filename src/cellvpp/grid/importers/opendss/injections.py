@@ -11,9 +11,11 @@ from cellvpp.grid.importers.opendss.elements import PHASE_NODES, Element, Return
 from cellvpp.grid.importers.opendss.shapes import ShapeTable
 
 _MAX_RATING_MISMATCH: Final = 1.05  # admits a 230 V load with the default VMaxpu on a 250 V supply
+_MAX_EXPONENT: Final = 10
 _CONSTANT_POWER_MODEL: Final = 1
 _VOLTAGE_REGULATING_MODEL: Final = 3  # of a generator
-_POLYNOMIAL_MODEL: Final = 8  # of a load; the power of each other model grows as V^2 at most
+_EXPONENTIAL_MODEL: Final = 4  # of a load
+_POLYNOMIAL_MODEL: Final = 8  # of a load; the power of the remaining models grows as V^2 at most
 
 
 class InjectionReader:
@@ -29,6 +31,9 @@ class InjectionReader:
         phases = self._read_connection(element, name)
         multiplier = element.engine.Solution.LoadMult()
         range_va = 1000 * self._shapes.compute_range_kva(element, multiplier)
+        if model == _EXPONENTIAL_MODEL:
+            range_va.real *= self._compute_exponent_factor(element, "CVRwatts")
+            range_va.imag *= self._compute_exponent_factor(element, "CVRvars")
         power_va, opposite_va = _split_extremes(range_va)
         profile_va = range_va[1].copy() if range_va.shape[1] > 1 else None
         bus, response = element.buses[0], self._read_voltage_response(element, model)
@@ -69,6 +74,15 @@ class InjectionReader:
         peak_kvar = np.abs(self._list_inverter_kvar(element, power_kw)).max()
         energy_kwh = element.get_number("kWhRated")
         self._add_device(element, BATTERY, power_kw, (-peak_kvar, peak_kvar), energy_kwh)
+
+    def _compute_exponent_factor(self, element: Element, property_name: str) -> float:
+        """Return the most by which V^n exceeds V^2. Above `VMaxpu`, a load is an impedance."""
+        exponent = element.get_number(property_name)
+        if not 0 <= exponent <= _MAX_EXPONENT:
+            description = f"{property_name} outside 0 to {_MAX_EXPONENT}"
+            self._network.add_unmodelled(description, element.name, *element.buses)
+            return 1
+        return float(max(element.get_number("VMaxpu"), 1) ** max(exponent - 2, 0))
 
     def _list_inverter_kvar(self, element: Element, power_kw: float) -> tuple[float, float]:
         """Return two values that, with zero, span the reactive power that an inverter generates."""

@@ -44,6 +44,7 @@ class RegulatorReader:
         engine = self._engine
         control, transformer = engine.RegControls, engine.Transformers
         remote_bus, conductor = element.get_text("bus"), element.get_text("ptphase")
+        ratio = element.get_number("remoteptratio") if remote_bus else control.PTRatio()
         transformer.Name(control.Transformer())
         name, active = engine.CktElement.Name(), engine.CktElement
         terminals = [bus.lower() for bus in active.BusNames()]
@@ -53,8 +54,18 @@ class RegulatorReader:
         is_series = len(set(buses)) == 1
         transformer.Wdg(sensed + 1)
         is_to_ground = remote_bus or (nodes[-1] == GROUND and not transformer.IsDelta())
+        min_voltage_v, max_voltage_v = (
+            (control.ForwardVreg() + sign * control.ForwardBand() / 2) * ratio for sign in (-1, 1)
+        )
+        # R and X are in secondary volts at the current `CTPrim`. A named bus replaces them.
+        compensation_v = 0 if remote_bus else complex(control.ForwardR(), control.ForwardX())
+        limit_v = control.VoltageLimit() * control.PTRatio()
         refusals = {
-            "line drop compensation": control.ForwardR() or control.ForwardX(),
+            "line drop compensation without a positive CTPrim": compensation_v
+            and not control.CTPrimary() > 0,
+            "line drop compensation from the exciting winding of an autotransformer": is_series
+            and compensation_v,
+            "a VLimit below the top of the band": 0 < limit_v < max_voltage_v,
             "a regulator of a remote bus": remote_bus
             not in ("", buses[sensed], terminals[sensed], f"{buses[sensed]}.{nodes[0]}"),
             "a regulator that senses other than one phase to ground": not is_to_ground
@@ -67,6 +78,10 @@ class RegulatorReader:
         if description := next(filter(refusals.get, refusals), None):
             self._network.add_unmodelled(description, element.name)
             return
+        if limit_v > 0:
+            self._network.assumptions.add("limits do not rely on VLimit", element.name)
+        phase = nodes[int(conductor) - 1] - 1
+        compensation_ohm = compensation_v and compensation_v * ratio / control.CTPrimary()
         transformer.Wdg(control.TapWinding())
         neutral_pu = 0 if is_series else 1
         step_pu = (transformer.MaxTap() - transformer.MinTap()) / (
@@ -79,15 +94,16 @@ class RegulatorReader:
         transformer.Tap(neutral_pu)
         settings = TapControl(
             tap_step=step_pu,
-            min_voltage_v=(control.ForwardVreg() - control.ForwardBand() / 2) * control.PTRatio(),
-            max_voltage_v=(control.ForwardVreg() + control.ForwardBand() / 2) * control.PTRatio(),
+            min_voltage_v=min_voltage_v,
+            max_voltage_v=max_voltage_v,
             min_tap=min_tap,
             max_tap=max_tap,
             initial_tap=initial_tap,
             delay_s=control.Delay(),
             step_delay_s=control.TapDelay(),
             is_input_tapped=is_series or control.TapWinding() != control.Winding(),
-            sensed_phase=nodes[int(conductor) - 1] - 1,
+            sensed_phase=phase,
+            compensation_ohm=tuple(compensation_ohm * np.eye(3, dtype=complex)[phase]),
         )
         self._controls[name] = settings, buses[sensed]
 

@@ -144,7 +144,13 @@ class ScriptRunner:
             records.clear()
 
     def _resolve_path(self, name: str) -> Path:
-        return self._directory / name.replace("\\", "/")
+        """As on Windows, a name matches in any letter case, if only one file has it."""
+        path = self._directory
+        for part in Path(name.replace("\\", "/")).parts:
+            entries = () if (path / part).exists() or not path.is_dir() else path.iterdir()
+            matches = [entry for entry in entries if entry.name.lower() == part.lower()]
+            path = matches[0] if len(matches) == 1 else path / part
+        return path
 
     def _change_directory(self, directory: Path) -> None:
         """Set where scripts and load shapes are read. The engine would create a missing path."""
@@ -167,7 +173,7 @@ class ScriptRunner:
                 self._change_directory(self._resolve_path(strip_quotes(option.token)))
             elif option.name in allowlist.ACCEPTED_OPTIONS:
                 self._send_statement("set", [option])
-            elif option.name not in allowlist.IGNORED_OPTIONS:
+            elif option.name not in allowlist.IGNORED_OPTIONS and not _is_inactive(*option):
                 raise _StatementError(f"the option {option.name!r} is not supported")
         # A solution changes the circuit only by moving taps and switches.
         if is_solve and (self.engine.RegControls.Count() or self.engine.SwtControls.Count()):
@@ -225,7 +231,9 @@ class ScriptRunner:
             return False
         if name not in allowlist.ACCEPTED_PROPERTIES[element_class]:
             ignored = allowlist.IGNORED_PROPERTIES_BY_CLASS.get(element_class, ())
-            if name not in ignored and name not in allowlist.IGNORED_PROPERTIES:
+            if _is_inactive(f"{element_class}.{name}", parameter.token):
+                self.refused_properties.get(self._active_object, set()).discard(name)
+            elif name not in ignored and name not in allowlist.IGNORED_PROPERTIES:
                 self.refused_properties[self._active_object].add(name)
             return False
         if name == "like" and (copied := self.refused_properties.get(f"{element_class}.{value}")):
@@ -237,6 +245,11 @@ class ScriptRunner:
             requests.setdefault("normal", value)  # as in the engine, which resets a switch to it
             requests[name] = value
         return True
+
+
+def _is_inactive(name: str, token: str) -> bool:
+    pattern = allowlist.INACTIVE_VALUES.get(name)
+    return bool(pattern and re.fullmatch(pattern, strip_quotes(token).strip().lower()))
 
 
 def _is_passed_to_engine(element_class: str) -> bool:

@@ -8,6 +8,7 @@ import numpy as np
 from cellvpp.arrays import PHASORS
 from cellvpp.grid.importers.network import (
     Branch,
+    Defect,
     Network,
     Shunt,
     build_phase_mask,
@@ -71,22 +72,35 @@ def read_transformer(network: Network, paths: ReturnPaths, element: Element) -> 
         )
     )
     network.shunts.append(Shunt(secondary.bus, element.get_core_admittance_pu() / base_ohm))
+    has_neutral = not secondary.is_delta and (primary.is_delta or primary.nodes[-1] == GROUND)
+    if secondary.voltage_v <= MAX_LOW_VOLTAGE_V and not has_neutral:
+        cause = "a distribution transformer other than delta-wye or grounded wye-wye"
+        defect = Defect(f"{cause} is not modelled", element.name, (secondary.bus,))
+        network.defects.append(defect._replace(affects_only_connections=True))
     if not secondary.is_delta:
         _record_star_point(paths, element, secondary)
 
 
 def _is_isolating_input(winding: _Winding, other: _Winding) -> bool:
     """Return whether `winding` is between two MV phases, and `other` drives a single wire."""
-    is_line_to_line = set(winding.nodes) <= set(PHASE_NODES)
-    return is_line_to_line and winding.voltage_v > MAX_LOW_VOLTAGE_V and GROUND in other.nodes
+    is_medium_voltage = winding.voltage_v > MAX_LOW_VOLTAGE_V
+    return is_medium_voltage and _is_line_to_line(winding) and not _is_line_to_line(other)
+
+
+def _is_line_to_line(winding: _Winding) -> bool:
+    return set(winding.nodes) <= set(PHASE_NODES)
 
 
 def _record_star_point(paths: ReturnPaths, element: Element, winding: _Winding) -> None:
     for node in set(winding.nodes) - {GROUND, *PHASE_NODES}:
         paths.neutral_by_bus[winding.bus] = node
-        if winding.neutral_ohm.real >= 0 and node == winding.nodes[-1]:
-            admittance_s = 1 / (winding.neutral_ohm or 1e-6)
-            paths.electrodes.append((element.name, winding.bus, node, admittance_s))
+    _record_own_electrode(paths, element, winding)
+
+
+def _record_own_electrode(paths: ReturnPaths, element: Element, winding: _Winding) -> None:
+    if winding.neutral_ohm.real >= 0 and (node := winding.nodes[-1]) > max(PHASE_NODES):
+        admittance_s = 1 / (winding.neutral_ohm or 1e-6)
+        paths.electrodes.append((element.name, winding.bus, node, admittance_s))
 
 
 def _add_single_phase_transformer(
@@ -119,7 +133,7 @@ def _add_single_phase_transformer(
             rating_a=min(each.rating_va * min(each.tap_pu, 1) for each in secondaries) / voltage_v,
             phases=build_phase_mask(phases),
             turns_ratio=voltage_v / primary.voltage_v,
-            blocks_zero_sequence=GROUND not in primary.nodes,
+            blocks_zero_sequence=_is_line_to_line(primary),
             connection=np.outer(incidence.sum(axis=0), _compute_polarities(primary)),
             shared_rating_a=rating_va / voltage_v,
         )
@@ -129,6 +143,9 @@ def _add_single_phase_transformer(
     network.shunts.append(Shunt(bus, core_s, build_phase_mask([core_phase])))
     for winding in secondaries:
         _record_star_point(paths, element, winding)
+    if (node := max(primary.nodes)) > max(PHASE_NODES):
+        paths.node_by_primary[element.name] = node
+        _record_own_electrode(paths, element, primary)
 
 
 def _compute_polarities(winding: _Winding) -> list[float]:
@@ -164,15 +181,12 @@ def _describe_unmodelled_windings(primary: _Winding, secondaries: list[_Winding]
         return _describe_unmodelled_single_phase(primary, secondaries)
     if len(windings) > 2 or any(sorted(each.nodes[:-1]) != list(PHASE_NODES) for each in windings):
         return "a polyphase transformer other than three-phase with two windings"
-    has_neutral = not secondaries[0].is_delta and (primary.is_delta or primary.nodes[-1] == GROUND)
-    if secondaries[0].voltage_v <= MAX_LOW_VOLTAGE_V and not has_neutral:
-        return "a distribution transformer other than delta-wye or grounded wye-wye"
     return None
 
 
 def _describe_unmodelled_single_phase(primary: _Winding, secondaries: list[_Winding]) -> str | None:
-    if max(primary.nodes) > max(PHASE_NODES) or not any(_compute_polarities(primary)):
-        return "a single-phase primary other than from a phase to a phase or the ground"
+    if not any(_compute_polarities(primary)):
+        return "a single-phase primary with no phase voltage across it"
     secondaries = [winding for winding in secondaries if winding.bus == secondaries[0].bus]
     is_driven = np.array([_compute_polarities(winding) for winding in secondaries]) != 0
     if (is_driven.sum(axis=1) != 1).any() or is_driven.sum(axis=0).max() > 1:

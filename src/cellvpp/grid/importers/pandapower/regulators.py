@@ -4,6 +4,8 @@ import json
 import math
 from typing import Any
 
+import numpy as np
+
 from cellvpp.grid.importers.network import Network, TapControl
 from cellvpp.grid.importers.pandapower.decoding import get_class_name, unwrap_value
 from cellvpp.grid.importers.pandapower.row import Row
@@ -15,15 +17,23 @@ class RegulatorReader:
         self._bands_pu: dict[int, list[float]] = {}  # by transformer
 
     def try_read_controller(self, row: Row) -> bool:
-        """Return whether `row` is the first control of one transformer's low-voltage side."""
+        """Return whether `row` is a `DiscreteTapControl`, of one transformer or of a list."""
         if get_class_name(row.values["object"]) != "DiscreteTapControl":
             return False
         state = json.loads(row.values["object"]["_object"])
-        index = unwrap_value(state.get("element_index"))
-        is_supported = (state.get("element"), state.get("side")) == ("trafo", "lv")
-        if not (is_supported and isinstance(index, int)) or index in self._bands_pu:
-            return False
-        self._bands_pu[index] = [unwrap_value(state[f"vm_{end}_pu"]) for end in ("lower", "upper")]
+        keys = "element", "element_index", "side", "vm_lower_pu", "vm_upper_pu"
+        for table, index, side, *band_pu in np.broadcast(
+            *(_list_values(state[key]) for key in keys)
+        ):
+            refusals = {
+                f"a tap control of table {table}": table != "trafo",
+                f"a tap control of a transformer's {side} side": side != "lv",
+                f"a second tap control of trafo {index}": index in self._bands_pu,
+            }
+            if description := next(filter(refusals.get, refusals), None):
+                self._network.add_unmodelled(description, row.name)
+            else:
+                self._bands_pu[index] = band_pu
         return True
 
     def take_control(self, row: Row) -> TapControl | None:
@@ -53,3 +63,8 @@ class RegulatorReader:
         self._network.assumptions.add(f"a tap moves after {control.delay_s:g} s", row.name)
         row.values["tap_pos"] = neutral
         return control
+
+
+def _list_values(encoded: Any) -> list[Any]:
+    content = unwrap_value(encoded)
+    return list(map(unwrap_value, content)) if isinstance(content, list) else [content]
