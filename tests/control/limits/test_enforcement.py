@@ -7,11 +7,12 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from cellvpp.arrays import EXPORT, IMPORT
+from cellvpp.arrays import EXPORT, IMPORT, UNKNOWN
 from cellvpp.audit.run import audit_run
 from cellvpp.control.limits import enforcement
 from cellvpp.grid.spec import GridSpec
 from cellvpp.protocol.entries import LimitTable
+from cellvpp.protocol.gateway_frames import Telemetry
 from cellvpp.protocol.limits import MAX_ID_COUNT, LimitList, LimitView, OperatorLimit
 from cellvpp.protocol.messages import LimitCommand
 from cellvpp.protocol.requests import DeleteLimit, GetHome, ListLimits, SetLimit
@@ -25,6 +26,7 @@ from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.checkers.promises import watch_promises
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
+from tests.control.cell.test_validation import alter_frames, set_values
 from tests.control.model_change import support as model_changes
 from tests.control.support import hold_messages, restart_every_node
 from tests.simulator.virtual.clusters import EXTENSION_S
@@ -262,3 +264,16 @@ def test_cell_that_moves_under_a_limit_exports_nothing_at_activation():
     records = run.play_to_end()
     assert model_changes.get_model(run.cluster).change.stage == "active"
     assert audit_run(records).count_violations()["operator_limit"] == 0
+
+
+def test_import_limit_is_not_met_by_counting_unknown_load_as_zero():
+    cluster = start_cluster(start_time="19:00")
+    alter_frames(
+        cluster, Telemetry, lambda frame: set_values(frame, slice(0, None, 2), load_w=UNKNOWN)
+    )
+    shards = cluster.fleet.machine.simulations.values()
+    load_w = int(sum(shard.homes.equipment.powers.load_w.sum() for shard in shards))
+    set_limit(cluster, feeders=FEEDERS, import_limit_mw=0.8 * load_w / 1e6)
+    cluster.run_for(20)
+    (view,) = list_limits(cluster).limits
+    assert not view.is_met and view.load_mw >= load_w / 1e6

@@ -135,16 +135,12 @@ class LimitEnforcer:
         if not self._context.timing.polled:
             is_reachable &= ~self._model.register.is_polled[homes]
         bound_w = float(self._context.settings.planning.compute_load_bound_w(part.total_home_count))
-        mean_w = (
-            home_load_w[is_online].mean() if is_online.any() else bound_w / part.total_home_count
-        )
-        # An offline home may still have a large load.
-        np.copyto(part.last_load_w, home_load_w, where=is_online)
-        mean_w += (part.last_load_w[~is_online] - mean_w).sum().clip(0) / len(homes)
-        load_w, total_load_w = int(mean_w * len(homes)), mean_w * part.total_home_count
+        load_w = self._estimate_load_w(part, bound_w / part.total_home_count)
+        total_load_w = load_w * part.total_home_count / len(homes)
         if version in self._other_load_w and self._context.now_s < self._other_load_expiry_s:
             total_load_w = load_w + self._other_load_w[version]
-        need_w, charges_w = need_w[:, homes], charges_w[:, homes]
+        # A negative export limit permits no net export, but does not guarantee any import.
+        need_w, charges_w = need_w[:, homes], charges_w[:, homes].clip(0)
         need_w[EXPORT] -= home_load_w
         for direction, limit_mw, reserve_w, default_reserve_w in (
             (EXPORT, part.limit.export_limit_mw, 0.0, 0.0),
@@ -158,12 +154,14 @@ class LimitEnforcer:
                 self._model.cells.default_limits_w[direction, homes],
                 DEFAULT_BUDGET_FRACTION * fraction * (limit_w - default_reserve_w),
             )
-            defaults_w = np.minimum(defaults_w, caps.defaults[direction, homes])
-            target = Caps(defaults_w, caps.limits[direction, homes])
-            caps.defaults[direction, homes], caps.limits[direction, homes] = cap_homes(
+            defaults_w = np.minimum(defaults_w, caps.defaults[direction, homes].clip(0))
+            target = Caps(defaults_w, caps.limits[direction, homes].clip(0))
+            capped = cap_homes(
                 LimitedHomes(target, need_w[direction], charges_w[direction], is_reachable),
                 int(fraction * max(limit_w - reserve_w, 0)),
             )
+            for array_w, cap_w in zip(caps, capped, strict=True):
+                array_w[direction, homes] = np.minimum(array_w[direction, homes], cap_w)
         self._record_acknowledgements(part, caps, charges_w)
         pending_homes = homes[~part.is_acknowledged]
         return LimitUsage(
@@ -173,12 +171,27 @@ class LimitEnforcer:
             [self._describe_home(home) for home in pending_homes[:MAX_NAMED_HOME_COUNT].tolist()],
         )
 
+    def _estimate_load_w(self, part: _ShardLimit, bound_per_home_w: float) -> int:
+        """Unmetered online homes count at the planning bound, and offline homes at the mean."""
+        telemetry, homes = self._telemetry, part.homes
+        is_online, home_load_w = telemetry.status[homes] != OFFLINE, telemetry.load_w[homes]
+        is_metered = is_online & telemetry.has_load_reading[homes]
+        unmetered_count = np.count_nonzero(is_online & ~is_metered)
+        online_w = self._context.settings.planning.compute_load_bound_w(unmetered_count)
+        online_w += home_load_w[is_metered].sum()
+        mean_w = online_w / np.count_nonzero(is_online) if is_online.any() else bound_per_home_w
+        np.copyto(part.last_load_w, home_load_w, where=is_metered)
+        last_w = part.last_load_w[~is_online]  # an offline home may still have a large load
+        return int(online_w + max(mean_w * len(last_w), last_w.sum()))
+
     def _record_acknowledgements(
         self, part: _ShardLimit, caps: Caps, charges_w: Int32Array
     ) -> None:
         homes, limit = part.homes, part.limit
-        is_inside = charges_w <= caps.limits[:, homes]
-        is_inside &= self._issuer.ledger.default_charges[:, homes] <= caps.defaults[:, homes]
+        is_inside = charges_w <= caps.limits[:, homes].clip(0)
+        is_inside &= self._issuer.ledger.default_charges[:, homes] <= caps.defaults[:, homes].clip(
+            0
+        )
         is_limited = [limit.export_limit_mw is not None, limit.import_limit_mw is not None]
         part.is_acknowledged |= is_inside[is_limited].all(axis=0)
 
