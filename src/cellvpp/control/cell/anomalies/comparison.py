@@ -5,9 +5,9 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from cellvpp.arrays import EXPORT, IMPORT, UNKNOWN, BoolArray, Float64Array, Int32Array, Int64Array
-from cellvpp.control.cell.backstop.control_law import READING_ERROR_PU
-from cellvpp.control.cell.backstop.response import TreeSelection
+from cellvpp.control.cell.anomalies.prediction import CellRange
 
+READING_ERROR_PU: Final = 0.0025  # of the meter, and of rounding to 0.001 pu
 _GAIN_TOLERANCE: Final = 0.05  # of a power reading
 _POWER_TOLERANCE_W: Final = 100
 _IMPEDANCE_TOLERANCE: Final = 0.1
@@ -29,14 +29,14 @@ def compare_with_envelopes(
     device_w = np.where(load_w == UNKNOWN, np.nan, export_w + load_w)
     is_export = export_w > 0
     power_w = np.where(is_export, export_w, np.minimum(device_w, 0))
-    limit_w = np.where(is_export, charges_w[EXPORT], -charges_w[IMPORT])
+    limit_w = np.where(is_export, charges_w[EXPORT].clip(0), -charges_w[IMPORT])
     tolerance_w = _GAIN_TOLERANCE * abs(export_w) + _POWER_TOLERANCE_W
     is_anomalous = abs(power_w) > abs(limit_w) + tolerance_w
     return Observation(is_anomalous, np.stack([power_w - limit_w, limit_w, power_w]))
 
 
 def compare_with_records(
-    cells: TreeSelection,
+    cells: CellRange,
     voltage_mpu: Int32Array,
     solved_pu: Float64Array,
     uncertainty_pu: Float64Array,
@@ -69,6 +69,6 @@ def compare_with_records(
     is_scaled = abs(slope) > np.maximum(_IMPEDANCE_TOLERANCE, noise_pu / deviation_pu)
     observation = Observation(
         ((margin_pu[worst] < 0) | is_scaled) & (counts >= _MIN_READING_COUNT),
-        np.stack([error_pu[worst], cells.connections[worst], reading_pu[worst], 1 + slope]),
+        np.stack([error_pu[worst], cells.homes.start + worst, reading_pu[worst], 1 + slope]),
     )
     return observation, compute_mean(reading_pu - solved_pu)

@@ -1,23 +1,22 @@
 """Assesses a shard's readings periodically, and keeps the evidence of what persists."""
 
 import math
+from itertools import pairwise
 from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, UNKNOWN, Int64Array, Selection
+from cellvpp.arrays import UNKNOWN, Int64Array, Selection
 from cellvpp.control.cell.anomalies.comparison import (
     Observation,
     compare_with_envelopes,
     compare_with_records,
 )
-from cellvpp.control.cell.backstop.response import TreeSelection
+from cellvpp.control.cell.anomalies.prediction import CellRange
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.scheduler import Task
 from cellvpp.control.shard_model import ShardModel
-from cellvpp.envelopes.measured.cells import bound_unmetered_deviations
-from cellvpp.envelopes.measured.solution import CellSolutions, create_solutions, solve_home_voltages
 from cellvpp.leases.ledger import Ledger
 from cellvpp.protocol.gateway_frames import OFFLINE
 from cellvpp.sparse_arrays import create_sparse_zeros
@@ -63,10 +62,9 @@ class AnomalyMonitor:
 
     def __init__(self, context: HeadContext, model: ShardModel, telemetry: TelemetryStore) -> None:
         self._context, self._telemetry = context, telemetry
-        self._network = network = model.cells.arrays.network
+        self._network = model.cells.arrays.network
         self._is_polled = model.register.is_polled
         self._no_load_pu = np.sqrt(model.cells.arrays.squared_ratio)  # each assessment corrects it
-        self._unmetered_pu = bound_unmetered_deviations(network).max(axis=0) / 2
         polled = context.timing.polled
         terms = polled if polled and self._is_polled.any() else context.timing.direct
         self._max_age_s = (
@@ -90,16 +88,14 @@ class AnomalyMonitor:
         period_count = math.floor((self._context.now_s - self._due_s) / ASSESSMENT_PERIOD_S)
         self._due_s += (period_count + 1) * ASSESSMENT_PERIOD_S
         slice_index = telemetry.table.home_start[:-1] // _HOMES_PER_SLICE
-        no_load_pu = self._no_load_pu
-        solutions = create_solutions(self._network, no_load_pu, np.zeros_like(no_load_pu))
-        for index in np.unique(slice_index):
+        starts = np.flatnonzero(np.diff(slice_index, prepend=-1, append=-1))
+        for start, stop in pairwise(starts.tolist()):
             yield
-            cells = TreeSelection(self._network, np.flatnonzero(slice_index == index))
-            self._assess_cells(cells, ledger, solutions)
+            self._assess_cells(CellRange(self._network, slice(start, stop)), ledger)
 
-    def _assess_cells(self, cells: TreeSelection, ledger: Ledger, solutions: CellSolutions) -> None:
+    def _assess_cells(self, cells: CellRange, ledger: Ledger) -> None:
         context, telemetry, now_s = self._context, self._telemetry, self._context.now_s
-        homes = slice(cells.connections[0], cells.connections[-1] + 1)
+        homes, no_load_pu = cells.homes, self._no_load_pu[cells.cells]
         is_known = (telemetry.status[homes] != OFFLINE) & (telemetry.net_export_w[homes] != UNKNOWN)
         charges_w, load_w = ledger.compute_charges(now_s, homes), telemetry.load_w[homes]
         age_s = telemetry.reading_age_ms[homes] / 1000
@@ -118,18 +114,14 @@ class AnomalyMonitor:
         expected_var = -context.settings.planning.reactive_ratio * np.where(
             is_known, load_w, mean_load_w
         )
-        net_w, net_var = np.zeros((2, len(telemetry.status)), np.int32)
-        net_w[homes] = np.where(is_known, telemetry.net_export_w[homes], -mean_load_w)
-        net_var[homes] = np.where(is_known & (export_var != UNKNOWN), export_var, expected_var)
-        trees = cells.trees.astype(np.int32)
-        solve_home_voltages(self._network, (net_w, net_var), solutions, trees)
-        range_w = np.stack([charges_w[EXPORT] + mean_load_w, charges_w[IMPORT] + _UNKNOWN_LOAD_W])
-        uncertainty_pu = cells.bound_deviation_pu(range_w * ~is_fresh).max(axis=(0, 1))
+        net_w = np.where(is_known, telemetry.net_export_w[homes], -mean_load_w)
+        net_var = np.where(is_known & (export_var != UNKNOWN), export_var, expected_var)
+        range_w = charges_w.clip(0) + np.array([[mean_load_w], [_UNKNOWN_LOAD_W]])
         observation, offset_pu = compare_with_records(
             cells,
             np.where(is_fresh, telemetry.voltage_mpu[homes], UNKNOWN),
-            solutions.home_voltage_pu[homes].astype(np.float64),
-            uncertainty_pu + cells.expand(self._unmetered_pu[trees]),
+            cells.solve_voltages_pu(net_w + 1j * net_var, no_load_pu),
+            cells.bound_deviation_pu(range_w * ~is_fresh),
         )
-        solutions.no_load_pu[trees] = (solutions.no_load_pu[trees] + offset_pu).clip(0.8, 1.2)
-        self.cells.record_observation(cells.trees, observation, now_s)
+        no_load_pu[:] = (no_load_pu + offset_pu).clip(0.8, 1.2)
+        self.cells.record_observation(cells.cells, observation, now_s)
