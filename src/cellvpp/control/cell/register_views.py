@@ -25,6 +25,7 @@ def describe_register(register: Register, homes: slice) -> list[RegisterView]:
     columns["export_cap_w"], columns["import_cap_w"] = (
         [None if cap_w == NO_CAP else cap_w for cap_w in row] for row in columns.pop("cap_w")
     )
+    del columns["phases"]
     columns["lease_class"] = [LEASE_CLASS_NAMES[code] for code in columns["lease_class"]]
     rows = zip(*columns.values(), strict=True)
     return [RegisterView(**dict(zip(columns, row, strict=True))) for row in rows]
