@@ -6,9 +6,11 @@ shared branch, that can move any phase of another cell either way, by |Z| times 
 export lowers a voltage or import raises one, its own positive sequence cancels R of that |Z|.
 """
 
+from typing import Final
+
 import numpy as np
 
-from cellvpp.arrays import Float32Array, Float64Array
+from cellvpp.arrays import PHASORS, Float32Array, Float64Array
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.network import (
     PHASE_SHARE,
@@ -21,6 +23,8 @@ from cellvpp.grid.importers.network import (
     compute_sequence_impedances,
 )
 from cellvpp.grid.model import FIXED_ROW_COUNT, Forest, Grid
+
+_DIRECTION_COUNT: Final = 36
 
 
 def add_cell_imbalance(branches: RecordArray, grid: Grid, planning: Planning) -> Float64Array:
@@ -41,6 +45,8 @@ def add_cell_imbalance(branches: RecordArray, grid: Grid, planning: Planning) ->
     feeder_va += abs(charging_var)
     by_cell = [np.ones(grid.cell_count), phase_counts.max(axis=1), cell_va]
     cell_count, home_count, fixed_va = sum_cells_below(mv, np.stack(by_cell, axis=1)).T
+    if any(shift_deg.size for shift_deg in grid.supplies.get_shifts_deg()):
+        home_count = np.minimum(home_count, _count_aligned_homes(grid))
 
     _, positive_pu, negative_pu = compute_sequence_impedances(
         mv.resistance_pu + 1j * mv.reactance_pu
@@ -62,6 +68,24 @@ def add_cell_imbalance(branches: RecordArray, grid: Grid, planning: Planning) ->
     branches["deviation"] += deviation.T[:, None]
     branches["metered_deviation"] += (per_load_w * load_w).T[:, None]
     return np.asarray(rise_per_va * (np.hypot(1, ratio) * load_w + fixed_va + feeder_va))
+
+
+def _count_aligned_homes(grid: Grid) -> Float32Array:
+    """Return the most negative-sequence current below each MV branch, in homes of equal load.
+
+    Transformers on different phases cancel, so the worst load is on the homes whose current has a
+    component in one direction. The load bound is concave, so it also holds for a weighted count.
+    """
+    lv = grid.lv
+    shifts_deg = [np.resize(shift, grid.cell_count) for shift in grid.supplies.get_shifts_deg()]
+    by_phase = (PHASORS * np.exp(1j * np.radians(shifts_deg).T)) ** 2  # (cells, 3)
+    home_cells = np.arange(grid.cell_count).repeat(np.diff(lv.connection_start))
+    counts = np.zeros((grid.cell_count, len(PHASE_SHARE)))
+    np.add.at(counts, (home_cells, lv.connection_phases - 1), 1)
+    directions = np.exp(2j * np.pi * np.arange(_DIRECTION_COUNT) / _DIRECTION_COUNT)
+    components = np.multiply.outer(by_phase @ PHASE_SHARE.T, directions).real.clip(0)
+    below = sum_cells_below(grid.mv, np.einsum("ck,ckd->cd", counts, components))
+    return np.asarray(below.max(axis=1) / np.cos(np.pi / _DIRECTION_COUNT), np.float32)
 
 
 def _copy_unbalanced_power(forest: Forest) -> Float32Array:
