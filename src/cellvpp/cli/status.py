@@ -28,6 +28,7 @@ def run_command(
             return
         Console(markup=False, emoji=False).print(create_node_table(status))
         typer.echo(format_groups(status))
+        typer.echo(format_load_shedding(status))
         if status.dispatcher_head is not None:
             capacity = await client.get_capacity()
             typer.echo(format_capacity(capacity))
@@ -58,6 +59,15 @@ def format_groups(status: Status) -> str:
             ids_by_problem.setdefault(f"{group.state}: {group.detail}", []).append(str(group.id))
     lines = [f"  {problem} (groups {', '.join(ids)})" for problem, ids in ids_by_problem.items()]
     return "\n".join([f"Groups: {counts}. Dispatcher head: {head}.", *lines])
+
+
+def format_load_shedding(status: Status) -> str:
+    lines = [
+        f"  node {node_id} is overloaded, and sheds {', '.join(shed_work)}"
+        for node_id, shed_work in status.load_shedding.items()
+        if shed_work
+    ]
+    return "\n".join(["Load shedding:", *lines]) if lines else "Load shedding: none."
 
 
 def format_capacity(capacity: Capacity) -> str:

@@ -138,7 +138,11 @@ class Maintenance:
         voters = self._list_other_voters(replica, leader)
         costs = {node: peers.get_head_cost(node, group) for node in voters}
         own_cost = peers.get_head_cost(peers.identity.node, group)
-        cheapest = min(costs, key=costs.__getitem__, default=None)
+        cheapest = min(
+            costs,
+            key=lambda node: (costs[node], not peers.get_load(node).has_spare_capacity),
+            default=None,
+        )
         if peers.is_stopping:
             return cheapest
         if cheapest is not None and costs[cheapest] < own_cost:
@@ -147,12 +151,14 @@ class Maintenance:
         del self._declined_ticks[group]
         if peers.tick_count < self._next_move_tick or not self.may_rebalance:
             return None
-        for node in self._directory.targets[group]:
+        target = self._directory.targets[group]
+        for node in target:
             if node == peers.identity.node:
                 break
             if (
                 node in costs
                 and costs[node] <= own_cost
+                and (peers.get_load(node).has_spare_capacity or peers.identity.node not in target)
                 and leader.followers[node].match_index >= log.commit_index
                 and peers.get_state_age_s(node) >= self._timing.head_return_s
             ):

@@ -102,6 +102,13 @@ class Claim(msgspec.Struct, frozen=True, array_like=True):
     membership_index: int | None
 
 
+class NodeLoad(msgspec.Struct, frozen=True, array_like=True):
+    """What a node has measured of its own load."""
+
+    has_spare_capacity: bool = True
+    shed_count: int = 0  # of its work's priorities
+
+
 class Announcement(msgspec.Struct, frozen=True, array_like=True):
     """All that a node tells the cluster. It replaces the node's lower versions.
 
@@ -114,6 +121,7 @@ class Announcement(msgspec.Struct, frozen=True, array_like=True):
     is_stopping: bool
     drain_counts: dict[int, int]
     declined_groups: dict[int, int] = {}  # costs; a replica with a lower one should lead instead
+    load: NodeLoad = NodeLoad()
 
 
 class Heartbeat(msgspec.Struct, frozen=True, tag=True, array_like=True):
@@ -126,7 +134,7 @@ class Heartbeat(msgspec.Struct, frozen=True, tag=True, array_like=True):
     heard_version: int  # of the receiver's announcement
     announcement: Announcement | None  # repeated until the receiver confirms its version
     high_water_marks: HighWaterMarks | None = None  # with each announcement
-    takeover_ticks: int = 0  # the sender is starting heads, and may be silent for this long
+    takeover_ticks: int = 0  # the sender is slow or starting heads, and may be silent for this long
     boot_id: int = 0  # sequences and versions restart with it
 
 

@@ -6,7 +6,7 @@ from typing import Final
 
 from cellvpp.consensus.high_water import HighWaterTracker
 from cellvpp.consensus.membership import Member, Membership
-from cellvpp.consensus.messages import Announcement, Claim, Heartbeat
+from cellvpp.consensus.messages import Announcement, Claim, Heartbeat, NodeLoad
 from cellvpp.consensus.outbox import Outbox
 from cellvpp.consensus.storage import DrainRecord, RecoveredState
 from cellvpp.consensus.timing import ConsensusTiming
@@ -17,6 +17,10 @@ DISTANT_PERIOD_TICKS: Final = 10
 # A neighbour gets at least this many heartbeats per failure timeout, or else one per tick.
 _HEARTBEATS_PER_TIMEOUT: Final = 6
 _MAX_NEIGHBOUR_PERIOD_TICKS: Final = 3
+# A slow node is not deposed, because each takeover would slow another. Its failure timeout is a
+# multiple of its recent stalls, but still leaves time for a takeover before a request times out.
+_STALL_TIMEOUT_FACTOR: Final = 4
+_MAX_STALL_TIMEOUT_S: Final = 2.0
 
 
 @dataclass(slots=True)
@@ -31,6 +35,7 @@ class Peer:
     is_reachable: bool = False
     is_stopping: bool = False
     declined_groups: dict[int, int] = field(default_factory=dict)
+    load: NodeLoad = field(default_factory=NodeLoad)
     stored_drain_counts: dict[int, int] | None = None
     silent_ticks: int = 0
     period_ticks: int = 1  # of its heartbeats
@@ -57,6 +62,8 @@ class Peers:
         self.high_water = HighWaterTracker(outbox, recovered.high_water_marks)
         self.is_stopping = False
         self.declined_groups: dict[int, int] = {}
+        self._load = NodeLoad()
+        self._stall_ticks = 0
         self.is_announcement_stale = False
         self._outbox = outbox
         self._timing = timing
@@ -101,6 +108,17 @@ class Peers:
         peer = self.by_node.get(node)
         return (peer.declined_groups if peer else self.declined_groups).get(group, 0)
 
+    def get_load(self, node: int) -> NodeLoad:
+        peer = self.by_node.get(node)
+        return peer.load if peer else self._load
+
+    def announce_load(self, load: NodeLoad, stall_s: float) -> None:
+        """Also raise this node's failure timeout at its peers, to cover stalls of `stall_s`."""
+        timeout_s = min(_STALL_TIMEOUT_FACTOR * stall_s, _MAX_STALL_TIMEOUT_S)
+        self._stall_ticks = self._timing.count_ticks(timeout_s)
+        if load != self._load:
+            self._load, self.is_announcement_stale = load, True
+
     def get_state_age_s(self, node: int) -> float:
         """Return for how long `node` has been reachable, or unreachable."""
         peer = self.by_node.get(node)
@@ -141,9 +159,13 @@ class Peers:
         )
 
     def announce_claims(self, claims: list[Claim]) -> None:
-        version = self._announcement.version + 1
         self._announcement = Announcement(
-            version, claims, self.is_stopping, self._stored_drain_counts, self.declined_groups
+            self._announcement.version + 1,
+            claims,
+            self.is_stopping,
+            self._stored_drain_counts,
+            self.declined_groups,
+            self._load,
         )
         self.is_announcement_stale = False
         for node, peer in self.by_node.items():
@@ -209,7 +231,7 @@ class Peers:
         if announcement is None or announcement.version <= peer.received_version:
             return None
         peer.received_version, peer.is_stopping = announcement.version, announcement.is_stopping
-        peer.declined_groups = announcement.declined_groups
+        peer.declined_groups, peer.load = announcement.declined_groups, announcement.load
         peer.stored_drain_counts = announcement.drain_counts
         self.merge_drain_counts(announcement.drain_counts)
         return announcement
@@ -254,7 +276,7 @@ class Peers:
             peer.received_version,
             self._announcement if needs_announcement else None,
             self.high_water.marks if needs_announcement else None,
-            self.takeover_ticks,
+            max(self.takeover_ticks, self._stall_ticks),
             self._outbox.boot_id,
         )
         self._outbox.send_message(node, heartbeat)

@@ -27,12 +27,14 @@ from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.feeder.head import FeederHead
 from cellvpp.control.feeder.state import FeederState
 from cellvpp.control.host.context import HeadContext
+from cellvpp.control.host.frame_queue import FrameQueue
 from cellvpp.control.host.outbox import Outbox
 from cellvpp.control.host.read_queue import MAX_QUEUED_CALL_COUNT, ReadQueue
 from cellvpp.control.host.replica import Head, RoleReplica
 from cellvpp.control.host.router import Router
 from cellvpp.control.host.scheduler import Scheduler
 from cellvpp.control.host.settings import NodeInfo, NodeSettings
+from cellvpp.control.host.shedding import Priority
 from cellvpp.control.host.token_refresh import schedule_token_refresh
 from cellvpp.control.model_change.activation import ModelActivator
 from cellvpp.control.model_change.catalog import ModelCatalog
@@ -43,7 +45,7 @@ from cellvpp.leases.terms import LeaseRequest
 from cellvpp.model.index import ModelIndex
 from cellvpp.model.topology import DISPATCHER_GROUP, Topology, get_role, get_shard_id
 from cellvpp.protocol.entries import OldLeasesExpired
-from cellvpp.protocol.gateway_frames import FieldFrame, HeadFrame, Telemetry
+from cellvpp.protocol.gateway_frames import FieldFrame, HeadFrame, MeterReading, Telemetry
 from cellvpp.protocol.history import HistoryRows
 from cellvpp.protocol.messages import (
     Beacon,
@@ -139,6 +141,7 @@ class ControlNode:
             settings.node_id, self.cluster.nodes, self.replicas.get_leader, self.replicas.list_nodes
         )
         self._router = Router(settings, self._scheduler, self._outbox)
+        self._frames = FrameQueue(self._scheduler)
         self._reads = ReadQueue(self._scheduler, self._answer_call)
         self._transfers = FileTransfers(settings.store, self._scheduler, self._outbox, run_job)
         self.catalog = ModelCatalog(settings, self._scheduler, self._transfers, run_job)
@@ -184,16 +187,14 @@ class ControlNode:
             raise ProtocolError(f"gateway {gateway_id} sent a frame of gateway {frame.gateway}")
         if not 0 <= frame.shard < len(shards):
             raise ProtocolError(f"there is no shard {frame.shard}")
-        shard = shards[frame.shard]
-        head = self.get_head(shard.cell_group)
-        if isinstance(head, CellHead):
-            head.handle_frame(gateway_id, frame)
-            if isinstance(frame, Telemetry):
-                self._recovery.verify_cell_epoch(head.context, gateway_id, frame)
-        if isinstance(frame, Telemetry):
-            head = self.get_head(DISPATCHER_GROUP)
-            if isinstance(head, DispatcherHead):
-                head.lease_probe.handle_telemetry(shard, gateway_id, frame)
+        key, deliver = (type(frame), frame.shard, gateway_id), partial(self._deliver_frame, frame)
+        match frame:
+            case Telemetry():
+                self._frames.submit_frame(key, Priority.RENEWAL, deliver)
+            case MeterReading(sequence=None):
+                self._frames.submit_frame(key, Priority.METER_FEEDBACK, deliver)
+            case _:
+                deliver()
 
     def submit(self, request: Request, respond: Callable[[Response], None], now_s: float) -> None:
         self._scheduler.now_s = now_s
@@ -218,6 +219,11 @@ class ControlNode:
         for replica in self.role_replicas.values():
             if isinstance(replica.head, CellHead):
                 replica.head.handle_connection(gateway_id, is_connected)
+
+    def report_gateway_silence(self, gateway_id: int, is_silent: bool, now_s: float) -> None:
+        """Report whether the keepalive of a gateway is overdue on an open connection."""
+        self._scheduler.now_s = now_s
+        self._connectivity.record_silence(gateway_id, is_silent)
 
     def begin_shutdown(self, now_s: float) -> None:
         """Start to hand off every head."""
@@ -272,6 +278,18 @@ class ControlNode:
         """Return the head of `group` if it is on this node."""
         replica = self.role_replicas.get(group)
         return replica.head if replica else None
+
+    def _deliver_frame(self, frame: FieldFrame) -> None:
+        shard = self.settings.topology.shards[frame.shard]
+        head = self.get_head(shard.cell_group)
+        if isinstance(head, CellHead):
+            head.handle_frame(frame.gateway, frame)
+            if isinstance(frame, Telemetry):
+                self._recovery.verify_cell_epoch(head.context, frame.gateway, frame)
+        if isinstance(frame, Telemetry):
+            head = self.get_head(DISPATCHER_GROUP)
+            if isinstance(head, DispatcherHead):
+                head.lease_probe.handle_telemetry(shard, frame.gateway, frame)
 
     def _deliver_to_head(self, message: RoleMessage, now_s: float) -> None:
         if isinstance(message, Shares):

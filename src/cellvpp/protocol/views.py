@@ -266,3 +266,5 @@ class Status(View, frozen=True):
     dispatcher_head: int | None
     nodes: list[NodeStatus]
     groups: list[GroupStatus]
+    # By reachable node, the work that it runs less often because it is overloaded.
+    load_shedding: dict[int, list[str]] = {}

@@ -6,6 +6,7 @@ from typing import Final
 from cellvpp.control.cell.alarms import AlarmTable
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.control.host.context import HeadContext
+from cellvpp.control.host.shedding import Priority
 from cellvpp.protocol.gateway_frames import Poll
 
 # A shard is also polled in mid-period once this fraction of its homes has changed.
@@ -19,6 +20,8 @@ _FIRST_POLL_ATTEMPT_COUNT: Final = 3
 _ENERGY_POLL_PERIOD: Final = 4
 # In closed loop the links are slow, and a timeout before the first answer only repeats a round.
 _SLOW_FIELD_ATTEMPT_COUNT: Final = 4
+# Of the period while renewal is shed. Offers must outlast it; see `Timing.offer_validity_s`.
+_SHED_RENEWAL_FACTOR: Final = 1.5
 
 
 class Poller:
@@ -73,7 +76,8 @@ class Poller:
             if compute_unconfirmed_fraction(gateway) > _CONFIRMATION_POLL_FRACTION:
                 self._context.call_after_pause(lambda: self.poll_gateway(gateway))
 
-        self._context.call_later(self._context.timing.retry_s, poll_if_unconfirmed)
+        if not self._context.is_shed(Priority.REPLANNING):
+            self._context.call_later(self._context.timing.retry_s, poll_if_unconfirmed)
 
     def record_answer(self, gateway: Gateway) -> None:
         self._alarms.clear_gateway_alarm(gateway, "Poll")
@@ -85,9 +89,13 @@ class Poller:
         self._changed_home_counts[gateway.id] = min(home_count, len(gateway.home_indices))
 
     def _start_period(self) -> None:
-        self._context.call_after_pause(self._start_poll)
-        self._context.call_later(self._context.timing.renewal_s / 2, self._poll_if_changed)
-        self._context.call_later(self._context.timing.renewal_s, self._start_period)
+        context, period_s = self._context, self._context.timing.renewal_s
+        context.call_after_pause(self._start_poll)
+        if not context.is_shed(Priority.REPLANNING):
+            context.call_later(period_s / 2, self._poll_if_changed)
+        if context.is_shed(Priority.RENEWAL):
+            period_s *= _SHED_RENEWAL_FACTOR
+        context.call_later(period_s, self._start_period)
 
     def _poll_if_changed(self) -> None:
         changed_home_count = sum(self._changed_home_counts.values())
@@ -103,8 +111,9 @@ class Poller:
         self._send_polls(self._poll_count, attempt_number=1)
 
     def _send_polls(self, poll_number: int, attempt_number: int) -> None:
-        for gateway in self._unanswered.values():
-            self._send_poll(gateway)
+        if attempt_number.bit_count() == 1:  # a power of two, so each gap is twice the previous one
+            for gateway in self._unanswered.values():
+                self._send_poll(gateway)
         self._context.call_later(
             self._context.timing.retry_s, lambda: self._retry_poll(poll_number, attempt_number)
         )
@@ -113,7 +122,8 @@ class Poller:
         needs_home_readings = self.needs_home_readings or self.is_assessment_due()
         is_energy_due = self._poll_count % _ENERGY_POLL_PERIOD == 0
         needs_device_readings = self.needs_device_readings or is_energy_due
-        options = needs_device_readings, needs_home_readings, self.meter_period_s
+        meter_period_s = self._context.scale_period_s(self.meter_period_s, Priority.METER_FEEDBACK)
+        options = needs_device_readings, needs_home_readings, meter_period_s
         is_urgent = self._poll_count == 1 and not gateway.request
         self._context.send_to_gateway(gateway.id, Poll(*gateway.header, *options, is_urgent))
 

@@ -3,6 +3,9 @@
 Raft keeps a leader for as long as it reaches a majority of its own group. A shard's heads must
 also reach the dispatcher's head, and a cell head must reach the shard's gateways. Both need
 enough processor time to renew their leases.
+
+A takeover is itself work. So a node that is only overloaded, or whose gateway is connected but
+silent, keeps its head unless another replica has spare capacity.
 """
 
 import math
@@ -32,6 +35,7 @@ class _GatewayLink:
     """
 
     is_connected: bool = True
+    is_silent: bool = False  # the gateway may only be slow, so this is no flap
     changed_s: float = -math.inf
     previous_outage_s: float = 0.0
     flap_count: int = 0
@@ -48,9 +52,11 @@ class _GatewayLink:
             self.flap_count = min(self.flap_count + 1, len(_HOLD_DOWN_S) - 1)
         self.is_connected, self.changed_s = is_connected, now_s
 
-    def compute_cost(self, now_s: float) -> int:
+    def compute_cost(self, now_s: float, counts_silence: bool) -> int:
         """An unusually long outage costs more than a flap, so a head still escapes from it."""
         elapsed_s = now_s - self.changed_s
+        if self.is_connected and self.is_silent and counts_silence:
+            return _UNSERVED_COST
         if self.is_connected:
             return _FLAPPING_COST if elapsed_s < _HOLD_DOWN_S[self.flap_count] else 0
         is_flapping = self.flap_count and elapsed_s < 2 * self.previous_outage_s
@@ -76,13 +82,17 @@ class Connectivity:
     def record_connection(self, gateway_id: int, is_connected: bool, now_s: float) -> None:
         self._links[gateway_id].record_change(is_connected, now_s)
 
+    def record_silence(self, gateway_id: int, is_silent: bool) -> None:
+        self._links[gateway_id].is_silent = is_silent
+
     def review_groups(self, now_s: float, groups_without_model: list[int]) -> None:
         """Update the declined groups. Call this before each `advance`."""
         if now_s >= self._next_review_s:
             self._next_review_s = now_s + REVIEW_INTERVAL_S
             self._replicas.peers.hub_node = self._replicas.get_leader(DISPATCHER_GROUP)
+            self._overload.announce_load(self._replicas.peers)
             costs = self._find_unserved_groups(now_s)
-            for group in self._overload.find_overloaded_groups(now_s):
+            for group in self._overload.find_overloaded_groups(now_s, self._may_decline):
                 # Both heads move, because a new cell head cannot renew without a new grant.
                 shard = self._topology.get_shard(group)
                 cost = _UNSERVED_COST * len(shard.cells)
@@ -91,23 +101,35 @@ class Connectivity:
                 costs[group] = _UNSERVED_COST * (len(self._topology.index.ids.cells) + 1)
             self._replicas.decline_groups(costs)
 
+    def _may_decline(self, group: int) -> bool:
+        """Return False if the head of `group` is here, and no other replica has spare capacity."""
+        peers = self._replicas.peers
+        return self._replicas.get_leader(group) != peers.identity.node or any(
+            peers.is_reachable(node) and peers.get_load(node).has_spare_capacity
+            for node in self._replicas.list_nodes(group)
+            if node != peers.identity.node
+        )
+
     def _find_unserved_groups(self, now_s: float) -> dict[int, int]:
         """Return the cost of each group that has unserved cells."""
         has_dispatcher = self._replicas.get_leader(DISPATCHER_GROUP) is not None
-        link_costs = {gateway: link.compute_cost(now_s) for gateway, link in self._links.items()}
-        if has_dispatcher and not any(link_costs.values()):
+        link_costs = (
+            link.compute_cost(now_s, counts_silence=True) for link in self._links.values()
+        )
+        if has_dispatcher and not any(link_costs):
             return {}
         groups = self._replicas.replicas.keys() - {DISPATCHER_GROUP}
-        costs = {group: self._compute_cost(group, has_dispatcher, link_costs) for group in groups}
+        costs = {group: self._compute_cost(group, has_dispatcher, now_s) for group in groups}
         return {group: cost for group, cost in costs.items() if cost}
 
-    def _compute_cost(self, group: int, has_dispatcher: bool, link_costs: dict[int, int]) -> int:
+    def _compute_cost(self, group: int, has_dispatcher: bool, now_s: float) -> int:
         shard = self._topology.get_shard(group)
         if not has_dispatcher:
             return _UNSERVED_COST * len(shard.cells)
         if get_role(group) != "cell":
             return 0
+        counts_silence = self._may_decline(group)
         return sum(
-            cell_count * link_costs.get(gateway_id, 0)
+            cell_count * self._links[gateway_id].compute_cost(now_s, counts_silence)
             for gateway_id, cell_count in self._cell_counts[shard.id].items()
         )

@@ -8,6 +8,7 @@ from cellvpp.control.cluster.operations import ClusterOperations, UnknownNodeErr
 from cellvpp.control.host.context import Respond
 from cellvpp.control.host.scheduler import Scheduler
 from cellvpp.control.host.settings import NodeSettings
+from cellvpp.control.host.shedding import list_shed_work
 from cellvpp.errors import InputError
 from cellvpp.model.topology import DISPATCHER_GROUP, get_role
 from cellvpp.protocol.requests import DrainNode, OperatorRequest, RecoverGroups, Refusal
@@ -44,6 +45,7 @@ class Cluster:
 
     def get_status(self) -> Status:
         settings, health = self._settings, self._replicas.describe_cluster()
+        peers = self._replicas.peers
         return Status(
             node=settings.node_id,
             dispatcher_head=health.groups[DISPATCHER_GROUP].head,
@@ -62,6 +64,10 @@ class Cluster:
                 GroupStatus(id=group_id, role=get_role(group_id), **group._asdict())
                 for group_id, group in health.groups.items()
             ],
+            load_shedding={
+                node_id: list_shed_work(peers.get_load(node_id).shed_count)
+                for node_id in filter(peers.is_reachable, health.nodes)
+            },
         )
 
     def _answer_drain(self, request: DrainNode, respond: Respond, deadline_s: float) -> None:

@@ -3,9 +3,11 @@
 Such a node can still answer every heartbeat, so no election replaces it.
 """
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from typing import Final
 
+from cellvpp.consensus.messages import NodeLoad
+from cellvpp.consensus.peers import Peers
 from cellvpp.control.host.scheduler import Scheduler
 from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.protocol.timing import Timing
@@ -24,7 +26,15 @@ class OverloadMonitor:
         self._task_timeout_s = (timing.envelope_lease_s - timing.renewal_s) / 2 + stall_allowance_s
         self._overloaded_at_s: dict[int, float] = {}
 
-    def find_overloaded_groups(self, now_s: float) -> Collection[int]:
+    def announce_load(self, peers: Peers) -> None:
+        load = self._scheduler.load
+        peers.announce_load(
+            NodeLoad(load.has_spare_capacity, load.shed_count), load.longest_stall_s
+        )
+
+    def find_overloaded_groups(
+        self, now_s: float, may_decline: Callable[[int], bool]
+    ) -> Collection[int]:
         """Return the groups that were overloaded within the last `DECLINE_DURATION_S`."""
         overdue_groups = self._scheduler.find_overdue_groups(self._task_timeout_s)
         overdue_groups.discard(DISPATCHER_GROUP)  # which issues no leases
@@ -32,5 +42,5 @@ class OverloadMonitor:
             group: time_s
             for group, time_s in self._overloaded_at_s.items()
             if now_s < time_s + DECLINE_DURATION_S
-        } | dict.fromkeys(overdue_groups, now_s)
+        } | dict.fromkeys(filter(may_decline, overdue_groups), now_s)
         return self._overloaded_at_s.keys()

@@ -92,7 +92,9 @@ class Router:
             self._calls.pop(call_id).respond(_describe_timeout(call))
             return
         self._send_call(call_id, call)
-        retry_at_s = min(now_s + timing.retry_s, deadline_s)
+        # A repeated read is answered again, so each of its delays is as long as all before it.
+        backoff_s = 0.0 if isinstance(call.request, WriteRequest) else now_s - call.submitted_s
+        retry_at_s = min(now_s + max(timing.retry_s, backoff_s), deadline_s)
         self._scheduler.call_at(retry_at_s, None, lambda: self._send_until_answered(call_id))
 
     def _send_call(self, call_id: tuple[int, int], call: _PendingCall) -> None:

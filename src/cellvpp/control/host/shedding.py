@@ -25,9 +25,9 @@ class Priority(IntEnum):
     HISTORY_AND_VIEWS = 3
 
 
-def list_shed_priorities(shed_count: int) -> list[Priority]:
-    """Return the `shed_count` lowest priorities, in the order in which they are shed."""
-    return sorted(Priority, reverse=True)[:shed_count]
+def list_shed_work(shed_count: int) -> list[str]:
+    """Return the names of the `shed_count` lowest priorities, in the order of shedding."""
+    return [priority.name.lower() for priority in reversed(Priority)][:shed_count]
 
 
 class LoadShedder:
@@ -42,11 +42,17 @@ class LoadShedder:
         self._window_start_s = self._due_s = now_s
         self._delay_s = 0.0  # in the present window
         self._previous_fraction = 0.0
+        self._stall_s = self._previous_stall_s = 0.0
 
     @property
     def has_spare_capacity(self) -> bool:
         fraction = max(self._previous_fraction, self._delay_s / LOAD_WINDOW_S)
         return not self.shed_count and fraction < _SPARE_FRACTION
+
+    @property
+    def longest_stall_s(self) -> float:
+        """The longest delay of one step, in this window and the previous one."""
+        return max(self._stall_s, self._previous_stall_s)
 
     def is_shed(self, priority: Priority) -> bool:
         return priority >= len(Priority) - self.shed_count
@@ -54,11 +60,13 @@ class LoadShedder:
     def record_step(self, now_s: float, next_due_s: float) -> None:
         """Record a step at `now_s`, after which the process has no work until `next_due_s`."""
         self._delay_s += max(now_s - self._due_s, 0.0)
+        self._stall_s = max(self._stall_s, now_s - self._due_s)
         self._due_s = max(next_due_s, now_s)
         if (elapsed_s := now_s - self._window_start_s) < LOAD_WINDOW_S:
             return
         fraction = self._previous_fraction = self._delay_s / elapsed_s
         self._window_start_s, self._delay_s = now_s, 0.0
+        self._previous_stall_s, self._stall_s = self._stall_s, 0.0
         if fraction > _OVERLOAD_FRACTION:
             self.shed_count = min(self.shed_count + 1, self._max_shed_count)
         elif fraction < _SPARE_FRACTION:

@@ -60,6 +60,8 @@ class NodeMetrics(Collector):
         yield create_gauge("connected_peers", "Connected processes", "kind", peers)
         heads = Counter(group.role for group in status.groups if group.head == status.node)
         yield create_gauge("local_heads", "Groups that this node heads", "role", heads)
+        shed_count = len(status.load_shedding[status.node])
+        yield GaugeMetricFamily("cellvpp_shed_priorities", "Kinds of work being shed", shed_count)
         yield create_gauge(
             "certificate_expiry_timestamp_seconds",
             "Expiry of the certificates of this node, its authority and its connected gateways",

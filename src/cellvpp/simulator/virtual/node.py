@@ -19,7 +19,7 @@ from cellvpp.simulator.node_events import DiskState
 from cellvpp.simulator.virtual.disk import VirtualDisk
 from cellvpp.simulator.virtual.environment import Environment
 from cellvpp.simulator.virtual.network import GATEWAY, Packet
-from cellvpp.simulator.virtual.process import Process
+from cellvpp.simulator.virtual.process import Process, count_passes
 
 FSYNC_S: Final = 0.0004
 RESTART_DELAY_S: Final = 1.0  # as in `cellvpp host`
@@ -132,7 +132,12 @@ class NodeProcess(Process[ControlNode]):
     def receive_packet(self, packet: Packet) -> None:
         if packet.source == GATEWAY:
             frame = packet.message
-            self.run_step(self.machine.receive_from_gateway, frame.gateway, frame)
+            self.run_step(
+                self.machine.receive_from_gateway,
+                frame.gateway,
+                frame,
+                pass_count=count_passes([frame]),
+            )
         else:
             self.run_step(self.machine.receive_from_node, packet.source, packet.message)
 
@@ -161,6 +166,9 @@ class NodeProcess(Process[ControlNode]):
             with suppress(OSError):
                 self._store.write(self._pending_batch)
             disk.is_sync_interrupted = False
+
+    def _count_output_passes(self, output: Output) -> int:
+        return count_passes(frame for _, frame in output.gateway_frames)
 
     def _emit_output(self, output: Output) -> None:
         send_packet = self._environment.network.send_packet

@@ -1,0 +1,31 @@
+"""Keeps a busy process's frames from delaying its heartbeats, and from piling up."""
+
+from collections.abc import Hashable
+from contextlib import suppress
+
+from cellvpp.control.host.scheduler import Callback, Scheduler, Task
+from cellvpp.errors import ProtocolError
+
+
+class FrameQueue:
+    """Handles a frame at once while the process has spare capacity, and otherwise as a task.
+
+    A waiting frame is replaced by the next one with its key, as if the network had lost it.
+    """
+
+    def __init__(self, scheduler: Scheduler) -> None:
+        self._scheduler = scheduler
+        self._handlers: dict[Hashable, Callback] = {}
+
+    def submit_frame(self, key: Hashable, priority: int, handle_frame: Callback) -> None:
+        if key not in self._handlers:
+            if self._scheduler.load.has_spare_capacity:
+                handle_frame()
+                return
+            self._scheduler.start_task(None, self._run_handler(key), priority)
+        self._handlers[key] = handle_frame
+
+    def _run_handler(self, key: Hashable) -> Task:
+        with suppress(ProtocolError):  # it is too late to close the sender's connection
+            self._handlers.pop(key)()
+        yield from ()
