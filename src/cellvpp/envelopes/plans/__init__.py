@@ -1,0 +1,1 @@
+"""The untrusted optimiser, whose plans must pass the check in `safety`."""

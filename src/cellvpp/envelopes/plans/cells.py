@@ -1,0 +1,76 @@
+"""The limits that a shard's cells aim for, and what they ask of their feeders."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from cellvpp.arrays import Float32Array, Int32Array
+from cellvpp.envelopes.plans.planner import Requests, TreePlanner
+from cellvpp.envelopes.safety.grants import CellDemand, Grant
+from cellvpp.envelopes.safety.rows import LEAST_ROOM_PU, CellRows
+from cellvpp.envelopes.safety.sweeps import VOLTAGE, compute_effects, compute_usage
+from cellvpp.envelopes.safety.tiers import Tiers
+from cellvpp.envelopes.safety.trees import ALIGNED
+
+
+class CellPlanner:
+    """Plans each cell with no budget, which is its request, and again if its budget is smaller."""
+
+    def __init__(self, tiers: Tiers, inherited_w: Int32Array) -> None:
+        self._tiers, planning = tiers, tiers.planning
+        self._unbudgeted, self._budgeted = (
+            TreePlanner(tiers.cells.trees, planning, planning.policy, inherited_w) for _ in range(2)
+        )
+        self.limits_w = inherited_w  # replaced, never changed
+
+    def discard_plans(self, cells: Int32Array) -> None:
+        self._unbudgeted.discard_plans(cells)
+        self._budgeted.discard_plans(cells)
+
+    def get_prices(self, cell: int) -> Float32Array:
+        """Return the prices of the shard's rows, from the plan that `cell` follows."""
+        return (self._budgeted if self._budgeted.is_planned[cell] else self._unbudgeted).prices
+
+    def plan_cells(self, rows: CellRows, requests: Requests, grant: Grant) -> Iterator[None]:
+        """Plan the cells whose state, demand or grant has left its deadband."""
+        state, reach, room = rows.state.cells, rows.reach, rows.compute_room(grant.allowance_pu)
+        is_outdated = self._unbudgeted.find_outdated_trees(room, reach, requests)
+        yield from self._unbudgeted.plan_trees(room, state, reach, requests, is_outdated)
+        limits_w = self._unbudgeted.limits_w
+        is_over = self._tiers.sum_ports(reach.compute_power_w(limits_w)) > grant.budget_w + 1
+        is_limited = np.asarray(is_over.reshape(2, len(is_outdated), -1).any(axis=(0, 2)))
+        is_limited |= (rows.sum_limits(limits_w) > grant.total_w).any(axis=0)
+        self._budgeted.discard_plans(~is_limited)
+        if is_limited.any():
+            yield
+            room = rows.apply_budgets(room, grant.budget_w)
+            # A budget needs no reserve, so the transformer's reserve counts from its rating.
+            change_w = state.flow_change_w - (rows.compute_room(grant.allowance_pu) - room)[1]
+            state = state._replace(flow_change_w=np.maximum(change_w, 0))
+            is_outdated = is_limited & self._budgeted.find_outdated_trees(room, reach, requests)
+            yield from self._budgeted.plan_trees(room, state, reach, requests, is_outdated)
+            is_budgeted = rows.trees.expand_to_connections(is_limited)
+            limits_w = np.where(is_budgeted, self._budgeted.limits_w, limits_w)
+        self.limits_w = limits_w
+
+    def describe_demand(self, rows: CellRows, requests: Requests) -> CellDemand:
+        """A cell keeps room for its defaults, but leaves at least half of it to its feeder."""
+        tiers, trees, reach = self._tiers, rows.trees, rows.reach
+        lowest_w = reach.compute_power_w(requests.lowest_w)
+        floors_w = np.maximum(self._unbudgeted.floors_w, requests.lowest_w)
+        floors_w = np.minimum(floors_w, requests.defaults_w)
+        floor_w = reach.compute_power_w(floors_w)
+        start_w = np.maximum(floors_w.astype(np.float32), -reach.load_w)
+        growth_w = np.maximum(self._unbudgeted.limits_w.astype(np.float32) - start_w, 0)
+        need_w = (requests.need_w.astype(np.float32) - floor_w).clip(0, growth_w)
+        floor_pu = compute_usage(trees, floor_w)[VOLTAGE]
+        grown_pu = floor_pu + compute_effects(trees, growth_w, trees.list_trees())[ALIGNED]
+        idle_pu, default_pu, planned_pu = map(
+            rows.compute_tolerance_pu, (compute_usage(trees, lowest_w)[VOLTAGE], floor_pu, grown_pu)
+        )
+        unused_w: Float32Array = np.maximum(reach.capacity_w - floor_w - growth_w, 0)
+        weights = requests.weights * (growth_w > 0)
+        ports = map(tiers.sum_ports, (lowest_w, floor_w, need_w, growth_w, unused_w, weights))
+        least_pu = np.maximum(idle_pu / 2, LEAST_ROOM_PU / tiers.ratio[:, None, None])
+        tolerances_pu = np.maximum(default_pu, least_pu), default_pu - planned_pu
+        return CellDemand._make([rows.sum_limits(requests.defaults_w), *ports, *tolerances_pu])

@@ -1,0 +1,65 @@
+"""The limits that a cluster converges to in one state, without running one."""
+
+from collections.abc import Generator
+from typing import Final, NamedTuple, TypeVar, cast
+
+import numpy as np
+
+from cellvpp.arrays import Int32Array
+from cellvpp.envelopes.plans.cells import CellPlanner
+from cellvpp.envelopes.plans.feeders import FeederPlanner
+from cellvpp.envelopes.plans.planner import Requests
+from cellvpp.envelopes.safety.estimation import Readings, State, StateEstimator
+from cellvpp.envelopes.safety.grants import Demand, Grant
+from cellvpp.envelopes.safety.rows import NO_POWER_W, CellRows, FeederRows, Gains
+from cellvpp.envelopes.safety.tiers import Tiers
+
+_ROUND_COUNT: Final = 6
+_Result = TypeVar("_Result")
+
+
+class Allocation(NamedTuple):
+    limits_w: Int32Array
+    grant: Grant
+    rows: CellRows
+    feeder_rows: FeederRows
+    planner: CellPlanner
+
+
+def estimate_state(tiers: Tiers, readings: Readings) -> State:
+    return run_steps(StateEstimator(tiers).estimate_state(readings))
+
+
+def converge_limits(
+    tiers: Tiers, state: State, demand: Demand, defaults_w: Int32Array, capacity_w: Int32Array
+) -> Allocation:
+    """Plan both tiers in turn, and return limits that have passed the check of a round.
+
+    `demand.need_w` is device power, and `demand.request_w` the largest limit to give.
+    """
+    rows = CellRows(tiers, state, capacity_w.astype(np.float32), Gains(tiers))
+    lowest_w, weights = np.minimum(defaults_w, NO_POWER_W), np.ones(defaults_w.shape, np.float32)
+    requests = Requests(lowest_w, defaults_w, *demand, np.zeros_like(defaults_w), weights)
+    grant = Grant.create_unlimited(len(tiers.ratio), rows.trees.phase_count)
+    cells, rating_factor = CellPlanner(tiers, defaults_w), np.ones(tiers.feeder_count, np.float32)
+    list(cells.plan_cells(rows, requests, grant))
+    for _ in range(_ROUND_COUNT):
+        rows.calibrate_gains(grant.allowance_pu, cells.limits_w)
+        cell_demand, feeders = cells.describe_demand(rows, requests), FeederPlanner(tiers)
+        floor = cell_demand.get_floor()
+        feeder_rows = FeederRows(tiers, state.feeders, rating_factor, floor, floor.total_w)
+        list(feeders.plan_feeders(feeder_rows, cell_demand))
+        grant = feeder_rows.reduce_grant(feeders.create_grant(feeder_rows))
+        list(cells.plan_cells(rows, requests, grant))
+    rows.calibrate_gains(grant.allowance_pu, cells.limits_w)
+    limits_w = rows.reduce_limits(grant, [defaults_w, lowest_w], cells.limits_w)
+    return Allocation(limits_w, grant, rows, feeder_rows, cells)
+
+
+def run_steps(steps: Generator[None, None, _Result]) -> _Result:
+    """Run a computation that yields between its steps, and return its result."""
+    try:
+        while True:
+            next(steps)
+    except StopIteration as end:
+        return cast(_Result, end.value)

@@ -1,0 +1,125 @@
+"""The box row, and lease rule 6 on it: how far limits must fall, and how far they may rise.
+
+Each function moves a connection only for the rows that it worsens, and needs no search, because a
+row is linear in the connections' reach.
+"""
+
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from cellvpp.arrays import Float32Array, Int32Array
+from cellvpp.compiler import kernel
+from cellvpp.envelopes.safety.sweeps import (
+    VOLTAGE,
+    compute_usage,
+    find_trees,
+    minimise_over_rows,
+)
+from cellvpp.envelopes.safety.trees import Trees
+
+# A round uses this fraction of a voltage row's free slack, so that the next readings can show a
+# wrong impedance in time. It may always use `_MIN_GROWTH_PU`.
+_GROWTH_FRACTION: Final = 0.5
+_MIN_GROWTH_PU: Final = 0.01
+# By which a voltage and a flow may pass their rows, for the rounding of float32 sums.
+_TOLERANCES: Final = np.array([2e-6, 1.0], np.float32).reshape(2, 1, 1, 1)
+
+
+class Reach(NamedTuple):
+    """The most device power under a limit: clip(limit + load, 0, capacity). Shape (2, holders)."""
+
+    load_w: Float32Array  # that devices may cover besides the limit; zero for import
+    capacity_w: Float32Array
+
+    def compute_power_w(self, limits_w: Int32Array) -> Float32Array:
+        return _compute_reach(self, limits_w)
+
+
+def find_exceeded_trees(trees: Trees, room: Float32Array, usage: Float32Array) -> Int32Array:
+    return find_trees(trees, usage > room + _TOLERANCES)
+
+
+def reduce_to_fit(
+    trees: Trees, room: Float32Array, reach: Reach, floors_w: list[Int32Array], limits_w: Int32Array
+) -> Int32Array:
+    """Move `limits_w` toward each of `floors_w` in turn, as far as the rows with `room` require."""
+    selected = trees.list_trees()
+    for floor_w in floors_w:
+        usage = compute_usage(trees, reach.compute_power_w(limits_w), selected)
+        if not len(selected := find_exceeded_trees(trees, room, usage)):
+            break
+        lower_w = np.minimum(floor_w, limits_w)
+        base = compute_usage(trees, reach.compute_power_w(lower_w), selected)
+        shares = minimise_over_rows(trees, _divide_rows(room - base, usage - base), selected)
+        limits_w = _interpolate(reach, lower_w, limits_w, shares)
+    return limits_w
+
+
+def limit_growth(
+    trees: Trees,
+    room: Float32Array,
+    reach: Reach,
+    held_w: tuple[Int32Array, Int32Array],
+    limits_w: Int32Array,
+    *,
+    is_gradual: bool,
+) -> Int32Array:
+    """Return the part of `limits_w` that may be live together with the charges.
+
+    `held_w` has those charges and the previous limits. A holder that worsens a row which the
+    charges already exceed gets at most its previous limit.
+    """
+    charges_w, previous_w = held_w
+    is_growing = np.logical_or.reduceat(
+        (limits_w > previous_w).any(axis=0), trees.connection_start[:-1]
+    )
+    if not len(selected := np.flatnonzero(is_growing).astype(np.int32)):
+        return limits_w
+    upper_w = np.maximum(charges_w, limits_w)
+    base = compute_usage(trees, reach.compute_power_w(charges_w), selected)
+    free, growth = (
+        room - base,
+        compute_usage(trees, reach.compute_power_w(upper_w), selected) - base,
+    )
+    if is_gradual:
+        step_pu = np.maximum(_GROWTH_FRACTION * free[VOLTAGE], _MIN_GROWTH_PU)
+        np.minimum(free[VOLTAGE], step_pu, out=free[VOLTAGE])
+    shares = minimise_over_rows(trees, _divide_rows(free, growth), selected)
+    lower_w = np.where(shares < 0, previous_w, charges_w)
+    return _interpolate(reach, np.minimum(lower_w, limits_w), limits_w, shares)
+
+
+def _divide_rows(free: Float32Array, growth: Float32Array) -> Float32Array:
+    """Return the share of `growth` that fits in `free`, which is negative for an exceeded row."""
+    return np.asarray((free + _TOLERANCES / 2) / np.maximum(growth, _TOLERANCES / 1000))
+
+
+@kernel
+def _compute_reach(reach: Reach, limits_w: Int32Array) -> Float32Array:
+    power_w = np.empty(limits_w.shape, np.float32)
+    for direction in range(2):
+        load_w, capacity_w = reach.load_w[direction], reach.capacity_w[direction]
+        for holder in range(len(load_w)):
+            unclipped_w = np.float32(limits_w[direction, holder]) + load_w[holder]
+            power_w[direction, holder] = min(max(unclipped_w, np.float32(0)), capacity_w[holder])
+    return power_w
+
+
+@kernel
+def _interpolate(
+    reach: Reach, lower_w: Int32Array, upper_w: Int32Array, shares: Float32Array
+) -> Int32Array:
+    """Return the limits whose reach is at most `shares` of the way from `lower_w` to `upper_w`."""
+    limits_w = upper_w.copy()
+    for direction in range(2):
+        for holder in range(limits_w.shape[1]):
+            node = direction, holder
+            if shares[node] < 1:
+                load_w, capacity_w = reach.load_w[node], reach.capacity_w[node]
+                start_w = min(max(lower_w[node] + load_w, 0.0), capacity_w)
+                span_w = min(max(upper_w[node] + load_w, 0.0), capacity_w) - start_w
+                if span_w > 0:
+                    limit_w = np.floor(start_w + max(shares[node], 0.0) * span_w - load_w)
+                    limits_w[node] = max(limit_w, lower_w[node])
+    return limits_w

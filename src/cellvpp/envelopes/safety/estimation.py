@@ -1,0 +1,200 @@
+"""Estimates N, the voltage that each bus would have with no device power.
+
+    N = model(load) + (reading - model(load and device power))
+
+Both models are AC solutions of both tiers for one sample. Wrong taps, wrong impedances, unmetered
+power and the power of inverters beyond their envelopes all end up in the second term.
+"""
+
+from collections.abc import Generator
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from cellvpp.arrays import EXPORT, IMPORT, UNKNOWN, BoolArray, Float32Array, Int32Array
+from cellvpp.envelopes.safety.flows import Phasors, solve_flows
+from cellvpp.envelopes.safety.residuals import find_outliers, gather_voltages, spread_residuals
+from cellvpp.envelopes.safety.sweeps import FLOW, VOLTAGE, bound_load_effect
+from cellvpp.envelopes.safety.tiers import Tiers
+from cellvpp.envelopes.safety.trees import SIDE_SIGNS, Tier
+
+# Of the relief from volt-var absorption, this much does not count, because a reboot removes it.
+_ABSORPTION_MARGIN_PU: Final = 0.01
+# A reading is frozen if it has not changed while the model of its voltage has moved this far.
+_FROZEN_MOVEMENT_PU: Final = 0.006
+
+
+class Readings(NamedTuple):
+    """One sample of a shard's homes. Arrays have shape (homes,), and export is positive."""
+
+    load_w: Float32Array  # zero where it is unknown
+    unknown_load_w: Float32Array  # by which the true load may be larger
+    uncontrolled_va: Phasors  # the load, and any power beyond the envelope
+    device_w: Float32Array  # inside the envelope
+    absorbed_var: Float32Array  # by volt-var response
+    voltage_pu: Float32Array  # NaN where there is no reading
+    is_estimated: BoolArray  # `device_w` is no measurement of this sample
+    is_stale: BoolArray  # the voltage is an earlier sample's, or a polled home's
+    is_repeated: BoolArray  # an earlier sample had this reading
+
+    @classmethod
+    def from_load(cls, tiers: Tiers, load_w: Int32Array) -> "Readings":
+        """Return a sample with no device power and no voltage. `load_w` may be `UNKNOWN`."""
+        known_w, zeros = load_w.clip(0).astype(np.float32), np.zeros(len(load_w), np.float32)
+        load_va = known_w * np.complex64(complex(1, tiers.planning.reactive_ratio))
+        unknown_w, is_set = tiers.planned_load_w * (load_w == UNKNOWN), zeros > 0
+        return cls(
+            known_w, unknown_w, -load_va, zeros, zeros, zeros + np.nan, is_set, is_set, is_set
+        )
+
+
+class TierState(NamedTuple):
+    """One tier with no device power. Arrays have shape (buses, P, 2), by side or direction."""
+
+    voltage_room_pu: Float32Array  # from N to the normal limit, less the meter's error
+    voltage_change_pu: Float32Array  # that the change bound can cause
+    flow_w: Float32Array
+    flow_var: Float32Array  # a magnitude
+    flow_change_w: Float32Array
+
+
+class State(NamedTuple):
+    """What one round assumes. It does not change."""
+
+    cells: TierState
+    feeders: TierState
+    load_w: Float32Array  # (homes,)
+    uncontrolled_va: Phasors  # (homes,)
+    terminal_pu: Float32Array  # (cells, P) N at each cell's LV source
+
+
+class _Solution(NamedTuple):
+    voltage_pu: Float32Array  # (LV buses, P)
+    flow_va: Phasors
+    feeder_voltage_pu: Float32Array
+    feeder_flow_va: Phasors
+    tap_pu: Float32Array  # (MV buses, 1) what the regulators are assumed to add
+
+
+class StateEstimator:
+    """Remembers each home's residual, to use a stale reading and to detect a frozen one."""
+
+    def __init__(self, tiers: Tiers) -> None:
+        self._tiers = tiers
+        home_count = len(tiers.planned_load_w)
+        # Each reading, and its residual, as of its last change:
+        self._voltage_pu, self._first_residual_pu = np.full((2, home_count), np.nan, np.float32)
+        self._offset_pu = np.zeros((len(tiers.ratio), tiers.cells.trees.phase_count), np.float32)
+        # Of the newest sample:
+        self.residual_pu: Float32Array = self._voltage_pu.copy()  # NaN where it was not used
+        self.is_outlier: BoolArray = np.zeros(home_count, np.bool_)
+
+    def estimate_state(
+        self, readings: Readings, residual_pu: Float32Array | None = None
+    ) -> Generator[None, None, State]:
+        """`residual_pu`, from the estimator of another model, replaces the voltage readings."""
+        tiers = self._tiers
+        idle = measured = self._solve_tiers(readings.uncontrolled_va)
+        model_pu = np.dstack([idle.voltage_pu, -idle.voltage_pu])
+        injected_va, absorbing = readings.uncontrolled_va, idle
+        yield
+        if readings.absorbed_var.any():
+            injected_va = injected_va - np.complex64(1j) * readings.absorbed_var
+            absorbing = measured = self._solve_tiers(injected_va, idle.tap_pu)
+            relief_pu = (idle.voltage_pu - absorbing.voltage_pu).clip(0, _ABSORPTION_MARGIN_PU)
+            model_pu[..., EXPORT] = absorbing.voltage_pu + relief_pu
+            yield
+        if residual_pu is None:
+            if readings.device_w.any():
+                measured = self._solve_tiers(injected_va + readings.device_w, idle.tap_pu)
+            residual_pu = self._update_residuals(readings, measured.voltage_pu)
+            yield
+        correction_pu, feeder_correction_pu = self._spread_residuals(readings, residual_pu)
+        yield
+        feeder_pu = idle.feeder_voltage_pu[..., None] * SIDE_SIGNS + feeder_correction_pu
+        largest_load = bound_load_effect(tiers.cells.trees, readings.load_w, True)[..., ::-1]
+        change = tiers.cell_drift + np.maximum(tiers.cell_step, largest_load)
+        cells = self._create_state(tiers.cells, model_pu + correction_pu, absorbing.flow_va, change)
+        feeders = self._create_state(
+            tiers.feeders, feeder_pu, absorbing.feeder_flow_va, tiers.feeder_change
+        )
+        if readings.unknown_load_w.any():
+            unknown_w = np.stack([np.zeros_like(readings.load_w), readings.unknown_load_w])
+            for state, usage in zip((cells, feeders), tiers.compute_usage(unknown_w), strict=True):
+                state.voltage_room_pu[:] -= usage[VOLTAGE]
+                state.flow_w[:] += usage[FLOW]
+        terminal_pu = tiers.refer_to_cells(idle.feeder_voltage_pu) + self._offset_pu
+        return State(cells, feeders, readings.load_w, readings.uncontrolled_va, terminal_pu)
+
+    def _solve_tiers(self, injected_va: Phasors, tap_pu: Float32Array | None = None) -> _Solution:
+        """Solve the feeders, then the cells, and then the feeders with the cells' losses."""
+        tiers = self._tiers
+        cells, feeders = tiers.cells.trees, tiers.feeders.trees
+        port_w, port_var = tiers.sum_ports(np.stack([injected_va.real, injected_va.imag]))
+        first_pu, _ = solve_flows(feeders, port_w + np.complex64(1j) * port_var, tiers.source_pu)
+        if tap_pu is None:
+            tap_pu = tiers.compute_tap_rise_pu(first_pu)
+        source_pu = (tiers.refer_to_cells(first_pu + tap_pu) + self._offset_pu).clip(0.8, 1.2)
+        voltage_pu, flow_va = solve_flows(cells, injected_va, source_pu)
+        port_va = flow_va[cells.bus_start[:-1]].ravel()
+        feeder_pu, feeder_va = solve_flows(feeders, port_va, tiers.source_pu)
+        feeder_pu += tap_pu
+        voltage_pu += cells.expand_to_buses(tiers.refer_to_cells(feeder_pu) - source_pu)
+        return _Solution(voltage_pu, flow_va, feeder_pu, feeder_va, tap_pu)
+
+    def _update_residuals(self, readings: Readings, model_pu: Float32Array) -> Float32Array:
+        """Stale readings count only in a cell that has no others."""
+        trees = self._tiers.cells.trees
+        residual_pu = readings.voltage_pu - gather_voltages(trees, model_pu)
+        is_new = (readings.voltage_pu != self._voltage_pu) | (
+            readings.is_stale & ~readings.is_repeated
+        )
+        np.copyto(self._first_residual_pu, residual_pu, where=is_new)
+        self._voltage_pu = readings.voltage_pu
+        is_frozen = abs(residual_pu - self._first_residual_pu) > _FROZEN_MOVEMENT_PU
+        residual_pu[is_frozen | readings.is_stale] = np.nan
+        if readings.is_stale.any():
+            has_none = np.logical_and.reduceat(np.isnan(residual_pu), trees.connection_start[:-1])
+            is_used = readings.is_stale & trees.expand_to_connections(has_none)
+            np.copyto(residual_pu, self._first_residual_pu, where=is_used)
+        self.is_outlier = find_outliers(trees, residual_pu)
+        residual_pu[self.is_outlier] = np.nan
+        self.residual_pu = residual_pu
+        return residual_pu
+
+    def _spread_residuals(
+        self, readings: Readings, residual_pu: Float32Array
+    ) -> tuple[Float32Array, Float32Array]:
+        """Return both tiers' corrections. Without readings, the source's planned band applies."""
+        tiers = self._tiers
+        cells, feeders = tiers.cells, tiers.feeders
+        correction_pu = spread_residuals(cells.trees, residual_pu, cells.unmetered_pu)
+        offset_pu = correction_pu[cells.trees.bus_start[:-1]] @ SIDE_SIGNS / 2
+        port_pu = np.asarray(offset_pu / tiers.ratio[:, None], np.float32).ravel()
+        feeder_pu = spread_residuals(feeders.trees, port_pu, feeders.unmetered_pu)
+        np.copyto(feeder_pu, tiers.feeder_prior_pu, where=np.isnan(feeder_pu))
+        if np.isnan(offset_pu).any():
+            inherited_pu = cells.trees.expand_to_buses(tiers.refer_to_cells(feeder_pu))
+            inherited_pu += tiers.cell_unmetered_pu
+            np.copyto(correction_pu, inherited_pu, where=np.isnan(correction_pu))
+        self._offset_pu = np.nan_to_num(offset_pu)
+        if readings.is_estimated.any():
+            # Power that was overestimated hides part of N, but not the part that the model knows.
+            estimated_w = np.outer(SIDE_SIGNS, readings.device_w * readings.is_estimated).clip(0)
+            hidden_pu = tiers.compute_usage(estimated_w)[0][VOLTAGE]
+            prior_pu = cells.trees.expand_to_buses(tiers.refer_to_cells(tiers.feeder_prior_pu))
+            correction_pu += (prior_pu + tiers.cell_unmetered_pu - correction_pu).clip(0, hidden_pu)
+        return correction_pu, feeder_pu
+
+    def _create_state(
+        self, tier: Tier, signed_pu: Float32Array, flow_va: Phasors, change: Float32Array
+    ) -> TierState:
+        """`signed_pu` has N for the upper side, and -N for the lower."""
+        planning = self._tiers.planning
+        room_pu = -signed_pu
+        room_pu[..., EXPORT] += planning.voltage_max_pu
+        room_pu[..., IMPORT] -= planning.voltage_min_pu
+        flow_w = np.dstack([flow_va.real, -flow_va.real]) + tier.unmetered_w
+        leading_var, lagging_var = np.moveaxis(tier.unmetered_var, 2, 0)
+        flow_var = np.maximum(leading_var + flow_va.imag, lagging_var - flow_va.imag)
+        return TierState(room_pu, change[VOLTAGE], flow_w, np.dstack([flow_var] * 2), change[FLOW])

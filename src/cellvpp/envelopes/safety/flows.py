@@ -1,0 +1,152 @@
+"""AC power flow over `Trees`, and the error of the linear model at the corners of a box."""
+
+from typing import Final
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cellvpp.arrays import EXPORT, IMPORT, Float32Array, Int32Array
+from cellvpp.compiler import inline_kernel, inner_kernel, kernel
+from cellvpp.envelopes.safety.network import PHASE_SHARE
+from cellvpp.envelopes.safety.trees import ALIGNED, OPPOSED, Trees
+from cellvpp.vectorisation import get_span
+
+Phasors = NDArray[np.complex64]  # (buses, P) unless stated
+
+_MAX_SWEEP_COUNT: Final = 16
+_TOLERANCE_PU: Final = 4e-4  # of one sweep's change; the remaining error is a tenth of that
+_MIN_SQUARED_PU: Final = np.float32(0.25)  # keeps the currents of a collapsed voltage finite
+_MIN_EFFECT_PU: Final = 0.002  # to which an error is related, so that a gain stays finite
+
+
+@inline_kernel
+def _square_magnitude(value: complex) -> float:
+    return value.real * value.real + value.imag * value.imag
+
+
+@inner_kernel
+def _add_power(trees: Trees, connection: int, injected_va: complex, bus_va: Phasors) -> None:
+    bus = trees.slots[np.uint32(trees.connection_slot[connection])].bus
+    for phase in range(len(trees.slots[0].load_effect)):
+        share = PHASE_SHARE[np.uint32(trees.connection_set[connection]), phase]
+        bus_va[bus, phase] += complex(share * injected_va.real, share * injected_va.imag)
+
+
+@inline_kernel
+def _sum_currents(trees: Trees, tree: int, flow: tuple[Phasors, Phasors, Phasors]) -> None:
+    (bus_va, voltage_pu, current), branches = flow, trees.branches
+    phase_count, buses = len(branches[0].impedance_pu), get_span(trees.bus_start, tree)
+    for bus in buses:
+        for phase in range(phase_count):
+            product = bus_va[bus, phase].conjugate() * voltage_pu[bus, phase]
+            squared_pu = max(_square_magnitude(voltage_pu[bus, phase]), _MIN_SQUARED_PU)
+            current[bus, phase] = complex(product.real / squared_pu, product.imag / squared_pu)
+    for index in range(trees.bus_start[tree + 1] - 1, trees.bus_start[tree], -1):
+        child = np.uint32(index)
+        for phase in range(phase_count):
+            current[branches[child].parent, phase] += current[child, phase]
+
+
+@inner_kernel
+def _solve_tree(
+    trees: Trees,
+    tree: int,
+    source_pu: Float32Array,
+    flow: tuple[Phasors, Phasors, Phasors],
+    max_sweep_count: int,
+) -> None:
+    """Iterate V = V_0 + Z conj(S / V) from V_0. `flow` has S, and receives V and the currents."""
+    (_, voltage_pu, current), branches = flow, trees.branches
+    phase_count, buses = len(branches[0].impedance_pu), get_span(trees.bus_start, tree)
+    for bus in buses:
+        for phase in range(phase_count):
+            voltage_pu[bus, phase] = source_pu[tree, phase]
+    for _ in range(max_sweep_count):
+        _sum_currents(trees, tree, flow)
+        has_converged = True
+        for bus in buses:
+            branch = branches[bus]
+            for phase in range(phase_count):
+                new_pu = voltage_pu[branch.parent, phase]
+                if branch.parent == bus:
+                    new_pu = np.complex64(source_pu[tree, phase])
+                for other in range(phase_count):
+                    new_pu += branch.impedance_pu[phase, other] * current[bus, other]
+                change = _square_magnitude(new_pu - voltage_pu[bus, phase])
+                has_converged &= change < _TOLERANCE_PU**2
+                voltage_pu[bus, phase] = new_pu
+        if has_converged:
+            return
+
+
+@kernel
+def solve_flows(
+    trees: Trees, injected_va: Phasors, source_pu: Float32Array
+) -> tuple[Float32Array, Phasors]:
+    """Return each bus's voltage magnitude, and the power that its branch exports at its top.
+
+    `injected_va` has shape (connections,), and `source_pu` (trees, P).
+    """
+    bus_va = np.zeros((len(trees.branches), source_pu.shape[1]), np.complex64)
+    voltage_pu, current = np.empty_like(bus_va), np.empty_like(bus_va)
+    magnitude_pu = np.empty(bus_va.shape, np.float32)
+    for tree in range(len(source_pu)):
+        for connection in get_span(trees.connection_start, tree):
+            _add_power(trees, connection, injected_va[connection] + 0j, bus_va)
+        _solve_tree(trees, tree, source_pu, (bus_va, voltage_pu, current), _MAX_SWEEP_COUNT + 0)
+        for bus in get_span(trees.bus_start, tree):
+            parent = trees.branches[bus].parent
+            for phase in range(len(trees.slots[0].load_effect)):
+                magnitude_pu[bus, phase] = np.sqrt(_square_magnitude(voltage_pu[bus, phase]))
+                top_pu = voltage_pu[parent, phase] if parent != bus else source_pu[tree, phase]
+                bus_va[bus, phase] = top_pu * current[bus, phase].conjugate()
+    return magnitude_pu, bus_va
+
+
+@kernel
+def calibrate_gains(
+    trees: Trees,
+    power: tuple[Phasors, Float32Array],
+    source_pu: Float32Array,
+    edges_pu: tuple[float, float],
+    selected: Int32Array,
+    gains: Float32Array,
+) -> None:
+    """Set each voltage row's ratio of AC to linear effect, of shape (buses, P, 2).
+
+    `power` has the connections' uncontrolled injection and their reach. A corner has every
+    connection at the end of its range that worsens one side of one phase. No gain is below that of
+    currents at the side's limit in `edges_pu`.
+    """
+    (uncontrolled_va, reach_w), phase_count = power, len(trees.slots[0].load_effect)
+    bus_va = np.zeros((len(trees.branches), phase_count), np.complex64)
+    base_va, voltage_pu, current = bus_va.copy(), np.empty_like(bus_va), np.empty_like(bus_va)
+    base_pu, linear_pu = np.empty_like(bus_va), np.empty_like(bus_va)
+    for tree in selected:
+        buses, sweep_count = get_span(trees.bus_start, tree), _MAX_SWEEP_COUNT + 0
+        for connection in get_span(trees.connection_start, tree):
+            _add_power(trees, connection, uncontrolled_va[connection] + 0j, base_va)
+        _solve_tree(trees, tree + 0, source_pu, (base_va, base_pu, current), sweep_count)
+        for corner in range(2 * phase_count):
+            phase, side = corner // 2, corner % 2
+            for connection in get_span(trees.connection_start, tree):
+                slot = trees.slots[np.uint32(trees.connection_slot[connection])]
+                exports = slot.is_harmful[ALIGNED if side == EXPORT else OPPOSED, phase, side]
+                power_w = reach_w[EXPORT, connection] if exports else -reach_w[IMPORT, connection]
+                _add_power(trees, connection, power_w + 0j, bus_va)
+            _solve_tree(
+                trees, tree + 0, source_pu, (bus_va, linear_pu, current), min(sweep_count, 1)
+            )
+            for bus in buses:
+                for other in range(phase_count):
+                    bus_va[bus, other] += base_va[bus, other]
+            _solve_tree(trees, tree + 0, source_pu, (bus_va, voltage_pu, current), sweep_count)
+            sign, least_gain, start_pu = 1 - 2 * side, 1 / edges_pu[side], source_pu[tree, phase]
+            for bus in buses:
+                linear = sign * (linear_pu[bus, phase].real - start_pu) * start_pu
+                solved = np.sqrt(_square_magnitude(voltage_pu[bus, phase]))
+                solved -= np.sqrt(_square_magnitude(base_pu[bus, phase]))
+                error = max(sign * solved - least_gain * linear, 0.0)
+                gains[bus, phase, side] = least_gain + error / max(linear, _MIN_EFFECT_PU)
+                for other in range(phase_count):
+                    bus_va[bus, other] = 0

@@ -1,0 +1,92 @@
+"""Turns the differences between voltage readings and the model into a correction for every bus."""
+
+from typing import Final
+
+import numpy as np
+
+from cellvpp.arrays import BoolArray, Float32Array
+from cellvpp.compiler import kernel
+from cellvpp.envelopes.safety.network import PHASE_SHARE
+from cellvpp.envelopes.safety.trees import Trees
+
+METER_ERROR_PU: Final = 0.002
+_OUTLIER_GAP_PU: Final = 0.02
+_MIN_OUTLIER_READING_COUNT: Final = 3
+
+
+@kernel
+def gather_voltages(trees: Trees, voltage_pu: Float32Array) -> Float32Array:
+    """Return the mean of `voltage_pu`, of shape (buses, P), over each connection's phases."""
+    mean_pu = np.zeros(len(trees.connection_slot), np.float32)
+    for connection in range(len(mean_pu)):
+        bus = trees.slots[np.uint32(trees.connection_slot[connection])].bus
+        for phase in range(len(trees.slots[0].load_effect)):
+            share = PHASE_SHARE[np.uint32(trees.connection_set[connection]), phase]
+            mean_pu[connection] += share * voltage_pu[bus, phase]
+    return mean_pu
+
+
+@kernel
+def find_outliers(trees: Trees, residual_pu: Float32Array) -> BoolArray:
+    """Mark each tree's highest and lowest residual, if no other is near it. NaN is no reading."""
+    is_outlier = np.zeros(len(residual_pu), np.bool_)
+    for tree in range(len(trees.bus_start) - 1):
+        for sign in (1.0, -1.0):
+            largest = second = -np.inf
+            count = index = 0
+            for connection in range(trees.connection_start[tree], trees.connection_start[tree + 1]):
+                value = sign * residual_pu[np.uint32(connection)]
+                count += not np.isnan(value)
+                if value > largest:
+                    largest, second, index = value, largest, connection
+                elif value > second:
+                    second = value
+            if count >= _MIN_OUTLIER_READING_COUNT and largest > second + _OUTLIER_GAP_PU:
+                is_outlier[index] = True
+    return is_outlier
+
+
+@kernel
+def spread_residuals(
+    trees: Trees, residual_pu: Float32Array, unmetered_pu: Float32Array
+) -> Float32Array:
+    """Return how much worse than the model each side of each bus may be, of shape (buses, P, 2).
+
+    A bus takes the mean residual below its parent, the mean below itself, or its own worst
+    reading, whichever is worst. So one reading can restrict a bus, but cannot relax it. A bus with
+    no reading below it adds its branch's `unmetered_pu`. A tree with no reading gets NaN.
+    """
+    branches, phase_count = trees.branches, len(trees.slots[0].load_effect)
+    correction_pu = np.full(unmetered_pu.shape, -np.inf, np.float32)
+    mean_pu = np.empty_like(correction_pu)
+    sums = np.zeros_like(correction_pu)  # of the residuals, and of their number
+    for connection in range(len(residual_pu)):
+        value = residual_pu[connection]
+        bus = trees.slots[np.uint32(trees.connection_slot[connection])].bus
+        for phase in range(0 if np.isnan(value) else phase_count):
+            if (trees.connection_set[connection] + 1) >> phase & 1:
+                sums[bus, phase, 0] += value
+                sums[bus, phase, 1] += 1
+                correction_pu[bus, phase, 0] = max(correction_pu[bus, phase, 0], value)
+                correction_pu[bus, phase, 1] = max(correction_pu[bus, phase, 1], -value)
+    for index in range(len(branches) - 1, -1, -1):
+        parent = branches[index].parent
+        for phase in range(phase_count if parent != index else 0):
+            sums[parent, phase, 0] += sums[index, phase, 0]
+            sums[parent, phase, 1] += sums[index, phase, 1]
+    for index in range(len(branches)):
+        parent, total, count = branches[index].parent, 0.0, 0.0
+        for phase in range(phase_count):
+            total, count = total + sums[index, phase, 0], count + sums[index, phase, 1]
+        for phase in range(phase_count):
+            for side in range(2):
+                node, sign = (index, phase, side), 1 - 2 * side
+                if sums[index, phase, 1]:
+                    mean_pu[node] = sign * sums[index, phase, 0] / sums[index, phase, 1]
+                elif parent == index:
+                    mean_pu[node] = sign * total / count + unmetered_pu[node]
+                else:
+                    mean_pu[node] = mean_pu[parent, phase, side] + unmetered_pu[node]
+                shared_pu = max(mean_pu[node], mean_pu[parent, phase, side]) + METER_ERROR_PU
+                correction_pu[node] = np.maximum(correction_pu[node], shared_pu)
+    return correction_pu

@@ -1,0 +1,256 @@
+"""The rows of each tier in one state, and the check that the tier's ledger applies to a round."""
+
+from typing import Final
+
+import numpy as np
+
+from cellvpp.arrays import (
+    IMPORT,
+    MAX_HOME_POWER_W,
+    BoolArray,
+    Float32Array,
+    Int32Array,
+)
+from cellvpp.envelopes.safety.box import Reach, find_exceeded_trees, limit_growth, reduce_to_fit
+from cellvpp.envelopes.safety.estimation import State, TierState
+from cellvpp.envelopes.safety.flows import calibrate_gains
+from cellvpp.envelopes.safety.grants import Grant
+from cellvpp.envelopes.safety.network import UNLIMITED
+from cellvpp.envelopes.safety.sweeps import FLOW, VOLTAGE, compute_usage, find_trees
+from cellvpp.envelopes.safety.tiers import Tiers
+from cellvpp.envelopes.safety.trees import IMPORT_VA_PER_W
+
+# What all devices together may add at a bus that load alone takes to its limit or beyond.
+LEAST_ROOM_PU: Final = 0.0018
+
+# A cell's gains are calibrated once a voltage row is this full, and again when the reach or the
+# load of a port has moved by this fraction.
+_CALIBRATED_USAGE: Final = 0.5
+_RECALIBRATION_CHANGE: Final = 0.05
+NO_POWER_W: Final = np.array([[-MAX_HOME_POWER_W], [0]], np.int32)
+
+
+class Gains:
+    """The ratio of AC to linear effect in the cells' voltage rows, of shape (buses, P, 2)."""
+
+    def __init__(self, tiers: Tiers) -> None:
+        self._tiers = tiers
+        self._edges_pu = float(tiers.planning.voltage_max_pu), float(tiers.planning.voltage_min_pu)
+        self._calibrated_w = np.zeros((4, len(tiers.feeders.trees.connection_slot)), np.float32)
+        self.values: Float32Array = np.ones_like(tiers.cell_unmetered_pu)
+
+    def calibrate_cells(self, state: State, room_pu: Float32Array, power_w: Float32Array) -> bool:
+        """Make `values` valid for the box of `power_w`, and return whether any has changed."""
+        tiers, trees, load_va = self._tiers, self._tiers.cells.trees, state.uncontrolled_va
+        load_w = np.stack([load_va.real, load_va.imag])
+        port_w = np.vstack([tiers.sum_ports(power_w), tiers.sum_ports(load_w)])
+        change_w = abs(port_w - self._calibrated_w).sum(axis=0)
+        has_moved = change_w > _RECALIBRATION_CHANGE * abs(port_w).sum(axis=0)
+        cells = np.unique(np.flatnonzero(has_moved) // trees.phase_count).astype(np.int32)
+        if len(cells):
+            usage_pu = compute_usage(trees, power_w, cells)[VOLTAGE]
+            cells = find_trees(trees, usage_pu * self.values > _CALIBRATED_USAGE * room_pu)
+            power = load_va, power_w
+            calibrate_gains(trees, power, state.terminal_pu, self._edges_pu, cells, self.values)
+            ports = np.add.outer(trees.phase_count * cells, np.arange(trees.phase_count))
+            self._calibrated_w[:, ports] = port_w[:, ports]
+        return bool(len(cells))
+
+
+class CellRows:
+    """A cell's rows use N plus its grant's allowance in place of its terminal voltage."""
+
+    def __init__(self, tiers: Tiers, state: State, capacity_w: Float32Array, gains: Gains) -> None:
+        self.tiers, self.trees, self.state, self._gains = tiers, tiers.cells.trees, state, gains
+        self.reach = Reach(np.stack([state.load_w, np.zeros_like(state.load_w)]), capacity_w)
+        self._roots = self.trees.bus_start[:-1]
+        self._voltage_room_pu = np.maximum(state.cells.voltage_room_pu, LEAST_ROOM_PU)
+        # A rating limits current. Homes that export at the rating are above their transformer's N.
+        planning = tiers.planning
+        above_limit_pu = state.cells.voltage_room_pu[self._roots, :, ::-1] * np.array(
+            [1, 0], np.float32
+        )
+        above_limit_pu = (above_limit_pu - planning.direct_change.source_step_pu).clip(0)
+        voltage_pu = self.trees.expand_to_buses(planning.voltage_min_pu + above_limit_pu)
+        self._flow_room_w = _compute_flow_room(state.cells, tiers.cell_rating_va * voltage_pu)
+
+    def compute_room(self, allowance_pu: Float32Array) -> Float32Array:
+        """Return what the homes' box may use of each row, in the linear model, with no budget."""
+        room_pu = self._subtract_allowance(allowance_pu) / self._gains.values
+        return np.stack([room_pu, self._flow_room_w])
+
+    def apply_budgets(self, room: Float32Array, budget_w: Float32Array) -> Float32Array:
+        """Return `room`, with at most the ports' `budget_w` in each transformer's flow rows."""
+        room, budget_w = room.copy(), budget_w.T.reshape(len(self._roots), -1, 2)
+        room[FLOW, self._roots] = np.minimum(room[FLOW, self._roots], budget_w)
+        return room
+
+    def compute_tolerance_pu(self, usage_pu: Float32Array) -> Float32Array:
+        """Return the largest allowance under which the voltage rows still admit `usage_pu`."""
+        slack_pu = self._voltage_room_pu - self._gains.values * usage_pu
+        tolerance_pu = np.minimum.reduceat(slack_pu, self._roots) / self.tiers.ratio[:, None, None]
+        return np.asarray(tolerance_pu)
+
+    def find_full_transformers(self, flow_w: Float32Array) -> BoolArray:
+        """Mark the phases and directions in which `flow_w` and a change reach a cell's rating."""
+        roots = self._roots
+        changed_w = flow_w[roots] + self.state.cells.flow_change_w[roots]
+        return np.asarray(changed_w >= self._flow_room_w[roots])
+
+    def find_overloaded_cells(self, floors_w: Int32Array, limits_w: Int32Array) -> BoolArray:
+        """Mark the cells where `limits_w` exceed a rating by more than `floors_w` do."""
+        floor_w, flow_w = (
+            compute_usage(self.trees, self.reach.compute_power_w(each_w))[FLOW]
+            for each_w in (floors_w, limits_w)
+        )
+        is_over = (flow_w > np.maximum(self._flow_room_w, floor_w) + 1).any(axis=(1, 2))
+        return np.asarray(np.logical_or.reduceat(is_over, self._roots))
+
+    def compute_least_grant(self, limits_w: Int32Array) -> Grant:
+        usage = compute_usage(self.trees, self.reach.compute_power_w(limits_w))
+        budget_w = np.ceil(usage[FLOW, self._roots].reshape(-1, 2).T, order="C")
+        return Grant(self.sum_limits(limits_w), budget_w, self.compute_tolerance_pu(usage[VOLTAGE]))
+
+    def sum_limits(self, limits_w: Int32Array) -> Int32Array:
+        first_homes = self.trees.connection_start[:-1]
+        return np.asarray(np.add.reduceat(np.maximum(limits_w, 0), first_homes, 1, np.int32))
+
+    def calibrate_gains(self, allowance_pu: Float32Array, limits_w: Int32Array) -> bool:
+        room_pu, power_w = (
+            self._subtract_allowance(allowance_pu),
+            self.reach.compute_power_w(limits_w),
+        )
+        return self._gains.calibrate_cells(self.state, room_pu, power_w)
+
+    def reduce_limits(
+        self, grant: Grant, floors_w: list[Int32Array], limits_w: Int32Array
+    ) -> Int32Array:
+        """Move `limits_w` toward each of `floors_w` in turn, until they fit by themselves."""
+        room = self.apply_budgets(self.compute_room(grant.allowance_pu), grant.budget_w)
+        limits_w = self._scale_totals(np.minimum(floors_w[0], limits_w), limits_w, grant.total_w)
+        return reduce_to_fit(self.trees, room, self.reach, floors_w, limits_w)
+
+    def limit_growth(
+        self, grant: Grant, charges_w: Int32Array, previous_w: Int32Array, limits_w: Int32Array
+    ) -> Int32Array:
+        """Return the part of `limits_w` that may be live together with `charges_w`."""
+        room = self.compute_room(grant.allowance_pu)
+        room, held_w = self.apply_budgets(room, grant.budget_w), (charges_w, previous_w)
+        limits_w = limit_growth(self.trees, room, self.reach, held_w, limits_w, is_gradual=True)
+        upper_w = self._scale_totals(charges_w, np.maximum(charges_w, limits_w), grant.total_w)
+        if (is_exceeded := self.sum_limits(charges_w) > grant.total_w).any():
+            np.copyto(upper_w, previous_w, where=self.trees.expand_to_connections(is_exceeded))
+        return np.minimum(limits_w, upper_w)
+
+    def _subtract_allowance(self, allowance_pu: Float32Array) -> Float32Array:
+        terminal_pu = self.trees.expand_to_buses(allowance_pu * self.tiers.ratio[:, None, None])
+        return np.asarray(np.maximum(self._voltage_room_pu - terminal_pu, 0))
+
+    def _scale_totals(
+        self, lower_w: Int32Array, upper_w: Int32Array, total_w: Int32Array
+    ) -> Int32Array:
+        """Move `upper_w` toward `lower_w` until each cell's sum is at most `total_w`."""
+        if ((sums_w := self.sum_limits(upper_w)) <= total_w).all():
+            return upper_w
+        base_w, lower_w = self.sum_limits(lower_w), np.maximum(lower_w, 0)
+        shares = ((total_w - base_w) / np.maximum(sums_w - base_w, 1)).clip(0, 1)
+        growth_w = self.trees.expand_to_connections(shares) * (upper_w - lower_w)
+        return np.asarray(np.minimum(upper_w, lower_w + growth_w.astype(np.int32)))
+
+
+class FeederRows:
+    """The rows of the MV buses and branches. A port bus's voltage row is its cell's allowance.
+
+    The totals of the cells' limits must also fit the ratings by themselves, with no load.
+    """
+
+    def __init__(
+        self,
+        tiers: Tiers,
+        state: TierState,
+        rating_factor: Float32Array,
+        floor: Grant,
+        default_total_w: Int32Array,
+    ) -> None:
+        """No rating or derate goes below the budgets of `floor`, or below `default_total_w`."""
+        self._default_total_w = default_total_w
+        self.tiers, self.trees, self.state, self.floor = tiers, tiers.feeders.trees, state, floor
+        self.reach = Reach(np.zeros_like(floor.budget_w), np.full_like(floor.budget_w, UNLIMITED))
+        rating_va = tiers.derate_feeders(rating_factor)
+        room_w = _compute_flow_room(state, rating_va)
+        room_w[..., IMPORT] /= abs(IMPORT_VA_PER_W)
+        floor_flow_w = compute_usage(self.trees, floor.budget_w)[FLOW]
+        total_flow_w = compute_usage(self.trees, self._divide_totals(floor.total_w))[FLOW]
+        self._total_room: Float32Array = np.stack(
+            [np.full_like(room_w, UNLIMITED), rating_va * (1 - 1e-5) - 2]
+        )
+        default_flow_w = compute_usage(self.trees, self._divide_totals(default_total_w))[FLOW]
+        np.maximum(self._total_room[FLOW], default_flow_w, out=self._total_room[FLOW])
+        # A total grows with its cell's budgets.
+        room_w = np.minimum(room_w, floor_flow_w + self._total_room[FLOW] - total_flow_w)
+        voltage_room_pu = np.maximum(state.voltage_room_pu, LEAST_ROOM_PU)
+        self._room: Float32Array = np.stack([voltage_room_pu, np.maximum(room_w, floor_flow_w)])
+
+    def compute_room(self, allowance_pu: Float32Array | float) -> Float32Array:
+        room: Float32Array = self._room.copy()
+        room[VOLTAGE, self.tiers.port_buses] = np.maximum(allowance_pu, 0)
+        return room
+
+    def compute_allowance_pu(self, budget_w: Float32Array) -> Float32Array:
+        return self.tiers.compute_terminal_effect_pu(budget_w)
+
+    def evaluate_fit(self, grant: Grant) -> BoolArray:
+        """Return, for each tree, whether `grant` fits the rows of the MV buses and branches."""
+        fits = np.ones(len(self.trees.bus_start) - 1, np.bool_)
+        for room, power_w in (
+            (self.compute_room(UNLIMITED), grant.budget_w),
+            (self._total_room, self._divide_totals(grant.total_w)),
+        ):
+            fits[find_exceeded_trees(self.trees, room, compute_usage(self.trees, power_w))] = False
+        return fits
+
+    def reduce_grant(self, grant: Grant, tolerance_pu: Float32Array | float = UNLIMITED) -> Grant:
+        """Return the part of `grant` that fits the MV rows and `tolerance_pu` by itself."""
+        trees, reach, floor = self.trees, self.reach, self.floor
+        floors_w = [floor.budget_w.astype(np.int32), np.zeros(floor.budget_w.shape, np.int32)]
+        room, budget_w = self.compute_room(tolerance_pu), grant.budget_w.astype(np.int32)
+        budget_w = reduce_to_fit(trees, room, reach, floors_w, budget_w)
+        floor_w, total_w = map(self._repeat_totals, (self._default_total_w, grant.total_w))
+        total_w = reduce_to_fit(trees, self._scale_total_room(), reach, [floor_w], total_w)
+        return Grant(self._merge_totals(total_w), budget_w.astype(np.float32), grant.allowance_pu)
+
+    def limit_round(self, target: Grant, charges: Grant, previous: Grant) -> Grant:
+        """Return what rule 6 lets the round issue. Its allowances cover every live budget."""
+        trees, reach, target = self.trees, self.reach, self.reduce_grant(target)
+        room = self.compute_room(np.minimum(target.allowance_pu, charges.allowance_pu))
+        held_w = charges.budget_w.astype(np.int32), previous.budget_w.astype(np.int32)
+        budget_w = limit_growth(
+            trees, room, reach, held_w, target.budget_w.astype(np.int32), is_gradual=False
+        ).astype(np.float32)
+        held_w = self._repeat_totals(charges.total_w), self._repeat_totals(previous.total_w)
+        total_w = self._repeat_totals(target.total_w)
+        total_w = limit_growth(
+            trees, self._scale_total_room(), reach, held_w, total_w, is_gradual=False
+        )
+        live_pu = self.compute_allowance_pu(np.maximum(budget_w, charges.budget_w))
+        return Grant(
+            self._merge_totals(total_w), budget_w, np.maximum(target.allowance_pu, live_pu)
+        )
+
+    def _divide_totals(self, total_w: Int32Array) -> Float32Array:
+        return (self._repeat_totals(total_w) / self.trees.phase_count).astype(np.float32)
+
+    def _repeat_totals(self, total_w: Int32Array) -> Int32Array:
+        """Give each port its cell's whole total, which `_scale_total_room` makes up for."""
+        return total_w.repeat(self.trees.phase_count, axis=1)
+
+    def _scale_total_room(self) -> Float32Array:
+        return self._total_room * np.float32(self.trees.phase_count)
+
+    def _merge_totals(self, port_w: Int32Array) -> Int32Array:
+        return np.asarray(port_w.reshape(2, -1, self.trees.phase_count).min(axis=2))
+
+
+def _compute_flow_room(state: TierState, rating_va: Float32Array) -> Float32Array:
+    active_w = np.sqrt(np.maximum(rating_va**2 - state.flow_var**2, 0))
+    return np.asarray(np.maximum(active_w - state.flow_w, 0))

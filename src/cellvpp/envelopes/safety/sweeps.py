@@ -1,0 +1,153 @@
+"""Linear sweeps over `Trees`.
+
+Powers have shape (2, connections), by direction. *Effects* have shape (3, buses, P, 2), by the
+kinds of `trees`. *Rows* have shape (2, buses, P, 2): each side of a bus's voltage, then each
+direction of its branch's flow.
+"""
+
+from typing import Final
+
+import numpy as np
+
+from cellvpp.arrays import BoolArray, Float32Array, Int32Array
+from cellvpp.compiler import inline_kernel, inner_kernel, kernel
+from cellvpp.envelopes.safety.trees import ALIGNED, OPPOSED, THROUGH, Trees
+from cellvpp.vectorisation import get_span
+
+VOLTAGE: Final = 0
+FLOW: Final = 1
+
+
+@inline_kernel
+def get_direction(kind: int, side: int) -> int:
+    """Return the direction of the power that has this kind of effect on `side`."""
+    return 1 - side if kind == OPPOSED else side
+
+
+@inner_kernel
+def clear_effects(trees: Trees, tree: int, effects: Float32Array) -> None:
+    for kind in range(3):
+        for bus in get_span(trees.bus_start, tree):
+            for phase in range(len(trees.slots[0].load_effect)):
+                effects[kind, bus, phase, 0] = effects[kind, bus, phase, 1] = 0.0
+
+
+@inner_kernel
+def sweep_effects(trees: Trees, tree: int, slot_w: Float32Array, effects: Float32Array) -> None:
+    """Write one tree's `effects`. `slot_w`, of shape (slots, 2), becomes the sums below."""
+    slots, phase_count = trees.slots, len(trees.slots[0].load_effect)
+    clear_effects(trees, tree, effects)
+    for position in range(trees.slot_start[tree + 1] - 1, trees.slot_start[tree] - 1, -1):
+        index = np.uint32(position)
+        slot, power_w = slots[index], (slot_w[index, 0], slot_w[index, 1])
+        if slot.parent != index:
+            slot_w[slot.parent, 0] += power_w[0]
+            slot_w[slot.parent, 1] += power_w[1]
+        own_bus = slot.bus
+        for kind in range(3):
+            for phase in range(phase_count):
+                for side in range(2):
+                    effect = slot.effect[kind, phase, side] * power_w[get_direction(kind, side)]
+                    effects[kind, own_bus, phase, side] += effect
+    for bus in get_span(trees.bus_start, tree):
+        parent = trees.branches[bus].parent
+        for kind in range(THROUGH if parent != bus else 0):
+            for phase in range(phase_count):
+                for side in range(2):
+                    effects[kind, bus, phase, side] += effects[kind, parent, phase, side]
+
+
+@kernel
+def compute_effects(trees: Trees, power_w: Float32Array, selected: Int32Array) -> Float32Array:
+    """Return the worst effects of any powers up to `power_w`, or zero outside `selected` trees."""
+    phase_count = len(trees.slots[0].load_effect)
+    effects = np.zeros((3, len(trees.branches), phase_count, 2), np.float32)
+    slot_w = np.zeros((len(trees.slots), 2), np.float32)
+    for tree in selected:
+        for connection in get_span(trees.connection_start, tree):
+            slot = np.uint32(trees.connection_slot[connection])
+            slot_w[slot, 0] += power_w[0, connection]
+            slot_w[slot, 1] += power_w[1, connection]
+        sweep_effects(trees, tree + 0, slot_w, effects)
+    return effects
+
+
+def merge_effects(effects: Float32Array) -> Float32Array:
+    """Return the rows of a box, as a view of `effects`. That overwrites its opposed kind."""
+    effects[OPPOSED] += effects[ALIGNED]
+    return effects[OPPOSED:]
+
+
+def compute_usage(
+    trees: Trees, power_w: Float32Array, selected: Int32Array | None = None
+) -> Float32Array:
+    """Return how much of each row the box of `power_w` uses."""
+    selected = trees.list_trees() if selected is None else selected
+    return merge_effects(compute_effects(trees, power_w, selected))
+
+
+def find_trees(trees: Trees, is_marked: BoolArray) -> Int32Array:
+    """Return the trees that have a marked row."""
+    buses = np.flatnonzero(is_marked) // (2 * trees.phase_count) % len(trees.branches)
+    return np.unique(trees.bus_start.searchsorted(buses, side="right") - 1).astype(np.int32)
+
+
+@kernel
+def minimise_over_rows(trees: Trees, values: Float32Array, selected: Int32Array) -> Float32Array:
+    """Return, by direction and connection, the least of `values` over the rows that it worsens.
+
+    The result is at most 1. This overwrites `values`, which has the shape of rows.
+    """
+    slots, phase_count = trees.slots, len(trees.slots[0].load_effect)
+    by_slot = np.ones((len(slots), 2), np.float32)
+    result = np.ones((2, len(trees.connection_slot)), np.float32)
+    for tree in selected:
+        for bus in range(trees.bus_start[tree + 1] - 1, trees.bus_start[tree], -1):
+            for phase in range(phase_count):
+                for side in range(2):
+                    above = VOLTAGE, trees.branches[bus].parent, phase, side
+                    values[above] = min(values[above], values[VOLTAGE, bus, phase, side])
+        for index in get_span(trees.slot_start, tree):
+            slot = slots[index]
+            by_slot[index, 0], by_slot[index, 1] = by_slot[slot.parent, 0], by_slot[slot.parent, 1]
+            for kind in range(3):
+                for phase in range(phase_count):
+                    for side in range(2):
+                        if slot.is_harmful[kind, phase, side]:
+                            value = values[kind // THROUGH, slot.bus, phase, side]
+                            own = index, get_direction(kind, side)
+                            by_slot[own] = min(by_slot[own], value)
+        for connection in get_span(trees.connection_start, tree):
+            for direction in range(2):
+                result[direction, connection] = by_slot[
+                    trees.connection_slot[connection], direction
+                ]
+    return result
+
+
+@kernel
+def bound_load_effect(trees: Trees, load_w: Float32Array, is_single: bool) -> Float32Array:
+    """Return the rows that added `load_w` uses: at any connections or, if `is_single`, at one."""
+    slots, phase_count = trees.slots, len(trees.slots[0].load_effect)
+    rows = np.zeros((2, len(trees.branches), phase_count, 2), np.float32)
+    slot_w = np.zeros(len(slots), np.float32)
+    for connection in range(len(load_w)):
+        own, power_w = np.uint32(trees.connection_slot[connection]), load_w[connection]
+        slot_w[own] = max(slot_w[own], power_w) if is_single else slot_w[own] + power_w
+    for index in range(len(slots) - 1, -1, -1):
+        slot, power_w = slots[index], slot_w[index]
+        if slot.parent != index:
+            above_w = slot_w[slot.parent]
+            slot_w[slot.parent] = max(above_w, power_w) if is_single else above_w + power_w
+        for phase in range(phase_count):
+            for row, side in ((VOLTAGE, 0), (VOLTAGE, 1), (FLOW, 1)):
+                per_w = slot.effect[THROUGH, phase, side] if row else slot.load_effect[phase, side]
+                used = rows[row, slot.bus, phase, side]
+                added = max(per_w * power_w - used, 0) if is_single else per_w * power_w
+                rows[row, slot.bus, phase, side] = used + added
+    for bus in range(len(trees.branches)):
+        parent = trees.branches[bus].parent
+        for phase in range(phase_count if parent != bus else 0):
+            for side in range(2):
+                rows[VOLTAGE, bus, phase, side] += rows[VOLTAGE, parent, phase, side]
+    return rows

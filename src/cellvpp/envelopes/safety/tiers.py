@@ -1,0 +1,152 @@
+"""Both tiers of a shard, with everything about them that no reading changes."""
+
+from typing import Any
+
+import numpy as np
+
+from cellvpp.arrays import EXPORT, IMPORT, Float32Array
+from cellvpp.compiler import kernel
+from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.safety.network import (
+    PHASE_SHARE,
+    UNLIMITED,
+    compute_phase_rating_va,
+    get_connection_buses,
+)
+from cellvpp.envelopes.safety.sweeps import FLOW, VOLTAGE, bound_load_effect, compute_usage
+from cellvpp.envelopes.safety.trees import (
+    Trees,
+    accumulate_paths,
+    build_cell_tier,
+    build_feeder_tier,
+)
+from cellvpp.grid.model import Grid
+from cellvpp.grid.substations import find_outlets, find_source_start, join_feeders
+from cellvpp.vectorisation import get_span
+
+
+class Tiers:
+    """The feeders of a substation are one tree. Arrays of rows have the shape of `sweeps`."""
+
+    def __init__(self, grid: Grid, planning: Planning) -> None:
+        self.grid, self.planning = join_feeders(grid), planning
+        self.cells = build_cell_tier(self.grid, planning)
+        self.feeders = build_feeder_tier(self.grid, planning)
+        self.ratio, self.feeder_count = grid.lv.voltage_ratio, grid.feeder_count
+        forest, phase_count = self.feeders.forest, self.cells.trees.phase_count
+        self.port_buses = get_connection_buses(forest)[::phase_count]  # (cells,)
+        self.mv_buses = np.setdiff1d(np.arange(len(forest.parent)), self.port_buses)
+        # Each feeder's first branch, which a derate applies to.
+        self._outlet_buses = forest.bus_start[:-1].repeat(np.diff(find_source_start(grid)))
+        outlet_feeders, outlet_buses = find_outlets(grid)
+        self._outlet_buses[outlet_feeders] = self.mv_buses[outlet_buses]
+        home_counts = np.diff(grid.lv.connection_start)
+        share_w = planning.compute_load_bound_w(home_counts) / home_counts.clip(1)
+        self.planned_load_w = share_w.astype(np.float32).repeat(home_counts)
+        self.cell_unmetered_pu = accumulate_paths(self.cells.forest, self.cells.unmetered_pu)
+        self._set_source_bands()
+        self._set_ratings()
+        self._set_change_bounds()
+
+    def sum_ports(self, power_w: Float32Array) -> Float32Array:
+        """Sum the homes' `power_w` to shape (2, ports)."""
+        return _sum_ports(self.cells.trees, power_w)
+
+    def refer_to_cells(self, feeder_pu: Float32Array) -> Float32Array:
+        """Return the value of `feeder_pu`, of shape (MV buses, ...), at each cell's LV source."""
+        return np.ascontiguousarray((feeder_pu[self.port_buses].T * self.ratio).T)
+
+    def compute_terminal_effect_pu(self, budget_w: Float32Array) -> Float32Array:
+        """Return how far any powers inside the ports' `budget_w` move each cell's MV bus."""
+        return np.asarray(compute_usage(self.feeders.trees, budget_w)[VOLTAGE, self.port_buses])
+
+    def compute_usage(self, power_w: Float32Array) -> tuple[Float32Array, Float32Array]:
+        """Return the rows of each tier that the homes' box uses, through both tiers."""
+        feeder_usage = compute_usage(self.feeders.trees, self.sum_ports(power_w))
+        usage = compute_usage(self.cells.trees, power_w)
+        terminal_pu = self.refer_to_cells(feeder_usage[VOLTAGE])
+        usage[VOLTAGE] += self.cells.trees.expand_to_buses(terminal_pu)
+        return usage, feeder_usage
+
+    def compute_tap_rise_pu(self, feeder_pu: Float32Array) -> Float32Array:
+        """Return what brings each zone's regulated bus from `feeder_pu` to its band's middle."""
+        rise_pu = self._zone_pu - feeder_pu[self._zone_buses].mean(axis=1)
+        return np.asarray(rise_pu * (self._zone_pu > 0))[:, None]
+
+    def derate_feeders(self, rating_factor: Float32Array) -> Float32Array:
+        """Return the power that each MV branch carries at its rating, of shape (buses, P, 2)."""
+        rating_va, buses = self._feeder_rating_va, self._outlet_buses[rating_factor < 1]
+        derated_va = np.maximum(rating_va, UNLIMITED * (not self.planning.thermal_limits))
+        derated_va[buses] = rating_va[buses] * rating_factor[rating_factor < 1, None, None]
+        return derated_va
+
+    def _set_source_bands(self) -> None:
+        """The model has each source at the middle of its band. `feeder_prior_pu` has the rest."""
+        grid, planning, trees = self.grid, self.planning, self.feeders.trees
+        bands_pu = [planning.get_source_range_pu([pu]) for pu in grid.source_voltage_pu.tolist()]
+        self._lowest_pu, highest_pu = np.array(bands_pu, np.float32).T * grid.mv.voltage_ratio
+        self.source_pu = np.outer(
+            (highest_pu + self._lowest_pu) / 2, np.ones(trees.phase_count, "f4")
+        )
+        half_width_pu = trees.expand_to_buses((highest_pu - self._lowest_pu) / 2)
+        self._zone_buses = np.zeros(len(trees.branches), np.int64)
+        self._zone_pu = np.zeros(len(trees.branches), np.float32)
+        self._tap_step_pu = np.zeros_like(self._zone_pu)
+        regulators = grid.regulators
+        for bus in np.flatnonzero(regulators.tap_step):
+            is_regulator = np.arange(len(trees.branches)) == self.mv_buses[bus]
+            zone = accumulate_paths(self.feeders.forest, is_regulator) > 0
+            lowest_pu, highest_pu = regulators.min_voltage_pu[bus], regulators.max_voltage_pu[bus]
+            self._zone_buses[zone] = self.mv_buses[bus]
+            self._zone_pu[zone] = (highest_pu + lowest_pu) / 2
+            self._tap_step_pu[zone] = abs(regulators.tap_step[bus])
+            half_width_pu[zone] = (highest_pu - lowest_pu) / 2
+        self._feeder_unmetered_pu = accumulate_paths(self.feeders.forest, self.feeders.unmetered_pu)
+        self.feeder_prior_pu = half_width_pu[:, None, None] + self._feeder_unmetered_pu
+
+    def _set_ratings(self) -> None:
+        """A feeder's rating is also published as power, so a high voltage does not raise it."""
+        grid, planning, trees = self.grid, self.planning, self.feeders.trees
+        self.cell_rating_va: Any = compute_phase_rating_va(grid.lv)[:, None, None]
+        if not planning.thermal_limits:
+            self.cell_rating_va = np.float32(UNLIMITED)
+        rating_va = np.full_like(self.feeder_prior_pu, UNLIMITED)
+        rating_va[self.mv_buses] = compute_phase_rating_va(grid.mv)[:, None, None]
+        derating = np.resize(grid.substations.reverse_derating, len(self.mv_buses))
+        rating_va[self.mv_buses, :, EXPORT] *= 1 - derating[:, None]
+        rating_va[..., EXPORT] *= trees.expand_to_buses(self._lowest_pu.clip(max=1))[:, None]
+        rating_va[..., IMPORT] *= planning.voltage_min_pu
+        self._feeder_rating_va: Float32Array = rating_va
+
+    def _set_change_bounds(self) -> None:
+        """A tap's step and the whole range of unmetered power count as changes too."""
+        change, cells, feeders = self.planning.direct_change, self.cells.trees, self.feeders.trees
+        step_w, drift_w = (
+            np.full_like(self.planned_load_w, 1000 * power_kw)
+            for power_kw in (change.load_step_kw, change.load_drift_kw)
+        )
+        port_step_w, port_drift_w = self.sum_ports(np.stack([step_w, drift_w]))
+        self.feeder_change = bound_load_effect(feeders, port_drift_w, False)
+        self.feeder_change += bound_load_effect(feeders, port_step_w.clip(max=step_w[0]), True)
+        source_step_pu = self._tap_step_pu.clip(change.source_step_pu)[:, None, None]
+        self.feeder_change[VOLTAGE] += source_step_pu + self._feeder_unmetered_pu
+        self.cell_step = bound_load_effect(cells, step_w, True)
+        self.cell_drift = bound_load_effect(cells, drift_w, False)
+        terminal_pu = self.refer_to_cells(self.feeder_change[VOLTAGE])
+        self.cell_drift[VOLTAGE] += cells.expand_to_buses(terminal_pu) + self.cell_unmetered_pu
+        # Load can drift down as well.
+        self.cell_drift[FLOW, ..., EXPORT] = self.cell_drift[FLOW, ..., IMPORT] / 4
+
+
+@kernel
+def _sum_ports(trees: Trees, power_w: Float32Array) -> Float32Array:
+    phase_count, tree_count = len(trees.slots[0].load_effect), len(trees.bus_start) - 1
+    port_w = np.empty((2, tree_count * phase_count), np.float32)
+    for port in range(port_w.shape[1]):
+        export_w = import_w = 0.0
+        for home in get_span(trees.connection_start, port // phase_count):
+            share = PHASE_SHARE[np.uint32(trees.connection_set[home]), port % phase_count]
+            export_w += share * power_w[EXPORT, home]
+            import_w += share * power_w[IMPORT, home]
+        port_w[EXPORT, port], port_w[IMPORT, port] = export_w, import_w
+    return port_w

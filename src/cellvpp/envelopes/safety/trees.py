@@ -1,0 +1,249 @@
+"""The linear model of one tier: LV trees with their homes, or MV trees with their ports.
+
+A *port* is one phase of one cell. A *slot* is the set of connections below one branch that have the
+same phases. A connection moves a bus by the impedance of the path that they share, and a box of
+limits takes only the harmful sign of that. A slot stores the increase of this clipped value along
+its branch, so two sweeps evaluate every row exactly, with no matrix.
+
+A *side* is the upper (EXPORT) or the lower (IMPORT) voltage limit. `P` is the phase count.
+"""
+
+from functools import cache
+from typing import Any, Final, NamedTuple
+
+import numpy as np
+
+from cellvpp.arrays import (
+    EXPORT,
+    IMPORT,
+    PHASORS,
+    ComplexArray,
+    Float32Array,
+    Float64Array,
+    Int32Array,
+    Int64Array,
+)
+from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.safety.network import (
+    PHASE_SHARE,
+    RecordArray,
+    get_connection_buses,
+    sum_paths,
+    sum_subtrees,
+)
+from cellvpp.grid.model import FIXED_ROW_COUNT, UNRATED_VA, Forest, Grid
+
+# Kinds of effect: on a side's voltage from the direction that has its index, from the other
+# direction, and on a branch's flow.
+ALIGNED: Final = 0
+OPPOSED: Final = 1
+THROUGH: Final = 2
+
+SIDE_SIGNS: Final = np.array([1, -1], np.float32)
+# What a feeder carries per watt that a cell's devices import, with the cell's losses.
+IMPORT_VA_PER_W: Final = 1.08 + 0.1j
+
+_MIN_COUPLING: Final = 1e-4  # of a path's largest impedance; less is rounding
+_ROTATION: Final = np.outer(PHASORS.conj(), PHASORS)
+
+
+@cache
+def _get_dtypes(phase_count: int) -> tuple[np.dtype[Any], np.dtype[Any]]:
+    branch = [("parent", np.uint32), ("impedance_pu", np.complex64, (phase_count, phase_count))]
+    slot = [
+        ("parent", np.uint32),
+        ("bus", np.uint32),
+        ("effect", np.float32, (3, phase_count, 2)),  # per watt, by kind, phase and side
+        ("load_effect", np.float32, (phase_count, 2)),  # on voltage, per watt of added load
+        ("is_harmful", np.uint8, (3, phase_count, 2)),  # the effect of the whole path is positive
+    ]
+    return np.dtype(branch), np.dtype(slot, align=True)
+
+
+class Trees(NamedTuple):
+    """Indices count from the first tree. A root is its own parent. Phases are real at no load."""
+
+    bus_start: Int32Array
+    slot_start: Int32Array
+    connection_start: Int32Array
+    connection_slot: Int32Array
+    connection_set: Int32Array  # the row of `PHASE_SHARE`
+    branches: RecordArray  # (buses,)
+    slots: RecordArray
+
+    @property
+    def phase_count(self) -> int:
+        return int(self.branches["impedance_pu"].shape[1])
+
+    def list_trees(self) -> Int32Array:
+        return np.arange(len(self.bus_start) - 1, dtype=np.int32)
+
+    def expand_to_buses(self, values: Any) -> Any:
+        return values.repeat(np.diff(self.bus_start), axis=0)
+
+    def expand_to_connections(self, values: Any) -> Any:
+        return values.repeat(np.diff(self.connection_start), axis=-1)
+
+
+class Tier(NamedTuple):
+    """`Trees`, with the bounds on their unmetered power. Arrays have shape (buses, P, 2)."""
+
+    forest: Forest
+    trees: Trees
+    unmetered_pu: Float32Array  # the effect on each side of the bus's own branch
+    unmetered_w: Float32Array  # the flow in each direction
+    unmetered_var: Float32Array
+
+
+def build_cell_tier(grid: Grid, planning: Planning) -> Tier:
+    lv = grid.lv
+    phase_count = lv.resistance_pu.shape[1]
+    impedance_pu = (lv.resistance_pu + 1j * lv.reactance_pu) * _ROTATION[:phase_count, :phase_count]
+    return _build_tier(lv, impedance_pu, np.zeros(len(lv.parent)), 1.0, planning)
+
+
+def build_feeder_tier(grid: Grid, planning: Planning) -> Tier:
+    """Model the joined `grid`'s MV trees, with one more bus for each cell's ports.
+
+    Cells exchange positive and negative sequence. A cell's first branch already has the path of its
+    own negative sequence, so the branch to its ports subtracts that path. Where transformers shift
+    the phases, the negative sequence counts by its magnitude.
+    """
+    mv, phase_count = grid.mv, grid.mv.resistance_pu.shape[1]
+    rotation = _ROTATION[:phase_count, :phase_count]
+    matrix_pu = mv.resistance_pu + 1j * mv.reactance_pu
+    conductor_counts = np.count_nonzero(matrix_pu.diagonal(0, 1, 2), axis=1).clip(1)
+    positive_pu = (matrix_pu * rotation).sum(axis=(1, 2)) / conductor_counts**2
+    negative_pu = (matrix_pu * rotation.T).sum(axis=(1, 2)) / 9 * (phase_count > 1)
+
+    forest, buses, port_buses = _add_port_buses(grid)
+    sequences_pu = np.zeros((2, len(forest.parent)), complex)
+    sequences_pu[:, buses] = positive_pu, negative_pu
+    sequences_pu[1, port_buses] = -accumulate_paths(mv, negative_pu)[get_connection_buses(mv)]
+    positive_pu, negative_pu = sequences_pu
+    shifts_deg = [np.resize(shift, grid.cell_count) for shift in grid.supplies.get_shifts_deg()]
+    is_shifted = np.logical_or.reduceat(np.any(shifts_deg, axis=0), mv.connection_start[:-1])
+    is_shifted = is_shifted.repeat(np.diff(forest.bus_start))
+    impedance_pu = np.multiply.outer(negative_pu * ~is_shifted, rotation**2)
+    impedance_pu += positive_pu[:, None, None]
+    spread_pu = abs(accumulate_paths(forest, negative_pu)) * is_shifted
+    tier = _build_tier(forest, impedance_pu, spread_pu, IMPORT_VA_PER_W, planning)
+
+    slots = tier.trees.slots
+    slots["effect"][:, :THROUGH, :, IMPORT] /= planning.voltage_min_pu
+    # The three-phase equivalent of a single-phase branch divides all power equally.
+    is_equivalent = (abs(negative_pu) < 1e-3 * abs(positive_pu))[slots["bus"]]
+    slots["effect"][is_equivalent, THROUGH] = 1 / phase_count
+    slots["is_harmful"][is_equivalent, THROUGH] = True
+    return tier
+
+
+def accumulate_paths(forest: Forest, values: Any) -> Any:
+    """Return the sums of `values`, of shape (buses, ...), from each bus to its source."""
+    if np.iscomplexobj(values):
+        return accumulate_paths(forest, values.real) + 1j * accumulate_paths(forest, values.imag)
+    columns = np.array(values.reshape(len(values), -1).T, np.float32, order="C")
+    for column in columns:
+        sum_paths(forest.bus_start, forest.parent, column)
+    return np.ascontiguousarray(columns.T).reshape(values.shape)
+
+
+def _add_port_buses(grid: Grid) -> tuple[Forest, Int64Array, Int64Array]:
+    """Return the forest whose connections are ports, and its indices of the MV and port buses."""
+    mv, phase_count = grid.mv, grid.mv.resistance_pu.shape[1]
+    bus_start, cell_counts = mv.bus_start + mv.connection_start, np.diff(mv.connection_start)
+    buses = np.arange(len(mv.parent)) + mv.connection_start[:-1].repeat(np.diff(mv.bus_start))
+    port_buses = np.arange(grid.cell_count) + mv.bus_start[1:].repeat(cell_counts)
+    parent, rating_va = np.zeros(bus_start[-1], np.int32), np.full(bus_start[-1], UNRATED_VA, "f4")
+    parent[buses], parent[port_buses], rating_va[buses] = mv.parent, mv.connection_bus, mv.rating_va
+    power = np.zeros((FIXED_ROW_COUNT, bus_start[-1], phase_count), np.float32)
+    power[:, buses] = _get_unmetered_power(mv)
+    power[:, port_buses] = np.add.reduceat(_get_unmetered_power(grid.lv), grid.lv.bus_start[:-1], 1)
+    local_buses = (port_buses - bus_start[:-1].repeat(cell_counts)).astype(np.int32)
+    no_impedance = np.zeros((0, phase_count, phase_count), np.float32)
+    forest = Forest(
+        bus_start,
+        parent,
+        no_impedance,
+        no_impedance,
+        rating_va,
+        mv.voltage_ratio,
+        phase_count * mv.connection_start,
+        local_buses.repeat(phase_count),
+        np.tile(1 << np.arange(phase_count, dtype=np.uint8), grid.cell_count),
+        power,
+    )
+    return forest, buses, port_buses
+
+
+def _get_unmetered_power(forest: Forest) -> Float32Array:
+    shape = FIXED_ROW_COUNT, len(forest.parent), forest.resistance_pu.shape[1]
+    return np.resize(forest.fixed_power, shape) - np.resize(forest.metered_power, shape)
+
+
+def _build_tier(
+    forest: Forest,
+    impedance_pu: ComplexArray,
+    spread_pu: Float64Array,
+    import_va_per_w: complex,
+    planning: Planning,
+) -> Tier:
+    """`spread_pu` is the impedance of each bus's path that can act with either sign."""
+    bus_count, phase_count, _ = impedance_pu.shape
+    set_count = 2**phase_count - 1
+    branch_dtype, slot_dtype = _get_dtypes(phase_count)
+    branches = np.zeros(bus_count, branch_dtype)
+    parents = forest.bus_start[:-1].repeat(np.diff(forest.bus_start)) + forest.parent.clip(0)
+    branches["parent"], branches["impedance_pu"] = parents, impedance_pu
+
+    connection_set = (forest.connection_phases.astype(np.int32) - 1) * (phase_count > 1)
+    connection_keys = get_connection_buses(forest) * set_count + connection_set
+    counts = np.bincount(connection_keys, minlength=bus_count * set_count).astype(np.float32)
+    sum_subtrees(forest.bus_start, forest.parent, counts.reshape(1, bus_count, set_count))
+    keys = np.flatnonzero(counts)
+    buses, sets = np.divmod(keys, set_count)
+    slots = np.zeros(len(keys), slot_dtype)
+    slots["bus"], slots["parent"] = buses, keys.searchsorted(parents[buses] * set_count + sets)
+
+    shares = PHASE_SHARE[sets, :phase_count]
+    path_pu = np.einsum("spq,sq->sp", accumulate_paths(forest, impedance_pu)[buses], shares)
+    noise_pu = _MIN_COUPLING * abs(path_pu).max(axis=1)[:, None, None]
+
+    def split_signs(injected_va: complex) -> Float64Array:
+        effect = (path_pu * np.conj(injected_va)).real[..., None] * SIDE_SIGNS
+        effect += spread_pu[buses, None, None]
+        return np.asarray(effect * (effect > noise_pu))
+
+    def subtract_parents(effect: Float64Array) -> Float64Array:
+        return np.asarray(effect - (effect[slots["parent"]].T * (forest.parent[buses] >= 0)).T)
+
+    effect = np.stack([split_signs(1.0), split_signs(-import_va_per_w)], axis=1)
+    effect[..., IMPORT] = effect[:, ::-1, :, IMPORT]
+    slots["effect"][:, :THROUGH] = subtract_parents(effect)
+    slots["effect"][:, THROUGH] = shares[..., None]
+    slots["is_harmful"][:, THROUGH] = shares[..., None] > 0
+    slots["is_harmful"][:, :THROUGH] = effect > 0
+    slots["load_effect"] = subtract_parents(split_signs(-1 - 1j * planning.reactive_ratio))
+    trees = Trees(
+        forest.bus_start,
+        buses.searchsorted(forest.bus_start).astype(np.int32),
+        forest.connection_start,
+        keys.searchsorted(connection_keys).astype(np.int32),
+        connection_set,
+        branches,
+        slots,
+    )
+    return Tier(forest, trees, *_bound_unmetered_power(forest, impedance_pu))
+
+
+def _bound_unmetered_power(
+    forest: Forest, impedance_pu: ComplexArray
+) -> tuple[Float32Array, Float32Array, Float32Array]:
+    power = _get_unmetered_power(forest)
+    sum_subtrees(forest.bus_start, forest.parent, power)
+    load_w, load_var, generation_w, generation_var = power
+    flow_w, flow_var = np.dstack([generation_w, load_w]), np.dstack([generation_var, load_var])
+    effect_pu = np.zeros_like(flow_w)
+    for per_unit, flow in ((impedance_pu.real, flow_w), (impedance_pu.imag, flow_var)):
+        effect_pu += per_unit.clip(0) @ flow + (-per_unit).clip(0) @ flow[..., [IMPORT, EXPORT]]
+    return effect_pu, flow_w, flow_var
