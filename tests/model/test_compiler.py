@@ -170,15 +170,16 @@ def test_gateway_column_overrides_the_ranges_of_external_gateways(tmp_path):
         compile_change(first, store, import_tables(tmp_path, VILLAGE | {"east": {"farm": ["oak"]}}))
 
 
-def test_later_compiler_refuses_old_coefficients_and_recompiles_the_grid(village, monkeypatch):
+def test_later_compiler_recompiles_the_grid_and_an_earlier_one_refuses_it(village, monkeypatch):
     first, store = village
     for module in (bundle, compiler, shard_compiler):
         monkeypatch.setattr(module, "COMPILER_VERSION", first.compiler_version + 1)
-    with pytest.raises(InputError, match="has compiler version"):
-        load_bundle(store, first.shards[0].bundle_digest)
     second = compile_change(first, store, None)
     assert load_bundle(store, second.shards[0].bundle_digest).grid.get_home_name(0) == "ash"
     assert get_ids_by_name(second, store) == get_ids_by_name(first, store)
+    monkeypatch.undo()
+    with pytest.raises(InputError, match="has compiler version"):
+        load_bundle(store, second.shards[0].bundle_digest)
 
 
 def test_polled_home_gets_the_default_timing_of_its_class(village, tmp_path):

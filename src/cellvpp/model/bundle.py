@@ -11,7 +11,10 @@ from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.withholding import Withholding
 from cellvpp.errors import InputError
 from cellvpp.grid.model import Grid
+from cellvpp.grid.substations import join_feeders
+from cellvpp.model.build.assembly import build_models
 from cellvpp.model.build.defaults import compute_signed_defaults
+from cellvpp.model.build.margin_cache import MarginCache
 from cellvpp.model.container import decode_container
 from cellvpp.model.index import COMPILER_VERSION
 from cellvpp.model.store import ModelStore, load_record
@@ -22,6 +25,7 @@ class BundleSource(NamedTuple):
 
     compiler_version: int
     grid: Grid
+    planning: Planning
     calibrations: UInt8Array  # valid for the same `compiler_version` only
 
 
@@ -37,7 +41,6 @@ class Bundle(NamedTuple):
     calibrations: UInt8Array  # of a `MarginCache`, for the next version
 
     def compute_signed_defaults_w(self) -> Int32Array:
-        """Derived on load, so that a bundle of an earlier release gets negative defaults too."""
         return compute_signed_defaults(
             self.feeder_arrays, self.cell_arrays, self.withholding, self.grid.homes
         )
@@ -52,12 +55,21 @@ class Bundle(NamedTuple):
         )
 
 
+def build_bundle(grid: Grid, planning: Planning, margins: MarginCache) -> Bundle:
+    feeders, cells = build_models(join_feeders(grid), planning, margins=margins)
+    arrays = feeders.arrays, cells.arrays, cells.withholding
+    return Bundle(COMPILER_VERSION, grid, planning, *arrays, margins.encode_results())
+
+
 def load_bundle(store: ModelStore, digest: str) -> Bundle:
+    """A bundle of an earlier compiler is compiled again in memory. Its file does not change."""
     content = store.read(digest)
-    compiler_version = decode_container(content, BundleSource).compiler_version
-    if compiler_version != COMPILER_VERSION:
+    source = decode_container(content, BundleSource)
+    if source.compiler_version < COMPILER_VERSION:
+        return build_bundle(source.grid, source.planning, MarginCache())
+    if source.compiler_version > COMPILER_VERSION:
         raise InputError(
-            f"bundle {digest} has compiler version {compiler_version}, "
+            f"bundle {digest} has compiler version {source.compiler_version}, "
             f"but this release runs version {COMPILER_VERSION}"
         )
     return decode_container(content, Bundle)

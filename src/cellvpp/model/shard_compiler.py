@@ -11,10 +11,8 @@ from cellvpp.errors import InputError
 from cellvpp.grid.ids import AXES
 from cellvpp.grid.model import NO_GATEWAY, POLLED_CLASS, Grid
 from cellvpp.grid.names import Names, omit_default_names, trim_names
-from cellvpp.grid.substations import join_feeders
-from cellvpp.model.build.assembly import build_models
 from cellvpp.model.build.margin_cache import MarginCache
-from cellvpp.model.bundle import Bundle, BundleSource
+from cellvpp.model.bundle import Bundle, BundleSource, build_bundle
 from cellvpp.model.container import encode_container
 from cellvpp.model.directory import NameTable, create_name_table
 from cellvpp.model.index import COMPILER_VERSION, GatewayRange, Shard
@@ -77,16 +75,7 @@ def _build_bundle(grid: Grid, job: ShardJob) -> Bundle:
         previous = load_record(job.store, job.previous.bundle_digest, BundleSource)
         if previous.compiler_version == COMPILER_VERSION:
             margins = MarginCache(previous.calibrations)
-    feeders, cells = build_models(join_feeders(grid), job.planning, margins=margins)
-    return Bundle(
-        COMPILER_VERSION,
-        grid,
-        job.planning,
-        feeders.arrays,
-        cells.arrays,
-        cells.withholding,
-        margins.encode_results(),
-    )
+    return build_bundle(grid, job.planning, margins)
 
 
 def _compact_names(grid: Grid) -> Names:
