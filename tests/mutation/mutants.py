@@ -21,8 +21,21 @@ EXTENSION_TESTS = "control/cell/leasing/test_extensions.py::"
 CHANGE_TESTS = "control/model_change/test_changes.py::"
 HOME_TESTS = "simulator/fleet/test_home_leases.py::"
 CLUSTER_TESTS = "simulator/virtual/test_rules.py::"
+BEHAVIOUR_TESTS = "control/test_behaviour.py::"
 
 MUTANTS = {
+    "no-voltage-check": Mutant(
+        "envelopes.hierarchy",
+        "self.compute_loading(grants, rating_factor, feeders).fits[feeders]",
+        "feeders >= 0",
+        BEHAVIOUR_TESTS + "test_voltage_headroom_of_unreachable_holders_is_not_granted_again",
+    ),
+    "no-voltage-feedback": Mutant(
+        "control.cell.backstop.regulator",
+        "if not is_active.any():",
+        "if True:",
+        BEHAVIOUR_TESTS + "test_voltage_returns_within_30_s_of_a_source_step_beyond_the_reserve",
+    ),
     "rule-1-expiry-ignores-the-token": Mutant(
         "leases.holder",
         "= token_time_s + duration_s if",
@@ -329,6 +342,19 @@ MUTANTS = {
         "token_s + message.start_within_s",
         "context.now_s + message.start_within_s",
         "control/test_dispatch.py::test_share_that_arrives_after_the_cutoff_is_not_actuated",
+    ),
+    "no-residual": Mutant(
+        "control.estimation.observer",
+        "float(weights @ self._compute_residuals_w() / (weights.sum() + 1))",
+        "0.0",
+        BEHAVIOUR_TESTS + "test_meters_correct_power_that_homes_acknowledge_and_do_not_deliver",
+    ),
+    "range-has-no-width": Mutant(
+        "control.dispatcher.reporting",
+        "(convert_to_mega(estimate_w[LOW]), convert_to_mega(estimate_w[HIGH]))",
+        "(convert_to_mega(estimate_w[EXPECTED]),) * 2",
+        BEHAVIOUR_TESTS
+        + "test_range_holds_the_true_power_of_cut_cells_and_is_narrow_before_the_cut",
     ),
     "no-fsync": Mutant(
         "runtime.wal.store",
