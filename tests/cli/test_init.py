@@ -3,6 +3,7 @@ from pathlib import Path
 
 import pytest
 
+from cellvpp.cli.host_options import load_field_plan
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from checks.harness.processes import run_cli
 
@@ -38,3 +39,12 @@ def test_real_gateways_get_a_real_settle_time_unless_it_is_stated(tmp_path, line
 def test_missing_or_ambiguous_grid_is_refused(tmp_path, capsys, arguments, message):
     assert run_init(tmp_path, "", *arguments) == 2
     assert message in capsys.readouterr().err and not (tmp_path / "out").exists()
+
+
+def test_fleets_play_the_field_of_the_scenario_without_its_events(tmp_path):
+    hosts_path = tmp_path / "hosts.toml"
+    hosts_path.write_text('hosts = [{ name = "a", address = "127.0.0.1", nodes = 3, fleets = 1 }]')
+    assert run_cli("init", hosts_path, "--scenario", "heat-wave", "--output", tmp_path / "out") == 0
+    plan = load_field_plan(ClusterDirectory(tmp_path / "out/hosts/a"), None, None)
+    assert (plan.field.model, plan.start_time_s, plan.seed) == ("realistic", 19 * 3600, 19)
+    assert (plan.events, plan.duration_s) == ([], None)

@@ -7,7 +7,7 @@ import psutil
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.simulator.field_plan import read_field_plan
 from checks.harness.processes import block_until, has_exited, run_cli
-from tests.live_cluster import start_cluster
+from tests.live_cluster import start_cluster, write_scenario
 
 
 def call_api(cluster, path, body=None):
@@ -46,6 +46,13 @@ def test_cluster_dies_with_its_launcher_and_resumes_with_every_report(running_cl
     assert not (data_directory / "client.json").exists()
 
 
+def test_restart_keeps_the_field_model(tmp_path):
+    scenario = write_scenario(tmp_path, grid={"homes": 200}, field={"model": "realistic"})
+    for arguments in (("--scenario", scenario), ()):
+        with start_cluster(tmp_path / "data", *arguments):
+            assert read_field_plan(ClusterDirectory(tmp_path / "data")).field.model == "realistic"
+
+
 def test_port_in_use_changes_nothing(tmp_path, capsys):
     with socket.create_server(("127.0.0.1", 0)) as listener:
         port = listener.getsockname()[1]
@@ -59,3 +66,12 @@ def test_client_file_of_another_cluster_is_kept(tmp_path, capsys):
     assert run_cli("up", "--data-dir", tmp_path) == 2
     assert "client.json" in capsys.readouterr().err
     assert [path.read_text() for path in tmp_path.iterdir()] == ["earlier"]
+
+
+def test_simulate_reserves_its_port_and_refuses_one_in_virtual_time(tmp_path, capsys):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        port = listener.getsockname()[1]
+        assert run_cli("simulate", "town", "--output", tmp_path, "--port", port) == 2
+    assert str(port) in capsys.readouterr().err
+    assert run_cli("simulate", "town", "--virtual-time", "--port", port) == 2
+    assert "--port cannot be combined with --virtual-time" in capsys.readouterr().err

@@ -11,7 +11,7 @@ from cellvpp.deployment.cluster_file import ClusterConfig
 from cellvpp.errors import InputError
 from cellvpp.runtime.transport.handshake import PeerKind
 from cellvpp.simulator.field_events import check_event
-from cellvpp.simulator.field_plan import FieldPlan, create_field_plan
+from cellvpp.simulator.field_plan import FieldPlan, create_field_plan, read_field_plan
 from cellvpp.simulator.fleet.profiles import read_field_profiles
 from cellvpp.simulator.scenario import load_scenario
 
@@ -48,9 +48,12 @@ def choose_process_id(directory: ClusterDirectory, kind: PeerKind, process_id: i
 def load_field_plan(
     directory: ClusterDirectory, scenario_name: str | None, start_at: str | None
 ) -> FieldPlan:
-    """Return the plan of a scenario. Without one, the day starts now, at noon, with no events."""
+    """Return the plan of a scenario. Without one, the stored field starts now, with no events."""
     if scenario_name is None and start_at is None:
-        return FieldPlan(origin_s=datetime.now().timestamp())
+        stored, now_s = read_field_plan(directory), datetime.now().timestamp()
+        return FieldPlan(
+            origin_s=now_s, seed=stored.seed, start_time_s=stored.start_time_s, field=stored.field
+        )
     if scenario_name is None or start_at is None:
         raise InputError("--scenario and --start-at must be given together")
     scenario = load_scenario(scenario_name)

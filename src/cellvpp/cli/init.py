@@ -10,12 +10,13 @@ from cellvpp.cli.host_options import HostsPath, print_hosts
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.cluster_file import read_toml_file
 from cellvpp.deployment.hosts import HostsFile
-from cellvpp.deployment.provisioning import initialise_cluster, list_host_names
+from cellvpp.deployment.provisioning import get_host_directory, initialise_cluster, list_host_names
 from cellvpp.deployment.settings import ClusterSettings, get_stated_settle_s, resolve_network
 from cellvpp.errors import InputError
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.build.preparation import check_preset_planning
-from cellvpp.simulator.scenario import find_scenario_file, load_scenario
+from cellvpp.simulator.field_plan import create_field_plan, write_field_plan
+from cellvpp.simulator.scenario import Scenario, find_scenario_file, load_scenario
 
 _REAL_SETTLE_S: Final = 15.0  # that grid codes give a real inverter to follow a lower limit
 
@@ -28,7 +29,7 @@ def run_command(
         typer.Option("--settings", help="The grid, planning, timing and cluster tables."),
     ] = None,
     scenario_name: Annotated[
-        str | None, typer.Option("--scenario", help="Take those tables from a scenario instead.")
+        str | None, typer.Option("--scenario", help="Take those tables, and the field, from this.")
     ] = None,
 ) -> None:
     """Write the cluster file, certificates and tokens for several machines."""
@@ -48,7 +49,11 @@ def run_command(
         settings = replace(settings, timing=settings.timing.extend_settle_time(_REAL_SETTLE_S))
     spec = settings.create_cluster_spec()
     check_preset_planning(spec.grid, spec.planning)
-    config = initialise_cluster(ClusterDirectory(output_directory), spec, hosts)
+    operator = ClusterDirectory(output_directory)
+    config = initialise_cluster(operator, spec, hosts)
+    if isinstance(settings, Scenario):
+        for host in (host for host in hosts if host.fleets):
+            write_field_plan(get_host_directory(operator, host.name), create_field_plan(settings))
     typer.echo(f"Wrote {output_directory}. It holds the authority's key: keep it off the hosts.")
     typer.echo("Copy each of these directories to its host:")
     print_hosts(config, list_host_names(config), output_directory)

@@ -1,4 +1,4 @@
-"""The scenario argument and the output directory of the commands that play or audit a run."""
+"""The scenario, the port and the output directory of the commands that play or audit a run."""
 
 import re
 import tempfile
@@ -23,6 +23,15 @@ OutputOption = Annotated[
     Path | None,
     typer.Option(help="A new or empty directory.", show_default="a new one under runs/"),
 ]
+PortOption = Annotated[
+    int | None,
+    typer.Option(min=1, max=65_535, help="The API port of node 0. The others count up."),
+]
+
+
+def check_port(port: int | None, node_count: int) -> None:
+    if port and port + node_count > 65_536:
+        raise InputError(f"--port {port} leaves no port for node {65_536 - port}")
 
 
 def check_output_directory(output: Path | None) -> None:

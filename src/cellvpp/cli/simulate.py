@@ -8,15 +8,16 @@ from typing import Annotated, Final
 
 import typer
 from msgspec.structs import replace
-from rich.progress import Progress
 
-from cellvpp.audit.run_records import DeskRecord
 from cellvpp.cli.event_loop import run_until_signal
 from cellvpp.cli.output import print_next_step
+from cellvpp.cli.progress import show_progress
 from cellvpp.cli.run_options import (
     OutputOption,
+    PortOption,
     ScenarioArgument,
     check_output_directory,
+    check_port,
     create_output_directory,
 )
 from cellvpp.cli.run_printing import print_dispatch, print_summary
@@ -53,6 +54,7 @@ def run_command(
             help=f"Also write trace.csv: a row per home and physics step, up to {MAX_ROW_COUNT:,}.",
         ),
     ] = False,
+    port: PortOption = None,
 ) -> None:
     """Play a scenario on a cluster and a simulated fleet, and audit it.
 
@@ -62,12 +64,15 @@ def run_command(
         raise InputError(
             f"--flaw {flaw} cannot be combined with --virtual-time, in which work takes no time"
         )
+    if virtual_time and port:
+        raise InputError("--port cannot be combined with --virtual-time, which has no API")
     check_output_directory(output)
     scenario = load_scenario(scenario_name)
     scenario = replace(scenario, trace=trace or scenario.trace)
     with _plan_virtual(scenario) if virtual_time else plan_launch(scenario, typer.echo) as plan:
+        check_port(port, plan.counts.nodes)
         output_directory = create_output_directory(output, plan.scenario.name)
-        plan = plan._replace(flaw=flaw.value if flaw else None)
+        plan = plan._replace(flaw=flaw.value if flaw else None, api_port=port)
         try:
             run = _run_virtual(plan) if virtual_time else _run_live(plan, output_directory)
         except KeyboardInterrupt:
@@ -96,14 +101,9 @@ def _run_virtual(plan: LaunchPlan) -> CompletedRun:
     from cellvpp.simulator.virtual.run import run_virtual
 
     scenario = plan.scenario
-    with Progress(transient=True) as progress:
-        task = progress.add_task("Starting; the first run compiles kernels", total=None)
-
-        def on_dispatch(_: DeskRecord) -> None:
-            description = "Dispatching in virtual time"
-            progress.update(task, description=description, total=scenario.dispatch_count, advance=1)
-
-        records = run_virtual(scenario, plan.flaw, on_dispatch)
+    typer.echo("Starting; the first run compiles kernels")
+    with show_progress("Dispatching in virtual time", scenario.dispatch_count) as advance:
+        records = run_virtual(scenario, plan.flaw, lambda _: advance())
     if scenario.dispatch_count <= MAX_PRINTED_DISPATCH_COUNT:
         for record in records.desk:
             print_dispatch(record, scenario.desk.interval_s)

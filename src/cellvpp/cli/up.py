@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from cellvpp.cli.event_loop import run_until_signal
 from cellvpp.cli.output import print_next_step
+from cellvpp.cli.run_options import PortOption, check_port
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.external_homes import list_external_homes
 from cellvpp.deployment.migration import migrate_directory
@@ -45,10 +46,7 @@ def run_command(
         str | None, typer.Option(help="Take the grid, the cluster and the events from this.")
     ] = None,
     nodes: Annotated[int | None, typer.Option(min=3, max=1000, help="The node count.")] = None,
-    port: Annotated[
-        int | None,
-        typer.Option(min=1, max=65_535, help="The API port of node 0. The others count up."),
-    ] = None,
+    port: PortOption = None,
     external_homes: Annotated[
         int, typer.Option(min=0, help="Leave this many solar homes to `cellvpp gateway`.")
     ] = 0,
@@ -82,8 +80,7 @@ def run_command(
     stored = directory.load_index() if keeps_grid else None
     # Without an end, the fleet is audited for as long as it runs.
     with plan_launch(replace(base, duration_s=math.inf), typer.echo, stored=stored) as plan:
-        if port and port + plan.counts.nodes > 65_536:
-            raise InputError(f"--port {port} leaves no port for node {65_536 - port}")
+        check_port(port, plan.counts.nodes)
         with suppress(KeyboardInterrupt):
             run_until_signal(
                 _serve_cluster(
@@ -114,6 +111,7 @@ def _load_stored_scenario(directory: ClusterDirectory) -> Scenario:
         defaults,
         seed=field_plan.seed,
         start_time=str(timedelta(seconds=field_plan.start_time_s)),
+        field=field_plan.field,
         planning=index.planning,
         timing=index.timing,
         cluster=replace(defaults.cluster, nodes=len(config.nodes), replicas=config.replicas),
