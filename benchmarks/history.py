@@ -1,97 +1,113 @@
-"""Measure the history's accuracy, size and read time: python -m benchmarks.history
+"""Measure the history's accuracy, cost, size and read time: python -m benchmarks.history
 
-It plays the `day` scenario in virtual time, stores one node's rows, and repeats them for a month.
+It plays the hour after noon in virtual time, and repeats its rows for a month.
 """
 
 import argparse
 import tempfile
 import time
+import timeit
+from itertools import cycle
 from pathlib import Path
 
 import numpy as np
+import polars as pl
 from msgspec.structs import replace
 
-from cellvpp.api.routes.history import merge_replies
 from cellvpp.audit.scoring import score_intervals
+from cellvpp.codec import create_decoder
 from cellvpp.grid.spec import GridSpec
+from cellvpp.history.files import SAMPLE_KIND, HistoryFiles
+from cellvpp.history.rows import convert_to_start
 from cellvpp.history.store import BLOCK_SIZE, HistoryStore
-from cellvpp.protocol.history import PERIOD_S, Column, HistoryQuery
+from cellvpp.history.summation import sum_period
+from cellvpp.protocol.history import PERIOD_S, HistorySample, compress_values
+from cellvpp.simulator.field_settings import FIELD_MODELS, FieldSettings
 from cellvpp.simulator.scenario import load_scenario
 from cellvpp.simulator.summary import list_cell_summaries
+from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.run import VirtualRun, create_cluster
+from checks.harness.history import VirtualHistory
 
 DAY_S = 86_400
+CELL_GROUP = 2
 
 
-def play_day(home_count):
-    """Print the totals beside the true ones, and return each period's rows of homes."""
-    cluster = create_cluster(
-        replace(load_scenario("day"), grid=GridSpec(seed=71, homes=home_count, size_skew=1.0))
-    )
-    run, parts = VirtualRun(cluster), {}
-
-    def observe_step(address, output):
-        for rows in output.history if address == 0 else ():
-            if rows.axis == "homes":
-                parts.setdefault(rows.start_s, []).append(rows)
-
-    cluster.environment.step_observers.append(observe_step)
+def measure_accuracy(cluster, directory):
+    """Print the totals beside the true ones, and return the rows of the homes."""
+    run = VirtualRun(cluster)
+    start, history = cluster.read_wall_clock(), VirtualHistory(cluster, directory)
     records = run.play_to_end()
-    cluster.run_for(10)
-    periods = [
-        replace(
-            rows[0],
-            ids=np.hstack([part.ids for part in rows]),
-            values=np.hstack([part.values for part in rows]),
-        )
-        for rows in parts.values()
-    ]
-    totals_wh = sum(rows.values.sum(axis=1) for rows in periods)
     scores, wh_per_mw = score_intervals(records), 1e6 * records.interval_s / 3600
-    summaries = list_cell_summaries(records)
-    for name, stored_wh, true_wh in (
+    curtailed_wh = sum(part.curtailed_wh.sum() for part in list_cell_summaries(records))
+    cluster.run_for(30)
+    rows = history.read_rows("homes").filter(pl.col("start") >= start)
+    for columns, true_wh in (
+        ("net_export_wh", wh_per_mw * sum(score.true_net_export_mw for score in scores)),
+        ("dispatched_wh", wh_per_mw * sum(score.true_mw for score in scores)),
+        ("^curtailed_.*$", curtailed_wh),
+    ):
+        stored_wh = rows.select(pl.sum_horizontal(columns).cast(pl.Int64).sum()).item()
+        print(f"{columns}: {stored_wh / 1e6:.3f} MWh, true {true_wh / 1e6:.3f} MWh", flush=True)
+    return rows
+
+
+def measure_cost(cluster, directory):
+    """Time the first shard's sample on its head, and the sum of its last period on a replica."""
+    [head], files = cluster.list_heads(CELL_GROUP), HistoryFiles(directory)
+    contents = list(map(files.read_file, files.list_files(f"{SAMPLE_KIND}/0")))
+    samples = list(map(create_decoder(HistorySample).decode, contents))
+    home_count, start_s = len(head.model.shard.homes), samples[0].time_s // PERIOD_S * PERIOD_S
+    cells, store = range(head.model.grid.cell_count), HistoryStore(files)
+    for name, work in (
+        ("sample", lambda: compress_values(head._inspector.create_sampler()(cells))),
         (
-            "net export",
-            totals_wh[Column.NET_EXPORT_WH],
-            wh_per_mw * sum(score.true_net_export_mw for score in scores),
-        ),
-        (
-            "dispatched",
-            totals_wh[Column.DISPATCHED_WH],
-            wh_per_mw * sum(score.true_mw for score in scores),
-        ),
-        (
-            "curtailed",
-            totals_wh[Column.CURTAILED_NETWORK_WH :].sum(),
-            sum(part.curtailed_wh.sum() for part in summaries),
+            "period",
+            lambda: store.write_rows("homes", start_s, sum_period(start_s, samples)["homes"]),
         ),
     ):
-        print(f"{name}: {stored_wh / 1e6:.3f} MWh, true {true_wh / 1e6:.3f} MWh", flush=True)
-    return periods
+        duration_s = min(timeit.repeat(work, timer=time.process_time, number=1, repeat=20))
+        print(f"{1e9 * duration_s / home_count:.0f} ns of CPU per home and {name}")
+    print(f"{len(contents[0]) / home_count:.1f} bytes per home and sample")
 
 
-def measure_month(periods, directory):
-    store = HistoryStore(directory)
-    for day in range(30):
-        for rows in periods:
-            store.write_rows(replace(rows, start_s=rows.start_s + day * DAY_S))
-        until_s = periods[-1].start_s + day * DAY_S
-        store.compact_files(until_s)
-    size = sum(path.stat().st_size for path in directory.rglob("*.parquet"))
-    print(f"{size / 30 / sum(len(rows.ids) for rows in periods):.2f} bytes per home and period")
-    starts_s = range(periods[0].start_s, until_s, PERIOD_S)
-    for home in np.random.default_rng(0).choice(periods[0].ids, 5).tolist():
-        start_s = time.perf_counter()
-        reply = store.read_rows(HistoryQuery(0, "homes", home, starts_s.start, starts_s.stop))
-        row_count = sum(row.observed_s > 0 for row in merge_replies([reply], starts_s))
-        print(f"home {home}: {row_count} rows in {time.perf_counter() - start_s:.3f} s")
+def measure_month(rows, directory):
+    store, periods = HistoryStore(HistoryFiles(directory)), rows.partition_by("start")
+    for start_s, table in zip(range(0, 30 * DAY_S, PERIOD_S), cycle(periods)):
+        store.write_rows("homes", start_s, table.with_columns(convert_to_start(pl.lit(start_s))))
+        store.merge_files("homes/0", start_s + PERIOD_S)
+        if start_s + PERIOD_S == 3600:  # later hours repeat this one, and compress too well
+            size_bytes = sum(path.stat().st_size for path in directory.glob("homes/0/*"))
+            row_count = pl.scan_parquet(directory / "homes/0/*").select(pl.len()).collect().item()
+            print(f"{size_bytes / row_count:.2f} bytes per home and period", flush=True)
+    for home in (
+        np.random.default_rng(0).integers(min(rows["id"].max(), BLOCK_SIZE), size=5).tolist()
+    ):
+        started_s = time.perf_counter()
+        row_count = len(store.read_rows("homes", home, range(30 * DAY_S)))
+        print(f"home {home}: {row_count} rows in {time.perf_counter() - started_s:.3f} s")
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--homes", type=int, default=BLOCK_SIZE, help="one block by default")
+    parser.add_argument("--field", choices=FIELD_MODELS, default="realistic")
+    options = parser.parse_args()
+    targets = (Target(0, 0.0), Target(900, -options.homes / 4000), Target(2700, 0.0))
+    scenario = replace(
+        load_scenario("day"),
+        grid=GridSpec(seed=71, homes=options.homes, size_skew=1.0),
+        field=FieldSettings(options.field),
+        start_time="12:00:00",
+        duration_s=3600,
+        desk=DeskTable(targets=targets),
+        events=(),
+    )
+    cluster = create_cluster(scenario)
     with tempfile.TemporaryDirectory() as directory:
-        measure_month(play_day(parser.parse_args().homes), Path(directory))
+        rows = measure_accuracy(cluster, Path(directory, "hour"))
+        measure_cost(cluster, Path(directory, "hour"))
+        measure_month(rows, Path(directory, "month"))
 
 
 if __name__ == "__main__":

@@ -50,6 +50,7 @@ class FakeNode:
         self.registry = CollectorRegistry()
         self._directory = tempfile.TemporaryDirectory()
         self.node_directory = Path(self._directory.name)
+        self.history_directory = None
         self.requests = []
         self.refusal = None
         self.is_frozen = False

@@ -10,10 +10,9 @@ from prometheus_client import CollectorRegistry
 from cellvpp.api.errors import ApiError
 from cellvpp.api.schemas import SimulationEventKind
 from cellvpp.consensus.storage import Record
-from cellvpp.grid.ids import Axis
+from cellvpp.history.service import HistoryHost
 from cellvpp.model.directory import NamedAxis
 from cellvpp.model.store import ModelStore
-from cellvpp.protocol.history import HistoryReply
 from cellvpp.protocol.requests import ListReports, Refusal, Request, Response
 from cellvpp.protocol.views import ReportPage, Status
 
@@ -29,7 +28,7 @@ class Backend(Protocol):
         """Return the cluster as this node knows it."""
 
 
-class NodeBackend(Backend, Protocol):
+class NodeBackend(Backend, HistoryHost, Protocol):
     @property
     def registry(self) -> CollectorRegistry:
         """The node's own metrics."""
@@ -47,11 +46,6 @@ class NodeBackend(Backend, Protocol):
 
     def find_by_name(self, axis: NamedAxis, name: str) -> dict[int, str]:
         """Return the matching names by id. This reads the disk, and may run on any thread."""
-
-    async def read_history(
-        self, axis: Axis, element_id: int, starts_s: range
-    ) -> dict[int, HistoryReply] | None:
-        """Return what each reachable node has stored, or None if no element ever had the id."""
 
     def is_ready(self) -> bool:
         """Return whether the node can serve a dispatch."""

@@ -12,6 +12,7 @@ from starlette.responses import Response
 from cellvpp.api.backend import Backend, EventInjector, NodeBackend, fetch_view_json
 from cellvpp.api.metrics import ApiMetrics
 from cellvpp.api.schemas import Input
+from cellvpp.history.service import HistoryService
 from cellvpp.protocol.operator_log import OperationKind
 from cellvpp.protocol.requests import Request
 from cellvpp.runtime.tokens import Caller, Permission
@@ -32,6 +33,7 @@ class Services:
     overview_cache: Backend  # not throttled: it holds three requests, each sent once a second
     console_cache: Backend
     stream_cache: Backend
+    history: HistoryService
     metrics: ApiMetrics
     inject_event: EventInjector | None
 

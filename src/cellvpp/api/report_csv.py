@@ -8,6 +8,7 @@ from typing import Final
 import msgspec
 
 from cellvpp.protocol.views import PowerByKind, Report, ShortfallByCause
+from cellvpp.spreadsheets import escape_formula as escape_formula
 
 # New columns go last, so that a reader may address the others by index.
 _FIELD_COUNT_BEFORE_CAUSES: Final = Report.__struct_fields__.index("metered_home_fraction")
@@ -23,10 +24,6 @@ COLUMNS: Final = tuple(
     if name not in ("shortfall_by_cause_mw", "expected_range_mw", "planned_by_kind_mw")
 )
 CSV_HEADER: Final = ",".join(COLUMNS) + "\r\n"
-
-
-def escape_formula(text: str) -> str:
-    return f"'{text}" if text.lstrip().startswith(("=", "+", "-", "@")) else text
 
 
 def format_csv_rows(reports: Iterable[Report]) -> str:

@@ -20,6 +20,7 @@ from cellvpp.api.operation_recorder import OperationRecorder
 from cellvpp.api.read_cache import ReadCache
 from cellvpp.api.read_throttle import ReadThrottle
 from cellvpp.api.report_stream import POLL_INTERVAL_S
+from cellvpp.history.service import HistoryService
 from cellvpp.runtime.tokens import Tokens
 from cellvpp.runtime.transport.acceptor import (
     HANDSHAKE_TIMEOUT_S,
@@ -75,6 +76,7 @@ async def serve_api(
         overview_cache=ReadCache(backend, CONSOLE_CACHE_AGE_S),
         console_cache=ReadCache(ReadThrottle(backend), CONSOLE_CACHE_AGE_S),
         stream_cache=ReadCache(ReadThrottle(backend), POLL_INTERVAL_S / 2),
+        history=HistoryService(backend),
         metrics=ApiMetrics(backend.registry),
         inject_event=inject_event,
     )
@@ -101,6 +103,7 @@ async def serve_api(
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(server.serve(sockets=[]))
                 tasks.create_task(recorder.commit_stored_operations())
+                tasks.create_task(services.history.run())
                 await accept_connections(listening_socket, partial(server.accept_connection, tls))
     finally:
         await server.close_connections()

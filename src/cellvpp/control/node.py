@@ -46,7 +46,7 @@ from cellvpp.model.index import ModelIndex
 from cellvpp.model.topology import DISPATCHER_GROUP, Topology, get_role, get_shard_id
 from cellvpp.protocol.entries import OldLeasesExpired
 from cellvpp.protocol.gateway_frames import FieldFrame, HeadFrame, MeterReading, Telemetry
-from cellvpp.protocol.history import HistoryRows
+from cellvpp.protocol.history import HistorySample
 from cellvpp.protocol.messages import (
     Beacon,
     Call,
@@ -96,7 +96,7 @@ class Output(msgspec.Struct, frozen=True, gc=False):
     gateway_frames: list[tuple[int, HeadFrame]]
     write_batch: WriteBatch | None
     records: list[HeadroomRecord]
-    history: list[HistoryRows]
+    history: list[HistorySample]
     wake_at_s: float
     has_background_work: bool
 
@@ -170,7 +170,7 @@ class ControlNode:
             case Beacon():
                 self._router.handle_beacon(message)
                 self.replicas.high_water.merge_sequence(message.last_sequence)
-            case HeadroomRecord() | HistoryRows():
+            case HeadroomRecord() | HistorySample():
                 self._outbox.store_record(message)
             case ModelMessage():
                 self.activator.handle_message(message)

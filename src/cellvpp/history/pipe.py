@@ -1,4 +1,4 @@
-"""A node's side of the pipe to its history process."""
+"""A node's side of the pipe to one of its history processes."""
 
 import asyncio
 import logging
@@ -9,55 +9,75 @@ from pathlib import Path
 from typing import Final, cast
 
 from cellvpp.codec import create_decoder
-from cellvpp.protocol.history import HistoryQuery, HistoryReply, HistoryRows
+from cellvpp.protocol.history import HistoryAddress, HistoryMessage
 from cellvpp.runtime.transport.framing import HEADER, encode_frames
 
-_MAX_QUEUED_COUNT: Final = 1024
-_REPLY_DECODER: Final = create_decoder(HistoryReply)
+_MAX_QUEUED_BYTES: Final = 128 << 20
+_RESTART_DELAY_S: Final = 1.0
+_DECODER: Final = create_decoder(HistoryMessage)
 
 _logger = logging.getLogger(__name__)
+
+
+async def read_message(reader: asyncio.StreamReader) -> HistoryMessage:
+    """Raises `EOFError` once the other process has exited."""
+    (length,) = HEADER.unpack(await reader.readexactly(HEADER.size))
+    message: HistoryMessage = _DECODER.decode(await reader.readexactly(length))
+    return message
 
 
 class HistoryPipe:
     """Starts the process when there is a message for it, and again if it has exited."""
 
-    def __init__(self, directory: Path, on_reply: Callable[[HistoryReply], None]) -> None:
-        self._directory, self._on_reply = directory, on_reply
-        self._queue: asyncio.Queue[HistoryRows | HistoryQuery] = asyncio.Queue(_MAX_QUEUED_COUNT)
+    def __init__(
+        self, directory: Path, address: HistoryAddress, on_message: Callable[[HistoryMessage], None]
+    ) -> None:
+        self._arguments = directory, str(address.node_id), address.process
+        self._on_message = on_message
+        self._frames: asyncio.Queue[bytearray] = asyncio.Queue()
+        self._queued_bytes = 0
 
-    def send_message(self, message: HistoryRows | HistoryQuery) -> None:
-        if self._queue.full():
+    def send_message(self, message: HistoryMessage) -> None:
+        """A dropped call times out, and a dropped sample is fetched from another replica."""
+        if self._queued_bytes > _MAX_QUEUED_BYTES:
             _logger.warning("the history process is too slow, so a message is dropped")
-        else:
-            self._queue.put_nowait(message)
+            return
+        frame = encode_frames([message])
+        self._queued_bytes += len(frame)
+        self._frames.put_nowait(frame)
 
     async def run(self) -> None:
         while True:
-            message = await self._queue.get()
+            frame = await self._pop_frame()
             try:
-                await self._run_process(message)
+                await self._run_process(frame)
             except* (OSError, EOFError, RuntimeError) as errors:  # uvloop's for a closed pipe
                 _logger.error("history process failed", extra={"reason": repr(errors.exceptions)})
+            await asyncio.sleep(_RESTART_DELAY_S)
 
-    async def _run_process(self, message: HistoryRows | HistoryQuery) -> None:
+    async def _pop_frame(self) -> bytearray:
+        frame = await self._frames.get()
+        self._queued_bytes -= len(frame)
+        return frame
+
+    async def _run_process(self, frame: bytearray) -> None:
         process = await asyncio.create_subprocess_exec(
-            *(sys.executable, "-P", "-m", "cellvpp.history.worker", self._directory),
+            *(sys.executable, "-P", "-m", "cellvpp.history.worker", *self._arguments),
             stdin=asyncio.subprocess.PIPE,
             stdout=asyncio.subprocess.PIPE,
-            env=os.environ | {"POLARS_MAX_THREADS": "2"},
+            env=os.environ | {"POLARS_MAX_THREADS": "2", "OPENBLAS_NUM_THREADS": "1"},
         )
         writer = cast(asyncio.StreamWriter, process.stdin)
         try:
             async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self._read_replies(cast(asyncio.StreamReader, process.stdout)))
+                tasks.create_task(self._read_messages(cast(asyncio.StreamReader, process.stdout)))
                 while True:
-                    writer.write(encode_frames([message]))
+                    writer.write(memoryview(frame))
                     await writer.drain()
-                    message = await self._queue.get()
+                    frame = await self._pop_frame()
         finally:
             writer.close()
 
-    async def _read_replies(self, reader: asyncio.StreamReader) -> None:
+    async def _read_messages(self, reader: asyncio.StreamReader) -> None:
         while True:
-            (length,) = HEADER.unpack(await reader.readexactly(HEADER.size))
-            self._on_reply(_REPLY_DECODER.decode(await reader.readexactly(length)))
+            self._on_message(await read_message(reader))

@@ -1,72 +1,129 @@
-"""A node's part in the history: it stores what heads send it, and asks every node for a query.
+"""A node's part in the history: it routes messages, and admits a bounded number of reads.
 
-Replicas move between nodes and files do not, so any node may hold a part of an element's history.
+This runs on the control thread, so it neither touches the disk nor decodes a row.
 """
 
 import asyncio
-import secrets
-from collections import deque
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from pathlib import Path
-from typing import Final
+from typing import Final, Literal, Protocol
 
-import numpy as np
-
-from cellvpp.grid.ids import Axis
+from cellvpp.codec import ENCODER
+from cellvpp.grid.ids import GridIds
+from cellvpp.history.calls import (
+    Assignment,
+    Caller,
+    CallError,
+    GetRepairAge,
+    Query,
+    RenderView,
+    create_reply,
+)
 from cellvpp.history.pipe import HistoryPipe
-from cellvpp.protocol.history import Column, HistoryMessage, HistoryQuery, HistoryReply
+from cellvpp.model.topology import Topology
+from cellvpp.protocol.history import (
+    HistoryAddress,
+    HistoryMessage,
+    HistoryPacket,
+    HistorySample,
+    RepairStatus,
+    ReplicaRepair,
+)
+from cellvpp.protocol.views import Status
 
-QUERY_TIMEOUT_S: Final = 3.0
-_MAX_OPEN_QUERY_COUNT: Final = 1024
+_MAX_RUNNING_READ_COUNT: Final = 2
+MAX_OPEN_READ_COUNT: Final = 32
+
+
+class HistoryHost(Protocol):
+    """What the history needs from its node."""
+
+    history_directory: Path
+    on_history: Callable[[HistoryMessage], None]
+
+    def send_history(self, packet: HistoryPacket) -> None: ...
+
+    def list_connected_nodes(self) -> list[int]: ...
+
+    def get_topology(self) -> Topology: ...
+
+    def get_status(self) -> Status: ...
 
 
 class HistoryService:
-    def __init__(
-        self, directory: Path, node_id: int, send: Callable[[int, HistoryMessage], None]
-    ) -> None:
-        self._directory, self._node_id, self._send_to_peer = directory, node_id, send
-        self.pipe = HistoryPipe(directory, self._forward_reply)
-        self._callers: deque[tuple[int, int]] = deque(maxlen=_MAX_OPEN_QUERY_COUNT)
-        self._replies: dict[tuple[int, int], asyncio.Future[HistoryReply]] = {}  # by query and node
+    def __init__(self, host: HistoryHost) -> None:
+        self._host = host
+        self.node_id = host.get_status().node
+        self.caller = Caller(HistoryAddress(self.node_id, "node"), self._route_message)
+        self._reader, self._writer = (
+            HistoryPipe(host.history_directory, address, self._route_message)
+            for address in (
+                HistoryAddress(self.node_id, "reader"),
+                HistoryAddress(self.node_id, "writer"),
+            )
+        )
+        self._read_slots = asyncio.Semaphore(_MAX_RUNNING_READ_COUNT)
+        self.open_read_count = 0
+        host.on_history = self._route_message
 
-    def handle_message(self, sender: int, message: HistoryQuery | HistoryReply) -> None:
-        match message:
-            case HistoryQuery() if self._directory.exists():
-                self._callers.append((message.query_id, sender))
-                self.pipe.send_message(message)
-            case HistoryQuery():
-                no_rows = np.empty(0, np.int64), np.empty((len(Column), 0), np.int32)
-                self._send(sender, HistoryReply(message.query_id, *no_rows))
-            case HistoryReply():
-                if future := self._replies.pop((message.query_id, sender), None):
-                    future.set_result(message)
+    async def run(self) -> None:
+        await asyncio.gather(self._reader.run(), self._writer.run())
 
-    async def query_nodes(
-        self, node_ids: Collection[int], axis: Axis, element_id: int, starts_s: range
-    ) -> dict[int, HistoryReply]:
-        """Return the replies that arrive within `QUERY_TIMEOUT_S`, by node."""
-        query = HistoryQuery(secrets.randbits(63), axis, element_id, starts_s.start, starts_s.stop)
-        futures = {node_id: asyncio.Future[HistoryReply]() for node_id in node_ids}
+    async def render_view(self, query: Query, format: Literal["json", "csv"]) -> bytes:
+        """Return a response body, or raise `CallError`."""
+        self.open_read_count += 1
         try:
-            for node_id, future in futures.items():
-                self._replies[query.query_id, node_id] = future
-                self._send(node_id, query)
-            await asyncio.wait(futures.values(), timeout=QUERY_TIMEOUT_S)
+            async with asyncio.timeout(2 * RenderView.timeout_s), self._read_slots:
+                request = self._create_request(query, format)
+                body: bytes | None = await self.caller.call_node(self.node_id, request)
+        except TimeoutError:
+            body = None
         finally:
-            for node_id in node_ids:
-                self._replies.pop((query.query_id, node_id), None)
-        return {node_id: future.result() for node_id, future in futures.items() if future.done()}
+            self.open_read_count -= 1
+        if body is None:
+            raise CallError("too few replicas of this history have answered in time")
+        return body
 
-    def _forward_reply(self, reply: HistoryReply) -> None:
-        """The process answers in order, so the queries before this one were lost with another."""
-        while self._callers:
-            query_id, caller = self._callers.popleft()
-            if query_id == reply.query_id:
-                self._send(caller, reply)
-                return
+    async def fetch_repair_status(self) -> RepairStatus:
+        node_ids = [node.id for node in self._host.get_status().nodes if node.replica_count]
+        ages_s = await self.caller.call_nodes(node_ids, GetRepairAge())
+        return RepairStatus([ReplicaRepair(node_id, ages_s.get(node_id)) for node_id in node_ids])
 
-    def _send(self, node_id: int, message: HistoryQuery | HistoryReply) -> None:
-        if node_id == self._node_id:
-            self.handle_message(node_id, message)
+    def _create_request(self, query: Query, format: Literal["json", "csv"]) -> RenderView:
+        status, node_ids = (
+            self._host.get_status(),
+            {self.node_id, *self._host.list_connected_nodes()},
+        )
+        shard = self._host.get_topology().find_shard(query.axis, query.element_id)
+        replica_ids = _get_replica_ids(status, shard.cell_group) if shard else node_ids
+        active_ids = {node.id for node in status.nodes if node.state != "drained"}
+        return RenderView(query, format, node_ids, replica_ids & node_ids, active_ids - node_ids)
+
+    def _route_message(self, message: HistoryMessage) -> None:
+        if isinstance(message, HistorySample):
+            self._writer.send_message(message)
+        elif message.destination.node_id != self.node_id:
+            self._host.send_history(message)
+        elif message.destination.process == "writer":
+            self._writer.send_message(message)
+        elif message.destination.process == "reader":
+            self._reader.send_message(message)
+        elif message.is_reply:
+            self.caller.handle_reply(message)
         else:
-            self._send_to_peer(node_id, message)
+            self._route_message(create_reply(message, ENCODER.encode(self._get_assignment())))
+
+    def _get_assignment(self) -> Assignment:
+        groups = {
+            group.id for group in self._host.get_status().groups if self.node_id in group.replicas
+        }
+        shards = {
+            shard.id: GridIds(shard.feeders, shard.cells, shard.homes)
+            for shard in self._host.get_topology().shards
+            if shard.cell_group in groups
+        }
+        return Assignment(shards, self._host.list_connected_nodes())
+
+
+def _get_replica_ids(status: Status, group_id: int) -> set[int]:
+    return {each for group in status.groups if group.id == group_id for each in group.replicas}

@@ -1,16 +1,20 @@
-"""The 5-minute history of homes, cells and feeders: its columns, messages and view."""
+"""The 5-minute history of homes, cells and feeders: its samples, messages and views."""
 
 from datetime import datetime
 from enum import IntEnum
-from typing import Final
+from typing import Final, Literal, NamedTuple
 
 import msgspec
+import numpy as np
+import zstandard
 
-from cellvpp.arrays import Int32Array, Int64Array
-from cellvpp.grid.ids import Axis
+from cellvpp.arrays import Int32Array
+from cellvpp.grid.ids import GridIds
 
 PERIOD_S: Final = 300
 RETENTION_S: Final = 31 * 86_400
+MIN_SAMPLE_INTERVAL_S: Final = 10
+MAX_SAMPLE_INTERVAL_S: Final = 30  # a longer interval is partly unobserved
 
 
 class Cause(IntEnum):
@@ -26,58 +30,77 @@ class Cause(IntEnum):
 
 
 class Column(IntEnum):
-    """The rows of a history array. In lower case they name the stored columns."""
+    """The first axis of a sample's values. Every value of an offline home is 0."""
 
-    OBSERVED_S = 0
-    EXPORT_LIMIT_W = 1  # the mean over the observed time
-    IMPORT_LIMIT_W = 2
-    EXPORT_CAUSE = 3  # the one that withheld over half of the energy, if any did
-    IMPORT_CAUSE = 4
-    VOLTAGE_MIN_MPU = 5  # 0 without a reading
-    VOLTAGE_MAX_MPU = 6
-    NET_EXPORT_WH = 7
-    DISPATCHED_WH = 8
-    CURTAILED_NETWORK_WH = 9
-    CURTAILED_DISPATCH_WH = 10
-    CURTAILED_LAPSE_WH = 11
-
-
-COLUMN_NAMES: Final = [column.name.lower() for column in Column]
-CAUSE_NAMES: Final = [cause.name.lower() for cause in Cause]
-CAUSE_COLUMNS: Final = [Column.EXPORT_CAUSE, Column.IMPORT_CAUSE]
-VOLTAGE_COLUMNS: Final = [Column.VOLTAGE_MIN_MPU, Column.VOLTAGE_MAX_MPU]
+    IS_OBSERVED = 0
+    IS_ESTIMATED = 1  # the powers are derived from its limits and setpoints
+    EXPORT_LIMIT_W = 2
+    IMPORT_LIMIT_W = 3
+    NET_EXPORT_W = 4
+    DISPATCHED_W = 5
+    CURTAILED_NETWORK_W = 6
+    CURTAILED_OPERATOR_W = 7
+    CURTAILED_DISPATCH_W = 8
+    CURTAILED_LAPSE_W = 9
+    VOLTAGE_MPU = 10  # 0 without a reading
+    WITHHELD_EV_W = 11  # charging power, by the import limit
+    WITHHELD_W = 12  # by the limit that binds; positive for the export limit
+    CAUSE = 13  # of that limit: a `Cause`, or the negated key in `limit_names`
 
 
-class HistoryRows(msgspec.Struct, frozen=True, array_like=True, tag=True):
-    """One finished period of some elements. A head sends it to each replica of its group."""
-
-    axis: Axis
-    start_s: int  # Unix time
-    ids: Int64Array
-    values: Int32Array  # (columns, elements)
+CURTAILED_COLUMNS: Final = slice(Column.CURTAILED_NETWORK_W, Column.CURTAILED_LAPSE_W + 1)
 
 
-class HistoryQuery(msgspec.Struct, frozen=True, array_like=True, tag=True):
-    """Asks a node for the periods that start from `since_s` and before `until_s`."""
+class HistorySample(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    """The state of a shard's homes. Its head sends it to each replica, which stores it."""
 
-    query_id: int
-    axis: Axis
-    element_id: int
-    since_s: int
-    until_s: int
-
-
-class HistoryReply(msgspec.Struct, frozen=True, array_like=True, tag=True):
-    query_id: int
-    start_s: Int64Array
-    values: Int32Array  # (columns, periods)
+    shard: int
+    time_s: int  # Unix time
+    model_version: int
+    ids: GridIds
+    cell_start: Int32Array  # (feeders + 1,)
+    home_start: Int32Array  # (cells + 1,)
+    limit_names: dict[int, str]  # of operator limits
+    parts: list[bytes]  # from `compress_values`, for consecutive homes
 
 
-HistoryMessage = HistoryRows | HistoryQuery | HistoryReply
+def compress_values(values: Int32Array) -> bytes:
+    """Compress `values`, of shape (columns, homes), with bytes of equal significance together."""
+    return zstandard.compress(values.view(np.uint8).reshape(-1, 4).T.tobytes(), level=1)
+
+
+def decompress_values(part: bytes) -> Int32Array:
+    planes = np.frombuffer(zstandard.decompress(part), np.uint8).reshape(4, -1)
+    return np.stack(list(planes), axis=1).view(np.int32).reshape(len(Column), -1)
+
+
+HistoryProcess = Literal["node", "reader", "writer"]
+
+
+class HistoryAddress(NamedTuple):
+    node_id: int
+    process: HistoryProcess
+
+
+class HistoryPacket(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    """A call between history processes, or its reply. Nodes route it without decoding `payload`."""
+
+    source: HistoryAddress
+    destination: HistoryAddress
+    call_id: int
+    is_reply: bool
+    payload: bytes | None  # None in the reply to a call that has failed
+
+
+HistoryMessage = HistorySample | HistoryPacket
+
+# The last three have no figures. A `gap` was not observed, a `pending` period has yet to be summed,
+# and an `unavailable` one may be on an unreachable node or in a damaged file.
+RowStatus = Literal["complete", "partial", "gap", "pending", "unavailable"]
 
 
 class HistoryRow(msgspec.Struct, frozen=True):
-    """One period. Its figures cover `observed_s` only, and are null in a gap."""
+    """One period. Its figures cover `observed_s` only, and are null if that is 0."""
 
     start: datetime
     observed_s: int = 0
@@ -92,10 +115,37 @@ class HistoryRow(msgspec.Struct, frozen=True):
     curtailed_network_wh: int | None = None
     curtailed_dispatch_wh: int | None = None
     curtailed_lapse_wh: int | None = None
+    curtailed_operator_wh: int | None = None
+    export_operator_limit: str | None = None
+    import_operator_limit: str | None = None
+    estimated_s: int | None = None
+    status: RowStatus = "gap"
 
 
 class HistoryView(msgspec.Struct, frozen=True):
-    """One row for each finished period. A gap may be stored on one of `unreachable_nodes`."""
+    """One row for each finished period."""
 
     rows: list[HistoryRow]
     unreachable_nodes: list[int]
+    is_complete: bool = True  # no row is `pending` or `unavailable`
+    observed_fraction: float = 0.0  # of the time of all rows
+
+
+class HistoryFileList(msgspec.Struct, frozen=True):
+    """One node's history files, relative to its history directory."""
+
+    node: int
+    paths: list[str]
+
+
+class ReplicaRepair(msgspec.Struct, frozen=True):
+    """The node has every history file of its shards that its peers had `age_s` ago."""
+
+    node: int
+    age_s: float | None  # null if it has completed no repair, or has not answered
+
+
+class RepairStatus(msgspec.Struct, frozen=True):
+    """One entry for each node that has replicas."""
+
+    nodes: list[ReplicaRepair]

@@ -24,7 +24,7 @@ from cellvpp.market.shortfall import PlanTerms
 from cellvpp.protocol.entries import LimitTable
 from cellvpp.protocol.forecast import ESTIMATE_COLUMN_COUNT
 from cellvpp.protocol.grid_health import GridHealth
-from cellvpp.protocol.history import HistoryMessage, HistoryRows
+from cellvpp.protocol.history import HistoryMessage, HistorySample
 from cellvpp.protocol.limits import LimitUsage
 from cellvpp.protocol.model_change import BlockingHome, ModelId, MovedHomes
 from cellvpp.protocol.records import HeadroomRecord
@@ -281,7 +281,7 @@ NodeMessage = (
     | Reply
     | Beacon
     | HeadroomRecord
-    | HistoryRows
+    | HistorySample
     | consensus.ConsensusMessage
 )
 

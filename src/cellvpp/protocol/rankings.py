@@ -1,6 +1,9 @@
 """The views that rank feeders, cells or homes by their present state."""
 
+from collections import Counter
 from typing import Final, Literal
+
+import msgspec
 
 from cellvpp.protocol.views import View
 
@@ -39,6 +42,9 @@ class Ranking(View, frozen=True, kw_only=True):
     element_count: int  # before the request's `limit`
     unreported_shard_count: int = 0
     elements: list[RankedElement]
+    totals_w: dict[str, int] = msgspec.field(
+        default_factory=dict
+    )  # the losses of all reachable homes, by kind
 
 
 def merge_rankings(parts: list[Ranking], criterion: Criterion, limit: int) -> Ranking:
@@ -46,4 +52,7 @@ def merge_rankings(parts: list[Ranking], criterion: Criterion, limit: int) -> Ra
     elements = [element for part in parts for element in part.elements]
     elements.sort(key=lambda element: (sign * getattr(element, field), element.id))
     element_count = sum(part.element_count for part in parts)
-    return Ranking(element_count=element_count, elements=elements[:limit])
+    totals_w = Counter[str]()
+    for part in parts:
+        totals_w.update(part.totals_w)
+    return Ranking(element_count=element_count, elements=elements[:limit], totals_w=dict(totals_w))

@@ -206,7 +206,7 @@ class HomeView(View, frozen=True):
     voltage_pu: float | None
     path_resistance_ohm: float  # from the cell's terminal: the x axis of a voltage profile
     load_w: int
-    net_export_w: int | None  # measured, or else derived from its envelope and setpoints
+    net_export_w: int | None
     curtailed_w: int | None  # solar power, by any cause
     envelope: EnvelopeView
     default: EnvelopeView  # the largest that it may have stored
@@ -214,6 +214,7 @@ class HomeView(View, frozen=True):
     binding_constraint: str
     setpoints_w: dict[str, int]  # by device kind: the change from its baseline
     confirmed_w: int | None
+    is_estimated: bool = False  # `net_export_w` and `curtailed_w` rest on no present reading
 
 
 class CellView(View, frozen=True):

@@ -1,34 +1,33 @@
-"""Routes for the 5-minute history of homes, cells and feeders."""
+"""Routes for the 5-minute history of homes, cells and feeders, and for its files."""
 
 import asyncio
-import csv
-import io
 import math
 import time
-from collections.abc import Iterable
-from datetime import UTC, datetime
-from typing import Annotated, Any, Final
+from collections.abc import AsyncIterator, Awaitable
+from typing import Annotated, Final, Literal, TypeVar
 
 import msgspec
-from starlette.responses import Response
+from starlette.responses import Response, StreamingResponse
 
-from cellvpp.api.endpoint import Call, Endpoint, create_json_response
+from cellvpp.api.admission import REFUSAL_DELAY_S
+from cellvpp.api.endpoint import BINARY_MEDIA_TYPE, Call, Endpoint, create_json_response
 from cellvpp.api.errors import ApiError
-from cellvpp.api.schemas import IdParameters, Timestamp
+from cellvpp.api.schemas import IdParameters, Input, Timestamp
 from cellvpp.errors import InputError
 from cellvpp.grid.ids import AXES, Axis
+from cellvpp.history.calls import CHUNK_BYTES, CallError, ListFiles, Query, ReadChunk
+from cellvpp.history.service import MAX_OPEN_READ_COUNT
 from cellvpp.protocol.history import (
-    CAUSE_COLUMNS,
-    CAUSE_NAMES,
     PERIOD_S,
     RETENTION_S,
-    VOLTAGE_COLUMNS,
-    HistoryReply,
-    HistoryRow,
+    HistoryFileList,
     HistoryView,
+    RepairStatus,
 )
 
 _DEFAULT_SPAN_S: Final = 86_400
+
+ResultT = TypeVar("ResultT")
 
 
 class HistoryParameters(IdParameters, frozen=True):
@@ -50,53 +49,78 @@ class HistoryParameters(IdParameters, frozen=True):
         return range(int(max(since_s, 0) // PERIOD_S) * PERIOD_S, math.ceil(until_s), PERIOD_S)
 
 
-def merge_replies(replies: Iterable[HistoryReply], starts_s: range) -> list[HistoryRow]:
-    """Return a row for each start. Of several copies, the one with most observed time counts."""
-    stored: dict[int, list[Any]] = {}
-    for reply in replies:
-        for start_s, values in zip(reply.start_s.tolist(), reply.values.T.tolist(), strict=True):
-            stored[start_s] = max(values, stored.get(start_s, []))
-    for values in stored.values():
-        for column in CAUSE_COLUMNS:
-            values[column] = CAUSE_NAMES[values[column]]
-        for column in VOLTAGE_COLUMNS:
-            values[column] = values[column] / 1000 or None
-    return [
-        HistoryRow(datetime.fromtimestamp(start_s, UTC), *stored.get(start_s, ()))
-        for start_s in starts_s
-    ]
+class FileParameters(Input, frozen=True):
+    kind: str
+    block: str
+    name: str
 
 
-def format_csv(rows: list[HistoryRow]) -> str:
-    output = io.StringIO()
-    writer = csv.DictWriter(output, HistoryRow.__struct_fields__)
-    writer.writeheader()
-    writer.writerows(map(msgspec.to_builtins, rows))
-    return output.getvalue()
+async def list_history_files(call: Call[Input, None]) -> Response:
+    """Return the paths of this node's history files. A path has the same content on every node."""
+    history = call.services.history
+    paths = await _await_call(history.caller.call_node(history.node_id, ListFiles()))
+    return create_json_response(HistoryFileList(history.node_id, paths))
 
 
-async def _fetch_view(call: Call[HistoryParameters, None], axis: Axis) -> HistoryView:
-    backend, element_id = call.services.backend, call.parameters.id
+async def get_history_file(call: Call[FileParameters, None]) -> Response:
+    """Return one of this node's history files. It is a 404 once the file has been merged."""
+    history, path = call.services.history, "/".join(msgspec.structs.astuple(call.parameters))
+
+    async def fetch_chunk(offset: int) -> bytes:
+        chunk = await _await_call(
+            history.caller.call_node(history.node_id, ReadChunk(path, offset))
+        )
+        if chunk is None:
+            raise ApiError("not_found", f"this node has no intact history file {path!r}")
+        return bytes(chunk)
+
+    async def iterate_chunks(chunk: bytes) -> AsyncIterator[bytes]:
+        """An error aborts the response, so that it cannot pass for a whole file."""
+        offset = 0
+        while len(chunk) == CHUNK_BYTES:
+            yield chunk
+            chunk = await fetch_chunk(offset := offset + CHUNK_BYTES)
+        yield chunk
+
+    return StreamingResponse(iterate_chunks(await fetch_chunk(0)), media_type=BINARY_MEDIA_TYPE)
+
+
+async def get_history_repairs(call: Call[Input, None]) -> Response:
+    """Return how recently each node has had all of its peers' history files for its shards."""
+    return create_json_response(await call.services.history.fetch_repair_status())
+
+
+async def _await_call(result: Awaitable[ResultT]) -> ResultT:
+    try:
+        return await result
+    except CallError as error:
+        raise ApiError("unavailable", str(error)) from error
+
+
+async def _fetch_body(
+    call: Call[HistoryParameters, None], axis: Axis, body_format: Literal["json", "csv"]
+) -> bytes:
+    history, element_id = call.services.history, call.parameters.id
     starts_s = call.parameters.list_period_starts_s()
-    replies = await backend.read_history(axis, element_id, starts_s)
-    if replies is None:
+    if element_id >= getattr(call.services.backend.get_topology().index.next_ids, axis):
         raise ApiError("not_found", f"there has been no {axis[:-1]} {element_id}")
-    rows = await asyncio.to_thread(merge_replies, replies.values(), starts_s)
-    return HistoryView(
-        rows, [node.id for node in backend.get_status().nodes if node.id not in replies]
-    )
+    if history.open_read_count >= MAX_OPEN_READ_COUNT:
+        await asyncio.sleep(REFUSAL_DELAY_S)
+        raise ApiError("overloaded", f"{MAX_OPEN_READ_COUNT} history reads are open at this node")
+    query = Query(axis, element_id, starts_s.start, max(starts_s.start, starts_s.stop))
+    return await _await_call(history.render_view(query, body_format))
 
 
 def _create_endpoints(axis: Axis) -> list[Endpoint]:
     async def get_history(call: Call[HistoryParameters, None]) -> Response:
         """Return the limits, their causes, the voltage and the energy of each 5-minute period."""
-        return create_json_response(await _fetch_view(call, axis))
+        return create_json_response(await _fetch_body(call, axis, "json"))
 
     async def export_history(call: Call[HistoryParameters, None]) -> Response:
         """Return the 5-minute periods as CSV."""
-        text = await asyncio.to_thread(format_csv, (await _fetch_view(call, axis)).rows)
+        body = await _fetch_body(call, axis, "csv")
         disposition = f'attachment; filename="{axis[:-1]}-{call.parameters.id}.csv"'
-        return Response(text, headers={"content-disposition": disposition}, media_type="text/csv")
+        return Response(body, headers={"content-disposition": disposition}, media_type="text/csv")
 
     get_history.__name__ = f"get_{axis[:-1]}_history"
     export_history.__name__ = f"export_{axis[:-1]}_history"
@@ -106,4 +130,15 @@ def _create_endpoints(axis: Axis) -> list[Endpoint]:
     ]
 
 
-ENDPOINTS: Final = tuple(endpoint for axis in AXES for endpoint in _create_endpoints(axis))
+ENDPOINTS: Final = (
+    *(endpoint for axis in AXES for endpoint in _create_endpoints(axis)),
+    Endpoint("GET", "/v1/history/repairs", get_history_repairs, RepairStatus),
+    Endpoint("GET", "/v1/history/files", list_history_files, HistoryFileList, "operate"),
+    Endpoint(
+        "GET",
+        "/v1/history/files/{kind}/{block}/{name}",
+        get_history_file,
+        BINARY_MEDIA_TYPE,
+        "operate",
+    ),
+)

@@ -6,6 +6,7 @@ from cellvpp.control.cell.anomalies.listing import list_anomalies
 from cellvpp.control.cell.dispatch_loop import DispatchLoop
 from cellvpp.control.cell.envelope_loop import EnvelopeLoop
 from cellvpp.control.cell.gateway_monitor import GatewayMonitor
+from cellvpp.control.cell.history.limits import HeldLimits
 from cellvpp.control.cell.history.recorder import HistoryRecorder
 from cellvpp.control.cell.inspector import CellInspector
 from cellvpp.control.cell.leasing.unlogged_defaults import charge_unlogged_defaults
@@ -70,7 +71,6 @@ class CellHead:
         charge_unlogged_defaults(
             self.envelopes.issuer.ledger, state.ledger, context.topology.index, model.register
         )
-        self._history = HistoryRecorder(context, model, self.telemetry, self.envelopes)
         self._monitor = GatewayMonitor(context, self._handle_responsiveness)
         self._poller = Poller(
             context,
@@ -91,8 +91,12 @@ class CellHead:
             self._monitor,
             self.tracker,
         )
+        held_limits = HeldLimits(model, self.telemetry, self.envelopes)
         self._inspector = CellInspector(
-            context, model, self.telemetry, self.envelopes, self.dispatch, self._history
+            context, model, self.telemetry, self.envelopes, self.dispatch, held_limits
+        )
+        self._history = HistoryRecorder(
+            context, model, self.telemetry, held_limits, self._inspector.create_sampler
         )
         self._ranker = Ranker(context, model.grid, self._inspector.create_sampler)
         self._meters = MeterCollector(
@@ -211,7 +215,7 @@ class CellHead:
         if self.envelopes.estimator.unconfirmed.pop_poll_request():
             for gateway in self.telemetry.gateways.values():
                 self._poller.poll_gateway(gateway)
-        self._history.record_sample(self.envelopes.offering.list_changes_w(has_setpoints=True))
+        self._history.record_round()
 
     def _handle_responsiveness(self, gateway: Gateway) -> None:
         self.envelopes.refresh.request()

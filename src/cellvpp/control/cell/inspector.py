@@ -10,14 +10,14 @@ from cellvpp.arrays import (
     IMPORT,
     KIND_COUNT,
     UNKNOWN,
-    Float32Array,
     Float64Array,
     Int32Array,
 )
 from cellvpp.control.cell.dispatch_loop import ActiveDispatch, DispatchLoop
 from cellvpp.control.cell.envelope_loop import EnvelopeLoop
 from cellvpp.control.cell.health import assess_cells
-from cellvpp.control.cell.history.recorder import HistoryRecorder
+from cellvpp.control.cell.history.limits import HeldLimits
+from cellvpp.control.cell.history.sampling import sample_cells
 from cellvpp.control.cell.register_views import describe_register, list_bus_names, list_phase_labels
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.formatting import describe_grant
@@ -28,7 +28,7 @@ from cellvpp.leases.horizons import Horizon
 from cellvpp.leases.terms import LeaseId
 from cellvpp.market.offers import BAND_NAMES
 from cellvpp.protocol.gateway_frames import LEASED, NO_ANSWER, OFFLINE
-from cellvpp.protocol.history import Column
+from cellvpp.protocol.history import CURTAILED_COLUMNS, Column
 from cellvpp.protocol.views import CellView, EnvelopeView, HomeView, LeaseView
 
 # By (is_online, is_leased). Only a home with both has a constraint of the network.
@@ -49,7 +49,7 @@ class CellInspector:
         telemetry: TelemetryStore,
         envelopes: EnvelopeLoop,
         dispatch: DispatchLoop,
-        history: HistoryRecorder,
+        held_limits: HeldLimits,
     ) -> None:
         self._context = context
         self._model = model
@@ -57,7 +57,7 @@ class CellInspector:
         self._envelopes = envelopes
         self._issuer = envelopes.issuer
         self._dispatch = dispatch
-        self._history = history
+        self._held_limits = held_limits
 
     def describe_cell(self, cell: int) -> CellView:
         context, grants, ledger = self._context, self._issuer.grants, self._issuer.ledger
@@ -94,9 +94,16 @@ class CellInspector:
         cell = int(np.searchsorted(self._telemetry.table.home_start, home, side="right")) - 1
         return self._describe_homes(cell, slice(home, home + 1))[0]
 
-    def create_sampler(self) -> Callable[[range], Float32Array]:
+    def create_sampler(self) -> Callable[[range], Int32Array]:
+        """Return a function from cells to the present values of their homes, by `Column`."""
         is_in_force = self._get_active_dispatch() is not None
-        return self._history.create_sampler(self._envelopes.offering.list_changes_w(is_in_force))
+        setpoints_w = self._envelopes.offering.list_changes_w(is_in_force)
+        return lambda cells: sample_cells(
+            self._telemetry,
+            setpoints_w,
+            cells,
+            self._held_limits.describe_cells(cells, self._context.now_s),
+        )
 
     def _describe_homes(self, cell: int, homes: slice) -> list[HomeView]:
         """Convert whole columns first, because indexing an array for each home is much slower."""
@@ -127,9 +134,10 @@ class CellInspector:
         is_leased = (may_hold_lease & (last_expiry_s > self._context.now_s)).tolist()
         is_online = (~is_offline).tolist()
         first_row = homes.start - telemetry.table.home_start[cell]
-        sample = self.create_sampler()(range(cell, cell + 1))[first_row:].astype(np.int64)
-        net_export_w = sample[:, Column.NET_EXPORT_WH].tolist()
-        curtailed_w = sample[:, Column.CURTAILED_NETWORK_WH :].sum(axis=1).tolist()
+        sample = self.create_sampler()(range(cell, cell + 1))[:, first_row:]
+        net_export_w = sample[Column.NET_EXPORT_W].tolist()
+        is_estimated = sample[Column.IS_ESTIMATED].astype(bool).tolist()
+        curtailed_w = sample[CURTAILED_COLUMNS].sum(axis=0).tolist()
         voltage_pu = (telemetry.voltage_mpu[homes] / 1000).tolist()
         has_voltage = (telemetry.voltage_mpu[homes] != UNKNOWN).tolist()
         load_w = telemetry.load_w[homes].tolist()
@@ -170,6 +178,7 @@ class CellInspector:
                 ),
                 setpoints_w=setpoints_w[index],
                 confirmed_w=None if confirmed_w[index] == NO_ANSWER else confirmed_w[index],
+                is_estimated=is_estimated[index],
             )
             for index, home_id in enumerate(ids)
         ]

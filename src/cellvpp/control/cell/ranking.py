@@ -4,18 +4,23 @@ from collections.abc import Callable
 from typing import Final
 
 import numpy as np
+from msgspec.structs import replace
 
-from cellvpp.arrays import Float32Array, Float64Array, Int32Array
+from cellvpp.arrays import Float64Array, Int32Array
 from cellvpp.control.host.context import HeadContext, Respond
 from cellvpp.control.host.scheduler import Task
 from cellvpp.control.host.shedding import Priority
 from cellvpp.grid.model import Grid
-from cellvpp.protocol.history import Column
+from cellvpp.protocol.history import CURTAILED_COLUMNS, Column
 from cellvpp.protocol.rankings import SORT_KEYS, RankedElement, Ranking, merge_rankings
 from cellvpp.protocol.requests import RankElements, Refusal
 
 _FEEDERS_PER_SLICE: Final = 5
 _MAX_TASK_COUNT: Final = 8
+_TOTAL_COLUMNS: Final = {
+    column.name.lower().removesuffix("_w"): column
+    for column in (*list(Column)[CURTAILED_COLUMNS], Column.WITHHELD_EV_W)
+}
 
 
 class Ranker:
@@ -25,7 +30,7 @@ class Ranker:
         self,
         context: HeadContext,
         grid: Grid,
-        create_sampler: Callable[[], Callable[[range], Float32Array]],
+        create_sampler: Callable[[], Callable[[range], Int32Array]],
     ) -> None:
         self._context, self._grid, self._create_sampler = context, grid, create_sampler
         self._task_count = 0
@@ -49,8 +54,12 @@ class Ranker:
                 "cells": (cells.start, home_start),
                 "homes": (int(home_start[0]), np.arange(home_start[0], home_start[-1] + 1)),
             }[request.axis]
-            columns = _aggregate_homes(sample_cells(cells), element_start - home_start[0])
-            parts.append(_rank_slice(grid, first_index, columns, request))
+            sample = sample_cells(cells)
+            columns = _aggregate_homes(sample, element_start - home_start[0])
+            totals_w = {name: int(sample[column].sum()) for name, column in _TOTAL_COLUMNS.items()}
+            parts.append(
+                replace(_rank_slice(grid, first_index, columns, request), totals_w=totals_w)
+            )
         self._task_count -= 1
         respond(merge_rankings(parts, request.criterion, request.limit))
 
@@ -73,7 +82,7 @@ def _rank_slice(
     return Ranking(element_count=element_count, elements=elements)
 
 
-def _aggregate_homes(sample: Float32Array, home_start: Int32Array) -> dict[str, np.ndarray]:
+def _aggregate_homes(sample: Int32Array, home_start: Int32Array) -> dict[str, np.ndarray]:
     """Return the numeric fields of `RankedElement`. JSON encodes an unknown voltage as null."""
     home_counts = np.diff(home_start)
 
@@ -82,25 +91,26 @@ def _aggregate_homes(sample: Float32Array, home_start: Int32Array) -> dict[str, 
         is_per_home = len(home_counts) == len(values)
         return values if is_per_home else operation.reduceat(values, home_start[:-1])
 
-    voltage_pu = sample[:, Column.VOLTAGE_MAX_MPU].astype(np.float64) / 1000
+    voltage_pu = sample[Column.VOLTAGE_MPU] / 1000
     voltage_pu[voltage_pu == 0] = np.nan
-    net_export_w, network_w, dispatch_w, lapse_w = (
-        reduce_homes(sample[:, column]).astype(np.int64)
+    net_export_w, network_w, operator_w, dispatch_w, lapse_w = (
+        reduce_homes(sample[column]).astype(np.int64)
         for column in (
-            Column.NET_EXPORT_WH,
-            Column.CURTAILED_NETWORK_WH,
-            Column.CURTAILED_DISPATCH_WH,
-            Column.CURTAILED_LAPSE_WH,
+            Column.NET_EXPORT_W,
+            Column.CURTAILED_NETWORK_W,
+            Column.CURTAILED_OPERATOR_W,
+            Column.CURTAILED_DISPATCH_W,
+            Column.CURTAILED_LAPSE_W,
         )
     )
     return {
         "home_count": home_counts,
-        "unreachable_fraction": reduce_homes(sample[:, Column.OBSERVED_S] == 0) / home_counts,
+        "unreachable_fraction": reduce_homes(sample[Column.IS_OBSERVED] == 0) / home_counts,
         "voltage_min_pu": reduce_homes(voltage_pu, np.fmin),
         "voltage_max_pu": reduce_homes(voltage_pu, np.fmax),
         "net_export_w": net_export_w,
-        "curtailed_w": network_w + dispatch_w + lapse_w,
-        "curtailed_network_w": network_w,
+        "curtailed_w": network_w + operator_w + dispatch_w + lapse_w,
+        "curtailed_network_w": network_w + operator_w,
         "curtailed_dispatch_w": dispatch_w,
         "curtailed_lapse_w": lapse_w,
     }

@@ -4,7 +4,7 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Collection
 
 from cellvpp.protocol.gateway_frames import HeadFrame
-from cellvpp.protocol.history import HistoryRows
+from cellvpp.protocol.history import HistorySample
 from cellvpp.protocol.messages import Call, HeadToken, NodeMessage, RoleMessage
 from cellvpp.protocol.records import HeadroomRecord
 
@@ -27,7 +27,7 @@ class Outbox:
         self.node_messages: defaultdict[int, list[NodeMessage]] = defaultdict(list)
         self.gateway_frames: list[tuple[int, HeadFrame]] = []
         self.records: list[HeadroomRecord] = []
-        self.history: list[HistoryRows] = []
+        self.history: list[HistorySample] = []
 
     def send_to_node(self, node_id: int, message: NodeMessage) -> None:
         if node_id == self.node_id:
@@ -48,15 +48,15 @@ class Outbox:
     def send_to_gateway(self, gateway_id: int, frame: HeadFrame) -> None:
         self.gateway_frames.append((gateway_id, frame))
 
-    def publish(self, group: int, record: HeadroomRecord | HistoryRows) -> None:
+    def publish(self, group: int, record: HeadroomRecord | HistorySample) -> None:
         """Record `record` on every replica of `group`, so that it survives the loss of a disk."""
         self.store_record(record)
         for node_id in self._list_nodes(group):
             if node_id != self.node_id:
                 self.node_messages[node_id].append(record)
 
-    def store_record(self, record: HeadroomRecord | HistoryRows) -> None:
-        if isinstance(record, HistoryRows):
+    def store_record(self, record: HeadroomRecord | HistorySample) -> None:
+        if isinstance(record, HistorySample):
             self.history.append(record)
         else:
             self.records.append(record)

@@ -1,5 +1,6 @@
 """A cell head's part in operator limits: it logs the table, caps each round, and reports usage."""
 
+import itertools
 from collections.abc import Callable, Generator
 from dataclasses import dataclass
 from typing import Final
@@ -36,6 +37,7 @@ class _ShardLimit:
     """The part of one limit that covers this shard."""
 
     limit: OperatorLimit
+    number: int  # unique in this epoch; unlike its version, it fits an int32
     homes: Int64Array
     total_home_count: int  # in all shards
     fractions: Float64Array  # (2,)
@@ -57,6 +59,7 @@ class LimitEnforcer:
         self._context, self._state, self._model = context, state, model
         self._telemetry, self._issuer = telemetry, issuer
         self._proposed_version = state.limit_table.version
+        self._limit_numbers = itertools.count(1)
         # By the version of each limit:
         self._parts: dict[int, _ShardLimit] = {}
         self._usages: dict[int, LimitUsage] = {}
@@ -66,12 +69,12 @@ class LimitEnforcer:
         # (2, homes) of the newest round, where a limit withholds power.
         self.caps_w: Int32Array = self._no_caps_w
         self.uncapped_w: Int32Array = self._no_caps_w  # that round's target before any limit
-        self.cap_versions: Int32Array = self._no_caps_w  # of the limit that set each cap
+        self.cap_numbers: Int32Array = self._no_caps_w  # of the limit that set each cap
 
     @property
     def limit_names(self) -> dict[int, str]:
-        """The limits of the newest round, by version."""
-        return {version: part.limit.name for version, part in self._parts.items()}
+        """The limits of the newest round, by number."""
+        return {part.number: part.limit.name for part in self._parts.values()}
 
     def handle_command(self, command: LimitCommand, on_new_table: Callable[[], None]) -> None:
         context, table = self._context, command.table
@@ -91,20 +94,20 @@ class LimitEnforcer:
             if version not in self._parts:
                 yield
             parts[version] = self._parts.get(version) or self._locate_limit(limit)
-        caps, versions = target, self._no_caps_w
+        caps, numbers = target, self._no_caps_w
         # The narrowest go first, so that a wider limit gives what they withhold to other homes.
         for version, part in sorted(parts.items(), key=lambda item: len(item[1].homes)):
             if len(part.homes):
                 if caps is target:
                     caps = Caps(target.defaults.copy(), np.maximum(*target))
                     charges_w = self._issuer.ledger.compute_charges(self._context.now_s)
-                    versions = np.zeros_like(caps.limits)
+                    numbers = np.zeros_like(caps.limits)
                 previous_w = caps.limits[:, part.homes]
                 usages[version] = self._apply_limit(version, part, caps, need_w, charges_w)
                 is_lowered = caps.limits[:, part.homes] < previous_w
-                versions[:, part.homes] = np.where(is_lowered, version, versions[:, part.homes])
+                numbers[:, part.homes] = np.where(is_lowered, part.number, numbers[:, part.homes])
                 yield
-        self._parts, self._usages, self.cap_versions = parts, usages, versions
+        self._parts, self._usages, self.cap_numbers = parts, usages, numbers
         self.caps_w = self.uncapped_w = self._no_caps_w
         if usages:
             self.uncapped_w = np.maximum(*target)
@@ -118,6 +121,7 @@ class LimitEnforcer:
         homes, division = select_homes(limit, index, shard), divide_limit(limit, index)
         return _ShardLimit(
             limit,
+            next(self._limit_numbers),
             homes,
             int(division.home_counts.sum()),
             division.fractions[:, shard.id],

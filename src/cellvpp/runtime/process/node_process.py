@@ -105,7 +105,6 @@ async def _serve_node(
             runtime.transport.run(),
             runtime.monitor_gateways(),
             clean_model_store(runtime, directory.store, config.model_digest),
-            runtime.history.pipe.run(),
             runtime.adapt_keepalives(),
             runtime.free_stopped_heads(),
             runtime.metrics.sample_loop_lag(),

@@ -11,11 +11,10 @@ from cellvpp.consensus.messages import Heartbeat
 from cellvpp.consensus.storage import WriteBatch
 from cellvpp.control.host.settings import NodeInfo
 from cellvpp.control.node import ControlNode, Output
-from cellvpp.grid.ids import Axis
-from cellvpp.history.service import HistoryService
 from cellvpp.model.directory import NamedAxis, NameSearch
+from cellvpp.model.topology import Topology
 from cellvpp.protocol.gateway_frames import FieldFrame
-from cellvpp.protocol.history import HistoryMessage, HistoryQuery, HistoryReply
+from cellvpp.protocol.history import HistoryMessage, HistoryPacket
 from cellvpp.protocol.messages import NodeMessage, is_bulk
 from cellvpp.protocol.requests import Refusal, Request, Response, WriteRequest
 from cellvpp.protocol.views import NodeStatus, Status
@@ -71,11 +70,8 @@ class NodeRuntime(Driver):
         self.registry = self.metrics.registry
         self._log_writer = LogWriter(write_batch, self._confirm_durable, self.stop_with_error)
         self._records = records
-        self.history = HistoryService(
-            history_directory,
-            node.settings.node_id,
-            lambda node_id, message: self._send_messages(Peer("node", node_id), [message]),
-        )
+        self.history_directory = history_directory
+        self.on_history: Callable[[HistoryMessage], None] = lambda _: None
         self._is_unreachable = is_unreachable
         self._pending_request_count = 0
 
@@ -108,14 +104,14 @@ class NodeRuntime(Driver):
     def find_by_name(self, axis: NamedAxis, name: str) -> dict[int, str]:
         return self._name_search.find_by_name(self.node.settings.topology.index, axis, name)
 
-    async def read_history(
-        self, axis: Axis, element_id: int, starts_s: range
-    ) -> dict[int, HistoryReply] | None:
-        if element_id >= getattr(self.node.settings.topology.index.next_ids, axis):
-            return None
-        node_ids = [peer.id for peer in self.transport.list_peers() if peer.kind == "node"]
-        node_ids.append(self.node.settings.node_id)
-        return await self.history.query_nodes(node_ids, axis, element_id, starts_s)
+    def send_history(self, packet: HistoryPacket) -> None:
+        self._send_messages(Peer("node", packet.destination.node_id), [packet])
+
+    def list_connected_nodes(self) -> list[int]:
+        return [peer.id for peer in self.transport.list_peers() if peer.kind == "node"]
+
+    def get_topology(self) -> Topology:
+        return self.node.settings.topology
 
     def is_ready(self) -> bool:
         """Return whether every replica here has caught up and a dispatch can be forwarded."""
@@ -177,8 +173,8 @@ class NodeRuntime(Driver):
             self.deliver_input(self.node.report_disconnect, peer.id)
 
     def handle_message(self, peer: Peer, message: Any) -> None:
-        if isinstance(message, HistoryQuery | HistoryReply):
-            self.history.handle_message(peer.id, message)
+        if isinstance(message, HistoryPacket):
+            self.on_history(message)
             return
         node = self.node
         receive = node.receive_from_node if peer.kind == "node" else node.receive_from_gateway
@@ -193,8 +189,8 @@ class NodeRuntime(Driver):
         output = self.node.advance(now_s)
         if output.records:
             self._records.append(output.records)
-        for rows in output.history:
-            self.history.pipe.send_message(rows)
+        for sample in output.history:
+            self.on_history(sample)
         if output.write_batch is not None:
             self._log_writer.submit_batch(output.write_batch)
         for node_id, messages in output.node_messages.items():

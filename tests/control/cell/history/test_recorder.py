@@ -1,91 +1,175 @@
-import numpy as np
+import polars as pl
 import pytest
 
+from cellvpp.arrays import SOLAR
 from cellvpp.audit.scoring import score_intervals
 from cellvpp.grid.spec import GridSpec
-from cellvpp.protocol.history import Cause, Column
+from cellvpp.protocol.requests import GetHome
+from cellvpp.protocol.views import HomeView
 from cellvpp.simulator.field_events import CutCells
+from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.limit_events import OperatorLimitEvent
+from cellvpp.simulator.model_events import ApplyModelEvent
+from cellvpp.simulator.node_events import KillNode
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
+from checks.harness.history import VirtualHistory
 from tests.simulator.virtual.clusters import CELL_GROUP
 
+STEP_S = 4
+CURTAILED_WH = pl.sum_horizontal("^curtailed_.*$")
 
-def start_run(*events, target_mw=0.0):
-    """Return a run whose first period starts after 20 s, and its rows by node and axis."""
-    scenario = Scenario(
-        grid=GridSpec(homes=300, cells=3, feeders=1),
-        start_time="11:59:40",
-        duration_s=332,
-        desk=DeskTable(targets=(Target(0, target_mw),)),
-        events=list(events),
+
+class RecordedRun:
+    """A run whose only whole period lasts from 20 s to 320 s."""
+
+    def __init__(self, directory, *events, target_mw=0.0, **field):
+        scenario = Scenario(
+            grid=GridSpec(homes=300, cells=3, feeders=1),
+            start_time="11:59:40",
+            duration_s=352,
+            desk=DeskTable(targets=(Target(0, target_mw),)),
+            events=list(events),
+            field=FieldSettings(**field),
+        )
+        self.cluster = VirtualCluster(scenario, physics_step_s=STEP_S)
+        self._run = VirtualRun(self.cluster)
+        self.history = VirtualHistory(self.cluster, directory)
+        self.true_curtailed_wh = 0.0  # by home
+        for at_s in range(20 + STEP_S // 2, 320, STEP_S):
+            self.cluster.loop.call_later(at_s, self._add_true_curtailment)
+
+    def finish_period(self):
+        """Return the rows of the homes, the cells and the feeder."""
+        scores = score_intervals(self._run.play_to_end())
+        self.scores = [score for score in scores if 20 <= score.at_s < 320]
+        tables = map(self.history.read_rows, ("homes", "cells", "feeders"))
+        homes, cells, feeders = (each.filter(pl.col("start").dt.minute() == 0) for each in tables)
+        return homes, cells, feeders.row(named=True)
+
+    def _add_true_curtailment(self):
+        [shard] = self.cluster.fleet.machine.simulations.values()
+        powers = shard.homes.sensors.powers
+        self.true_curtailed_wh += (
+            (powers.preferred_w[SOLAR] - powers.actual_w[SOLAR]) / 3600 * STEP_S
+        )
+
+
+def create_limit(at_s=0, name="storm", **terms):
+    return OperatorLimitEvent(
+        at_s=at_s, name=name, **{"feeders": (0,), "export_limit_mw": 0} | terms
     )
-    run, published = VirtualRun(VirtualCluster(scenario, physics_step_s=4)), {}
-
-    def observe_step(address, output):
-        for rows in getattr(output, "history", ()):
-            published[address, rows.axis] = rows
-
-    run.cluster.run_for(30)
-    run.cluster.environment.step_observers.append(observe_step)
-    return run, published
 
 
-def test_every_replica_gets_rows_that_agree_with_true_power():
-    run, published = start_run(target_mw=-0.3)
-    scores = [score for score in score_intervals(run.play_to_end()) if 20 <= score.at_s < 320]
+def test_every_replica_gets_samples_that_agree_with_true_power(tmp_path):
+    run = RecordedRun(tmp_path, target_mw=-0.3)
+    homes, _, feeder = run.finish_period()
 
-    assert len(published) == 9
-    homes, feeder = published[2, "homes"].values, published[2, "feeders"].values[:, 0]
-    assert (homes[Column.OBSERVED_S] == 300).all()
-    for column, name in (
-        (Column.NET_EXPORT_WH, "true_net_export_mw"),
-        (Column.DISPATCHED_WH, "true_mw"),
-    ):
-        true_wh = sum(getattr(score, name) for score in scores) * 4e6 / 3600
+    assert all(node_ids == {0, 1, 2} for node_ids in run.history.receivers.values())
+    assert homes["observed_s"].to_list() == 300 * [300] and not homes["estimated_s"].sum()
+    for column, name in (("net_export_wh", "true_net_export_mw"), ("dispatched_wh", "true_mw")):
+        true_wh = sum(getattr(score, name) for score in run.scores) * 4e6 / 3600
         assert feeder[column] == pytest.approx(true_wh, rel=0.01)
         assert homes[column].sum() == pytest.approx(true_wh, rel=0.01)
-    assert feeder[Column.CURTAILED_DISPATCH_WH] > 0 == feeder[Column.CURTAILED_LAPSE_WH]
-    assert feeder[Column.VOLTAGE_MAX_MPU] == homes[Column.VOLTAGE_MAX_MPU].max() > 1000
-    assert feeder[Column.VOLTAGE_MIN_MPU] == homes[Column.VOLTAGE_MIN_MPU].min() > 1000
-    is_curtailed = homes[Column.CURTAILED_NETWORK_WH] > 0
-    causes = set(homes[Column.EXPORT_CAUSE, is_curtailed])
-    assert causes and causes <= {Cause.CELL_NETWORK, Cause.FEEDER_BUDGET}
+    assert feeder["curtailed_dispatch_wh"] > 0 == feeder["curtailed_lapse_wh"]
+    assert feeder["voltage_max_mpu"] == homes["voltage_max_mpu"].max() > 1000
+    assert feeder["voltage_min_mpu"] == homes["voltage_min_mpu"].min() > 1000
+    causes = set(homes.filter(pl.col("curtailed_network_wh") > 0)["export_cause"])
+    assert causes and causes <= {"cell_network", "feeder_budget"}
 
 
-def test_unreachable_cell_has_no_rows():
-    run, published = start_run(CutCells(at_s=0, cells=1, link="devices"))
-    run.play_to_end()
-    assert len(published[0, "cells"].ids) == 2
-    assert published[0, "feeders"].values[Column.OBSERVED_S] == [200]
+def test_unreachable_cell_has_no_rows(tmp_path):
+    homes, cells, feeder = RecordedRun(
+        tmp_path, CutCells(at_s=0, cells=1, link="devices")
+    ).finish_period()
+    assert (len(cells), feeder["observed_s"]) == (2, len(homes))  # 1 s for each home
 
 
-def test_lapsed_cell_names_its_cause():
-    run, published = start_run(CutCells(at_s=0, cells=1, link="feeder"))
-    run.play_to_end()
-    cells = published[0, "cells"].values
-    is_lapsed = cells[Column.EXPORT_CAUSE] == Cause.LAPSED_LEASE
+def test_lapsed_cell_names_its_cause(tmp_path):
+    _, cells, _ = RecordedRun(tmp_path, CutCells(at_s=0, cells=1, link="feeder")).finish_period()
+    is_lapsed = cells["export_cause"] == "lapsed_lease"
     assert is_lapsed.sum() == 1
-    np.testing.assert_array_equal(cells[Column.CURTAILED_LAPSE_WH] > 0, is_lapsed)
+    assert ((cells["curtailed_lapse_wh"] > 0) == is_lapsed).all()
 
 
-def test_short_lapse_at_the_end_of_a_period_does_not_replace_its_main_cause():
-    run, published = start_run(
-        OperatorLimitEvent(at_s=0, name="storm", feeders=(0,), export_limit_mw=0),
-        CutCells(at_s=240, cells=1, link="feeder"),
+def test_short_lapse_at_the_end_of_a_period_does_not_replace_its_main_cause(tmp_path):
+    run = RecordedRun(tmp_path, create_limit(), CutCells(at_s=240, cells=1, link="feeder"))
+    _, cells, _ = run.finish_period()
+    assert cells["curtailed_lapse_wh"].sum()
+    assert set(cells["export_cause"]) == {"operator_limit"}
+
+
+def test_operator_limit_is_named_and_charged_only_with_the_loss_that_it_adds(tmp_path):
+    _, _, unlimited = RecordedRun(tmp_path / "unlimited").finish_period()
+    limits = create_limit(export_limit_mw=0.05), create_limit(name="works", feeders=(), cells=(1,))
+    run = RecordedRun(tmp_path / "limited", *limits)
+    _, cells, feeder = run.finish_period()
+
+    assert cells["export_operator_limit"].to_list() == ["storm", "works", "storm"]
+    assert (unlimited["curtailed_operator_wh"], unlimited["export_operator_limit"]) == (0, None)
+    added_wh = run.true_curtailed_wh.sum() - unlimited["curtailed_network_wh"]
+    assert feeder["curtailed_operator_wh"] == pytest.approx(added_wh, rel=0.02)
+    assert feeder["curtailed_network_wh"] == pytest.approx(
+        unlimited["curtailed_network_wh"], rel=0.2
     )
-    run.play_to_end()
-    cells = published[0, "cells"].values
-    assert cells[Column.CURTAILED_LAPSE_WH].any()
-    assert (cells[Column.EXPORT_CAUSE] == Cause.OPERATOR_LIMIT).all()
 
 
-def test_period_with_a_failover_shows_the_time_that_it_covers():
-    run, published = start_run()
-    run.cluster.run_for(90)
-    killed = run.cluster.find_head_node(CELL_GROUP)
-    run.cluster.kill_node(killed)
-    run.cluster.run_for(212)
-    assert 195 <= published[(killed + 1) % 3, "feeders"].values[Column.OBSERVED_S, 0] <= 200
+@pytest.mark.parametrize("duration_s", [None, 60])
+def test_polled_home_loses_energy_only_while_it_holds_the_limit(tmp_path, duration_s):
+    run = RecordedRun(tmp_path, create_limit(170, duration_s=duration_s), polled_fraction=0.5)
+    homes, _, _ = run.finish_period()
+    [head] = run.cluster.list_heads(CELL_GROUP)
+    fetched_s = (
+        head.telemetry.fetched_s
+        - head.context.now_s
+        + run.cluster.loop.now_s
+        - run.cluster.origin_s
+    )
+    is_polled = head.model.register.is_polled
+
+    not_polled = homes.filter(is_polled & (fetched_s < 168))
+    assert len(not_polled) and not not_polled["curtailed_operator_wh"].sum()
+    assert not_polled["export_operator_limit"].is_null().all()
+    polled = homes.filter(is_polled & (fetched_s > 180) & (fetched_s < 228), CURTAILED_WH > 0)
+    assert set(polled["export_operator_limit"]) == {"storm"}
+    assert polled["curtailed_operator_wh"].sum() > polled["curtailed_network_wh"].sum()
+    error_wh = abs(homes.select(CURTAILED_WH).to_numpy()[:, 0] - run.true_curtailed_wh)
+    # Within one sample, except where a load has changed between two polls.
+    assert (error_wh <= head.model.register.solar_w * 16 / 3600).mean() > 0.98
+    assert homes.select(CURTAILED_WH.sum()).item() == pytest.approx(
+        run.true_curtailed_wh.sum(), rel=0.05
+    )
+
+
+def test_home_that_ignores_its_envelope_loses_nothing(tmp_path):
+    run = RecordedRun(tmp_path, create_limit(), noncompliant_fraction=0.2)
+    homes, _, _ = run.finish_period()
+    ignoring = homes.filter(run.true_curtailed_wh == 0, pl.col("net_export_wh") > 100)
+    assert len(ignoring) > 10
+    assert set(ignoring.select(CURTAILED_WH, "export_limit_w", "export_cause").rows()) == {
+        (0, 0, "none")
+    }
+    view = run.cluster.send_request(GetHome(ignoring["id"][0]), HomeView)
+    assert view.is_estimated or view.curtailed_w == 0 < view.net_export_w
+
+
+@pytest.mark.parametrize("field_model", ["ideal", "realistic"])
+def test_failovers_and_a_model_change_lose_none_of_the_period(tmp_path, field_model):
+    _, _, undisturbed = RecordedRun(
+        tmp_path / "undisturbed", create_limit(), model=field_model
+    ).finish_period()
+    kills = [KillNode(at_s=at_s, node="cell_head", duration_s=5) for at_s in (50, 115, 250, 318)]
+    change = ApplyModelEvent(at_s=140, replaced_transformers=1)
+    run = RecordedRun(tmp_path / "faults", create_limit(), change, *kills, model=field_model)
+    homes, _, feeder = run.finish_period()
+
+    [head] = run.cluster.list_heads(CELL_GROUP)
+    assert head.model.version == 2 and head.context.epoch > 5
+    assert homes["observed_s"].median() == 300
+    assert feeder["observed_s"] >= undisturbed["observed_s"]
+    true_wh = run.true_curtailed_wh[homes["id"]] @ homes["observed_s"].to_numpy() / 300
+    assert homes.select(CURTAILED_WH.sum()).item() == pytest.approx(true_wh, rel=0.01)
+    expected_wh = undisturbed["curtailed_operator_wh"]
+    assert feeder["curtailed_operator_wh"] == pytest.approx(expected_wh, rel=0.02)

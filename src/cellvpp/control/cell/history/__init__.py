@@ -1,1 +1,1 @@
-"""Integrates a shard's telemetry into 5-minute periods."""
+"""Samples what each home of a shard is held to and loses, for the history and for views."""

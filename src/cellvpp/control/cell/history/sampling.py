@@ -1,21 +1,22 @@
-"""Adds one sample of a shard's homes to the sums of a period."""
+"""Derives each home's power and its losses from its readings and the limits that it holds."""
 
 from typing import Final, NamedTuple
 
 import numpy as np
 
 from cellvpp.arrays import (
+    EV_CHARGER,
     EXPORT,
     IMPORT,
     KIND_COUNT,
     SOLAR,
     UNKNOWN,
     BoolArray,
-    Float32Array,
     Int32Array,
     UInt8Array,
 )
 from cellvpp.compiler import inline_kernel, kernel
+from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.market.devices import DeviceRanges, DeviceTable
 from cellvpp.market.home import DevicePowers, clip_change, clip_to_envelope, shift_in_merit_order
 from cellvpp.protocol.gateway_frames import LAPSED, OFFLINE
@@ -23,108 +24,189 @@ from cellvpp.protocol.history import Cause, Column
 from cellvpp.vectorisation import get_span
 
 _NO_DEVICE: Final = -1
+_METER_TOLERANCE: Final = 0.03  # a connection meter this close to a power confirms that power
 
 
-class Sample(NamedTuple):
-    """The newest telemetry, and what the head has sent. Limits have shape (2, homes)."""
+class HomeLimits(NamedTuple):
+    """Shapes are (2, homes)."""
+
+    limits_w: Int32Array
+    network_limits_w: Int32Array  # without operator limits
+    causes: Int32Array  # as `Column.CAUSE`
+    # A polled home's reading may precede its fetch, so these may apply to it. `UNKNOWN` if direct.
+    previous_limits_w: Int32Array
+
+
+class _Readings(NamedTuple):
+    """A whole shard's telemetry and setpoints."""
 
     status: UInt8Array
     load_w: Int32Array
+    has_load_reading: BoolArray
     voltage_mpu: Int32Array
     net_export_w: Int32Array
+    default_w: Int32Array
     powers: DeviceRanges
     measured_w: Int32Array
     setpoints_w: Int32Array
-    default_w: Int32Array
-    limits_w: Int32Array
-    voltage_ceilings_w: Int32Array
-    operator_caps_w: Int32Array
-    contract_caps_w: Int32Array
-    is_budget_full: BoolArray  # (2, cells)
+
+
+class _Home(NamedTuple):
+    load_w: int
+    preferred_w: DevicePowers
+    minimum_w: DevicePowers
+    maximum_w: DevicePowers
+
+
+def sample_cells(
+    telemetry: TelemetryStore, setpoints_w: Int32Array, cells: range, limits: HomeLimits
+) -> Int32Array:
+    """Return the values of the homes of `cells`, which hold `limits`, as (columns, homes)."""
+    table = telemetry.table
+    table = table._replace(
+        home_start=table.home_start[cells.start : cells.stop + 1],
+        band_start=table.band_start[cells.start * KIND_COUNT : cells.stop * KIND_COUNT + 1],
+    )
+    arrays = [getattr(telemetry, name) for name in _Readings._fields[:-1]]
+    return _sample_homes(table, _Readings._make([*arrays, setpoints_w]), limits)
 
 
 @kernel
-def add_sample(
-    table: DeviceTable, sample: Sample, duration_s: float, sums: Float32Array, leads_j: Float32Array
-) -> None:
-    """Add `duration_s` of `sample` to `sums`, of shape (homes, columns), in joules and seconds.
-
-    A power without a reading is that of a home which follows its envelope and setpoints exactly.
-    Causes are chosen by a streaming majority vote on the withheld energy, and `leads_j`, of shape
-    (2, homes), is the lead of each present cause.
-    """
-    devices = np.full((len(sums), KIND_COUNT), _NO_DEVICE, np.int32)
+def _sample_homes(table: DeviceTable, readings: _Readings, limits: HomeLimits) -> Int32Array:
+    first_home, home_count = table.home_start[0], table.home_start[-1] - table.home_start[0]
+    values = np.zeros((Column.CAUSE.value + 1, home_count), np.int32)
+    devices = np.full((home_count, KIND_COUNT), _NO_DEVICE, np.int32)
     for band in range(len(table.band_start) - 1):
         for device in get_span(table.band_start, band):
-            devices[table.home[device], band % KIND_COUNT] = device
-    for cell in range(len(table.home_start) - 1):
-        for home in get_span(table.home_start, cell):
-            if sample.status[home] != OFFLINE:
-                indices = devices[home, 0], devices[home, 1], devices[home, 2]
-                _add_home(sample, cell, home, indices, duration_s, sums, leads_j)
+            devices[table.home[device] - first_home, band % KIND_COUNT] = device
+    for index in range(home_count):
+        if readings.status[first_home + index] != OFFLINE:
+            indices = devices[index, 0], devices[index, 1], devices[index, 2]
+            _sample_home(readings, first_home + index, indices, limits, index, values)
+    return values
 
 
 @inline_kernel
-def _add_home(
-    sample: Sample,
-    cell: int,
-    home: int,
+def _sample_home(
+    readings: _Readings,
+    position: int,
     devices: DevicePowers,
-    duration_s: float,
-    sums: Float32Array,
-    leads_j: Float32Array,
+    limits: HomeLimits,
+    index: int,
+    values: Int32Array,
 ) -> None:
-    is_lapsed, load_w = sample.status[home] == LAPSED, sample.load_w[home]
-    export_w = sample.default_w[EXPORT, home] if is_lapsed else sample.limits_w[EXPORT, home]
-    import_w = sample.default_w[IMPORT, home] if is_lapsed else sample.limits_w[IMPORT, home]
-    preferred_w = _gather(sample.powers.preferred_w, devices)
-    minimum_w = _gather(sample.powers.minimum_w, devices)
-    maximum_w = _gather(sample.powers.maximum_w, devices)
-    shift_w = clip_to_envelope(sum(preferred_w), load_w, export_w, import_w) - sum(preferred_w)
-    actual_w = baseline_w = shift_in_merit_order(shift_w, preferred_w, minimum_w, maximum_w)
-    change_w = _gather(sample.setpoints_w, devices)
-    if not is_lapsed and (change_w[0] | change_w[1] | change_w[2]):
-        actual_w = _gather(sample.measured_w, devices)
-        if min(actual_w) == UNKNOWN:
-            total_w = clip_to_envelope(sum(baseline_w) + sum(change_w), load_w, export_w, import_w)
-            actual_w = (
-                baseline_w[0] + clip_change(change_w[0], baseline_w[0], minimum_w[0], maximum_w[0]),
-                baseline_w[1] + clip_change(change_w[1], baseline_w[1], minimum_w[1], maximum_w[1]),
-                baseline_w[2] + clip_change(change_w[2], baseline_w[2], minimum_w[2], maximum_w[2]),
-            )
-            actual_w = shift_in_merit_order(total_w - sum(actual_w), actual_w, minimum_w, maximum_w)
-    net_export_w = sample.net_export_w[home]
+    """Fill `values[:, index]` for the home at `position` in the shard."""
+    powers, load_w = readings.powers, readings.load_w[position]
+    preferred_w = _gather(powers.preferred_w, devices)
+    home = _Home(
+        load_w, preferred_w, _gather(powers.minimum_w, devices), _gather(powers.maximum_w, devices)
+    )
+    export_w, import_w = limits.limits_w[EXPORT, index], limits.limits_w[IMPORT, index]
+    change_w = _gather(readings.setpoints_w, devices)
+    is_lapsed = readings.status[position] == LAPSED
+    if is_lapsed:
+        export_w, import_w = (
+            readings.default_w[EXPORT, position],
+            readings.default_w[IMPORT, position],
+        )
+    is_dispatched = not is_lapsed and (change_w[0] | change_w[1] | change_w[2]) != 0
+    expected_w = _compute_baseline(home, export_w, import_w)
+    if is_dispatched:
+        expected_w = _apply_setpoints(home, expected_w, change_w, export_w, import_w)
+
+    net_export_w = readings.net_export_w[position]
+    actual_w = _gather(readings.measured_w, devices)
+    is_estimated = min(actual_w) == UNKNOWN and net_export_w == UNKNOWN
+    if min(actual_w) == UNKNOWN:
+        actual_w = (
+            expected_w if is_estimated else _divide_net_export(home, expected_w, net_export_w)
+        )
     if net_export_w == UNKNOWN:
         net_export_w = sum(actual_w) - load_w
-    curtailed = Column.CURTAILED_LAPSE_WH if is_lapsed else Column.CURTAILED_NETWORK_WH
-    sums[home, Column.OBSERVED_S.value] += duration_s
-    sums[home, Column.EXPORT_LIMIT_W.value] += duration_s * max(export_w, 0)
-    sums[home, Column.IMPORT_LIMIT_W.value] += duration_s * import_w
-    sums[home, Column.NET_EXPORT_WH.value] += duration_s * net_export_w
-    sums[home, Column.DISPATCHED_WH.value] += duration_s * (sum(actual_w) - sum(baseline_w))
-    sums[home, curtailed.value] += duration_s * (
-        preferred_w[SOLAR] - min(max(baseline_w[SOLAR], actual_w[SOLAR]), preferred_w[SOLAR])
+        is_estimated |= not readings.has_load_reading[position]
+    if limits.previous_limits_w[EXPORT, index] != UNKNOWN:
+        widest_export_w = max(
+            export_w, limits.previous_limits_w[EXPORT, index], limits.limits_w[EXPORT, index]
+        )
+        widest_import_w = max(
+            import_w, limits.previous_limits_w[IMPORT, index], limits.limits_w[IMPORT, index]
+        )
+        obedient_w = clip_to_envelope(sum(actual_w), load_w, widest_export_w, widest_import_w)
+        is_obedient = _is_meter_error(obedient_w - sum(actual_w), net_export_w)
+        if is_obedient and not _is_meter_error(sum(expected_w) - sum(actual_w), net_export_w):
+            net_export_w += sum(expected_w) - sum(actual_w)  # it has since followed its fetch
+            actual_w, is_estimated = expected_w, True
+
+    # A limit withholds only the power that the home really gives up.
+    followed_export_w = max(export_w, sum(actual_w) - load_w)
+    followed_import_w = max(import_w, -sum(actual_w))
+    baseline_w = _compute_baseline(home, followed_export_w, followed_import_w)
+    withheld_w = sum(preferred_w) - sum(baseline_w)
+    curtailed_w = max(preferred_w[SOLAR] - max(baseline_w[SOLAR], actual_w[SOLAR]), 0)
+    if curtailed_w and not is_lapsed and limits.causes[EXPORT, index] < 0:
+        network_w = _compute_baseline(
+            home, limits.network_limits_w[EXPORT, index], followed_import_w
+        )
+        operator_w = max(curtailed_w - (preferred_w[SOLAR] - network_w[SOLAR]), 0)
+        values[Column.CURTAILED_OPERATOR_W.value, index] = operator_w
+        curtailed_w -= operator_w
+    column = Column.CURTAILED_LAPSE_W if is_lapsed else Column.CURTAILED_NETWORK_W
+    values[column.value, index] = curtailed_w
+    if is_dispatched:
+        values[Column.DISPATCHED_W.value, index] = sum(actual_w) - sum(baseline_w)
+        values[Column.CURTAILED_DISPATCH_W.value, index] = max(
+            baseline_w[SOLAR] - actual_w[SOLAR], 0
+        )
+    if withheld_w:
+        cause = limits.causes[EXPORT if withheld_w > 0 else IMPORT, index]
+        values[Column.CAUSE.value, index] = Cause.LAPSED_LEASE.value if is_lapsed else cause
+        values[Column.WITHHELD_W.value, index] = withheld_w
+        charging_w = min(baseline_w[EV_CHARGER], actual_w[EV_CHARGER])
+        values[Column.WITHHELD_EV_W.value, index] = max(charging_w - preferred_w[EV_CHARGER], 0)
+    values[Column.IS_OBSERVED.value, index] = True
+    values[Column.IS_ESTIMATED.value, index] = is_estimated
+    values[Column.EXPORT_LIMIT_W.value, index] = export_w
+    values[Column.IMPORT_LIMIT_W.value, index] = import_w
+    values[Column.NET_EXPORT_W.value, index] = net_export_w
+    values[Column.VOLTAGE_MPU.value, index] = max(readings.voltage_mpu[position], 0)
+
+
+@inline_kernel
+def _compute_baseline(home: _Home, export_w: int, import_w: int) -> DevicePowers:
+    total_w = sum(home.preferred_w)
+    shift_w = clip_to_envelope(total_w, home.load_w, export_w, import_w) - total_w
+    return shift_in_merit_order(shift_w, home.preferred_w, home.minimum_w, home.maximum_w)
+
+
+@inline_kernel
+def _apply_setpoints(
+    home: _Home, baseline_w: DevicePowers, change_w: DevicePowers, export_w: int, import_w: int
+) -> DevicePowers:
+    minimum_w, maximum_w = home.minimum_w, home.maximum_w
+    total_w = clip_to_envelope(sum(baseline_w) + sum(change_w), home.load_w, export_w, import_w)
+    power_w = (
+        baseline_w[0] + clip_change(change_w[0], baseline_w[0], minimum_w[0], maximum_w[0]),
+        baseline_w[1] + clip_change(change_w[1], baseline_w[1], minimum_w[1], maximum_w[1]),
+        baseline_w[2] + clip_change(change_w[2], baseline_w[2], minimum_w[2], maximum_w[2]),
     )
-    sums[home, Column.CURTAILED_DISPATCH_WH.value] += duration_s * max(
-        baseline_w[SOLAR] - actual_w[SOLAR], 0
-    )
-    if shift_w:
-        direction = EXPORT if shift_w < 0 else IMPORT
-        cause = Cause.LAPSED_LEASE if is_lapsed else _find_cause(sample, cell, home, direction)
-        column, withheld_j = Column.EXPORT_CAUSE.value + direction, duration_s * abs(shift_w)
-        lead_j = leads_j[direction, home] if sums[home, column] else 0.0
-        lead_j += withheld_j if sums[home, column] == cause.value else -withheld_j
-        if lead_j < 0:
-            sums[home, column] = cause.value
-        leads_j[direction, home] = abs(lead_j)
-    voltage_mpu, low, high = (
-        sample.voltage_mpu[home],
-        Column.VOLTAGE_MIN_MPU.value,
-        Column.VOLTAGE_MAX_MPU.value,
-    )
-    if voltage_mpu != UNKNOWN:
-        sums[home, low] = min(sums[home, low], voltage_mpu) if sums[home, low] else voltage_mpu
-        sums[home, high] = max(sums[home, high], voltage_mpu)
+    return shift_in_merit_order(total_w - sum(power_w), power_w, minimum_w, maximum_w)
+
+
+@inline_kernel
+def _divide_net_export(home: _Home, expected_w: DevicePowers, net_export_w: int) -> DevicePowers:
+    """Return device powers that explain the connection meter's reading."""
+    total_w = net_export_w + home.load_w
+    if _is_meter_error(total_w - sum(expected_w), net_export_w):
+        return expected_w
+    if _is_meter_error(total_w - sum(home.preferred_w), net_export_w):
+        return home.preferred_w
+    shift_w = total_w - sum(home.preferred_w)
+    return shift_in_merit_order(shift_w, home.preferred_w, home.minimum_w, home.maximum_w)
+
+
+@inline_kernel
+def _is_meter_error(difference_w: int, net_export_w: int) -> bool:
+    return abs(difference_w) <= _METER_TOLERANCE * abs(net_export_w)
 
 
 @inline_kernel
@@ -134,15 +216,3 @@ def _gather(power_w: Int32Array, devices: DevicePowers) -> DevicePowers:
         0 if devices[1] == _NO_DEVICE else power_w[devices[1]],
         0 if devices[2] == _NO_DEVICE else power_w[devices[2]],
     )
-
-
-@inline_kernel
-def _find_cause(sample: Sample, cell: int, home: int, direction: int) -> Cause:
-    limit_w = sample.limits_w[direction, home]
-    if limit_w >= sample.contract_caps_w[direction, home]:
-        return Cause.CONTRACT
-    if limit_w >= sample.operator_caps_w[direction, home]:
-        return Cause.OPERATOR_LIMIT
-    if limit_w >= sample.voltage_ceilings_w[direction, home]:
-        return Cause.MEASURED_VOLTAGE
-    return Cause.FEEDER_BUDGET if sample.is_budget_full[direction, cell] else Cause.CELL_NETWORK

@@ -1,0 +1,67 @@
+"""The reader process's work: it reads this node's rows, and renders views from every node's.
+
+Any node may hold a part of an element's history, because replicas move.
+"""
+
+import asyncio
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, Final
+
+import polars as pl
+
+from cellvpp.history.calls import AnyRequest, Caller, CallError, ReadRows, RenderView, StoredRows
+from cellvpp.history.files import SAMPLE_KIND, HistoryFiles
+from cellvpp.history.spool import get_period_start_s
+from cellvpp.history.store import HistoryStore, get_directory
+from cellvpp.history.views import render_view
+
+# A read that has waited this long is refused, so that no work is done for a caller that has gone.
+_QUEUE_TIMEOUT_S: Final = ReadRows.timeout_s - 1
+
+
+class HistoryReader:
+    def __init__(self, root: Path, caller: Caller) -> None:
+        self._files, self._caller = HistoryFiles(root), caller
+        self._store = HistoryStore(self._files)
+        self._executor = ThreadPoolExecutor(1, "reads")
+
+    async def answer_request(self, request: AnyRequest) -> Any:
+        match request:
+            case RenderView():
+                return await self._render_view(request)
+            case ReadRows():
+                deadline_s = time.monotonic() + _QUEUE_TIMEOUT_S
+                return await asyncio.wrap_future(
+                    self._executor.submit(self._read_rows, request, deadline_s)
+                )
+
+    def _read_rows(self, request: ReadRows, deadline_s: float) -> StoredRows:
+        if time.monotonic() > deadline_s:
+            raise CallError(f"the read was queued for over {_QUEUE_TIMEOUT_S:g} s")
+        query, files = request.query, self._files
+        samples = files.list_files(*files.list_directories([SAMPLE_KIND]))
+        table = self._store.read_rows(
+            query.axis, query.element_id, query.starts_s, request.verifies_files
+        )
+        damaged = files.damaged.list_files(get_directory(query.axis, query.element_id))
+        return StoredRows(
+            table.rechunk().write_ipc(None, compression="lz4").getvalue(),
+            [(file.start_s, file.end_s) for file in damaged],
+            set(map(get_period_start_s, samples)),
+        )
+
+    async def _render_view(self, request: RenderView) -> bytes | None:
+        """Damage can pass for valid Parquet, so files are verified unless the copies agree."""
+        replies = await self._caller.call_nodes(request.node_ids, ReadRows(request.query, False))
+        tables = [pl.read_ipc(reply.table) for reply in replies.values()]
+        tables = [table for table in tables if len(table)]
+        if len(tables) < 2 or not all(map(tables[0].equals, tables[1:])):
+            replies = await self._caller.call_nodes(replies, ReadRows(request.query, True))
+        if len(request.replica_ids - replies.keys()) >= max(len(request.replica_ids) / 2, 1):
+            return None
+        unreachable_ids = sorted(request.disconnected_ids | (request.node_ids - replies.keys()))
+        return await asyncio.to_thread(
+            render_view, request, list(replies.values()), unreachable_ids
+        )

@@ -1,0 +1,75 @@
+"""The stored row, and the two ways in which rows of one element and period are joined."""
+
+from typing import Any, Final
+
+import polars as pl
+
+from cellvpp.protocol.history import PERIOD_S, Cause
+
+CAUSE_TYPE: Final = pl.Enum([cause.name.lower() for cause in Cause])
+SCHEMA: Final = pl.Schema(
+    dict[str, Any](
+        {
+            "id": pl.Int32,
+            "start": pl.Datetime("ms", "UTC"),
+            "observed_s": pl.Int32,
+            "export_limit_w": pl.Int32,
+            "import_limit_w": pl.Int32,
+            "export_cause": CAUSE_TYPE,
+            "import_cause": CAUSE_TYPE,
+            "voltage_min_mpu": pl.Int32,
+            "voltage_max_mpu": pl.Int32,
+            "net_export_wh": pl.Int32,
+            "dispatched_wh": pl.Int32,
+            "curtailed_network_wh": pl.Int32,
+            "curtailed_dispatch_wh": pl.Int32,
+            "curtailed_lapse_wh": pl.Int32,
+            # Files of 0.3.0 lack these, which are then null:
+            "curtailed_operator_wh": pl.Int32,
+            "export_operator_limit": pl.String,
+            "import_operator_limit": pl.String,
+            "estimated_s": pl.Int32,
+            "shard": pl.Int32,  # an element that moves has a row from each shard for that period
+        }
+    )
+)
+
+
+def convert_to_start(time_s: pl.Expr) -> pl.Expr:
+    return (time_s.cast(pl.Int64) * 1000).cast(SCHEMA["start"]).alias("start")
+
+
+def round_rows(table: pl.DataFrame) -> pl.DataFrame:
+    return table.with_columns(pl.selectors.float().round().cast(pl.Int32)).select(SCHEMA.names())
+
+
+def deduplicate_rows(table: pl.DataFrame) -> pl.DataFrame:
+    """Sort by id and time. Of the replicas' copies of a row, keep that with most observed time."""
+    key = pl.col("id", "start", "shard")
+    table = table.sort("id", "start", "shard", "observed_s")
+    return table.filter(pl.any_horizontal(key.ne_missing(key.shift(-1))))
+
+
+def add_rows(table: pl.DataFrame) -> pl.DataFrame:
+    """Add the rows that cover different parts of one period, as around a model change.
+
+    Two shards' parts can overlap by one sample, so a total above `PERIOD_S` is scaled down to it.
+    """
+    observed_s = pl.col("observed_s")
+    total_s = observed_s.sum()
+    sums, causes = pl.col("^.*_(s|wh)$"), pl.col("^.*_cause$")
+    names = pl.col("^.*_operator_limit$")
+    table = (
+        table.sort("observed_s", maintain_order=True)
+        .group_by("id", "start")
+        .agg(
+            pl.when(sums.count() > 0).then(sums.sum() * (PERIOD_S / total_s).clip(upper_bound=1)),
+            (pl.col("^.*_limit_w$") * (observed_s / total_s)).sum(),
+            causes.filter(causes != "none").last().fill_null("none"),
+            names.drop_nulls().last(),
+            pl.min("voltage_min_mpu"),
+            pl.max("voltage_max_mpu"),
+            pl.last("shard"),
+        )
+    )
+    return table.sort("id", "start")

@@ -1,0 +1,159 @@
+"""Sums one shard's samples of a period into the rows of its homes, cells and feeders."""
+
+from collections.abc import Iterator, Sequence
+from itertools import groupby, pairwise
+from typing import Any, Final, NamedTuple
+
+import numpy as np
+import polars as pl
+
+from cellvpp.arrays import Float64Array, Int32Array
+from cellvpp.grid.ids import ABSENT, AXES, Axis
+from cellvpp.history.rows import CAUSE_TYPE, add_rows, convert_to_start, round_rows
+from cellvpp.protocol.history import (
+    MAX_SAMPLE_INTERVAL_S,
+    MIN_SAMPLE_INTERVAL_S,
+    PERIOD_S,
+    Cause,
+    Column,
+    HistorySample,
+    decompress_values,
+)
+
+_LIMIT_RESOLUTION_W: Final = 10  # finer limits would take a byte more per row
+_NO_MINIMUM_MPU: Final = np.iinfo(np.int32).max
+
+Tables = dict[Axis, pl.DataFrame]
+
+
+class _Sums(NamedTuple):
+    """The last axis of each array is the element."""
+
+    integrals: Float64Array  # over time, of the columns before `Column.VOLTAGE_MPU`
+    withheld_j: Float64Array  # (2, causes and then operator limits, elements)
+    voltage_min_mpu: Int32Array
+    voltage_max_mpu: Int32Array
+    home_count: Int32Array
+
+    def aggregate(self, child_start: Int32Array) -> "_Sums":
+        operations = np.add, np.add, np.minimum, np.maximum, np.add
+        pairs: Iterator[tuple[np.ufunc, Any]] = zip(operations, self, strict=True)
+        return _Sums._make(each.reduceat(values, child_start[:-1], -1) for each, values in pairs)
+
+
+def sum_period(start_s: int, samples: Sequence[HistorySample]) -> Tables:
+    """Return the observed rows. `samples` are those of the period and the next one, by time."""
+    durations_s = _compute_durations_s(start_s, samples)
+    versions = groupby(zip(samples, durations_s, strict=True), lambda pair: pair[0].model_version)
+    parts = [_sum_samples(list(pairs)) for _, pairs in versions]
+    parts.extend(_sum_arrivals(start_s, samples))
+    limits_w, tables = pl.col("^.*_limit_w$").round(), {}
+    for axis in AXES:
+        table = pl.concat(part[axis] for part in parts).with_columns(
+            convert_to_start(pl.lit(start_s)), shard=pl.lit(samples[0].shard, pl.Int32)
+        )
+        table = add_rows(table) if len(parts) > 1 else table
+        table = round_rows(table.with_columns(limits_w - limits_w % _LIMIT_RESOLUTION_W))
+        tables[axis] = table.filter(pl.col("observed_s") > 0)
+    return tables
+
+
+def _compute_durations_s(start_s: int, samples: Sequence[HistorySample]) -> list[int]:
+    """Return the time that each sample counts for, which is that since the previous one.
+
+    A model's first sample has only the inherited grants, so the previous one counts instead.
+    """
+    durations_s, previous_s = [0] * len(samples), start_s
+    for index, sample in enumerate(samples):
+        is_new_model = index > 0 and sample.model_version != samples[index - 1].model_version
+        if sample.time_s - previous_s > MAX_SAMPLE_INTERVAL_S:
+            previous_s, is_new_model = sample.time_s - MIN_SAMPLE_INTERVAL_S, False
+        duration_s = max(min(sample.time_s, start_s + PERIOD_S) - previous_s, 0)
+        durations_s[index - 1 if is_new_model else index] += duration_s
+        previous_s = sample.time_s
+    return durations_s
+
+
+def _sum_arrivals(start_s: int, samples: Sequence[HistorySample]) -> Iterator[Tables]:
+    """Cover the time by which a moved element's old shard may have activated the model earlier."""
+    for previous, sample in pairwise(samples):
+        since_s = max(start_s, sample.time_s - MIN_SAMPLE_INTERVAL_S)
+        duration_s = min(sample.time_s, start_s + PERIOD_S) - since_s
+        if sample.model_version != previous.model_version and duration_s > 0:
+            yield {
+                axis: table.filter(
+                    getattr(previous.ids, axis).find_positions(table["id"].to_numpy()) == ABSENT
+                )
+                for axis, table in _sum_samples([(sample, duration_s)]).items()
+            }
+
+
+def _sum_samples(pairs: list[tuple[HistorySample, int]]) -> Tables:
+    """Sum samples of one model version, each with its duration."""
+    first = pairs[0][0]
+    names = sorted({name for sample, _ in pairs for name in sample.limit_names.values()})
+    home_ids, home_tables, cell_sums, first_home = np.asarray(first.ids.homes), [], [], 0
+    for part_index in range(len(first.parts)):
+        sums = _sum_homes(pairs, part_index, names)
+        end_home = first_home + len(sums.home_count)
+        home_tables.append(_create_table(home_ids[first_home:end_home], sums, names))
+        is_in_part = (first_home <= first.home_start) & (first.home_start <= end_home)
+        cell_sums.append(sums.aggregate(first.home_start[is_in_part] - first_home))
+        first_home = end_home
+    cells = _Sums._make(np.concatenate(arrays, -1) for arrays in zip(*cell_sums, strict=True))
+    feeders = cells.aggregate(first.cell_start)
+    return {
+        "homes": pl.concat(home_tables),
+        "cells": _create_table(np.asarray(first.ids.cells), cells, names),
+        "feeders": _create_table(np.asarray(first.ids.feeders), feeders, names),
+    }
+
+
+def _sum_homes(pairs: list[tuple[HistorySample, int]], part_index: int, names: list[str]) -> _Sums:
+    parts = [decompress_values(sample.parts[part_index]) for sample, _ in pairs]
+    home_count = parts[0].shape[1]
+    integrals = np.zeros((Column.VOLTAGE_MPU, home_count), np.int32)  # 300 s of 7 MW fit
+    withheld_j = np.zeros((2, len(Cause) + len(names), home_count))
+    for (sample, duration_s), values in zip(pairs, parts, strict=True):
+        integrals += duration_s * values[: Column.VOLTAGE_MPU]
+        homes = np.flatnonzero(values[Column.WITHHELD_W])
+        withheld_w, causes = values[Column.WITHHELD_W, homes], values[Column.CAUSE, homes]
+        for number, name in sample.limit_names.items():
+            causes[causes == -number] = len(Cause) + names.index(name)
+        withheld_j[(withheld_w < 0).astype(int), causes, homes] += duration_s * abs(withheld_w)
+        values[Column.VOLTAGE_MPU] *= duration_s > 0
+    voltages_mpu = np.stack([values[Column.VOLTAGE_MPU] for values in parts])
+    return _Sums(
+        integrals.astype(np.float64),
+        withheld_j,
+        np.where(voltages_mpu, voltages_mpu, _NO_MINIMUM_MPU).min(axis=0),
+        voltages_mpu.max(axis=0),
+        np.ones(home_count, np.int32),
+    )
+
+
+def _create_table(ids: Int32Array, sums: _Sums, names: list[str]) -> pl.DataFrame:
+    integrals = sums.integrals
+    observed_s = integrals[Column.IS_OBSERVED] / sums.home_count
+    columns: dict[str, Any] = {
+        "id": ids,
+        "observed_s": observed_s,
+        "estimated_s": integrals[Column.IS_ESTIMATED] / sums.home_count,
+        "voltage_min_mpu": pl.Series(sums.voltage_min_mpu).replace(_NO_MINIMUM_MPU, None),
+        "voltage_max_mpu": pl.Series(sums.voltage_max_mpu).replace(0, None),
+    }
+    for column in list(Column)[Column.NET_EXPORT_W : Column.VOLTAGE_MPU]:
+        columns[f"{column.name.lower()}h"] = integrals[column] / 3600
+    for index, direction in enumerate(("export", "import")):
+        causes_j, limits_j = np.split(sums.withheld_j[index].copy(), [len(Cause)])
+        causes_j[Cause.OPERATOR_LIMIT] = limits_j.sum(axis=0)
+        limit_indices = np.vstack([np.zeros(len(ids)), limits_j]).argmax(axis=0)
+        columns |= {
+            f"{direction}_limit_w": integrals[Column.EXPORT_LIMIT_W + index]
+            / observed_s.clip(1e-9),
+            f"{direction}_cause": CAUSE_TYPE.categories.cast(CAUSE_TYPE)[causes_j.argmax(axis=0)],
+            f"{direction}_operator_limit": pl.Series([None, *names], dtype=pl.String)[
+                limit_indices
+            ],
+        }
+    return pl.DataFrame(columns).filter(observed_s > 0)

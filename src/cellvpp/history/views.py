@@ -1,0 +1,67 @@
+"""Joins the nodes' rows of one element into the JSON or CSV body of a response."""
+
+import msgspec
+import polars as pl
+
+from cellvpp.history.calls import RenderView, StoredRows
+from cellvpp.history.rows import SCHEMA, add_rows, convert_to_start, deduplicate_rows, round_rows
+from cellvpp.protocol.history import PERIOD_S, HistoryRow, HistoryView
+from cellvpp.spreadsheets import escape_formula
+
+
+def render_view(
+    request: RenderView, replies: list[StoredRows], unreachable_ids: list[int]
+) -> bytes:
+    table = _list_periods(request.query.starts_s, replies, bool(unreachable_ids))
+    if request.format == "csv":
+        names = pl.col("^.*_operator_limit$").map_elements(escape_formula, pl.String)
+        return table.with_columns(names).write_csv(line_terminator="\r\n").encode()
+    view = HistoryView(
+        [HistoryRow(*row) for row in table.iter_rows()],
+        unreachable_ids,
+        is_complete=not table["status"].is_in(["pending", "unavailable"]).any(),
+        observed_fraction=int(table["observed_s"].sum()) / max(PERIOD_S * len(table), 1),
+    )
+    return msgspec.json.encode(view)
+
+
+def _list_periods(
+    starts_s: range, replies: list[StoredRows], has_unreachable_nodes: bool
+) -> pl.DataFrame:
+    """Return a row for each of `starts_s`, with the columns of `HistoryRow`."""
+    tables = [SCHEMA.to_frame(), *(pl.read_ipc(reply.table) for reply in replies)]
+    stored = deduplicate_rows(pl.concat(tables))
+    if stored["start"].is_duplicated().any():
+        stored = round_rows(add_rows(stored))
+    start_s, observed_s = pl.col("start_s"), pl.col("observed_s").fill_null(0)
+    damaged_starts_s = {
+        each
+        for reply in replies
+        for span_s in reply.damaged_spans_s
+        for each in range(*span_s, PERIOD_S)
+    }
+    pending_starts_s = {each for reply in replies for each in reply.pending_starts_s}
+    status = (
+        pl.when(observed_s == PERIOD_S)
+        .then(pl.lit("complete"))
+        .when(observed_s > 0)
+        .then(pl.lit("partial"))
+        .when(start_s.is_in(damaged_starts_s) | has_unreachable_nodes)
+        .then(pl.lit("unavailable"))
+        .when(start_s.is_in(pending_starts_s))
+        .then(pl.lit("pending"))
+        .otherwise(pl.lit("gap"))
+    )
+    periods = pl.DataFrame({"start_s": starts_s}, {"start_s": pl.Int64})
+    return (
+        periods.with_columns(convert_to_start(start_s))
+        .join(stored, "start", "left", maintain_order="left")
+        .with_columns(
+            pl.col("start").dt.strftime("%Y-%m-%dT%H:%M:%SZ"),
+            observed_s,
+            voltage_min_pu=(pl.col("voltage_min_mpu") / 1000).round(3),
+            voltage_max_pu=(pl.col("voltage_max_mpu") / 1000).round(3),
+            status=status,
+        )
+        .select(HistoryRow.__struct_fields__)
+    )

@@ -1,0 +1,37 @@
+from cellvpp.history.files import HistoryFiles
+from cellvpp.history.spool import IDLE_TIMEOUT_S, SampleSpool
+from cellvpp.history.store import HistoryStore
+from tests.history.support import create_sample, list_paths
+
+
+def store_samples(root, times_s):
+    spool = SampleSpool(HistoryFiles(root))
+    for time_s in times_s:
+        spool.store_sample(create_sample(time_s))
+    return spool
+
+
+def finish_periods(root, spool, now_s):
+    """Return the observed time of each stored period."""
+    spool.finish_periods("samples/0", now_s)
+    rows = HistoryStore(HistoryFiles(root)).read_rows("homes", 0, range(900))
+    return rows["observed_s"].to_list()
+
+
+def test_restarted_process_finishes_the_period_and_adds_late_samples(tmp_path):
+    store_samples(tmp_path, range(10, 101, 10))
+    spool = store_samples(tmp_path, range(200, 291, 10))
+    assert finish_periods(tmp_path, spool, 0) == []
+    store_samples(tmp_path, [305])
+    assert finish_periods(tmp_path, spool, 1) == [210]
+    store_samples(tmp_path, range(110, 200, 10))
+    assert finish_periods(tmp_path, spool, 2) == [300]
+
+
+def test_samples_are_summed_before_they_are_deleted_even_if_none_closes_the_period(tmp_path):
+    spool = store_samples(tmp_path, range(10, 351, 10))
+    assert finish_periods(tmp_path, spool, 0) == [300]
+    assert finish_periods(tmp_path, spool, IDLE_TIMEOUT_S + 1) == [300, 50]
+    assert len(list_paths(tmp_path, "samples/0/*")) == 5
+    assert finish_periods(tmp_path, spool, 1000) == [300, 50]
+    assert not list_paths(tmp_path, "samples/0/*")

@@ -1,0 +1,74 @@
+import polars as pl
+import pytest
+
+from cellvpp.history.rows import SCHEMA, add_rows, round_rows
+from cellvpp.history.summation import sum_period
+from cellvpp.protocol.history import Cause
+from tests.history.support import create_sample
+
+
+def select_columns(table, *names):
+    assert table.schema == SCHEMA
+    return table.select(names).rows()
+
+
+@pytest.mark.parametrize(
+    ("interval_s", "expected_s"), [(12, 300), (30, 300), (31, 279), (100, 210)]
+)
+def test_only_an_interval_above_30_s_is_partly_unobserved(interval_s, expected_s):
+    times_s = [*range(4, 101, 12), *range(100 + interval_s, 312, 12)]
+    homes = sum_period(0, list(map(create_sample, times_s)))["homes"]
+    assert select_columns(homes, "observed_s", "net_export_wh") == 2 * [(expected_s, expected_s)]
+
+
+def test_cell_sums_its_homes_and_shows_their_mean_coverage():
+    first = create_sample(
+        20, export_limit_w=[-500, 1000], voltage_mpu=[1010, 0], is_estimated=[0, 1]
+    )
+    second = create_sample(
+        30,
+        is_observed=[1, 0],
+        net_export_w=[3600, 0],
+        export_limit_w=[109, 0],
+        voltage_mpu=[1020, 0],
+    )
+    tables = sum_period(0, [first, second])
+    names = "observed_s", "estimated_s", "net_export_wh", "export_limit_w", "^voltage.*$"
+    assert select_columns(tables["homes"], *names) == [
+        (30, 0, 30, -300, 1010, 1020),
+        (20, 20, 20, 1000, None, None),
+    ]
+    for axis in ("cells", "feeders"):
+        assert select_columns(tables[axis], *names) == [(25, 10, 50, 440, 1010, 1020)]
+
+
+def test_cause_and_limit_name_are_those_that_withheld_most_energy():
+    names = {3: "storm", 4: "works", 9: "storm"}
+    causes = [(Cause.CELL_NETWORK, 500), (-3, 200), (-4, 300), (-9, 200)]
+    samples = [
+        create_sample(
+            10 * number, 3, limit_names=names, cause=cause, withheld_w=[power_w, -power_w, 0]
+        )
+        for number, (cause, power_w) in enumerate(causes, start=1)
+    ]
+    assert select_columns(sum_period(0, samples)["homes"], "^.*_(cause|operator_limit)$") == [
+        ("operator_limit", "none", "storm", None),
+        ("none", "operator_limit", None, "storm"),
+        ("none", "none", None, None),
+    ]
+
+
+def test_home_that_moves_between_shards_keeps_its_whole_period():
+    old_shard = [create_sample(time_s, 3, export_limit_w=900) for time_s in range(12, 97, 12)]
+    old_shard += [create_sample(time_s, 2, 0, 2) for time_s in range(110, 312, 12)]
+    new_shard = [create_sample(time_s, 2, 1) for time_s in range(10, 107, 12)]
+    new_shard += [
+        create_sample(time_s, 3, 1, 2, export_limit_w=900) for time_s in range(110, 312, 12)
+    ]
+    rows = pl.concat(sum_period(0, samples)["homes"] for samples in (old_shard, new_shard))
+
+    assert rows.filter(id=0)["observed_s"].to_list() == [300, 300]
+    moved = round_rows(add_rows(rows.filter(id=2)))
+    assert select_columns(moved, "observed_s", "net_export_wh", "export_limit_w") == [
+        (300, 300, 900)
+    ]
