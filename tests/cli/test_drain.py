@@ -1,7 +1,10 @@
 import asyncio
 
 import msgspec
+import pytest
 
+from cellvpp.history.service import HistoryService
+from cellvpp.protocol.history import RepairStatus, ReplicaRepair
 from cellvpp.protocol.requests import Refusal
 from checks.harness.api import start_fake_cluster
 from checks.harness.processes import run_async, run_cli, wait_until
@@ -19,3 +22,16 @@ async def test_drain_succeeds_once_a_starting_node_is_counted(tmp_path):
         await wait_until(lambda: node.requests)
         node.refusal = None
         assert await command == 0
+
+
+@pytest.mark.parametrize(("age_s", "exit_code"), [(None, 1), (60.0, 1), (0.0, 0)])
+@run_async
+async def test_drain_waits_for_a_new_history_repair(tmp_path, monkeypatch, age_s, exit_code):
+    async def fetch_repair_status(_):
+        return RepairStatus([ReplicaRepair(0, age_s)])
+
+    monkeypatch.setattr(HistoryService, "fetch_repair_status", fetch_repair_status)
+    async with start_fake_cluster() as cluster:
+        (tmp_path / "client.json").write_bytes(msgspec.json.encode(cluster.config))
+        arguments = "drain", 2, "--timeout-s", 1, "--data-dir", tmp_path
+        assert await asyncio.to_thread(run_cli, *arguments) == exit_code

@@ -19,6 +19,7 @@ from cellvpp.api.session import ClusterSession
 from cellvpp.errors import InputError
 from cellvpp.protocol import views
 from cellvpp.protocol.anomalies import AnomalyList
+from cellvpp.protocol.history import RepairStatus
 from cellvpp.protocol.limits import LimitList, LimitView
 from cellvpp.protocol.model_change import ChangeOptions, ModelView
 from cellvpp.protocol.operator_log import Operation, OperationPage
@@ -208,6 +209,9 @@ class Client:
 
     async def get_status(self) -> views.Status:
         return await self._get("/v1/status", views.Status)
+
+    async def get_history_repairs(self) -> RepairStatus:
+        return await self._get("/v1/history/repairs", RepairStatus)
 
     async def derate_feeder(self, feeder_id: int, factor: float) -> views.FeederView:
         """Scale the feeder's ratings. If this request is delayed, it cannot undo a later one."""

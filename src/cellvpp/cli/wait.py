@@ -30,14 +30,32 @@ async def wait_until_healthy(
 ) -> None:
     """Return once the cluster is healthy and `drained_node_id` has no replica, or exit with 1."""
     deadline_s = time.monotonic() + timeout_s
-    healthy_poll_count = 0
-    while healthy_poll_count < REQUIRED_HEALTHY_POLLS:
+    healthy_poll_count, unhealthy_s, problem = 0, time.monotonic(), None
+    while problem or healthy_poll_count < REQUIRED_HEALTHY_POLLS:
         await asyncio.sleep(POLL_INTERVAL_S)
-        problem = await _find_problem(client, drained_node_id)
-        healthy_poll_count = 0 if problem else healthy_poll_count + 1
+        if problem := await _find_problem(client, drained_node_id):
+            healthy_poll_count, unhealthy_s = 0, time.monotonic()
+        else:
+            healthy_poll_count += 1
+            problem = await _find_missing_history(client, unhealthy_s)
         if problem and time.monotonic() > deadline_s:
             typer.echo(f"error: after {timeout_s:g} s, {problem}", err=True)
             raise typer.Exit(1)
+
+
+async def _find_missing_history(client: Client, since_s: float) -> str | None:
+    """Name a replica that has completed no history repair that began after `since_s`."""
+    max_age_s = time.monotonic() - since_s
+    try:
+        repairs = await client.get_history_repairs()
+    except ApiError as error:
+        if not error.is_retryable:
+            raise
+        return str(error)
+    for repair in repairs.nodes:
+        if repair.age_s is None or repair.age_s > max_age_s:
+            return f"node {repair.node} has not fetched all history files from its peers"
+    return None
 
 
 async def _find_problem(client: Client, drained_node_id: int | None) -> str | None:

@@ -85,7 +85,8 @@ class HistoryService:
         return body
 
     async def fetch_repair_status(self) -> RepairStatus:
-        node_ids = [node.id for node in self._host.get_status().nodes if node.replica_count]
+        groups = [group for group in self._host.get_status().groups if group.role == "cell"]
+        node_ids = sorted({node_id for group in groups for node_id in group.replicas})
         ages_s = await self.caller.call_nodes(node_ids, GetRepairAge())
         return RepairStatus([ReplicaRepair(node_id, ages_s.get(node_id)) for node_id in node_ids])
 

@@ -146,6 +146,6 @@ class ReplicaRepair(msgspec.Struct, frozen=True):
 
 
 class RepairStatus(msgspec.Struct, frozen=True):
-    """One entry for each node that has replicas."""
+    """One entry for each node that has a cell replica."""
 
     nodes: list[ReplicaRepair]
