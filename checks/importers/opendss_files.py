@@ -135,7 +135,7 @@ def draw_regulator(rng, bus):
         if is_compensated:  # a low `ctprim`, so that these few homes move the tap
             lines.append(
                 f"~ r={rng.uniform(-0.5, 3):.1f} x={rng.uniform(-1, 5):.1f} reversible=no "
-                f"ctprim={rng.choice([20, 50, 200])} vlimit={rng.choice([0, 0, 103])}"
+                f"ctprim={rng.choice([20, 50, 200])} vlimit=0"
             )
     return lines
 

@@ -115,7 +115,7 @@ def test_equipment_survives_a_bundle_and_its_tables(tmp_path):
     ("commands", "message"),
     [
         ("edit regcontrol.zone r=3 ctprim=-1", "compensation without a positive CTPrim"),
-        ("edit regcontrol.zone vlimit=100", "VLimit below the top of the band"),
+        ("edit regcontrol.zone vlimit=103", "'vlimit' is not modelled"),
         ("edit regcontrol.zone reversible=yes", "'reversible' is not modelled"),
         ("edit regcontrol.zone bus=input", "remote bus"),
         ("edit regcontrol.zone band=0.1", "a band from one tap step"),

@@ -100,7 +100,7 @@ ACCEPTED_PROPERTIES: Final = {
     "xfmrcode": _split_names(_WINDINGS, "like phases"),
     "regcontrol": _split_names(
         "band bus ctprim delay enabled like maxtapchange ptphase ptratio r remoteptratio tapdelay",
-        "tapnum tapwinding transformer vlimit vreg winding x",
+        "tapnum tapwinding transformer vreg winding x",
     ),
     "load": _split_names(
         _INJECTION, "allocationfactor cfactor cvrvars cvrwatts kw kwh kwhdays status xfkva"
@@ -136,7 +136,7 @@ INACTIVE_VALUES: Final = {
     "reactor.parallel": _NO,
     **dict.fromkeys(("capacitor.harm", "capacitor.r", "capacitor.xl"), _ZERO),
     **dict.fromkeys(("regcontrol.cogen", "regcontrol.inversetime", "regcontrol.reversible"), _NO),
-    "regcontrol.ldc_z": _ZERO,
+    **dict.fromkeys(("regcontrol.ldc_z", "regcontrol.vlimit"), _ZERO),
     "load.rneut": r"-[1-9][\d.]*",
     **dict.fromkeys(("pvsystem.controlmode", "storage.controlmode"), "gfl"),
     "storage.%idlingkvar": _ZERO,

@@ -59,13 +59,11 @@ class RegulatorReader:
         )
         # R and X are in secondary volts at the current `CTPrim`. A named bus replaces them.
         compensation_v = 0 if remote_bus else complex(control.ForwardR(), control.ForwardX())
-        limit_v = control.VoltageLimit() * control.PTRatio()
         refusals = {
             "line drop compensation without a positive CTPrim": compensation_v
             and not control.CTPrimary() > 0,
             "line drop compensation from the exciting winding of an autotransformer": is_series
             and compensation_v,
-            "a VLimit below the top of the band": 0 < limit_v < max_voltage_v,
             "a regulator of a remote bus": remote_bus
             not in ("", buses[sensed], terminals[sensed], f"{buses[sensed]}.{nodes[0]}"),
             "a regulator that senses other than one phase to ground": not is_to_ground
@@ -78,8 +76,6 @@ class RegulatorReader:
         if description := next(filter(refusals.get, refusals), None):
             self._network.add_unmodelled(description, element.name)
             return
-        if limit_v > 0:
-            self._network.assumptions.add("limits do not rely on VLimit", element.name)
         phase = nodes[int(conductor) - 1] - 1
         compensation_ohm = compensation_v and compensation_v * ratio / control.CTPrimary()
         transformer.Wdg(control.TapWinding())
