@@ -40,6 +40,27 @@ def test_unknown_column_that_may_be_the_rating_is_refused(tmp_path, column):
         import_file(tmp_path, skip_invalid_cells=True)
 
 
+@pytest.mark.parametrize(
+    ("column", "value", "expected"),
+    [
+        ("Approved export (kW)", 1.5, r"has no export_limit_kw\)"),
+        ("feed_in_limit_kw", 1.5, r"has no export_limit_kw\)"),
+        ("Einspeisung (kW)", 1.5, r"has no export_limit_kw\)"),
+        ("Max import", 1.5, r"has no import_limit_kw\)"),
+        ("site_limit", 1.5, "has no export_limit_kw or import_limit_kw"),
+        ("export_limit_kw", 1500, "in kW, not W"),
+        ("export_limit_kw", 500, "in kW, not W"),
+    ],
+)
+def test_cap_under_another_name_or_unit_is_refused(tmp_path, column, value, expected):
+    header = f"name,bus,solar_kw,battery_kw,battery_kwh,ev_charger_kw,{column}"
+    for name, text in (TABLES | {"homes": f"{header}\nfirst,end,5,,,,{value}"}).items():
+        (tmp_path / f"{name}.csv").write_text(text)
+
+    with pytest.raises(InputError, match=expected):
+        import_file(tmp_path, skip_invalid_cells=True)
+
+
 def test_line_without_zero_sequence_gets_a_neutral_equal_to_its_phases(tmp_path):
     path = copy_example(tmp_path, buses=["hut,0.415"], branches=["service,hill-4,hut,0.1,0"])
 

@@ -10,7 +10,7 @@ from typing import Final, TypeVar
 import msgspec
 import numpy as np
 
-from cellvpp.arrays import BATTERY, EV_CHARGER, SOLAR
+from cellvpp.arrays import BATTERY, EV_CHARGER, MAX_HOME_POWER_W, SOLAR
 from cellvpp.grid.importers.network import (
     ALL_PHASES,
     Branch,
@@ -46,11 +46,21 @@ _RARE_COLUMNS: Final = {
     "tap_delay_s",
 }
 _RARE_SIMILARITY: Final = 0.6
+# A home's cap has many names, and a lost one breaks its contract. In order of precedence:
+_CAP_PATTERNS: Final = (
+    ("export|feed_?in|inject", ("export_limit_kw",)),
+    ("import|offtake", ("import_limit_kw",)),
+    ("limit|approved|(^|_)(cap|max)", ("export_limit_kw", "import_limit_kw")),
+)
+_POWER_UNIT: Final = re.compile(r"(^|_)([km]?(w|va)|watts)$")
 _FLAG_BY_LABEL: Final = {
     **dict.fromkeys(("yes", "y", "true", "1", "1.0"), True),
     **dict.fromkeys(("no", "n", "false", "0", "0.0"), False),
 }
-_MAX_CONTRACT_VALUE: Final = 1_000_000  # of a cap in kW, or of a gateway's id
+_MAX_GATEWAY_ID: Final = 1_000_000
+# A cap above both of these could never bind, so it is probably in watts.
+_MAX_USUAL_CAP_KW: Final = 100
+_MAX_CAP_PER_DEVICE_KW: Final = 20
 
 
 class _NamedRow(msgspec.Struct):
@@ -146,10 +156,7 @@ def _read_rows(network: Network, path: Path, row_type: type[_Row]) -> list[_Row]
         network.warnings.add(f"unknown columns of {path.name} are ignored", *table.ignored_columns)
     absent = set(row_type.__struct_fields__) - set(table.columns)
     for column in table.ignored_columns:
-        cutoff = 0.0 if column.endswith(_ELECTRICAL_UNITS) else _MISSPELLING_SIMILARITY
-        is_rare = get_close_matches(column, absent & _RARE_COLUMNS, 1, _RARE_SIMILARITY)
-        matches = is_rare and get_close_matches(column, absent, 1, _RARE_SIMILARITY)
-        for name in matches or get_close_matches(column, absent - _RARE_COLUMNS, 1, cutoff):
+        if name := _find_intended_column(column, absent):
             cause = f"unknown column of {path.name}; rename it, or else delete it"
             network.defects.append(Defect(cause, f"{column} (the table has no {name})", ()))
     names = set()
@@ -159,6 +166,21 @@ def _read_rows(network: Network, path: Path, row_type: type[_Row]) -> list[_Row]
             network.defects.append(Defect(f"repeated name in {path.name}", element, ()))
         names.add(row.name)
     return table.rows
+
+
+def _find_intended_column(column: str, absent: set[str]) -> str | None:
+    """Return the absent column whose values the unknown `column` may hold."""
+    for pattern, caps in _CAP_PATTERNS:
+        if re.search(pattern, column) and (names := [cap for cap in caps if cap in absent]):
+            return " or ".join(names)
+    cutoff = _MISSPELLING_SIMILARITY
+    if column.endswith(_ELECTRICAL_UNITS):
+        cutoff, absent = 0.0, absent - {"phases"}
+    is_rare = get_close_matches(column, absent & _RARE_COLUMNS, 1, _RARE_SIMILARITY)
+    matches = is_rare and get_close_matches(column, absent, 1, _RARE_SIMILARITY)
+    if matches := matches or get_close_matches(column, absent - _RARE_COLUMNS, 1, cutoff):
+        return matches[0]
+    return "export_limit_kw" if _POWER_UNIT.search(column) and "export_limit_kw" in absent else None
 
 
 def _add_bus(network: Network, bus: _BusRow) -> None:
@@ -198,13 +220,15 @@ def _add_home(network: Network, home: _HomeRow) -> None:
 def _add_contract(network: Network, home: _HomeRow) -> None:
     opt_out, lease_class = home.opt_out.lower(), home.lease_class.lower()
     caps_kw, gateway = (home.export_limit_kw, home.import_limit_kw), home.gateway or 0
-    limits = f"from 0 to {_MAX_CONTRACT_VALUE:,}"
+    device_kw = home.solar_kw + home.battery_kw + home.ev_charger_kw or math.inf
+    max_kw = np.clip(_MAX_CAP_PER_DEVICE_KW * device_kw, _MAX_USUAL_CAP_KW, MAX_HOME_POWER_W / 1000)
+    limits = f"from 0 to {max_kw:g} for this home, in kW, not W; leave it blank for no cap"
     for column, is_valid, expected in (
-        ("export_limit_kw", 0 <= (home.export_limit_kw or 0) <= _MAX_CONTRACT_VALUE, limits),
-        ("import_limit_kw", 0 <= (home.import_limit_kw or 0) <= _MAX_CONTRACT_VALUE, limits),
+        ("export_limit_kw", 0 <= (home.export_limit_kw or 0) <= max_kw, limits),
+        ("import_limit_kw", 0 <= (home.import_limit_kw or 0) <= max_kw, limits),
         ("opt_out", opt_out in _FLAG_BY_LABEL, "yes or no"),
         ("lease_class", lease_class in LEASE_CLASS_NAMES, " or ".join(LEASE_CLASS_NAMES)),
-        ("gateway", 0 <= gateway <= _MAX_CONTRACT_VALUE and not gateway % 1, "a gateway's id"),
+        ("gateway", 0 <= gateway <= _MAX_GATEWAY_ID and not gateway % 1, "a gateway's id"),
     ):
         if not is_valid:
             element = f"{home.name} ({getattr(home, column)})"

@@ -124,7 +124,7 @@ def _list_basic_columns(table: str, phase_count: int) -> list[Column]:
                 Column(name, False, (0, _MAX_KILO if "kwh" in name else MAX_HOME_POWER_W / 1000))
                 for name in DEVICE_NAMES
             ),
-            *(Column(name, False, (0, _MAX_KILO)) for name in CAP_NAMES),
+            *(Column(name, False, (0, MAX_HOME_POWER_W / 1000)) for name in CAP_NAMES),
             Column("opt_out"),
             Column("lease_class"),
             Column("gateway", False, (0, 65535)),
