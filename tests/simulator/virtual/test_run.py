@@ -11,6 +11,7 @@ from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import DeskTable, Target
 from cellvpp.simulator.virtual.run import run_virtual
 from checks.harness.processes import run_cli
+from tests.grid.support import copy_example
 from tests.simulator.virtual.clusters import EXTENSION_S
 
 PERIOD = {"at_s": 7.0, "duration_s": 6.0}  # covers dispatches 2 and 3
@@ -91,3 +92,16 @@ def test_study_charges_batteries_in_the_morning(tmp_path, monkeypatch):
     rows = list(map(json.loads, (tmp_path / "run/dispatches.jsonl").read_text().splitlines()))
     assert len(rows) == 150
     assert rows[-1]["devices"]["battery_energy_wh"] > rows[0]["devices"]["battery_energy_wh"]
+
+
+def test_register_with_a_polled_home_runs(tmp_path):
+    network = copy_example(tmp_path)
+    (network / "homes.csv").write_text(
+        "name,bus,solar_kw,lease_class\na,hill-4,5,direct\nb,hill-4,5,polled"
+    )
+
+    scenario = Scenario(duration_s=8, grid=GridSpec(network=str(network)))
+    records = run_virtual(scenario, None, lambda record: None)
+
+    assert [post.report is not None for post in records.desk] == [True, True]
+    assert audit_run(records).findings == []

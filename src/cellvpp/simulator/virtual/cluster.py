@@ -56,10 +56,11 @@ class VirtualCluster:
         shard_count: int | None = None,
         gateway_count: int = 1,
     ) -> None:
-        self.scenario = scenario
         self.settings = _create_settings(
             scenario, consensus_timing or ConsensusTiming(), shard_count, gateway_count
         )
+        # The compiler adds the polled lease class if the register has a polled home.
+        self.scenario = scenario = msgspec.structs.replace(scenario, timing=self.settings.timing)
         self.topology = self.settings.topology
         self.environment = environment = Environment(scenario.seed, self._deliver_packet)
         self.loop, self.network = environment.loop, environment.network
@@ -238,6 +239,6 @@ def _create_settings(
         topology=topology,
         store=store,
         planning=scenario.planning,
-        timing=scenario.timing,
+        timing=model_index.timing,
         consensus_timing=consensus_timing,
     )
