@@ -45,11 +45,10 @@ def test_csv_row_holds_until_the_next_and_repeats_daily(tmp_path, text):
 @pytest.mark.parametrize(
     ("text", "expected"),
     [
-        ("hour,a\n0,1", "lacks the columns time_s"),
+        ("hour,a\n0,1", "lacks a time column"),
         ("time_s\n0", "one column of kW"),
         ("time_s,a", "at least one row"),
         ("time_s,a,A\n0,1,1", "column a appears more than once"),
-        ("time_s,a,b\n0,1,", "line 2: no value for b"),
         ("time_s,a\n0,1\ntotal,1", "line 3: time_s = 'total' is not a finite number"),
         ("time_s,a\n60,1\n60,1", "line 3: time_s = 60 must be"),
         ("time_s,a\n0,-1", "line 2: a = -1 must be from 0 to 1000 kW"),

@@ -46,6 +46,19 @@ def test_targets_file_is_relative_to_the_scenario_and_may_come_from_a_spreadshee
     assert list_targets(path) == [(0, -1.5), (4, 2), (8, 2)]
 
 
+@pytest.mark.parametrize(
+    "content",
+    [
+        "Time,Export change (kW),Note\n2026-07-01T23:59:58Z,-1500,a\n2026-07-02T00:00:02Z,2000",
+        "at_s,export_change_mw\n1782864000,-1.5\n1782864004,2",
+    ],
+)
+def test_targets_with_timestamps_count_from_the_first(tmp_path, content):
+    (tmp_path / "signal.csv").write_text(content)
+    path = write_scenario(tmp_path, duration_s=8, desk={"targets_file": "signal.csv"})
+    assert list_targets(path) == [(0, -1.5), (4, 2)]
+
+
 def test_targets_file_may_mix_absolute_and_relative_targets(tmp_path):
     (tmp_path / "signal.csv").write_text("At s,Net export MW,export_change_mw\n0,0,\n4,,-2\n")
     path = write_scenario(tmp_path, duration_s=8, desk={"targets_file": "signal.csv"})

@@ -4,9 +4,12 @@ import numpy as np
 import polars as pl
 import pytest
 
+from cellvpp.arrays import UNKNOWN
 from cellvpp.audit.power_flow import Injections, PowerFlow
 from cellvpp.envelopes.study import DEFAULT_PLANNING, study_network
+from cellvpp.grid.profiles import read_csv_profiles
 from cellvpp.simulator.fleet.true_network import FIXED_SHARES
+from cellvpp.study.forecast import LoadForecast
 from checks.harness.processes import run_cli
 from tests.grid.support import EXAMPLE_DIRECTORY
 
@@ -53,12 +56,24 @@ def test_each_row_is_safe_under_its_own_loads(tmp_path, grid):
         ("time_s,{name}\n0,1", 0, "no forecast"),
         ("time_s,{name},typo\n0,1,1", 0, "names no connection point: typo"),
         ("time_s,{name}\n0,-1", 2, "line 2"),
+        ("time_s,6001000011\n0,1", 2, "none of them is a connection point"),
         ("{name}\n1", 2, "time_s"),
     ],
 )
 def test_incomplete_forecast_is_named(tmp_path, capsys, grid, text, expected_status, expected_text):
     assert run_forecast(tmp_path, text.format(name=grid.get_home_name(0))) == expected_status
     assert expected_text in "".join(capsys.readouterr())
+
+
+def test_load_is_unknown_in_a_gap_and_behind_a_meter_that_exports(tmp_path, grid):
+    first, second, third = map(grid.get_home_name, range(3))
+    (path := tmp_path / "loads.csv").write_text(
+        f"time,home,import_kw,export_kw\n0:00,{first},3,0\n0:00,{second},,0\n0:00,{third},0,2"
+    )
+
+    load_w = LoadForecast(read_csv_profiles(path), grid).get_load_w(0)
+
+    assert load_w[:4].tolist() == [3000, UNKNOWN, UNKNOWN, UNKNOWN]
 
 
 def test_forecast_is_not_overwritten(tmp_path):

@@ -12,7 +12,7 @@ from cellvpp.errors import InputError
 from cellvpp.runtime.transport.handshake import PeerKind
 from cellvpp.simulator.field_events import check_event
 from cellvpp.simulator.field_plan import FieldPlan, create_field_plan, read_field_plan
-from cellvpp.simulator.fleet.profiles import read_field_profiles
+from cellvpp.simulator.fleet.profiles import check_field_profiles
 from cellvpp.simulator.scenario import load_scenario
 
 HostsPath = Annotated[
@@ -59,7 +59,7 @@ def load_field_plan(
     scenario = load_scenario(scenario_name)
     index = directory.load_index()
     scenario.field.check_phase_count(index.phase_count)
-    read_field_profiles(scenario.field)
+    check_field_profiles(scenario.field, index)
     for event in scenario.field_events:
         check_event(event, index.layout)
     return create_field_plan(scenario, parse_start_time(start_at))

@@ -1,6 +1,8 @@
-"""Users' own time series of load or solar power, from a CSV table or an OpenDSS file."""
+"""Users' own time series of load or solar power, from meter data or an OpenDSS file."""
 
 import math
+import re
+from collections import defaultdict
 from pathlib import Path
 from typing import Final, NamedTuple
 
@@ -8,9 +10,19 @@ import numpy as np
 
 from cellvpp.arrays import MAX_HOME_POWER_W, Float32Array, Float64Array, Int64Array
 from cellvpp.errors import InputError
-from cellvpp.grid.tables import read_number_table
+from cellvpp.grid.importers.network import Findings
+from cellvpp.grid.importers.refusal import MAX_NAME_COUNT
+from cellvpp.grid.series import read_series
+from cellvpp.grid.series.cells import MAX_CELL_COUNT
+from cellvpp.grid.series.readings import DAY_S, Series, SeriesFile, infer_interval_s
 
-_DAY_S: Final = 86_400
+_MAX_STANDBY_W: Final = 100  # what an idle inverter draws, or a meter's offset
+# In order of precedence. E and B are the NMI suffixes of import and export.
+_CHANNEL_PATTERNS: Final = {
+    "export": re.compile(r"^b\w$|export|feed_?in"),
+    "solar": re.compile("solar|generation|(^|_)pv(_|$)"),
+    "load": re.compile(r"^e\w$|import|consumption|load|usage|demand"),
+}
 
 
 class Profiles(NamedTuple):
@@ -19,9 +31,12 @@ class Profiles(NamedTuple):
     names: list[str]  # of the columns
     times_s: Float64Array  # (rows,) increasing, from midnight
     period_s: float
-    power_w: Float32Array  # (rows, columns)
+    power_w: Float32Array  # (rows, columns) NaN in a gap
     reactive_var: Float32Array | None = None  # likewise
-    is_shared: bool = True  # also among the homes that no column names
+    is_shared: bool = False  # no column names a home, so all homes take the columns in turn
+    titles: tuple[str, ...] = ()  # `names` as a table spells them, with any unit
+    net_columns: tuple[int, ...] = ()  # metered net of solar power, or of load
+    notes: tuple[str, ...] = ()  # assumptions and warnings
 
     def find_columns(self, names: list[str]) -> Int64Array:
         """Return the column that has each of `names`, ignoring case, or -1."""
@@ -33,20 +48,109 @@ class Profiles(NamedTuple):
 
 
 def read_csv_profiles(path: Path) -> Profiles:
-    """Read the column `time_s`, and one column of kW for each profile."""
-    table = read_number_table(path, "time_s")
-    times_s, power_kw = table.values[:, 0], table.values[:, 1:]
-    if not power_kw.size:
-        raise InputError(f"{path} needs at least one row, and one column of kW beside time_s")
-    if len(rows := np.flatnonzero((np.diff(times_s, prepend=-1) <= 0) | (times_s < 0))):
+    """Read the load of each meter in a table or a NEM12 file."""
+    return tabulate_profiles(path, read_series(path), is_solar=False)
+
+
+def tabulate_profiles(path: Path, file: SeriesFile, is_solar: bool) -> Profiles:
+    """Sum each meter's channels of load or of solar power, at every time that any meter has."""
+    by_meter, net_names = _select_channels(path, file, is_solar)
+    selected = [series for channels in by_meter for series in channels]
+    if not selected:
         raise InputError(
-            f"{path}, line {table.line_numbers[rows[0]]}: time_s = {times_s[rows[0]]:g} must be "
-            "at least 0, and greater than in the previous row"
+            f"{path} needs at least one row, and one column of kW or kWh of "
+            f"{'solar power' if is_solar else 'load'} beside {file.time_title}"
         )
-    for row, column in np.argwhere(power_kw != power_kw.clip(0, MAX_HOME_POWER_W / 1000))[:1]:
+    last_s = max(series.times_s[-1] for series in selected)
+    times_s = np.unique(np.concatenate([series.times_s for series in selected]))
+    # A row that every meter lacks is a gap too.
+    interval_s = infer_interval_s(times_s) if file.is_sampled else None
+    row_count = round((last_s - times_s[0]) / interval_s) + 1 if interval_s else len(times_s)
+    if row_count * len(by_meter) > MAX_CELL_COUNT:
         raise InputError(
-            f"{path}, line {table.line_numbers[row]}: {table.columns[column + 1]} = "
-            f"{power_kw[row, column]:g} must be from 0 to {MAX_HOME_POWER_W / 1000:g} kW"
+            f"{path} spans {row_count:,} intervals of {len(by_meter):,} meters, which is more "
+            f"than the limit of {MAX_CELL_COUNT:,} readings"
         )
-    period_s = _DAY_S * max(math.ceil(times_s[-1] / _DAY_S), 1)
-    return Profiles(table.columns[1:], times_s, period_s, (1000 * power_kw).astype(np.float32))
+    if interval_s:
+        times_s = (times_s[0] + interval_s * np.arange(row_count)).round(6)
+    power_w = np.zeros((row_count, len(by_meter)), np.float32)
+    for column, channels in enumerate(by_meter):
+        for series in channels:
+            _check_range(path, series, file.findings)
+            power_w[:, column] += _sample_series(series, times_s, file.is_sampled).clip(0)
+    names, titles = zip(*(channels[0][:2] for channels in by_meter), strict=True)
+    return Profiles(
+        names=list(names),
+        times_s=times_s,
+        period_s=DAY_S * max(math.ceil(last_s / DAY_S), 1),
+        power_w=power_w,
+        titles=titles,
+        net_columns=tuple(column for column, name in enumerate(names) if name in net_names),
+        notes=tuple(file.findings.format_lines(MAX_NAME_COUNT)),
+    )
+
+
+def _select_channels(
+    path: Path, file: SeriesFile, is_solar: bool
+) -> tuple[list[list[Series]], set[str]]:
+    """Return the series to sum for each meter, and the names of the meters that export."""
+    by_meter: dict[str, dict[str, list[Series]]] = defaultdict(lambda: defaultdict(list))
+    for series in file.series:
+        kinds = (kind for kind, each in _CHANNEL_PATTERNS.items() if each.search(series.channel))
+        by_meter[series.name.casefold()][next(kinds, "")].append(series)
+    selected, net_names = [], set()
+    for by_kind in by_meter.values():
+        channels = [series for each in by_kind.values() for series in each]
+        labels = [series.channel for series in channels]
+        if labels[1:] and ("" in by_kind or len(set(labels)) < len(labels)):
+            titles = ", ".join(f"{each.title} {each.channel}".strip() for each in channels)
+            raise InputError(
+                f"{path}: one meter has the series {titles}; keep one, in one unit, or name each "
+                "channel load, import, solar or export"
+            )
+        chosen = (by_kind["solar"] or by_kind["export"]) if is_solar else by_kind["load"]
+        if chosen := chosen or by_kind[""]:
+            _check_summands(path, chosen)
+            selected.append(chosen)
+            is_exporting = any((series.power_w > 0).any() for series in by_kind["export"])
+            if is_exporting and not (is_solar and by_kind["solar"]):
+                net_names.add(chosen[0].name)
+        else:
+            statement = f"warning: no channel of {'solar power' if is_solar else 'load'}"
+            file.findings.add(statement, channels[0].title)
+    return selected, net_names
+
+
+def _check_summands(path: Path, channels: list[Series]) -> None:
+    """Only registers, such as E1 and E2, are certain to measure different circuits."""
+    labels = [series.channel for series in channels]
+    if labels[1:] and max(map(len, labels)) > 2:
+        raise InputError(
+            f"{path}: {channels[0].title} has the channels {' and '.join(labels)}, which may "
+            "measure the same power; keep one, or their sum"
+        )
+
+
+def _check_range(path: Path, series: Series, findings: Findings) -> None:
+    power_w = series.power_w
+    for row in np.flatnonzero((power_w < -_MAX_STANDBY_W) | (power_w > MAX_HOME_POWER_W))[:1]:
+        advice = "state its unit, such as (W)" if power_w[row] > 0 else "give no net power"
+        raise InputError(
+            f"{path}, line {series.line_numbers[row]}: {series.title} = {power_w[row] / 1000:g} "
+            f"must be from 0 to {MAX_HOME_POWER_W / 1000:g} kW; {advice}"
+        )
+    if (power_w < 0).any():
+        findings.add(f"assumed: readings from -{_MAX_STANDBY_W} W to 0 are 0", series.title)
+
+
+def _sample_series(series: Series, times_s: Float64Array, is_sampled: bool) -> Float64Array:
+    rows = series.times_s.searchsorted(times_s + 1e-6, "right") - 1
+    interval_s = infer_interval_s(series.times_s) if is_sampled else math.inf
+    if interval_s is None:  # each reading holds until the next, and the last for the least step
+        steps_s = np.diff(series.times_s)
+        is_held = (rows < len(steps_s)) | (
+            times_s < series.times_s[-1] + min(steps_s, default=1e-3)
+        )
+    else:
+        is_held = times_s + 1e-6 < series.times_s[rows] + interval_s
+    return np.where((rows >= 0) & is_held, series.power_w[rows], np.nan)

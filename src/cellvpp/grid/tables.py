@@ -9,21 +9,19 @@ import io
 import json
 import math
 import re
-from collections import Counter
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Final, Generic, NamedTuple, TypeVar, get_args
 
 import msgspec
-import numpy as np
 
-from cellvpp.arrays import Float64Array
 from cellvpp.errors import InputError
 
 MAX_TABLE_BYTES: Final = 64_000_000
 
-_DELIMITERS: Final = ",;\t|"
-_MISSING_NUMBERS: Final = frozenset({"", "-", "na", "n/a", "#n/a", "null", "none"})
+DELIMITERS: Final = ",;\t|"
+MISSING_NUMBERS: Final = frozenset({"", "-", "na", "n/a", "#n/a", "null", "none"})
 _NUMBER_BY_DECIMAL_MARK: Final = {
     mark: re.compile(
         rf"[+-]?(?=[{mark}]?\d)([1-9]\d{{0,2}}([{separator}' ]\d{{3}})+|\d*)"
@@ -31,6 +29,7 @@ _NUMBER_BY_DECIMAL_MARK: Final = {
     )
     for mark, separator in (".,", ",.")
 }
+_PLAIN_NUMBER: Final = re.compile(r"-?\d{1,20}(\.\d*)?([eE][+-]?\d\d?)?")
 _USUAL_DECIMAL_MARK: Final = {",": ".", ";": ","}
 
 Row = TypeVar("Row", bound=msgspec.Struct)
@@ -42,12 +41,6 @@ class Table(Generic[Row]):
     line_numbers: list[int]  # of each row, for error messages
     columns: list[str]  # those of the row type that the file has
     ignored_columns: list[str]
-
-
-class NumberTable(NamedTuple):
-    columns: list[str]  # as the header spells them
-    values: Float64Array  # (rows, columns)
-    line_numbers: list[int]
 
 
 class _Record(NamedTuple):
@@ -64,7 +57,7 @@ def read_table(path: Path, row_type: type[Row]) -> Table[Row]:
     required = [field.name for field in fields if field.required]
     numeric = {field.name for field in fields if float in (field.type, *get_args(field.type))}
     delimiter, titles, records = _split_table(path, required)
-    header = list(map(_normalise_name, titles))
+    header = list(map(normalise_name, titles))
     columns = {
         name: index for index, name in enumerate(header) if name in row_type.__struct_fields__
     }
@@ -73,7 +66,7 @@ def read_table(path: Path, row_type: type[Row]) -> Table[Row]:
             raise InputError(f"{path}: column {name} appears more than once")
     texts = [_select_cells(path, record, header, columns, numeric) for record in records]
     numbers = {text for row in texts for name, text in row.items() if name in numeric}
-    values = _parse_numbers(numbers, delimiter)
+    values = parse_numbers(numbers, delimiter)
 
     rows = []
     for record, row in zip(records, texts, strict=True):
@@ -81,7 +74,7 @@ def read_table(path: Path, row_type: type[Row]) -> Table[Row]:
         if missing := [name for name in required if name not in row]:
             raise InputError(f"{location}: no value for {', '.join(missing)}")
         parsed = {
-            name: _get_only_value(values[text], f"{location}: {name} = {text!r}")
+            name: get_only_value(values[text], f"{location}: {name} = {text!r}")
             for name, text in row.items()
             if name in numeric
         }
@@ -90,33 +83,11 @@ def read_table(path: Path, row_type: type[Row]) -> Table[Row]:
     return Table(rows, [record.line_number for record in records], list(columns), ignored)
 
 
-def read_number_table(path: Path, key_column: str) -> NumberTable:
-    """Read every named column as finite numbers. `key_column` comes first in the result."""
-    delimiter, titles, records = _split_table(path, [key_column])
-    ordered = sorted(enumerate(titles), key=lambda item: _normalise_name(item[1]) != key_column)
-    columns = {title: index for index, title in ordered if title}
-    for title, count in Counter(title.casefold() for title in titles).items():
-        if title and count > 1:
-            raise InputError(f"{path}: column {title} appears more than once")
-    texts = [_select_cells(path, record, titles, columns, set()) for record in records]
-    values = _parse_numbers({text for row in texts for text in row.values()}, delimiter)
-    table = np.empty((len(records), len(columns)))
-    for record, row, numbers in zip(records, texts, table, strict=True):
-        location = f"{path}, line {record.line_number}"
-        if missing := [name for name in columns if name not in row]:
-            raise InputError(f"{location}: no value for {missing[0]}")
-        numbers[:] = [
-            _get_only_value(values[text], f"{location}: {name} = {text!r}")
-            for name, text in row.items()
-        ]
-    return NumberTable(list(columns), table, [record.line_number for record in records])
-
-
-def _normalise_name(title: str) -> str:
+def normalise_name(title: str) -> str:
     return re.sub(r"[\W_]+", "_", title.lower()).strip("_")
 
 
-def _read_text(path: Path) -> str:
+def read_text(path: Path) -> str:
     try:
         with path.open("rb") as file:
             data = file.read(MAX_TABLE_BYTES + 1)
@@ -131,14 +102,14 @@ def _read_text(path: Path) -> str:
 
 def _split_table(path: Path, required: list[str]) -> tuple[str, list[str], list[_Record]]:
     """Return the delimiter, the header's cells and the data rows below the header."""
-    text = _read_text(path)
+    text = read_text(path)
     missing = required
     lines = io.StringIO(text, newline=None)
     try:
         for line_number, line in enumerate(lines, start=1):
-            for delimiter in _DELIMITERS:
+            for delimiter in DELIMITERS:
                 cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
-                header = set(map(_normalise_name, cells))
+                header = set(map(normalise_name, cells))
                 missing = min(missing, [name for name in required if name not in header], key=len)
                 if not missing:
                     titles = [cell.strip() for cell in cells]
@@ -149,36 +120,49 @@ def _split_table(path: Path, required: list[str]) -> tuple[str, list[str], list[
 
 
 def _read_records(lines: io.StringIO, delimiter: str, header_line_number: int) -> list[_Record]:
+    return [
+        _Record(line_number, [" ".join(cell.split()) for cell in row])
+        for line_number, row in iterate_rows(lines, delimiter, header_line_number)
+    ]
+
+
+def iterate_rows(
+    lines: Iterator[str], delimiter: str, skipped_line_count: int
+) -> Iterator[tuple[int, list[str]]]:
+    """Yield each row that is neither blank nor a comment, with its line number."""
     reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True)
-    records = []
-    for row in reader:
-        cells = [" ".join(cell.split()) for cell in row]
-        if any(cells[1:]) or (any(cells) and not cells[0].startswith("#")):
-            records.append(_Record(header_line_number + reader.line_num, cells))
-    return records
+    for row in filter(None, reader):
+        if row[0].lstrip()[:1] not in ("", "#") or "".join(row[1:]).strip():
+            yield skipped_line_count + reader.line_num, row
+
+
+def check_row_length(path: Path, line_number: int, cells: list[str], column_count: int) -> None:
+    if "".join(cells[column_count:]).strip():
+        raise InputError(
+            f"{path}, line {line_number}: {len(cells)} values for {column_count} columns; "
+            "quote any value that contains the delimiter"
+        )
 
 
 def _select_cells(
     path: Path, record: _Record, header: list[str], columns: dict[str, int], numeric: set[str]
 ) -> dict[str, str]:
     """Return the record's non-blank cells by column name."""
-    if any(record.cells[len(header) :]):
-        raise InputError(
-            f"{path}, line {record.line_number}: {len(record.cells)} values for "
-            f"{len(header)} columns; quote any value that contains the delimiter"
-        )
+    check_row_length(path, *record, len(header))
     cells = {
         name: record.cells[index] for name, index in columns.items() if index < len(record.cells)
     }
     return {
         name: text
         for name, text in cells.items()
-        if text and not (name in numeric and text.lower() in _MISSING_NUMBERS)
+        if text and not (name in numeric and text.lower() in MISSING_NUMBERS)
     }
 
 
-def _parse_numbers(numbers: set[str], delimiter: str) -> dict[str, set[float | None]]:
+def parse_numbers(numbers: set[str], delimiter: str) -> dict[str, set[float | None]]:
     """Return the value of each text under each decimal mark that the table may be using."""
+    if delimiter == "," and all(map(_PLAIN_NUMBER.fullmatch, numbers)):  # 10 times faster
+        return {text: {float(text)} for text in numbers}
     marks = _infer_decimal_marks(numbers, delimiter)
     return {text: {_parse_number(text, mark) for mark in marks} for text in numbers}
 
@@ -202,7 +186,7 @@ def _infer_decimal_marks(numbers: set[str], delimiter: str) -> list[str]:
     return [mark for mark, count in fit_counts.items() if count == max(fit_counts.values())]
 
 
-def _get_only_value(values: set[float | None], description: str) -> float:
+def get_only_value(values: set[float | None], description: str) -> float:
     if len(values) > 1:
         raise InputError(
             f"{description} is ambiguous; use one decimal mark and no thousands separator"

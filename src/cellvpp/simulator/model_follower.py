@@ -54,7 +54,7 @@ async def _update_successor(
         fleet.successor = None
         index = await fetch_index(client, digest, directory.store)
         digests = [index.shards[shard_id].bundle_digest for shard_id in fleet.simulations]
-        await fetch_files(client, digests, directory.store)
+        await fetch_files(client, [index.directory_digest, *digests], directory.store)
         fleet.successor = await asyncio.to_thread(fleet.build_successor, index, read_monotonic_s())
     if is_behind:
         switch_model()

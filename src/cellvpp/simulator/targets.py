@@ -1,6 +1,8 @@
 """The scenario's `[desk]` table, and the targets that it posts."""
 
+import math
 from bisect import bisect_right
+from collections import defaultdict
 from itertools import pairwise
 from pathlib import Path
 from typing import Annotated
@@ -11,7 +13,9 @@ import numpy as np
 from cellvpp.api.schemas import TargetMw
 from cellvpp.deployment.cluster_file import Table
 from cellvpp.errors import InputError
-from cellvpp.grid.tables import read_table
+from cellvpp.grid.series import read_series
+from cellvpp.grid.series.readings import MIN_UNIX_TIME_S, SeriesFile
+from cellvpp.grid.tables import normalise_name
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import Seconds
 from cellvpp.simulator.regulation_signal import generate_regulation_signal
@@ -36,12 +40,6 @@ class Target(Table, frozen=True):
     @property
     def power_mw(self) -> float:
         return self.export_change_mw or self.net_export_mw or 0.0
-
-
-class _TargetRow(msgspec.Struct):
-    at_s: float
-    export_change_mw: float | None = None
-    net_export_mw: float | None = None
 
 
 class DeskTable(Table, frozen=True):
@@ -85,15 +83,31 @@ class DeskTable(Table, frozen=True):
         if self.targets_file is None:
             return self
         path = directory / self.targets_file
-        table = read_table(path, _TargetRow)
-        if table.columns == ["at_s"]:
-            raise InputError(
-                f"{path}: the header row lacks the column export_change_mw or net_export_mw"
-            )
-        if not table.rows:
-            raise InputError(f"{path} has no targets below its header")
+        file = read_series(path, ("export_change", "net_export"))
         try:
-            targets = msgspec.convert(msgspec.to_builtins(table.rows), tuple[Target, ...])
+            targets = msgspec.convert(_list_target_rows(file), tuple[Target, ...])
             return DeskTable(self.interval_s, targets, regulation_mw=self.regulation_mw)
         except (msgspec.ValidationError, InputError) as error:
             raise InputError(f"{path}: {error}") from error
+
+
+def _list_target_rows(file: SeriesFile) -> list[dict[str, float]]:
+    """Timestamps and Unix times count from the file's first row, which starts the run."""
+    if not file.series:
+        raise InputError(
+            "no targets: it has no row, or lacks the column export_change_mw or net_export_mw"
+        )
+    if file.has_repeated_hour:
+        raise InputError("daylight saving repeats an hour; add UTC offsets to the timestamps")
+    rows: dict[float, dict[str, float]] = defaultdict(dict)
+    for series in file.series:
+        name = normalise_name(series.name)
+        for time_s, power_w in zip(series.times_s.tolist(), series.power_w.tolist(), strict=True):
+            if f"{name}_mw" in rows[time_s]:
+                raise InputError(f"column {name} appears more than once")
+            if not math.isnan(power_w):
+                rows[time_s][f"{name}_mw"] = round(power_w / 1e6, 9)
+    for time_s in (time_s for time_s, row in rows.items() if not row):
+        raise InputError(f"the target with at_s = {time_s:g} needs exactly one finite power")
+    origin_s = min(rows) if file.has_clock_times or min(rows) >= MIN_UNIX_TIME_S else 0
+    return [{"at_s": round(time_s - origin_s, 6), **row} for time_s, row in rows.items()]

@@ -1,31 +1,42 @@
 """The limits that a cluster would lease if its homes measured the loads of a forecast."""
 
+import re
 from collections.abc import Iterator
+from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import UNKNOWN
+from cellvpp.arrays import UNKNOWN, Int32Array
 from cellvpp.envelopes.measured.offline import MeasuredHierarchy
 from cellvpp.envelopes.measured.readings import Readings
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.grants import Demand
+from cellvpp.errors import InputError
 from cellvpp.grid.importers.network import Findings
 from cellvpp.grid.importers.refusal import MAX_NAME_COUNT
 from cellvpp.grid.model import Grid
+from cellvpp.grid.profile_matching import match_profiles
 from cellvpp.grid.profiles import Profiles
 from cellvpp.model.build.assembly import build_models
 from cellvpp.study.refinement import StudyAllocation
+
+_METER_NUMBER: Final = re.compile(r"\d{6}")
 
 
 class LoadForecast:
     """A home has the column with its name. If no column names a home, all take columns in turn."""
 
     def __init__(self, profiles: Profiles, grid: Grid) -> None:
+        profiles = match_profiles(profiles, grid.list_names("homes"), ())
         self._profiles, self._grid = profiles, grid
         self._names = np.strings.decode(grid.list_names("homes"))
         self._columns = profiles.find_columns(self._names.tolist())
-        self._is_shared = self._columns.max() < 0
-        if self._is_shared:
+        if profiles.is_shared:
+            for name in filter(_METER_NUMBER.search, profiles.names):
+                raise InputError(
+                    f"the forecast is for meters such as {name}, but none of them is a connection "
+                    f"point of the network, such as {self._names[0]}"
+                )
             self._columns = np.arange(grid.home_count) % len(profiles.names)
 
     def list_notes(self, planning: Planning) -> list[str]:
@@ -34,27 +45,31 @@ class LoadForecast:
             f"assumed: load exceeds the forecast by at most {change.load_drift_kw:g} kW at each "
             f"home, plus {change.load_step_kw:g} kW on each feeder"
         ]
-        if self._is_shared:
-            return [
-                *notes,
-                "warning: no column names a connection point; they are assigned in turn",
-            ]
+        profiles = self._profiles
         for name in self._names[self._columns < 0].tolist():
             findings.add("warning: no forecast, so it has its share of the load bound", name)
-        for column in np.setdiff1d(np.arange(len(self._profiles.names)), self._columns):
+        for column in np.flatnonzero(np.isnan(profiles.power_w).any(axis=0)).tolist():
             findings.add(
-                "warning: a column names no connection point", self._profiles.names[column]
+                "warning: in a gap, it has its share of the load bound", profiles.titles[column]
             )
-        return notes + findings.format_lines(MAX_NAME_COUNT)
+        for column in profiles.net_columns:
+            statement = "warning: solar power hides its load, so it has its share of the load bound"
+            findings.add(statement, profiles.titles[column])
+        return [*notes, *profiles.notes, *findings.format_lines(MAX_NAME_COUNT)]
+
+    def get_load_w(self, row: int) -> Int32Array:
+        """Return each home's load in one row of the forecast, or `UNKNOWN`."""
+        power_w = np.append(self._profiles.power_w[row], np.nan)  # column -1 is no forecast
+        power_w[list(self._profiles.net_columns)] = np.nan
+        return np.asarray(np.nan_to_num(np.rint(power_w[self._columns]), nan=UNKNOWN), np.int32)
 
     def iterate_allocations(
         self, planning: Planning, demand: Demand
     ) -> Iterator[tuple[float, StudyAllocation]]:
         """Yield each row's time and limits, which depend on no other row."""
         profiles, models = self._profiles, build_models(self._grid, planning)
-        for time_s, power_w in zip(profiles.times_s.tolist(), profiles.power_w, strict=True):
-            load_w = np.rint(power_w).astype(np.int32)[self._columns]
-            load_w[self._columns < 0] = UNKNOWN
+        for row, time_s in enumerate(profiles.times_s.tolist()):
+            load_w = self.get_load_w(row)
             hierarchy = MeasuredHierarchy(models, planning)
             limits_w, grants = hierarchy.allocate_limits(Readings(load_w), demand)
             yield (

@@ -21,19 +21,32 @@ def run_world(duration_s, *events, start_time_s=12 * 3600, **field):
     return head
 
 
-def test_homes_play_the_column_with_their_name_or_else_the_columns_in_turn(tmp_path):
+def test_homes_take_columns_in_turn_if_none_names_a_home(tmp_path):
     path = tmp_path / "profiles.csv"
-    path.write_text("time_s,a,HOME-2\n0,1,4\n43202,2,0.5\n")
+    path.write_text("time_s,a,b\n0,1,4\n43202,2,0.5\n")
     cloud = CloudEdge(at_s=3, solar_systems=960, ramp_s=0, irradiance=0.5)
 
     head = run_world(4, cloud, load_profiles=str(path), solar_profiles=str(path))
 
     first, *_, last = head.list_records(TraceStep)
     rating_w = head.homes.equipment.grid.homes.solar_w
-    assert first.load_w[:5].tolist() == [1000, 4000, 4000, 4000, 1000]
-    assert last.load_w[:5].tolist() == [2000, 500, 500, 500, 2000]
+    assert first.load_w[:5].tolist() == [1000, 4000, 1000, 4000, 1000]
+    assert last.load_w[:5].tolist() == [2000, 500, 2000, 500, 2000]
     assert (first.solar_available_w == np.minimum(first.load_w, rating_w)).all()
     assert (last.solar_available_w == np.minimum(last.load_w / 2, rating_w)).all()
+
+
+def test_only_the_named_home_plays_its_meter(tmp_path):
+    path = tmp_path / "profiles.csv"
+    path.write_text("time,period,spare (kWh),HOME-2 (kWh)\n12:00,25,9,1.5\n12:30,26,9,0\n")
+
+    load_w, expected_w = (
+        run_world(1, **field).list_records(TraceStep)[0].load_w.tolist()
+        for field in ({"load_profiles": str(path)}, {})
+    )
+
+    expected_w[2] = 3000
+    assert load_w == expected_w
 
 
 def test_heat_wave_ramps_load_up_and_down():

@@ -47,7 +47,7 @@ class Fleet:
         self.index = settings.index  # of the true network
         self.successor: Fleet | None = None  # takes over at the first frame of its version
         self.simulations: dict[int, ShardSimulation] = {}  # by shard id
-        profiles = read_field_profiles(settings.field)
+        profiles = read_field_profiles(settings.field, settings.index, settings.store)
         for shard in settings.shards:
             recorder = Recorder(shard.id, scheduler.get_scenario_time_s, self._records.append)
             self.simulations[shard.id] = ShardSimulation(

@@ -4,12 +4,22 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import ArrayLike
 
 from cellvpp.arrays import Float32Array, Int32Array, Int64Array
+from cellvpp.errors import InputError
 from cellvpp.grid.importers.formats import import_reader, is_opendss_file
 from cellvpp.grid.model import Grid
-from cellvpp.grid.profiles import Profiles, read_csv_profiles
+from cellvpp.grid.names import NO_NAMES, NameArray
+from cellvpp.grid.profile_matching import match_profiles
+from cellvpp.grid.profiles import Profiles
+from cellvpp.grid.source import GridSource
+from cellvpp.grid.stored import StoredGrid
+from cellvpp.model.directory import NameDirectory
+from cellvpp.model.index import ModelIndex
+from cellvpp.model.store import ModelStore, load_record
 from cellvpp.simulator.field_settings import FieldSettings
+from cellvpp.simulator.fleet.metered_days import read_metered_days
 
 
 class FieldProfiles(NamedTuple):
@@ -24,17 +34,17 @@ class _Assignment(NamedTuple):
 
 
 class ProfilePlayer:
-    """A home plays the column with its name. Other homes take a shared table's columns in turn."""
+    """A home plays the column with its name, or takes a shared table's columns in turn."""
 
     def __init__(self, tables: list[Profiles], grid: Grid) -> None:
         names = np.strings.decode(grid.list_names("homes")).tolist() if tables else []
         self.has_profile = np.zeros(grid.home_count, np.bool_)
         self._assignments = []
         for table in tables:
-            columns = table.find_columns(names)
             if table.is_shared:
-                in_turn = np.asarray(grid.ids.homes) % len(table.names)
-                columns = np.where(columns < 0, in_turn, columns)
+                columns = np.asarray(grid.ids.homes, np.int64) % len(table.names)
+            else:
+                columns = table.find_columns(names)
             homes = np.flatnonzero(columns >= 0)
             self.has_profile[homes] = True
             self._assignments.append(_Assignment(table, homes, columns[homes]))
@@ -53,13 +63,45 @@ class ProfilePlayer:
                 reactive_var[homes] = factor * table.reactive_var[table.find_row(time_s), columns]
 
 
-def read_field_profiles(field: FieldSettings) -> FieldProfiles:
+def read_field_profiles(
+    field: FieldSettings, index: ModelIndex, store: ModelStore
+) -> FieldProfiles:
+    """Read the files of `field`, and match their names with those of the whole model."""
+    if not (field.load_profiles or field.solar_profiles):
+        return FieldProfiles([], [])
+    ids, names = load_record(store, index.directory_digest, NameDirectory).homes
+    return _read_files(field, names, np.setdiff1d(index.ids.homes, ids, assume_unique=True))
+
+
+def check_field_profiles(field: FieldSettings, source: GridSource | ModelIndex) -> list[str]:
+    """Return the assumptions and warnings about the files of `field`, or raise `InputError`."""
+    if isinstance(source, StoredGrid):
+        profiles = _read_files(field, source.grid.list_names("homes"), ())
+    elif isinstance(source, ModelIndex):  # its names are in its store, so the fleets match them
+        profiles = _read_files(field, None, ())
+    else:
+        profiles = _read_files(field, NO_NAMES, range(source.layout.home_start[-1]))
+    return [
+        note.replace(": ", f": {kind}_profiles: ", 1)
+        for kind, tables in profiles._asdict().items()
+        for table in tables
+        for note in table.notes
+    ]
+
+
+def _read_files(
+    field: FieldSettings, names: NameArray | None, unnamed_ids: ArrayLike
+) -> FieldProfiles:
     def read_file(name: str | None, is_solar: bool) -> list[Profiles]:
         if name is None:
             return []
         if is_opendss_file(path := Path(name)):
             return list(import_reader("opendss.profiles", path).read_profiles(path, is_solar))
-        return [read_csv_profiles(path)]
+        profiles = read_metered_days(path, is_solar)
+        try:
+            return [profiles if names is None else match_profiles(profiles, names, unnamed_ids)]
+        except InputError as error:
+            raise InputError(f"{path}: {error}") from error
 
     return FieldProfiles(
         read_file(field.load_profiles, is_solar=False),

@@ -12,7 +12,7 @@ from cellvpp.grid.model import Layout
 from cellvpp.grid.source import open_grid
 from cellvpp.model.build.preparation import check_preset_planning, prepare_grid
 from cellvpp.model.index import ModelIndex
-from cellvpp.simulator.fleet.profiles import read_field_profiles
+from cellvpp.simulator.fleet.profiles import check_field_profiles
 from cellvpp.simulator.fleet.settings import FleetSettings
 from cellvpp.simulator.live.sizing import (
     ProcessCounts,
@@ -64,7 +64,8 @@ def plan_launch(
         counts = choose_process_counts(scenario.cluster, workload, machine)
         scenario.check_events(layout, counts.nodes)
         scenario.field.check_phase_count(source.phase_count)
-        read_field_profiles(scenario.field)
+        for note in check_field_profiles(scenario.field, source):
+            report_progress(note)
         if not stored:
             check_preset_planning(grid, planning)
         report_progress(f"{scenario.name}: {_describe_layout(layout)}")

@@ -95,6 +95,4 @@ def _stack_series(times_s: tuple[float, ...], series: list[_Series]) -> Profiles
     starts_s = (np.array([0, *times_s[:-1]]) + times_s) / 2
     power_va = 1000 * np.stack([item.power_kva for item in series], axis=1).astype(np.complex64)
     names = [item.name for item in series]
-    return Profiles(
-        names, starts_s, times_s[-1] or np.inf, power_va.real, power_va.imag, is_shared=False
-    )
+    return Profiles(names, starts_s, times_s[-1] or np.inf, power_va.real, power_va.imag)

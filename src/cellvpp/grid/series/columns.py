@@ -1,0 +1,89 @@
+"""What a column's title says: its role, its name and its unit."""
+
+import re
+from enum import Enum, auto
+from typing import Final, NamedTuple
+
+from cellvpp.grid.tables import normalise_name
+
+
+class Role(Enum):
+    ELAPSED = auto()  # a number of seconds, minutes or hours
+    START = auto()  # a timestamp or a time of day
+    END = auto()  # likewise, of the end of an interval
+    DATE = auto()
+    METER = auto()
+    CHANNEL = auto()
+    UNIT = auto()
+    QUALITY = auto()
+    LABEL = auto()  # of a row, and no reading
+    VALUE = auto()
+
+
+SECONDS_BY_COLUMN: Final = {"time_s": 1, "at_s": 1, "time_min": 60, "time_h": 3600}
+# In order of precedence, without spaces or punctuation.
+_NAMES_BY_ROLE: Final = {
+    Role.START: "timestamp datetime intervalstart intervalstarttime startdatetime starttime "
+    "periodstart start from localtime readingdatetime readingtime readtime time",
+    Role.END: "intervalend intervalending intervalendtime enddatetime endtime periodend end to",
+    Role.DATE: "date intervaldate startdate readdate readingdate",
+    Role.METER: "connectionpoint home homeid nmi mpan icp name site siteid customer customerid "
+    "meter meterid meternumber id",
+    Role.CHANNEL: "nmisuffix suffix channel register direction",
+    Role.UNIT: "unit units uom",
+    Role.LABEL: "period interval tradinginterval settlementperiod index row step year month day "
+    "weekday hour hours minute minutes total sum average mean temperature unnamed0",
+}
+_ROLE_BY_NAME: Final = {
+    name: (role, rank)
+    for role, names in _NAMES_BY_ROLE.items()
+    for rank, name in enumerate(names.split())
+}
+_QUALITY: Final = re.compile(
+    r"(.*?)_?(?:data_?)?(?:quality|status|(?<![a-z])flag)(?:_?flag|_?method)?"
+)
+_UNITS: Final = r"[km]?wh?|[km]?varh?|[km]vah?"
+_TITLE: Final = re.compile(
+    rf"(.*?)(?:(?:^|[\s_,/]+)({_UNITS})|\s*[(\[]({_UNITS}|v|a|hz|pu|%)[)\]])", re.IGNORECASE
+)
+_INNER_UNIT: Final = re.compile(
+    r"[(\[_]?(?<![a-z\d])([km]?wh|[km]w|kvarh?)(?![a-z\d])(?:[^()\[\]]*[)\]]|_)?", re.IGNORECASE
+)
+_ZONE: Final = re.compile(r"(.*?)[\s_]*[(\[]?\b([A-Z][a-z]+/[\w/+-]+|(?i:utc|gmt))[)\]]?")
+_QUALIFIER: Final = re.compile(r"[(\[].*")
+
+
+class Column(NamedTuple):
+    position: int
+    title: str
+    role: Role
+    name: str  # the title without its unit; of a quality column, the name that it refers to
+    unit: str = ""  # in lower case; of a time column, its time zone
+    rank: int = 0  # the lowest among the columns of a role is used
+
+
+def interpret_title(position: int, title: str) -> Column:
+    if (name := normalise_name(title)) in SECONDS_BY_COLUMN:
+        return Column(position, title, Role.ELAPSED, name)
+    zoned = _ZONE.fullmatch(re.sub("(?i)_(?=utc$)", " ", title))
+    key = normalise_name(zoned[1] if zoned else _QUALIFIER.sub("", title)).replace("_", "")
+    if key in _ROLE_BY_NAME:
+        role, rank = _ROLE_BY_NAME[key]
+        if role != Role.METER or not _TITLE.fullmatch(title):
+            return Column(position, title, role, title, zoned[2] if zoned else "", rank)
+    if quality := _QUALITY.fullmatch(name):
+        return Column(position, title, Role.QUALITY, quality[1])
+    if match := _TITLE.fullmatch(title):
+        role, _ = _ROLE_BY_NAME.get(normalise_name(match[1]), (Role.VALUE, 0))
+        role = role if role == Role.LABEL else Role.VALUE
+        return Column(position, title, role, match[1], (match[2] or match[3]).lower())
+    if match := _INNER_UNIT.search(title):
+        name = " ".join(title.replace(match[0], " ").split())
+        return Column(position, title, Role.VALUE, name, match[1].lower())
+    return Column(position, title, Role.VALUE, title)
+
+
+def find_column(columns: list[Column], *roles: Role) -> Column | None:
+    """Return the column of the first of `roles` that the table has."""
+    matches = (column for column in columns if column.role in roles)
+    return min(matches, key=lambda each: (roles.index(each.role), each.rank), default=None)

@@ -1,0 +1,233 @@
+"""Divides a table into series.
+
+A *wide* table has a column for each meter. A *long* one names the meter in each row. A *daily* one
+has a column for each time of day, and is read as the long table of its cells.
+"""
+
+import re
+from collections import Counter
+from collections.abc import Iterator
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from cellvpp.arrays import Float64Array, Int64Array
+from cellvpp.errors import InputError
+from cellvpp.grid.importers.network import Findings
+from cellvpp.grid.series.cells import TIME_ROLES, Cells
+from cellvpp.grid.series.columns import SECONDS_BY_COLUMN, Column, Role, find_column
+from cellvpp.grid.series.readings import (
+    DAY_S,
+    HOUR_S,
+    WATTS_BY_UNIT,
+    Series,
+    SeriesFile,
+    infer_interval_s,
+    sort_readings,
+)
+from cellvpp.grid.series.times import CLOCK, parse_clock_times
+from cellvpp.grid.tables import normalise_name
+
+_QUANTITY: Final = re.compile(
+    "value|reading|power|energy|load|demand|usage|consumption|import|export|solar|generation|pv"
+)
+_PROFILE_TITLES: Final = ("home", "site", "customer")  # may also title a typical profile
+_USABLE_QUALITY: Final = re.compile(
+    r"([aefs]\d*|actual|estimated?|final|(final )?substituted?|measured|good|ok|valid(ated)?)?"
+)
+_MISSING_QUALITY: Final = re.compile("n|null|missing|no data|bad|invalid|error")
+_STATED_UNIT: Final = re.compile(r"\b(?:[km]wh?|wh|(?<=in )w|(?<=\()w(?=\)))\b")
+_STATED_INTERVAL: Final = re.compile(r"\b([1-9]\d{0,3})[ -]?min")
+
+
+class _Axis(NamedTuple):
+    times_s: Float64Array  # (rows,)
+    is_interval_end: bool = False
+    is_naive: bool = False  # local dates and times with no offset
+    is_utc: bool = False
+    has_dates: bool = False
+
+
+def read_series_table(cells: Cells) -> SeriesFile:
+    findings, default_unit = Findings(), "kw"
+    if clocks := [column for column in cells.columns if CLOCK.fullmatch(column.title)]:
+        cells, default_unit = _stack_daily_table(cells, clocks), ""
+    (time_column,) = filter(None, [find_column(cells.columns, *TIME_ROLES)])
+    meter_column, columns = _select_value_columns(cells, findings)
+    has_clock_times = time_column.role != Role.ELAPSED
+    if not (len(cells.codes) and columns):
+        return SeriesFile([], findings, time_column.title, has_clock_times)
+    if has_clock_times:
+        axis, values = _read_clock_axis(cells, time_column, findings), cells.parse_columns(columns)
+    else:
+        numbers = cells.parse_columns([time_column, *columns])
+        axis, values = _Axis(numbers[0] * SECONDS_BY_COLUMN[time_column.name]), numbers[1:]
+    groups = list(_group_rows(cells, meter_column))
+    _check_times(
+        cells, time_column, axis.times_s, not (axis.has_dates or meter_column or groups[1:])
+    )
+    _apply_quality_flags(cells, columns, values)
+    series = []
+    for column, column_values in zip(columns, values, strict=True):
+        for (meter, channel, unit), rows in groups:
+            names = column.name, column.title, channel
+            if meter_column:
+                names = meter, meter, channel or normalise_name(column.name)
+            unit = _resolve_unit(cells, column, unit, default_unit, findings)
+            if unit not in WATTS_BY_UNIT:
+                findings.add(
+                    "assumed: not active power or energy, so ignored", f"{names[1]} ({unit})"
+                )
+                continue
+            readings = Series(
+                *names, axis.times_s[rows], column_values[rows], cells.line_numbers[rows]
+            )
+            readings = sort_readings(cells.path, readings, findings, axis.is_naive)
+            series.append(_convert_to_power(cells, readings, unit, axis.is_interval_end))
+    is_sampled = axis.has_dates or bool(meter_column)
+    return SeriesFile(series, findings, time_column.title, has_clock_times, axis.is_utc, is_sampled)
+
+
+def _stack_daily_table(cells: Cells, clocks: list[Column]) -> Cells:
+    """A last column of midnight shows that each title is the end of its interval."""
+    is_interval_end = len(clocks) > 1 and re.fullmatch("(0?0|24):00(:00)?", clocks[-1].title)
+    stacked = cells.stack_columns(clocks, "end" if is_interval_end else "start")
+    if is_interval_end:
+        stacked.texts[-1] = "24:00"
+    return stacked
+
+
+def _select_value_columns(cells: Cells, findings: Findings) -> tuple[Column | None, list[Column]]:
+    """Return the column of meters' names, if the table is long, and the columns of readings."""
+    candidates = [column for column in cells.columns if column.role in (Role.VALUE, Role.METER)]
+    for title, count in Counter(column.title.casefold() for column in candidates).items():
+        if count > 1:
+            raise InputError(f"{cells.path}: column {title} appears more than once")
+    quantities = [
+        column
+        for column in candidates
+        if column.unit or _QUANTITY.fullmatch(normalise_name(column.name))
+    ]
+    meter_column, columns = find_column(cells.columns, Role.METER), quantities
+    if not (meter_column and quantities):
+        meter_column = None
+        columns = [each for each in candidates if each.unit or not cells.is_label_column(each)]
+        for column in candidates:
+            is_profile = column in columns and column.title.lower() in _PROFILE_TITLES
+            if column.role == Role.METER and not is_profile:
+                raise InputError(
+                    f"{cells.path}: {column.title} names a meter in each row, but no column has "
+                    "its readings; title that column kW or kWh"
+                )
+    used = {meter_column, *columns}
+    for column in cells.columns:
+        if column.role in (Role.LABEL, Role.VALUE, Role.METER) and column not in used:
+            findings.add("assumed: no reading, so ignored", column.title)
+    return meter_column, columns
+
+
+def _read_clock_axis(cells: Cells, column: Column, findings: Findings) -> _Axis:
+    times_s, origin, has_dates, is_utc = parse_clock_times(cells, column)
+    if has_dates:
+        findings.add(f"assumed: time_s counts from {origin.isoformat(' ', 'minutes')}")
+    is_interval_end = column.role == Role.END
+    if not (is_interval_end or "start" in column.title.lower() or times_s.max() % DAY_S):
+        is_interval_end = times_s.min() == infer_interval_s(times_s)
+        if is_interval_end:
+            findings.add("assumed: times are the ends of intervals, since the last is a midnight")
+    return _Axis(
+        times_s, is_interval_end, has_dates and not (origin.tzinfo or is_utc), is_utc, has_dates
+    )
+
+
+def _check_times(cells: Cells, column: Column, times_s: Float64Array, must_increase: bool) -> None:
+    is_invalid = ~(times_s >= 0) | (must_increase & (np.diff(times_s, prepend=-1) <= 0))
+    for row in np.flatnonzero(is_invalid)[:1]:
+        text = cells.texts[cells.codes[row, column.position]]
+        raise InputError(
+            f"{cells.get_location(row)}: {column.title} = {text or 'blank'} must be at least 0"
+            + ", and increasing from row to row" * must_increase
+        )
+
+
+def _group_rows(
+    cells: Cells, meter_column: Column | None
+) -> Iterator[tuple[tuple[str, str, str], Int64Array]]:
+    """Yield each combination of a meter, a channel and a unit, with its rows."""
+    columns = (
+        meter_column,
+        *(find_column(cells.columns, role) for role in (Role.CHANNEL, Role.UNIT)),
+    )
+    texts, indices = zip(*map(cells.factorise_column, columns), strict=True)
+    keys = np.ravel_multi_index(indices, list(map(len, texts)))
+    order = np.argsort(keys, kind="stable")
+    for rows in np.split(order, np.flatnonzero(np.diff(keys[order])) + 1):
+        meter, channel, unit = (
+            each[index[rows[0]]] for each, index in zip(texts, indices, strict=True)
+        )
+        if meter_column and not meter:
+            raise InputError(f"{cells.get_location(rows[0])}: no value for {meter_column.title}")
+        yield (meter, normalise_name(channel), normalise_name(unit)), rows
+
+
+def _apply_quality_flags(cells: Cells, columns: list[Column], values: Float64Array) -> None:
+    """A flag is for the column that it names, or else for all, or for the one before it."""
+    qualities = [column for column in cells.columns if column.role == Role.QUALITY]
+    index_by_name = {normalise_name(each.name): index for index, each in enumerate(columns)}
+    positions = np.array([column.position for column in columns])
+    for quality in qualities:
+        flags, indices = cells.factorise_column(quality)
+        is_missing = np.array([bool(_MISSING_QUALITY.fullmatch(flag.lower())) for flag in flags])
+        for index in np.flatnonzero(~is_missing):
+            if not _USABLE_QUALITY.fullmatch(flags[index].lower()):
+                raise InputError(
+                    f"{cells.get_location(np.argmax(indices == index))}: {quality.title} = "
+                    f"{flags[index]!r} is not a known flag; write A, E, F or S for a usable "
+                    "reading and N for none, or delete the column"
+                )
+        previous = max(int(positions.searchsorted(quality.position)) - 1, 0)
+        scope = index_by_name.get(quality.name, previous if qualities[1:] else slice(None))
+        values[scope, is_missing[indices]] = np.nan
+
+
+def _resolve_unit(
+    cells: Cells, column: Column, row_unit: str, default_unit: str, findings: Findings
+) -> str:
+    if row_unit and column.unit not in ("", row_unit):
+        raise InputError(f"{cells.path}: column {column.title} has rows with the unit {row_unit}")
+    if unit := row_unit or column.unit:
+        return unit
+    units: set[str] = set(_STATED_UNIT.findall(cells.preamble.lower()))
+    if len(units) == 1:
+        findings.add(f"assumed: readings are in {min(units)}, as the file's title says")
+        return min(units)
+    if units or not default_unit:
+        cause = f"its title names {' and '.join(sorted(units))}" if units else "it has none"
+        raise InputError(
+            f"{cells.path}: the unit of the readings is unknown, because {cause}; add a column "
+            "titled unit, with kW or kWh"
+        )
+    findings.add("assumed: readings with no unit are in kW")
+    return default_unit
+
+
+def _convert_to_power(cells: Cells, series: Series, unit: str, is_interval_end: bool) -> Series:
+    """`series` has the file's own values, in `unit`."""
+    times_s, power_w = series.times_s, series.power_w * WATTS_BY_UNIT[unit]
+    if not (unit.endswith("h") or is_interval_end):
+        return series._replace(power_w=power_w)
+    stated_s = {60.0 * int(text) for text in _STATED_INTERVAL.findall(cells.preamble.lower())}
+    interval_s, valid_times_s = infer_interval_s(times_s), times_s[~np.isnan(power_w)]
+    if len(stated_s) == 1:
+        interval_s = None if (np.diff(times_s) % min(stated_s)).any() else min(stated_s)
+    elif 3 < len(valid_times_s) < len(times_s) and infer_interval_s(valid_times_s) != interval_s:
+        interval_s = None
+    if interval_s is None:
+        raise InputError(
+            f"{cells.path}: the length of the intervals of {series.title} is unknown, because it "
+            "has one reading or uneven steps; give kW at the start of each interval, or state one "
+            "length in a title, such as '30 minutes'"
+        )
+    if unit.endswith("h"):
+        power_w *= HOUR_S / interval_s
+    return series._replace(times_s=times_s - is_interval_end * interval_s, power_w=power_w)

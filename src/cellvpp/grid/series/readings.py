@@ -1,0 +1,81 @@
+"""One meter's readings as power, and what a file of them holds."""
+
+from pathlib import Path
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from cellvpp.arrays import Float64Array, Int64Array
+from cellvpp.errors import InputError
+from cellvpp.grid.importers.network import Findings
+
+HOUR_S: Final = 3600
+DAY_S: Final = 86_400
+MIN_UNIX_TIME_S: Final = 5e8  # in 1985; no series is as long
+WATTS_BY_UNIT: Final = {"w": 1.0, "kw": 1e3, "mw": 1e6, "wh": 1.0, "kwh": 1e3, "mwh": 1e6}
+_REPEATED_HOUR: Final = "assumed: daylight saving repeats an hour, which takes its larger readings"
+_LATEST_CLOCK_CHANGE_S: Final = 4 * HOUR_S  # after midnight
+
+
+class Series(NamedTuple):
+    name: str  # empty if the file names no meter
+    title: str  # `name` as the file spells it, with any unit
+    channel: str  # such as `e1` or `export`; empty if the file names none
+    times_s: Float64Array  # at which each reading's interval starts
+    power_w: Float64Array  # NaN where a reading is missing
+    line_numbers: Int64Array
+
+    def select_rows(self, rows: Int64Array) -> "Series":
+        return Series(*self[:3], self.times_s[rows], self.power_w[rows], self.line_numbers[rows])
+
+
+class SeriesFile(NamedTuple):
+    series: list[Series]  # each with increasing times
+    findings: Findings  # each statement starts with `assumed:` or `warning:`
+    time_title: str
+    has_clock_times: bool  # `times_s` count from the first reading's midnight
+    is_utc: bool = False  # so the local time of day is unknown
+    is_sampled: bool = True  # an absent row is a gap; otherwise each row holds until the next
+
+    @property
+    def has_repeated_hour(self) -> bool:
+        return _REPEATED_HOUR in self.findings.names_by_statement
+
+
+def sort_readings(path: Path, series: Series, findings: Findings, is_naive: bool) -> Series:
+    """Refuse a repeated time, unless `is_naive` local times repeat one whole hour of a night."""
+    if (np.diff(series.times_s) > 0).all():
+        return series
+    series = series.select_rows(np.argsort(series.times_s, kind="stable"))
+    times_s, steps_s = series.times_s, np.diff(series.times_s)
+    repeats = np.flatnonzero(steps_s == 0)
+    hours, interval_s = times_s[repeats] // HOUR_S, steps_s[steps_s > 0].min(initial=np.inf)
+    for row, hour in zip(repeats, hours, strict=True):
+        if not (
+            is_naive
+            and times_s[row] % DAY_S < _LATEST_CLOCK_CHANGE_S
+            and np.count_nonzero(hours // 24 == hour // 24) * interval_s == HOUR_S
+            and len(set(times_s[repeats[hours == hour]])) * interval_s == HOUR_S
+        ):
+            first, second = series.line_numbers[row : row + 2]
+            raise InputError(
+                f"{path}, line {second}: {series.title} already has a reading at this time, "
+                f"in line {first}"
+            )
+    if len(repeats):
+        findings.add(_REPEATED_HOUR, series.title)
+    rows = np.flatnonzero(np.append(True, steps_s > 0))
+    return series.select_rows(rows)._replace(power_w=np.fmax.reduceat(series.power_w, rows))
+
+
+def infer_interval_s(times_s: Float64Array) -> float | None:
+    """Return the step of readings that are evenly spaced apart from gaps, or else None."""
+    steps_s = np.diff(np.unique(times_s)).round(6)
+    if not len(steps_s):
+        return None
+    multiples = (steps_s / steps_s.min()).round(6)
+    # Three equal gaps in a row are readings of a longer interval.
+    is_longer = (multiples[2:] > 1) & (np.diff(multiples)[1:] == 0) & (np.diff(multiples)[:-1] == 0)
+    if (multiples % 1).any() or is_longer.any() or np.mean(multiples == 1) <= 0.5:
+        return None
+    return float(steps_s.min())

@@ -1,0 +1,126 @@
+"""The time of each row of a table: a number, a time of day or a timestamp."""
+
+import re
+from contextlib import suppress
+from datetime import UTC, date, datetime, timedelta, timezone, tzinfo
+from functools import lru_cache
+from typing import Final, NamedTuple
+from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
+
+import numpy as np
+
+from cellvpp.arrays import Float64Array
+from cellvpp.errors import InputError
+from cellvpp.grid.series.cells import Cells
+from cellvpp.grid.series.columns import Column, Role, find_column
+
+CLOCK: Final = re.compile(
+    r"(?<![\d:])(\d\d?):([0-5]\d)(?::([0-5]\d(?:[.,]\d+)?))? ?([ap]m)? ?"
+    r"(?:(z|utc|gmt)|(?:utc|gmt)?([+-])([01]\d):?([0-5]\d)?)?$",
+    re.IGNORECASE,
+)
+# With a space for each separator.
+_DATE_FORMATS: Final = (
+    *("%Y %m %d", "%Y%m%d", "%d %m %Y", "%m %d %Y", "%d %m %y", "%m %d %y"),
+    *("%d %b %Y", "%d %b %y", "%d %B %Y", "%b %d %Y", "%B %d %Y", ""),
+)
+
+
+class ClockTimes(NamedTuple):
+    times_s: Float64Array  # (rows,) from `origin`
+    origin: datetime  # the midnight before the first time, with that time's offset if it has one
+    has_dates: bool
+    is_utc: bool
+
+
+class _Clock(NamedTuple):
+    since_midnight: timedelta
+    offset: tzinfo | None
+
+
+def parse_clock_times(cells: Cells, column: Column) -> ClockTimes:
+    """Read `column`, with the table's column of dates if it has one.
+
+    Times with offsets give elapsed time, so daylight saving neither repeats nor omits an hour.
+    """
+    time_texts, time_indices = cells.factorise_column(column)
+    date_texts, date_indices = cells.factorise_column(find_column(cells.columns, Role.DATE))
+    _, rows, indices = np.unique(
+        date_indices * len(time_texts) + time_indices, return_index=True, return_inverse=True
+    )
+    days, clocks = [], []
+    for row in rows:
+        text = time_texts[time_indices[row]]
+        match = CLOCK.search(text)
+        day = text[: match.start()].rstrip("T, ") if match else text
+        clock = _parse_clock(match.groups()) if match else _Clock(timedelta(), None)
+        if not (text and clock):
+            raise InputError(f"{cells.get_location(row)}: {column.title} = {text!r} is not a time")
+        days.append(day or date_texts[date_indices[row]])
+        clocks.append(clock)
+    dates = _parse_dates(cells, dict(zip(days[::-1], rows[::-1].tolist(), strict=True)))
+    stamps = [
+        datetime.combine(dates[day], datetime.min.time(), clock.offset) + clock.since_midnight
+        for day, clock in zip(days, clocks, strict=True)
+    ]
+    has_offsets = [stamp.tzinfo is not None for stamp in stamps]
+    if any(has_offsets) != all(has_offsets):
+        location = cells.get_location(rows[has_offsets.index(False)])
+        raise InputError(f"{location}: {column.title} has no UTC offset, but other rows have one")
+    first, zone = min(stamps), _load_zone(cells, column)
+    if zone and first.tzinfo:
+        first = first.astimezone(timezone(first.astimezone(zone).utcoffset() or timedelta()))
+    origin = first.replace(hour=0, minute=0, second=0, microsecond=0)
+    times_s = np.array([(stamp - origin).total_seconds() for stamp in stamps])
+    is_utc = zone is UTC or (zone is None and all(stamp.tzinfo == UTC for stamp in stamps))
+    return ClockTimes(times_s[indices], origin, any(days), is_utc)
+
+
+@lru_cache(maxsize=4096)
+def _parse_clock(groups: tuple[str | None, ...]) -> _Clock | None:
+    hours, minutes, seconds, half, utc, sign, *offset = (part or "" for part in groups)
+    hour = int(hours) % 12 + 12 * (half.lower() == "pm") if half else int(hours)
+    second = float(seconds.replace(",", ".") or 0)
+    since_midnight = timedelta(hours=hour, minutes=int(minutes), seconds=second)
+    if since_midnight > timedelta(days=1):
+        return None
+    if not sign:
+        return _Clock(since_midnight, UTC if utc else None)
+    shift = timedelta(hours=int(offset[0]), minutes=int(offset[1] or 0))
+    return _Clock(since_midnight, timezone(shift if sign == "+" else -shift))
+
+
+def _parse_dates(cells: Cells, row_by_text: dict[str, int]) -> dict[str, date]:
+    """Return the dates in the one format that fits them all. A single date can have either."""
+    by_format: list[dict[str, date]] = [{} for _ in _DATE_FORMATS]
+    fitting = list(zip(_DATE_FORMATS, by_format, strict=True))
+    for text in sorted(row_by_text, key=row_by_text.__getitem__):
+        spaced = " ".join(re.findall(r"\w+", text))
+        for date_format, dates in fitting:
+            with suppress(ValueError):
+                day = datetime.strptime(spaced, date_format).date()
+                if 1900 <= day.year < 2200:
+                    dates[text] = day
+        if not (fitting := [each for each in fitting if text in each[1]]):
+            raise InputError(
+                f"{cells.get_location(row_by_text[text])}: {text!r} is not a time like "
+                "2026-07-01 12:30+10:00, in the format of the other rows; title a column of "
+                "numbers time_s, time_min or time_h"
+            )
+    (_, dates), (_, other_dates) = fitting[0], fitting[-1]
+    for text, day in dates.items() if len(dates) > 1 else ():
+        if day != other_dates[text]:
+            raise InputError(
+                f"{cells.get_location(row_by_text[text])}: {text!r} could be {day} or "
+                f"{other_dates[text]}; write dates as YYYY-MM-DD"
+            )
+    return dates
+
+
+def _load_zone(cells: Cells, column: Column) -> tzinfo | None:
+    if "/" not in column.unit:
+        return UTC if column.unit else None
+    try:
+        return ZoneInfo(column.unit)
+    except (ZoneInfoNotFoundError, ValueError, OSError) as error:
+        raise InputError(f"{cells.path}: {column.title} names no IANA time zone") from error

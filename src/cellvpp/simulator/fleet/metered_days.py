@@ -1,0 +1,74 @@
+"""Meter data as profiles that a simulation can play: at local times of day, and with no gap."""
+
+from pathlib import Path
+from typing import Final
+
+import numpy as np
+
+from cellvpp.arrays import Float32Array, Float64Array
+from cellvpp.errors import InputError
+from cellvpp.grid.importers.network import Findings
+from cellvpp.grid.importers.refusal import MAX_NAME_COUNT
+from cellvpp.grid.profiles import Profiles, tabulate_profiles
+from cellvpp.grid.series import read_series
+from cellvpp.grid.series.readings import DAY_S, HOUR_S, MIN_UNIX_TIME_S, SeriesFile
+
+_MAX_INTERPOLATED_S: Final = 2 * HOUR_S
+_SUBSTITUTE_DAYS: Final = sorted(range(-7, 8), key=abs)[1:]
+_MAX_PERIOD_COUNT: Final = 288  # in a day
+_DAY_MINUTES: Final = 1440
+
+
+def read_metered_days(path: Path, is_solar: bool) -> Profiles:
+    file = read_series(path)
+    profiles, findings = tabulate_profiles(path, file, is_solar), Findings()
+    _check_time_of_day(path, file, profiles.times_s)
+    for column in np.flatnonzero(np.isnan(profiles.power_w).any(axis=0)):
+        title, power_w = profiles.titles[column], profiles.power_w[:, column]
+        statement = "warning: missing readings are interpolated, or taken from the nearest day"
+        findings.add(statement, f"{title} ({np.isnan(power_w).sum():,})")
+        _fill_gaps(profiles.times_s, power_w)
+        for time_s in profiles.times_s[np.isnan(power_w)][:1]:
+            raise InputError(
+                f"{path}: {title} has no reading at {time_s % DAY_S // HOUR_S:02.0f}:"
+                f"{time_s % HOUR_S // 60:02.0f} on day {time_s // DAY_S + 1:g}, in a gap of over "
+                f"{_MAX_INTERPOLATED_S // HOUR_S} hours that no day within a week can fill"
+            )
+    for index in profiles.net_columns:
+        statement = "warning: a net meter shows neither the load nor the solar power that cancel"
+        findings.add(statement, profiles.titles[index])
+    return profiles._replace(notes=(*profiles.notes, *findings.format_lines(MAX_NAME_COUNT)))
+
+
+def _check_time_of_day(path: Path, file: SeriesFile, times_s: Float64Array) -> None:
+    if file.is_utc or times_s[0] >= MIN_UNIX_TIME_S:
+        raise InputError(
+            f"{path}: {file.time_title} is {'UTC' if file.is_utc else 'Unix time'}, so the local "
+            "time of day is unknown; give timestamps with local offsets, or with Z under a title "
+            "such as 'timestamp (Australia/Sydney)'"
+        )
+    if file.has_clock_times or len(times_s) < 2:
+        return
+    last_s, end_s = times_s[-1], 2 * times_s[-1] - times_s[-2]
+    if last_s <= _MAX_PERIOD_COUNT or _DAY_MINUTES in (last_s, end_s):
+        raise InputError(
+            f"{path}: {file.time_title} ends {last_s:g} s after midnight, so it seems to count "
+            "hours, minutes or periods; title it time_h or time_min, or give times such as 00:00:30"
+        )
+
+
+def _fill_gaps(times_s: Float64Array, power_w: Float32Array) -> None:
+    """Replace NaN in place, where a reading is near enough in time or in days."""
+    missing, known = np.flatnonzero(np.isnan(power_w)), np.flatnonzero(~np.isnan(power_w))
+    if not len(known):
+        return
+    measured_w, following = power_w.copy(), known.searchsorted(missing)
+    start_s = times_s[np.append(-1, known)[following] + 1]
+    end_s = times_s[np.append(known, -1)[following]]
+    short = missing[end_s - start_s <= _MAX_INTERPOLATED_S]
+    power_w[short] = np.interp(times_s[short], times_s[known], power_w[known])
+    for day_count in _SUBSTITUTE_DAYS:
+        source_s = times_s[missing] + day_count * DAY_S
+        is_usable = np.isnan(power_w[missing]) & (source_s == source_s.clip(*times_s[[0, -1]]))
+        rows = times_s.searchsorted(source_s[is_usable], "right") - 1
+        power_w[missing[is_usable]] = measured_w[rows]
