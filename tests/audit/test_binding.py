@@ -2,8 +2,7 @@ import numpy as np
 import pytest
 
 from cellvpp.audit.binding import find_binding_elements
-from cellvpp.audit.power_flow import PowerFlow
-from cellvpp.audit.worst_case.corners import Corners
+from cellvpp.audit.power_flow import Injections, PowerFlow
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
@@ -24,7 +23,8 @@ def test_underrated_branch_binds_only_with_thermal_limits(side, bus, thermal_lim
     grid = source.build(range(1))
     getattr(grid, side).rating_va[bus] = 1000
     limits = derive_network_limits(grid, Planning(thermal_limits=thermal_limits))
-    corner = next(Corners(grid, limits).iterate_injections(np.full((2, 100), 2000, np.int32)))
+    export_w = np.full(100, 2000, np.float32)
+    corner = Injections(export_w, 0 * export_w, limits.source_band_pu[1], (0.0, 1.0))
     solution = PowerFlow(grid).solve_feeders(corner, range(1))
 
     (element,) = find_binding_elements(grid, limits, solution, grid.get_bus_name)

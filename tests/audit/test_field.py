@@ -15,13 +15,21 @@ from cellvpp.audit.records import (
 )
 from cellvpp.envelopes.planning import Planning
 from cellvpp.leases.terms import LeaseId
-from cellvpp.simulator.field_events import CutCells, DerateFeeders, SourceVoltage
+from cellvpp.simulator.field_events import CloudEdge, CutCells, DerateFeeders, SourceVoltage
 from cellvpp.simulator.fleet import home_leases
 from tests.simulator.fleet.scripted_head import ScriptedHead
 
 
 def list_violations(head, kind):
     return [record.detail for record in head.list_records(Violation) if record.kind == kind]
+
+
+def start_idle_homes():
+    """Return homes that could exchange much power, under a cloud and with no vehicle charging."""
+    head = ScriptedHead(CloudEdge(at_s=0, solar_systems=960, ramp_s=0, irradiance=0))
+    head.homes.equipment.grid.homes.ev_charger_w[:] = 12_000
+    head.run_for(1)
+    return head
 
 
 def dispatch_once(head):
@@ -42,20 +50,20 @@ def test_wide_envelopes_break_the_actual_voltage_at_noon():
     head.renew_leases(extra_w=10_000)
     head.run_for(1)
 
-    assert any(detail.startswith("cell") for detail in list_violations(head, "voltage"))
+    assert any("under every load" in detail for detail in list_violations(head, "voltage"))
 
 
 @pytest.mark.parametrize("field", ["export_limit_w", "import_limit_w"])
 def test_wide_envelopes_break_the_worst_case_even_if_unused_and_replaced_at_once(field):
-    head = ScriptedHead(start_time_s=4 * 3600)
+    head = start_idle_homes()
     head.poll_homes()
     frame = head.create_envelopes()
     getattr(frame, field)[:] = 12_000
     head.send_frame(frame, wait_s=0)
     head.send_frame(head.create_envelopes(), wait_s=1)
 
-    (detail,) = list_violations(head, "voltage")
-    assert detail.startswith("worst case of held envelopes")
+    details = list_violations(head, "voltage")  # one for each feeder
+    assert [detail.endswith("worst case of the held envelopes") for detail in details] == [True] * 2
 
 
 def test_voltage_beyond_a_limit_is_excused_only_outside_the_source_band():
@@ -177,7 +185,7 @@ def test_summary_and_feeder_sample_agree_with_the_interval_samples():
 
 
 def test_overloaded_fleet_checks_the_newest_round_and_counts_those_it_skips():
-    head = ScriptedHead(start_time_s=4 * 3600)
+    head = start_idle_homes()
     head.poll_homes()
     for extra_w in (*range(1, 9), 12_000, 0):  # each round enqueues the check of the previous one
         head.fleet.receive(0, head.create_envelopes(extra_w), head.now_s)
@@ -185,5 +193,5 @@ def test_overloaded_fleet_checks_the_newest_round_and_counts_those_it_skips():
     head.fleet.record_summaries(head.now_s)
     head.run_for(0)
 
-    assert len(list_violations(head, "voltage")) == 1
+    assert len(list_violations(head, "voltage")) == 2
     assert head.list_records(CellSummary)[0].skipped_worst_case_count == 9 - 4

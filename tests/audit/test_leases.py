@@ -68,3 +68,21 @@ def test_lowered_limit_follows_its_home_into_the_next_model_version():
     raise_to_lowered_limits(lowered.renumber_homes(np.array([1, -1, 0])), 2.0, permitted_w)
 
     assert permitted_w.tolist() == [[0, 7], [0, 0]]
+
+
+def test_negative_limit_and_negative_default_bind_once_they_have_settled():
+    default_w = np.full((2, 2), 1500, np.int32)
+    powers = HomePowers(np.int32([800, 100]), *np.zeros((5, 3, 2), np.int32))
+    state = ControllerState(BOTH_HOMES, *[default_w] * 4, powers.preferred_w)
+    checker = LeaseChecker(default_w, Timing())
+    arrays = np.full(1, 12, np.float32), np.full(2, -300, np.int32), np.zeros(2, np.int32)
+    frame = Envelopes(*HEADER, *arrays, default_export_w=np.full(2, -200, np.int32))
+    checker.observe_envelopes(frame, BOTH_HOMES, HOME_START, 0.0)
+
+    for now_s, permitted_w in ((0.5, [2300, 1600]), (5.0, [500, 0]), (20.0, [600, 0])):
+        checker.observe_lapses(BOTH_HOMES & (now_s > 12))
+        for excess_w in (0, 1):
+            powers.actual_w[0] = np.add(permitted_w, excess_w)
+            assert (
+                checker.check_homes(powers, state, now_s)["exceed their envelope"] == 2 * excess_w
+            )

@@ -78,7 +78,7 @@ def test_summary_explains_lapsed_targets_and_excused_voltages(tmp_path, capsys):
     path = write_scenario(tmp_path, duration_s=15, desk=desk, timing=timing, events=[step])
     assert run_cli("simulate", path, "--virtual-time", "--output", tmp_path / "output") == 0
     printed = capsys.readouterr().out
-    for text in ("target lapses", "ms  capacity 9", "tracking_error 1", "beyond a voltage limit"):
+    for text in ("target lapses", "ms  capacity 9", "tracking_error 1", "excursion: at 1."):
         assert text in printed
     assert "stale" not in printed
     assert "promises held" not in printed

@@ -20,12 +20,16 @@ from cellvpp.simulator.virtual.run import run_virtual
 from checks.harness.processes import run_cli
 from tests.simulator.virtual.clusters import record_messages
 
-FAILOVER = (FieldLink(at_s=9, offline=0.5), KillNode(at_s=9, node="cell_head"))
+FAILOVER = (
+    SourceVoltage(at_s=0, feeders=1, step_pu=0.005),
+    FieldLink(at_s=17, offline=0.5),
+    KillNode(at_s=17, node="cell_head"),
+)
 
 
 def create_export_scenario(events):
     return Scenario(
-        duration_s=20,
+        duration_s=28,
         grid=GridSpec(homes=3400, feeders=1),
         planning=Planning(voltage_max_pu=1.09),
         desk=DeskTable(targets=(Target(at_s=0, export_change_mw=5),)),
@@ -48,7 +52,7 @@ def test_ordinary_audit_fails_only_with_the_flaw(flaw, events, counters):
 
 def test_forgotten_leases_raise_the_true_voltage_without_the_backstop(monkeypatch):
     monkeypatch.setattr(VoltageBackstop, "update_ceilings", lambda *_: iter(()))
-    scenario = create_export_scenario((SourceVoltage(at_s=0, feeders=1, step_pu=0.005), *FAILOVER))
+    scenario = create_export_scenario(FAILOVER)
     flawed_pu, sound_pu = (
         max(sample.voltage_max_pu for sample in records.list_field_records(IntervalSample))
         for records in (

@@ -20,7 +20,7 @@ def find_binding_elements(
     cell_counts = np.diff(grid.mv.connection_start)
     terminal_pu = np.repeat(limits.source_band_pu[MINIMUM] * grid.mv.voltage_ratio, cell_counts)
     no_load_pu = np.repeat(terminal_pu * grid.lv.voltage_ratio, np.diff(grid.lv.bus_start))
-    voltage_use = (voltage_pu - no_load_pu) / (limits.voltage_max_pu - no_load_pu).clip(min=1e-6)
+    voltage_use = (voltage_pu - no_load_pu) / (limits.normal.max_pu - no_load_pu).clip(min=1e-6)
     branch_use = _compute_loading(grid.lv, solution.lv) * limits.thermal_limits
     mv_use = _compute_loading(grid.mv, solution.mv) * limits.thermal_limits
     feeder_use = np.repeat(np.maximum.reduceat(mv_use, grid.mv.bus_start[:-1]), cell_counts)

@@ -1,23 +1,28 @@
 """Runs the field-side checkers over one shard, and turns their findings into records."""
 
+import math
+from collections import deque
 from collections.abc import Callable, Iterator
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float32Array, Int32Array, Int64Array
+from cellvpp.arrays import EXPORT, BoolArray, Float32Array, Int32Array, Int64Array
 from cellvpp.audit import records
 from cellvpp.audit.binding import find_binding_elements
 from cellvpp.audit.curtailment import CurtailmentMeter
 from cellvpp.audit.dispatches import DispatchObserver
 from cellvpp.audit.leases import LeaseChecker
-from cellvpp.audit.power_flow import Injections, PowerFlow, Solution
+from cellvpp.audit.network.conditions import HISTORY_S
+from cellvpp.audit.network.feeder import Failure
+from cellvpp.audit.network.shard import ShardNetwork, TrueWorld
+from cellvpp.audit.network.steps import StepChecker
+from cellvpp.audit.network.worst_case import WorstCaseChecker
+from cellvpp.audit.power_flow import MAXIMUM, Injections, PowerFlow, Solution
 from cellvpp.audit.recorder import Recorder
-from cellvpp.audit.steps import StepChecker, TrueWorld
 from cellvpp.audit.substations import list_substation_ratings
 from cellvpp.audit.tracking import TrackingMeter
 from cellvpp.audit.true_state import ControllerState, HomePowers
 from cellvpp.audit.voltage import NetworkLimits
-from cellvpp.audit.worst_case.checker import WorstCaseChecker
 from cellvpp.compiler import kernel
 from cellvpp.grid.model import Grid
 from cellvpp.grid.substations import find_outlets, find_source_start, join_feeders
@@ -39,19 +44,13 @@ class FieldAudit:
         state: ControllerState,
         recorder: Recorder,
         decay_s: float,
-        response_terms: Int32Array | None = None,
     ) -> None:
         self._grid, self._limits, self._recorder = grid, limits, recorder
-        self._joined_grid = joined = join_feeders(grid)
         self._powers, self._state = powers, state
         self.leases = LeaseChecker(state.default_w, timing, decay_s)
-        self.worst_case = WorstCaseChecker(
-            joined, limits, powers, state, response_terms, self._record_violation
-        )
-        iterate_load_only_pu = self.worst_case.corners.iterate_load_only_pu
-        self._steps = StepChecker(
-            joined, world, limits, powers, iterate_load_only_pu, response_terms
-        )
+        self.network = ShardNetwork(join_feeders(grid), world, limits, timing)
+        self._worst_case = WorstCaseChecker(self.network, powers, state, self._record_failure)
+        self._steps = StepChecker(self.network, powers, state, recorder)
         self.curtailment = CurtailmentMeter(grid.lv.connection_start)
         self.dispatches = DispatchObserver(devices, recorder)
         self._tracking = TrackingMeter(powers, state)
@@ -59,9 +58,7 @@ class FieldAudit:
         self._rating_factor = np.zeros(grid.feeder_count, np.float32)
         self._feeder_home_start = grid.lv.connection_start[grid.mv.connection_start]
         self._model_default_w = _sum_by_feeder(state.default_w, self._feeder_home_start)
-        self._previous_held_w = np.full_like(state.held_w, -1)
         self._held_sums_w = np.full((2, grid.feeder_count), -1)
-        self._unchecked_held_w: Int32Array | None = None
 
     def set_link_faults(self, is_cut_off: BoolArray, is_impaired: BoolArray) -> None:
         """Say which homes the scenario has cut off, and whose links it has impaired at all."""
@@ -78,24 +75,21 @@ class FieldAudit:
         detail = f"{count} homes applied sequence {frame.lease_id.sequence} after a higher one"
         self._record_violation("dispatch_order", count, detail)
 
+    def start_step(self, injections: Injections, load_var: Float32Array, now_s: float) -> None:
+        """`load_var` is the part of `injections.reactive_var` that no device exports."""
+        self.network.observe_curves(now_s)
+        for failure in self._steps.start_step(injections, load_var, now_s):
+            self._record_failure(failure)
+
     def check_step(self, solution: Solution, injections: Injections, feeders: range) -> None:
         """Check the true state of `feeders`, which `solution` holds for `injections`."""
-        time_s = self._recorder.get_time_s()
-        for violation in self._steps.find_violations(solution, injections, feeders, time_s):
-            self._record_violation(*violation)
-
-    def observe_load(self, now_s: float) -> None:
-        self.worst_case.observe_powers(now_s)
+        for failure in self._steps.check_feeders(solution, injections, feeders):
+            self._record_failure(failure)
 
     def observe_held_envelopes(self) -> None:
-        """Record the sums if they changed, and keep the envelopes for a check if any grew."""
-        held_w = self._previous_held_w
-        has_grown, sums_w = _copy_limits(self._state.held_w, held_w, self._feeder_home_start)
-        if has_grown:
-            if self._unchecked_held_w is None:
-                self._unchecked_held_w = held_w.copy()
-            else:
-                np.maximum(self._unchecked_held_w, held_w, out=self._unchecked_held_w)
+        """Record the sums if they changed, and keep the largest limits for the next check."""
+        self._worst_case.observe_limits()
+        sums_w = _sum_by_feeder(self._state.held_w, self._feeder_home_start)
         if (sums_w != self._held_sums_w).any():
             self._held_sums_w = sums_w
             header = self._recorder.create_header()
@@ -103,10 +97,9 @@ class FieldAudit:
 
     def repeat_records(self) -> None:
         """Record and check the held envelopes anew, and likewise the next ratings."""
-        self._previous_held_w = np.full_like(self._previous_held_w, -1)
+        self._worst_case.request_full_check()
         self._held_sums_w = np.full_like(self._held_sums_w, -1)
         self._rating_factor = np.full_like(self._rating_factor, np.nan)
-        self._unchecked_held_w = None
         self.observe_held_envelopes()
 
     def start_worst_case_check(self) -> Iterator[None] | None:
@@ -114,10 +107,10 @@ class FieldAudit:
 
         It checks their elementwise maximum, so call this at least once per round of leases.
         """
-        held_w, self._unchecked_held_w = self._unchecked_held_w, None
-        return None if held_w is None else self.worst_case.enqueue_check(held_w)
+        return self._worst_case.end_round(self.leases.polled_s)
 
     def record_lapses(self, has_lapsed: BoolArray, was_offline: BoolArray | bool) -> None:
+        self.leases.observe_lapses(has_lapsed)
         forced_count = int(np.count_nonzero(has_lapsed & (self._is_impaired | was_offline)))
         unforced_count = int(np.count_nonzero(has_lapsed)) - forced_count
         header = self._recorder.create_header()
@@ -151,7 +144,7 @@ class FieldAudit:
         header = self._recorder.create_header()
         sequence = self.dispatches.sequence
         tracking = self._tracking.measure_interval()
-        range_pu = self._steps.network.voltages.pop_recent_range_pu()
+        range_pu = self._steps.pop_interval_range_pu()
         count = self._tracking.count_uncontrolled_homes(self.leases.find_dispatched_homes(sequence))
         self._recorder.append(
             records.IntervalSample(*header, interval, sequence, tracking, devices, *range_pu, count)
@@ -180,18 +173,24 @@ class FieldAudit:
     def record_summary(
         self, get_bus_name: Callable[[int, int], str], skipped_step_count: int
     ) -> None:
-        grid, meter, worst_case = self._grid, self.curtailment, self.worst_case
-        export_corner = next(worst_case.corners.iterate_injections(self._state.held_w.clip(0)))
-        joined = self._joined_grid
+        grid, meter, worst_case, steps = self._grid, self.curtailment, self._worst_case, self._steps
+        for failure in steps.flush_records():
+            self._record_failure(failure)
+        deque(worst_case.sample_reserves(), maxlen=0)
+        joined, export_w = self.network.records, self._state.held_w[EXPORT].clip(0).astype("f4")
+        source_pu = self._limits.source_band_pu[MAXIMUM]
+        export_corner = Injections(export_w, np.zeros_like(export_w), source_pu, (0.0, 1.0))
         solution = PowerFlow(joined).try_solve_feeders(export_corner, range(joined.feeder_count))
+        ranges = worst_case.live_box.voltages, steps.voltages  # what occurred was inside the box
+        lowest_pu, highest_pu = zip(*(item.compute_overall_pu() for item in ranges), strict=True)
         starts = grid.lv.connection_start[:-1]
         homes = meter.find_most_curtailed_homes()
         self._recorder.append(
             records.CellSummary(
                 *self._recorder.create_header(),
                 cells=_label_cells(grid),
-                voltage_min_pu=self._steps.network.voltages.minimum_pu.copy(),
-                voltage_max_pu=self._steps.network.voltages.maximum_pu.copy(),
+                voltage_min_pu=steps.voltages.minimum_pu.copy(),
+                voltage_max_pu=steps.voltages.maximum_pu.copy(),
                 solar_available_wh=np.add.reduceat(meter.available_wh, starts, dtype=np.float64),
                 curtailed_wh=np.add.reduceat(meter.curtailed_wh, starts, dtype=np.float64),
                 dispatch_curtailed_wh=np.add.reduceat(meter.dispatch_curtailed_wh, starts).tolist(),
@@ -199,20 +198,31 @@ class FieldAudit:
                 most_curtailed_wh=meter.curtailed_wh[homes],
                 binding_element=find_binding_elements(joined, self._limits, solution, get_bus_name),
                 curtailment_histogram=meter.compute_histogram(),
-                worst_case_min_pu=float(worst_case.network.voltages.minimum_pu.min()),
-                worst_case_max_pu=float(worst_case.network.voltages.maximum_pu.max()),
-                excused_voltage_count=self._steps.network.voltages.exempt_count,
-                longest_voltage_excursion_s=self._steps.excursions.longest_s,
-                peak_loading=self._steps.network.peak_loading,
-                diverged_step_count=self._steps.network.diverged_count,
-                diverged_corner_count=worst_case.network.diverged_count,
+                worst_case_min_pu=min(lowest_pu),
+                worst_case_max_pu=max(highest_pu),
+                excused_voltage_count=steps.excused_count,
+                longest_voltage_excursion_s=steps.excursions.longest_s,
+                peak_loading=steps.peak_loading,
+                diverged_step_count=steps.diverged_count,
+                diverged_corner_count=worst_case.live_box.diverged_count,
                 skipped_step_count=skipped_step_count,
                 skipped_worst_case_count=worst_case.skipped_count,
                 curtailed_wh_by_cause=meter.get_energy_by_cause_wh(),
-                load_window_count=worst_case.loads.window_count if worst_case.loads else 0,
-                change_bound_exit_count=worst_case.loads.exit_count if worst_case.loads else 0,
+                load_window_count=grid.cell_count
+                * math.ceil(self._recorder.get_time_s() / HISTORY_S),
+                change_bound_exit_count=steps.exit_count,
+                due_step_count=steps.step_count + skipped_step_count,
+                due_worst_case_count=worst_case.round_count,
+                mean_range_pu=steps.compute_mean_range_pu(),
+                reserve_ranges_pu={
+                    "step": worst_case.step_voltages.compute_overall_pu(),
+                    "coincidence": worst_case.coincidence_voltages.compute_overall_pu(),
+                },
             )
         )
+
+    def _record_failure(self, failure: Failure) -> None:
+        self._record_violation(*failure)
 
     def _record_violation(self, kind: records.ViolationKind, count: int, detail: str) -> None:
         if count:
@@ -231,26 +241,14 @@ def _label_cells(grid: Grid) -> records.CellLabels:
     )
 
 
-def _sum_by_feeder(limits_w: Int32Array, home_start: Int32Array) -> Int64Array:
-    sums_w = np.cumulative_sum(limits_w, axis=1, dtype=np.int64, include_initial=True)
-    return np.diff(sums_w.take(home_start, axis=1))
-
-
 @kernel
-def _copy_limits(
-    limits_w: Int32Array, previous_w: Int32Array, home_start: Int32Array
-) -> tuple[bool, Int64Array]:
-    """Update `previous_w`. Return whether any limit grew, and the sums by feeder."""
+def _sum_by_feeder(limits_w: Int32Array, home_start: Int32Array) -> Int64Array:
+    """A negative export limit counts as zero: it still admits zero net export, at zero load."""
     sums_w = np.empty((2, len(home_start) - 1), np.int64)
-    has_grown = False
     for direction in range(2):
         for feeder in range(len(home_start) - 1):
             total_w = 0
             for home in get_span(home_start, feeder):
-                # A negative export limit still admits zero net export, at zero load.
-                limit_w = max(limits_w[direction, home], narrow_int32(0))
-                has_grown |= limit_w > previous_w[direction, home]
-                previous_w[direction, home] = limit_w
-                total_w += limit_w
+                total_w += max(limits_w[direction, home], narrow_int32(0))
             sums_w[direction, feeder] = total_w
-    return has_grown, sums_w
+    return sums_w

@@ -11,6 +11,8 @@ import numpy as np
 from cellvpp.arrays import (
     EXPORT,
     IMPORT,
+    MAX_HOME_POWER_W,
+    UNKNOWN,
     BoolArray,
     Float64Array,
     Int32Array,
@@ -24,7 +26,7 @@ from cellvpp.audit.true_state import (
     clamp_total,
     sum_devices,
 )
-from cellvpp.compiler import kernel
+from cellvpp.compiler import inline_kernel, kernel
 from cellvpp.protocol.gateway_frames import Envelopes, Setpoints
 from cellvpp.protocol.timing import Timing
 from cellvpp.vectorisation import get_span, narrow_int32
@@ -35,6 +37,7 @@ class _Permissions(NamedTuple):
 
     default_w: Int32Array  # (2, homes)
     limits_w: Int32Array  # (2, homes)
+    has_lease: BoolArray  # false once the home has fallen to its default
     deadline_s: Float64Array
     setpoint_deadline_s: Float64Array
     settle_s: float
@@ -49,9 +52,11 @@ class LeaseChecker:
         self._slowest_rate = 1 - timing.margins.clock_drift
         self._sequences = np.zeros(home_count, np.int64)
         self._envelopes_live_until_s = self._setpoints_live_until_s = -np.inf  # at every home
+        self.polled_s = -np.inf  # the time of the token in the newest envelopes
         self._permissions = _Permissions(
             default_w=default_w.copy(),
             limits_w=default_w.copy(),
+            has_lease=np.zeros(home_count, np.bool_),
             deadline_s=np.full(home_count, -np.inf),
             setpoint_deadline_s=np.full(home_count, -np.inf),
             settle_s=float(timing.margins.settle_s),
@@ -61,13 +66,17 @@ class LeaseChecker:
         self, frame: Envelopes, is_accepted: BoolArray, home_start: Int32Array, now_s: float
     ) -> None:
         deadline_s = frame.token.time_s + frame.duration_s.astype(np.float64) / self._slowest_rate
-        permissions = self._permissions
+        permissions, self.polled_s = self._permissions, frame.token.time_s
+        new_homes = np.flatnonzero(is_accepted > permissions.has_lease)
+        permissions.has_lease[new_homes] = True
+        for direction, old_w in enumerate(permissions.default_w[:, new_homes]):
+            self._keep_lowered(direction, new_homes, old_w, np.full(len(new_homes), np.inf), now_s)
         for direction, new_w in enumerate((frame.export_limit_w, frame.import_limit_w)):
             homes, old_w = _replace_limits(new_w, is_accepted, permissions.limits_w[direction])
             self._keep_lowered(direction, homes, old_w, permissions.deadline_s[homes], now_s)
         for direction, default_w in enumerate((frame.default_export_w, frame.default_import_w)):
             if default_w is not None:
-                is_new = is_accepted & (default_w >= 0)
+                is_new = is_accepted & (default_w != UNKNOWN)
                 homes, old_w = _replace_limits(default_w, is_new, permissions.default_w[direction])
                 self._keep_lowered(direction, homes, old_w, np.full(len(homes), np.inf), now_s)
         _record_deadlines(self._permissions, is_accepted, deadline_s, home_start)
@@ -92,12 +101,15 @@ class LeaseChecker:
     def find_dispatched_homes(self, sequence: int) -> BoolArray:
         return np.asarray(self._sequences >= sequence)
 
+    def observe_lapses(self, has_lapsed: BoolArray) -> None:
+        self._permissions.has_lease[has_lapsed] = False
+
     def observe_reboot(self, homes: Int32Array) -> None:
         self._sequences[homes] = 0
         self._envelopes_live_until_s = self._setpoints_live_until_s = -np.inf
-        self._permissions.deadline_s[homes] = -np.inf
+        self._permissions.deadline_s[homes], self._permissions.has_lease[homes] = -np.inf, False
         for lowered in self._lowered:
-            lowered.limits_w[np.isin(lowered.homes, homes)] = 0
+            lowered.limits_w[np.isin(lowered.homes, homes)] = -MAX_HOME_POWER_W
         self._permissions.setpoint_deadline_s[homes] = -np.inf
 
     def check_homes(
@@ -132,9 +144,9 @@ class LeaseChecker:
             self._lowered.append(lowered)
 
     def _count_outside(self, powers: HomePowers, now_s: float) -> int:
-        """Count the homes beyond their default and every limit that they held within `settle_s`."""
+        """Count the homes beyond every limit or default that they held within `settle_s`."""
         self._lowered = [lowered for lowered in self._lowered if lowered.end_s >= now_s]
-        permitted_w = np.array(self._permissions.default_w, copy=bool(self._lowered))
+        permitted_w = np.full_like(self._permissions.default_w, -MAX_HOME_POWER_W)
         for lowered in self._lowered:
             raise_to_lowered_limits(lowered, now_s, permitted_w)
         return _count_outside(self._permissions, permitted_w, powers, now_s)
@@ -155,7 +167,7 @@ def _store_limits(
 ) -> tuple[BoolArray, Int32Array]:
     is_lowered, previous_w = np.empty_like(is_accepted), np.empty_like(limits_w)
     for home in range(len(is_accepted)):
-        old_w, limit_w = limits_w[home], max(new_w[home], narrow_int32(0))
+        old_w, limit_w = limits_w[home], new_w[home]
         limits_w[home] = limit_w = limit_w if is_accepted[home] else old_w
         is_lowered[home], previous_w[home] = limit_w < old_w, old_w
     return is_lowered, previous_w
@@ -192,18 +204,35 @@ def _record_setpoints(
     return count
 
 
+@inline_kernel
+def _get_permitted_w(
+    permissions: _Permissions, settling_w: Int32Array, direction: int, home: int, is_live: bool
+) -> int:
+    limit_w, default_w = (
+        permissions.limits_w[direction, home],
+        permissions.default_w[direction, home],
+    )
+    old_w = settling_w[direction, home]
+    limit_w, default_w = (
+        limit_w if is_live else old_w,
+        old_w if permissions.has_lease[home] else default_w,
+    )
+    return narrow_int32(max(old_w, limit_w, default_w))
+
+
 @kernel
 def _count_outside(
     permissions: _Permissions, permitted_w: Int32Array, powers: HomePowers, now_s: float
 ) -> int:
-    """Count the homes that are beyond both `permitted_w` and their newest limit."""
+    """Count the homes that are beyond both `permitted_w` and their newest limit or default."""
     count, settled_s = 0, now_s - permissions.settle_s
     for home in range(len(powers.load_w)):
         total_w = sum_devices(powers.actual_w, home)
         is_live = settled_s <= permissions.deadline_s[home]
-        export_w = max(permitted_w[EXPORT, home], permissions.limits_w[EXPORT, home] * is_live)
-        import_w = max(permitted_w[IMPORT, home], permissions.limits_w[IMPORT, home] * is_live)
-        count += (total_w - powers.load_w[home] > export_w) | (-total_w > import_w)
+        export_w = _get_permitted_w(permissions, permitted_w, EXPORT, home, is_live)
+        import_w = _get_permitted_w(permissions, permitted_w, IMPORT, home, is_live)
+        maximum_w = max(narrow_int32(export_w + powers.load_w[home]), narrow_int32(0))
+        count += (total_w > maximum_w) | (-total_w > import_w)
     return count
 
 

@@ -4,6 +4,7 @@ Each record covers one shard. `time_s` is scenario time: seconds since the first
 not positive before it. Indices are global, and export is positive.
 """
 
+import math
 from typing import Final, Literal, NamedTuple
 
 import msgspec
@@ -12,6 +13,7 @@ from cellvpp.arrays import BoolArray, Float32Array, Float64Array, Int32Array, In
 
 CURTAILMENT_BIN_COUNT: Final = 10
 CURTAILMENT_CAUSES: Final = ("network", "dispatch", "lapse")
+RESERVE_CASES: Final = ("step", "coincidence")
 
 ViolationKind = Literal["voltage", "overload", "expired_lease", "dispatch_order"]
 
@@ -27,6 +29,26 @@ class Violation(ShardRecord, frozen=True):
     kind: ViolationKind
     count: int
     detail: str
+
+
+class ExcursionEvent(msgspec.Struct, frozen=True):
+    """One cell's time beyond the normal band. Voltages are at its deepest bus, phase and step."""
+
+    cell: int
+    cell_name: str
+    start_s: float
+    duration_s: float
+    relievable_s: float  # the part of `duration_s` in which lower limits would have helped
+    depth_pu: float  # beyond the limit
+    voltage_pu: float
+    load_alone_pu: float  # the same voltage with no device power
+    is_violation: bool
+
+
+class VoltageExcursion(ShardRecord, frozen=True):
+    """Recorded at its end, and with each `CellSummary` until then. The newest record counts."""
+
+    event: ExcursionEvent
 
 
 class Lapses(ShardRecord, frozen=True):
@@ -149,17 +171,21 @@ class CellSummary(ShardRecord, frozen=True):
     curtailment_histogram: Int64Array  # solar homes by curtailed share, in equal bins from 0 to 1
     worst_case_min_pu: float  # over every corner of the held envelopes that was checked
     worst_case_max_pu: float
-    excused_voltage_count: int  # cell-steps beyond a limit through the source or load alone
+    excused_voltage_count: int  # cell-steps of excursions that were no violation by then
     longest_voltage_excursion_s: float = 0.0
     peak_loading: float = 0.0  # current over rating, in any physics step
     diverged_step_count: int = 0  # feeder-steps whose power flow did not converge
     diverged_corner_count: int = 0  # the same, in corners of the held envelopes
     skipped_step_count: int = 0  # physics steps that an overloaded fleet did not run
     curtailed_wh_by_cause: dict[str, float] = {}  # of the whole shard
-    load_window_count: int = 0  # lease horizons, times cells
-    change_bound_exit_count: int = 0  # those in which the load left the change bound
+    load_window_count: int = 0  # periods of the change bound, times cells
+    change_bound_exit_count: int = 0  # at most one for each of those
     dispatch_curtailed_wh: list[float] = []  # the part of `curtailed_wh` that dispatch caused
     skipped_worst_case_count: int = 0  # lease rounds that an overloaded fleet did not check
+    due_step_count: int = 0  # run or skipped
+    due_worst_case_count: int = 0  # checked or skipped
+    mean_range_pu: tuple[float, float] = (math.inf, -math.inf)  # of 10-minute means
+    reserve_ranges_pu: dict[str, tuple[float, float]] = {}  # by each of `RESERVE_CASES`
 
 
 class FeederSample(ShardRecord, frozen=True):
@@ -211,6 +237,7 @@ class ModelSwitch(ShardRecord, frozen=True):
 
 FieldRecord = (
     Violation
+    | VoltageExcursion
     | Lapses
     | FeederRatings
     | HeldEnvelopes

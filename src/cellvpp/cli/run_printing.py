@@ -1,6 +1,6 @@
 """Terminal output of a run: one line per dispatch, and the summary."""
 
-from typing import Any
+from typing import Any, Final
 
 import typer
 
@@ -9,10 +9,14 @@ from cellvpp.cli.output import format_report
 from cellvpp.simulator.report.figures import (
     MISSING,
     compute_verdict,
+    describe_excursion,
     describe_service,
     list_tracking_figures,
+    list_voltage_figures,
 )
 from cellvpp.simulator.summary import Summary
+
+_MAX_PRINTED_EXCURSION_COUNT: Final = 10
 
 
 def print_dispatch(record: DeskRecord, interval_s: float) -> None:
@@ -30,9 +34,7 @@ def print_summary(summary: Summary) -> None:
         "Off-target reasons": _format_figures(summary.off_target_reason_counts, "d"),
         "Latency (ms)": _format_figures(summary.latency_ms, ".1f"),
         "Voltage (pu)": _format_figures(summary.voltage_pu, ".4f"),
-        "Excursion (s)": _format_figures(
-            {"longest": summary.longest_voltage_excursion_s or None}, ".1f"
-        ),
+        **list_voltage_figures(summary),
         "Violations": _format_figures(summary.violations, "d"),
         "CPU (s)": _format_figures(summary.cpu_s, ".1f"),
         "Memory (MB)": _format_figures({"peak": summary.peak_rss_mb}, ",.0f"),
@@ -41,6 +43,7 @@ def print_summary(summary: Summary) -> None:
     for label, text in rows.items():
         if text and text != MISSING:
             typer.echo(f"{label:<23}{text}")
+    _print_excursions(summary)
     for line in dict.fromkeys(summary.findings + summary.failures):
         typer.secho(f"  {line}", fg="red")
     verdict = compute_verdict(summary)
@@ -49,6 +52,14 @@ def print_summary(summary: Summary) -> None:
         typer.secho(service, bold=True)
     for warning in summary.list_warnings():
         typer.secho(f"warning: {warning}", fg="yellow")
+
+
+def _print_excursions(summary: Summary) -> None:
+    events = summary.list_deepest_excursions(_MAX_PRINTED_EXCURSION_COUNT)
+    for event in events:
+        typer.secho(f"  excursion: {describe_excursion(event)}", fg="yellow")
+    if summary.excursions and (omitted_count := summary.excursions.count - len(events)):
+        typer.secho(f"  excursion: {omitted_count:,} more are in summary.json", fg="yellow")
 
 
 def _format_figures(figures: dict[str, Any], number_format: str) -> str:

@@ -71,10 +71,8 @@ class FieldSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     solar_profiles: str | None = None
 
     @property
-    def may_break_assumptions(self) -> bool:
-        """Whether the world can be outside the assumptions under which envelopes are safe."""
-        errors = self.noncompliant_fraction, self.impedance_error, self.phase_error_fraction
-        return any(errors) or self.volt_var or self.load_profiles is not None
+    def has_wrong_records(self) -> bool:
+        return bool(self.impedance_error or self.phase_error_fraction)
 
     def resolve_paths(self, directory: Path) -> "FieldSettings":
         load_path, solar_path = (

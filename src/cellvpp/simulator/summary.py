@@ -1,5 +1,6 @@
 """The content of `summary.json`."""
 
+import heapq
 from collections import Counter
 from collections.abc import Sequence
 from typing import Any, Final
@@ -11,8 +12,11 @@ from cellvpp.audit import ratings
 from cellvpp.audit.records import (
     CURTAILMENT_BIN_COUNT,
     CURTAILMENT_CAUSES,
+    RESERVE_CASES,
     CellSummary,
+    ExcursionEvent,
     IntervalSample,
+    VoltageExcursion,
 )
 from cellvpp.audit.run import AuditResult
 from cellvpp.audit.run_records import RunRecords
@@ -32,6 +36,17 @@ class Execution(msgspec.Struct, frozen=True, kw_only=True):
     fleet_cpu_s: float | None = None
     peak_rss_mb: float | None = None
     failures: list[str] = []
+
+
+class Excursions(msgspec.Struct, frozen=True):
+    """Every excursion beyond the normal band, whatever its cause."""
+
+    count: int
+    cell_seconds: float
+    longest_s: float
+    mean_min_pu: float | None  # of 10-minute means, or of a shorter run's means
+    mean_max_pu: float | None
+    events: list[ExcursionEvent]  # by start time
 
 
 class Summary(TrackingSummary, frozen=True, kw_only=True):
@@ -57,14 +72,17 @@ class Summary(TrackingSummary, frozen=True, kw_only=True):
     voltage_pu: dict[str, float | None]
     worst_case_voltage_pu: dict[str, float | None]
     voltage_limits_pu: dict[str, float]
+    reserve_voltage_pu: dict[str, dict[str, float | None]] = msgspec.field(default_factory=dict)
+    excursions: Excursions | None = None  # None in the output of 0.3.0
     excused_voltage_count: int
     longest_voltage_excursion_s: float | None = None  # None in the output of 0.2.0
     skipped_physics_step_count: int | None = None  # summed over the shards
-    load_window_count: int | None = None  # lease horizons, times cells
-    change_bound_exit_count: int | None = None  # those in which the load left the change bound
+    load_window_count: int | None = None  # periods of the change bound, times cells
+    change_bound_exit_count: int | None = None
     peak_loading: float | None = None
     diverged_corner_count: int = 0
     skipped_worst_case_count: int = 0
+    skipped_fraction: float | None = None  # of the steps or of the worst cases, whichever is larger
     violations: dict[str, int]
     requested_target_met_count: int
     shortfall_mwh: float
@@ -87,15 +105,17 @@ class Summary(TrackingSummary, frozen=True, kw_only=True):
     def has_passed(self) -> bool:
         return not self.failures and not any(self.violations.values())
 
+    def list_deepest_excursions(self, max_count: int) -> list[ExcursionEvent]:
+        """Select violations first, and then by depth. Return the selection by start time."""
+        events = self.excursions.events if self.excursions else []
+        events = heapq.nlargest(max_count, events, lambda item: (item.is_violation, item.depth_pu))
+        return sorted(events, key=lambda event: event.start_s)
+
     def list_warnings(self) -> list[str]:
         """Return what went wrong without breaking a promise."""
         counts = {
-            "Cell-steps beyond a voltage limit through load alone or a source outside its planning "
-            "band, where P1 guarantees nothing": self.excused_voltage_count,
             "Worst cases of a feeder whose power flow did not converge": self.diverged_corner_count,
-            "Lease rounds whose worst case an overloaded fleet did not check": (
-                self.skipped_worst_case_count
-            ),
+            "Exits of a cell's load from the change bound": self.change_bound_exit_count,
             "Vehicles that departed undercharged": self.ev_undercharged_count,
             "Missed deadlines": self.missed_deadline_count,
             "Unforced lapses": self.unforced_lapse_count,
@@ -152,6 +172,11 @@ def summarise_run(
             [(part.worst_case_min_pu, part.worst_case_max_pu) for part in cells]
         ),
         voltage_limits_pu={"min": planning.voltage_min_pu, "max": planning.voltage_max_pu},
+        reserve_voltage_pu={
+            case: _compute_range([part.reserve_ranges_pu.get(case, ()) for part in cells])
+            for case in RESERVE_CASES
+        },
+        excursions=_summarise_excursions(records, cells),
         excused_voltage_count=sum(part.excused_voltage_count for part in cells),
         longest_voltage_excursion_s=round(excursion_s, 2),
         load_window_count=sum(part.load_window_count for part in cells),
@@ -160,6 +185,7 @@ def summarise_run(
         peak_loading=round(peak_loading, 4) if planning.thermal_limits else None,
         diverged_corner_count=sum(part.diverged_corner_count for part in cells),
         skipped_worst_case_count=sum(part.skipped_worst_case_count for part in cells),
+        skipped_fraction=_compute_skipped_fraction(cells),
         violations=result.count_violations(),
         requested_target_met_count=sum(score.requested_target_met for score in scores),
         shortfall_mwh=round(shortfall_mw * records.interval_s / 3600, 6),
@@ -190,6 +216,28 @@ def list_cell_summaries(records: RunRecords) -> list[CellSummary]:
     return list({part.shard: part for part in records.list_field_records(CellSummary)}.values())
 
 
+def _summarise_excursions(records: RunRecords, cells: Sequence[CellSummary]) -> Excursions:
+    recorded = (record.event for record in records.list_field_records(VoltageExcursion))
+    newest = {(event.start_s, event.cell): event for event in recorded}
+    events = [newest[key] for key in sorted(newest)]
+    means_pu = _compute_range([part.mean_range_pu for part in cells])
+    return Excursions(
+        count=len(events),
+        cell_seconds=round(sum((event.duration_s for event in events), 0.0), 2),
+        longest_s=max((event.duration_s for event in events), default=0.0),
+        mean_min_pu=means_pu["min"],
+        mean_max_pu=means_pu["max"],
+        events=events,
+    )
+
+
+def _compute_skipped_fraction(cells: Sequence[CellSummary]) -> float:
+    skipped_counts = [(part.skipped_step_count, part.skipped_worst_case_count) for part in cells]
+    due_counts = [(part.due_step_count, part.due_worst_case_count) for part in cells]
+    fractions = np.sum(skipped_counts, axis=0) / np.maximum(np.sum(due_counts, axis=0), 1)
+    return round(min(float(np.max(fractions)), 1.0), 6)
+
+
 def _compute_percentiles(values: Sequence[float], **percentiles: int) -> dict[str, float | None]:
     """Use the nearest rank, so that each figure is one of `values`."""
     return {
@@ -200,7 +248,7 @@ def _compute_percentiles(values: Sequence[float], **percentiles: int) -> dict[st
     }
 
 
-def _compute_range(ranges: Sequence[tuple[Any, Any]]) -> dict[str, float | None]:
+def _compute_range(ranges: Sequence[Sequence[Any]]) -> dict[str, float | None]:
     ends = [end for pair in ranges for end in pair if np.isfinite(end)]
     return _compute_percentiles(ends, min=0, max=100)
 

@@ -4,13 +4,13 @@ import numpy as np
 import pytest
 
 from cellvpp.arrays import EXPORT
-from cellvpp.audit.recent_state import VAR_PER_KW
 from cellvpp.control.cell.absorption import AbsorptionLedger
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.envelopes.measured.inverters import InverterState
 from cellvpp.leases.ledger import Round
 from cellvpp.leases.terms import LeaseId
 from cellvpp.protocol.timing import Timing
+from cellvpp.simulator.fleet.thresholds import VAR_PER_KW
 from tests.control.cell.backstop.support import CELL_GROUP
 from tests.control.cell.test_measured_state import start_weak_cell
 

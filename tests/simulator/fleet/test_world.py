@@ -64,7 +64,7 @@ def test_heat_wave_ramps_load_up_and_down():
     ("events", "settings", "expected_kinds"),
     [
         ([], {"impedance_error": 3}, {"voltage"}),
-        ([HeatWave(at_s=0, factor=7)], {"start_time_s": 19 * 3600}, {"voltage", "overload"}),
+        ([HeatWave(at_s=0, factor=7)], {"start_time_s": 19 * 3600}, {"overload"}),
     ],
 )
 def test_world_outside_the_assumptions_is_a_violation_after_30_s(events, settings, expected_kinds):
@@ -73,7 +73,7 @@ def test_world_outside_the_assumptions_is_a_violation_after_30_s(events, setting
     violations, (summary,) = head.list_records(Violation), head.list_records(CellSummary)
     assert {violation.kind for violation in violations} == expected_kinds
     assert 30 < min(violation.time_s for violation in violations) <= 31.5
-    assert 0.94 < summary.worst_case_min_pu < summary.worst_case_max_pu < 1.1
+    assert summary.longest_voltage_excursion_s >= 35
 
 
 def test_wrong_record_does_not_delay_the_violation_of_an_unsafe_envelope():

@@ -16,6 +16,7 @@ def write_run(output_directory, **summary_overrides):
         for field in msgspec.structs.fields(Summary)
     } | {
         "excused_voltage_count": 0,
+        "skipped_physics_step_count": 40,
         "tracking_error_mw": {"mean": 2, "p95": 2.5, "max": 3},
         "latency_ms": {"p50": 12.5, "p99": 20.0, "max": None},
         "voltage_pu": {"min": 0.95, "max": 1.09},

@@ -1,16 +1,23 @@
 import pytest
 from playwright.sync_api import expect
 
+from cellvpp.audit.records import ExcursionEvent
 from cellvpp.simulator.report.charts import list_charts, list_times_s
-from cellvpp.simulator.report.figures import PROMISES, compute_promise_verdict
+from cellvpp.simulator.report.figures import PROMISES, compute_promise_verdict, compute_verdict
 from cellvpp.simulator.report.page import render_page, write_run_report
 from cellvpp.simulator.report.run import read_run
+from cellvpp.simulator.summary import Excursions
 from tests.api.browser import open_page
 from tests.simulator.report.support import MARKUP, write_run
 
 
 def test_report_draws_its_charts_from_one_file_and_keeps_names_as_text(tmp_path):
-    with open_page(write_run_report(write_run(tmp_path)).as_uri()) as page:
+    events = [
+        ExcursionEvent(1, MARKUP, 4.5, 6.0, 6.0, 0.002, 0.938, 0.963, is_violation=False),
+        ExcursionEvent(0, "north", 9.0, 2.0, 0.0, 0.01, 1.11, 1.109, is_violation=False),
+    ]
+    write_run(tmp_path, excursions=Excursions(2, 8.0, 6.0, 0.97, 1.08, events))
+    with open_page(write_run_report(tmp_path).as_uri()) as page:
         expect(page.locator("canvas")).to_have_count(5)
         expect(page.locator("[src], link")).to_have_count(0)
         expect(page.locator("h1")).to_have_text(f"{MARKUP}: All four promises held.")
@@ -19,8 +26,11 @@ def test_report_draws_its_charts_from_one_file_and_keeps_names_as_text(tmp_path)
         expect(cell_rows.nth(1)).to_contain_text(MARKUP)
         expect(cell_rows.nth(2).get_by_role("cell").last).to_have_text("dispatch")
         expect(cell_rows.nth(2)).to_contain_text("900.00 Wh")
-        violations = page.locator(".card", has_text="Cells that left their voltage limits")
-        expect(violations.locator("td:first-child")).to_have_text(["south", "north"])
+        rows = page.locator(".card", has_text="Excursions from").get_by_role("row")
+        expect(rows.nth(1).get_by_role("cell")).to_have_text(
+            [MARKUP, "main", "4.5 s", "6.0 s", "0.9380 pu", "0.0020 pu", "0.9630 pu", "devices"]
+        )
+        expect(rows.nth(2)).to_contain_text("load or source")
 
 
 def test_results_are_plotted_at_the_end_of_their_interval(tmp_path):
@@ -65,6 +75,22 @@ def test_failed_run_without_dispatches_verifies_no_promise(tmp_path):
 
 def test_passed_run_warns_of_excused_voltages_and_missed_deadlines(tmp_path):
     page = write_run_report(write_run(tmp_path, excused_voltage_count=7)).read_text()
-    for expected in ("P1 guarantees nothing: 7.", "not guaranteed", "Missed deadlines: 3."):
+    for expected in (
+        "voltages left their limits",
+        "held, with voltage excursions",
+        "Missed deadlines: 3.",
+    ):
         assert expected in page
     assert "promises held" not in page
+
+
+@pytest.mark.parametrize(
+    ("fraction", "expected"), [(0.01, "promises held"), (0.011, "does not show safety")]
+)
+def test_verdict_states_skipped_work_and_claims_no_safety_above_one_percent(
+    tmp_path, fraction, expected
+):
+    verdict = compute_verdict(read_run(write_run(tmp_path, skipped_fraction=fraction)).summary)
+    assert expected in verdict.text
+    assert "skipped 40 physics steps and 3 worst-case checks" in verdict.text
+    assert verdict.severity == "warning"

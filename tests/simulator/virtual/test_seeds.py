@@ -66,8 +66,8 @@ def test_failing_seed_exits_with_1_and_a_replay_command(monkeypatch, capsys):
         return run_seed(seed, FLAWS["nominal-neighbours"], write_trace)
 
     monkeypatch.setattr("cellvpp.cli.seeds.run_seed", run_flawed_seed)
-    assert run_cli("seeds", "--count", "1") == 1
-    assert "Replay: cellvpp seeds --first 0 --count 1 --trace" in capsys.readouterr().out
+    assert run_cli("seeds", "--first", "3", "--count", "1") == 1
+    assert "Replay: cellvpp seeds --first 3 --count 1 --trace" in capsys.readouterr().out
 
 
 def test_trace_of_several_seeds_is_refused(capsys):

@@ -24,8 +24,9 @@ _FROM_MODEL: Final = frozenset(
         *("home", "cell", "indices", "home_start", "feeder_home_start", "rating_w", "capacity_wh"),
         *("is_own", "is_polled", "is_direct", "noncompliant_homes", "profiles"),
         *("settle_s", "decay_s", "recovery_s", "slowest_rate", "reactive_ratio"),
-        *("corners", "limits", "slices", "settings", "scheduler", "recorder", "homes", "link"),
-        *("model_default_w", "lapse_timer_s", "reserved", "time_constant_s", "change", "screen"),
+        *("network", "limits", "slices", "settings", "scheduler", "recorder", "homes", "link"),
+        *("model_default_w", "lapse_timer_s", "reserved", "time_constant_s"),
+        *("tree", "bound", "window", "checked_planned_w"),
     }
 )
 # A home that changes shard restarts the order of its leases.
@@ -37,8 +38,7 @@ _UPPER_BOUND: Final = re.compile("last_boot_s|is_settling")
 _PER_CELL: Final = frozenset(
     {
         *("minimum_pu", "maximum_pu", "wave_phase", "is_addressed"),
-        *("is_beyond", "is_relievable", "is_reported"),
-        *("start_s", "observed_s", "relievable_s", "next_probe_s"),
+        *("exit_s", "relief_pu", "next_probe_s"),
     }
 )
 _MAX_RUN_COUNT: Final = 256  # up to which copying slices beats an index array
@@ -129,6 +129,8 @@ class StateCopier:
             new_indices = np.full(homes.old_count, ABSENT)
             new_indices[homes.old] = homes.new
             new.extend(limits.renumber_homes(new_indices) for limits in old)
+        elif name == "open_excursions":  # by the id of their cell
+            new.update(old if self.is_same_shard else {})
         elif name in ("received", "reports"):  # a gateway's stored answers, by field
             for field, values in old.items():
                 new[field] = self._remap_value(values, ARRAY_AXES[Telemetry].get(field, "homes"))

@@ -98,6 +98,13 @@ class Equipment:
         self._departure_count += counts[0]
         self._undercharged_count += counts[1]
 
+    def compute_clear_sky_w(self) -> Int32Array:
+        """Return each home's available solar power without the scenario's clouds."""
+        available_w = np.zeros_like(self.powers.maximum_w[SOLAR])
+        irradiance = np.ones(self.grid.cell_count, np.float32)
+        self._solar.compute_power(self.solar_time_s, irradiance, available_w)
+        return np.asarray(available_w, np.int32)
+
     def sum_devices(self) -> DeviceTotals:
         powers, vehicles = self.powers, self._vehicles
         return DeviceTotals(

@@ -10,12 +10,18 @@ from numpy.typing import NDArray
 
 from cellvpp.arrays import EXPORT, SOLAR, Float32Array, Int32Array
 from cellvpp.audit.field import FieldAudit
+from cellvpp.audit.network.shard import TrueWorld
 from cellvpp.audit.operator_limits import LimitMeter
 from cellvpp.audit.power_flow import Injections, split_into_slices
 from cellvpp.audit.recorder import Recorder
 from cellvpp.audit.records import HomeNames, ModelSwitch, TraceStep
-from cellvpp.audit.steps import TrueWorld
-from cellvpp.audit.voltage import LoadChange, NetworkLimits
+from cellvpp.audit.voltage import (
+    EMERGENCY_ALLOWANCE_PU,
+    NORMAL_ALLOWANCE_PU,
+    Band,
+    ChangeBound,
+    NetworkLimits,
+)
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.model import Grid
 from cellvpp.grid.substations import find_source_start, join_feeders
@@ -23,7 +29,6 @@ from cellvpp.model.bundle import Bundle, load_bundle
 from cellvpp.model.register import get_register
 from cellvpp.model.topology import Shard
 from cellvpp.protocol.gateway_frames import FieldFrame
-from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.field_events import CloudEdge, EvSurge, FieldEvent, HeatWave, RebootDevices
 from cellvpp.simulator.fleet.actuation import compute_injections
 from cellvpp.simulator.fleet.actuators import Actuators
@@ -40,6 +45,7 @@ from cellvpp.simulator.fleet.scheduler import ScenarioScheduler
 from cellvpp.simulator.fleet.sensors import Sensors
 from cellvpp.simulator.fleet.settings import FleetSettings
 from cellvpp.simulator.fleet.tap_changers import TapChangers
+from cellvpp.simulator.fleet.thresholds import VAR_PER_KW
 from cellvpp.simulator.fleet.true_network import FIXED_SHARES, build_true_grid, divide_fixed_power
 
 # Samples are staggered from 1.5 to 0.5 times this long before each scheduled post.
@@ -65,7 +71,7 @@ class ShardSimulation:
             join_feeders(self.grid),
             find_source_start(self.grid),
         )
-        limits = derive_network_limits(self._joined_grid, settings.planning, settings.timing)
+        limits = derive_network_limits(self._joined_grid, settings.planning)
         self.homes = _create_homes(settings, shard, bundle, profiles, limits, scheduler, recorder)
         self.gateways = GatewayGroup(
             settings, shard, get_register(self.grid), self.homes, scheduler, send
@@ -171,6 +177,7 @@ class ShardSimulation:
         homes.equipment.loads.set_reactive_power(
             homes.equipment.solar_time_s, reactive_var, float(reactive_ratio)
         )
+        load_var = reactive_var.copy()
         homes.inverters.add_reactive_power(reactive_var)
         if homes.leases.response:
             reactive_var -= homes.leases.response.compute_absorbed_var(active_w)
@@ -178,6 +185,7 @@ class ShardSimulation:
         injections = Injections(active_w, reactive_var, self._source_pu, FIXED_SHARES)
         injections = self._tap_changers.advance_to(self._scheduler.now_s, injections)
         self._injections = injections
+        homes.audit.start_step(injections, load_var, self._scheduler.now_s)
         row_time_s = self._get_trace_time_s()
         export_limit_w = homes.leases.state.held_w[EXPORT].copy()  # can change between slices
         for feeders in self._slices:
@@ -266,7 +274,6 @@ class ShardSimulation:
             rating_va = self.grid.homes.solar_w + self.grid.homes.battery_w
             homes.leases.response.update_export_caps(rating_va, equipment.powers)
             homes.leases.response.apply_limits()
-        homes.audit.observe_load(scheduler.now_s)
         homes.actuate_devices(is_step=True)
         homes.audit.record_step()
         homes.update_change_range()
@@ -315,13 +322,6 @@ def _create_homes(
         true_grid, position_km, settings.start_time_s, settings.field, profiles, generator
     )
     inverters = Inverters(grid.homes, settings.field, world_generator)
-    has_heat_wave = any(isinstance(event, HeatWave) for event in settings.events)
-    world = TrueWorld(
-        equipment.grid,
-        inverters.noncompliant_homes,
-        inverters.excess_solar_w,
-        settings.field.may_break_assumptions or has_heat_wave,
-    )
     model, timing = settings.field.create_model(), settings.timing
     field_generator = np.random.default_rng([settings.seed, grid.first_cell, 3])
     actuators = Actuators(grid.homes, model, settings.physics_step_s, field_generator)
@@ -344,6 +344,16 @@ def _create_homes(
         settle_delay_s,
         follows_thresholds=grid.lv.resistance_pu.shape[1] > 1,
     )
+    world = TrueWorld(
+        equipment.grid,
+        settings.field.has_wrong_records,
+        inverters.noncompliant_homes,
+        equipment.compute_clear_sky_w,
+        inverters.response.state.reactive_var
+        if inverters.response and settings.field.volt_var
+        else None,
+        leases.response.terms[VAR_PER_KW] if leases.response else None,
+    )
     audit = FieldAudit(
         grid,
         world,
@@ -354,7 +364,6 @@ def _create_homes(
         leases.state,
         recorder,
         actuators.decay_s,
-        leases.response.terms if leases.response else None,
     )
     polled = PolledHomes(
         get_register(grid).is_polled, settings.field.poll_interval_s, field_generator
@@ -369,29 +378,20 @@ def derive_source_setpoint_pu(grid: Grid, limits: NetworkLimits) -> Float32Array
     return grid.source_voltage_pu.clip(limits.source_band_pu[0], limits.source_band_pu[1])
 
 
-def derive_network_limits(
-    grid: Grid, planning: Planning, timing: Timing | None = None
-) -> NetworkLimits:
-    """Without `timing`, return the limits and bounds of defaults, which outlast any reading."""
-    change, bound = None, planning.direct_change
-    if timing and planning.measured_state:
-        horizon_s = timing.lease_expiry_s + timing.offer_validity_s
-        change = LoadChange(
-            1000.0 * bound.load_step_kw,
-            1000.0 * bound.load_drift_kw,
-            horizon_s,
-            bound.source_step_pu,
-            planning.export_stop_fraction,
-        )
+def derive_network_limits(grid: Grid, planning: Planning) -> NetworkLimits:
+    bound = planning.direct_change
     band_pu = grid.source_voltage_pu + planning.source_tolerance_pu * np.array([[-1], [1]])
     if planning.source_voltage_pu is not None:
         band_pu[0], band_pu[1] = planning.source_voltage_pu
     return NetworkLimits(
-        voltage_min_pu=planning.voltage_min_pu,
-        voltage_max_pu=planning.voltage_max_pu,
+        normal=Band(planning.voltage_min_pu, planning.voltage_max_pu, NORMAL_ALLOWANCE_PU),
+        emergency=Band(*planning.emergency_band_pu, EMERGENCY_ALLOWANCE_PU),
         source_band_pu=band_pu.astype(np.float32),
         compute_load_bound_w=planning.compute_load_bound_w,
         reactive_ratio=planning.reactive_ratio,
         thermal_limits=planning.thermal_limits,
-        change=change,
+        change=ChangeBound(
+            1000.0 * bound.load_step_kw, 1000.0 * bound.load_drift_kw, float(bound.source_step_pu)
+        ),
+        is_measured=planning.measured_state,
     )

@@ -13,12 +13,16 @@ import numpy as np
 
 from cellvpp.arrays import EXPORT, IMPORT, MAX_HOME_POWER_W, BoolArray, Float32Array, Int32Array
 from cellvpp.audit.power_flow import Injections, PowerFlow
-from cellvpp.audit.recent_state import TERM_COUNT, THRESHOLDS_MPU, VAR_PER_KW, read_response_terms
 from cellvpp.audit.true_state import ControllerState, HomePowers
 from cellvpp.compiler import kernel
 from cellvpp.envelopes.measured.inverters import InverterState
 from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.simulator.fleet.link import select_answers
+
+# Rows of the response terms of homes' envelopes. They are 0 where a home has none.
+THRESHOLDS_MPU: Final = slice(0, 2)  # at which its export starts to fall, and ends
+VAR_PER_KW: Final = 2  # that its export absorbs
+TERM_COUNT: Final = 3
 
 _MAX_RESPONSE_S: Final = 10.0  # for 95% of a reduction, or `settle_s` if that is less
 _RECOVERY_PER_S: Final = 0.02
@@ -26,6 +30,12 @@ _RECOVERY_PER_S: Final = 0.02
 _MAX_SUBSTEP_GAIN: Final = 0.06
 _MAX_SUBSTEP_COUNT: Final = 30
 _MIN_REDUCTION: Final = 0.01
+
+
+def read_response_terms(frame: Envelopes) -> Int32Array:
+    absent = np.zeros_like(frame.export_limit_w)
+    rows = frame.export_reduce_mpu, frame.export_stop_mpu, frame.absorbed_var_per_kw
+    return np.stack([absent if row is None else row for row in rows]).clip(0)
 
 
 class ThresholdResponse:

@@ -3,12 +3,15 @@
 from collections.abc import Mapping
 from typing import Final, NamedTuple
 
+from cellvpp.audit.records import RESERVE_CASES, ExcursionEvent
+from cellvpp.audit.voltage import NORMAL_ALLOWANCE_PU
 from cellvpp.simulator.report.performance import compute_performance_score
 from cellvpp.simulator.report.run import Run
-from cellvpp.simulator.summary import Summary
+from cellvpp.simulator.summary import Excursions, Summary
 from cellvpp.simulator.tracking_summary import Statistics
 
 MISSING: Final = "n/a"
+MAX_SKIPPED_FRACTION: Final = 0.01  # above which a run supports no claim of safety
 
 
 class Promise(NamedTuple):
@@ -44,13 +47,31 @@ class Verdict(NamedTuple):
 
 
 def compute_verdict(summary: Summary) -> Verdict:
+    text, severity = _judge_checks(summary)
+    if not summary.skipped_fraction:
+        return Verdict(text, severity)
+    return Verdict(
+        f"{text} The overloaded simulator skipped {summary.skipped_physics_step_count:,} physics "
+        f"steps and {summary.skipped_worst_case_count:,} worst-case checks "
+        f"(up to {summary.skipped_fraction:.1%}).",
+        "bad" if severity == "bad" else "warning",
+    )
+
+
+def _judge_checks(summary: Summary) -> Verdict:
     if any(summary.violations.values()):
         return Verdict("A promise was broken.", "bad")
     if summary.failures:
         return Verdict("The run failed.", "bad")
+    if _has_skipped_too_much(summary):
+        return Verdict("No violation was found, but this run does not show safety.", "warning")
     if summary.excused_voltage_count:
         return Verdict("No promise was broken, but voltages left their limits.", "warning")
     return Verdict("All four promises held.", "good")
+
+
+def _has_skipped_too_much(summary: Summary) -> bool:
+    return (summary.skipped_fraction or 0) > MAX_SKIPPED_FRACTION
 
 
 def compute_promise_verdict(summary: Summary, promise: Promise) -> Verdict:
@@ -63,8 +84,10 @@ def compute_promise_verdict(summary: Summary, promise: Promise) -> Verdict:
         return Verdict(f"broken: {', '.join(counts)}", "bad")
     if summary.failures:
         return Verdict("not verified: the run failed", "warning")
+    if _has_skipped_too_much(summary) and "voltage" in promise.counters:
+        return Verdict("not verified: checks were skipped", "warning")
     if summary.excused_voltage_count and "voltage" in promise.counters:
-        return Verdict("not guaranteed: the source or load alone violated a limit", "warning")
+        return Verdict("held, with voltage excursions", "warning")
     return Verdict("held", "good")
 
 
@@ -95,7 +118,7 @@ def format_energy(energy_mwh: float) -> str:
 
 
 def _format_range(range_pu: Mapping[str, float | None]) -> str:
-    minimum_pu, maximum_pu = range_pu["min"], range_pu["max"]
+    minimum_pu, maximum_pu = range_pu.get("min"), range_pu.get("max")
     return MISSING if minimum_pu is None else f"{minimum_pu:.3f} to {maximum_pu:.3f} pu"
 
 
@@ -143,6 +166,39 @@ def describe_service(summary: Summary) -> str:
         undercharged_count = summary.ev_undercharged_count
         clauses.append(f"{undercharged_count:,} of {departure_count:,} vehicles left undercharged")
     return f"Service: {'; '.join(clauses)}." if clauses else ""
+
+
+def describe_cause(event: ExcursionEvent) -> str:
+    """Devices cause an excursion that load alone would not, or deepen it beyond their allowance."""
+    added_pu = (event.voltage_pu - event.load_alone_pu) * (1 if event.voltage_pu > 1 else -1)
+    if added_pu >= event.depth_pu:
+        return "devices"
+    return "load and devices" if added_pu > NORMAL_ALLOWANCE_PU else "load or source"
+
+
+def describe_excursion(event: ExcursionEvent) -> str:
+    return (
+        f"at {event.start_s:,.1f} s for {event.duration_s:,.1f} s, {event.cell_name} reached "
+        f"{event.voltage_pu:.4f} pu, {event.depth_pu:.4f} beyond its limit; cause: "
+        f"{describe_cause(event)} (load alone: {event.load_alone_pu:.4f})"
+        f"{'; a violation' * event.is_violation}"
+    )
+
+
+def _format_excursions(excursions: Excursions) -> str:
+    times = f" ({excursions.cell_seconds:,.1f} cell-seconds, longest {excursions.longest_s:,.1f} s)"
+    return f"{excursions.count:,}{times if excursions.count else ''}"
+
+
+def list_voltage_figures(summary: Summary) -> dict[str, str]:
+    excursions, reserves_pu = summary.excursions, summary.reserve_voltage_pu
+    means_pu = {"min": excursions.mean_min_pu, "max": excursions.mean_max_pu} if excursions else {}
+    return {
+        "10-minute means": _format_range(means_pu),
+        "Envelope worst case": _format_range(summary.worst_case_voltage_pu),
+        **{f"Reserve: {case}": _format_range(reserves_pu.get(case, {})) for case in RESERVE_CASES},
+        "Voltage excursions": _format_excursions(excursions) if excursions else MISSING,
+    }
 
 
 def list_tracking_figures(summary: Summary) -> dict[str, str]:
@@ -193,10 +249,7 @@ def list_figures(run: Run) -> dict[str, str]:
         "Delay score": _format_number(score.delay if score else None, "{:.3f}"),
         "Precision score": _format_number(score.precision if score else None, "{:.3f}"),
         "Voltage range": _format_range(summary.voltage_pu),
-        "Envelope worst case": _format_range(summary.worst_case_voltage_pu),
-        "Longest voltage excursion": _format_number(
-            summary.longest_voltage_excursion_s, "{:,.1f} s"
-        ),
+        **list_voltage_figures(summary),
         "Peak loading": _format_number(summary.peak_loading, "{:.1%}"),
         "Latency p50": _format_number(summary.latency_ms["p50"], "{:,.1f} ms"),
         "Latency p99": _format_number(summary.latency_ms["p99"], "{:,.1f} ms"),

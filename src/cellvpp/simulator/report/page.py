@@ -10,19 +10,20 @@ import jinja2
 import msgspec
 
 from cellvpp.api.console_files import CONSOLE_DIRECTORY
-from cellvpp.audit.voltage import TOLERANCE_PU
 from cellvpp.simulator.report.charts import list_charts, list_times_s
 from cellvpp.simulator.report.figures import (
     PROMISES,
     compute_promise_verdict,
     compute_verdict,
+    describe_cause,
     describe_service,
     format_energy,
     list_figures,
 )
-from cellvpp.simulator.report.run import CellRow, Run, read_run
+from cellvpp.simulator.report.run import Run, read_run
 
 LISTED_CELL_COUNT: Final = 10
+LISTED_EXCURSION_COUNT: Final = 1000
 
 
 def write_run_report(output_directory: Path) -> Path:
@@ -44,19 +45,10 @@ def render_page(runs: Sequence[Run]) -> str:
             _create_context(run, f"{ascii_uppercase[index]}: " if len(runs) > 1 else "")
             for index, run in enumerate(runs)
         ],
+        describe_cause=describe_cause,
         format_energy=format_energy,
         read_console_file=lambda name: (CONSOLE_DIRECTORY / name).read_text(encoding="utf-8"),
     )
-
-
-def _list_violating_cells(run: Run) -> list[tuple[float, CellRow]]:
-    """Return each cell that left the voltage limits with its excess, the largest first."""
-    limits_pu = run.summary.voltage_limits_pu
-    rows = [
-        (max(cell.voltage_max_pu - limits_pu["max"], limits_pu["min"] - cell.voltage_min_pu), cell)
-        for cell in run.cells
-    ]
-    return sorted((row for row in rows if row[0] > TOLERANCE_PU), key=lambda row: -row[0])
 
 
 def _create_context(run: Run, label: str) -> dict[str, Any]:
@@ -67,7 +59,8 @@ def _create_context(run: Run, label: str) -> dict[str, Any]:
         numbers_by_time.setdefault(event["at_s"], []).append(str(number))
     return {
         "title": label + run.title,
-        "violating_cells": _list_violating_cells(run),
+        "excursions": run.summary.list_deepest_excursions(LISTED_EXCURSION_COUNT),
+        "feeder_names": {cell.cell: cell.feeder_name or cell.feeder for cell in run.cells},
         "summary": run.summary,
         "figures": list_figures(run),
         "verdict": compute_verdict(run.summary),
@@ -76,7 +69,6 @@ def _create_context(run: Run, label: str) -> dict[str, Any]:
             (promise, compute_promise_verdict(run.summary, promise)) for promise in PROMISES
         ],
         "cells": heapq.nlargest(LISTED_CELL_COUNT, curtailed_cells, lambda row: row.curtailed_kwh),
-        "cell_count": len(run.cells),
         "events": events,
         "plot": {
             "start_time": run.summary.start_time,

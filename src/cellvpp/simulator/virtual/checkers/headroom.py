@@ -7,16 +7,12 @@ from typing import Any
 
 import numpy as np
 
-from cellvpp.audit.power_flow import PowerFlow
-from cellvpp.audit.recent_state import read_response_terms
-from cellvpp.audit.voltage import TOLERANCE_PU, VoltageChecker
-from cellvpp.audit.worst_case.corners import Corners
+from cellvpp.audit.network.live_box import LeaseRound, LiveBoxChecker, create_closed_limits_w
 from cellvpp.errors import SafetyError
 from cellvpp.grid.substations import join_feeders
 from cellvpp.model.bundle import load_grid
 from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.protocol.records import HeadroomRecord
-from cellvpp.simulator.fleet.shard import derive_network_limits
 from cellvpp.simulator.virtual.checkers.live_envelopes import LiveEnvelopes
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.network import GATEWAY, Packet
@@ -29,8 +25,8 @@ class HeadroomChecker:
         self._live = live
         stored = load_grid(cluster.settings.store, live.shard.bundle_digest)
         self._grid = grid = join_feeders(stored)
-        self._limits = derive_network_limits(grid, live.index.planning, live.index.timing)
-        self._corners = Corners(grid, self._limits)
+        self._network = live.homes.audit.network
+        self._live_box = LiveBoxChecker(self._network)
         self._first_homes = grid.lv.connection_start[stored.mv.connection_start[:-1]]
         self._key = live.index.version, grid.first_feeder
         # A feeder head may publish in a new version before the homes hear of it.
@@ -38,14 +34,12 @@ class HeadroomChecker:
             self._is_own, (record for _, record in cluster.environment.headroom_records)
         )
         self._published = max(earlier, key=lambda record: record.lease_id, default=None)
-        self._safe_limits_w = np.full((2, grid.home_count), -1, np.int32)
+        self._previous_limits_w = create_closed_limits_w(grid.home_count)
         self._scopes = cluster.fleet.machine.simulations[live.shard.id].gateways.scopes
-        # Like its limits, the terms of an envelope count from the time that it is sent.
-        state = live.homes.audit.worst_case.capture_state()
-        self._response_terms = state.response_terms if state else None
+        # Like its limits, an envelope's absorption counts from the time that it is sent.
+        self._absorbed_var_per_kw = np.zeros(grid.home_count, np.int32)
         cluster.environment.step_observers.append(self._observe_step)
         cluster.network.add_observer(Envelopes, self._observe_round)
-        self._check_voltages()
 
     def _is_own(self, record: HeadroomRecord) -> bool:
         return (record.model_version, record.first_feeder) == self._key
@@ -60,18 +54,16 @@ class HeadroomChecker:
     def _observe_round(self, packet: Packet) -> None:
         frame: Envelopes = packet.message
         if self._live.covers(frame):
-            if self._response_terms is not None:
-                self._response_terms[:, self._scopes[frame.gateway].homes] = read_response_terms(
-                    frame
-                )
+            homes, ratios = self._scopes[frame.gateway].homes, frame.absorbed_var_per_kw
+            self._absorbed_var_per_kw[homes] = 0 if ratios is None else ratios.clip(min=0)
             self._check_sums()
-            self._check_voltages()
+            self._check_voltages(frame.token.time_s)
 
     def _check_sums(self) -> None:
         if not self._live.is_current:
             return
         live_w, default_w = (
-            np.add.reduceat(limits_w, self._first_homes, axis=1, dtype=np.int64)
+            np.add.reduceat(limits_w.clip(min=0), self._first_homes, axis=1, dtype=np.int64)
             for limits_w in (self._live.compute_limits_w(), self._live.homes.leases.state.default_w)
         )
         excess_w = live_w - (self._published.headroom_w if self._published else default_w)
@@ -81,21 +73,16 @@ class HeadroomChecker:
                 f"P2: live envelopes exceed the headroom of feeder {feeder} by {excess_w.max()} W"
             )
 
-    def _check_voltages(self) -> None:
-        grid, limits_w = self._grid, self._live.compute_limits_w()
-        if not self._live.is_current or (limits_w <= self._safe_limits_w).all():
+    def _check_voltages(self, polled_s: float) -> None:
+        if not self._live.is_current or self._network.history.is_empty:
             return
-        feeders = range(grid.feeder_count)
-        state = self._live.homes.audit.worst_case.capture_state()
-        self._corners.set_state(state and state._replace(response_terms=self._response_terms))
-        checker = VoltageChecker(grid, self._limits, self._corners.iterate_load_only_pu)
-        for index, corner in enumerate(self._corners.iterate_injections(limits_w)):
-            solution = self._corners.solve_corner(
-                PowerFlow(self._corners.grid, TOLERANCE_PU), index, corner, feeders
-            )
-            if solution.has_diverged.any():
-                raise SafetyError("P2: the worst case of the live envelopes does not converge")
-            count, detail = checker.check_feeders(solution, feeders, corner.source_pu)
-            if count:
-                raise SafetyError(f"P2: in the worst case of the live envelopes, {detail}")
-        self._safe_limits_w = limits_w
+        limits_w, previous_w = self._live.compute_limits_w(), self._previous_limits_w
+        self._previous_limits_w = limits_w
+        if (limits_w <= previous_w).all():
+            return
+        curve_var = self._network.compute_recent_curve_var()
+        lease_round = LeaseRound(
+            limits_w, previous_w, polled_s, self._absorbed_var_per_kw, curve_var
+        )
+        for failure in filter(None, self._live_box.check_round(lease_round)):
+            raise SafetyError(f"P2: with the envelopes that were sent, {failure.detail}")

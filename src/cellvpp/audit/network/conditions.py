@@ -1,0 +1,98 @@
+"""What the plant does not control: the load, the source and the taps, now and in the past."""
+
+import math
+from collections.abc import Iterator
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from cellvpp.arrays import Float32Array, Float64Array, Int64Array
+from cellvpp.audit.network.feeder import Feeder
+from cellvpp.audit.power_flow import Injections
+
+HISTORY_S: Final = 48.0  # over which the change bound applies
+_MAX_OLD_STATE_COUNT: Final = 48  # that are replayed from before `HISTORY_S`
+
+
+class Conditions(NamedTuple):
+    load_w: Float32Array  # (homes,) which an export limit is net of
+    load_alone: Injections  # with the power that disobedient homes have above their envelopes
+    is_on_records: bool = False  # the network equals its records
+
+
+class LoadChanges(NamedTuple):
+    """An undo log with one entry for each change of a home, oldest first."""
+
+    time_s: Float64Array
+    home: Int64Array
+    # Before the change:
+    load_w: Float32Array
+    active_w: Float32Array
+    reactive_var: Float32Array
+
+
+class ConditionHistory:
+    """Stores only the changes, because few homes change their load in one physics step."""
+
+    def __init__(self, retention_s: float) -> None:
+        self._retention_s = retention_s
+        self.present: Conditions
+        self.start_s = self.now_s = math.inf
+        self.changes = LoadChanges(np.zeros(0), np.zeros(0, np.int64), *np.zeros((3, 0), "f4"))
+        # The time of each change of a source or a tap, with the sources and taps before it.
+        self._source_changes: list[tuple[float, Float32Array, Float64Array | None]] = []
+
+    @property
+    def is_empty(self) -> bool:
+        return self.start_s == math.inf
+
+    def append_conditions(self, conditions: Conditions, now_s: float) -> None:
+        """The caller must not modify the arrays of `conditions` afterwards."""
+        if self.is_empty:
+            self.start_s = now_s
+        else:
+            self._log_changes(self.present, conditions, now_s)
+        self.present, self.now_s = conditions, now_s
+
+    def get_present(self, feeder: Feeder) -> Conditions:
+        load_w, load_alone, _ = self.present
+        return Conditions(load_w[feeder.homes], feeder.select_injections(load_alone))
+
+    def iterate_past(self, feeder: Feeder, since_s: float) -> Iterator[Conditions]:
+        """Yield the conditions that `feeder` has had since `since_s`, oldest first."""
+        home = self.changes.home - feeder.homes.start
+        is_selected = (home >= 0) & (home < feeder.grid.home_count)
+        is_selected &= self.changes.time_s > since_s
+        log = LoadChanges(*(column[is_selected] for column in self.changes._replace(home=home)))
+        sources = [change for change in self._source_changes if change[0] > since_s]
+        times_s = np.union1d(log.time_s, [change[0] for change in sources])
+        old_count = int(times_s.searchsorted(self.now_s - HISTORY_S))
+        stride = 1 + old_count // _MAX_OLD_STATE_COUNT
+        for time_s in (*times_s[:old_count:stride], *times_s[old_count:]):
+            load_alone = self.present.load_alone
+            if later := [change for change in sources if change[0] >= time_s]:
+                load_alone = load_alone._replace(source_pu=later[0][1], taps=later[0][2])
+            first = log.time_s.searchsorted(time_s)
+            homes, offsets = np.unique(log.home[first:], return_index=True)
+            rows = np.stack([row[feeder.homes] for row in _list_rows(self.present)])
+            rows[:, homes] = [column[first + offsets] for column in log[2:]]
+            load_alone = feeder.select_injections(load_alone)
+            yield Conditions(rows[0], load_alone._replace(active_w=rows[1], reactive_var=rows[2]))
+
+    def _log_changes(self, old: Conditions, new: Conditions, now_s: float) -> None:
+        before, after, expired_s = old.load_alone, new.load_alone, now_s - self._retention_s
+        is_changed = before.active_w != after.active_w
+        is_changed |= before.reactive_var != after.reactive_var
+        if len(homes := np.flatnonzero(is_changed)):
+            first = self.changes.time_s.searchsorted(expired_s)
+            entries = np.full(len(homes), now_s), homes, *(row[homes] for row in _list_rows(old))
+            kept = (np.asarray(column)[first:] for column in self.changes)
+            self.changes = LoadChanges._make(map(np.append, kept, entries))
+        has_tap_moved = before.taps is not None and (before.taps != after.taps).any()
+        if has_tap_moved or (before.source_pu != after.source_pu).any():
+            self._source_changes = [item for item in self._source_changes if item[0] >= expired_s]
+            self._source_changes.append((now_s, before.source_pu, before.taps))
+
+
+def _list_rows(conditions: Conditions) -> tuple[Float32Array, ...]:
+    return conditions.load_w, conditions.load_alone.active_w, conditions.load_alone.reactive_var

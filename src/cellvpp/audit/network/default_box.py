@@ -1,0 +1,92 @@
+"""Checks a box on the recorded network, over the planning bounds of load and source.
+
+Homes at the upper end have no load, and the others draw the bound B(n), which is concave. The k-th
+home, counted from its cell's weakest, draws B(k) - B(k - 1), which keeps every subset of the cell
+within the bound. All cells are checked at once, so each is relieved at its MV terminal down to its
+share of the feeder's bound.
+
+Solar that covers its own home's load shows in none of those cases. So the upper limit is also
+checked with every home at the upper end, under several uniform loads.
+"""
+
+from collections.abc import Iterator
+from itertools import pairwise, product
+from typing import Final
+
+import numpy as np
+
+from cellvpp.arrays import BoolArray, Float32Array, Int32Array, Int64Array
+from cellvpp.audit.network.box import ALL_BITS, Box
+from cellvpp.audit.network.conditions import Conditions
+from cellvpp.audit.network.feeder import FEEDER_RATING, UPPER_VOLTAGE, Failure, Feeder
+from cellvpp.audit.power_flow import MAXIMUM, MINIMUM, Injections, PowerFlow
+from cellvpp.audit.sweeps import ComplexArray
+from cellvpp.audit.voltage import NetworkLimits
+from cellvpp.grid.model import Grid
+
+_UNIFORM_LOAD_FRACTIONS: Final = (0.125, 0.25, 0.5, 1.0)  # of the feeder's bound
+
+
+def check_default_box(
+    feeder: Feeder, limits: NetworkLimits, limits_w: Int32Array, box_name: str
+) -> Iterator[Failure | None]:
+    """Yield each kind's first failure for `limits_w`, of shape (2, homes), and None to pause."""
+    box, failed_kinds = Box.from_ratings(feeder.grid, limits_w), set()
+    context = f"in the worst case of the {box_name}"
+    for corner, conditions, is_checked in iterate_planning_cases(feeder, limits, box):
+        yield None
+        case = feeder.measure_constraints(box.build_corner(corner, conditions))
+        load_alone = feeder.measure_constraints(conditions.load_alone)
+        is_violated = is_checked & feeder.find_violated(case, load_alone, limits.normal)
+        for failure in feeder.describe_failures(is_violated, case, load_alone, context):
+            if failure.kind not in failed_kinds:
+                failed_kinds.add(failure.kind)
+                yield failure
+
+
+def iterate_planning_cases(
+    feeder: Feeder, limits: NetworkLimits, box: Box
+) -> Iterator[tuple[int, Conditions, BoolArray]]:
+    """Yield each corner with its conditions, and the constraints to check in them."""
+    grid, corners = feeder.grid, box.list_corners()
+    home_counts = np.diff(grid.lv.connection_start)
+    bounds_w = limits.compute_load_bound_w(np.arange(home_counts.max() + 1))
+    planned_w = np.diff(bounds_w).astype(np.float32)[_rank_homes(grid)]
+    mean_w = float(limits.compute_load_bound_w(grid.home_count)) / grid.home_count
+    relief_fraction = 1 - mean_w * home_counts / bounds_w[home_counts].clip(min=1)
+
+    def create_conditions(
+        load_w: Float32Array, edge: int, relief_va: ComplexArray | None = None
+    ) -> Conditions:
+        source_pu = limits.source_band_pu[edge, feeder.index : feeder.index + 1]
+        load_var = np.float32(limits.reactive_ratio) * load_w
+        fixed_shares = (0.0, 1.0) if edge == MAXIMUM else (1.0, 0.0)
+        load_alone = Injections(-load_w, -load_var, source_pu, fixed_shares, relief_va)
+        return Conditions(load_w, load_alone)
+
+    for corner, edge in product(corners, (MINIMUM, MAXIMUM)):
+        load_w = planned_w * (box.home_bit & corner == 0)
+        relief_w = relief_fraction * np.add.reduceat(load_w, grid.lv.connection_start[:-1])
+        relief_va = (relief_w * (1 + 1j * limits.reactive_ratio)).astype(np.complex64)
+        # The relief is balanced, so a mixed corner can exceed the bound on one MV phase.
+        is_uniform = corner in (corners[0], corners[-1])
+        is_checked = is_uniform | (feeder.constraint_kinds != FEEDER_RATING)
+        yield corner, create_conditions(load_w, edge, relief_va), is_checked
+    for fraction in _UNIFORM_LOAD_FRACTIONS:
+        load_w = np.full_like(planned_w, fraction * mean_w)
+        yield ALL_BITS, create_conditions(load_w, MAXIMUM), feeder.constraint_kinds == UPPER_VOLTAGE
+
+
+def _rank_homes(grid: Grid) -> Int64Array:
+    """Number each cell's homes from 0, upstream from the one that uniform load affects most."""
+    lv, load_w = grid.lv, np.full(grid.home_count, -500, np.float32)
+    uniform = Injections(load_w, np.zeros_like(load_w), grid.source_voltage_pu, (0.0, 0.0))
+    # Every order keeps to the load bound, so that of a diverged flow is valid too.
+    solution = PowerFlow(grid).try_solve_feeders(uniform, range(grid.feeder_count))
+    voltage_pu = np.abs(solution.lv.voltage_pu).reshape(len(lv.parent), -1).min(axis=1)
+    ranks = np.empty(grid.home_count, np.int64)
+    for first_bus, (start, stop) in zip(lv.bus_start, pairwise(lv.connection_start), strict=False):
+        if start < stop:
+            from_end = voltage_pu[first_bus + lv.connection_bus[start:stop]][::-1].argmin()
+            ranks[start:stop] = (np.arange(stop - start)[::-1] - from_end) % (stop - start)
+    return ranks

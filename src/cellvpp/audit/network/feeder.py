@@ -1,0 +1,152 @@
+"""Solves one feeder precisely, and compares each of its constraints with load alone.
+
+A *constraint* is an upper bound on one value: the voltage of a bus and phase, its negative, or the
+loading of a branch. A solution's values are one vector, so that each rule is written once.
+"""
+
+from collections.abc import Iterable, Iterator
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from cellvpp.arrays import BoolArray, Float32Array, Float64Array
+from cellvpp.audit import ratings
+from cellvpp.audit.power_flow import Injections, PowerFlow
+from cellvpp.audit.records import ViolationKind
+from cellvpp.audit.voltage import MODEL_ERROR_ALLOWANCE_PU, TOLERANCE_PU, Band
+from cellvpp.grid.model import Grid
+from cellvpp.grid.selection import select_feeders
+
+# The kinds of constraint.
+UPPER_VOLTAGE: Final = 0
+LOWER_VOLTAGE: Final = 1
+CELL_RATING: Final = 2
+FEEDER_RATING: Final = 3
+
+_CONVERGENCE_PU: Final = 5e-6
+_DIVERGED_VALUE: Final = 100.0  # of every constraint, so that only a diverged load alone excuses it
+
+
+class Failure(NamedTuple):
+    kind: ViolationKind
+    cell_count: int
+    detail: str
+
+
+class Measurement(NamedTuple):
+    values: Float32Array  # (constraints,)
+    extremes_pu: Float32Array  # (2, cells)
+    is_tap_pending: BoolArray  # (cells,)
+    has_diverged: bool
+
+
+class Feeder:
+    """`homes` and `cells` are its positions in the shard. Its methods count from its own first."""
+
+    def __init__(
+        self, shard: Grid, index: int, has_ratings: bool, wrong_records: Grid | None = None
+    ) -> None:
+        self.index, self._has_ratings = index, has_ratings
+        self.grid = grid = select_feeders(shard, [index])
+        ends = [index, index + 1]
+        self.cells = slice(*shard.mv.connection_start[ends])
+        self.homes = slice(*shard.lv.connection_start[shard.mv.connection_start[ends]])
+        regulator_buses = np.flatnonzero(shard.regulators.tap_step)
+        self._regulators = slice(*regulator_buses.searchsorted(shard.mv.bus_start[ends]))
+        self._flow = PowerFlow(grid, _CONVERGENCE_PU)
+        self._records_flow = wrong_records and PowerFlow(
+            select_feeders(wrong_records, [index]), _CONVERGENCE_PU
+        )
+        lv, mv, phase_count = grid.lv, grid.mv, grid.lv.resistance_pu.shape[1]
+        bus_cells = np.arange(grid.cell_count, dtype=np.int32).repeat(np.diff(lv.bus_start))
+        cells_by_kind = [bus_cells.repeat(phase_count)] * 2
+        if has_ratings:  # the feeder's own branches count with its first cell
+            cells_by_kind += [
+                np.tile(cells, 2 if phase_count > 1 and forest.neutral_rating_va.size else 1)
+                for forest, cells in ((lv, bus_cells), (mv, np.zeros_like(mv.parent)))
+            ]
+        self.constraint_cells = np.concatenate(cells_by_kind)
+        sizes = [len(cells) for cells in cells_by_kind]
+        self.constraint_kinds = np.arange(len(sizes), dtype=np.uint8).repeat(sizes)
+        self.is_voltage = self.constraint_kinds <= LOWER_VOLTAGE
+
+    def select_injections(self, shard: Injections) -> Injections:
+        return shard._replace(
+            active_w=shard.active_w[self.homes],
+            reactive_var=shard.reactive_var[self.homes],
+            source_pu=shard.source_pu[self.index : self.index + 1],
+            taps=None if shard.taps is None else shard.taps[:, self._regulators],
+        )
+
+    def measure_constraints(self, injections: Injections, on_records: bool = False) -> Measurement:
+        flow = self._records_flow if on_records and self._records_flow else self._flow
+        solution = flow.try_solve_feeders(injections, range(1))
+        voltage_pu = np.abs(solution.lv.voltage_pu)
+        parts = [voltage_pu, -voltage_pu]
+        if self._has_ratings:
+            parts += ratings.compute_loadings(self.grid, solution, range(1))
+        values = np.concatenate(parts, axis=None)
+        if has_diverged := bool(solution.has_diverged[0]):
+            values[:] = _DIVERGED_VALUE
+        return Measurement(values, solution.extremes_pu, solution.is_tap_pending, has_diverged)
+
+    def get_voltage_limits_pu(self, band: Band) -> Float64Array:
+        return np.where(self.constraint_kinds == UPPER_VOLTAGE, band.max_pu, -band.min_pu)
+
+    def find_violated(self, case: Measurement, load_alone: Measurement, band: Band) -> BoolArray:
+        """Mark the constraints where `case` is beyond both its limit and `load_alone`."""
+        limit_pu = self.get_voltage_limits_pu(band)
+        allowed_pu = np.maximum(limit_pu, load_alone.values + band.allowance_pu) + TOLERANCE_PU
+        has_model_error = case.is_tap_pending | bool(self._records_flow)
+        allowed_pu += MODEL_ERROR_ALLOWANCE_PU * has_model_error[self.constraint_cells]
+        allowed_loading = load_alone.values.clip(min=1) * (1 + ratings.TOLERANCE)
+        return np.asarray(case.values > np.where(self.is_voltage, allowed_pu, allowed_loading))
+
+    def check_case(
+        self, case: Injections, load_alone: Injections, band: Band, on_records: bool = False
+    ) -> BoolArray:
+        """Solve both, and return `find_violated` of the results."""
+        measured = self.measure_constraints(case, on_records)
+        return self.find_violated(measured, self.measure_constraints(load_alone, on_records), band)
+
+    def find_cells(self, is_marked: BoolArray) -> BoolArray:
+        """Mark the cells that have a marked constraint."""
+        return np.bincount(self.constraint_cells[is_marked], minlength=self.grid.cell_count) > 0
+
+    def describe_failures(
+        self, is_violated: BoolArray, case: Measurement, load_alone: Measurement, context: str
+    ) -> Iterator[Failure]:
+        """Yield one failure for voltage and one for ratings, each where devices add the most."""
+        masks: dict[ViolationKind, BoolArray] = {
+            "voltage": is_violated & self.is_voltage,
+            "overload": is_violated & ~self.is_voltage & (not case.has_diverged),
+        }
+        for kind, mask in masks.items():
+            if mask.any():
+                worst = int(np.where(mask, case.values - load_alone.values, -np.inf).argmax())
+                detail = self._describe_constraint(worst, case, abs(load_alone.values[worst]))
+                yield Failure(kind, int(self.find_cells(mask).sum()), f"{detail} {context}")
+
+    def _describe_constraint(self, index: int, case: Measurement, load_alone_value: float) -> str:
+        grid, kind, value = self.grid, self.constraint_kinds[index], abs(case.values[index])
+        cell, feeder = int(self.constraint_cells[index]), grid.describe_element("feeders", 0)
+        if case.has_diverged:
+            return f"the power flow of {feeder} does not converge"
+        owner = feeder if kind == FEEDER_RATING else grid.describe_element("cells", cell)
+        if self.is_voltage[index]:
+            return f"{owner} is at {value:.4f} pu (load alone: {load_alone_value:.4f})"
+        forest = grid.mv if kind == FEEDER_RATING else grid.lv
+        row, bus = divmod(index - int(self.constraint_kinds.searchsorted(kind)), len(forest.parent))
+        return (
+            f"{'the neutral' if row == ratings.NEUTRAL else 'a phase'} of branch "
+            f"{bus - forest.bus_start[cell]} of {owner} is at {value:.1%} of its rating "
+            f"(load alone: {load_alone_value:.1%})"
+        )
+
+
+def intersect_masks(mask: BoolArray, others: Iterable[BoolArray]) -> BoolArray:
+    """Stop at an empty intersection, because each of `others` costs power flows."""
+    iterator = iter(others)
+    while mask.any() and (other := next(iterator, None)) is not None:
+        mask = mask & other
+    return mask

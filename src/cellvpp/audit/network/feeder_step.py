@@ -1,0 +1,80 @@
+"""Finds the violations of one physics step that no recent disturbance explains."""
+
+from collections.abc import Iterable, Iterator
+from functools import cached_property
+from itertools import chain
+
+import numpy as np
+
+from cellvpp.arrays import BoolArray
+from cellvpp.audit.network.conditions import HISTORY_S, Conditions
+from cellvpp.audit.network.feeder import Feeder, intersect_masks
+from cellvpp.audit.network.load_bounds import (
+    BranchTree,
+    clip_to_change_bound,
+    clip_to_planning_bounds,
+)
+from cellvpp.audit.network.shard import ShardNetwork
+from cellvpp.audit.power_flow import Injections
+from cellvpp.audit.voltage import Band
+
+
+class FeederStep:
+    def __init__(self, network: ShardNetwork, feeder: Feeder, shard_injections: Injections) -> None:
+        self._network, self.feeder = network, feeder
+        self._injections = feeder.select_injections(shard_injections)
+        self._present = network.history.get_present(feeder)
+        self.load_alone = feeder.measure_constraints(self._present.load_alone)
+        self.actual = feeder.measure_constraints(self._injections)
+        band = network.limits.normal
+        self.is_violated = feeder.find_violated(self.actual, self.load_alone, band)
+        self._voltage_excess_pu = self.actual.values - feeder.get_voltage_limits_pu(band)
+        self.is_outside_band: BoolArray = feeder.is_voltage & (self._voltage_excess_pu > 0)
+        self.excess_pu = band.compute_excess_pu(self.actual.extremes_pu)  # by cell
+
+    def find_persistent(self, is_checked: BoolArray, duration_s: float) -> BoolArray:
+        """Mark what these device powers violate under every load and source of `duration_s`."""
+        history, band = self._network.history, self._network.limits.normal
+        past = history.iterate_past(self.feeder, history.now_s - duration_s)
+        return self._find_always_violated(is_checked & self.is_violated, band, past, duration_s)
+
+    def find_emergencies(self, is_checked: BoolArray) -> BoolArray:
+        """Mark what is beyond the emergency band, without any change beyond the bound."""
+        history, limits = self._network.history, self._network.limits
+        bounded = (
+            clip_to_change_bound(self._tree, limits.change, past, self._present)
+            for past in history.iterate_past(self.feeder, history.now_s - HISTORY_S)
+        )
+        is_violated = self.feeder.find_violated(self.actual, self.load_alone, limits.emergency)
+        is_violated &= is_checked
+        return self._find_always_violated(is_violated, limits.emergency, bounded, HISTORY_S)
+
+    def get_deepest_voltages_pu(self, cell: int) -> tuple[float, float]:
+        """Return the voltage of `cell` that is furthest out, and the same under load alone."""
+        indices = np.flatnonzero(self.is_outside_band & (self.feeder.constraint_cells == cell))
+        index = indices[self._voltage_excess_pu[indices].argmax()]
+        return abs(float(self.actual.values[index])), abs(float(self.load_alone.values[index]))
+
+    @cached_property
+    def _tree(self) -> BranchTree:
+        return BranchTree.from_grid(self.feeder.grid)
+
+    def _find_always_violated(
+        self, is_violated: BoolArray, band: Band, cases: Iterable[Conditions], duration_s: float
+    ) -> BoolArray:
+        cases = chain(self._iterate_initial_conditions(duration_s), cases)
+        return intersect_masks(is_violated, (self._replay_powers(case, band) for case in cases))
+
+    def _iterate_initial_conditions(self, duration_s: float) -> Iterator[Conditions]:
+        """Before the first step nothing was measured, and the world counts as planned."""
+        history, limits = self._network.history, self._network.limits
+        if history.now_s - duration_s < history.start_s:
+            yield clip_to_planning_bounds(self.feeder, self._tree, limits, self._present)
+
+    def _replay_powers(self, conditions: Conditions, band: Band) -> BoolArray:
+        actual, now, then = self._injections, self._present.load_alone, conditions.load_alone
+        case = then._replace(
+            active_w=then.active_w + (actual.active_w - now.active_w),
+            reactive_var=then.reactive_var + (actual.reactive_var - now.reactive_var),
+        )
+        return self.feeder.check_case(case, then, band, conditions.is_on_records)

@@ -1,0 +1,105 @@
+"""The true network of one shard, which the checks of leases and of physics steps share."""
+
+from collections import deque
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+
+from cellvpp.arrays import BoolArray, Float32Array, Int32Array, Int64Array
+from cellvpp.audit import ratings
+from cellvpp.audit.network.conditions import HISTORY_S, ConditionHistory
+from cellvpp.audit.network.feeder import Feeder
+from cellvpp.audit.power_flow import Solution
+from cellvpp.audit.voltage import NetworkLimits
+from cellvpp.grid.model import POLLED_CLASS, Grid
+from cellvpp.protocol.timing import Timing
+
+
+class TrueWorld(NamedTuple):
+    """What the audit is told about the world, and the control system is not.
+
+    The simulator updates the optional arrays, of shape (homes,), in place.
+    """
+
+    grid: Grid
+    has_wrong_records: bool
+    noncompliant_homes: Int64Array  # whose solar ignores its commands
+    compute_clear_sky_w: Callable[[], Int32Array]
+    curve_var: Float32Array | None = None  # exported by volt-var response
+    absorbed_var_per_kw: Int32Array | None = None  # of net export, as the home's lease commands
+
+
+class ShardNetwork:
+    def __init__(
+        self, records: Grid, world: TrueWorld, limits: NetworkLimits, timing: Timing
+    ) -> None:
+        self.records, self.world, self.grid, self.limits = records, world, world.grid, limits
+        self.is_polled: BoolArray = records.get_contracts().lease_class == POLLED_CLASS
+        polled = timing.polled or timing.direct
+        self.polled_response_s = polled.renewal_s + polled.settle_s  # a poll and a ramp
+        # A reading waits for the next poll, and reaches the feeder and returns in a round each.
+        self._direct_reading_age_s = 3 * timing.renewal_s
+        # A polled home's reading is also an average over its previous interval.
+        self._polled_reading_age_s = self.polled_response_s + polled.renewal_s
+        self.history = ConditionHistory(
+            HISTORY_S + self._direct_reading_age_s + self._polled_reading_age_s
+        )
+        self._feeders: dict[int, Feeder] = {}
+        self._curve_minima_var: deque[Float32Array] = deque(maxlen=2)  # by window
+        self._curve_window_end_s = -np.inf
+
+    def observe_curves(self, now_s: float) -> None:
+        """Keep each inverter's strongest recent absorption, which a reading may have seen."""
+        if (curve_var := self.world.curve_var) is None:
+            return
+        if now_s >= self._curve_window_end_s:
+            self._curve_window_end_s = now_s + self._direct_reading_age_s
+            self._curve_minima_var.append(curve_var.copy())
+        np.minimum(self._curve_minima_var[-1], curve_var, out=self._curve_minima_var[-1])
+
+    def compute_recent_curve_var(self) -> Float32Array | None:
+        return np.min(self._curve_minima_var, axis=0) if self._curve_minima_var else None
+
+    def get_feeder(self, index: int) -> Feeder:
+        if index not in self._feeders:
+            records = self.records if self.world.has_wrong_records else None
+            self._feeders[index] = Feeder(self.grid, index, self.limits.thermal_limits, records)
+        return self._feeders[index]
+
+    def get_cells(self, feeders: range) -> slice:
+        cell_start = self.grid.mv.connection_start
+        return slice(cell_start[feeders.start], cell_start[feeders.stop])
+
+    def get_max_reading_age_s(self, feeder: Feeder) -> float:
+        has_polled_homes = bool(self.is_polled[feeder.homes].any())
+        return self._direct_reading_age_s + has_polled_homes * self._polled_reading_age_s
+
+    def list_feeders(self, cells: slice, is_marked: BoolArray) -> list[Feeder]:
+        """Return the feeders of the `cells` that are marked."""
+        if not is_marked.any():
+            return []
+        marked_cells = cells.start + np.flatnonzero(is_marked)
+        indices = self.grid.mv.connection_start.searchsorted(marked_cells, side="right") - 1
+        return [self.get_feeder(index) for index in np.unique(indices).tolist()]
+
+    def screen_cells(
+        self, solution: Solution, feeders: range, margin_pu: float
+    ) -> tuple[BoolArray, float]:
+        """Mark the cells of `feeders` that may be beyond a limit. Also return the peak loading."""
+        grid, cells = self.grid, self.get_cells(feeders)
+        excess_pu = self.limits.normal.compute_excess_pu(solution.extremes_pu[:, cells])
+        is_suspect, peak_loading = ~(excess_pu <= -margin_pu), 0.0  # true for NaN as well
+        is_feeder_suspect = solution.has_diverged[feeders]
+        if self.limits.thermal_limits:
+            lv_loading, mv_loading = ratings.compute_loadings(grid, solution, feeders)
+            peak_loading = float(max(lv_loading.max(), mv_loading.max()))
+            if peak_loading > 1:
+                is_suspect |= _find_overloaded(lv_loading, grid.lv.bus_start[cells])
+                is_feeder_suspect |= _find_overloaded(mv_loading, grid.mv.bus_start[feeders])
+        is_suspect[grid.mv.connection_start[feeders] - cells.start] |= is_feeder_suspect
+        return is_suspect, peak_loading
+
+
+def _find_overloaded(loading: Float32Array, first_buses: Int32Array) -> BoolArray:
+    return np.asarray(np.maximum.reduceat(loading.max(axis=0), first_buses - first_buses[0]) > 1)

@@ -1,1 +1,0 @@
-"""Checks the worst case of the envelopes that homes hold."""

@@ -1,0 +1,174 @@
+"""Each rule for physics steps passes just inside its threshold, and fails just beyond it."""
+
+import numpy as np
+import pytest
+
+from cellvpp.grid.source import open_grid
+from cellvpp.grid.spec import GridSpec
+from tests.audit.network.support import (
+    NetworkHarness,
+    build_street,
+    build_three_phase_cell,
+    compute_export_w,
+)
+from tests.envelopes.model_support import build_single_cell
+
+
+def start_steady(grid, device_w=0, load_w=0, **options):
+    """Return a harness whose whole history is this state, with no failure."""
+    harness = NetworkHarness(grid, **options)
+    harness.device_w[:], harness.load_w[:] = device_w, load_w
+    assert harness.run_for(50) == []
+    return harness
+
+
+def test_devices_that_leave_the_band_at_a_steady_load_fail_at_once_and_only_once():
+    harness = start_steady(build_street(), compute_export_w(1.10))
+    harness.device_w[:] = compute_export_w(1.1003)
+
+    (detail,) = harness.run_for(1)
+    assert detail == (
+        "cell 0 is at 1.1003 pu (load alone: 1.0500) under every load and source of the last 48 s"
+    )
+    assert harness.run_for(60) == []
+
+
+def test_solar_that_only_covers_its_own_home_is_not_load_alone():
+    harness = NetworkHarness(build_street(source_pu=1.11))
+    harness.load_w[:] = harness.device_w[:] = -compute_export_w(1.09, source_pu=1.11)
+
+    (detail,) = harness.run_for(1)
+    assert "1.1100 pu (load alone: 1.0900)" in detail
+
+
+def test_load_above_the_planning_bound_excuses_only_its_own_effect():
+    harness = NetworkHarness(build_single_cell([-1, 0, 0], [0, 1e-6, 5e-6], home_bus=[1, 2]))
+    harness.load_w[:], harness.device_w[:] = (30_000, 4000), (0, -7500)
+
+    (detail,) = harness.run_for(1)
+    assert "0.9387 pu (load alone: 0.9796)" in detail
+
+
+@pytest.mark.parametrize(
+    ("import_w", "step_w", "is_safe"),
+    [
+        (24_000, 10_000, True),  # inside the emergency band
+        (24_000, 12_000, False),
+        (24_000, 25_000, False),  # the first 12 kW would have been enough
+        (20_000, 25_000, True),
+    ],
+)
+def test_emergency_band_must_hold_through_the_change_bound(import_w, step_w, is_safe):
+    harness = start_steady(build_street(), -import_w, load_w=10_000)
+    harness.load_w += step_w
+
+    assert ["emergency band" in detail for detail in harness.run_for(1)] == [True] * (not is_safe)
+
+
+@pytest.mark.parametrize(("import_w", "is_safe"), [(6000, True), (7000, False)])
+def test_devices_may_add_their_allowance_beyond_the_emergency_band(import_w, is_safe):
+    harness = start_steady(build_street(), -import_w, load_w=34_000 - import_w)
+    harness.load_w += 12_000
+
+    assert (not harness.run_for(1)) == is_safe
+
+
+@pytest.mark.parametrize(
+    ("polled_homes", "allowed_s", "expected"),
+    [([], 30, "devices"), ([1], 30, "devices"), ([0], 100, "polled homes")],
+)
+def test_relievable_excursion_may_last_as_long_as_its_homes_need(polled_homes, allowed_s, expected):
+    harness = start_steady(build_street(2, polled_homes=polled_homes), [compute_export_w(1.10), 0])
+    for source_pu, duration_s in ((1.053, 10), (1.05, 29), (1.053, allowed_s - 9)):
+        harness.source_pu = source_pu
+        assert harness.run_for(duration_s) == []
+
+    (detail,) = harness.run_for(1)
+    assert detail.endswith(f"{expected} could have relieved it for over {allowed_s} s")
+
+
+def test_polled_homes_get_their_whole_time_after_a_lasting_disturbance():
+    harness = start_steady(build_street(polled_homes=[0]), compute_export_w(1.10))
+    harness.source_pu += 0.003
+
+    assert harness.run_for(100) == []
+    assert len(harness.run_for(2)) == 1
+
+
+@pytest.mark.parametrize(("added_pu", "is_relievable"), [(0.004, False), (0.006, True)])
+def test_excursion_that_devices_cannot_end_is_relievable_from_five_thousandths(
+    added_pu, is_relievable
+):
+    harness = start_steady(build_street(), compute_export_w(1.11 + added_pu, source_pu=1.11))
+    harness.source_pu = 1.11
+
+    assert len(harness.run_for(40)) == is_relievable
+
+
+@pytest.mark.parametrize(("device_w", "load_w"), [(-10_000, 0), (0, 10_000)])
+def test_overvoltage_from_import_on_another_phase_is_relievable(device_w, load_w):
+    harness = start_steady(build_three_phase_cell(1.085), [device_w, 0, 0], [load_w, 0, 0])
+    harness.source_pu = 1.095
+
+    assert len(harness.run_for(32)) == bool(device_w)
+
+
+def test_power_above_a_disobedient_home_s_envelope_counts_as_load():
+    harness = start_steady(build_street(2), [compute_export_w(1.11), 0], noncompliant_homes=[0])
+    harness.device_w[1] = 1000
+
+    (detail,) = harness.run_for(1)
+    assert "load alone: 1.1100" in detail
+
+
+@pytest.mark.parametrize(("voltage_pu", "is_safe"), [(1.085, True), (1.095, False)])
+def test_short_excursions_fail_once_their_ten_minute_mean_is_outside(voltage_pu, is_safe):
+    harness = NetworkHarness(build_street())
+    harness.device_w[:] = compute_export_w(voltage_pu)
+    for source_pu, duration_s in [(1.05, 40), (1.08, 20)] * 10:
+        harness.source_pu = source_pu
+        assert harness.run_for(duration_s) == []
+
+    assert len(harness.list_excursions()) == 10
+    assert ["10-minute" in item.detail for item in harness.failures] == [True] * (not is_safe)
+    assert harness.steps.compute_mean_range_pu()[1] == pytest.approx(voltage_pu + 0.01, abs=5e-4)
+
+
+def test_excursion_of_load_alone_is_recorded_and_is_no_violation():
+    harness = start_steady(build_street())
+    harness.load_w[:] = -compute_export_w(0.92)
+    harness.run_for(1300)
+    harness.load_w[:] = 0
+    harness.run_for(40)
+
+    (event,) = harness.list_excursions()
+    assert (event.start_s, event.duration_s, event.relievable_s) == (50, 1300, 0)
+    assert (event.depth_pu, event.voltage_pu, event.load_alone_pu) == (0.02, 0.92, 0.92)
+    assert not (event.is_violation or harness.failures)
+
+
+@pytest.mark.parametrize(
+    ("device_w", "load_w", "allowed_s"), [(-30_000, 0, 0), (-10_000, 20_000, 31)]
+)
+def test_overload_fails_at_once_unless_a_change_of_load_caused_it(device_w, load_w, allowed_s):
+    harness = start_steady(build_street(rating_va=25_000), -10_000)
+    harness.device_w[:], harness.load_w[:] = device_w, load_w
+
+    assert harness.run_for(allowed_s) == []
+    harness.run_for(1)
+    assert [failure.kind for failure in harness.failures] == ["overload"]
+
+
+@pytest.mark.parametrize(
+    ("step_w", "exit_count"), [(12_000, 0), (13_000, 3), (-13_000, 3), (200_000, 9)]
+)
+def test_each_short_exit_from_the_change_bound_is_counted_by_cell(step_w, exit_count):
+    grid = open_grid(GridSpec(homes=600, cells=3, feeders=1)).build(range(1))
+    impedances = dict.fromkeys(("resistance_pu", "reactance_pu"), 0 * grid.lv.resistance_pu)
+    load_w = np.r_[np.full(599, 500), 13_000]
+    harness = start_steady(grid._replace(lv=grid.lv._replace(**impedances)), load_w=load_w)
+    for change_w, duration_s in [(step_w, 1), (-step_w, 53)] * 3:
+        harness.load_w[-1] += change_w
+        harness.run_for(duration_s)
+
+    assert harness.steps.exit_count == exit_count
