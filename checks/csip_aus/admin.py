@@ -15,12 +15,13 @@ from envoy_schema.server.schema.sep2.event import EventStatusType
 
 from cellvpp.arrays import UNKNOWN
 from cellvpp.gateways.csip_aus.access import ClientAccess
-from cellvpp.gateways.csip_aus.controls import Control, ControlIssuer, Limits, Schedule
+from cellvpp.gateways.csip_aus.controls import Control, ControlIssuer, DeviceScale, Limits, Schedule
 from cellvpp.gateways.csip_aus.homes import HomeTable
 from cellvpp.gateways.csip_aus.registry import Device, Registration, Registry
 from cellvpp.gateways.csip_aus.resources import Resources
 from cellvpp.leases.terms import LeaseClass
 from cellvpp.runtime.clock import read_monotonic_s
+from checks.harness.csip_aus import create_register
 
 _TERMS: Final = LeaseClass(renewal_s=5)  # procedures wait one post interval between readings
 _LIMIT_PARAMETERS: Final = ("opModExpLimW", "opModImpLimW", "opModGenLimW", "opModLoadLimW")
@@ -41,6 +42,10 @@ class Client(NamedTuple):
 
 class ScriptedIssuer(ControlIssuer):
     default = Limits(0, 0)
+    ramp_rate = 27
+
+    def compute_scale(self, home: int | None, rating_w: int | None) -> DeviceScale:
+        return super().compute_scale(home, rating_w)._replace(ramp_rate=self.ramp_rate)
 
     def serve_default(self, schedule: Schedule, home: int | None) -> Limits:
         return self.default
@@ -69,6 +74,8 @@ class Admin:
     def __init__(self, clients: dict[str, Client], registrations_file: Path) -> None:
         access = {client.certificate_lfdi: client.access for client in clients.values()}
         self._clients, homes = clients, HomeTable()
+        names = sorted({name for each in access.values() for name in each.home_names})
+        homes.add_register(create_register((0, 0, 1), names))
         self._registry = Registry(registrations_file, access, read_monotonic_s())
         self._issuer = ScriptedIssuer(homes, _TERMS, time.time() - read_monotonic_s())
         self.resources = Resources(self._registry, homes, self._issuer, _TERMS)

@@ -56,6 +56,31 @@ def encode_readings(lfdi, export_w, period=""):
     return encode_document("MirrorMeterReadingList", _encode_channels(lfdi, values))
 
 
+def create_register(header, names, initial_export_w=None):
+    """Return one cell of polled homes, each with 5 kW of solar."""
+    count = len(names)
+    return HomeRegister(
+        *header,
+        1.0,
+        np.int32([0]),
+        np.int32([count]),
+        np.arange(count, dtype=np.int32),
+        "".join(names).encode(),
+        np.int32([len(name) for name in names]),
+        np.ones(count, np.uint8),
+        *(np.full(count, value, np.int32) for value in (0, 0, 0, 5000)),
+        initial_export_w,
+    )
+
+
+def encode_settings(rating_w):
+    return encode_document(
+        "DERSettings",
+        f"<setGradW>27</setGradW><setMaxW><multiplier>0</multiplier><value>{rating_w}</value>"
+        "</setMaxW><updatedTime>0</updatedTime>",
+    )
+
+
 class Gateway:
     """Each of `clients` is registered for one home with 5 kW of solar, with a site meter."""
 
@@ -78,19 +103,8 @@ class Gateway:
         return np.full(self._home_count, value, np.int32)
 
     def send_register(self, shard, version, initial_export_w=None):
-        self.header, count = (0, shard, version), self._home_count
-        register = HomeRegister(
-            *self.header,
-            1.0,
-            np.int32([0]),
-            np.int32([count]),
-            np.arange(count, dtype=np.int32),
-            "".join(f"{home:06}" for home in range(count)).encode(),
-            self._fill_homes(6),
-            np.ones(count, np.uint8),
-            *map(self._fill_homes, (0, 0, 0, 5000)),
-            initial_export_w,
-        )
+        self.header, names = (0, shard, version), [f"{home:06}" for home in range(self._home_count)]
+        register = create_register(self.header, names, initial_export_w)
         self.uplink.receive_frame(0, register, self.now_s)
 
     def get_telemetry(self):

@@ -7,7 +7,7 @@ from cellvpp.arrays import NO_GENERATION_W, UNKNOWN
 from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.protocol.gateway_frames import LAPSED, LEASED, NO_ANSWER, OFFLINE, Setpoints
 from cellvpp.protocol.timing import Timing
-from checks.harness.csip_aus import TERMS, UNIX_OFFSET_S, Gateway
+from checks.harness.csip_aus import CLIENT, TERMS, UNIX_OFFSET_S, Gateway, encode_settings
 
 
 @pytest.fixture
@@ -63,16 +63,44 @@ def test_caps_are_served_only_during_their_target_and_reported_once_started(gate
     assert telemetry.fetch_age_ms[0] == 300_000
     assert 659_000 <= telemetry.fetched_duration_ms[0] <= 660_000
     base = gateway.list_controls()[0].DERControlBase_
-    assert (base.opModGenLimW.multiplier, base.rampTms) == (2, 100)
+    assert (base.opModGenLimW.value, base.rampTms) == (5000, 100)
     gateway.send_response()
     assert gateway.get_telemetry().generation_cap_w[0] == UNKNOWN
 
 
-def test_absent_cap_is_sent_as_one_that_cannot_bind(gateway):
+def test_absent_cap_is_sent_as_the_rating(gateway):
     gateway.send_lease(1, export_w=4000)
     for control in (gateway.get_default(), gateway.list_controls()[0]):
         for cap in (control.DERControlBase_.opModGenLimW, control.DERControlBase_.opModLoadLimW):
-            assert cap.value * 10**cap.multiplier == 1_000_000
+            assert cap.value * 10**cap.multiplier == 5000
+
+
+def test_ramp_over_the_registered_power_fits_settle_s_on_a_smaller_inverter(tmp_path, gateway):
+    def compute_ramp_s(gateway):
+        return 5000 / (3800 * gateway.get_default().setGradW / 10_000)
+
+    assert compute_ramp_s(gateway) <= TERMS.settle_s
+    gateway.send_request("PUT", f"/edev/{CLIENT}/der/settings", encode_settings(3800))
+    restarted = Gateway(tmp_path)
+    assert 0.95 * TERMS.settle_s < compute_ramp_s(restarted) <= TERMS.settle_s
+    assert restarted.get_default().DERControlBase_.opModGenLimW.value == 3800
+
+
+@pytest.mark.parametrize("reading_offset_s", [1, 150, 299])
+def test_averages_over_a_ramp_are_not_taken_for_a_lack_of_sun(gateway, reading_offset_s):
+    """The client posts 300 s averages of an inverter that ramps at the slowest allowed rate."""
+    powers_w = [0.0] * 300
+    for sequence, limit_w in enumerate([1500, 4800, 4800, 500, 4900, 4900, 4900], start=1):
+        gateway.send_lease(sequence, export_w=limit_w)
+        gateway.send_response()
+        for second in range(1, 301):
+            gateway.now_s += 1
+            powers_w.append(min(limit_w, powers_w[-1] + 5000 / TERMS.settle_s))
+            if second == reading_offset_s:
+                start = int(gateway.now_s + UNIX_OFFSET_S) - 300
+                period = f"<timePeriod><duration>300</duration><start>{start}</start></timePeriod>"
+                gateway.send_reading(round(np.mean(powers_w[-300:])), period)
+        assert gateway.get_telemetry().preferred_w[0] == 5000
 
 
 def test_home_without_a_reading_asks_for_its_rating_and_offers_nothing(gateway):

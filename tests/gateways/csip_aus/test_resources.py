@@ -1,6 +1,5 @@
 import pytest
 
-from cellvpp.errors import InputError
 from cellvpp.gateways.csip_aus.access import ClientAccess, compute_sfdi, read_client_table
 from cellvpp.gateways.csip_aus.errors import RequestError
 from checks.harness.csip_aus import (
@@ -8,6 +7,7 @@ from checks.harness.csip_aus import (
     OTHER_CLIENT,
     Gateway,
     encode_device,
+    encode_document,
     encode_readings,
     encode_site_meter,
 )
@@ -75,8 +75,35 @@ def test_client_table_as_a_spreadsheet_saves_it(tmp_path, separator):
     path = tmp_path / "clients.csv"
     text = f"\ufeffLFDI,Kind,Home\r\n,,\r\n{CLIENT.lower()}, Device ,1 Mill Road\r\n"
     path.write_text(text.replace(",", separator))
-    if separator == ",":
-        assert read_client_table(path) == {CLIENT: ClientAccess(False, {"1 Mill Road"})}
-    else:
-        with pytest.raises(InputError, match="comma-separated header"):
-            read_client_table(path)
+    assert read_client_table(path) == {CLIENT: ClientAccess(False, {"1 Mill Road"})}
+
+
+def test_two_clients_may_use_the_same_reading_ids(tmp_path):
+    gateway = Gateway(tmp_path, clients=(CLIENT, CLIENT[:30] + "B" * 10))
+    for client, export_w in zip(gateway.registry.access, (1000, 2000), strict=True):
+        gateway.send_request("GET", f"/edev/{client}/derc", client=client)
+        body = encode_readings(CLIENT, export_w)
+        gateway.send_request("POST", f"/edev/{client}/mup/01", body, client)
+    assert gateway.get_telemetry().net_export_w[:2].tolist() == [1000, 2000]
+
+
+def test_direct_client_registers_with_only_its_sfdi(tmp_path):
+    def register(sfdi):
+        body = encode_document("EndDevice", f"<sFDI>{sfdi}</sFDI><changedTime>0</changedTime>")
+        gateway.send_request("POST", "/edev", body, DEVICE)
+
+    gateway = Gateway(tmp_path)
+    gateway.registry.access[DEVICE] = ClientAccess(False, {"000002"})
+    with pytest.raises(RequestError, match="lFDI"):
+        register(compute_sfdi(CLIENT))
+    register(compute_sfdi(DEVICE))
+    assert ">000002<" in gateway.send_request("GET", f"/edev/{DEVICE}/cp", client=DEVICE)
+
+
+def test_home_that_is_only_in_the_client_table_is_refused_and_logged(tmp_path, caplog):
+    gateway = Gateway(tmp_path)
+    gateway.registry.access[DEVICE] = ClientAccess(False, {"misspelt"})
+    with pytest.raises(RequestError, match="no polled home 'misspelt'"):
+        gateway.send_request("POST", "/edev", encode_device(DEVICE), DEVICE)
+    assert [record.home for record in caplog.records] == ["misspelt"]
+    assert not gateway.registry.devices[DEVICE]

@@ -1,20 +1,33 @@
 """Client identities, and the operator's table of the homes that each client may control."""
 
-import csv
 import hashlib
 import re
 from pathlib import Path
 from typing import Final, NamedTuple
 
+import msgspec
+
 from cellvpp.errors import InputError
+from cellvpp.grid.tables import read_table
 
 LFDI_PATTERN: Final = re.compile(r"[0-9A-F]{40}")
-CLIENT_COLUMNS: Final = ("lfdi", "kind", "home")
+
+
+class ClientRow(msgspec.Struct):
+    lfdi: str
+    kind: str
+    home: str
 
 
 class ClientAccess(NamedTuple):
     is_aggregator: bool
     home_names: set[str]
+
+    @property
+    def only_home_name(self) -> str | None:
+        """The home of a direct client that has no other."""
+        is_implied = not self.is_aggregator and len(self.home_names) == 1
+        return next(iter(self.home_names)) if is_implied else None
 
 
 def compute_lfdi(certificate_der: bytes) -> str:
@@ -33,28 +46,17 @@ def append_check_digit(number: int) -> int:
 
 def read_client_table(path: Path) -> dict[str, ClientAccess]:
     """Return the access of each client, by the LFDI of its certificate."""
-    try:
-        with path.open(encoding="utf-8-sig", newline="") as file:
-            lines = [[value.strip() for value in row] for row in csv.reader(file)]
-    except (OSError, UnicodeError, csv.Error) as error:
-        raise InputError(f"cannot read {path}: {error}") from error
-    rows = [(number, row) for number, row in enumerate(lines, start=1) if any(row)]
-    if not rows or tuple(name.lower() for name in rows[0][1]) != CLIENT_COLUMNS:
-        raise InputError(
-            f"{path} must start with the comma-separated header {','.join(CLIENT_COLUMNS)}"
-        )
+    table = read_table(path, ClientRow)
     clients: dict[str, ClientAccess] = {}
-    for number, row in rows[1:]:
-        location = f"{path}, row {number}"
-        if len(row) != len(CLIENT_COLUMNS) or not all(row):
-            raise InputError(f"{location}: expected an lfdi, a kind and a home, not {row}")
-        lfdi, kind = row[0].replace("-", "").upper(), row[1].lower()
+    for number, row in zip(table.line_numbers, table.rows, strict=True):
+        location = f"{path}, line {number}"
+        lfdi, kind = row.lfdi.replace("-", "").upper(), row.kind.lower()
         if not LFDI_PATTERN.fullmatch(lfdi):
-            raise InputError(f"{location}: lfdi must be 40 hexadecimal digits, not {row[0]!r}")
+            raise InputError(f"{location}: lfdi must be 40 hexadecimal digits, not {row.lfdi!r}")
         if kind not in ("device", "aggregator"):
-            raise InputError(f"{location}: kind must be device or aggregator, not {row[1]!r}")
+            raise InputError(f"{location}: kind must be device or aggregator, not {row.kind!r}")
         access = clients.setdefault(lfdi, ClientAccess(kind == "aggregator", set()))
         if access.is_aggregator != (kind == "aggregator"):
             raise InputError(f"{location}: {lfdi} is both a device and an aggregator")
-        access.home_names.add(row[2])
+        access.home_names.add(row.home)
     return clients

@@ -8,12 +8,14 @@ from typing import Final, NamedTuple
 import numpy as np
 from envoy_schema.server.schema.sep2.event import EventStatusType
 
-from cellvpp.arrays import NO_GENERATION_W, UNKNOWN
-from cellvpp.gateways.csip_aus.homes import HomeTable, get_followed_limits_w
+from cellvpp.arrays import EXPORT, NO_GENERATION_W, UNKNOWN
+from cellvpp.gateways.csip_aus.homes import HomeTable, compute_least_rise_w, get_followed_limits_w
 from cellvpp.gateways.csip_aus.reports import POWER_TOLERANCE_W
 from cellvpp.leases.terms import LeaseClass
 
 _STANDARD_RAMP_RATE: Final = 27  # `setGradW`, in 0.01% of the rating per second
+_MAX_RAMP_RATE: Final = 2**16 - 1
+_MAX_OVERSIZING: Final = 2  # of registered panels against an inverter that has sent no `setMaxW`
 _MAX_CONTROLS_PER_RENEWAL: Final = 4
 
 
@@ -32,6 +34,14 @@ class Limits(NamedTuple):
     @property
     def has_cap(self) -> bool:
         return (self.generation_w, self.load_w) != (UNKNOWN, UNKNOWN)
+
+
+class DeviceScale(NamedTuple):
+    """What a device's controls depend on, apart from its limits."""
+
+    generation_w: int  # stands for no generation cap
+    load_w: int  # stands for no load cap
+    ramp_rate: int  # `setGradW`
 
 
 @dataclass(slots=True)
@@ -70,7 +80,15 @@ class ControlIssuer:
 
     def __init__(self, homes: HomeTable, terms: LeaseClass, unix_offset_s: float) -> None:
         self._homes, self._terms, self.unix_offset_s = homes, terms, unix_offset_s
-        self.ramp_rate = max(_STANDARD_RAMP_RATE, math.ceil(10_000 / max(terms.settle_s, 1)))
+
+    def compute_scale(self, home: int | None, rating_w: int | None) -> DeviceScale:
+        """`setGradW` refers to the inverter's `rating_w`, but a limit can span every device's."""
+        installed_w = [0, 0] if home is None else self._homes.rows["installed_w"][home].tolist()
+        span_w = max(*installed_w, rating_w or 1)
+        least_rating_w = rating_w or (installed_w[EXPORT] or span_w) / _MAX_OVERSIZING
+        ramp_rate = math.ceil(10_000 * span_w / least_rating_w / max(self._terms.settle_s, 1))
+        ramp_rate = min(max(ramp_rate, _STANDARD_RAMP_RATE), _MAX_RAMP_RATE)
+        return DeviceScale(rating_w or installed_w[EXPORT], span_w, ramp_rate)
 
     def compute_unix_time(self, monotonic_s: float) -> int:
         return math.floor(monotonic_s + self.unix_offset_s)
@@ -109,8 +127,12 @@ class ControlIssuer:
         if control.status == EventStatusType.Active and control.started_s == now_s:
             row = self._homes.rows[home : home + 1]
             # A home's first control arrives with its first default. Until then its limits were 0.
-            previous_w = np.minimum(get_followed_limits_w(row, now_s), row["started_limits_w"])
-            row["started_s"], row["previous_limits_w"] = now_s, previous_w
+            followed_w, start_w = get_followed_limits_w(row, now_s), row["ramp_start_w"]
+            ramped_w = start_w.clip(0) + compute_least_rise_w(row, now_s, self._terms.settle_s)
+            row["previous_limits_w"] = np.minimum(followed_w, start_w)
+            is_first = row["started_s"][0] == -math.inf
+            row["ramp_start_w"] = np.minimum(followed_w, start_w if is_first else ramped_w)
+            row["started_s"] = now_s
             row["started_expiry_s"] = control.end_time - self.unix_offset_s
             row["started_limits_w"] = control.limits
 

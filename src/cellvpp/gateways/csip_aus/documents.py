@@ -15,8 +15,8 @@ from pydantic import ValidationError
 from pydantic_xml import element
 from pydantic_xml.errors import ParsingError
 
-from cellvpp.arrays import MAX_HOME_POWER_W, UNKNOWN
-from cellvpp.gateways.csip_aus.controls import Control, Limits
+from cellvpp.arrays import UNKNOWN
+from cellvpp.gateways.csip_aus.controls import Control, DeviceScale, Limits
 from cellvpp.gateways.csip_aus.errors import RequestError
 
 _Document = TypeVar("_Document", bound=BaseXmlModelWithNS)
@@ -75,16 +75,17 @@ class ProgramRenderer:
             "<primacy>1</primacy></DERProgram>"
         )
 
-    def render_default(self, lfdi: str, limits: Limits, ramp_rate: int) -> str:
+    def render_default(self, lfdi: str, limits: Limits, scale: DeviceScale) -> str:
         """The mRID depends on the content, because clients apply a default once per mRID."""
-        content_id = hash((limits, ramp_rate)) % 2**48
+        content_id = hash((limits, scale)) % 2**48
         return (
             f'<DefaultDERControl {_NAMESPACES} href="/edev/{lfdi}/dderc">'
             f"<mRID>02{lfdi[:10]}{content_id:012X}{self.mrid_suffix}</mRID>"
-            f"{_render_limits(limits)}<setGradW>{ramp_rate}</setGradW></DefaultDERControl>"
+            f"{_render_limits(limits, scale)}"
+            f"<setGradW>{scale.ramp_rate}</setGradW></DefaultDERControl>"
         )
 
-    def render_control(self, lfdi: str, control: Control) -> str:
+    def render_control(self, lfdi: str, control: Control, scale: DeviceScale) -> str:
         return (
             f'<DERControl {_NAMESPACES} href="/edev/{lfdi}/derc/{control.id}" '
             f'replyTo="/edev/{lfdi}/rsp" responseRequired="03">'
@@ -95,7 +96,7 @@ class ProgramRenderer:
             "<potentiallySuperseded>false</potentiallySuperseded></EventStatus>"
             f"<interval><duration>{control.end_time - control.start_time}</duration>"
             f"<start>{control.start_time}</start></interval>"
-            f"{_render_limits(control.limits, control.ramp_s)}</DERControl>"
+            f"{_render_limits(control.limits, scale, control.ramp_s)}</DERControl>"
         )
 
 
@@ -109,14 +110,15 @@ def render_list(
     )
 
 
-def _render_limits(limits: Limits, ramp_s: float | None = None) -> str:
-    """An absent cap is sent as one that cannot bind, because py20305 keeps an omitted cap.
+def _render_limits(limits: Limits, scale: DeviceScale, ramp_s: float | None = None) -> str:
+    """An absent cap is sent as the rating, because py20305 keeps an omitted cap.
 
     `opModExpLimW` is a magnitude, so a negative export limit becomes the stricter generation cap 0.
     """
     if limits.forbids_generation:
         limits = limits._replace(export_w=0, generation_w=0)
-    generation_w, load_w = [MAX_HOME_POWER_W if cap_w == UNKNOWN else cap_w for cap_w in limits[2:]]
+    generation_w = scale.generation_w if limits.generation_w == UNKNOWN else limits.generation_w
+    load_w = scale.load_w if limits.load_w == UNKNOWN else limits.load_w
     ramp = (
         "" if ramp_s is None else f"<rampTms>{min(round(100 * ramp_s), _MAX_RAMP_TIME)}</rampTms>"
     )

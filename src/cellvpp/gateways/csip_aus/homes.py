@@ -6,13 +6,14 @@ from typing import Any, Final
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import UNKNOWN, Int32Array, Int64Array
+from cellvpp.arrays import UNKNOWN, Float64Array, Int32Array, Int64Array
 from cellvpp.grid.model import POLLED_CLASS
 from cellvpp.protocol.gateway_frames import NO_LEASE, Envelopes, HomeRegister
 
 READING_COLUMNS: Final = ("site_export_w", "site_export_var", "device_export_w", "voltage_v")
 # Times are on the monotonic clock. Limits are export, import, generation cap and load cap.
 _COLUMNS: Final[dict[str, Any]] = {
+    "installed_w": np.zeros(2, np.int32),  # what its registered devices can export and import
     # The newest lease:
     "shard": np.int32(-1),
     "model_version": np.int64(-1),
@@ -29,9 +30,11 @@ _COLUMNS: Final[dict[str, Any]] = {
     "started_expiry_s": -np.inf,
     "started_limits_w": np.array([0, 0, UNKNOWN, UNKNOWN], np.int32),
     "started_s": -np.inf,
-    "previous_limits_w": np.full(4, UNKNOWN, np.int32),  # in force until `started_s`
+    "ramp_start_w": np.array([0, 0, np.inf, np.inf]),  # the least that applied at `started_s`
+    "previous_limits_w": np.array([0, 0, np.inf, np.inf]),  # and during the control before
     "settled_id": np.int64(0),
     "reading_s": -np.inf,
+    "reading_duration_s": 0.0,
     **dict.fromkeys(READING_COLUMNS, np.nan),
     "available_w": np.nan,  # the estimate of its solar power without curtailment
     "charging_w": np.nan,  # likewise of its EV charger
@@ -42,12 +45,20 @@ _ROW_TYPE: Final = np.dtype(
 _INITIAL_ROW: Final = np.array([tuple(_COLUMNS.values())], _ROW_TYPE)
 
 
-def get_followed_limits_w(rows: NDArray[np.void], now_s: float) -> Int32Array:
+def get_followed_limits_w(rows: NDArray[np.void], now_s: float) -> Float64Array:
     """Return the limits of each home's started control, or else of its default, (homes, 4)."""
     limits_w: Int32Array = rows["started_limits_w"].copy()
     is_lapsed = rows["started_expiry_s"] <= now_s
     limits_w[is_lapsed, :2], limits_w[is_lapsed, 2:] = rows["served_default_w"][is_lapsed], UNKNOWN
-    return limits_w
+    return np.where(limits_w == UNKNOWN, np.inf, limits_w)
+
+
+def compute_least_rise_w(
+    rows: NDArray[np.void], time_s: Float64Array | float, ramp_s: float
+) -> Float64Array:
+    """Return how far each home's limits have ramped up since `started_s`, (homes, 1)."""
+    ramp_fraction = np.nan_to_num((time_s - rows["started_s"]) / max(ramp_s, 1)).clip(0, 2)
+    return np.asarray(rows["installed_w"].max(axis=1) * ramp_fraction)[:, None]
 
 
 class HomeTable:
@@ -63,6 +74,8 @@ class HomeTable:
         by_id = self._index_by_id
         indices = [by_id.setdefault(home, len(by_id)) for home in register.home_ids.tolist()]
         self.rows = np.concatenate([self.rows, _INITIAL_ROW.repeat(len(by_id) - len(self.rows))])
+        device_w = np.column_stack([register.solar_w, register.ev_charger_w])
+        self.rows["installed_w"][indices] = device_w + register.battery_w[:, None]
         initial_w = 0 if register.initial_export_w is None else register.initial_export_w
         default_w, has_lease = self.rows["default_w"][:, 0], self.rows["lease_id"][indices] > 0
         default_w[indices] = np.where(has_lease, default_w[indices], initial_w)

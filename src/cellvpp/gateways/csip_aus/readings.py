@@ -46,6 +46,7 @@ class UsagePoint(msgspec.Struct, frozen=True, gc=False):
 class Sample(NamedTuple):
     time: float  # Unix time of the end of its period
     value: float
+    duration_s: float = 0.0  # over which the value may be an average
 
 
 def define_channels(point: UsagePoint, readings: Iterable[MirrorMeterReading]) -> UsagePoint:
@@ -77,20 +78,22 @@ def _create_channel(reading_type: ReadingType, role_flags: int) -> Channel | Non
 
 def find_newest_sample(meter_reading: MirrorMeterReading, now: float) -> Sample | None:
     """Return the newest unscaled value. Its time is at most `now`."""
-    readings = [(meter_reading.reading, now)] if meter_reading.reading else []
+    readings = (
+        [(meter_reading.reading, meter_reading.reading.timePeriod)] if meter_reading.reading else []
+    )
     for group in meter_reading.mirrorReadingSets or ():
-        end = group.timePeriod.start + group.timePeriod.duration
-        readings += [(reading, end) for reading in group.readings or ()]
+        readings += [
+            (reading, reading.timePeriod or group.timePeriod) for reading in group.readings or ()
+        ]
     newest = None
-    for reading, group_end in readings:
+    for reading, period in readings:
         if reading.value is None:
             continue
         if abs(reading.value) > _MAX_VALUE:
             raise RequestError(f"the value of reading {meter_reading.mRID} exceeds an Int48")
-        period = reading.timePeriod
-        time = max(min(period.start + period.duration if period else group_end, now), 0)
+        time = max(min(period.start + period.duration if period else now, now), 0)
         if newest is None or time >= newest.time:
-            newest = Sample(time, reading.value)
+            newest = Sample(time, reading.value, max(period.duration, 0) if period else 0)
     return newest
 
 
@@ -101,8 +104,8 @@ def combine_samples(
     terms = defaultdict[str, list[Sample]](list)
     for point in points.values():
         scaled = {
-            (channel.quantity, channel.phase, channel.scale > 0): Sample(
-                sample.time, sample.value * channel.scale
+            (channel.quantity, channel.phase, channel.scale > 0): sample._replace(
+                value=sample.value * channel.scale
             )
             for mrid, channel in point.channels.items()
             if channel and (sample := samples.get(mrid)) and sample.time >= oldest_time
@@ -113,7 +116,7 @@ def combine_samples(
                 terms[quantity].append(term)
     combined = {}
     for quantity, quantity_terms in terms.items():
-        times, values = zip(*quantity_terms, strict=True)
+        times, values, durations_s = zip(*quantity_terms, strict=True)
         value = max(values) if quantity == "voltage_v" else sum(values)
-        combined[quantity] = Sample(min(times), value)
+        combined[quantity] = Sample(min(times), value, max(durations_s))
     return combined

@@ -26,9 +26,7 @@ class Registration(msgspec.Struct, frozen=True):
     category: str | None = None
     home_name: str | None = None
     usage_points: dict[str, UsagePoint] = {}  # by mRID
-
-    def list_reading_ids(self) -> list[str]:
-        return [mrid for point in self.usage_points.values() for mrid in point.channels]
+    rating_w: int | None = None  # `setMaxW`
 
 
 @dataclass(slots=True, eq=False)
@@ -57,7 +55,6 @@ class Registry:
         self.access = access  # replace it when the client table changes
         self.devices = defaultdict[str, dict[str, Device]](dict)  # by client, then by LFDI
         self.devices_by_home: dict[str, Device] = {}
-        self._devices_by_reading: dict[str, Device] = {}
         try:
             self._database = sqlite3.connect(path, isolation_level=None)
             self._database.executescript(
@@ -98,8 +95,8 @@ class Registry:
         if len(self.devices[client]) >= len(access.home_names):
             raise RequestError("this client has one EndDevice per home", HTTPStatus.FORBIDDEN)
         device = Device(registration, Schedule(now_s))
-        if not access.is_aggregator and len(access.home_names) == 1:
-            self.set_home(device, next(iter(access.home_names)))
+        if access.only_home_name:
+            self.set_home(device, access.only_home_name)
         else:
             self._store_registration(device, device.registration)
         return device
@@ -121,15 +118,16 @@ class Registry:
             self.remove_device(owner)
         self._store_registration(device, replace(device.registration, home_name=name))
 
+    def set_rating(self, device: Device, rating_w: int | None) -> None:
+        if device.registration.rating_w != rating_w:
+            self._store_registration(device, replace(device.registration, rating_w=rating_w))
+
     def set_usage_point(self, device: Device, mrid: str, point: UsagePoint) -> None:
         if device.registration.usage_points.get(mrid) == point:
             return
         points = device.registration.usage_points | {mrid: point}
         if len(points) > MAX_USAGE_POINT_COUNT:
             raise RequestError(f"an EndDevice has at most {MAX_USAGE_POINT_COUNT} usage points")
-        for reading_id in point.channels:
-            if self._devices_by_reading.get(reading_id, device) is not device:
-                raise RequestError(f"mRID {reading_id} is in use", HTTPStatus.FORBIDDEN)
         self._store_registration(device, replace(device.registration, usage_points=points))
         for reading_id in point.channels:  # their units may have changed
             device.samples.pop(reading_id, None)
@@ -148,10 +146,7 @@ class Registry:
         self.devices[registration.client][registration.lfdi] = device
         if registration.home_name:
             self.devices_by_home[registration.home_name] = device
-        self._devices_by_reading.update(dict.fromkeys(registration.list_reading_ids(), device))
 
     def _unindex_device(self, device: Device) -> None:
         if device.registration.home_name:
             del self.devices_by_home[device.registration.home_name]
-        for reading_id in device.registration.list_reading_ids():
-            self._devices_by_reading.pop(reading_id, None)

@@ -6,7 +6,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cellvpp.arrays import EV_CHARGER, KIND_COUNT, SOLAR, UNKNOWN, Float64Array, Int32Array
-from cellvpp.gateways.csip_aus.homes import READING_COLUMNS, HomeTable, get_followed_limits_w
+from cellvpp.gateways.csip_aus.homes import (
+    READING_COLUMNS,
+    HomeTable,
+    compute_least_rise_w,
+    get_followed_limits_w,
+)
 from cellvpp.grid.model import POLLED_CLASS
 from cellvpp.leases.terms import LeaseClass, LeaseId, Token
 from cellvpp.protocol.gateway_frames import (
@@ -67,7 +72,7 @@ class ShardReport:
         self._device_w = np.where(np.isnan(device_w), np.maximum(site_w, 0), device_w)
         self._solar_w = self._device_w.clip(0, register.frame.solar_w)
         self._charging_w = self._device_w.clip(-register.frame.ev_charger_w, 0)
-        self._limits_w = self._compute_limits_at_reading(now_s, max(terms.settle_s, 1))
+        self._limits_w = self._compute_limits_at_reading(now_s, terms.settle_s)
 
     def build_telemetry(self, token: Token, lease_id: LeaseId, nominal_v: float) -> Telemetry:
         rows, register = self._rows, self._register
@@ -144,19 +149,23 @@ class ShardReport:
         )
 
     def _compute_limits_at_reading(self, now_s: float, ramp_s: float) -> Float64Array:
-        """Return the limits that bound each home's reading, (4, homes). A rise takes a ramp."""
-        previous_w, followed_w = (
-            np.where(limits_w.T == UNKNOWN, np.inf, limits_w.T)
-            for limits_w in (
-                self._rows["previous_limits_w"],
-                get_followed_limits_w(self._rows, now_s),
-            )
+        """Return the lowest limits during the period of each home's reading, (4, homes).
+
+        A reading is an average, so a home at or above these may have been curtailed.
+        """
+        rows, end_s = self._rows, now_s - self._age_ms / 1000
+        start_s = end_s - rows["reading_duration_s"]
+        previous_w, ramp_start_w = rows["previous_limits_w"], rows["ramp_start_w"]
+        followed_w = get_followed_limits_w(rows, now_s)
+        no_generation_w = np.fmin(self._site_w - self._solar_w, 0)
+        for limits_w in (previous_w, ramp_start_w, followed_w):  # as a negative limit is served
+            np.copyto(limits_w[:, 0], no_generation_w, where=limits_w[:, 0] < 0)
+        ramped_w = np.minimum(
+            followed_w, ramp_start_w + compute_least_rise_w(rows, start_s, ramp_s)
         )
-        for limits_w in (previous_w, followed_w):  # a negative limit is served as no generation
-            np.copyto(limits_w[0], np.fmin(self._site_w - self._solar_w, 0), where=limits_w[0] < 0)
-        elapsed_s = np.nan_to_num(now_s - self._age_ms / 1000 - self._rows["started_s"])
-        rise_w = self._register.frame.solar_w * elapsed_s.clip(0, 2 * ramp_s) / ramp_s
-        return np.where(elapsed_s < 0, previous_w, np.minimum(followed_w, previous_w + rise_w))
+        ramped_w[end_s < rows["started_s"]] = np.inf
+        previous_w[~(start_s < rows["started_s"])] = np.inf
+        return np.asarray(np.minimum(previous_w, ramped_w).T)
 
     def _update_available_w(self) -> Float64Array:
         """Estimate the solar power without curtailment, which no client reports.

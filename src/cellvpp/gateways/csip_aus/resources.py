@@ -1,5 +1,6 @@
 """The IEEE 2030.5 resources: a request and the time in, a reply out."""
 
+import logging
 import math
 from collections.abc import Callable, Collection
 from http import HTTPStatus
@@ -12,8 +13,10 @@ from envoy_schema.server.schema.sep2.base import BaseXmlModelWithNS
 from envoy_schema.server.schema.sep2.device_capability import DeviceCapabilityResponse
 from envoy_schema.server.schema.sep2.identification import Link, ListLink
 
+from cellvpp.arrays import MAX_HOME_POWER_W
 from cellvpp.gateways.csip_aus import discovery
-from cellvpp.gateways.csip_aus.controls import Control, ControlIssuer
+from cellvpp.gateways.csip_aus.access import compute_sfdi
+from cellvpp.gateways.csip_aus.controls import Control, ControlIssuer, DeviceScale
 from cellvpp.gateways.csip_aus.documents import (
     DERCapability,
     ProgramRenderer,
@@ -34,6 +37,7 @@ from cellvpp.gateways.csip_aus.registry import Device, Registration, Registry
 from cellvpp.leases.terms import LeaseClass
 
 _Item = TypeVar("_Item")
+_logger = logging.getLogger(__name__)
 
 _POLLED_RESOURCES: Final = (
     "DeviceCapability",
@@ -124,6 +128,20 @@ class Resources:
         name = self.registry.get_home_name(device)
         return self._homes.index_by_name.get(name) if name else None
 
+    def _compute_scale(self, device: Device) -> DeviceScale:
+        return self._issuer.compute_scale(self._find_home(device), device.registration.rating_w)
+
+    def _check_home(self, client: str, name: str | None) -> None:
+        """Refuse a home of the client table that is not a polled home of this gateway."""
+        if (
+            name in self.registry.access[client].home_names
+            and name not in self._homes.index_by_name
+        ):
+            if not len(self._homes.rows):
+                raise RequestError("no register has arrived yet", HTTPStatus.SERVICE_UNAVAILABLE)
+            _logger.warning("client table names an unknown home", extra={"home": name})
+            raise RequestError(f"this gateway has no polled home {name!r}", HTTPStatus.FORBIDDEN)
+
     def _render_page(
         self,
         request: Request,
@@ -161,6 +179,9 @@ class Resources:
     def _add_device(self, request: Request) -> Reply:
         document = parse_document(request.body, end_device.EndDeviceRequest)
         lfdi, now = (document.lFDI or "").upper(), self._issuer.compute_unix_time(request.now_s)
+        if not lfdi and document.sFDI == compute_sfdi(request.client):
+            lfdi = request.client
+        self._check_home(request.client, self.registry.access[request.client].only_home_name)
         registration = Registration(request.client, lfdi, now, document.deviceCategory)
         device = self.registry.add_device(registration, request.now_s)
         return Reply(status=HTTPStatus.CREATED, location=device.href)
@@ -184,6 +205,7 @@ class Resources:
     def _set_connection_point(self, request: Request, device: Device) -> Reply:
         point = parse_document(request.body, connection_point.ConnectionPointRequest)
         if (name := point.id or point.id_v11 or "") != device.registration.home_name:
+            self._check_home(request.client, name)
             self.registry.set_home(device, name)
             self._issuer.cancel_controls(device.schedule, request.now_s)
         return Reply(status=HTTPStatus.CREATED, location=f"{device.href}/cp")
@@ -213,20 +235,22 @@ class Resources:
     def _get_default(self, request: Request, device: Device) -> Reply:
         limits = self._issuer.serve_default(device.schedule, self._find_home(device))
         lfdi = device.registration.lfdi
-        return Reply(self._renderer.render_default(lfdi, limits, self._issuer.ramp_rate))
+        return Reply(self._renderer.render_default(lfdi, limits, self._compute_scale(device)))
 
     def _list_controls(self, request: Request, device: Device) -> Reply:
+        lfdi, scale = device.registration.lfdi, self._compute_scale(device)
         return self._render_page(
             request,
             "DERControlList",
             f"{device.href}/derc",
             self._serve_controls(request, device),
-            lambda control: self._renderer.render_control(device.registration.lfdi, control),
+            lambda control: self._renderer.render_control(lfdi, control, scale),
         )
 
     def _get_control(self, request: Request, device: Device, control_id: str) -> Reply:
         control = _find_control(device, control_id, HTTPStatus.NOT_FOUND)
-        return Reply(self._renderer.render_control(device.registration.lfdi, control))
+        lfdi, scale = device.registration.lfdi, self._compute_scale(device)
+        return Reply(self._renderer.render_control(lfdi, control, scale))
 
     def _add_response(self, request: Request, device: Device) -> Reply:
         document = parse_document(request.body, response.DERControlResponse, response.Response)
@@ -257,6 +281,8 @@ class Resources:
         if name not in _DER_DOCUMENTS:
             raise RequestError(f"the DER has no {name!r}", HTTPStatus.NOT_FOUND)
         document = parse_document(request.body, _DER_DOCUMENTS[name])
+        if isinstance(document, der.DERSettings):
+            self.registry.set_rating(device, _convert_rating_w(document))
         href = f"{device.href}/der/{name}"
         device.documents[name] = render_document(document.model_copy(update={"href": href}))
         return _NO_CONTENT
@@ -325,12 +351,21 @@ class Resources:
             row[quantity] = samples[quantity].value if quantity in samples else math.nan
         times = [sample.time for sample in samples.values()]
         row["reading_s"] = reading_s = min(times, default=-math.inf) - offset_s
+        row["reading_duration_s"] = max((each.duration_s for each in samples.values()), default=0)
         # The export limit applies at the connection point, and the import limit to the devices.
         site, devices = samples.get("site_export_w"), samples.get("device_export_w")
         if power := devices or site:
             # Clients disagree on the sign of a device's power, so its magnitude bounds the export.
             export_w = site.value if site else abs(power.value)
             self._issuer.release_leases(device.schedule, home, export_w, -power.value, reading_s)
+
+
+def _convert_rating_w(settings: der.DERSettings) -> int | None:
+    """Return None for 0, which a client sends while it cannot reach its inverter."""
+    value, multiplier = settings.setMaxW.value, settings.setMaxW.multiplier
+    if abs(multiplier) > 9 or not 0 <= value <= MAX_HOME_POWER_W / 10**multiplier:
+        raise RequestError(f"setMaxW must be from 0 to {MAX_HOME_POWER_W} W")
+    return round(value * 10.0**multiplier) or None
 
 
 def _find_control(device: Device, control_id: str, error_status: HTTPStatus) -> Control:

@@ -10,7 +10,7 @@ from cellvpp.deployment.certificates import create_authority, extract_certificat
 from cellvpp.deployment.external_homes import ExternalHome, list_external_homes
 from cellvpp.deployment.files import write_file_atomically
 from cellvpp.errors import InputError
-from cellvpp.gateways.csip_aus.access import CLIENT_COLUMNS, compute_lfdi, read_client_table
+from cellvpp.gateways.csip_aus.access import ClientRow, compute_lfdi, read_client_table
 from cellvpp.gateways.csip_aus.directory import GatewayDirectory
 from cellvpp.runtime.transport.sockets import LOOPBACK_ADDRESS
 
@@ -69,6 +69,8 @@ def _load_authority(directory: GatewayDirectory) -> bytes:
         server_pem = issue_certificate(authority, "localhost", LOOPBACK_ADDRESS)
         write_file_atomically(directory.certificate_file, server_pem)
         write_file_atomically(directory.authority_file, extract_certificate(authority))
-        write_file_atomically(directory.client_table, f"{','.join(CLIENT_COLUMNS)}\r\n".encode())
+        write_file_atomically(
+            directory.client_table, f"{','.join(ClientRow.__struct_fields__)}\r\n".encode()
+        )
         write_file_atomically(key_file, authority)
     return key_file.read_bytes()
