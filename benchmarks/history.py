@@ -1,13 +1,13 @@
 """Measure the history's accuracy, cost, size and read time: python -m benchmarks.history
 
-It plays the hour after noon in virtual time, and repeats its rows for a month.
+It plays the hour after noon in virtual time, and repeats its rows for a month. Set
+POLARS_MAX_THREADS=2, as a node does for its history processes.
 """
 
 import argparse
 import tempfile
 import time
 import timeit
-from itertools import cycle
 from pathlib import Path
 
 import numpy as np
@@ -55,7 +55,16 @@ def measure_accuracy(cluster, directory):
 def measure_cost(cluster, directory):
     """Time the first shard's sample on its head, and the sum of its last period on a replica."""
     [head], files = cluster.list_heads(CELL_GROUP), HistoryFiles(directory)
-    contents = list(map(files.read_file, files.list_files(f"{SAMPLE_KIND}/0")))
+    contents = list(
+        map(
+            files.read_file,
+            (
+                file
+                for file in files.list_files(f"{SAMPLE_KIND}/0")
+                if file.path.endswith(".sample")
+            ),
+        )
+    )
     samples = list(map(create_decoder(HistorySample).decode, contents))
     home_count, start_s = len(head.model.shard.homes), samples[0].time_s // PERIOD_S * PERIOD_S
     cells, store = range(head.model.grid.cell_count), HistoryStore(files)
@@ -72,17 +81,18 @@ def measure_cost(cluster, directory):
 
 
 def measure_month(rows, directory):
-    store, periods = HistoryStore(HistoryFiles(directory)), rows.partition_by("start")
-    for start_s, table in zip(range(0, 30 * DAY_S, PERIOD_S), cycle(periods)):
-        store.write_rows("homes", start_s, table.with_columns(convert_to_start(pl.lit(start_s))))
-        store.merge_files("homes/0", start_s + PERIOD_S)
-        if start_s + PERIOD_S == 3600:  # later hours repeat this one, and compress too well
-            size_bytes = sum(path.stat().st_size for path in directory.glob("homes/0/*"))
-            row_count = pl.scan_parquet(directory / "homes/0/*").select(pl.len()).collect().item()
-            print(f"{size_bytes / row_count:.2f} bytes per home and period", flush=True)
-    for home in (
-        np.random.default_rng(0).integers(min(rows["id"].max(), BLOCK_SIZE), size=5).tolist()
-    ):
+    """The size is that of one merged hour, because its repetitions compress too well."""
+    rows = rows.filter(pl.col("start").dt.hour() == 12, pl.col("id") < BLOCK_SIZE)
+    store, offset_s = HistoryStore(HistoryFiles(directory)), pl.col("start").dt.epoch("s") % 3600
+    path = directory / store._write_file("cells/0", 0, 3600, rows)
+    print(f"{path.stat().st_size / len(rows):.2f} bytes per home and period", flush=True)
+    for day_s in range(0, 30 * DAY_S, DAY_S):
+        hours = (
+            rows.with_columns(convert_to_start(offset_s + hour_s))
+            for hour_s in range(day_s, day_s + DAY_S, 3600)
+        )
+        store._write_file("homes/0", day_s, DAY_S, pl.concat(hours).sort("id", "start"))
+    for home in np.random.default_rng(0).choice(rows["id"].to_numpy(), 5).tolist():
         started_s = time.perf_counter()
         row_count = len(store.read_rows("homes", home, range(30 * DAY_S)))
         print(f"home {home}: {row_count} rows in {time.perf_counter() - started_s:.3f} s")

@@ -1,6 +1,6 @@
 """Check that a live cluster's history is complete: python -m checks.history
 
-The run has ten failovers, a model change, 160 readers, a truncated file and a retired host. It
+The run has ten failovers, a model change, 200 readers, a truncated file and a retired host. It
 takes 11 to 16 minutes, and exits with 1 if a check fails.
 """
 
@@ -106,7 +106,9 @@ class HistoryCheck:
         urls = [node.url for node in status.nodes if node.id != status.dispatcher_head]
         until_s = time.time() + READ_DURATION_S
         counts = asyncio.run(export_months(operator, urls, month_s, READER_COUNT, until_s))
-        self._report(f"readers got {dict(counts)}", {200, 429} <= set(counts) <= {200, 429, 503})
+        allowed = {f"{kind} {code}" for kind in ("history", "views") for code in (200, 429, 503)}
+        required = {"history 200", "history 429", "views 200"}
+        self._report(f"readers got {dict(counts)}", required <= set(counts) <= allowed)
         lapse_count = sum(
             record["forced_count"] + record["unforced_count"]
             for _, record in records.read_new()

@@ -1,4 +1,4 @@
-"""A month of stored history, and clients that export it as fast as they are answered."""
+"""A month of stored history, and clients that export it or read large views without a pause."""
 
 import asyncio
 import io
@@ -19,6 +19,7 @@ from cellvpp.protocol.history import PERIOD_S
 DAY_S = 86_400
 DAY_COUNT = 29
 HOME_COUNT = 2048  # four row groups in each file
+VIEW_PATHS = ["/v1/cells/0", "/v1/dispatches.csv", "/v1/rankings/homes?by=curtailment&limit=1000"]
 
 
 def store_month(root):
@@ -60,10 +61,17 @@ async def export_months(operator, urls, month_s, client_count, until_s):
             async with http.get(url + path + suffix, params=format_span(month_s)) as response:
                 row_count = (await response.read()).count(marker)
             is_incomplete = response.ok and row_count != DAY_COUNT * DAY_S // PERIOD_S
-            counts["incomplete" if is_incomplete else response.status] += 1
+            counts["incomplete" if is_incomplete else f"history {response.status}"] += 1
+
+    async def read_views(url):
+        while time.time() < until_s:
+            async with http.get(url + generator.choice(VIEW_PATHS)) as response:
+                await response.read()
+            counts[f"views {response.status}"] += 1
 
     async with create_session(operator) as http:
         await asyncio.gather(
-            *(run_client(urls[index % len(urls)]) for index in range(client_count))
+            *(run_client(urls[index % len(urls)]) for index in range(client_count)),
+            *map(read_views, urls * (client_count // 8)),
         )
     return counts

@@ -87,7 +87,9 @@ class HistoryCluster:
         self.requests.append(request)
         if isinstance(request, GetAssignment):
             peer_ids = [peer_id for peer_id in range(3) if peer_id != node_id]
-            payload = ENCODER.encode(Assignment({0: create_ids([1, 1, 20_000])}, peer_ids))
+            payload = ENCODER.encode(
+                Assignment({0: create_ids([1, 1, 20_000])}, peer_ids, {node_id})
+            )
         elif node_id not in self.failing_ids:
             payload = ENCODER.encode(await self._roles[call.destination].answer_request(request))
         self._route_packet(create_reply(call, payload))

@@ -84,7 +84,8 @@ async def test_period_is_complete_although_each_replica_missed_a_third_of_it(tmp
             if offset_s // 101 != node_id:
                 await writer.store_sample(create_sample(START_S + offset_s))
     cluster.start_writers()
-    await wait_until(lambda: all(map(list_paths, cluster.roots)))
+    await wait_until(lambda: list_paths(cluster.roots[0], "samples/0/*.manifest"))
+    await wait_for_repairs(cluster)
     for node_id in range(3):
         [row] = (await cluster.read_view(1, START_S, START_S + 300, node_ids=[node_id])).rows
         assert (row.status, row.net_export_wh) == ("complete", 300)

@@ -1,3 +1,5 @@
+import pytest
+
 from cellvpp.history.files import HistoryFiles
 from cellvpp.history.spool import IDLE_TIMEOUT_S, SampleSpool
 from cellvpp.history.store import HistoryStore
@@ -32,6 +34,19 @@ def test_samples_are_summed_before_they_are_deleted_even_if_none_closes_the_peri
     spool = store_samples(tmp_path, range(10, 351, 10))
     assert finish_periods(tmp_path, spool, 0) == [300]
     assert finish_periods(tmp_path, spool, IDLE_TIMEOUT_S + 1) == [300, 50]
-    assert len(list_paths(tmp_path, "samples/0/*")) == 5
+    assert len(list_paths(tmp_path, "samples/0/*.sample")) == 5
     assert finish_periods(tmp_path, spool, 1000) == [300, 50]
     assert not list_paths(tmp_path, "samples/0/*")
+
+
+@pytest.mark.parametrize("has_all_rows", [True, False])
+def test_secondary_replica_sums_a_period_only_if_it_lacks_the_rows(tmp_path, has_all_rows):
+    finish_periods(tmp_path, store_samples(tmp_path, range(10, 301, 10)), 0)
+    [homes_path], [cells_path] = tmp_path.glob("homes/0/*"), tmp_path.glob("cells/0/*")
+    inode, spool = cells_path.stat().st_ino, store_samples(tmp_path, [])
+    if not has_all_rows:
+        homes_path.unlink()
+    for now_s in (0, IDLE_TIMEOUT_S + 1, IDLE_TIMEOUT_S + 2):
+        spool.finish_periods("samples/0", now_s, is_primary=False)
+    assert homes_path.exists() and not list_paths(tmp_path, "samples/0/*")
+    assert (cells_path.stat().st_ino == inode) == has_all_rows

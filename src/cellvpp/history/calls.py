@@ -44,6 +44,7 @@ class Assignment(msgspec.Struct, frozen=True):
 
     shards: dict[int, GridIds]
     peer_ids: list[int]
+    primary_shards: set[int]  # whose periods it sums for the other replicas
 
 
 class Request(msgspec.Struct, frozen=True, tag=True):

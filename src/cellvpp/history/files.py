@@ -20,7 +20,7 @@ from cellvpp.deployment.files import write_file_atomically
 SAMPLE_KIND: Final = "samples"  # its blocks are shards; the other kinds are axes
 _PATH_PATTERN: Final = re.compile(
     r"((?:homes|cells|feeders|samples)/[0-9]{1,10})/"
-    r"([0-9]{1,12})-([0-9]{1,12})-([0-9a-f]{16})\.(?:parquet|sample)"
+    r"([0-9]{1,12})-([0-9]{1,12})-([0-9a-f]{16})\.(?:parquet|sample|manifest)"
 )
 
 _logger = logging.getLogger(__name__)
@@ -61,8 +61,9 @@ class HistoryFiles:
         paths = (f"{each}/{name}" for each in directories for name in self._list_names(each))
         return sorted(filter(None, map(parse_path, paths)))
 
-    def create_file(self, directory: str, start_s: int, end_s: int, content: bytes) -> str:
-        extension = "sample" if directory.startswith(SAMPLE_KIND) else "parquet"
+    def create_file(
+        self, directory: str, start_s: int, end_s: int, content: bytes, extension: str = "parquet"
+    ) -> str:
         path = f"{directory}/{start_s}-{end_s}-{xxhash.xxh3_64_hexdigest(content)}.{extension}"
         write_file_atomically(self.root / path, content)
         return path

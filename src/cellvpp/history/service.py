@@ -4,7 +4,8 @@ This runs on the control thread, so it neither touches the disk nor decodes a ro
 """
 
 import asyncio
-from collections.abc import Callable
+import contextlib
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Final, Literal, Protocol
 
@@ -69,17 +70,21 @@ class HistoryService:
     async def run(self) -> None:
         await asyncio.gather(self._reader.run(), self._writer.run())
 
-    async def render_view(self, query: Query, format: Literal["json", "csv"]) -> bytes:
-        """Return a response body, or raise `CallError`."""
+    @contextlib.contextmanager
+    def count_open_read(self) -> Iterator[None]:
         self.open_read_count += 1
         try:
-            async with asyncio.timeout(2 * RenderView.timeout_s), self._read_slots:
-                request = self._create_request(query, format)
-                body: bytes | None = await self.caller.call_node(self.node_id, request)
-        except TimeoutError:
-            body = None
+            yield
         finally:
             self.open_read_count -= 1
+
+    async def render_view(self, query: Query, format: Literal["json", "csv"]) -> bytes:
+        """Return a response body, or raise `CallError`."""
+        body: bytes | None = None
+        with self.count_open_read(), contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(RenderView.timeout_s), self._read_slots:
+                request = self._create_request(query, format)
+                body = await self.caller.call_node(self.node_id, request)
         if body is None:
             raise CallError("too few replicas of this history have answered in time")
         return body
@@ -115,15 +120,16 @@ class HistoryService:
             self._route_message(create_reply(message, ENCODER.encode(self._get_assignment())))
 
     def _get_assignment(self) -> Assignment:
-        groups = {
-            group.id for group in self._host.get_status().groups if self.node_id in group.replicas
-        }
-        shards = {
-            shard.id: GridIds(shard.feeders, shard.cells, shard.homes)
-            for shard in self._host.get_topology().shards
-            if shard.cell_group in groups
-        }
-        return Assignment(shards, self._host.list_connected_nodes())
+        status, peer_ids = self._host.get_status(), self._host.list_connected_nodes()
+        assignment = Assignment({}, peer_ids, set())
+        for group in status.groups:
+            if group.role == "cell" and self.node_id in group.replicas:
+                shard = self._host.get_topology().get_shard(group.id)
+                assignment.shards[shard.id] = GridIds(shard.feeders, shard.cells, shard.homes)
+                replica_ids = sorted({self.node_id, *peer_ids}.intersection(group.replicas))
+                if replica_ids[shard.id % len(replica_ids)] == self.node_id:
+                    assignment.primary_shards.add(shard.id)
+        return assignment
 
 
 def _get_replica_ids(status: Status, group_id: int) -> set[int]:

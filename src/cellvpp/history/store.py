@@ -18,6 +18,7 @@ from cellvpp.protocol.history import PERIOD_S, RETENTION_S
 
 BLOCK_SIZE: Final = 16_384
 _ELEMENTS_PER_ROW_GROUP: Final = 512
+_ELEMENTS_PER_SORT: Final = 2048  # bounds a merge's temporary memory
 _MERGED_SPANS_S: Final = (3600, 86_400)
 
 
@@ -30,9 +31,12 @@ class HistoryStore:
         self._files = files
         self._verified_times_ns: dict[str, dict[str, int]] = {}  # by directory and path
 
-    def write_rows(self, axis: Axis, start_s: int, table: pl.DataFrame) -> None:
-        for _, block in table.group_by(pl.col("id") // BLOCK_SIZE):
+    def write_rows(self, axis: Axis, start_s: int, table: pl.DataFrame) -> list[str]:
+        """Return the paths of the new files."""
+        return [
             self._write_file(get_directory(axis, block["id"][0]), start_s, PERIOD_S, block)
+            for _, block in table.group_by(pl.col("id") // BLOCK_SIZE, maintain_order=True)
+        ]
 
     def read_rows(
         self, axis: Axis, element_id: int, starts_s: range, verifies_files: bool = False
@@ -80,22 +84,29 @@ class HistoryStore:
         self, directory: str, start_s: int, span_s: int, files: list[HistoryFile]
     ) -> None:
         """An input that has all the rows is kept, so replicas converge on the same files."""
-        tables = {
-            file: _scan_file(content).collect()
-            for file in files
-            if (content := self._files.read_file(file))
+        scans = {
+            file: _scan_file(content) for file in files if (content := self._files.read_file(file))
         }
-        if len(tables) < 2:
+        if len(scans) < 2:
             return
-        merged = deduplicate_rows(pl.concat(tables.values()))
+        rows, first_id = pl.concat(scans.values()), int(directory.partition("/")[2])
+        merged = pl.concat(
+            deduplicate_rows(
+                rows.filter(
+                    pl.col("id").is_between(low_id, low_id + _ELEMENTS_PER_SORT - 1)
+                ).collect()
+            )
+            for low_id in range(first_id, first_id + BLOCK_SIZE, _ELEMENTS_PER_SORT)
+        )
         total_s = pl.col("observed_s").cast(pl.Int64).sum()
+        merged_s = merged.select(total_s).item()
         paths = [
             file.path
-            for file, table in tables.items()
-            if table.select(total_s).equals(merged.select(total_s))
+            for file, scan in scans.items()
+            if scan.select(total_s).collect().item() == merged_s
         ]
         path = paths[0] if paths else self._write_file(directory, start_s, span_s, merged)
-        self._files.supersede_files([file for file in tables if file.path != path])
+        self._files.supersede_files([file for file in scans if file.path != path])
 
     def _verify_files(self, directory: str, starts_s: range) -> None:
         """Set aside the damaged files. An intact one is read again only after it was modified."""
@@ -110,7 +121,7 @@ class HistoryStore:
     def _write_file(self, directory: str, start_s: int, span_s: int, table: pl.DataFrame) -> str:
         content = io.BytesIO()
         row_group_size = max(BLOCK_SIZE, _ELEMENTS_PER_ROW_GROUP * span_s // PERIOD_S)
-        table.rechunk().write_parquet(content, row_group_size=row_group_size)
+        table.write_parquet(content, row_group_size=row_group_size)
         return self._files.create_file(directory, start_s, start_s + span_s, content.getvalue())
 
 

@@ -1,7 +1,7 @@
 """Sums one shard's samples of a period into the rows of its homes, cells and feeders."""
 
 from collections.abc import Iterator, Sequence
-from itertools import groupby, pairwise
+from itertools import chain, groupby, pairwise
 from typing import Any, Final, NamedTuple
 
 import numpy as np
@@ -22,6 +22,7 @@ from cellvpp.protocol.history import (
 
 _LIMIT_RESOLUTION_W: Final = 10  # finer limits would take a byte more per row
 _NO_MINIMUM_MPU: Final = np.iinfo(np.int32).max
+_CAUSES: Final = CAUSE_TYPE.categories.cast(CAUSE_TYPE)
 
 Tables = dict[Axis, pl.DataFrame]
 
@@ -49,8 +50,11 @@ def sum_period(start_s: int, samples: Sequence[HistorySample]) -> Tables:
     parts.extend(_sum_arrivals(start_s, samples))
     limits_w, tables = pl.col("^.*_limit_w$").round(), {}
     for axis in AXES:
-        table = pl.concat(part[axis] for part in parts).with_columns(
-            convert_to_start(pl.lit(start_s)), shard=pl.lit(samples[0].shard, pl.Int32)
+        table = pl.concat(part[axis] for part in parts).filter(pl.col("observed_s") > 0)
+        table = table.with_columns(
+            pl.when(pl.col("voltage_max_mpu") > 0).then(pl.col("^voltage_.*$")),
+            convert_to_start(pl.lit(start_s)),
+            shard=pl.lit(samples[0].shard, pl.Int32),
         )
         table = add_rows(table) if len(parts) > 1 else table
         table = round_rows(table.with_columns(limits_w - limits_w % _LIMIT_RESOLUTION_W))
@@ -110,25 +114,26 @@ def _sum_samples(pairs: list[tuple[HistorySample, int]]) -> Tables:
 
 
 def _sum_homes(pairs: list[tuple[HistorySample, int]], part_index: int, names: list[str]) -> _Sums:
-    parts = [decompress_values(sample.parts[part_index]) for sample, _ in pairs]
-    home_count = parts[0].shape[1]
+    parts = (decompress_values(sample.parts[part_index]) for sample, _ in pairs)
+    home_count = (first_part := next(parts)).shape[1]
+    min_mpu, max_mpu = (
+        np.full(home_count, _NO_MINIMUM_MPU, np.int32),
+        np.zeros(home_count, np.int32),
+    )
     integrals = np.zeros((Column.VOLTAGE_MPU, home_count), np.int32)  # 300 s of 7 MW fit
     withheld_j = np.zeros((2, len(Cause) + len(names), home_count))
-    for (sample, duration_s), values in zip(pairs, parts, strict=True):
+    for (sample, duration_s), values in zip(pairs, chain([first_part], parts), strict=True):
         integrals += duration_s * values[: Column.VOLTAGE_MPU]
         homes = np.flatnonzero(values[Column.WITHHELD_W])
         withheld_w, causes = values[Column.WITHHELD_W, homes], values[Column.CAUSE, homes]
         for number, name in sample.limit_names.items():
             causes[causes == -number] = len(Cause) + names.index(name)
         withheld_j[(withheld_w < 0).astype(int), causes, homes] += duration_s * abs(withheld_w)
-        values[Column.VOLTAGE_MPU] *= duration_s > 0
-    voltages_mpu = np.stack([values[Column.VOLTAGE_MPU] for values in parts])
+        voltage_mpu = values[Column.VOLTAGE_MPU] * (duration_s > 0)
+        np.minimum(min_mpu, np.where(voltage_mpu, voltage_mpu, _NO_MINIMUM_MPU), out=min_mpu)
+        np.maximum(max_mpu, voltage_mpu, out=max_mpu)
     return _Sums(
-        integrals.astype(np.float64),
-        withheld_j,
-        np.where(voltages_mpu, voltages_mpu, _NO_MINIMUM_MPU).min(axis=0),
-        voltages_mpu.max(axis=0),
-        np.ones(home_count, np.int32),
+        integrals.astype(np.float64), withheld_j, min_mpu, max_mpu, np.ones(home_count, np.int32)
     )
 
 
@@ -139,8 +144,8 @@ def _create_table(ids: Int32Array, sums: _Sums, names: list[str]) -> pl.DataFram
         "id": ids,
         "observed_s": observed_s,
         "estimated_s": integrals[Column.IS_ESTIMATED] / sums.home_count,
-        "voltage_min_mpu": pl.Series(sums.voltage_min_mpu).replace(_NO_MINIMUM_MPU, None),
-        "voltage_max_mpu": pl.Series(sums.voltage_max_mpu).replace(0, None),
+        "voltage_min_mpu": sums.voltage_min_mpu,
+        "voltage_max_mpu": sums.voltage_max_mpu,
     }
     for column in list(Column)[Column.NET_EXPORT_W : Column.VOLTAGE_MPU]:
         columns[f"{column.name.lower()}h"] = integrals[column] / 3600
@@ -151,9 +156,9 @@ def _create_table(ids: Int32Array, sums: _Sums, names: list[str]) -> pl.DataFram
         columns |= {
             f"{direction}_limit_w": integrals[Column.EXPORT_LIMIT_W + index]
             / observed_s.clip(1e-9),
-            f"{direction}_cause": CAUSE_TYPE.categories.cast(CAUSE_TYPE)[causes_j.argmax(axis=0)],
+            f"{direction}_cause": _CAUSES[causes_j.argmax(axis=0)],
             f"{direction}_operator_limit": pl.Series([None, *names], dtype=pl.String)[
                 limit_indices
             ],
         }
-    return pl.DataFrame(columns).filter(observed_s > 0)
+    return pl.DataFrame(columns)

@@ -24,7 +24,7 @@ from cellvpp.history.calls import (
 )
 from cellvpp.history.files import SAMPLE_KIND, HistoryFile, HistoryFiles
 from cellvpp.history.repair import list_paths, read_chunk, repair_directories
-from cellvpp.history.spool import SampleSpool
+from cellvpp.history.spool import SampleSpool, get_sample_directory
 from cellvpp.history.store import BLOCK_SIZE, HistoryStore, get_directory
 from cellvpp.protocol.history import PERIOD_S, HistorySample
 
@@ -46,12 +46,15 @@ class _RepairSchedule:
         select_directories: Callable[[Assignment], set[str]],
     ) -> None:
         self.due_s = self.complete_s = -math.inf
+        self.assignment = Assignment({}, [], set())
         self._files, self._caller, self._select_directories = files, caller, select_directories
 
     async def repair_files(self) -> None:
         caller, started_s = self._caller, time.monotonic()
         self.due_s = started_s + _REPAIR_INTERVAL_S
-        assignment = await caller.call_node(caller.address.node_id, GetAssignment())
+        assignment = self.assignment = await caller.call_node(
+            caller.address.node_id, GetAssignment()
+        )
         directories = self._select_directories(assignment)
         if await repair_directories(self._files, caller, directories, assignment.peer_ids):
             self.complete_s = started_s
@@ -91,9 +94,11 @@ class HistoryWriter:
         while True:
             if time.monotonic() >= self._sample_repair.due_s:
                 await _log_failure(self._sample_repair.repair_files())
+            shard_ids = self._sample_repair.assignment.primary_shards
+            primary_directories = set(map(get_sample_directory, shard_ids))
             for directory in self._sample_files.list_directories([SAMPLE_KIND]):
-                now_s = time.monotonic()
-                await _log_failure(asyncio.to_thread(self._spool.finish_periods, directory, now_s))
+                arguments = directory, time.monotonic(), directory in primary_directories
+                await _log_failure(asyncio.to_thread(self._spool.finish_periods, *arguments))
             await asyncio.sleep(_STEP_INTERVAL_S)
 
     async def _maintain_rows(self) -> None:
@@ -138,7 +143,7 @@ async def _log_failure(step: Awaitable[None]) -> None:
 
 
 def _select_sample_directories(assignment: Assignment) -> set[str]:
-    return {f"{SAMPLE_KIND}/{shard_id}" for shard_id in assignment.shards}
+    return set(map(get_sample_directory, assignment.shards))
 
 
 def _select_row_directories(assignment: Assignment) -> set[str]:

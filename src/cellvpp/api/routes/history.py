@@ -1,6 +1,7 @@
 """Routes for the 5-minute history of homes, cells and feeders, and for its files."""
 
 import asyncio
+import contextlib
 import math
 import time
 from collections.abc import AsyncIterator, Awaitable
@@ -8,15 +9,22 @@ from typing import Annotated, Final, Literal, TypeVar
 
 import msgspec
 from starlette.responses import Response, StreamingResponse
+from starlette.types import Receive, Scope, Send
 
 from cellvpp.api.admission import REFUSAL_DELAY_S
-from cellvpp.api.endpoint import BINARY_MEDIA_TYPE, Call, Endpoint, create_json_response
+from cellvpp.api.endpoint import (
+    BINARY_MEDIA_TYPE,
+    JSON_MEDIA_TYPE,
+    Call,
+    Endpoint,
+    create_json_response,
+)
 from cellvpp.api.errors import ApiError
 from cellvpp.api.schemas import IdParameters, Input, Timestamp
 from cellvpp.errors import InputError
 from cellvpp.grid.ids import AXES, Axis
 from cellvpp.history.calls import CHUNK_BYTES, CallError, ListFiles, Query, ReadChunk
-from cellvpp.history.service import MAX_OPEN_READ_COUNT
+from cellvpp.history.service import MAX_OPEN_READ_COUNT, HistoryService
 from cellvpp.protocol.history import (
     PERIOD_S,
     RETENTION_S,
@@ -26,6 +34,7 @@ from cellvpp.protocol.history import (
 )
 
 _DEFAULT_SPAN_S: Final = 86_400
+_SEND_TIMEOUT_S: Final = 120.0
 
 ResultT = TypeVar("ResultT")
 
@@ -53,6 +62,23 @@ class FileParameters(Input, frozen=True):
     kind: str
     block: str
     name: str
+
+
+class _ViewResponse(StreamingResponse):
+    """Counts as an open read until it is sent, which bounds the memory held for slow clients."""
+
+    def __init__(self, history: HistoryService, body: bytes, media_type: str) -> None:
+        async def iterate_chunks() -> AsyncIterator[bytes]:
+            for offset in range(0, len(body), CHUNK_BYTES):
+                yield body[offset : offset + CHUNK_BYTES]
+
+        headers = {"cache-control": "no-store", "content-length": str(len(body))}
+        super().__init__(iterate_chunks(), headers=headers, media_type=media_type)
+        self._history = history
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        with self._history.count_open_read(), contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(super().__call__(scope, receive, send), _SEND_TIMEOUT_S)
 
 
 async def list_history_files(call: Call[Input, None]) -> Response:
@@ -114,13 +140,16 @@ async def _fetch_body(
 def _create_endpoints(axis: Axis) -> list[Endpoint]:
     async def get_history(call: Call[HistoryParameters, None]) -> Response:
         """Return the limits, their causes, the voltage and the energy of each 5-minute period."""
-        return create_json_response(await _fetch_body(call, axis, "json"))
+        body = await _fetch_body(call, axis, "json")
+        return _ViewResponse(call.services.history, body, JSON_MEDIA_TYPE)
 
     async def export_history(call: Call[HistoryParameters, None]) -> Response:
         """Return the 5-minute periods as CSV."""
         body = await _fetch_body(call, axis, "csv")
         disposition = f'attachment; filename="{axis[:-1]}-{call.parameters.id}.csv"'
-        return Response(body, headers={"content-disposition": disposition}, media_type="text/csv")
+        response = _ViewResponse(call.services.history, body, "text/csv")
+        response.headers["content-disposition"] = disposition
+        return response
 
     get_history.__name__ = f"get_{axis[:-1]}_history"
     export_history.__name__ = f"export_{axis[:-1]}_history"
