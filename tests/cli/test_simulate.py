@@ -117,7 +117,6 @@ def test_interrupt_leaves_no_process(tmp_path):
         ("[grid]\nhomes = 10\nbatteries = 11", "batteries"),
         ("[grid]\nhomes = 1_000_000_000", "memory"),
         ("[cluster]\nnodes = 3\nreplicas = 5", "replicas = 5"),
-        ("[planning]\nload_kw = 20", "unsafe at the planning bounds"),
         ("[cluster]\nreplicas = 4", "replicas"),
         (EVENT.format("flood", ""), "flood"),
         (EVENT.format("kill_node", "node = 3"), "node = 3"),

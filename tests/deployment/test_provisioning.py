@@ -108,14 +108,13 @@ def test_invalid_hosts_are_refused_before_anything_is_written(tmp_path, capsys, 
     assert not (tmp_path / "operator").exists()
 
 
-def test_load_bound_is_not_reduced_for_real_gateways(tmp_path, capsys):
+def test_weak_network_is_accepted_for_real_gateways_with_its_bus_named(tmp_path, capsys):
     network = copy_example(
         tmp_path, buses=["far,0.415"], branches=["service,hill-4,far,0.6,0,100"], homes=["a,far,A"]
     )
     scenario = write_scenario(tmp_path, grid={"network": str(network)})
-    assert run_init(tmp_path, [*NODE_HOSTS, create_gateway_host((0, 2))], scenario) == 2
-    assert "undervoltage at bus: far" in capsys.readouterr().err
-    assert run_init(tmp_path, HOSTS, scenario) == 0
+    assert run_init(tmp_path, [*NODE_HOSTS, create_gateway_host((0, 2))], scenario) == 0
+    assert "undervoltage at bus: far" in capsys.readouterr().out
 
 
 def test_refused_commands_leave_a_cluster_unchanged(operator, tmp_path):

@@ -3,8 +3,8 @@ import pytest
 
 from cellvpp.arrays import EXPORT, IMPORT, NO_GENERATION_W
 from cellvpp.envelopes.models import allocate_hierarchy
-from cellvpp.envelopes.study import study_network
 from cellvpp.model.build.assembly import assemble_arrays, build_models
+from cellvpp.study.envelopes import study_network
 from tests.envelopes.model_support import (
     build_single_cell,
     create_demand,

@@ -6,9 +6,9 @@ import pytest
 
 from cellvpp.arrays import UNKNOWN
 from cellvpp.audit.power_flow import Injections, PowerFlow
-from cellvpp.envelopes.study import DEFAULT_PLANNING, study_network
 from cellvpp.grid.profiles import read_csv_profiles
 from cellvpp.simulator.fleet.true_network import FIXED_SHARES
+from cellvpp.study.envelopes import DEFAULT_PLANNING, forecast_network, study_network
 from cellvpp.study.forecast import LoadForecast
 from checks.harness.processes import run_cli
 from tests.grid.support import EXAMPLE_DIRECTORY
@@ -78,3 +78,16 @@ def test_load_is_unknown_in_a_gap_and_behind_a_meter_that_exports(tmp_path, grid
 
 def test_forecast_is_not_overwritten(tmp_path):
     assert run_forecast(tmp_path, "time_s,typical\n0,1", "loads.csv") == 2
+
+
+def test_forecast_above_the_load_bound_lowers_import_below_the_default(tmp_path, grid):
+    rating_va = 3 * grid.lv.rating_va[0]
+    load_kw = 0.85 * rating_va / 1000 / grid.lv.connection_start[1]
+    (tmp_path / "loads.csv").write_text(f"time_s,typical\n0,{load_kw}")
+
+    ((_, envelopes),) = forecast_network(EXAMPLE_DIRECTORY, tmp_path / "loads.csv").rows
+
+    import_w = 1000 * sum(each.import_limit_kw for each in envelopes if each.cell == 0)
+    load_va = 0.85 * rating_va * complex(1, DEFAULT_PLANNING.reactive_ratio)
+    assert abs(load_va + import_w) <= rating_va
+    assert all(each.default_import_kw <= each.import_limit_kw for each in envelopes)

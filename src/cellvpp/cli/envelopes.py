@@ -15,7 +15,9 @@ from rich.console import Console
 from cellvpp.api.report_csv import escape_formula
 from cellvpp.cli.output import print_next_command
 from cellvpp.envelopes.planning import Planning, Policy
-from cellvpp.envelopes.study import (
+from cellvpp.errors import InputError
+from cellvpp.grid.importers.formats import list_network_files
+from cellvpp.study.envelopes import (
     DEFAULT_PLANNING,
     DEFAULT_REQUEST_KW,
     Envelope,
@@ -24,8 +26,6 @@ from cellvpp.envelopes.study import (
     forecast_network,
     study_network,
 )
-from cellvpp.errors import InputError
-from cellvpp.grid.importers.formats import list_network_files
 
 MAX_SENSITIVITY_COUNT: Final = 20_000_000
 

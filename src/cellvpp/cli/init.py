@@ -14,7 +14,6 @@ from cellvpp.deployment.provisioning import get_host_directory, initialise_clust
 from cellvpp.deployment.settings import ClusterSettings, get_stated_settle_s, resolve_network
 from cellvpp.errors import InputError
 from cellvpp.grid.spec import GridSpec
-from cellvpp.model.build.preparation import check_preset_planning
 from cellvpp.simulator.field_plan import create_field_plan, write_field_plan
 from cellvpp.simulator.scenario import Scenario, find_scenario_file, load_scenario
 
@@ -48,7 +47,6 @@ def run_command(
     if any(host.gateways for host in hosts) and get_stated_settle_s(table) is None:
         settings = replace(settings, timing=settings.timing.extend_settle_time(_REAL_SETTLE_S))
     spec = settings.create_cluster_spec()
-    check_preset_planning(spec.grid, spec.planning)
     operator = ClusterDirectory(output_directory)
     config = initialise_cluster(operator, spec, hosts)
     if isinstance(settings, Scenario):

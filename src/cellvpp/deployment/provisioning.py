@@ -47,8 +47,6 @@ def initialise_cluster(
     """Write a new cluster into `operator`, which must be absent or empty."""
     if operator.path.exists() and (not operator.path.is_dir() or any(operator.path.iterdir())):
         raise InputError(f"{operator.path} exists and is not an empty directory")
-    if any(host.gateways for host in hosts):  # real homes need a load bound that was not guessed
-        spec = replace(spec, grid=replace(spec.grid, reduce_load_bound=False))
     with import_network(spec) as spec, _remove_on_failure(operator):
         config = create_cluster_config(spec, hosts, tls=True, store=operator.store)
         with operator.lock():

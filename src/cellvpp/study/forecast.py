@@ -6,19 +6,18 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import UNKNOWN, Int32Array
-from cellvpp.envelopes.measured.offline import MeasuredHierarchy
-from cellvpp.envelopes.measured.readings import Readings
+from cellvpp.arrays import EXPORT, UNKNOWN, Int32Array
 from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.plans.offline import Allocation, converge_limits, estimate_state
+from cellvpp.envelopes.safety.estimation import Readings
 from cellvpp.envelopes.safety.grants import Demand
+from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.errors import InputError
 from cellvpp.grid.importers.network import Findings
 from cellvpp.grid.importers.refusal import MAX_NAME_COUNT
 from cellvpp.grid.model import Grid
 from cellvpp.grid.profile_matching import match_profiles
 from cellvpp.grid.profiles import Profiles
-from cellvpp.model.build.assembly import build_models
-from cellvpp.study.refinement import StudyAllocation
 
 _METER_NUMBER: Final = re.compile(r"\d{6}")
 
@@ -43,7 +42,8 @@ class LoadForecast:
         change, findings = planning.direct_change, Findings()
         notes = [
             f"assumed: load exceeds the forecast by at most {change.load_drift_kw:g} kW at each "
-            f"home, plus {change.load_step_kw:g} kW on each feeder"
+            f"home, plus {change.load_step_kw:g} kW on each feeder. A weak bus reserves only "
+            "part of that; see minimum_headroom_fraction"
         ]
         profiles = self._profiles
         for name in self._names[self._columns < 0].tolist():
@@ -64,15 +64,12 @@ class LoadForecast:
         return np.asarray(np.nan_to_num(np.rint(power_w[self._columns]), nan=UNKNOWN), np.int32)
 
     def iterate_allocations(
-        self, planning: Planning, demand: Demand
-    ) -> Iterator[tuple[float, StudyAllocation]]:
+        self, tiers: Tiers, defaults_w: Int32Array, request_w: Int32Array
+    ) -> Iterator[tuple[float, Allocation]]:
         """Yield each row's time and limits, which depend on no other row."""
-        profiles, models = self._profiles, build_models(self._grid, planning)
-        for row, time_s in enumerate(profiles.times_s.tolist()):
-            load_w = self.get_load_w(row)
-            hierarchy = MeasuredHierarchy(models, planning)
-            limits_w, grants = hierarchy.allocate_limits(Readings(load_w), demand)
-            yield (
-                time_s,
-                StudyAllocation(hierarchy.feeders.model, hierarchy.cells.model, limits_w, grants),
-            )
+        for row, time_s in enumerate(self._profiles.times_s.tolist()):
+            load_w, capacity_w = self.get_load_w(row), request_w.copy()
+            capacity_w[EXPORT] += load_w.clip(0)
+            state = estimate_state(tiers, Readings.from_load(tiers, load_w))
+            demand = Demand(np.zeros_like(request_w), request_w)
+            yield time_s, converge_limits(tiers, state, demand, defaults_w, capacity_w)

@@ -1,122 +1,93 @@
-"""Checks one feeder's box of limits against the voltage limits, by AC power flow.
-
-A node is a phase of a leaf bus, in the MV tree or in a cell. Its severity is how far its squared
-voltage is beyond a limit, and has shape (2, leaves, P), by direction.
-"""
+"""Checks one cell's box of limits over the planning bounds, by AC power flow."""
 
 from collections.abc import Iterator
-from functools import partial
-from itertools import chain
-from typing import Final, NamedTuple
+from typing import Final
 
 import numpy as np
-from numpy.typing import NDArray
 
-from cellvpp.arrays import IMPORT, BoolArray, ComplexArray, Float64Array, Int32Array
+from cellvpp.arrays import Float32Array, Float64Array, Int32Array
 from cellvpp.envelopes.ac.corners import Corner, CornerSearch, Target
-from cellvpp.envelopes.planning import Planning
-from cellvpp.study.joining import JoinedFeeder
+from cellvpp.envelopes.safety.estimation import State
+from cellvpp.envelopes.safety.tiers import Tiers
+from cellvpp.envelopes.safety.trees import SIDE_SIGNS
 
-# Squared voltage left unused, for the difference between an imported network and its file.
-RESERVE: Final = 3e-4
+# Left unused, for the difference between an imported network and its file.
+_RESERVE_PU: Final = 1.5e-4
 _RELATIVE_RESERVE: Final = 0.004  # of the deviation
-_SIGNS: Final = np.array([1.0, -1.0])[:, None, None]
+# A row with more slack is not solved. The last check solves every leaf near its limit.
+_MAX_SLACK_PU: Final = 0.05
+_NEAR_SLACK_PU: Final = {1: 0.005, 3: 0.05}  # by phase count
 
 
-class Measurement(NamedTuple):
-    severity: Float64Array  # includes the reserve
-    current_va: Float64Array  # (buses,) on the MV base
+class CellVerifier:
+    """It omits the voltages and ratings that load alone can violate in `state`."""
 
+    def __init__(self, tiers: Tiers, state: State, cell: int) -> None:
+        lv, planning, self._cell = tiers.grid.lv, tiers.planning, cell
+        self.buses = buses = slice(*lv.bus_start[cell : cell + 2])
+        self.homes = slice(*lv.connection_start[cell : cell + 2])
+        self.is_checked = state.cells.voltage_room_pu[buses] > 0  # (buses, P, 2)
+        self._max_reserve_pu = state.cells.voltage_room_pu[buses] / 2
+        self._search, self._ratio = CornerSearch(lv, cell, planning), tiers.ratio[cell]
+        self._is_leaf = ~np.isin(np.arange(len(self.is_checked)), lv.parent[buses])
+        self._edges_pu = np.array([planning.voltage_max_pu, planning.voltage_min_pu])
+        self._terminal_room_pu = state.feeders.voltage_room_pu[tiers.port_buses[cell]]
+        rating_va = np.broadcast_to(tiers.cell_rating_va, state.cells.flow_w.shape)[buses, :, 0]
+        load_va = np.hypot(state.cells.flow_w[buses], state.cells.flow_var[buses]).max(axis=2)
+        is_rated = (load_va < rating_va * planning.voltage_min_pu) & self.is_checked.all()
+        self._rating_va = np.where(is_rated, rating_va, np.inf)
 
-class Verifier:
-    """`source_pu` holds the highest and the lowest voltage of the MV buses at no load."""
-
-    def __init__(self, feeder: JoinedFeeder, planning: Planning, source_pu: Float64Array) -> None:
-        self._feeder, self._source_pu = feeder, source_pu
-        self._search = CornerSearch(feeder.forest, 0, planning)
-        self._limit_pu = np.array([planning.voltage_max_pu, planning.voltage_min_pu])[:, None, None]
-        bus_count, phase_count, _ = feeder.forest.resistance_pu.shape
-        inner_buses = np.delete(feeder.forest.parent, feeder.cell_roots)
-        self._leaves: NDArray[np.intp] = np.setdiff1d(np.arange(bus_count), inner_buses)
-        self._leaves_by_tree = np.split(
-            np.arange(len(self._leaves)), self._leaves.searchsorted(feeder.cell_roots)
-        )
-        self._is_tracked = np.zeros((2, len(self._leaves), phase_count), np.bool_)
-        self._worst_leaf = np.zeros((2, 1, phase_count), np.intp)
-        self._starts: dict[tuple[int, int], list[ComplexArray]] = {}  # by direction and phase
-
-    def compute_severity(self, voltage_pu: Float64Array) -> Float64Array:
-        """Convert the highest and lowest voltage of each bus on its own base, (2, buses, P)."""
-        return np.asarray(_SIGNS * (voltage_pu[:, self._leaves] ** 2 - self._limit_pu**2))
-
-    def compute_tree_maxima(self, severity: Float64Array) -> Float64Array:
-        """Return the maximum of the MV tree, then of each cell, of shape (2, 1 + cells, P)."""
-        return np.stack(
-            [severity[:, leaves].max(axis=1) for leaves in self._leaves_by_tree], axis=1
-        )
-
-    def track_worst_nodes(self, severity: Float64Array) -> None:
-        """Include the worst LV node of each direction and phase in all later measurements."""
-        mv_count = len(self._leaves_by_tree[0])
-        self._worst_leaf = mv_count + severity[:, mv_count:].argmax(axis=1, keepdims=True)
-        np.put_along_axis(self._is_tracked, self._worst_leaf, True, axis=1)
-
-    def select_tree_maxima(self, severity: Float64Array) -> BoolArray:
-        """Select the worst node of each direction, tree and phase."""
-        is_selected = np.zeros_like(self._is_tracked)
-        for leaves in self._leaves_by_tree:
-            worst_leaf = leaves[severity[:, leaves].argmax(axis=1, keepdims=True)]
-            np.put_along_axis(is_selected, worst_leaf, True, axis=1)
-        return is_selected
+    def is_box_safe(
+        self, limits_w: Int32Array, slack_pu: Float32Array, allowance_pu: Float32Array
+    ) -> bool:
+        for near_pu in (0.0, _NEAR_SLACK_PU[self.is_checked.shape[1]]):
+            margin_pu, loading = self.measure_box(limits_w, slack_pu, allowance_pu, near_pu)
+            if margin_pu.min() < 0 or loading > 1:
+                return False
+        return True
 
     def measure_box(
         self,
         limits_w: Int32Array,
-        is_target: BoolArray | bool = False,
-        is_estimated: BoolArray | bool = False,
-    ) -> Measurement:
-        """Return the worst values over the corners of the tracked nodes and of `is_target`.
+        slack_pu: Float32Array,
+        allowance_pu: Float32Array,
+        near_pu: float = 0.0,
+    ) -> tuple[Float64Array, float]:
+        """Return each phase's and side's least distance inside its limit, and the top loading.
 
-        Other nodes in `is_estimated` get a faster search that may miss their worst corner.
+        It solves the row with the least `slack_pu`, and those of the leaves within `near_pu` of it.
         """
-        box_w, is_searched = limits_w[:, self._feeder.homes], self._is_tracked | is_target
-        deviation = np.zeros(is_searched.shape)
-        current_va = np.zeros(self._search.uniform_starts[0].shape)
-        for direction, phase in np.ndindex(2, is_searched.shape[2]):
-            leaves = np.flatnonzero(is_searched[direction, :, phase])
-            buses = self._leaves[(is_estimated & ~is_searched)[direction, :, phase]]
-            source_pu = float(self._source_pu[direction])
-            estimate = partial(self._search.estimate_worst_corner, box_w, source_pu)
-            estimates = (estimate(Target(direction, bus, phase)) for bus in buses.tolist())
-            for corner in chain(self._search_leaves(box_w, direction, phase, leaves), estimates):
-                change = corner.voltage_pu[self._leaves] ** 2 - self._source_pu[direction] ** 2
-                np.maximum(deviation, _SIGNS * change, out=deviation)
-                np.maximum(current_va, corner.current_va, out=current_va)
-                if np.isinf(corner.deviation):
-                    deviation[direction, :, phase] += 1.0
-        square = _SIGNS * self._source_pu[:, None, None] ** 2 + (1 + _RELATIVE_RESERVE) * deviation
-        square *= self._feeder.voltage_ratio[self._leaves, None] ** 2
-        severity = square - _SIGNS * self._limit_pu**2 + RESERVE
-        self.track_worst_nodes(severity)
-        self._is_tracked |= is_target & self.select_tree_maxima(severity) & (severity > 0)
-        return Measurement(severity, current_va.max(axis=1))
+        slack_pu = np.where(self.is_checked, slack_pu[self.buses], np.inf)
+        room_pu = self._terminal_room_pu - allowance_pu[self._cell]
+        no_load_pu = self._ratio * (self._edges_pu - SIDE_SIGNS * room_pu)
+        margin_pu, loading = np.full(no_load_pu.shape, np.inf), 0.0
+        for phase, side in np.argwhere(slack_pu.min(axis=0) < _MAX_SLACK_PU).tolist():
+            by_bus_pu, source_pu = slack_pu[:, phase, side], float(no_load_pu[phase, side])
+            buses = by_bus_pu.argsort()
+            is_near = (self._is_leaf & (by_bus_pu < by_bus_pu.min() + near_pu))[buses]
+            is_near[0] = True
+            targets = [Target(side, bus, phase) for bus in buses[is_near].tolist()]
+            for corner in self._search_corners(limits_w[:, self.homes], source_pu, targets):
+                voltage_pu, node = corner.voltage_pu[:, phase], (slice(None), phase, side)
+                reserve_pu = _RESERVE_PU + _RELATIVE_RESERVE * abs(voltage_pu - source_pu)
+                inside_pu = SIDE_SIGNS[side] * (self._edges_pu[side] - voltage_pu)
+                inside_pu -= np.minimum(reserve_pu, self._max_reserve_pu[node])
+                is_solved = corner.deviation < np.inf
+                least_pu = inside_pu[self.is_checked[node]].min() if is_solved else -1.0
+                margin_pu[phase, side] = min(margin_pu[phase, side], least_pu)
+                loading = max(loading, float((corner.current_va / self._rating_va).max()))
+        return margin_pu, loading
 
-    def _search_leaves(
-        self, box_w: Int32Array, direction: int, phase: int, leaves: NDArray[np.intp]
+    def _search_corners(
+        self, box_w: Int32Array, no_load_pu: float, targets: list[Target]
     ) -> Iterator[Corner]:
-        """Search the worst leaf from every start, then `leaves` from the worst corner so far.
+        """Search the first target from every start, and the others from the worst corner so far.
 
-        A drop is always searched from full export too, whose reactive losses can cause the worst.
+        Each is searched from full export too, whose reactive losses can cause the worst drop.
         """
-        full_export = self._search.uniform_starts[: int(direction == IMPORT)]
-        starts = self._search.uniform_starts + self._starts.get((direction, phase), [])
-        max_deviation = -np.inf
-        for bus in self._leaves[np.r_[self._worst_leaf[direction, :, phase], leaves]].tolist():
-            corner = self._search.find_worst_corner(
-                box_w, self._source_pu[direction], Target(direction, bus, phase), starts
-            )
+        starts, max_deviation = self._search.uniform_starts, -np.inf
+        for target in targets:
+            corner = self._search.find_worst_corner(box_w, no_load_pu, target, starts)
             if corner.deviation > max_deviation:
-                max_deviation = corner.deviation
-                self._starts[direction, phase] = [corner.effect]
-                starts = [corner.effect, *full_export]
+                starts, max_deviation = [starts[0], corner.effect], corner.deviation
             yield corner

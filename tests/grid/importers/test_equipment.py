@@ -186,7 +186,7 @@ def test_envelopes_follow_the_band_until_the_last_tap(tmp_path):
     assert compute_export_w(1.06) == pytest.approx(in_band_w, rel=0.02)
     # The last tap leaves 1.09 * 0.95 pu in place of 1.01 + 0.005 pu, at a ratio of 1.0417.
     headroom_ratio = (1.1**2 - (1.09 * 0.95 * 1.0417) ** 2) / (1.1**2 - (1.015 * 1.0417) ** 2)
-    assert compute_export_w(1.09) == pytest.approx(headroom_ratio * in_band_w, rel=0.03)
+    assert 0.95 < compute_export_w(1.09) / (headroom_ratio * in_band_w) < 1.01
 
 
 @pytest.mark.parametrize("load_w", [0, 8000])

@@ -11,6 +11,7 @@ from cellvpp.envelopes.ac.corners import CornerSearch, Target
 from cellvpp.envelopes.models import allocate_hierarchy
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.extremes import compute_extremes
+from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.grid.importers.formats import read_network
 from cellvpp.grid.importers.network import ImportOptions
 from cellvpp.model.build import calibration
@@ -92,7 +93,8 @@ def test_every_vertex_is_safe_for_random_boxes_that_just_fit(seed):
 def test_every_vertex_of_a_refined_study_is_safe_and_one_is_near_a_limit(seed):
     grid = build_unbalanced_cell(np.random.default_rng(seed))
     planning = create_planning(policy="max-total", load_kw=0.2, thermal_limits=seed % 2 == 0)
-    limits_w = allocate_study(grid, planning, create_demand(grid, 30_000)).limits_w
+    models, request_w = build_models(grid, planning, 0), create_demand(grid, 30_000).request_w
+    limits_w = allocate_study(Tiers(grid, planning), models, request_w).limits_w
     voltage_pu = solve_vertices_pu(grid.lv, limits_w, planning)
     assert 0 <= min(voltage_pu.min() - 0.94, 1.10 - voltage_pu.max()) < 0.002
 

@@ -73,11 +73,16 @@ class CellRows:
         above_limit_pu = (above_limit_pu - planning.direct_change.source_step_pu).clip(0)
         voltage_pu = self.trees.expand_to_buses(planning.voltage_min_pu + above_limit_pu)
         self._flow_room_w = _compute_flow_room(state.cells, tiers.cell_rating_va * voltage_pu)
+        self._above_limit_pu = above_limit_pu
 
     def compute_room(self, allowance_pu: Float32Array) -> Float32Array:
         """Return what the homes' box may use of each row, in the linear model, with no budget."""
         room_pu = self._subtract_allowance(allowance_pu) / self._gains.values
-        return np.stack([room_pu, self._flow_room_w])
+        # Neighbours that lower the terminal take back the voltage that export's rating counts on.
+        drop_pu = allowance_pu[..., ::-1] * self.tiers.ratio[:, None, None]
+        drop_pu = self.trees.expand_to_buses(drop_pu.clip(0, self._above_limit_pu))
+        flow_room_w = self._flow_room_w - self.tiers.cell_rating_va * drop_pu
+        return np.stack([room_pu, np.maximum(flow_room_w, 0)])
 
     def apply_budgets(self, room: Float32Array, budget_w: Float32Array) -> Float32Array:
         """Return `room`, with at most the ports' `budget_w` in each transformer's flow rows."""

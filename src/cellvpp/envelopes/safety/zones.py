@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cellvpp.arrays import EXPORT, IMPORT
-from cellvpp.compiler import inline_kernel, inner_kernel
+from cellvpp.compiler import borrowing_kernel, inner_kernel
 
 # One for each MV bus. Deviations are of squared voltage, from the source's planned band.
 ZONE: Final = np.dtype(
@@ -28,7 +28,7 @@ ZONE: Final = np.dtype(
 )
 
 
-@inline_kernel
+@borrowing_kernel
 def compute_swing_per_w(branch: Any, zone: Any) -> float:
     """Return the deviation beyond the band per watt of budget on a `branch` above `zone`."""
     delayed = 2.0 * zone.last_tap_gain[IMPORT] * abs(branch.resistance_pu[0, -1])

@@ -67,8 +67,8 @@ class Calibration:
         for length in [0] + [step_count] * climb_count:
             for direction in range(2):
                 climb_boxes(self._search, direction, length, _SAFETY_FACTOR, self._generator)
-        if climb_count and self._has_ratings:
-            loading = self.find_worst_box(LOADING, step_count).score
+        if self._has_ratings:
+            loading = self.find_worst_box(LOADING, step_count if climb_count else 0).score
             if loading > 1:
                 margin = _MIN_RATING_MARGIN + _SAFETY_FACTOR * (loading - 1)
                 self._search.branches["rating_va"] /= 1 + margin

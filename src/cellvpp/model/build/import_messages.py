@@ -18,7 +18,7 @@ _BOUND_HINT: Final = (
     "State a measured bound with --load-kw "
     "(planning.load_kw and planning.load_diversity_kw in a scenario)"
 )
-_LARGE_LOAD_HINT: Final = "Check the sizes of the loads and devices that are too large for a home"
+_LARGE_LOAD_HINT: Final = "Check the load bound, and any load or device too large for a home"
 
 _SUGGESTED_HEADROOM_PU: Final = 0.01  # what a suggested source voltage leaves for export
 

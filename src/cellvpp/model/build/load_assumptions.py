@@ -35,28 +35,17 @@ def assume_load(planning: Planning) -> LoadAssumption:
     return LoadAssumption(planning, covers_file_loads=is_default)
 
 
-def list_plausibility_checks(load: LoadAssumption) -> list[LoadAssumption]:
-    """Return what a network in service is safe under: a stated bound, or no load and mean load.
-
-    The mean load may cause an overvoltage, because its worst case has whole phases at zero. It may
-    cause a moderate undervoltage too, which leaves the export to allocate.
-    """
-    no_load = replace(
-        load.planning,
-        load_kw=0.0,
+def assume_mean_load(planning: Planning) -> LoadAssumption:
+    """Return a load and wide limits that any network in service keeps, unless its data is wrong."""
+    mean_load = replace(
+        planning,
+        load_kw=min(planning.load_kw, _MEAN_LOAD_KW),
         load_diversity_kw=0.0,
         direct_change=ChangeBound(0.0, 0.0, 0.0),
         polled_change=PolledChangeBound(0.0, 0.0, 0.0),
-    )
-    mean_load = replace(
-        no_load,
-        load_kw=_MEAN_LOAD_KW,
-        voltage_min_pu=min(no_load.voltage_min_pu, 0.85),
+        voltage_min_pu=min(planning.voltage_min_pu, 0.85),
         voltage_max_pu=1.2,
         emergency_voltage_min_pu=0.8,
         emergency_voltage_max_pu=1.2,
     )
-    return [
-        LoadAssumption(planning, covers_file_loads=False, covers_large_loads=False)
-        for planning in ([no_load, mean_load] if load.covers_file_loads else [load.planning])
-    ]
+    return LoadAssumption(mean_load, covers_file_loads=False, covers_large_loads=False)

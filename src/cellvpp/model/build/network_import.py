@@ -30,11 +30,7 @@ from cellvpp.model.build.import_messages import (
     list_refusal_hints,
     list_withholding_notes,
 )
-from cellvpp.model.build.load_assumptions import (
-    LoadAssumption,
-    assume_load,
-    list_plausibility_checks,
-)
+from cellvpp.model.build.load_assumptions import LoadAssumption, assume_load, assume_mean_load
 
 
 class ImportedGrid(NamedTuple):
@@ -123,7 +119,7 @@ class _Importer:
         )
 
     def build_grid(self, load: LoadAssumption) -> _Candidate:
-        """Withhold capacity only from a network that passes the plausibility checks."""
+        """Withhold capacity only from a network that passes the plausibility check."""
         may_skip = self._options.skip_invalid_cells
         if not self._options.may_withhold:
             return self._build_candidate(load, may_skip=may_skip, may_withhold=False)
@@ -132,24 +128,22 @@ class _Importer:
             candidate = self._build_candidate(load, may_skip=False, may_withhold=True)
         if candidate and not candidate.withholding.violations:
             return candidate
-        for plausible_load in list_plausibility_checks(load):
-            self._check_plausibility(plausible_load, may_skip, load.covers_file_loads)
+        self._check_plausibility(assume_mean_load(load.planning), may_skip)
         if candidate and len(self._skipped_roots) == skipped_count:
             return candidate
         return self._build_candidate(load, may_skip=may_skip, may_withhold=True)
 
-    def _check_plausibility(self, load: LoadAssumption, may_skip: bool, is_assumed: bool) -> None:
-        """Unless the user stated `load`, violations in a minority of cells are no refusal."""
+    def _check_plausibility(self, load: LoadAssumption, may_skip: bool) -> None:
+        """Violations in a minority of cells are no refusal."""
         while True:
             source = assemble_grid(
                 self._network, self.radial, self._sort_connections(load), self._nominal_v
             )
             try:
-                assemble_arrays(source.grid, load.planning, climb_count=None if is_assumed else 0)
+                assemble_arrays(source.grid, load.planning, climb_count=None)
                 return
             except UnsafeNetworkError as error:
-                is_minority = 2 * len(error.violations) < source.grid.cell_count
-                if is_minority and is_assumed:
+                if 2 * len(error.violations) < source.grid.cell_count:
                     return
                 self._skip_unsafe_cells(error, source, load, may_skip)
 

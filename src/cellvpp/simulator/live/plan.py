@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from cellvpp.grid.model import Layout
 from cellvpp.grid.source import open_grid
-from cellvpp.model.build.preparation import check_preset_planning, prepare_grid
+from cellvpp.model.build.preparation import prepare_grid
 from cellvpp.model.index import ModelIndex
 from cellvpp.simulator.fleet.profiles import check_field_profiles
 from cellvpp.simulator.fleet.settings import FleetSettings
@@ -66,8 +66,6 @@ def plan_launch(
         scenario.field.check_phase_count(source.phase_count)
         for note in check_field_profiles(scenario.field, source):
             report_progress(note)
-        if not stored:
-            check_preset_planning(grid, planning)
         report_progress(f"{scenario.name}: {_describe_layout(layout)}")
         if workload.core_count > machine.core_count:
             report_progress(

@@ -13,7 +13,7 @@ from cellvpp.audit.run_records import DeskRecord, RunRecords
 from cellvpp.consensus.timing import ConsensusTiming
 from cellvpp.control.node import PRODUCTION_ROLES
 from cellvpp.grid.source import open_grid
-from cellvpp.model.build.preparation import check_preset_planning, prepare_grid
+from cellvpp.model.build.preparation import prepare_grid
 from cellvpp.model.sharding import choose_shard_count
 from cellvpp.protocol.requests import ListReports
 from cellvpp.protocol.views import Report, ReportPage
@@ -104,7 +104,6 @@ def run_virtual(
 ) -> RunRecords:
     with tempfile.TemporaryDirectory() as directory:
         grid, planning = prepare_grid(scenario.grid, scenario.planning, Path(directory))
-        check_preset_planning(grid, planning)
         run = VirtualRun(create_cluster(replace(scenario, grid=grid, planning=planning), flaw))
         run.desk.observers.append(on_dispatch)
         run.models.report_progress = print

@@ -9,20 +9,26 @@ from typing import Final, NamedTuple
 import msgspec
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT
-from cellvpp.envelopes.models import Demand
+from cellvpp.arrays import EXPORT, IMPORT, Int32Array
+from cellvpp.envelopes.hierarchy import CellModel, FeederModel
 from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.plans.binding import describe_binding_constraints, describe_full_branches
+from cellvpp.envelopes.plans.offline import Allocation
+from cellvpp.envelopes.safety.planned_state import cover_tap_changes
+from cellvpp.envelopes.safety.tiers import Tiers
+from cellvpp.envelopes.withholding import NO_WITHHOLDING, Withholding
 from cellvpp.errors import InputError
 from cellvpp.grid.importers.formats import read_network
 from cellvpp.grid.importers.network import ALL_PHASES, Findings, ImportOptions, list_phases
 from cellvpp.grid.importers.refusal import MAX_NAME_COUNT
-from cellvpp.grid.model import Grid, Homes
+from cellvpp.grid.model import NO_CAP, Homes
 from cellvpp.grid.profiles import read_csv_profiles
 from cellvpp.grid.stored import StoredGrid
+from cellvpp.model.build.assembly import build_models
 from cellvpp.model.build.import_messages import list_withholding_notes, name_violations
 from cellvpp.model.build.network_import import ImportedGrid, import_network
 from cellvpp.study.forecast import LoadForecast
-from cellvpp.study.refinement import StudyAllocation, allocate_study
+from cellvpp.study.refinement import allocate_study
 from cellvpp.study.sensitivities import Sensitivities, compute_sensitivities, find_feeder
 
 DEFAULT_REQUEST_KW: Final = 10.0
@@ -72,8 +78,13 @@ class Forecast(NamedTuple):
 class _Requests(NamedTuple):
     imported: ImportedGrid
     planning: Planning  # as stated, with a tolerance for the sources' imbalance
-    grid: Grid  # with devices that match `demand`
-    demand: Demand
+    tiers: Tiers  # of the grid with devices that match `request_w`
+    models: tuple[FeederModel, CellModel]
+    request_w: Int32Array  # (2, homes)
+
+    @property
+    def capped_w(self) -> Int32Array:
+        return np.minimum(self.request_w, self.tiers.grid.get_contracts().cap_w)
 
 
 def study_network(
@@ -90,17 +101,14 @@ def study_network(
     Raises `InputError`, naming the elements, if the network is invalid or unsafe.
     """
     options = ImportOptions(skip_invalid_cells, may_withhold=reduce_load_bound)
-    imported, planning, grid, demand = _import_requests(
-        path, export_kw, import_kw, planning, options
-    )
-    source, model_planning, is_too_large, notes, _ = imported
-    allocation = allocate_study(grid, model_planning, demand)
-    withholding = allocation.cell_model.withholding
-    violations = name_violations(withholding.violations, source)
-    allocation.cell_model.withholding = withholding._replace(violations=violations)
+    requests = _import_requests(path, export_kw, import_kw, planning, options)
+    source, notes, planning = requests.imported.source, requests.imported.notes, requests.planning
+    allocation = allocate_study(requests.tiers, requests.models, requests.capped_w)
+    withholding = requests.models[1].withholding
     notes += list_withholding_notes(withholding, source, planning)
-    envelopes = _list_envelopes(source, is_too_large, demand, allocation)
-    is_zero = (allocation.limits_w == 0) & (demand.request_w > 0) & withholding.is_allowed
+    named = withholding._replace(violations=name_violations(withholding.violations, source))
+    envelopes = _list_envelopes(requests, allocation, named)
+    is_zero = (allocation.limits_w == 0) & (requests.request_w > 0) & withholding.is_allowed
     notes += _list_zero_limit_notes(compress(envelopes, is_zero.any(axis=0)))
     return Study(envelopes, notes, source, planning)
 
@@ -118,17 +126,17 @@ def forecast_network(
     """Like `study_network`, for each row of a table with `time_s` and a column of kW per home."""
     profiles = read_csv_profiles(Path(loads_path))
     options = ImportOptions(skip_invalid_cells, may_withhold=reduce_load_bound)
-    imported, _, grid, demand = _import_requests(path, export_kw, import_kw, planning, options)
+    requests = _import_requests(path, export_kw, import_kw, planning, options)
+    imported, grid = requests.imported, requests.tiers.grid
     if (row_count := len(profiles.times_s) * grid.home_count) > MAX_FORECAST_ROW_COUNT:
         raise InputError(
             f"{loads_path} would give {row_count:,} limits, for {grid.home_count:,} connection "
             f"points; the maximum is {MAX_FORECAST_ROW_COUNT:,}"
         )
     forecast = LoadForecast(profiles, grid)
-    rows = (
-        (time_s, _list_envelopes(imported.source, imported.is_too_large, demand, allocation))
-        for time_s, allocation in forecast.iterate_allocations(imported.planning, demand)
-    )
+    defaults_w = requests.models[1].signed_defaults_w
+    allocations = forecast.iterate_allocations(requests.tiers, defaults_w, requests.capped_w)
+    rows = ((time_s, _list_envelopes(requests, allocation)) for time_s, allocation in allocations)
     return Forecast(rows, imported.notes + forecast.list_notes(imported.planning))
 
 
@@ -157,29 +165,41 @@ def _import_requests(
     request_w = np.rint(np.outer(request_kw, np.full(grid.home_count, 1000))).astype(np.int32)
     no_device = np.zeros_like(request_w[EXPORT])
     homes = Homes(request_w[EXPORT], no_device, no_device, request_w[IMPORT])
-    demand = Demand(need_w=np.zeros_like(request_w), request_w=request_w)
-    return _Requests(imported, planning, grid._replace(homes=homes), demand)
+    grid = grid._replace(homes=homes)
+    tiers, models = Tiers(grid, imported.planning), build_models(grid, imported.planning, 0)
+    cover_tap_changes(tiers, models[0].arrays.network)
+    return _Requests(imported, planning, tiers, models, request_w)
+
+
+def _iterate_constraints(
+    requests: _Requests, allocation: Allocation, withholding: Withholding
+) -> Iterator[list[str]]:
+    """Yield the binding constraints of each cell's homes."""
+    limits_w, grant, rows, feeder_rows, planner = allocation
+    grid, grants = requests.tiers.grid, grant.to_rows(np.zeros_like(grant.total_w))
+    for feeder in range(grid.feeder_count):
+        for cell, budget_causes in describe_full_branches(feeder_rows, grants, feeder).items():
+            ceilings_w = {"the connection's contractual cap": grid.get_contracts().cap_w}
+            _, causes = withholding.select_homes(slice(*grid.lv.connection_start[cell : cell + 2]))
+            for cause in np.unique(causes[causes >= 0]):
+                description = withholding.violations[cause].describe()
+                ceiling_w = np.where(withholding.cause == cause, 0, NO_CAP)
+                ceilings_w[f"withheld, assumed load alone can cause {description}"] = ceiling_w
+            curtailment = requests.request_w, limits_w
+            yield describe_binding_constraints(
+                rows, planner.get_prices(cell), cell, curtailment, ceilings_w, budget_causes
+            )
 
 
 def _list_envelopes(
-    source: StoredGrid, is_too_large: list[bool], demand: Demand, allocation: StudyAllocation
+    requests: _Requests, allocation: Allocation, withholding: Withholding = NO_WITHHOLDING
 ) -> list[Envelope]:
-    lv = source.grid.lv
-    feeder_model, cell_model, limits_w, grants = allocation
-    full_branches = [
-        pair
-        for feeder in range(source.grid.feeder_count)
-        for pair in feeder_model.find_full_branches(
-            grants, feeder_model.full_rating_factor, feeder, source.grid
-        )
-    ]
-    limits_kw = (np.vstack([limits_w, cell_model.default_limits_w]).T / 1000).tolist()
+    source, is_too_large = requests.imported.source, requests.imported.is_too_large
+    defaults_w = np.minimum(requests.models[1].signed_defaults_w, allocation.limits_w)
+    limits_kw = (np.vstack([allocation.limits_w, defaults_w]).T / 1000).tolist()
+    lv, envelopes = source.grid.lv, []
     is_balanced = lv.resistance_pu.shape[1] == 1
-    envelopes = []
-    for cell in range(source.grid.cell_count):
-        constraints = cell_model.find_binding_constraints(
-            demand, limits_w, grants, cell, source.grid, budget_causes=full_branches[cell]
-        )
+    for cell, constraints in enumerate(_iterate_constraints(requests, allocation, withholding)):
         for home, constraint in enumerate(constraints, start=lv.connection_start[cell]):
             phases = list_phases(ALL_PHASES if is_balanced else lv.connection_phases[home])
             export_limit_kw, import_limit_kw, default_export_kw, default_import_kw = limits_kw[home]

@@ -1,0 +1,78 @@
+"""The state of both tiers at the planning bounds, for limits that rest on no reading."""
+
+import numpy as np
+
+from cellvpp.arrays import EXPORT, IMPORT, Float64Array
+from cellvpp.envelopes.safety.estimation import State, TierState
+from cellvpp.envelopes.safety.extremes import compute_extremes
+from cellvpp.envelopes.safety.network import Network, get_connection_buses
+from cellvpp.envelopes.safety.paths import trace_path
+from cellvpp.envelopes.safety.tiers import Tiers
+from cellvpp.envelopes.safety.trees import SIDE_SIGNS, THROUGH, Tier
+from cellvpp.envelopes.safety.zones import compute_swing_per_w
+from cellvpp.grid.model import FIXED_GENERATION_W, FIXED_LOAD_W
+
+
+def bound_state(tiers: Tiers, mv: Network, lv: Network, source_squares: Float64Array) -> State:
+    """Return each bus's worst N and flow over the planning bounds, with any self-supply."""
+    cell_buses = get_connection_buses(tiers.grid.mv)
+    feeder_bounds = _bound_trees(mv, np.sqrt(abs(source_squares)).T)
+    signed_pu = (feeder_bounds[0, cell_buses] * SIDE_SIGNS).max(axis=1)
+    terminal_pu = abs(signed_pu) * tiers.ratio[:, None]
+    port_bounds = np.zeros((3, *tiers.feeder_prior_pu.shape))
+    port_bounds[:, tiers.mv_buses] = feeder_bounds
+    port_bounds[0, tiers.port_buses] = abs(signed_pu)[:, None]  # a transformer mixes phases
+    no_load_w = np.zeros_like(tiers.planned_load_w)
+    return State(
+        _create_tier_state(tiers, tiers.cells, _bound_trees(lv, terminal_pu)),
+        _create_tier_state(tiers, tiers.feeders, port_bounds),
+        no_load_w,
+        no_load_w.astype(np.complex64),
+        np.outer(terminal_pu[:, IMPORT], np.ones(tiers.cells.trees.phase_count)).astype(np.float32),
+    )
+
+
+def cover_tap_changes(tiers: Tiers, mv: Network) -> None:
+    """Make the feeder rows hold through tap changes, which a cluster sees in its readings instead.
+
+    A regulator follows one end of the box, and the power reverses before the tap moves back.
+    """
+    trees, per_w = tiers.feeders.trees, np.zeros((len(tiers.feeder_prior_pu), 2, 2))
+    compensation_per_w = np.zeros_like(per_w)
+    for bus in np.flatnonzero(mv.zones["is_regulated"]):
+        start = mv.bus_start[mv.bus_start.searchsorted(bus, side="right") - 1]
+        zone, (path, _) = (
+            mv.zones[bus],
+            trace_path(tiers.grid.mv.parent[start : bus + 1], bus - start),
+        )
+        for above in start + path:
+            swing_per_w = compute_swing_per_w(mv.branches[above], zone) / 2
+            per_w[tiers.mv_buses[above]] = per_w[tiers.mv_buses[above]].clip(swing_per_w)
+        by_side = zone["compensation_per_w"] / 2
+        compensation_per_w[tiers.mv_buses[bus]] = by_side.diagonal(), by_side[:, ::-1].diagonal()
+    buses, effect = trees.slots["bus"], trees.slots["effect"][:, :THROUGH]
+    np.maximum(effect, per_w[buses, :, None], out=effect, where=per_w[buses, :, None] > 0)
+    effect += compensation_per_w[buses, :, None]
+    trees.slots["is_harmful"][:, :THROUGH] |= effect > 0
+
+
+def _bound_trees(network: Network, no_load_pu: Float64Array) -> Float64Array:
+    """Return the extreme voltages, active flows and reactive flows, of shape (3, buses, P, 2)."""
+    flow_w = network.branches["flow"][..., [FIXED_GENERATION_W, FIXED_LOAD_W]].astype(np.float64)
+    voltage_pu, squared_va = np.zeros((2, *flow_w.shape))
+    no_limits_w = np.zeros((2, len(network.connection_bus)), np.int32)
+    for tree, band_pu in enumerate(no_load_pu):
+        start, stop = network.bus_start[tree : tree + 2]
+        extremes = compute_extremes(network, tree, no_limits_w, band_pu)
+        voltage_pu[start:stop] = extremes.voltage_pu.transpose(1, 2, 0)
+        squared_va[start:stop] = network.buses["squared_flow"][: stop - start]
+        flow_w[start:stop, :, IMPORT] += network.buses["loss_w"][: stop - start]
+    return np.stack([voltage_pu, flow_w, np.sqrt((squared_va - flow_w**2).clip(0))])
+
+
+def _create_tier_state(tiers: Tiers, tier: Tier, bounds: Float64Array) -> TierState:
+    voltage_pu, flow_w, flow_var = bounds.astype(np.float32, order="C")
+    edges_pu = np.array([tiers.planning.voltage_max_pu, tiers.planning.voltage_min_pu], np.float32)
+    flow_w[..., EXPORT] = tier.unmetered_w[..., EXPORT]  # the rows apply reverse ratings themselves
+    no_change = np.zeros_like(flow_w)
+    return TierState((edges_pu - voltage_pu) * SIDE_SIGNS, no_change, flow_w, flow_var, no_change)
