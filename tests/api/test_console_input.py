@@ -132,7 +132,7 @@ def test_history_requests_the_local_day_and_names_the_cause(console_url):
         history = get_card(page, "History")
         expect(history).to_be_visible()  # `press_sequentially` does not wait for that
         page.get_by_label("Day").press_sequentially("07012026")
-        expect(history).to_contain_text("0.4 kWh by limits")
+        expect(history).to_contain_text("0.4 kWh by network limits")
         expect(history.locator("tbody tr")).to_contain_text(["an operator's limit"])
         expect(history.locator("canvas")).to_have_count(2)
 

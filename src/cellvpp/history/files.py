@@ -91,7 +91,7 @@ class HistoryFiles:
         except OSError as error:
             if error.errno != errno.EIO:
                 raise
-        _logger.warning("history file is damaged", extra={"path": str(self.root / file.path)})
+        _logger.warning("%s is damaged, and is set aside", self.root / file.path)
         (self.damaged.root / file.directory).mkdir(parents=True, exist_ok=True)
         with contextlib.suppress(FileNotFoundError):
             (self.root / file.path).rename(self.damaged.root / file.path)

@@ -65,12 +65,14 @@ class HistoryPipe:
             *(sys.executable, "-P", "-m", "cellvpp.history.worker", *self._arguments),
             stdin=asyncio.subprocess.PIPE,
             stdout=asyncio.subprocess.PIPE,
+            stderr=asyncio.subprocess.PIPE,
             env=os.environ | {"POLARS_MAX_THREADS": "2", "OPENBLAS_NUM_THREADS": "1"},
         )
         writer = cast(asyncio.StreamWriter, process.stdin)
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._read_messages(cast(asyncio.StreamReader, process.stdout)))
+                tasks.create_task(self._log_errors(cast(asyncio.StreamReader, process.stderr)))
                 while True:
                     writer.write(memoryview(frame))
                     await writer.drain()
@@ -81,3 +83,7 @@ class HistoryPipe:
     async def _read_messages(self, reader: asyncio.StreamReader) -> None:
         while True:
             self._on_message(await read_message(reader))
+
+    async def _log_errors(self, reader: asyncio.StreamReader) -> None:
+        while text := (await reader.read(1 << 16)).decode(errors="replace"):
+            _logger.warning("history error", extra={"reason": text.rstrip()})

@@ -7,10 +7,10 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.api.report_csv import escape_formula
 from cellvpp.audit.records import HomeNames, TraceStep
 from cellvpp.audit.run_records import RunRecords
 from cellvpp.errors import InputError
+from cellvpp.spreadsheets import escape_formula
 
 MAX_ROW_COUNT: Final = 20_000_000
 COLUMNS: Final = (

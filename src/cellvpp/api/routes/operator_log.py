@@ -12,10 +12,10 @@ from starlette.responses import Response, StreamingResponse
 
 from cellvpp.api.backend import Backend, fetch_view_json
 from cellvpp.api.endpoint import Call, Endpoint, forward_read
-from cellvpp.api.report_csv import escape_formula
 from cellvpp.api.schemas import Index, Input
 from cellvpp.protocol.operator_log import Operation, OperationPage
 from cellvpp.protocol.requests import ListOperations
+from cellvpp.spreadsheets import escape_formula
 
 
 class OperationParameters(Input, frozen=True):

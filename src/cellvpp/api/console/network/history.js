@@ -32,7 +32,10 @@ const CAUSE_LABELS = {
 };
 
 const sumCurtailedWh = (row) =>
-  row.curtailed_network_wh + row.curtailed_dispatch_wh + row.curtailed_lapse_wh;
+  row.curtailed_network_wh +
+  row.curtailed_operator_wh +
+  row.curtailed_dispatch_wh +
+  row.curtailed_lapse_wh;
 const convertToMeanKw = (energyWh, row) => (3.6 * energyWh) / row.observed_s;
 
 const POWER_SERIES = [
@@ -88,7 +91,8 @@ function describeTotals(rows) {
   const formatSum = (field) => formatWattHours(rows.reduce((sum, row) => sum + row[field], 0));
   return (
     `Net export ${formatSum("net_export_wh")}. Solar curtailed: ` +
-    `${formatSum("curtailed_network_wh")} by limits, ` +
+    `${formatSum("curtailed_network_wh")} by network limits, ` +
+    `${formatSum("curtailed_operator_wh")} by operator limits, ` +
     `${formatSum("curtailed_dispatch_wh")} by dispatch, ` +
     `${formatSum("curtailed_lapse_wh")} by lapsed leases.`
   );
