@@ -48,14 +48,13 @@ def test_tasks_run_in_the_order_of_their_priorities():
     assert slices == sorted([*Priority] * 2)
 
 
-def test_lowest_priority_gets_a_slice_each_second_beside_endless_renewals():
+def test_lowest_priority_gets_one_slice_in_16_beside_endless_renewals():
     scheduler, slices = Scheduler(0.0), []
     for priority in (Priority.RENEWAL, Priority.HISTORY_AND_VIEWS):
         scheduler.start_task(1, map(slices.append, [priority] * 1000), priority)
-    for index in range(1000):
-        scheduler.now_s = index / 100
+    for _ in range(160):
         scheduler.run_slice()
-    assert 10 <= slices.count(Priority.HISTORY_AND_VIEWS) <= 15
+    assert slices.count(Priority.HISTORY_AND_VIEWS) == 10
 
 
 def test_cancelled_group_loses_only_its_own_timers_and_tasks():

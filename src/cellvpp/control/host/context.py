@@ -97,7 +97,13 @@ class HeadContext:
         return period_s * SHED_PERIOD_FACTOR if self.is_shed(priority) else period_s
 
     def compute_backoff_s(self, retry_count: int) -> float:
-        """Return the delay after `retry_count` retries: `retry_s`, doubling up to `renewal_s`."""
+        """Return the delay after `retry_count` retries: `retry_s`, doubling up to `renewal_s`.
+
+        It doubles once more while any node is busy: an answer is then more likely late than lost.
+        """
+        peers = self._replicas.peers
+        nodes = filter(peers.is_reachable, self._outbox.node_ids)
+        retry_count += not all(peers.get_load(node).has_spare_capacity for node in nodes)
         return min(math.ldexp(self.timing.retry_s, min(retry_count, 32)), self.timing.renewal_s)
 
     def close(self) -> None:

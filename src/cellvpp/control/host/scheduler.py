@@ -24,8 +24,8 @@ _PAUSE_LEAD_S: Final = 0.03
 _STARVATION_TIMEOUT_S: Final = 0.5
 _PAUSE_SUSPENSION_S: Final = 10.0
 _MAX_URGENT_S: Final = 0.5  # for which one urgent task may delay all others
-# A waiting task gains one priority level in this time, so no task starves.
-_AGING_S: Final = 0.25
+# One slice in this many ignores the priorities, so that no task starves.
+_FAIR_SLICE_PERIOD: Final = 16
 
 
 class _QueuedTask(NamedTuple):
@@ -33,7 +33,6 @@ class _QueuedTask(NamedTuple):
     task: Task
     started_s: float
     priority: int
-    queued_s: float  # for its next slice
 
 
 class Scheduler:
@@ -46,6 +45,7 @@ class Scheduler:
         self._timers: list[tuple[float, int, int | None, Callback]] = []
         self._write_callbacks: dict[int, Callback] = {}
         self._timer_ids = itertools.count()
+        self._slice_numbers = itertools.count(1)
         self._tasks: list[_QueuedTask] = []
         self._paused_at_s = -math.inf
         self._pause_s = _MIN_PAUSE_S
@@ -69,13 +69,13 @@ class Scheduler:
             self.call_at(self.now_s, *self._write_callbacks.popitem())
 
     def start_task(self, group: int | None, task: Task, priority: int = Priority.RENEWAL) -> None:
-        self._tasks.append(_QueuedTask(group, task, self.now_s, priority, self.now_s))
+        self._tasks.append(_QueuedTask(group, task, self.now_s, priority))
 
     def find_overdue_groups(self, timeout_s: float) -> set[int]:
         """Return the groups that have a renewal task that started more than `timeout_s` ago."""
         return {
             group
-            for group, _, started_s, priority, _ in self._tasks
+            for group, _, started_s, priority in self._tasks
             if group is not None
             and priority == Priority.RENEWAL
             and self.now_s > started_s + timeout_s
@@ -146,10 +146,13 @@ class Scheduler:
                 return queued
         return None
 
+    def _choose_task(self) -> _QueuedTask:
+        if next(self._slice_numbers) % _FAIR_SLICE_PERIOD == 0:
+            return self._tasks[0]
+        return min(self._tasks, key=lambda queued: queued.priority)
+
     def _advance_task(self) -> None:
-        queued = self._find_urgent_task() or min(
-            self._tasks, key=lambda each: each.queued_s + _AGING_S * each.priority
-        )
+        queued = self._find_urgent_task() or self._choose_task()
         self._tasks.remove(queued)
         if next(queued.task, StopIteration) is None:
-            self._tasks.append(queued._replace(queued_s=self.now_s))
+            self._tasks.append(queued)

@@ -2,11 +2,13 @@
 
 import dataclasses
 import math
+from functools import partial
 
 import msgspec
 
 from cellvpp.audit.recorder import Recorder
 from cellvpp.audit.records import FieldRecord
+from cellvpp.control.host.frame_queue import FrameQueue
 from cellvpp.errors import ProtocolError
 from cellvpp.model.index import ModelIndex
 from cellvpp.protocol.gateway_frames import (
@@ -19,7 +21,7 @@ from cellvpp.protocol.gateway_frames import (
 from cellvpp.simulator.field_events import FieldEvent
 from cellvpp.simulator.fleet.conditions import select_targets
 from cellvpp.simulator.fleet.profiles import read_field_profiles
-from cellvpp.simulator.fleet.scheduler import ScenarioScheduler
+from cellvpp.simulator.fleet.scheduler import FleetPriority, ScenarioScheduler
 from cellvpp.simulator.fleet.settings import FleetSettings
 from cellvpp.simulator.fleet.shard import ShardSimulation
 from cellvpp.simulator.fleet.succession import ShardSuccession, locate_targets
@@ -39,6 +41,7 @@ class Fleet:
     def __init__(self, settings: FleetSettings, now_s: float) -> None:
         compile_model_kernels(settings.index.phase_count, settings.field.model)
         self._scheduler = scheduler = ScenarioScheduler(float(now_s))
+        self._received = FrameQueue(scheduler)
         self._frames: list[tuple[int, FieldFrame]] = []
         self._records: list[FieldRecord] = []
         self._settings = settings
@@ -103,7 +106,7 @@ class Fleet:
         successor._scheduler.now_s, successor._scheduler.origin_s = now_s, self._scheduler.origin_s
         self._frames, self._records, self._events = successor._frames, successor._records, []
         self._scheduler, self.simulations = successor._scheduler, successor.simulations
-        self.index = successor.index
+        self.index, self._received = successor.index, successor._received
         for event in events:
             self.add_event(event)
         for shard_id, simulation in self.simulations.items():
@@ -123,13 +126,17 @@ class Fleet:
             if frame.model_version == ANY_VERSION:
                 return  # the sender's model version may assign this shard other gateways
             raise ProtocolError(f"gateway {frame.gateway} has no home in shard {frame.shard}")
+        self._scheduler.advance_to(now_s)
+        deliver = partial(simulation.gateways.receive_frame, node_id, frame)
         if isinstance(frame, Setpoints):
             _check_setpoints(frame)
-        self._scheduler.advance_to(now_s)
-        simulation.gateways.receive_frame(node_id, frame)
+            deliver()
+        else:
+            key = type(frame), frame.shard, frame.gateway, frame.model_version, node_id
+            self._received.submit_frame(key, FleetPriority.PROTOCOL, deliver)
 
     def run_background(self, now_s: float) -> None:
-        """Run one slice of physics or auditing."""
+        """Run one slice of protocol work, physics or auditing."""
         self._scheduler.advance_to(now_s)
         self._scheduler.run_slice()
 
@@ -151,6 +158,7 @@ class Fleet:
         )
         self._frames.clear()
         self._records.clear()
+        scheduler.load.record_step(now_s, now_s if output.has_background_work else output.wake_at_s)
         return output
 
     def _send_frame(self, node_id: int, frame: FieldFrame) -> None:

@@ -21,7 +21,7 @@ from cellvpp.simulator.fleet.home_leases import HomeLeases
 from cellvpp.simulator.fleet.inverters import Inverters
 from cellvpp.simulator.fleet.meters import Meters
 from cellvpp.simulator.fleet.polled_homes import PolledHomes
-from cellvpp.simulator.fleet.scheduler import ScenarioScheduler
+from cellvpp.simulator.fleet.scheduler import FleetPriority, ScenarioScheduler
 from cellvpp.simulator.fleet.sensors import Sensors
 
 # The longest that a lapse goes unrecorded, whatever the physics step.
@@ -130,7 +130,7 @@ class SimulatedHomes:
             yield
 
         self._deferred.append(read_and_respond)
-        self._scheduler.start_task(0, run_task())
+        self._scheduler.start_task(0, run_task(), FleetPriority.PROTOCOL)
 
     def schedule_worst_case_check(self, delay_s: float) -> None:
         """One check after the last delivery covers a whole round of envelopes."""
@@ -180,4 +180,4 @@ class SimulatedHomes:
 
     def _check_worst_case(self) -> None:
         if task := self.audit.start_worst_case_check():
-            self._scheduler.start_task(0, task)
+            self._scheduler.start_task(0, task, FleetPriority.AUDIT)

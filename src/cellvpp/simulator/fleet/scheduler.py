@@ -1,8 +1,17 @@
 """The fleet's timers and background tasks, with scenario time."""
 
 import math
+from enum import IntEnum
 
 from cellvpp.control.host.scheduler import Scheduler
+
+
+class FleetPriority(IntEnum):
+    """A lower value runs first. Skipped steps and checks are counted in the run's verdict."""
+
+    PROTOCOL = -1
+    PHYSICS = 0  # with the checks of each step; the default of `start_task`
+    AUDIT = 1
 
 
 class ScenarioScheduler(Scheduler):
