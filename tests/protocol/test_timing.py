@@ -7,16 +7,19 @@ from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 
+SHORTEST_S = {"request_timeout_s": 1, "report_cutoff_s": 0.5, "renewal_s": 0.5, "retry_s": 0.1}
+
 
 @pytest.mark.parametrize(
     "timing",
     [
         Timing(renewal_s=60, envelope_lease_s=180, grant_lease_s=300),
         Timing(renewal_s=10, envelope_lease_s=30, grant_lease_s=60, margins=LeaseMargins(0.1)),
+        Timing(**SHORTEST_S),
     ],
-    ids=["long-renewal", "large-drift"],
+    ids=["long-renewal", "large-drift", "shortest"],
 )
-def test_every_dispatch_is_delivered_between_rare_renewals(timing):
+def test_every_dispatch_is_delivered_with_extreme_timing(timing):
     cluster = VirtualCluster(Scenario(grid=GridSpec(homes=400, feeders=1), timing=timing))
     cluster.wait_until_ready()
     for _ in range(30):
@@ -42,3 +45,11 @@ def test_every_dispatch_is_delivered_between_rare_renewals(timing):
 def test_contradictory_timing_is_refused(values, message):
     with pytest.raises(InputError, match=message):
         Timing(**values)
+
+
+def test_no_model_is_compiled_with_timeouts_of_milliseconds():
+    timing = Timing(
+        request_timeout_s=35e-4, report_cutoff_s=2e-3, retry_s=5e-4, report_grace_s=1e-5
+    )
+    with pytest.raises(InputError, match=r"request_timeout_s must be at least 1 .* not 0\.0035"):
+        VirtualCluster(Scenario(grid=GridSpec(homes=400, feeders=1), timing=timing))

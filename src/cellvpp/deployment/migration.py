@@ -97,7 +97,9 @@ def _open_source(directory: ClusterDirectory, tables: _ModelTables) -> GridSourc
 def _convert_timing(stored: dict[str, Any], report: Callable[[str], object]) -> Timing:
     """Return the `stored` timing, with new dispatch timeouts if its values contradict."""
     try:
-        return msgspec.convert(stored, Timing)
+        timing = msgspec.convert(stored, Timing)
+        timing.check_minimums()
+        return timing
     except (msgspec.ValidationError, InputError) as error:
         report(f"The dispatch timeouts of [timing] are reset, because {error}.")
     default, renewal_s = Timing(), stored["renewal_s"]

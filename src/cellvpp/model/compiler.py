@@ -40,6 +40,7 @@ def compile_model(
     map_jobs: JobMapper = map,
 ) -> ModelIndex:
     """Return the first version, whose ids are the positions in `source`."""
+    timing.check_minimums()
     jobs = []
     for shard in split_into_shards(source.layout, shard_count):
         build_grid = partial(source.build, range(shard.feeders[0], shard.feeders[-1] + 1))
@@ -91,6 +92,7 @@ def compile_next_version(
 
     Without a `source`, the grid stays that of the stored bundles, whichever release compiled them.
     """
+    timing.check_minimums()
     index = replace(
         previous,
         version=previous.version + 1,

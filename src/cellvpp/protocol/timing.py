@@ -18,6 +18,14 @@ _ORDERED_DURATIONS: Final = (
     ("request_timeout_s", "target_validity_s"),
     ("dispatch_interval_s", "target_validity_s"),
 )
+# Below these, a round trip between sites and a commit take longer than the timeout or the period.
+_MINIMUM_DURATIONS_S: Final = {
+    "request_timeout_s": 1.0,
+    "report_cutoff_s": 0.5,
+    "renewal_s": 0.5,
+    "dispatch_interval_s": 0.1,
+    "retry_s": 0.1,
+}
 _GRANT_SLACK_S: Final = 3.0  # beyond the shortest valid grant lease, as in the default timing
 _MAX_CUTOFF_LOSS_FRACTION: Final = 1 / 16  # of `report_cutoff_s`, to the drift margin of one hop
 
@@ -58,6 +66,12 @@ class Timing(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
                 f"envelope_lease_s and the margins, not {self.grant_lease_s}"
             )
         self._check_dispatch_timing()
+
+    def check_minimums(self) -> None:
+        """Refuse durations that are too short to work. A stored model opens without this check."""
+        for name, minimum_s in _MINIMUM_DURATIONS_S.items():
+            if (value := getattr(self, name)) < minimum_s:
+                raise InputError(f"{name} must be at least {minimum_s:g} seconds, not {value:g}")
 
     def _check_dispatch_timing(self) -> None:
         for shorter, longer in _ORDERED_DURATIONS:
