@@ -3,6 +3,7 @@
 import psutil
 import pytest
 
+from cellvpp.api.client import Client
 from checks.harness.live_cluster import LiveCluster
 from checks.harness.processes import block_until
 
@@ -50,3 +51,12 @@ def test_host_restarts_a_killed_node_and_recovery_resumes_a_lost_majority(cluste
 
     block_until(lambda: is_tracking(cluster), 0.25)
     assert cluster.call_api(list_reports)[0].request_id == first_report.request_id
+
+
+def test_fleet_host_without_tokens_follows_a_model_change(cluster):
+    tables = cluster.path / "tables"
+    assert cluster.run_command("model", "export", tables) == 0
+    with (tables / "homes.csv").open("a") as file:
+        file.write("12 Mill Lane,cell-3,bus-2,ABC,6.6\n")
+    assert cluster.run_command("model", "apply", tables, "--yes") == 0
+    block_until(lambda: cluster.call_api(Client.get_capacity).leased_home_count == 601)

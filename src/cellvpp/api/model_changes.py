@@ -92,6 +92,8 @@ def format_progress(change: ChangeView, shard_count: int) -> str:
     line = f"version {change.version}: {change.stage}"
     if change.stage in ("distributing", "preparing", "activating"):
         line += f", {change.finished_shard_count} of {shard_count} shards"
+    if change.unready_gateways:
+        line += f"; gateways {change.unready_gateways} are loading it"
     return line
 
 

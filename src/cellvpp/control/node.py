@@ -220,10 +220,10 @@ class ControlNode:
             if isinstance(replica.head, CellHead):
                 replica.head.handle_connection(gateway_id, is_connected)
 
-    def report_gateway_silence(self, gateway_id: int, is_silent: bool, now_s: float) -> None:
-        """Report whether the keepalive of a gateway is overdue on an open connection."""
+    def report_gateway_keepalive(self, gateway_id: int, is_timely: bool, now_s: float) -> None:
+        """A gateway's keepalives count as timely until this reports otherwise."""
         self._scheduler.now_s = now_s
-        self._connectivity.record_silence(gateway_id, is_silent)
+        self._connectivity.record_silence(gateway_id, not is_timely)
 
     def begin_shutdown(self, now_s: float) -> None:
         """Start to hand off every head."""

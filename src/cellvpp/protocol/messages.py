@@ -220,6 +220,7 @@ class ModelLoaded(HeadMessage, frozen=True):
     model: ModelId
     groups: list[int]
     error: str | None
+    unready_gateways: list[int]  # that have told this node that they lack the model
 
 
 class ModelMessage(msgspec.Struct, frozen=True, tag=True, array_like=True):

@@ -65,6 +65,7 @@ class ChangeView(View, frozen=True, kw_only=True):
     blocking_home_count: int
     blocking_homes: list[BlockingHome]  # at most 100
     error: str | None  # why the change was aborted
+    unready_gateways: list[int]  # that have yet to load the model
 
 
 class ModelView(View, frozen=True, kw_only=True):

@@ -15,7 +15,9 @@ from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.cluster_file import ClusterConfig
 from cellvpp.deployment.endpoints import load_endpoint
 from cellvpp.errors import InputError
+from cellvpp.model.store import ModelStore
 from cellvpp.protocol.gateway_frames import FieldFrame, HeadFrame
+from cellvpp.protocol.model_frames import NodeModelFrame
 from cellvpp.runtime.clock import read_monotonic_s
 from cellvpp.runtime.driver import Driver
 from cellvpp.runtime.process.logs import configure_logging
@@ -27,7 +29,7 @@ from cellvpp.runtime.transport.transport import Transport, is_bulk_frame
 from cellvpp.simulator.field_plan import FieldPlan, read_field_plan, write_field_plan
 from cellvpp.simulator.fleet.fleet import Fleet, FleetOutput
 from cellvpp.simulator.fleet.settings import FleetSettings
-from cellvpp.simulator.model_follower import follow_model
+from cellvpp.simulator.model_follower import ModelFollower
 
 ORIGIN_POLL_INTERVAL_S: Final = 0.05
 EVENT_POLL_INTERVAL_S: Final = 0.25
@@ -44,13 +46,18 @@ class FleetRuntime(Driver):
         endpoint: Endpoint,
         records: RecordWriter,
         announced_nodes: AnnouncedNodes,
+        store: ModelStore,
     ) -> None:
         super().__init__(read_monotonic_s)
         addresses = [*endpoint.dial_addresses, *announced_nodes.addresses.values()]
         endpoint = endpoint._replace(dial_addresses=addresses)
         self.transport = Transport(
-            endpoint, self, {"node": HeadFrame | NodeAddress}, {"node": is_bulk_frame}
+            endpoint,
+            self,
+            {"node": HeadFrame | NodeModelFrame | NodeAddress},
+            {"node": is_bulk_frame},
         )
+        self.model_follower = ModelFollower(fleet, store, self.transport)
         self._fleet = fleet
         self._records = records
         self._announced_nodes = announced_nodes
@@ -71,6 +78,8 @@ class FleetRuntime(Driver):
         if isinstance(message, NodeAddress):
             self.transport.dial_node(message)
             self._announced_nodes.add_node(message)
+        elif isinstance(message, NodeModelFrame):
+            self.model_follower.handle_frame(peer.id, message)
         elif message.model_version <= (self._fleet.successor or self._fleet).index.version:
             self.deliver_input(self._fleet.receive, peer.id, message)
 
@@ -130,14 +139,14 @@ def run_fleet(directory: ClusterDirectory, gateway_id: int, plan: FieldPlan | No
     async def serve_fleet(fleet: Fleet) -> None:
         announced_nodes = AnnouncedNodes(directory, config, local)
         records = RecordWriter(directory.records, local.name)
-        runtime = FleetRuntime(fleet, endpoint, records, announced_nodes)
+        runtime = FleetRuntime(fleet, endpoint, records, announced_nodes, directory.store)
         runtime.handle_stop_signals()
         release_memory()
         tune_interpreter()
         _logger.info("started", extra={"shard_count": len(settings.shards)})
         plan_follower = runtime.follow_plan(directory, len(settings.events))
-        model_follower = follow_model(
-            directory, fleet, lambda: runtime.deliver_input(fleet.switch_model)
+        model_follower = runtime.model_follower.follow_model(
+            lambda: runtime.deliver_input(fleet.switch_model)
         )
         await runtime.run_until_stopped(
             [
@@ -145,6 +154,7 @@ def run_fleet(directory: ClusterDirectory, gateway_id: int, plan: FieldPlan | No
                 announced_nodes.store_changes(),
                 plan_follower,
                 model_follower,
+                runtime.model_follower.send_statuses(),
             ]
         )
 

@@ -1,6 +1,6 @@
 """What a node needs to know when it starts."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from typing import NamedTuple
@@ -39,6 +39,7 @@ class NodeSettings:
     timing: Timing = field(default_factory=Timing)
     consensus_timing: ConsensusTiming = field(default_factory=ConsensusTiming)
     head_sites: Sequence[str] = ()  # by group, the site in which its head should be
+    simulated_gateway_ids: Collection[int] = ()  # only these gateways may read the model
 
     @property
     def has_several_sites(self) -> bool:

@@ -42,9 +42,12 @@ from cellvpp.protocol.messages import (
     ModelQuery,
 )
 from cellvpp.protocol.model_change import FIRST_MODEL, NO_MOVED_HOMES, ModelId, MovedHomes
+from cellvpp.protocol.model_frames import ModelOffer, ModelStatus
 
 _IDLE_REVIEW_PERIOD_S: Final = 1.0
 _BUSY_REVIEW_PERIOD_S: Final = 0.05
+# A gateway that has been silent for this long is down, and so no longer delays a change.
+_GATEWAY_TIMEOUT_S: Final = 60.0
 
 
 class ModelActivator:
@@ -69,6 +72,8 @@ class ModelActivator:
         self._notice_numbers = itertools.count(outbox.node_id + 1)
         self._proposals: dict[int, tuple[int, int]] = {}  # by group: the term and the version
         self._inherited_grants: dict[int, InheritedGrants] = {}  # by feeder group, until a review
+        self._gateway_statuses: dict[int, tuple[ModelStatus, float]] = {}  # with the arrival time
+        self._proposed, self._proposed_s = FIRST_MODEL, float("-inf")
         self._adopted = FIRST_MODEL
         self.newest = FIRST_MODEL
         self.unready_groups: list[int] = []  # whose newest model is not loaded yet
@@ -85,6 +90,10 @@ class ModelActivator:
         elif isinstance(message, InheritedGrants):
             self._inherited_grants[message.feeder_group] = message
             self.request_review()
+
+    def answer_gateway(self, gateway_id: int, status: ModelStatus, now_s: float) -> ModelOffer:
+        self._gateway_statuses[gateway_id] = status, now_s
+        return ModelOffer(self.newest, self._proposed, now_s - self._proposed_s)
 
     def load_stored_models(self) -> None:
         """Block a starting node until it has loaded the index, and then the shards, on its disk."""
@@ -161,7 +170,14 @@ class ModelActivator:
         self._catalog.discard_unused()
 
     def _answer_query(self, model: ModelId) -> None:
+        self._proposed, self._proposed_s = model, self._scheduler.now_s
         groups = [group for group in self._role_replicas if self.poll_group(model, group)]
+        unready_gateways = [
+            gateway_id
+            for gateway_id, (status, received_s) in self._gateway_statuses.items()
+            if status.ready_digest != model.digest
+            and self._scheduler.now_s < received_s + _GATEWAY_TIMEOUT_S
+        ]
         self._outbox.send_to_head(
             ModelLoaded(
                 DISPATCHER_GROUP,
@@ -169,6 +185,7 @@ class ModelActivator:
                 model,
                 groups if self._catalog.poll_directory(model) else [],
                 self._catalog.find_error(model),
+                unready_gateways,
                 model_version=model.version - 1,
             )
         )

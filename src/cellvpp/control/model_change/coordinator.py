@@ -3,7 +3,8 @@
     distributing -> preparing -> [prepared] -> activating -> active
           '-------------'------------'--> aborted
 
-`activating` is the commit point: every head that learns of it activates the model by itself.
+`activating` is the commit point: every head that learns of it activates the model by itself. A
+shard is prepared once its charges fit the model, and its gateways have loaded it.
 """
 
 import itertools
@@ -38,6 +39,7 @@ from cellvpp.protocol.model_change import (
 from cellvpp.protocol.requests import ApplyModel, DecideChange, ModelRequest, Refusal
 
 _POLL_PERIOD_S: Final = 0.25
+_UNREADY_VALIDITY_S: Final = 2.0  # of a node's word that a gateway lacks the model
 DISTRIBUTION_TIMEOUT_S: Final = 120.0
 # Enough for the old leases to expire after each of two failovers, and for new defaults to settle.
 _PREPARATION_LEASE_COUNT: Final = 4
@@ -56,6 +58,7 @@ class ChangeCoordinator:
         self._ready_since: tuple[float, int] | None = None  # with the last reported sequence
         self._loaded_groups: dict[int, list[int]] = {}  # by node
         self._progress: dict[int, ShardProgress] = {}  # by shard
+        self._unready_until_s: dict[int, float] = {}  # by gateway
         self._poll_change()
 
     def handle_request(self, request: ModelRequest, respond: Respond) -> None:
@@ -72,7 +75,11 @@ class ChangeCoordinator:
 
     def handle_loaded(self, message: ModelLoaded) -> None:
         change = self._state.change
-        if change and change.stage == "distributing" and change.model == message.model:
+        if change is None or change.model != message.model:
+            return
+        until_s = self._context.now_s + _UNREADY_VALIDITY_S
+        self._unready_until_s |= dict.fromkeys(message.unready_gateways, until_s)
+        if change.stage == "distributing":
             self._loaded_groups[message.node] = message.groups
             if message.error:
                 self._abort_change(change, f"node {message.node} cannot load it: {message.error}")
@@ -192,6 +199,8 @@ class ChangeCoordinator:
             # The network may have been switched since the change was reported as prepared.
             if change.stage == "preparing" and self._is_overdue(change, timeout_s):
                 error = f"the limits that homes hold did not fit it in {unready_count} shards"
+                if gateway_ids := self._list_unready_gateways():
+                    error = f"gateways {gateway_ids} did not load it"
                 self._abort_change(change, error)
         elif is_held and change.stage == "preparing":
             self._commit_change(replace(change, stage="prepared"))
@@ -218,6 +227,10 @@ class ChangeCoordinator:
         loaded = [node for node in nodes if group in self._loaded_groups.get(node, ())]
         return 2 * len(loaded) > len(nodes) and self._context.get_head(group) in loaded
 
+    def _list_unready_gateways(self) -> list[int]:
+        until_s, now_s = self._unready_until_s, self._context.now_s
+        return sorted(gateway_id for gateway_id in until_s if now_s < until_s[gateway_id])
+
     def _list_progress(self, change: ModelChange) -> list[ShardProgress]:
         return [shard for shard in self._progress.values() if shard.change_id == change.id]
 
@@ -227,7 +240,11 @@ class ChangeCoordinator:
             case "distributing":
                 return sum(self._has_model(shard.cell_group) for shard in shards)
             case "preparing" | "prepared":
-                return sum(shard.is_ready for shard in self._list_progress(change))
+                unready_ids = set(self._list_unready_gateways())
+                return sum(
+                    progress.is_ready and unready_ids.isdisjoint(shards[progress.shard].gateway_ids)
+                    for progress in self._list_progress(change)
+                )
             case "activating" if self._state.model.active == change.model:
                 return sum(link.request is not None for link in self._market.links)
             case _:
@@ -267,6 +284,7 @@ class ChangeCoordinator:
             blocking_home_count=change.blocking_home_count,
             blocking_homes=change.blocking_homes,
             error=change.error,
+            unready_gateways=self._list_unready_gateways() if change.is_open else [],
         )
 
 

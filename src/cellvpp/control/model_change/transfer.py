@@ -12,6 +12,7 @@ from typing import Any, Final
 
 from cellvpp.control.host.outbox import Outbox
 from cellvpp.control.host.scheduler import Scheduler
+from cellvpp.errors import ProtocolError
 from cellvpp.model.store import MissingObjectError, ModelStore
 from cellvpp.protocol.messages import FileChunk, FileRequest
 
@@ -19,6 +20,7 @@ from cellvpp.protocol.messages import FileChunk, FileRequest
 JobRunner = Callable[[Callable[[], Any]], Future[Any]]
 
 CHUNK_BYTES: Final = 1 << 19
+_MAX_FILE_BYTES: Final = 1 << 40
 _SOURCE_TIMEOUT_S: Final = 2.0
 
 
@@ -30,6 +32,17 @@ def run_job_now(job: Callable[[], Any]) -> Future[Any]:
     except Exception as error:
         future.set_exception(error)
     return future
+
+
+def read_chunk(store: ModelStore, request: FileRequest) -> FileChunk | None:
+    """Return None if `store` lacks the file."""
+    if not (0 <= request.offset < _MAX_FILE_BYTES and 0 <= request.length <= CHUNK_BYTES):
+        raise ProtocolError(f"offset {request.offset} or length {request.length} is out of range")
+    try:
+        content, size = store.read_range(request.digest, request.offset, request.length)
+    except MissingObjectError:
+        return None
+    return FileChunk(request.digest, request.offset, size, content)
 
 
 @dataclass
@@ -85,17 +98,10 @@ class FileTransfers:
         }
 
     def handle_message(self, sender: int, message: FileRequest | FileChunk) -> None:
-        if isinstance(message, FileRequest):
-            self._send_chunk(sender, message)
-        else:
+        if isinstance(message, FileChunk):
             self._store_chunk(sender, message)
-
-    def _send_chunk(self, sender: int, request: FileRequest) -> None:
-        try:
-            content, size = self._store.read_range(request.digest, request.offset, request.length)
-        except MissingObjectError:
-            return
-        self._outbox.send_to_node(sender, FileChunk(request.digest, request.offset, size, content))
+        elif chunk := read_chunk(self._store, message):
+            self._outbox.send_to_node(sender, chunk)
 
     def _store_chunk(self, sender: int, chunk: FileChunk) -> None:
         transfer = self._transfers.get(chunk.digest)

@@ -139,4 +139,5 @@ def _create_settings(
         timing=index.timing,
         consensus_timing=config.consensus_timing,
         head_sites=config.head_sites,
+        simulated_gateway_ids={each.id for each in config.gateways if not each.is_external},
     )

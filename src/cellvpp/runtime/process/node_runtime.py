@@ -10,12 +10,15 @@ from typing import Any, Final
 from cellvpp.consensus.messages import Heartbeat
 from cellvpp.consensus.storage import WriteBatch
 from cellvpp.control.host.settings import NodeInfo
+from cellvpp.control.model_change.transfer import read_chunk
 from cellvpp.control.node import ControlNode, Output
+from cellvpp.errors import ProtocolError
 from cellvpp.model.directory import NamedAxis, NameSearch
 from cellvpp.model.topology import Topology
 from cellvpp.protocol.gateway_frames import FieldFrame
 from cellvpp.protocol.history import HistoryMessage, HistoryPacket
-from cellvpp.protocol.messages import NodeMessage, is_bulk
+from cellvpp.protocol.messages import FileRequest, NodeMessage, is_bulk
+from cellvpp.protocol.model_frames import FileFrame, GatewayModelFrame, ModelStatus
 from cellvpp.protocol.requests import Refusal, Request, Response, WriteRequest
 from cellvpp.protocol.views import NodeStatus, Status
 from cellvpp.runtime.clock import Clock
@@ -61,7 +64,7 @@ class NodeRuntime(Driver):
         self.transport = Transport(
             endpoint,
             self,
-            {"node": NodeMessage | HistoryMessage, "gateway": FieldFrame},
+            {"node": NodeMessage | HistoryMessage, "gateway": FieldFrame | GatewayModelFrame},
             {"node": is_bulk, "gateway": is_bulk_frame},
         )
         self.metrics = NodeMetrics(self.transport, self.get_status)
@@ -123,23 +126,14 @@ class NodeRuntime(Driver):
         )
 
     async def monitor_gateways(self) -> None:
-        """Report a silent gateway to the node well before its connection times out."""
-        reported_ids: set[int] = set()
-        allowance_s = self.node.settings.consensus_timing.stall_allowance_s
-        first_deadline_s = self.clock() + _START_ALLOWANCE_FACTOR * allowance_s
-        deadlines_s: dict[int, float] = {}
-        while True:
-            now_s, silent_ids = self.clock(), set()
-            for gateway in self.node.settings.topology.gateways:
-                if self.transport.is_responsive(Peer("gateway", gateway.id)):
-                    deadlines_s[gateway.id] = now_s + allowance_s
-                elif now_s >= deadlines_s.get(gateway.id, first_deadline_s):
-                    silent_ids.add(gateway.id)
-            for gateway_id in silent_ids ^ reported_ids:
-                is_connected = gateway_id not in silent_ids
-                self.deliver_input(self.node.report_gateway_connection, gateway_id, is_connected)
-            reported_ids = silent_ids
-            await asyncio.sleep(_GATEWAY_POLL_INTERVAL_S)
+        """Report each gateway that is disconnected, or silent well before its connection ends."""
+        node, transport = self.node, self.transport
+        await asyncio.gather(
+            self._report_changes(
+                lambda peer: peer in transport.list_peers(), node.report_gateway_connection
+            ),
+            self._report_changes(transport.is_responsive, node.report_gateway_keepalive),
+        )
 
     async def adapt_keepalives(self) -> None:
         """Send a node keepalives no more often than heartbeats, whose periods both sides know."""
@@ -175,6 +169,9 @@ class NodeRuntime(Driver):
     def handle_message(self, peer: Peer, message: Any) -> None:
         if isinstance(message, HistoryPacket):
             self.on_history(message)
+            return
+        if peer.kind == "gateway" and isinstance(message, GatewayModelFrame):
+            self._answer_model_frame(peer, message)
             return
         node = self.node
         receive = node.receive_from_node if peer.kind == "node" else node.receive_from_gateway
@@ -213,6 +210,37 @@ class NodeRuntime(Driver):
     def close(self) -> None:
         self._log_writer.close()
         self._records.close()
+
+    async def _report_changes(
+        self, is_healthy: Callable[[Peer], bool], report: Callable[[int, bool, float], None]
+    ) -> None:
+        """Call `report` when `is_healthy` changes. A failure must outlast the stall allowance."""
+        reported_ids: set[int] = set()
+        allowance_s = self.node.settings.consensus_timing.stall_allowance_s
+        first_deadline_s = self.clock() + _START_ALLOWANCE_FACTOR * allowance_s
+        deadlines_s: dict[int, float] = {}
+        while True:
+            now_s, failed_ids = self.clock(), set()
+            for gateway in self.node.settings.topology.gateways:
+                if is_healthy(Peer("gateway", gateway.id)):
+                    deadlines_s[gateway.id] = now_s + allowance_s
+                elif now_s >= deadlines_s.get(gateway.id, first_deadline_s):
+                    failed_ids.add(gateway.id)
+            for gateway_id in failed_ids ^ reported_ids:
+                self.deliver_input(report, gateway_id, gateway_id not in failed_ids)
+            reported_ids = failed_ids
+            await asyncio.sleep(_GATEWAY_POLL_INTERVAL_S)
+
+    def _answer_model_frame(self, peer: Peer, frame: GatewayModelFrame) -> None:
+        if peer.id not in self.node.settings.simulated_gateway_ids:
+            raise ProtocolError(f"{peer.name} is not simulated, so it may not read the model")
+        if isinstance(frame, ModelStatus):
+            offer = self.node.activator.answer_gateway(peer.id, frame, self.clock())
+            self._send_messages(peer, [offer])
+        elif isinstance(frame.message, FileRequest) and (
+            chunk := read_chunk(self.model_store, frame.message)
+        ):
+            self._send_messages(peer, [FileFrame(chunk)])
 
     def _is_hand_off_complete(self) -> bool:
         return not (self._pending_request_count or _get_local_status(self.get_status()).head_count)

@@ -25,6 +25,7 @@ from cellvpp.protocol.gateway_frames import (
     HomeRegister,
     Telemetry,
 )
+from cellvpp.protocol.model_frames import FileFrame, GatewayModelFrame, NodeModelFrame
 from cellvpp.runtime.transport.acceptor import accept_connections
 from cellvpp.runtime.transport.connection import (
     LIVENESS_CHECK_INTERVAL_S,
@@ -51,8 +52,8 @@ MAX_KEEPALIVE_GAP_S: Final = 1.0
 _logger = logging.getLogger(__name__)
 
 
-def is_bulk_frame(frame: GatewayFrame | NodeAddress) -> bool:
-    return isinstance(frame, Telemetry | ChangeNotice | Envelopes | HomeRegister)
+def is_bulk_frame(frame: GatewayFrame | NodeAddress | GatewayModelFrame | NodeModelFrame) -> bool:
+    return isinstance(frame, Telemetry | ChangeNotice | Envelopes | HomeRegister | FileFrame)
 
 
 class Receiver(Protocol):
