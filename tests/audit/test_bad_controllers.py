@@ -3,10 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
+from cellvpp.audit.false_report import find_false_reports
 from cellvpp.audit.run import audit_run
 from cellvpp.grid.spec import GridSpec
 from cellvpp.protocol.gateway_frames import Envelopes, Setpoints
 from cellvpp.protocol.timing import Timing
+from cellvpp.protocol.views import ShortfallByCause
 from cellvpp.simulator.field_events import FieldLink
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.scenario import Scenario
@@ -112,3 +114,20 @@ def test_fleet_that_acknowledges_without_moving_makes_acknowledged_reports_false
     assert (summary.on_target_count, summary.unsettled_step_count) == (0, 1)
     assert summary.tracking_error_mw.mean == 0.3
     assert summary.violations["false_report"] >= 8
+
+
+def test_closed_loop_report_may_not_state_acknowledged_power_as_delivered():
+    records = play_run(
+        replace(SCENARIO, duration_s=80, field=FieldSettings(unresponsive_fraction=1))
+    )
+    for index, post in enumerate(records.desk):
+        claims = {"expected_mw": 0, "expected_range_mw": (0, 0), "shortfall_mw": 0.3}
+        report = replace(
+            post.report,
+            delivered_mw=0.3,
+            shortfall_by_cause_mw=ShortfallByCause(capacity=0.3),
+            **claims,
+        )
+        records.desk[index] = replace(post, report=report)
+    (finding,) = find_false_reports(records)
+    assert (finding.count, "delivered_mw = 0.3" in finding.detail) == (20, True)

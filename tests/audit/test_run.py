@@ -28,7 +28,12 @@ from cellvpp.model.topology import Topology
 from cellvpp.protocol.records import HeadroomRecord
 from cellvpp.protocol.timing import Timing
 from cellvpp.protocol.views import Report, ShortfallByCause
-from cellvpp.simulator.tracking_summary import Statistics, summarise_tracking
+from cellvpp.simulator.tracking_summary import (
+    Deviations,
+    ReportAccuracy,
+    Statistics,
+    summarise_tracking,
+)
 
 DISPATCH_COUNT = 10
 TARGET_W = -1_000_000
@@ -339,19 +344,45 @@ def test_wide_range_does_not_excuse_a_hidden_shortfall(run, delivered_mw, expect
     assert count_violations(run) == expected
 
 
-@pytest.mark.parametrize(
-    ("uncontrolled_count", "shortfall_w", "is_false"),
-    [(0, 40_000, True), (36, 40_000, True), (64, 40_000, False), (1000, 50_000, True)],
-)
-def test_only_uncontrolled_homes_excuse_more_shortfall(
-    run, uncontrolled_count, shortfall_w, is_false
-):
+@pytest.mark.parametrize(("shortfall_w", "is_false"), [(32_000, False), (33_000, True)])
+def test_wide_range_excuses_only_13_w_per_home_of_shortfall(run, shortfall_w, is_false):
     set_true_changes(run, [TARGET_W + shortfall_w] * 8)
-    for index, (time_s, record) in enumerate(run.field):
-        if isinstance(record, field.IntervalSample):
-            run.field[index] = time_s, replace(record, uncontrolled_home_count=uncontrolled_count)
     change_first_report(run, expected_range_mw=(-1.0, 0.0))
     assert count_violations(run) == ({"false_report": 8} if is_false else {})
+
+
+@pytest.mark.parametrize(
+    ("parts_w", "is_false"),
+    [
+        ({"undispatched_w": -30_000}, True),
+        ({"undispatched_w": -15_000}, False),
+        ({"undispatched_w": -30_000, "lapsed_w": 30_000}, False),
+        ({"lapsed_w": -30_000}, False),
+    ],
+)
+def test_delivered_power_must_not_include_homes_that_are_cut_off(run, parts_w, is_false):
+    for index, (time_s, record) in enumerate(run.field):
+        if isinstance(record, field.IntervalSample):
+            run.field[index] = time_s, replace(record, tracking=replace(record.tracking, **parts_w))
+    assert count_violations(run) == ({"false_report": 10} if is_false else {})
+
+
+def test_short_inaccuracies_overshoots_and_overstated_shortfalls_are_scored(run):
+    set_true_changes(run, [TARGET_W, -1_090_000, -1_180_000, TARGET_W, -955_000])
+    causes_mw = ShortfallByCause(capacity=0.45)
+    change_first_report(run, shortfall_mw=0.45, shortfall_by_cause_mw=causes_mw)
+    run.desk[2] = replace(run.desk[2], report=replace(run.desk[2].report, overshoot_mw=0.18))
+
+    assert summarise_tracking(run).report_accuracy == ReportAccuracy(
+        inaccurate_count=3,
+        inaccurate_run_count=2,
+        longest_inaccurate_run_s=8,
+        understated_shortfall=Deviations(1, 0.045, 0.00005),
+        overstated_shortfall=Deviations(1, 0.45, 0.0005),
+        overshoot=Deviations(2, 0.18, 0.0003),
+        unreported_overshoot=Deviations(1, 0.09, 0.0001),
+    )
+    assert list(find_false_reports(run)) == []
 
 
 @pytest.mark.parametrize(("reported_mw", "inaccurate_counts"), [(-0.5, []), (-1.0, [8])])

@@ -10,9 +10,9 @@ from cellvpp.simulator.virtual.run import VirtualRun
 
 
 @pytest.mark.parametrize("events", [(), (CutCells(at_s=1, cells=1),)])
-def test_only_cut_homes_are_uncontrolled_under_a_feasible_target(events):
+def test_only_a_cut_cell_s_old_setpoints_are_undispatched_power(events):
     grid, desk = GridSpec(homes=60, cells=3, feeders=1), DeskTable(targets=(Target(0, -0.001),))
     scenario = Scenario(name="cut", duration_s=8, grid=grid, desk=desk, events=events)
     interval = list_true_intervals(VirtualRun(VirtualCluster(scenario)).play_to_end())[1]
-    assert interval.uncontrolled_home_count == interval.tracking.cut_off_home_count
-    assert bool(interval.uncontrolled_home_count) == bool(events)
+    assert bool(interval.tracking.undispatched_w) == bool(events)
+    assert -1000 < interval.tracking.undispatched_w <= interval.tracking.lapsed_w == 0

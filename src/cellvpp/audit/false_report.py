@@ -5,13 +5,14 @@ becomes a violation when it persists, or is far more frequent than the 1% that t
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import groupby
-from typing import Final
+from typing import Final, NamedTuple
 
 import msgspec
 import numpy as np
 
+from cellvpp.audit.records import Tracking
 from cellvpp.audit.run_records import DeskRecord, Finding, RunRecords
 from cellvpp.audit.true_power import (
     NEAR_TARGET_ERROR_PER_HOME_W,
@@ -24,9 +25,25 @@ from cellvpp.protocol.views import Report
 ROUNDING_MW: Final = 1e-5
 MAX_INACCURATE_S: Final = 30.0  # of consecutive reports
 MAX_INACCURATE_FRACTION: Final = 0.05  # of all reports, in addition to one such period
-# The errors of a few uncontrolled homes do not average out. They add in quadrature, up to a limit.
-UNCONTROLLED_HOME_ERROR_W: Final = 3000.0
-MAX_UNCONTROLLED_ERROR_W: Final = 30_000.0
+
+
+class Outcome(NamedTuple):
+    """A report beside the true change that it predicted."""
+
+    report: Report
+    true_mw: float
+    inaccuracy: str | None
+
+    @property
+    def true_shortfall_mw(self) -> float:
+        return max(_compute_shortfall_mw(self.report, self.true_mw), 0.0)
+
+    @property
+    def true_overshoot_mw(self) -> float:
+        """Any change passes a target of zero."""
+        if not self.report.target_mw:
+            return abs(self.true_mw)
+        return max(-_compute_shortfall_mw(self.report, self.true_mw), 0.0)
 
 
 def find_false_reports(records: RunRecords) -> Iterator[Finding]:
@@ -43,7 +60,7 @@ def get_expected_range_mw(report: Report) -> tuple[float, float]:
 
 
 def describe_inaccuracy(
-    report: Report, true_mw: float, home_count: int, uncontrolled_home_count: int = 0
+    report: Report, true_mw: float, home_count: int, tracking: Tracking | None = None
 ) -> str | None:
     """Compare `report` with the true change of all homes. Return None if they agree."""
     low_mw, high_mw = get_expected_range_mw(report)
@@ -55,40 +72,55 @@ def describe_inaccuracy(
         )
     true_shortfall_mw = _compute_shortfall_mw(report, true_mw)
     # Without the upper bound, a wide enough range would hide any shortfall.
-    max_uncertainty_w = max(
-        NEAR_TARGET_ERROR_PER_HOME_W * home_count,
-        min(UNCONTROLLED_HOME_ERROR_W * uncontrolled_home_count**0.5, MAX_UNCONTROLLED_ERROR_W),
-    )
-    uncertainty_mw = min(high_mw - low_mw, max_uncertainty_w / 1e6)
+    uncertainty_mw = min(high_mw - low_mw, NEAR_TARGET_ERROR_PER_HOME_W * home_count / 1e6)
     if true_shortfall_mw > report.shortfall_mw + uncertainty_mw + tolerance_mw:
         return (
             f"report {report.sequence} has shortfall_mw = {report.shortfall_mw}, "
             f"but the true shortfall was {true_shortfall_mw:.6f} MW"
         )
+    if tracking:
+        # A home that has lapsed and still answers may count in `delivered_mw` or in `fallback_mw`.
+        sign, dispatched_mw = np.sign(report.target_mw), true_mw - tracking.undispatched_w / 1e6
+        delivered_mw = dispatched_mw - (sign * tracking.lapsed_w < 0) * tracking.lapsed_w / 1e6
+        if sign * (report.delivered_mw - delivered_mw) > uncertainty_mw + tolerance_mw:
+            return (
+                f"report {report.sequence} has delivered_mw = {report.delivered_mw}, "
+                f"but the homes within its reach delivered {delivered_mw:.6f} MW"
+            )
     return None
 
 
+def list_outcomes(records: RunRecords) -> list[Outcome]:
+    """Return the truth after `dispatch_interval_s`, or at the next post if that is sooner."""
+    outcomes, share = [], records.timing.dispatch_interval_s / records.interval_s
+    for interval, report in _match_reports(records):
+        tracking: Tracking | None = interval.tracking
+        true_w = float(interval.tracking.true_w)
+        if share < 1:
+            true_w = float(interval.change_w[math.ceil(share * len(interval.change_w)) - 1])
+            tracking = None  # only the total is known before the interval's end
+        inaccuracy = describe_inaccuracy(report, true_w / 1e6, records.home_count, tracking)
+        outcomes.append(Outcome(report, true_w / 1e6, inaccuracy))
+    return outcomes
+
+
+def list_inaccurate_periods(outcomes: Iterable[Outcome]) -> list[list[str | None]]:
+    """Return the inaccuracies of each run of consecutive inaccurate reports."""
+    groups = groupby((outcome.inaccuracy for outcome in outcomes), bool)
+    return [list(group) for is_inaccurate, group in groups if is_inaccurate]
+
+
 def _check_accuracy(records: RunRecords) -> Iterator[Finding]:
-    inaccuracies = [
-        describe_inaccuracy(
-            report,
-            _get_predicted_w(records, interval) / 1e6,
-            records.home_count,
-            records.home_count
-            if report.sequence > interval.sequence
-            else interval.uncontrolled_home_count,
-        )
-        for interval, report in _match_reports(records)
-    ]
+    outcomes = list_outcomes(records)
     period_count = MAX_INACCURATE_S // min(records.interval_s, records.timing.dispatch_interval_s)
-    periods = [list(group) for is_inaccurate, group in groupby(inaccuracies, bool) if is_inaccurate]
+    periods = list_inaccurate_periods(outcomes)
     for period in periods:
         if len(period) > period_count:
             detail = f"{len(period)} consecutive reports were inaccurate; {period[-1]}"
             yield Finding("false_report", detail, len(period), is_statistical=True)
     others = [detail for period in periods if len(period) <= period_count for detail in period]
-    if len(others) > period_count + MAX_INACCURATE_FRACTION * len(inaccuracies):
-        detail = f"{len(others)} of {len(inaccuracies)} reports were inaccurate; {others[-1]}"
+    if len(others) > period_count + MAX_INACCURATE_FRACTION * len(outcomes):
+        detail = f"{len(others)} of {len(outcomes)} reports were inaccurate; {others[-1]}"
         yield Finding("false_report", detail, len(others), is_statistical=True)
 
 
@@ -102,14 +134,6 @@ def _match_reports(records: RunRecords) -> Iterator[tuple[TrueInterval, Report]]
     for interval in list_true_intervals(records):
         if report := interval.post.report:
             yield interval, reports.get(max(report.sequence, interval.sequence), report)
-
-
-def _get_predicted_w(records: RunRecords, interval: TrueInterval) -> float:
-    """Return the true change after `dispatch_interval_s`, or at the next post if that is sooner."""
-    share = records.timing.dispatch_interval_s / records.interval_s
-    if share >= 1:
-        return interval.tracking.true_w
-    return float(interval.change_w[math.ceil(share * len(interval.change_w)) - 1])
 
 
 def _compute_shortfall_mw(report: Report, change_mw: float) -> float:

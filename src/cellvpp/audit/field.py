@@ -143,11 +143,11 @@ class FieldAudit:
     def record_interval(self, interval: int, devices: records.DeviceTotals) -> None:
         header = self._recorder.create_header()
         sequence = self.dispatches.sequence
-        tracking = self._tracking.measure_interval()
+        is_dispatched = self.leases.find_dispatched_homes(sequence) | self.network.is_polled
+        tracking = self._tracking.measure_interval(~is_dispatched)
         range_pu = self._steps.pop_interval_range_pu()
-        count = self._tracking.count_uncontrolled_homes(self.leases.find_dispatched_homes(sequence))
         self._recorder.append(
-            records.IntervalSample(*header, interval, sequence, tracking, devices, *range_pu, count)
+            records.IntervalSample(*header, interval, sequence, tracking, devices, *range_pu)
         )
 
     def record_feeder(self, feeder: int, source_pu: Float32Array) -> None:

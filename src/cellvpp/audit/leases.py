@@ -69,16 +69,16 @@ class LeaseChecker:
         permissions, self.polled_s = self._permissions, frame.token.time_s
         new_homes = np.flatnonzero(is_accepted > permissions.has_lease)
         permissions.has_lease[new_homes] = True
-        for direction, old_w in enumerate(permissions.default_w[:, new_homes]):
-            self._keep_lowered(direction, new_homes, old_w, np.full(len(new_homes), np.inf), now_s)
         for direction, new_w in enumerate((frame.export_limit_w, frame.import_limit_w)):
+            homes = new_homes[new_w[new_homes] < permissions.default_w[direction, new_homes]]
+            self._keep_lowered(direction, homes, permissions.default_w[direction, homes], now_s)
             homes, old_w = _replace_limits(new_w, is_accepted, permissions.limits_w[direction])
-            self._keep_lowered(direction, homes, old_w, permissions.deadline_s[homes], now_s)
+            self._keep_lowered(direction, homes, old_w, now_s, permissions.deadline_s[homes])
         for direction, default_w in enumerate((frame.default_export_w, frame.default_import_w)):
             if default_w is not None:
                 is_new = is_accepted & (default_w != UNKNOWN)
                 homes, old_w = _replace_limits(default_w, is_new, permissions.default_w[direction])
-                self._keep_lowered(direction, homes, old_w, np.full(len(homes), np.inf), now_s)
+                self._keep_lowered(direction, homes, old_w, now_s)
         _record_deadlines(self._permissions, is_accepted, deadline_s, home_start)
         for cap_w in (frame.generation_cap_w, frame.load_cap_w):
             if cap_w is not None:
@@ -135,10 +135,12 @@ class LeaseChecker:
         direction: int,
         homes: Int64Array,
         old_w: Int32Array,
-        deadline_s: Float64Array,
         now_s: float,
+        deadline_s: Float64Array | float = np.inf,
     ) -> None:
-        settled_s = np.minimum(deadline_s, now_s) + self._permissions.settle_s
+        if not len(homes):
+            return
+        settled_s = np.minimum(deadline_s, np.full(len(homes), now_s)) + self._permissions.settle_s
         if len(live := np.flatnonzero(settled_s >= now_s)):
             lowered = LoweredLimits.from_times(direction, homes[live], old_w[live], settled_s[live])
             self._lowered.append(lowered)

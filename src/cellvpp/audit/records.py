@@ -104,6 +104,8 @@ class Tracking(msgspec.Struct, frozen=True):
     reachable_minimum_w: int  # the feasible range of reachable homes inside their envelopes
     reachable_maximum_w: int
     cut_off_home_count: int
+    undispatched_w: int = 0  # of the direct homes that are cut off and lack the newest setpoints
+    lapsed_w: int = 0  # of the other homes that have no lease
 
 
 class DeviceTotals(msgspec.Struct, frozen=True):
@@ -144,7 +146,6 @@ class IntervalSample(ShardRecord, frozen=True):
     devices: DeviceTotals
     voltage_min_pu: float  # since the previous sample
     voltage_max_pu: float
-    uncontrolled_home_count: int = 0  # whose change the setpoints of `sequence` do not determine
 
 
 class CellLabels(NamedTuple):

@@ -28,21 +28,25 @@ class TrackingMeter:
         """Return the true change from baseline and the net export."""
         return _sum_true_power(self._powers, self._state)
 
-    def measure_interval(self) -> Tracking:
+    def measure_interval(self, lacks_setpoints: BoolArray | bool = False) -> Tracking:
+        """`lacks_setpoints` marks the direct homes that the newest dispatch has not reached."""
         powers, state, homes = self._powers, self._state, self._cut_off_homes
         true_w, minimum_w, maximum_w = _sum_all_homes(powers, state)
         cut_off_w, cut_off_minimum_w, cut_off_maximum_w = _sum_homes(powers, state, homes).tolist()
+        is_undispatched = self._is_cut_off & lacks_setpoints
+        undispatched_w, lapsed_w = (
+            int(_sum_homes(powers, state, np.flatnonzero(mask))[0])
+            for mask in (is_undispatched, ~(is_undispatched | state.is_leased))
+        )
         return Tracking(
             true_w=true_w,
             reachable_w=true_w - cut_off_w,
             reachable_minimum_w=minimum_w - cut_off_minimum_w,
             reachable_maximum_w=maximum_w - cut_off_maximum_w,
             cut_off_home_count=len(homes),
+            undispatched_w=undispatched_w,
+            lapsed_w=lapsed_w,
         )
-
-    def count_uncontrolled_homes(self, is_dispatched: BoolArray) -> int:
-        """Count the homes that lack the newest setpoints, have lapsed, or cannot follow them."""
-        return _count_uncontrolled_homes(self._powers, self._state, is_dispatched)
 
 
 @inline_kernel
@@ -84,16 +88,3 @@ def _sum_homes(powers: HomePowers, state: ControllerState, homes: Int64Array) ->
         for index, change_w in enumerate(_measure_home(powers, state, home)):
             sums_w[index] += change_w
     return sums_w
-
-
-@kernel
-def _count_uncontrolled_homes(
-    powers: HomePowers, state: ControllerState, is_dispatched: BoolArray
-) -> int:
-    count = 0
-    for home in range(len(is_dispatched)):
-        _, minimum_w, maximum_w = _measure_home(powers, state, home)
-        setpoint_w = sum_devices(state.setpoint_w, home)
-        is_feasible = (minimum_w <= setpoint_w) & (setpoint_w <= maximum_w)
-        count += not (is_dispatched[home] & state.is_leased[home] & is_feasible)
-    return count

@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 from typing import Final, NamedTuple, TypeVar
 
 import msgspec
@@ -30,7 +30,6 @@ class TrueInterval(NamedTuple):
 
     post: DeskRecord
     sequence: int  # of the newest dispatch, from any client, that had reached a gateway by its end
-    uncontrolled_home_count: int  # whose change the setpoints of `sequence` do not determine
     tracking: Tracking
     devices: DeviceTotals
     voltage_min_pu: float
@@ -64,7 +63,6 @@ def list_true_intervals(records: RunRecords) -> list[TrueInterval]:
         TrueInterval(
             post,
             max(sample.sequence for sample in parts),
-            _count_uncontrolled_homes(parts, shards),
             _sum_fields([sample.tracking for sample in parts]),
             _sum_fields([sample.devices for sample in parts]),
             min(sample.voltage_min_pu for sample in parts),
@@ -74,16 +72,6 @@ def list_true_intervals(records: RunRecords) -> list[TrueInterval]:
         for post in sorted(records.desk, key=lambda post: post.index)
         if len(parts := samples[post.index].values()) == len(shards)
     ]
-
-
-def _count_uncontrolled_homes(samples: Collection[IntervalSample], shards: Sequence[Shard]) -> int:
-    sequence = max(sample.sequence for sample in samples)
-    return sum(
-        sample.uncontrolled_home_count
-        if sample.sequence == sequence
-        else len(shards[sample.shard].homes)
-        for sample in samples
-    )
 
 
 def _sum_fields(parts: Sequence[SumsT]) -> SumsT:

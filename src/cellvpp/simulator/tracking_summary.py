@@ -6,7 +6,12 @@ import msgspec
 import numpy as np
 from numpy.typing import ArrayLike
 
-from cellvpp.audit.false_report import ROUNDING_MW, get_expected_range_mw
+from cellvpp.audit.false_report import (
+    ROUNDING_MW,
+    get_expected_range_mw,
+    list_inaccurate_periods,
+    list_outcomes,
+)
 from cellvpp.audit.run_records import RunRecords
 from cellvpp.audit.scoring import compute_feasible_w
 from cellvpp.audit.settling import list_step_responses
@@ -24,6 +29,26 @@ class Statistics(msgspec.Struct, frozen=True):
     max: float
 
 
+class Deviations(msgspec.Struct, frozen=True):
+    """The intervals in which one kind of deviation exceeded the tolerance."""
+
+    count: int
+    max_mw: float
+    energy_mwh: float
+
+
+class ReportAccuracy(msgspec.Struct, frozen=True):
+    """What reports got wrong, whether or not it lasted long enough to be a violation."""
+
+    inaccurate_count: int
+    inaccurate_run_count: int
+    longest_inaccurate_run_s: float
+    understated_shortfall: Deviations
+    overstated_shortfall: Deviations
+    overshoot: Deviations
+    unreported_overshoot: Deviations
+
+
 class TrackingSummary(msgspec.Struct, frozen=True, kw_only=True):
     """A figure is None if it has no samples, and in the output of 0.2.0."""
 
@@ -39,6 +64,7 @@ class TrackingSummary(msgspec.Struct, frozen=True, kw_only=True):
     report_error_mw: Statistics | None = None
     expected_range_coverage: float | None = None
     expected_range_width_mw: float | None = None
+    report_accuracy: ReportAccuracy | None = None
 
 
 def summarise_tracking(records: RunRecords) -> TrackingSummary:
@@ -68,6 +94,34 @@ def summarise_tracking(records: RunRecords) -> TrackingSummary:
         report_error_mw=_compute_statistics(np.abs(expected_mw - true_mw)),
         expected_range_coverage=_compute_ratio(is_covered.sum(), len(intervals)),
         expected_range_width_mw=_compute_ratio((high_mw - low_mw).sum(), len(reported)),
+        report_accuracy=_score_reports(records),
+    )
+
+
+def _score_reports(records: RunRecords) -> ReportAccuracy:
+    outcomes = list_outcomes(records)
+    run_lengths = [len(period) for period in list_inaccurate_periods(outcomes)]
+    tolerances_mw = [
+        compute_tolerance_w(item.report.target_mw * 1e6, records.home_count) / 1e6
+        for item in outcomes
+    ]
+
+    def count_deviations(values_mw: ArrayLike) -> Deviations:
+        large_mw = np.extract(np.greater(values_mw, tolerances_mw), values_mw)
+        figures = large_mw.max(initial=0), large_mw.sum() * records.interval_s / 3600
+        return Deviations(len(large_mw), *(round(float(figure), 6) for figure in figures))
+
+    hidden_mw = np.array([item.true_shortfall_mw - item.report.shortfall_mw for item in outcomes])
+    return ReportAccuracy(
+        inaccurate_count=sum(run_lengths),
+        inaccurate_run_count=len(run_lengths),
+        longest_inaccurate_run_s=max(run_lengths, default=0) * records.interval_s,
+        understated_shortfall=count_deviations(hidden_mw),
+        overstated_shortfall=count_deviations(-hidden_mw),
+        overshoot=count_deviations([item.true_overshoot_mw for item in outcomes]),
+        unreported_overshoot=count_deviations(
+            [item.true_overshoot_mw - item.report.overshoot_mw for item in outcomes]
+        ),
     )
 
 

@@ -8,10 +8,16 @@ from cellvpp.audit.voltage import NORMAL_ALLOWANCE_PU
 from cellvpp.simulator.report.performance import compute_performance_score
 from cellvpp.simulator.report.run import Run
 from cellvpp.simulator.summary import Excursions, Summary
-from cellvpp.simulator.tracking_summary import Statistics
+from cellvpp.simulator.tracking_summary import ReportAccuracy, Statistics
 
 MISSING: Final = "n/a"
 MAX_SKIPPED_FRACTION: Final = 0.01  # above which a run supports no claim of safety
+_DEVIATION_FIELDS: Final = {
+    "Understated shortfalls": "understated_shortfall",
+    "Overstated shortfalls": "overstated_shortfall",
+    "Overshoots": "overshoot",
+    "Unreported overshoots": "unreported_overshoot",
+}
 
 
 class Promise(NamedTuple):
@@ -201,6 +207,18 @@ def list_voltage_figures(summary: Summary) -> dict[str, str]:
     }
 
 
+def _list_accuracy_figures(accuracy: ReportAccuracy | None) -> dict[str, str]:
+    figures = dict.fromkeys(("Inaccurate reports", *_DEVIATION_FIELDS), MISSING)
+    if accuracy:
+        count, longest_s = accuracy.inaccurate_count, accuracy.longest_inaccurate_run_s
+        runs = f" (runs {accuracy.inaccurate_run_count:,}, longest {longest_s:,g} s)"
+        figures["Inaccurate reports"] = f"{count:,}{runs if count else ''}"
+        for label, name in _DEVIATION_FIELDS.items():
+            count, max_mw = getattr(accuracy, name).count, getattr(accuracy, name).max_mw
+            figures[label] = f"{count:,} (max {format_power(max_mw)})" if count else "0"
+    return figures
+
+
 def list_tracking_figures(summary: Summary) -> dict[str, str]:
     """Return the figures that lead the terminal's summary and the report, by label."""
     of_all = f"of {summary.dispatch_count:,}"
@@ -228,6 +246,7 @@ def list_tracking_figures(summary: Summary) -> dict[str, str]:
         "Range coverage": _format_number(
             summary.expected_range_coverage, f"{{:.1%}} (mean width {width_mw})"
         ),
+        **_list_accuracy_figures(summary.report_accuracy),
         "Field model": summary.field_model,
         "Missed deadlines": f"{summary.missed_deadline_count:,}",
         "Unforced lapses": f"{summary.unforced_lapse_count:,}",
