@@ -1,7 +1,6 @@
 """Runs the field-side checkers over one shard, and turns their findings into records."""
 
 import math
-from collections import deque
 from collections.abc import Callable, Iterator
 
 import numpy as np
@@ -176,7 +175,7 @@ class FieldAudit:
         grid, meter, worst_case, steps = self._grid, self.curtailment, self._worst_case, self._steps
         for failure in steps.flush_records():
             self._record_failure(failure)
-        deque(worst_case.sample_reserves(), maxlen=0)
+        worst_case.finish_checks()
         joined, export_w = self.network.records, self._state.held_w[EXPORT].clip(0).astype("f4")
         source_pu = self._limits.source_band_pu[MAXIMUM]
         export_corner = Injections(export_w, np.zeros_like(export_w), source_pu, (0.0, 1.0))

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from cellvpp.arrays import EXPORT
 from cellvpp.audit.records import CellSummary, Violation
 from cellvpp.envelopes.planning import Planning
 from cellvpp.simulator.field_events import EvSurge, SourceVoltage
@@ -95,3 +96,11 @@ def test_envelopes_that_allow_a_voltage_collapse_are_a_violation():
     assert summary.diverged_corner_count > 0
     assert np.isfinite([summary.worst_case_min_pu, summary.worst_case_max_pu]).all()
     assert summary.worst_case_min_pu < 0.94
+
+
+def test_defaults_of_every_feeder_are_checked_in_a_run_without_leases():
+    head = ScriptedHead(start_time_s=0, duration_s=4)
+    head.state.default_w[EXPORT, -300:] = 10_000
+    head.run_for(4)
+
+    assert any("stored defaults" in item.detail for item in head.list_records(Violation))

@@ -2,11 +2,12 @@
 
 from collections import deque
 from collections.abc import Callable, Iterator
+from itertools import chain
 from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import Int32Array
+from cellvpp.arrays import UNKNOWN, Int32Array
 from cellvpp.audit.network.default_box import check_default_box
 from cellvpp.audit.network.feeder import Failure, Feeder
 from cellvpp.audit.network.live_box import (
@@ -38,45 +39,48 @@ class WorstCaseChecker:
         self.step_voltages = VoltageRange(network.grid.cell_count)
         self.coincidence_voltages = VoltageRange(network.grid.cell_count)
         self.round_count = self.skipped_count = 0
-        self._queue: deque[tuple[LeaseRound, Int32Array]] = deque()  # the first is running
+        self._queue: deque[LeaseRound] = deque()  # the first is running
         self._previous_w = state.held_w.copy()  # the box at the start of this round
         self._peak_w = state.held_w.copy()  # the largest limits since then
-        self._checked_planned_w = np.empty_like(state.held_w)
-        self._needs_full_check = True
+        self._checked_planned_w = np.full_like(state.held_w, UNKNOWN)  # below every limit
+        self._needs_check = True
         self._reserve_due_s = -np.inf
 
     def observe_limits(self) -> None:
         np.maximum(self._peak_w, self._state.held_w, out=self._peak_w)
 
     def request_full_check(self) -> None:
-        """Treat every limit and default as grown, because the network has changed."""
-        self._needs_full_check = True
+        """Treat every limit as grown, because the network has changed."""
+        self._needs_check = True
         self._previous_w = create_closed_limits_w(self._network.grid.home_count)
         self._peak_w[:] = self._state.held_w
 
     def end_round(self, polled_s: float) -> Iterator[None] | None:
-        """Return the task that empties the queue, unless it is running or no limit has grown.
+        """Return a task that checks what has grown, unless one is running.
 
         A full queue drops its oldest waiting check, and counts it in `skipped_count`.
         """
-        lease_round, default_w = self._capture_round(polled_s), self._state.default_w
-        self._previous_w = np.maximum(self._state.held_w, default_w)
+        lease_round, is_running = self._capture_round(polled_s), bool(self._queue)
+        self._previous_w = np.maximum(self._state.held_w, self._state.default_w)
         self._peak_w[:] = self._previous_w
-        planned_w = default_w if self._network.limits.is_measured else lease_round.limits_w
-        if not (
-            self._needs_full_check
-            or (lease_round.limits_w > lease_round.previous_limits_w).any()
-            or (planned_w > self._checked_planned_w).any()
-        ):
+        if self._needs_check or (lease_round.limits_w > lease_round.previous_limits_w).any():
+            if len(self._queue) == _MAX_QUEUE_LENGTH:
+                del self._queue[1]
+                self.skipped_count += 1
+            self._queue.append(lease_round)
+            self._needs_check, self.round_count = False, self.round_count + 1
+        if is_running:
             return None
-        if len(self._queue) == _MAX_QUEUE_LENGTH:
-            del self._queue[1]
-            self.skipped_count += 1
-        self.round_count += 1
-        self._queue.append((lease_round, planned_w.copy()))
-        return self._run_checks() if len(self._queue) == 1 else None
+        # One feeder at a time, because all of a new model's defaults would delay many rounds.
+        defaults = self._record_failures(self._check_planned_box(self._state.default_w, 1))
+        return chain(self._run_checks(), defaults) if self._queue else defaults
 
-    def sample_reserves(self) -> Iterator[None]:
+    def finish_checks(self) -> None:
+        """Check the defaults that are still waiting, and take a last sample of the reserves."""
+        defaults = self._record_failures(self._check_planned_box(self._state.default_w))
+        deque(chain(defaults, self._sample_reserves()), maxlen=0)
+
+    def _sample_reserves(self) -> Iterator[None]:
         """Apply the change bound to the feeders with the lowest and the highest worst case."""
         network, voltages = self._network, self.live_box.voltages
         if network.history.is_empty:
@@ -106,25 +110,30 @@ class WorstCaseChecker:
     def _run_checks(self) -> Iterator[None]:
         history = self._network.history
         while self._queue:
-            lease_round, planned_w = self._queue[0]
-            for check in (self._check_defaults(planned_w), self.live_box.check_round(lease_round)):
-                for failure in check:
-                    if failure:
-                        self._record_failure(failure)
-                    yield
+            if not self._network.limits.is_measured:
+                yield from self._record_failures(self._check_planned_box(self._queue[0].limits_w))
+            yield from self._record_failures(self.live_box.check_round(self._queue[0]))
             if history.now_s >= self._reserve_due_s:
                 self._reserve_due_s = history.now_s + _RESERVE_PERIOD_S
-                yield from self.sample_reserves()
+                yield from self._sample_reserves()
             self._queue.popleft()
 
-    def _check_defaults(self, planned_w: Int32Array) -> Iterator[Failure | None]:
-        """Check the feeders whose `planned_w` is not inside the box that they last had checked."""
+    def _record_failures(self, check: Iterator[Failure | None]) -> Iterator[None]:
+        for failure in check:
+            if failure:
+                self._record_failure(failure)
+            yield
+
+    def _check_planned_box(
+        self, limits_w: Int32Array, max_feeder_count: int | None = None
+    ) -> Iterator[Failure | None]:
+        """Check the feeders where `limits_w` exceeds the box that they last had checked."""
         grid, limits = self._network.records, self._network.limits
-        has_grown = (planned_w > self._checked_planned_w).any(axis=0) | self._needs_full_check
-        self._needs_full_check = False
+        has_grown = (limits_w > self._checked_planned_w).any(axis=0)
         first_homes = grid.lv.connection_start[grid.mv.connection_start[:-1]]
-        name = "stored defaults" if limits.is_measured else "held envelopes"
-        for index in np.flatnonzero(np.logical_or.reduceat(has_grown, first_homes)).tolist():
+        indices = np.flatnonzero(np.logical_or.reduceat(has_grown, first_homes))
+        name = "stored defaults" if limits_w is self._state.default_w else "held envelopes"
+        for index in indices[:max_feeder_count].tolist():
             feeder = Feeder(grid, index, limits.thermal_limits)
-            self._checked_planned_w[:, feeder.homes] = planned_w[:, feeder.homes]
-            yield from check_default_box(feeder, limits, planned_w[:, feeder.homes], name)
+            self._checked_planned_w[:, feeder.homes] = box_w = limits_w[:, feeder.homes].copy()
+            yield from check_default_box(feeder, limits, box_w, name)
