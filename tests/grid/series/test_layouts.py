@@ -21,7 +21,7 @@ def build_wide_table(time_title, *times):
     [
         "timestamp,x,y\n2026-07-01T12:00:00+10:00,1,2\n2026-07-01T12:30:00+10:00,3,4",
         "Time (Australia/Sydney),x,y\n2026-07-01T02:00:00.000Z,1,2\n2026-07-01T02:30:00Z,3,4",
-        "Date;Time;x_kw;y_kw;Total\n01.07.2026;12:30;3;4,0;7\n01.07.2026;12:00;1;2;3",
+        "Date;Time;x_kw;y k W;Total\n01.07.2026;12:30;3;4,0;7\n01.07.2026;12:00;1;2;3",
         "Interval End,x [W],y [W]\n7/13/26 12:30 PM,1000,2000\n7/13/26 1:00 PM,3000,4000",
         "period,time_s,x (kWh),y (kWh),y (kvarh)\n25,43200,0.5,1,9\n26,45000,1.5,2,9",
         "Date,1 July 2026\nConsumption in kWh per 30 minutes\ntime_h,x,y\n12,0.5,1\n12.5,1.5,2",

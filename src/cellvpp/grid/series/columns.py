@@ -49,6 +49,7 @@ _TITLE: Final = re.compile(
 _INNER_UNIT: Final = re.compile(
     r"[(\[_]?(?<![a-z\d])([km]?wh|[km]w|kvarh?)(?![a-z\d])(?:[^()\[\]]*[)\]]|_)?", re.IGNORECASE
 )
+_SPACED_PREFIX: Final = re.compile(r"(?i)(?<![a-z\d])([km])[ _](?=wh?\b)")  # as in k Wh
 _ZONE: Final = re.compile(r"(.*?)[\s_]*[(\[]?\b([A-Z][a-z]+/[\w/+-]+|(?i:utc|gmt))[)\]]?")
 _QUALIFIER: Final = re.compile(r"[(\[].*")
 
@@ -63,6 +64,7 @@ class Column(NamedTuple):
 
 
 def interpret_title(position: int, title: str) -> Column:
+    title = _SPACED_PREFIX.sub(r"\1", title)
     if (name := normalise_name(title)) in SECONDS_BY_COLUMN:
         return Column(position, title, Role.ELAPSED, name)
     zoned = _ZONE.fullmatch(re.sub("(?i)_(?=utc$)", " ", title))
