@@ -73,7 +73,7 @@ def test_node_whose_name_never_resolves_exits_with_a_status_that_is_restarted(
     dns, tmp_path, monkeypatch, capsys
 ):
     monkeypatch.setattr(listen_address, "ADDRESS_TIMEOUT_S", 0.05)
-    monkeypatch.setattr("cellvpp.runtime.process.node_process.configure_logging", lambda _: None)
+    monkeypatch.setattr("cellvpp.deployment.node_process.configure_logging", lambda _: None)
     dns.failure_count = 10**6
     assert run_init(tmp_path, [{"name": HOST, "nodes": 3, "fleets": 1}]) == 0
     assert run_cli("node", "--id", 0, "--data-dir", tmp_path / "operator" / "hosts" / HOST) == 1

@@ -5,7 +5,7 @@ import typer
 from cellvpp.api.server import serve_api
 from cellvpp.cli.host_options import HostPath, ProcessId, choose_process_id
 from cellvpp.deployment.cluster_directory import ClusterDirectory
-from cellvpp.runtime.process.node_process import run_node
+from cellvpp.deployment.node_process import run_node
 from cellvpp.runtime.transport.listen_address import AddressUnavailableError
 
 

@@ -1,1 +1,1 @@
-"""The files, hosts and certificates of a cluster."""
+"""The files, hosts and certificates of a cluster, and the node process that starts from them."""

@@ -1,14 +1,32 @@
 """Deletes the model files that no replica can need again."""
 
+import asyncio
 import time
 from contextlib import suppress
 from typing import Final
 
+import msgspec
+
 from cellvpp.deployment.model_store import DirectoryStore
 from cellvpp.model.index import load_index
 from cellvpp.model.store import MissingObjectError
+from cellvpp.protocol.model_change import ModelView
+from cellvpp.protocol.requests import GetModel
+from cellvpp.runtime.process.node_runtime import NodeRuntime
 
 MIN_AGE_S: Final = 86_400.0  # protects an upload, and a change that the caller has not heard of
+_CLEANUP_INTERVAL_S: Final = 3600.0
+
+
+async def clean_model_store(runtime: NodeRuntime, store: DirectoryStore, first_digest: str) -> None:
+    while True:
+        await asyncio.sleep(_CLEANUP_INTERVAL_S)
+        if isinstance(response := await runtime.submit(GetModel()), bytes):
+            view = msgspec.json.decode(response, type=ModelView)
+            digests = {first_digest, view.digest, runtime.node.settings.topology.index.digest}
+            if view.change and view.change.stage != "aborted":
+                digests.add(view.change.digest)
+            await asyncio.to_thread(delete_unused_files, store, digests)
 
 
 def delete_unused_files(store: DirectoryStore, index_digests: set[str]) -> None:

@@ -15,9 +15,9 @@ import msgspec
 from cellvpp.api.server import serve_api
 from cellvpp.control.node import PRODUCTION_ROLES
 from cellvpp.deployment.cluster_directory import ClusterDirectory
+from cellvpp.deployment.node_process import NodeEnvironment, run_node
 from cellvpp.protocol.requests import PostTarget, Request, Response
 from cellvpp.runtime.clock import read_monotonic_s
-from cellvpp.runtime.process.node_process import NodeEnvironment, run_node
 from cellvpp.runtime.process.node_runtime import NodeRuntime
 from cellvpp.runtime.tokens import Tokens
 from cellvpp.runtime.transport.handshake import Peer

@@ -21,10 +21,10 @@ from cellvpp.control.warm_up import compile_kernels
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.deployment.cluster_file import ClusterConfig
 from cellvpp.deployment.endpoints import load_endpoint
+from cellvpp.deployment.model_cleanup import clean_model_store
 from cellvpp.model.topology import Topology
 from cellvpp.runtime.clock import Clock, read_monotonic_s
 from cellvpp.runtime.process.logs import configure_logging
-from cellvpp.runtime.process.model_files import clean_model_store
 from cellvpp.runtime.process.node_runtime import NodeRuntime
 from cellvpp.runtime.process.tuning import tune_interpreter
 from cellvpp.runtime.records import RecordWriter
