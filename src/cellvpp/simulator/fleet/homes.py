@@ -52,6 +52,7 @@ class SimulatedHomes:
         self._newest_setpoint_id = self._delivered_envelope_id = LeaseId(0, 0)
         self._deferred: list[Callable[[], None]] = []
         self._deferred_frame: Setpoints | None = None  # the newest that `_deferred` will store
+        self._has_meter_task = False
         self._lapse_timer_s = np.inf
         self._observe_envelope_change()
         self.schedule_worst_case_check(0.0)
@@ -126,11 +127,14 @@ class SimulatedHomes:
             respond(meters.read_arrays(self._scheduler.now_s))
 
         def run_task() -> Iterator[None]:
+            self._has_meter_task = False
             self._run_deferred()
-            yield
+            yield from ()
 
         self._deferred.append(read_and_respond)
-        self._scheduler.start_task(0, run_task(), FleetPriority.PROTOCOL)
+        if not self._has_meter_task:
+            self._has_meter_task = True
+            self._scheduler.start_task(0, run_task(), FleetPriority.METERS)
 
     def schedule_worst_case_check(self, delay_s: float) -> None:
         """One check after the last delivery covers a whole round of envelopes."""

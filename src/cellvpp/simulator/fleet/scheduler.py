@@ -9,7 +9,8 @@ from cellvpp.control.host.scheduler import Scheduler
 class FleetPriority(IntEnum):
     """A lower value runs first. Skipped steps and checks are counted in the run's verdict."""
 
-    PROTOCOL = -1
+    PROTOCOL = -2
+    METERS = -1
     PHYSICS = 0  # with the checks of each step; the default of `start_task`
     AUDIT = 1
 
