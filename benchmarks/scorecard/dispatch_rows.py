@@ -185,19 +185,13 @@ def measure_ideal_field(runner: Runner):
 
 
 def measure_infeasible_targets(runner: Runner):
-    table = add_targets(create_table(runner) | {"duration_s": 280}, {40: -20_000, 160: 20_000})
-    run = start_run(runner, "infeasible", table).result()
-    fraction = run.summary["feasible_delivered_fraction"]
-    yield Figure("feasible power delivered, with the steps", 100 * fraction, "%")
-    rows = [row for row in run.intervals if (row["at_s"] - 40) % 120 >= 32]
-    for name, sign in (("down", -1), ("up", 1)):
-        powers_mw = [
-            (min(sign * row["true_mw"], sign * row["feasible_mw"]), sign * row["feasible_mw"])
-            for row in rows
-            if sign * row["target_mw"] > 0
-        ]
-        percentage = compute_percentage(*np.sum(powers_mw, axis=0))
-        yield Figure(f"from 32 s after the step {name}", percentage, "%", minimum=99)
+    """The goal is for the ideal field. In the realistic one, a tenth of the devices never move."""
+    table = add_targets(create_table(runner) | {"duration_s": 200}, {40: -20_000, 120: 20_000})
+    minima = {"ideal": 99, "realistic": -np.inf}
+    runs = [start_run(runner, name, table | {"field": FIELD | {"model": name}}) for name in minima]
+    for (name, minimum), run in zip(minima.items(), runs, strict=True):
+        fraction = run.result().summary["feasible_delivered_fraction"]
+        yield Figure(f"feasible power delivered, {name} field", 100 * fraction, "%", minimum)
 
 
 def measure_capacity(runner: Runner):
@@ -211,7 +205,9 @@ def measure_capacity(runner: Runner):
     for at_s, direction in cases:
         path = runner.directory / f"{direction}-{at_s}.toml"
         write_scenario(path, table | {"duration_s": at_s})
-        outputs[at_s, direction] = runner.start_module("benchmarks.scorecard.hold", path, direction)
+        outputs[at_s, direction] = runner.start_module(
+            "benchmarks.scorecard.hold", path, direction, duration_s=3600
+        )
     for (at_s, direction), output in outputs.items():
         stated_mw, held_mw = np.divide(
             json.loads(output.result().splitlines()[0]), get_scale(table)

@@ -68,7 +68,9 @@ def main() -> None:
     for _ in range(BISECTION_COUNT):
         middle_mw = (held_mw + failed_mw) / 2
         with get_context("fork").Pool(1) as pool:
-            has_held = pool.apply(can_hold, [middle_mw])
+            has_held = pool.apply(
+                can_hold, [middle_mw if options.direction == "up" else -middle_mw]
+            )
         held_mw, failed_mw = (middle_mw, failed_mw) if has_held else (held_mw, middle_mw)
     print(json.dumps([stated_mw, (held_mw + failed_mw) / 2]))
 

@@ -60,15 +60,22 @@ class Checkout:
         self._free_cpus = sorted(os.sched_getaffinity(0))[:core_count]
         self.core_count = len(self._free_cpus)
         self._has_free_cpus = threading.Condition()
+        self._waiting_durations_s: list[float] = []
         self._compile_lock = threading.Lock()
         self._compiled_phase_counts: set[int] = set()
 
     @contextmanager
-    def reserve_cpus(self, count: int) -> Iterator[list[int]]:
+    def reserve_cpus(self, count: int, duration_s: float) -> Iterator[list[int]]:
+        """The waiting job with the longest simulated `duration_s` starts first."""
         if count > self.core_count:
             raise SkipRowError(f"it needs {count} cores, and --jobs gives {self.core_count}")
         with self._has_free_cpus:
-            self._has_free_cpus.wait_for(lambda: len(self._free_cpus) >= count)
+            (waiting_s := self._waiting_durations_s).append(duration_s)
+            self._has_free_cpus.wait_for(
+                lambda: len(self._free_cpus) >= count and duration_s == max(waiting_s)
+            )
+            waiting_s.remove(duration_s)
+            self._has_free_cpus.notify_all()
             cpus, self._free_cpus = self._free_cpus[:count], self._free_cpus[count:]
         try:
             yield cpus
@@ -139,9 +146,9 @@ class Runner:
 
         return self._start_run(name, table, core_count, play_scenario)
 
-    def start_module(self, *arguments: Any) -> Future[str]:
+    def start_module(self, *arguments: Any, duration_s: float = 0) -> Future[str]:
         def run_module() -> str:
-            with self.checkout.reserve_cpus(1):
+            with self.checkout.reserve_cpus(1, duration_s):
                 return self.checkout.run_module(*arguments)
 
         return self._pool.submit(run_module)
@@ -152,7 +159,7 @@ class Runner:
 
         def run_scenario() -> Run:
             self.checkout.compile_kernels(3 if "network" in grid else grid.get("phases", 1))
-            with self.checkout.reserve_cpus(core_count) as cpus:
+            with self.checkout.reserve_cpus(core_count, table["duration_s"]) as cpus:
                 start_s = time.monotonic()
                 output = play_scenario(path, directory, cpus)
                 elapsed_s = time.monotonic() - start_s
