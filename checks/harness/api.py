@@ -15,6 +15,7 @@ from cellvpp.api.server import serve_api
 from cellvpp.control.dispatcher.operator_log import OperatorLog
 from cellvpp.control.dispatcher.report_archive import ReportArchive
 from cellvpp.protocol import requests, views
+from cellvpp.protocol.model_change import ModelView
 from cellvpp.runtime.credentials import ClientConfig
 from cellvpp.runtime.tokens import Tokens
 
@@ -81,6 +82,12 @@ class FakeNode:
             case requests.GetCapacity():
                 fields = dict.fromkeys(views.Capacity.__struct_fields__, 7)
                 return views.Capacity(**fields | {"bands": []})
+            case requests.ListFeeders():
+                columns = {name: [] for name in views.FeederTable.__struct_fields__}
+                return views.FeederTable(**columns | {"voltage_limits_pu": (0.94, 1.1)})
+            case requests.GetModel():
+                fields = dict.fromkeys(ModelView.__struct_fields__, 0)
+                return ModelView(**fields | {"digest": "", "change": None})
         return self.get_status()
 
     def get_status(self):

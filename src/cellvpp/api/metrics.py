@@ -1,8 +1,9 @@
-"""Prometheus metrics of the API, the cluster and the newest dispatch."""
+"""Prometheus metrics of the API, the cluster, the grid and the newest dispatch."""
 
 from collections import Counter as Tally
 from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import chain, compress
 from typing import Final
 
 import msgspec
@@ -10,7 +11,8 @@ from prometheus_client import CollectorRegistry, Counter, Histogram, generate_la
 from prometheus_client.core import GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from cellvpp.protocol.views import Capacity, Report, Status
+from cellvpp.protocol.rankings import Ranking
+from cellvpp.protocol.views import Capacity, FeederTable, Report, Status
 from cellvpp.runtime.process.metrics import create_gauge
 
 _LATENCY_BUCKETS_S: Final = (0.005, 0.01, 0.02, 0.03, 0.05, 0.1, 0.25, 0.5, 1.0, 2.0, 4.0)
@@ -57,6 +59,38 @@ class ViewCollector(Collector):
             )
 
 
+@dataclass(frozen=True)
+class ServiceCollector(Collector):
+    """What reachable homes get. A figure with no source is absent, not zero."""
+
+    feeders: FeederTable | None
+    ranking: Ranking | None
+
+    def collect(self) -> Iterator[Metric]:
+        if feeders := self.feeders:
+            columns = feeders.voltage_min_pu, feeders.voltage_max_pu
+            fresh_pu = chain(*(compress(column, feeders.is_fresh) for column in columns))
+            if voltages_pu := [value for value in fresh_pu if value is not None]:
+                extremes_pu = {"min": min(voltages_pu), "max": max(voltages_pu)}
+                yield create_gauge("voltage_pu", "Voltage readings.", "extreme", extremes_pu)
+        if ranking := self.ranking:
+            yield GaugeMetricFamily(
+                "cellvpp_unreported_shards",
+                "Shards that the curtailed and withheld power omit.",
+                ranking.unreported_shard_count,
+            )
+        if ranking and ranking.totals_w:
+            totals_mw = {
+                name.removeprefix("curtailed_"): power_w / 1e6
+                for name, power_w in ranking.totals_w.items()
+            }
+            description = "EV charging that import limits withhold."
+            yield GaugeMetricFamily(
+                "cellvpp_withheld_ev_mw", description, totals_mw.pop("withheld_ev")
+            )
+            yield create_gauge("curtailed_solar_mw", "Curtailed solar power.", "cause", totals_mw)
+
+
 class ApiMetrics:
     def __init__(self, node_registry: CollectorRegistry) -> None:
         self._node_registry = node_registry
@@ -74,6 +108,6 @@ class ApiMetrics:
             registry=self._registry,
         )
 
-    def render_text(self, views: ViewCollector) -> bytes:
+    def render_text(self, *views: Collector) -> bytes:
         """Return the node's metrics, the API's, and the gauges of `views`."""
-        return b"".join(map(generate_latest, (self._node_registry, self._registry, views)))
+        return b"".join(map(generate_latest, (self._node_registry, self._registry, *views)))

@@ -12,14 +12,17 @@ from starlette.responses import Response
 from cellvpp.api.backend import Backend, fetch_view_json
 from cellvpp.api.endpoint import Call, Endpoint, create_json_response
 from cellvpp.api.errors import ApiError
-from cellvpp.api.metrics import ViewCollector
+from cellvpp.api.metrics import ServiceCollector, ViewCollector
+from cellvpp.api.routes.rankings import fetch_ranking
 from cellvpp.api.schemas import Acknowledgement, Input
+from cellvpp.protocol.rankings import Ranking
 from cellvpp.protocol.requests import GetCapacity, ListFeeders, ListReports, Request
 from cellvpp.protocol.views import Capacity, FeederTable, ReportPage, Status
 from cellvpp.runtime.tokens import Permission
 
 # Above the 0.21 s that a read can wait for a dispatch, and below the console's 1 s hedge delay.
 VIEW_TIMEOUT_S: Final = 0.75
+TOTALS_TIMEOUT_S: Final = 2.0  # for a background pass over every home
 _NEWEST_REPORTS: Final = ListReports(limit=8, descending=True)
 
 
@@ -82,17 +85,29 @@ async def check_readiness(call: Call[Input, None]) -> Response:
     return create_json_response(Acknowledgement("ready"))
 
 
+async def _fetch_totals(call: Call[Input, None]) -> Ranking | None:
+    with suppress(TimeoutError, ApiError):
+        async with asyncio.timeout(TOTALS_TIMEOUT_S):
+            return await fetch_ranking(call, "feeders", "curtailment", 1)
+    return None
+
+
 async def get_metrics(call: Call[Input, None]) -> Response:
     """Return metrics in the Prometheus text format."""
     cache = call.services.overview_cache
-    capacity_json, page_json = await _fetch_views_or_null(cache, GetCapacity(), _NEWEST_REPORTS)
+    (capacity_json, page_json, feeders_json), ranking = await asyncio.gather(
+        _fetch_views_or_null(cache, GetCapacity(), _NEWEST_REPORTS, ListFeeders()),
+        _fetch_totals(call),
+    )
     page = msgspec.json.decode(page_json, type=ReportPage | None)
     views = ViewCollector(
         status=cache.get_status(),
         capacity=msgspec.json.decode(capacity_json, type=Capacity | None),
         report=page.dispatches[0] if page and page.dispatches else None,
     )
-    return Response(call.services.metrics.render_text(views), media_type=CONTENT_TYPE_PLAIN_0_0_4)
+    service = ServiceCollector(msgspec.json.decode(feeders_json, type=FeederTable | None), ranking)
+    content = call.services.metrics.render_text(views, service)
+    return Response(content, media_type=CONTENT_TYPE_PLAIN_0_0_4)
 
 
 ENDPOINTS: Final = (

@@ -1,6 +1,6 @@
 """The route that merges every shard's ranking."""
 
-from typing import Annotated, Final
+from typing import Annotated, Any, Final
 
 import msgspec
 from msgspec.structs import astuple, replace
@@ -22,12 +22,17 @@ class RankingParameters(Input, frozen=True):
 
 async def get_ranking(call: Call[RankingParameters, None]) -> Response:
     """Return the feeders, cells or homes that are now the worst by one criterion."""
-    axis, criterion, limit = astuple(call.parameters)
+    return create_json_response(await fetch_ranking(call, *astuple(call.parameters)))
+
+
+async def fetch_ranking(
+    call: Call[Any, None], axis: Axis, criterion: Criterion, limit: int
+) -> Ranking:
     parts, unreported_count = await read_all_shards(
         call, lambda shard: RankElements(shard, axis, criterion, limit), Ranking
     )
     ranking = merge_rankings(parts, criterion, limit)
-    return create_json_response(replace(ranking, unreported_shard_count=unreported_count))
+    return replace(ranking, unreported_shard_count=unreported_count)
 
 
 ENDPOINTS: Final = (Endpoint("GET", "/v1/rankings/{axis}", get_ranking, Ranking),)
