@@ -2,6 +2,8 @@
 
 import json
 
+import pytest
+
 from checks.harness.processes import run_cli
 
 # Vehicles depart at this hour, and a surge asks for more than the network can carry.
@@ -30,3 +32,22 @@ def test_verdict_is_followed_by_the_withheld_energy(tmp_path, capsys):
     )
     assert expected in capsys.readouterr().out
     assert expected in (tmp_path / "run/report.html").read_text()
+
+
+def test_baselines_enclose_the_run_on_the_same_homes(tmp_path, capsys):
+    content = """
+        duration_s = 60
+        grid = { homes = 2000, feeders = 2, phases = 3 }
+        events = [{ at_s = 30, kind = "ev_surge", ev_chargers = 50 }]
+    """
+    summary = simulate(tmp_path, content, "--baselines")
+    uncontrolled, fixed = summary["baselines"]["uncontrolled"], summary["baselines"]["fixed"]
+    assert uncontrolled["curtailed_mwh"] == 0
+    assert 0.3 < fixed["curtailed_mwh"] / summary["solar_available_mwh"] < 0.7
+    assert uncontrolled["voltage_pu"]["max"] > 1.1 > summary["voltage_pu"]["max"]
+    assert uncontrolled["excursions"]["longest_s"] > 55
+    assert uncontrolled["excursions"]["cell_seconds"] > fixed["excursions"]["cell_seconds"]
+    requested_mwh = pytest.approx(summary["ev_requested_mwh"], rel=0.02)
+    assert (uncontrolled["ev_delivered_mwh"], fixed["ev_requested_mwh"]) == (requested_mwh,) * 2
+    assert "Fixed 1.5 kW" in capsys.readouterr().out
+    assert "Fixed 1.5 kW" in (tmp_path / "run/report.html").read_text()

@@ -51,6 +51,7 @@ def test_restart_keeps_the_field_model(tmp_path):
     for arguments in (("--scenario", scenario), ()):
         with start_cluster(tmp_path / "data", *arguments):
             assert read_field_plan(ClusterDirectory(tmp_path / "data")).field.model == "realistic"
+            assert list(tmp_path.glob("data/home-defaults/*/*.npy"))
 
 
 def test_port_in_use_changes_nothing(tmp_path, capsys):

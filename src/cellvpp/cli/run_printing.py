@@ -6,6 +6,7 @@ import typer
 
 from cellvpp.audit.run_records import DeskRecord
 from cellvpp.cli.output import format_report
+from cellvpp.simulator.report.baselines import list_baseline_rows
 from cellvpp.simulator.report.figures import (
     MISSING,
     compute_verdict,
@@ -44,6 +45,8 @@ def print_summary(summary: Summary) -> None:
         if text and text != MISSING:
             typer.echo(f"{label:<23}{text}")
     _print_excursions(summary)
+    for index, row in enumerate(list_baseline_rows(summary)):
+        typer.secho("".join(f"{text:<23}" for text in row).rstrip(), bold=not index)
     for line in dict.fromkeys(summary.findings + summary.failures):
         typer.secho(f"  {line}", fg="red")
     verdict = compute_verdict(summary)

@@ -22,11 +22,12 @@ from cellvpp.cli.run_options import (
 )
 from cellvpp.cli.run_printing import print_dispatch, print_summary
 from cellvpp.errors import InputError
+from cellvpp.simulator.fleet.settings import FleetSettings
 from cellvpp.simulator.live.plan import LaunchPlan, plan_launch
 from cellvpp.simulator.live.run import CompletedRun, run_live
 from cellvpp.simulator.run_output import write_run_output
 from cellvpp.simulator.scenario import Scenario, load_scenario
-from cellvpp.simulator.summary import Execution
+from cellvpp.simulator.summary import Baseline, Execution
 from cellvpp.simulator.trace import MAX_ROW_COUNT
 
 MAX_PRINTED_DISPATCH_COUNT: Final = 100  # in virtual time
@@ -54,6 +55,10 @@ def run_command(
             help=f"Also write trace.csv: a row per home and physics step, up to {MAX_ROW_COUNT:,}.",
         ),
     ] = False,
+    has_baselines: Annotated[
+        bool,
+        typer.Option("--baselines", help="Also play no control, and a fixed 1.5 kW export limit."),
+    ] = False,
     port: PortOption = None,
 ) -> None:
     """Play a scenario on a cluster and a simulated fleet, and audit it.
@@ -78,7 +83,10 @@ def run_command(
         except KeyboardInterrupt:
             typer.echo(f"\nInterrupted, so nothing was audited. Output: {output_directory}")
             raise typer.Exit(130) from None
-    summary = write_run_output(output_directory, *run)
+        # Written before the baselines too, so that interrupting them loses nothing else.
+        summary = write_run_output(output_directory, *run)
+        if has_baselines:
+            summary = write_run_output(output_directory, *run, _play_baselines(run))
     print_summary(summary)
     next_arguments = ("up", "--scenario", scenario_name, "--data-dir", output_directory / "live")
     print_next_step(output_directory / "report.html", *next_arguments)
@@ -108,3 +116,16 @@ def _run_virtual(plan: LaunchPlan) -> CompletedRun:
         for record in records.desk:
             print_dispatch(record, scenario.desk.interval_s)
     return CompletedRun(scenario, records, Execution(flaw=plan.flaw, virtual_time=True))
+
+
+def _play_baselines(run: CompletedRun) -> dict[str, Baseline]:
+    from cellvpp.simulator.baselines import BASELINE_LIMITS_W, play_baselines  # see `_run_virtual`
+    from cellvpp.simulator.virtual.run import choose_physics_step_s
+
+    scenario, records, execution = run
+    step_s = (
+        choose_physics_step_s(scenario) if execution.virtual_time else FleetSettings.physics_step_s
+    )
+    sample_count = len(BASELINE_LIMITS_W) * len(records.topology.shards) * records.dispatch_count
+    with show_progress("Playing the baselines", sample_count) as advance:
+        return play_baselines(scenario, records, step_s, advance)

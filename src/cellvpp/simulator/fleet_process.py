@@ -5,6 +5,7 @@ import logging
 import secrets
 import sys
 from collections import defaultdict
+from dataclasses import replace
 from pathlib import Path
 from typing import Any, Final
 
@@ -16,7 +17,7 @@ from cellvpp.deployment.cluster_file import ClusterConfig
 from cellvpp.deployment.endpoints import load_endpoint
 from cellvpp.errors import InputError
 from cellvpp.model.store import ModelStore
-from cellvpp.protocol.gateway_frames import FieldFrame, HeadFrame
+from cellvpp.protocol.gateway_frames import FieldFrame, HeadFrame, Telemetry
 from cellvpp.protocol.model_frames import NodeModelFrame
 from cellvpp.runtime.clock import read_monotonic_s
 from cellvpp.runtime.driver import Driver
@@ -30,6 +31,7 @@ from cellvpp.simulator.field_plan import FieldPlan, read_field_plan, write_field
 from cellvpp.simulator.fleet.fleet import Fleet, FleetOutput
 from cellvpp.simulator.fleet.settings import FleetSettings
 from cellvpp.simulator.model_follower import ModelFollower
+from cellvpp.simulator.stored_defaults import StoredDefaults
 
 ORIGIN_POLL_INTERVAL_S: Final = 0.05
 EVENT_POLL_INTERVAL_S: Final = 0.25
@@ -43,6 +45,7 @@ class FleetRuntime(Driver):
     def __init__(
         self,
         fleet: Fleet,
+        stored_defaults: StoredDefaults,
         endpoint: Endpoint,
         records: RecordWriter,
         announced_nodes: AnnouncedNodes,
@@ -61,6 +64,7 @@ class FleetRuntime(Driver):
         self._fleet = fleet
         self._records = records
         self._announced_nodes = announced_nodes
+        self._stored_defaults = stored_defaults
 
     async def follow_plan(self, directory: ClusterDirectory, event_count: int) -> None:
         """Start the scenario once the plan has an origin. Play the events after `event_count`."""
@@ -99,6 +103,10 @@ class FleetRuntime(Driver):
         frames_by_node = defaultdict[int, list[FieldFrame]](list)
         for node_id, frame in output.frames:
             frames_by_node[node_id].append(frame)
+            if isinstance(frame, Telemetry):
+                simulation = self._fleet.simulations[frame.shard]
+                default_w = simulation.homes.leases.state.default_w
+                self._stored_defaults.save_defaults(simulation.shard, default_w)
         for node_id, frames in frames_by_node.items():
             self.transport.send_messages(Peer("node", node_id), frames)
         if output.records:
@@ -135,11 +143,15 @@ def run_fleet(directory: ClusterDirectory, gateway_id: int, plan: FieldPlan | No
     local = Peer("gateway", gateway_id)
     endpoint = load_endpoint(directory, config, local)
     settings = _create_settings(directory, config, gateway_id, plan or read_field_plan(directory))
+    stored_defaults = StoredDefaults(directory.path / "home-defaults" / local.name)
+    settings = replace(settings, override_defaults=stored_defaults.restore_defaults)
 
     async def serve_fleet(fleet: Fleet) -> None:
         announced_nodes = AnnouncedNodes(directory, config, local)
         records = RecordWriter(directory.records, local.name)
-        runtime = FleetRuntime(fleet, endpoint, records, announced_nodes, directory.store)
+        runtime = FleetRuntime(
+            fleet, stored_defaults, endpoint, records, announced_nodes, directory.store
+        )
         runtime.handle_stop_signals()
         release_memory()
         tune_interpreter()

@@ -6,14 +6,21 @@ from typing import Final
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
-from cellvpp.api.report_csv import escape_formula
 from cellvpp.audit.run import AuditResult, audit_run
 from cellvpp.audit.run_records import RunRecords
 from cellvpp.simulator.report.page import write_run_report
 from cellvpp.simulator.scenario import Scenario
-from cellvpp.simulator.summary import Execution, Summary, list_cell_summaries, summarise_run
+from cellvpp.simulator.summary import (
+    Baseline,
+    Execution,
+    Summary,
+    list_cell_summaries,
+    summarise_run,
+)
 from cellvpp.simulator.trace import write_trace
+from cellvpp.spreadsheets import escape_formula
 
 CELL_COLUMNS: Final = (
     "cell",
@@ -33,11 +40,15 @@ CELL_COLUMNS: Final = (
 
 
 def write_run_output(
-    output_directory: Path, scenario: Scenario, records: RunRecords, execution: Execution
+    output_directory: Path,
+    scenario: Scenario,
+    records: RunRecords,
+    execution: Execution,
+    baselines: dict[str, Baseline] | None = None,
 ) -> Summary:
     """Audit `records`, and write the results into the existing `output_directory`."""
     result = audit_run(records)
-    summary = summarise_run(scenario, records, result, execution)
+    summary = replace(summarise_run(scenario, records, result, execution), baselines=baselines)
     _write_dispatches(output_directory / "dispatches.jsonl", records, result)
     _write_cells(output_directory / "cells.csv", records)
     if scenario.trace:

@@ -49,6 +49,18 @@ class Excursions(msgspec.Struct, frozen=True):
     events: list[ExcursionEvent]  # by start time
 
 
+class Baseline(msgspec.Struct, frozen=True):
+    """Fields of `Summary`, for the same homes without a control system."""
+
+    curtailed_mwh: float
+    voltage_pu: dict[str, float | None]
+    excursions: Excursions
+    ev_requested_mwh: float
+    ev_delivered_mwh: float
+    ev_departure_count: int
+    ev_undercharged_count: int
+
+
 class Summary(TrackingSummary, frozen=True, kw_only=True):
     """`docs/audit.md` describes each field."""
 
@@ -94,6 +106,7 @@ class Summary(TrackingSummary, frozen=True, kw_only=True):
     ev_delivered_mwh: float | None = None
     ev_departure_count: int | None = None
     ev_undercharged_count: int | None = None
+    baselines: dict[str, Baseline] | None = None
     cpu_s: dict[str, float | None]
     peak_rss_mb: float | None
     startup_s: float | None

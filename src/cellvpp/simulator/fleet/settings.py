@@ -1,8 +1,9 @@
 """What a fleet is built from."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
+from cellvpp.arrays import Int32Array
 from cellvpp.envelopes.planning import Planning
 from cellvpp.model.index import ModelIndex
 from cellvpp.model.store import ModelStore
@@ -32,3 +33,5 @@ class FleetSettings:
     sampled_feeders: Sequence[int] = ()  # global indices of the feeders to record in full
     feeder_sample_stride: int = 1  # in intervals
     trace: bool = False  # record every home at every physics step
+    # Changes, in place, the model's defaults of shape (2, homes) to those that the homes store.
+    override_defaults: Callable[[Shard, Int32Array], None] | None = None

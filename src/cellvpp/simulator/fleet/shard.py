@@ -335,6 +335,8 @@ def _create_homes(
         homes = range(grid.first_home, grid.first_home + grid.home_count)
         churn = OfflineChurn(homes, model, timing.envelope_lease_s, field_generator)
     default_w = bundle.compute_signed_defaults_w().astype(np.int32)
+    if settings.override_defaults:
+        settings.override_defaults(shard, default_w)
     leases = HomeLeases(
         default_w,
         grid.lv.connection_start,
@@ -365,6 +367,8 @@ def _create_homes(
         recorder,
         actuators.decay_s,
     )
+    if churn:
+        audit.dispatches.find_offline_homes = churn.find_recently_offline
     polled = PolledHomes(
         get_register(grid).is_polled, settings.field.poll_interval_s, field_generator
     )

@@ -10,6 +10,7 @@ import jinja2
 import msgspec
 
 from cellvpp.api.console_files import CONSOLE_DIRECTORY
+from cellvpp.simulator.report.baselines import list_baseline_rows
 from cellvpp.simulator.report.charts import list_charts, list_times_s
 from cellvpp.simulator.report.figures import (
     PROMISES,
@@ -65,6 +66,7 @@ def _create_context(run: Run, label: str) -> dict[str, Any]:
         "figures": list_figures(run),
         "verdict": compute_verdict(run.summary),
         "service": describe_service(run.summary),
+        "baseline_rows": list_baseline_rows(run.summary),
         "verdicts": [
             (promise, compute_promise_verdict(run.summary, promise)) for promise in PROMISES
         ],
