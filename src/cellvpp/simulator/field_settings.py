@@ -99,13 +99,16 @@ class FieldSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return home_count - self.create_model().count_initially_offline(home_count)
 
     def extend_timing(self, timing: Timing) -> Timing:
-        """Raise `settle_s` to the model's, and the grant lease to cover it."""
+        """Raise each `settle_s` to the model's, and the grant lease to cover it."""
+        settle_s = FIELD_MODELS[self.model].settle_s or 0
         if self.polled_fraction and not timing.polled:
             default = LeaseClass()
             scale = self.poll_interval_s / default.renewal_s
             polled = LeaseClass(*(scale * value_s for value_s in msgspec.structs.astuple(default)))
-            timing = replace(timing, polled=polled)
-        return timing.extend_settle_time(FIELD_MODELS[self.model].settle_s or 0)
+            timing = replace(
+                timing, polled=replace(polled, settle_s=max(polled.settle_s, settle_s))
+            )
+        return timing.extend_settle_time(settle_s)
 
 
 IDEAL_FIELD: Final = FieldSettings()

@@ -1,3 +1,4 @@
+from cellvpp.audit.deadlines import find_missed_deadlines
 from cellvpp.audit.records import Lapses, ModelSwitch
 from cellvpp.grid.spec import GridSpec
 from cellvpp.simulator.field_settings import FIELD_MODELS, FieldSettings
@@ -21,3 +22,10 @@ def test_lapse_of_a_returning_home_stays_forced_through_a_model_change(monkeypat
     lapses = records.list_field_records(Lapses)
     assert sum(record.forced_count for record in lapses) > 100
     assert sum(record.unforced_count for record in lapses) == 0
+
+
+def test_cell_whose_only_home_is_offline_misses_no_deadline(monkeypatch):
+    grid = GridSpec(homes=20, cells=20, feeders=1)
+    records = play_with_frequent_outages(monkeypatch, grid=grid, duration_s=40)
+    assert any(post.report.unavailable_cell_count for post in records.desk)
+    assert find_missed_deadlines(records) == set()

@@ -27,6 +27,7 @@ _FROM_MODEL: Final = frozenset(
         *("network", "limits", "slices", "settings", "scheduler", "recorder", "homes", "link"),
         *("model_default_w", "lapse_timer_s", "reserved", "time_constant_s"),
         *("tree", "bound", "window", "checked_planned_w"),
+        *("solar_va", "battery_va", "ev_homes", "speed_start", "response_s"),
     }
 )
 # A home that changes shard restarts the order of its leases.
@@ -133,12 +134,13 @@ class StateCopier:
             new.update(old if self.is_same_shard else {})
         elif name in ("received", "reports"):  # a gateway's stored answers, by field
             for field, values in old.items():
-                new[field] = self._remap_value(values, ARRAY_AXES[Telemetry].get(field, "homes"))
+                new[field] = self.remap_value(values, ARRAY_AXES[Telemetry].get(field, "homes"))
         elif type(new) is list or _is_stateful(new):
             self.copy_object(old, new)
 
-    def _remap_value(self, value: NDArray[Any], axis: str) -> NDArray[Any]:
-        remapped = np.zeros((*value.shape[:-1], self.matches[axis].new_count), value.dtype)
+    def remap_value(self, value: NDArray[Any], axis: str, fill_value: int = 0) -> NDArray[Any]:
+        shape = (*value.shape[:-1], self.matches[axis].new_count)
+        remapped = np.full(shape, fill_value, value.dtype)
         self.matches[axis].copy_values(value, remapped)
         return remapped
 

@@ -84,7 +84,7 @@ class ShardGateway:
         self._unmetered: _Dispatch | None = None
         self._collected_s = -math.inf  # when the newest poll of the homes ended
         self._acknowledgement: Acknowledgement | None = None  # of the highest lease id
-        self._polled_envelopes: Envelopes | None = None  # what a polled home would fetch
+        self.polled_envelopes: Envelopes | None = None  # what a polled home would fetch
         if len(homes.polled.indices):
             scheduler.call_at(scheduler.now_s, None, self._serve_polled_homes)
 
@@ -105,11 +105,11 @@ class ShardGateway:
 
     def _receive_envelopes(self, frame: Envelopes) -> None:
         self.telemetry.observe_envelopes(frame.lease_id)
-        newest = self._polled_envelopes
+        newest = self.polled_envelopes
         if frame.polled_duration_s is not None and not (
             newest and newest.lease_id > frame.lease_id
         ):
-            self._polled_envelopes = replace(frame, duration_s=frame.polled_duration_s)
+            self.polled_envelopes = replace(frame, duration_s=frame.polled_duration_s)
 
         def deliver(is_delivered: BoolArray) -> None:
             self._homes.deliver_envelopes(frame, is_delivered & self._homes.polled.is_direct)
@@ -123,7 +123,7 @@ class ShardGateway:
         homes, impairments, now_s = self._homes, self.link.impairments, self._scheduler.now_s
         is_due = homes.polled.pop_due_homes(self.telemetry.is_own, now_s)
         is_served = is_due & ~impairments.is_offline if impairments else is_due
-        if frame := self._polled_envelopes:
+        if frame := self.polled_envelopes:
             homes.deliver_envelopes(frame, is_served)
             homes.schedule_worst_case_check(0.0)
         homes.polled.record_fetches(is_served, now_s)

@@ -1,12 +1,16 @@
 """Hands a fleet's homes and events over to the simulations of the next model version."""
 
 from collections.abc import Mapping
+from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from cellvpp.arrays import UNKNOWN
 from cellvpp.grid.ids import ABSENT, Axis
 from cellvpp.model.index import ModelIndex
+from cellvpp.protocol.gateway_frames import NO_LEASE, Envelopes, iterate_arrays
 from cellvpp.simulator.field_events import DerateFeeders, FieldEvent, RebootDevices, SourceVoltage
 from cellvpp.simulator.fleet.carry_over import Match, StateCopier, match_devices
 from cellvpp.simulator.fleet.shard import ShardSimulation
@@ -43,6 +47,22 @@ class ShardSuccession:
                 new.gateways.members[gateway_id],
             )
             copier.copy_object(old_gateway.telemetry, gateway.telemetry)
+            if frame := old_gateway.polled_envelopes:
+                gateway.polled_envelopes = self._remap_envelopes(frame)
+
+    def _remap_envelopes(self, frame: Envelopes) -> Envelopes:
+        """A gateway serves its leases across versions, except to a home that has changed cell."""
+        old, copier = self._sources[0]
+        arrays: dict[str, Any] = {
+            name: copier.remap_value(values, axis, UNKNOWN if axis == "homes" else 0)
+            for name, axis, values in iterate_arrays(frame)
+        }
+        old_cells, new_cells = (
+            np.repeat(np.asarray(each.shard.cells), np.diff(each.grid.lv.connection_start))
+            for each in (old, self._new)
+        )
+        arrays["export_limit_w"][copier.remap_value(old_cells, "homes") != new_cells] = NO_LEASE
+        return replace(frame, **arrays)
 
 
 def locate_targets(
