@@ -4,11 +4,12 @@ import multiprocessing
 import time
 from collections import Counter
 from collections.abc import Iterable
+from functools import partial
 from typing import Annotated
 
 import typer
-from rich.progress import track
 
+from cellvpp.cli.progress import show_progress
 from cellvpp.errors import InputError
 from cellvpp.simulator.live.sizing import measure_machine
 from cellvpp.simulator.virtual.seeds.coverage import COUNTER_NAMES
@@ -23,18 +24,26 @@ def run_command(
         typer.Option(min=1, max=1024, help="Worker processes.", show_default="one per core"),
     ] = None,
     trace: Annotated[bool, typer.Option(help="Print every fault and message of one seed.")] = False,
+    basic: Annotated[
+        bool, typer.Option("--basic", help="Only balanced grids and ideal devices, by day.")
+    ] = False,
 ) -> None:
     """Check the four promises under random faults in virtual time. A seed replays exactly."""
     if trace and count != 1:
         raise InputError(f"--trace needs --count 1, not {count}")
     start_s = time.perf_counter()
-    # The first seed runs here, so that the workers find every kernel compiled.
-    results = [run_seed(first, write_trace=typer.echo if trace else None)]
+    run_trial, flag = partial(run_seed, is_basic=basic), " --basic" * basic
+    # The first seed runs here, so that the workers find most kernels compiled.
+    results = [run_trial(first, write_trace=typer.echo if trace else None)]
     _print_failures(results[0])
     if seeds := range(first + 1, first + count):
         worker_count = min(jobs or measure_machine().core_count, len(seeds))
-        with multiprocessing.get_context("spawn").Pool(worker_count) as pool:
-            for result in track(pool.imap_unordered(run_seed, seeds), "Seeds", total=len(seeds)):
+        with (
+            multiprocessing.get_context("spawn").Pool(worker_count) as pool,
+            show_progress("Seeds", len(seeds)) as advance,
+        ):
+            for result in pool.imap_unordered(run_trial, seeds):
+                advance()
                 results.append(result)
                 _print_failures(result)
     _print_coverage(results)
@@ -42,9 +51,9 @@ def run_command(
     elapsed_s = time.perf_counter() - start_s
     typer.echo(f"{count - len(failed_seeds):,} of {count:,} seeds passed in {elapsed_s:.0f} s.")
     if failed_seeds:
-        typer.echo(f"Replay: cellvpp seeds --first {failed_seeds[0]} --count 1 --trace")
+        typer.echo(f"Replay: cellvpp seeds --first {failed_seeds[0]} --count 1 --trace{flag}")
         raise typer.Exit(1)
-    typer.echo(f"Next: cellvpp seeds --first {first + count} --count 10000")
+    typer.echo(f"Next: cellvpp seeds --first {first + count} --count 10000{flag}")
 
 
 def _print_failures(result: SeedResult) -> None:

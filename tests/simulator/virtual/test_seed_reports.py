@@ -12,11 +12,11 @@ from cellvpp.simulator.virtual.seeds.runner import run_seed
     "seed", [94, 140, 372], ids=["second client", "rebooted polled homes", "saturated devices"]
 )
 def test_reports_are_accurate(seed):
-    assert run_seed(seed).failures == []
+    assert run_seed(seed, is_basic=True).failures == []
 
 
 def test_loop_opens_although_gateways_read_their_meters_at_different_times():
-    assert run_seed(566).failures == []
+    assert run_seed(566, is_basic=True).failures == []
 
 
 def test_biased_estimate_fails_its_seed(monkeypatch):
@@ -27,12 +27,14 @@ def test_biased_estimate_fails_its_seed(monkeypatch):
         execution.power_w[0, ESTIMATE][[EXPECTED, LOW, HIGH]] += 30_000
 
     monkeypatch.setattr(Execution, "complete_estimate", complete_biased_estimate)
-    assert any("reports were inaccurate" in failure for failure in run_seed(94).failures)
+    assert any(
+        "reports were inaccurate" in failure for failure in run_seed(94, is_basic=True).failures
+    )
 
 
 def test_new_head_takes_the_lapse_of_a_polled_home_from_its_fetched_limits():
-    assert run_seed(6476).failures == []
+    assert run_seed(6476, is_basic=True).failures == []
 
 
 def test_import_limit_reserves_the_last_load_of_an_unreachable_home():
-    assert run_seed(9837).failures == []
+    assert run_seed(9837, is_basic=True).failures == []

@@ -1,15 +1,18 @@
 import subprocess
 import sys
 
+import pytest
+
 from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.simulator.flaws import FLAWS
 from cellvpp.simulator.virtual.seeds.coverage import COUNTER_NAMES, CoverageCounter
 from cellvpp.simulator.virtual.seeds.runner import run_seed
+from cellvpp.simulator.virtual.seeds.scenarios import draw_trial
 from checks.harness.processes import run_cli
 from tests.simulator.virtual.clusters import CELL_GROUP, start_cluster
 
 # These once failed; see `journal/simulation-testing.md`.
-REGRESSION_SEEDS = (14, 25, 551, 560, 884, 1715, 1857, 2140, 2364, 4206, 4865)
+REGRESSION_SEEDS = (14, 25, 551, 560, 884, 1715, 1857, 2140, 2364, 4206, 4865, 6391, 500931)
 # Replica moves, a slow grant that is not released, and aborted and refused model changes.
 RARE_STATE_SEEDS = (26, 42, 53, 9, 112)
 # At most 2% of seeds reach these, and which ones changes with the code. A script reaches them all.
@@ -17,13 +20,59 @@ RAREST_STATES = {
     *("dispatcher snapshot sent", "feeder snapshot sent", "cell snapshot sent"),
     "envelopes sent after a newer head's",
 }
+WORLDS = {"three-phase grid", "realistic field", "standard curves"}  # which no basic trial has
+
+
+def expect_failures(reason, *seeds):
+    mark = pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True)
+    return [pytest.param(seed, marks=mark) for seed in seeds]
 
 
 def test_fixed_seeds_pass_and_reach_the_rare_states():
-    results = [run_seed(seed) for seed in (*range(8), *REGRESSION_SEEDS, *RARE_STATE_SEEDS)]
+    seeds = (*range(8), *REGRESSION_SEEDS, *RARE_STATE_SEEDS)
+    results = [run_seed(seed, is_basic=True) for seed in seeds]
     assert {result.seed: result.failures for result in results if result.failures} == {}
     reached = {name for result in results for name in result.counters}
-    assert reached | RAREST_STATES == set(COUNTER_NAMES)
+    assert reached | RAREST_STATES | WORLDS == set(COUNTER_NAMES)
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        *(0, 1, 3, 5, 6, 78),
+        *expect_failures("the cell head replaces a negative default with zero", 4),
+        *expect_failures("a small cell with an online home is reported unavailable", 2, 24),
+    ],
+)
+def test_seed_passes_in_its_own_world(seed):
+    assert run_seed(seed).failures == []
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        *(2376, 9991, 500541),
+        *expect_failures("shortfall_mw credits a stale fallback_mw", 2485, 4238, 4369, 500839),
+        *expect_failures("the last intervals stay off target after the repair", 2625, 7823),
+    ],
+)
+def test_basic_seed_has_true_reports_and_recovers(seed):
+    assert run_seed(seed, is_basic=True).failures == []
+
+
+def test_seeds_draw_every_combination_of_grid_and_field():
+    scenarios = [draw_trial(seed).scenario for seed in range(1000)]
+    combinations = {
+        (
+            each.grid.phases,
+            each.grid.size_skew,
+            each.field.model,
+            each.field.volt_var,
+            each.field.polled_fraction > 0,
+        )
+        for each in scenarios
+    }
+    assert len(combinations) == 2 * 3 * 2 * 2 * 2
 
 
 def test_promises_hold_in_the_rarest_states():
@@ -62,12 +111,12 @@ def test_seed_replays_the_same_trace_in_another_process():
 
 
 def test_failing_seed_exits_with_1_and_a_replay_command(monkeypatch, capsys):
-    def run_flawed_seed(seed, write_trace):
-        return run_seed(seed, FLAWS["nominal-neighbours"], write_trace)
+    def run_flawed_seed(seed, **options):
+        return run_seed(seed, FLAWS["nominal-neighbours"], **options)
 
     monkeypatch.setattr("cellvpp.cli.seeds.run_seed", run_flawed_seed)
-    assert run_cli("seeds", "--first", "3", "--count", "1") == 1
-    assert "Replay: cellvpp seeds --first 3 --count 1 --trace" in capsys.readouterr().out
+    assert run_cli("seeds", "--first", "3", "--count", "1", "--basic") == 1
+    assert "Replay: cellvpp seeds --first 3 --count 1 --trace --basic" in capsys.readouterr().out
 
 
 def test_trace_of_several_seeds_is_refused(capsys):
@@ -76,4 +125,4 @@ def test_trace_of_several_seeds_is_refused(capsys):
 
 
 def test_voter_does_not_wait_for_a_candidate_that_has_restarted():
-    assert run_seed(9701).failures == []
+    assert run_seed(9701, is_basic=True).failures == []

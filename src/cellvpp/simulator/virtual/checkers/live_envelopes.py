@@ -59,8 +59,8 @@ class LiveEnvelopes:
         self._rounds = [sent for sent in self._rounds if self._find_live(sent).any()]
         limits_w = self.homes.leases.state.default_w.copy()
         for sent in self._rounds:
-            is_live = self._find_live(sent)
-            limits_w[:, sent.homes] = np.maximum(limits_w[:, sent.homes], sent.limits_w * is_live)
+            live_w = np.where(self._find_live(sent), sent.limits_w, NO_LEASE)
+            limits_w[:, sent.homes] = np.maximum(limits_w[:, sent.homes], live_w)
         return limits_w
 
     def _inherit_rounds(self, old: "LiveEnvelopes") -> None:
@@ -93,7 +93,8 @@ class LiveEnvelopes:
             polled_end_s = self._compute_end_s(frame, frame.polled_duration_s, late_s)
             end_s = np.where(self.homes.polled.is_polled[homes], polled_end_s, end_s)
         is_offered = frame.export_limit_w != NO_LEASE
-        limits_w = np.stack((frame.export_limit_w, frame.import_limit_w)) * is_offered
+        limits_w = np.stack((frame.export_limit_w, frame.import_limit_w))
+        end_s[~is_offered] = -np.inf
         self._rounds.append(_SentRound(lease_id, homes, limits_w, end_s))
         if frame.default_export_w is not None and frame.default_import_w is not None:
             defaults_w = np.stack((frame.default_export_w, frame.default_import_w))
@@ -101,12 +102,16 @@ class LiveEnvelopes:
             self._add_defaults(lease_id, offered_homes, defaults_w[:, is_offered])
 
     def _add_defaults(self, lease_id: int, homes: Int64Array, defaults_w: Int32Array) -> None:
-        """A home stores a default at once, but may follow the previous one until it has settled."""
+        """A home stores a default at once, but may follow the previous one until it has settled.
+
+        That is the one that it stores now, or the newest that was sent, which it may never get.
+        """
         forever_s = np.full(len(homes), np.inf)
         self._rounds.append(_SentRound(lease_id, homes, defaults_w, forever_s))
         is_newest = self._default_ids[homes] < lease_id
         homes = homes[is_newest]
-        previous_w = self._newest_defaults_w[:, homes]
+        stored_w = self.homes.leases.state.default_w
+        previous_w = np.maximum(self._newest_defaults_w, stored_w)[:, homes]
         self._rounds.append(_SentRound(lease_id - 1, homes, previous_w, forever_s[is_newest]))
         self._default_ids[homes] = lease_id
         self._newest_defaults_w[:, homes] = defaults_w[:, is_newest]

@@ -1,26 +1,29 @@
 """Liveness: once every fault is repaired, the cluster must track its target again by itself."""
 
-from collections.abc import Container, Iterator, Sequence
+from collections.abc import Container, Iterator, Mapping, Sequence
 from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float64Array
 from cellvpp.audit.deadlines import has_timely_report
 from cellvpp.audit.false_report import describe_inaccuracy
 from cellvpp.audit.records import Lapses
 from cellvpp.audit.run_records import DeskRecord, RunRecords
 from cellvpp.audit.scoring import IntervalScore
-from cellvpp.control.cell.head import CellHead
-from cellvpp.protocol.gateway_frames import LAPSED
+from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.protocol.views import Status
+from cellvpp.simulator.fleet.vehicles import MINIMUM_CHARGING_W
 from cellvpp.simulator.virtual.cluster import VirtualCluster
+from cellvpp.simulator.virtual.network import Packet
 
 FINAL_PERIOD_S: Final = 12.0
+# Of the feasible power. Meter and availability errors add up to 7% of a home's solar power, which
+# is half of the final target, and a few dozen homes do not average them out.
+_REALISTIC_ERROR_FRACTION: Final = 0.5
 
 
 class PendingLeaseMonitor:
-    """Finds the posts at which every home without an offer is waiting for its next poll.
+    """Finds the posts at which only polled homes can be unconfirmed, from the homes' true state.
 
     A lapsed polled home needs one poll to request a lease and another to fetch it, and a new head
     may not hear from it for one poll interval. Until then `unconfirmed_mw` includes its fallback.
@@ -31,31 +34,50 @@ class PendingLeaseMonitor:
         self._cluster = cluster
         desk = cluster.scenario.desk  # whose last target starts with the repair
         self._repair_index = desk.targets[-1].at_s / desk.interval_s
-        # When each home was last seen without a lapse, or during the faults.
-        self._excused_s: dict[CellHead, Float64Array] = {}
+        self._lapsed_s: dict[int, float] = {}  # by home id; not before the repair
+        self._first_round_s: dict[tuple[int, int, int], float] = {}  # by shard, epoch and version
+        self._pending_until_s = -np.inf
         self.post_indices: set[int] = set()
-        self._first_seen_s: dict[CellHead, float] = {}
+        cluster.network.add_observer(Envelopes, self._record_round)
 
     def record_post(self, post: DeskRecord) -> None:
-        is_pending: list[bool] = []
-        for shard in self._cluster.topology.shards:
-            for head in self._cluster.list_heads(shard.cell_group):
-                if isinstance(head, CellHead):
-                    is_waiting = self._find_waiting_homes(head, post.index <= self._repair_index)
-                    is_pending += is_waiting[~head.envelopes.offering.is_offering].tolist()
-        if is_pending and all(is_pending):
+        now_s, fleet = self._cluster.loop.now_s, self._cluster.fleet.machine
+        timing = fleet.index.timing
+        if not timing.polled:
+            return
+        earlier_s = {} if post.index <= self._repair_index else self._lapsed_s
+        self._lapsed_s, has_direct_lapse = {}, False
+        for shard in fleet.simulations.values():
+            homes = np.flatnonzero(~shard.homes.leases.state.is_leased)
+            has_direct_lapse |= bool(shard.homes.polled.is_direct[homes].any())
+            for home_id in shard.grid.ids.homes.select_ids(homes).tolist():
+                self._lapsed_s[home_id] = earlier_s.get(home_id, now_s)
+        timeout_s = 2 * (timing.polled.renewal_s + timing.renewal_s)
+        if has_direct_lapse or now_s - min(self._lapsed_s.values(), default=now_s) > timeout_s:
+            return
+        newest_head_s = max(self._first_round_s.values(), default=-np.inf)
+        if self._lapsed_s or now_s - newest_head_s < timing.polled.renewal_s:
+            self._pending_until_s = now_s + timing.offer_validity_s
+        if now_s <= self._pending_until_s:
             self.post_indices.add(post.index)
 
-    def _find_waiting_homes(self, head: CellHead, has_faults: bool) -> BoolArray:
-        now_s, timing = self._cluster.loop.now_s, head.context.timing
-        poll_interval_s = timing.polled.renewal_s if timing.polled else 0
-        is_new_head = now_s - self._first_seen_s.setdefault(head, now_s) < poll_interval_s
-        is_lapsed = head.telemetry.status == LAPSED
-        excused_s = self._excused_s.setdefault(head, np.full(len(is_lapsed), now_s))
-        excused_s[~is_lapsed | has_faults] = now_s
-        timeout_s = 2 * (poll_interval_s + timing.renewal_s)
-        is_waiting: BoolArray = (is_lapsed & (now_s - excused_s <= timeout_s)) | is_new_head
-        return is_waiting & head.model.register.is_polled
+    def _record_round(self, packet: Packet) -> None:
+        frame: Envelopes = packet.message
+        key = frame.shard, frame.lease_id.epoch, frame.model_version
+        self._first_round_s.setdefault(key, self._cluster.loop.now_s)
+
+
+def count_offline_cells(cluster: VirtualCluster) -> int:
+    """Count the cells whose homes have all been offline lately, by the field model's churn."""
+    return sum(
+        int(
+            np.logical_and.reduceat(
+                churn.find_recently_offline(), shard.grid.lv.connection_start[:-1]
+            ).sum()
+        )
+        for shard in cluster.fleet.machine.simulations.values()
+        if (churn := shard.homes.churn)
+    )
 
 
 def find_recovery_failures(
@@ -63,21 +85,32 @@ def find_recovery_failures(
     scores: Sequence[IntervalScore],
     status: Status,
     pending_lease_posts: Container[int] = (),
+    is_ideal_field: bool = True,
+    offline_cell_counts: Mapping[int, int] | None = None,
 ) -> Iterator[str]:
     """Require full reports throughout the final period, and tracking in one of its intervals.
 
-    On a grid of a few dozen homes, one appliance can move an interval off target.
+    On a grid of a few dozen homes, one appliance can move an interval off target. In the realistic
+    field, some homes are always slow or offline, and so unconfirmed. `offline_cell_counts` has,
+    by post, the cells that no controller could reach.
     """
     interval_count = round(FINAL_PERIOD_S / records.interval_s)
     posts = sorted(records.desk, key=lambda post: post.index)[-interval_count:]
     for post in posts:
         if post.report is None:
             yield f"post {post.index} has no report: {post.error}"
-        elif post.report.unavailable_cell_count or (
-            post.report.unconfirmed_mw and post.index not in pending_lease_posts
+        elif post.report.unavailable_cell_count > (offline_cell_counts or {}).get(
+            post.index, 0
+        ) or (
+            is_ideal_field and post.report.unconfirmed_mw and post.index not in pending_lease_posts
         ):
-            yield f"post {post.index} did not reach every home: {post.report}"
-    if not any(_is_tracking(records, post, scores[post.index]) for post in posts):
+            yield (
+                f"post {post.index} did not reach every home: unavailable_cell_count = "
+                f"{post.report.unavailable_cell_count}, "
+                f"unconfirmed_mw = {post.report.unconfirmed_mw}"
+            )
+    tracking_posts = (post for post in posts if _is_tracking(scores[post.index], is_ideal_field))
+    if not any(_is_normal(records, post, scores[post.index]) for post in tracking_posts):
         yield f"none of the last {interval_count} intervals is on target: {scores[-1]}"
     for group in status.groups:
         if group.state != "healthy":
@@ -87,11 +120,17 @@ def find_recovery_failures(
             yield f"every derate was lifted, but rating_factor is {record.rating_factor}"
 
 
-def _is_tracking(records: RunRecords, post: DeskRecord, score: IntervalScore) -> bool:
-    """Require the feasible power, a timely and accurate report, and no unforced lapse."""
+def _is_tracking(score: IntervalScore, is_ideal_field: bool) -> bool:
+    if is_ideal_field or score.true_mw is None or score.feasible_mw is None:
+        return score.feasible_target_met
+    tolerance_mw = max(_REALISTIC_ERROR_FRACTION * abs(score.feasible_mw), MINIMUM_CHARGING_W / 1e6)
+    return abs(score.true_mw - score.feasible_mw) <= tolerance_mw
+
+
+def _is_normal(records: RunRecords, post: DeskRecord, score: IntervalScore) -> bool:
+    """Require a timely and accurate report, and no unforced lapse."""
     return (
-        score.feasible_target_met
-        and post.report is not None
+        post.report is not None
         and has_timely_report(post)
         and not describe_inaccuracy(post.report, score.true_mw or 0.0, records.home_count)
         and not any(

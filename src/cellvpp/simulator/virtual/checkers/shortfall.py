@@ -116,13 +116,18 @@ class ShortfallChecker:
             group = self._cluster.topology.shards[frame.shard].cell_group
             state = self._cluster.get_replicated_state(packet.source, group)
             if isinstance(state, CellState):
-                self._check_duration("caps", state.last_sequence, frame.token, frame.cap_validity_s)
+                # A round can leave after a dispatch has committed, but before the head acts on it.
+                sequences = {state.last_sequence, *dict(list(state.history)[-2:])}
+                sequence = max(sequences, key=self._get_post_time_s)
+                self._check_duration("caps", sequence, frame.token, frame.cap_validity_s)
+
+    def _get_post_time_s(self, sequence: int) -> float:
+        return self._posted_at_s[self._request_ids[sequence]]
 
     def _check_duration(self, name: str, sequence: int, token: Token, duration_s: float) -> None:
         timing = self._cluster.fleet.machine.index.timing
         slowest_rate = 1 - timing.margins.clock_drift
-        posted_at_s = self._posted_at_s[self._request_ids[sequence]]
-        target_end_s = posted_at_s + timing.target_validity_s / slowest_rate
+        target_end_s = self._get_post_time_s(sequence) + timing.target_validity_s / slowest_rate
         excess_s = token.time_s + duration_s / slowest_rate - target_end_s
         if duration_s > 0 and excess_s > 0:
             raise SafetyError(f"P4: {name} outlive target {sequence} by {excess_s:.6f} s")

@@ -16,6 +16,7 @@ from cellvpp.simulator.virtual.network import Packet
 
 # Every counter that the driver, the fault injector and this module can raise.
 COUNTER_NAMES: Final = (
+    *("three-phase grid", "realistic field", "standard curves"),
     *("message lost", "message duplicated", "message delayed", "link cut in one direction"),
     *("kill node", "pause node", "partition node", "fault between a step and its output"),
     *("slow disk", "fail disk", "write failed", "write torn"),
@@ -40,6 +41,9 @@ class CoverageCounter:
     def __init__(self, cluster: VirtualCluster) -> None:
         self._cluster = cluster
         self._counters = counters = cluster.environment.counters
+        counters["three-phase grid"] += cluster.topology.index.phase_count == 3
+        counters["realistic field"] += cluster.scenario.field.model == "realistic"
+        counters["standard curves"] += cluster.scenario.field.volt_var
         self._epochs: dict[int, int] = {}  # the newest that has sent envelopes, by group
         add_observer = cluster.network.add_observer
         add_observer(Envelopes, self._count_round)

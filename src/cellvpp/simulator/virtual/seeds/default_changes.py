@@ -30,14 +30,17 @@ def schedule_default_changes(cluster: VirtualCluster, repair_at_s: float) -> Non
 
 
 def scale_defaults(cluster: VirtualCluster, group: int, factors: ArrayLike) -> None:
-    """Make the present heads of `group` aim for the model's defaults times `factors`."""
+    """Make the present heads of `group` aim for the model's defaults times `factors`.
+
+    A default that forbids generation stays.
+    """
     for head in cluster.list_heads(group):
         if not isinstance(head, CellHead | FeederHead):
             raise TypeError(f"group {group} has no defaults")
         model = head.model.cells
-        defaults_w = (
-            model.default_limits_w * np.resize(factors, model.default_limits_w.shape)
-        ).astype(np.int32)
+        signed_w = model.signed_defaults_w
+        scaled_w = signed_w * np.resize(factors, signed_w.shape)
+        defaults_w = np.where(signed_w < 0, signed_w, scaled_w).astype(np.int32)
         if isinstance(head, CellHead):
             head.envelopes.issuer.target_defaults_w = defaults_w
         else:

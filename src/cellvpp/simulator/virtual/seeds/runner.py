@@ -14,7 +14,11 @@ from cellvpp.control.node import PRODUCTION_ROLES, Roles
 from cellvpp.protocol.gateway_frames import ChangeNotice
 from cellvpp.protocol.messages import Beacon
 from cellvpp.simulator.virtual.checkers.promises import watch_promises
-from cellvpp.simulator.virtual.checkers.recovery import PendingLeaseMonitor, find_recovery_failures
+from cellvpp.simulator.virtual.checkers.recovery import (
+    PendingLeaseMonitor,
+    count_offline_cells,
+    find_recovery_failures,
+)
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.network import Packet
 from cellvpp.simulator.virtual.run import VirtualRun
@@ -23,7 +27,7 @@ from cellvpp.simulator.virtual.seeds.default_changes import schedule_default_cha
 from cellvpp.simulator.virtual.seeds.faults import FaultInjector
 from cellvpp.simulator.virtual.seeds.gateway_faults import GatewayFaultInjector
 from cellvpp.simulator.virtual.seeds.model_changes import find_unfinished_changes
-from cellvpp.simulator.virtual.seeds.scenarios import draw_trial
+from cellvpp.simulator.virtual.seeds.scenarios import draw_basic_trial, draw_trial
 
 _PHYSICS_STEP_S = 1.0
 
@@ -35,10 +39,14 @@ class SeedResult(NamedTuple):
 
 
 def run_seed(
-    seed: int, roles: Roles = PRODUCTION_ROLES, write_trace: Callable[[str], None] | None = None
+    seed: int,
+    roles: Roles = PRODUCTION_ROLES,
+    write_trace: Callable[[str], None] | None = None,
+    is_basic: bool = False,
 ) -> SeedResult:
     """Equal arguments give equal results. An exception in the cluster counts as a failure."""
-    scenario, timing, shard_count, gateway_count, repair_at_s = draw_trial(seed)
+    trial = draw_basic_trial(seed) if is_basic else draw_trial(seed)
+    scenario, timing, shard_count, gateway_count, repair_at_s = trial
     cluster = VirtualCluster(scenario, roles, timing, _PHYSICS_STEP_S, shard_count, gateway_count)
     if write_trace:
         write_trace(f"{scenario}\n{timing}\nplacement: {cluster.settings.placement}")
@@ -61,6 +69,10 @@ def _play_trial(cluster: VirtualCluster, repair_at_s: float) -> list[str]:
         desk.observers.append(shortfall_checker.check_report)
     pending_leases = PendingLeaseMonitor(cluster)
     run.desk.observers.append(pending_leases.record_post)
+    offline_counts: dict[int, int] = {}
+    run.desk.observers.append(
+        lambda post: offline_counts.update({post.index: count_offline_cells(cluster)})
+    )
     records = run.play_to_end()
     coverage.count_records(records)
     # The scenario does not list the faults that were drawn during the run.
@@ -72,7 +84,12 @@ def _play_trial(cluster: VirtualCluster, repair_at_s: float) -> list[str]:
         *(f"{finding.counter}: {finding.detail}" for finding in result.findings),
         *result.missing_records,
         *find_recovery_failures(
-            records, result.scores, cluster.get_status(), pending_leases.post_indices
+            records,
+            result.scores,
+            cluster.get_status(),
+            pending_leases.post_indices,
+            cluster.scenario.field.model == "ideal",
+            offline_counts,
         ),
         *find_unfinished_changes(run),
     ]

@@ -3,6 +3,7 @@
 import random
 from typing import Final, NamedTuple
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from cellvpp.consensus.timing import ConsensusTiming
@@ -11,7 +12,7 @@ from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.spec import GridCounts, GridSpec
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator import field_events as events
-from cellvpp.simulator.field_settings import FieldSettings
+from cellvpp.simulator.field_settings import FIELD_MODELS, FieldModelName, FieldSettings
 from cellvpp.simulator.limit_events import OperatorLimitEvent
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.targets import DeskTable, Target
@@ -33,6 +34,32 @@ class Trial(NamedTuple):
 
 
 def draw_trial(seed: int) -> Trial:
+    """Move the basic trial of `seed` to a random grid type, field and time of day."""
+    trial, rng = draw_basic_trial(seed), random.Random(f"world {seed}")
+    basic, has_curves = trial.scenario, rng.random() < 0.25
+    model: FieldModelName = "realistic" if rng.random() < 0.4 else "ideal"
+    # Homes release their old limits after one settle time, and follow the target after another.
+    settle_s = FIELD_MODELS[model].settle_s or 0
+    grid = replace(basic.grid, phases=rng.choice((1, 3)), size_skew=rng.choice((0.5, 1.0, 2.0)))
+    # With more devices and a source at the edge of its band, true power can reach the limits.
+    if rng.random() < 0.5:
+        grid = replace(grid, batteries=grid.homes, ev_chargers=grid.homes)
+    step_pu = rng.choice((-1, 0, 1, 1)) * basic.planning.source_tolerance_pu
+    source = events.SourceVoltage(at_s=0, feeders=grid.resolve_counts().feeders, step_pu=step_pu)
+    scenario = replace(
+        basic,
+        events=(source, *basic.events),
+        start_time=rng.choices((basic.start_time, "19:00"), (4, 1))[0],
+        duration_s=basic.duration_s + 2 * settle_s,
+        grid=grid,
+        timing=replace(basic.timing, polled=UNSET),  # the field sets that class
+        field=replace(basic.field, model=model, volt_var=has_curves, volt_watt=has_curves),
+    )
+    return trial._replace(scenario=scenario)
+
+
+def draw_basic_trial(seed: int) -> Trial:
+    """Return a trial on a balanced grid in the ideal field, by day."""
     rng = random.Random(f"trial {seed}")
     counts = _draw_counts(rng)
     # A few runs are long enough for every role's log to be compacted.
