@@ -22,3 +22,10 @@ from the previous limit.
 20 hours to come down at 13.5 W/s, and 6.6 kW of limit on a 5 kW inverter took 489 s. Charging each home its own ramp
 would put a settle time per home into the ledger. Instead the gateway raises `setGradW` by the ratio of the largest
 limit to `setMaxW`, which it stores with the registration. Until a client has sent it, half the registered panels stand in.
+
+## Reading mRIDs
+
+Every installation of that client derives the same reading mRIDs, so the second one got 403. Scoping them by device
+fails step 6 of procedure S-ALL-05, which adds another client's mRID to an existing usage point and expects a refusal;
+the other 29 procedures pass. Refusing only such additions would pass both, until a client's update added one reading
+to every installation. A client can reach only its own devices either way, so the procedure is left failing.
