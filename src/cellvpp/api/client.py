@@ -71,6 +71,7 @@ class Client:
         timeout_s: float = TIMEOUT_S,
         hedge_delay_s: float = HEDGE_DELAY_S,
     ) -> None:
+        self.config = config
         self._session = ClusterSession(config, timeout_s, hedge_delay_s)
         self._client_id = secrets.token_hex(8)
         self._client_sequences = itertools.count(1)

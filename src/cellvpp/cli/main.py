@@ -33,6 +33,8 @@ COMMAND_SUMMARIES: Final = {
     "grow": "Add hosts to a running cluster.",
     "drain": "Move every replica off a node.",
     "recover": "Continue after a majority of replicas is lost permanently.",
+    "backup": "Copy a running cluster.",
+    "restore": "Make a cluster's data directories from a backup.",
     "rekey": "Renew the certificates, replace the tokens, or revoke a key.",
     "token": "Issue, list and revoke the API tokens of named people.",
     "migrate": "Convert the directory of an earlier release.",

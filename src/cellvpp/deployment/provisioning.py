@@ -74,7 +74,7 @@ def _remove_on_failure(operator: ClusterDirectory) -> Iterator[None]:
 
 def add_hosts(operator: ClusterDirectory, hosts: Sequence[Host]) -> ClusterConfig:
     """Add the nodes and external gateways of `hosts`, and write those hosts' directories."""
-    authority = _read_authority(operator)
+    authority = read_authority(operator)
     with operator.lock():
         config = operator.load_config()
         for host in hosts:
@@ -109,7 +109,7 @@ def renew_secrets(
     A gateway keeps its id and its cells, so only its earlier certificates are revoked. Unless
     `token_overlap` is None the tokens are replaced, and the old ones stay valid for that long.
     """
-    authority = _read_authority(operator)
+    authority = read_authority(operator)
     with operator.lock():
         config = _advance_generations(operator.load_config(), revoked_gateway_ids)
         revoked_nodes = tuple(sorted({*config.revoked_nodes, *revoked_node_ids}))
@@ -130,7 +130,7 @@ def _advance_generations(config: ClusterConfig, gateway_ids: Sequence[int]) -> C
     return replace(config, gateways=tuple(gateways))
 
 
-def _read_authority(operator: ClusterDirectory) -> bytes:
+def read_authority(operator: ClusterDirectory) -> bytes:
     path = operator.get_key_file(AUTHORITY_NAME)
     try:
         return path.read_bytes()

@@ -1,0 +1,1 @@
+"""Copies a running cluster, and makes new data directories from that copy."""

@@ -1,0 +1,86 @@
+"""The files of a backup.
+
+backup.toml      written last: the time, and the SHA-256 of every other file
+operator/        the operator's files and secrets, and the model
+groups/ID.wal    each group's checkpoint and the drain flags, as frames of the log
+history/         the union of the nodes' history files
+"""
+
+import hashlib
+import os
+import shutil
+from collections.abc import Iterator
+from contextlib import contextmanager
+from datetime import datetime
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+
+from cellvpp.consensus.storage import RecoveredState
+from cellvpp.deployment.cluster_directory import ClusterDirectory
+from cellvpp.deployment.cluster_file import Table, encode_toml, read_toml_file
+from cellvpp.deployment.files import write_file_atomically
+from cellvpp.errors import InputError
+from cellvpp.runtime.wal.format import EXPORTED_SEGMENT, decode_frames
+
+
+class Manifest(Table, frozen=True):
+    """The content of `backup.toml`."""
+
+    format_version: Literal[1]
+    created_at: Annotated[datetime, msgspec.Meta(tz=True)]  # before the first checkpoint was read
+    digests: dict[str, str]  # by relative path
+
+
+class BackupDirectory:
+    """Names, reads and verifies the files of a backup."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.operator = ClusterDirectory(path / "operator")
+        self.history = path / "history"
+        self._manifest_file = path / "backup.toml"
+
+    def get_checkpoint_file(self, group: int) -> Path:
+        return self.path / "groups" / f"{group}.wal"
+
+    def read_checkpoint(self, group: int) -> RecoveredState:
+        state, content = RecoveredState(), self.get_checkpoint_file(group).read_bytes()
+        for frame in decode_frames(content, EXPORTED_SEGMENT):
+            for record in frame.records:
+                state.replay_record(record)
+        return state
+
+    def write_manifest(self, created_at: datetime) -> None:
+        files = sorted(filter(Path.is_file, self.path.rglob("*")))
+        digests = {str(file.relative_to(self.path)): _compute_digest(file) for file in files}
+        write_file_atomically(self._manifest_file, encode_toml(Manifest(1, created_at, digests)))
+
+    def verify_files(self) -> Manifest:
+        """Return the manifest. Raises `InputError` if a file is missing or has changed."""
+        manifest = read_toml_file(self._manifest_file, Manifest)
+        for name, digest in manifest.digests.items():
+            if not (self.path / name).is_file() or _compute_digest(self.path / name) != digest:
+                raise InputError(f"{self.path / name} is missing or damaged")
+        return manifest
+
+
+@contextmanager
+def create_output_directory(path: Path) -> Iterator[None]:
+    """Create `path` with mode 0700. It is durable after the block, or removed if that fails."""
+    try:
+        path.mkdir(0o700, parents=True)
+    except OSError as error:
+        raise InputError(f"cannot create {path}: {error.strerror}") from error
+    try:
+        yield
+        os.sync()
+    except BaseException:
+        shutil.rmtree(path)
+        raise
+
+
+def _compute_digest(path: Path) -> str:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()
