@@ -34,3 +34,11 @@ the same instant. The next report took 2.8 s, most of it the restart, and all in
 
 A power loss or reboot before the seal voids the marker. And a node that is down for 2 s is demoted, so it cannot stand
 in for a site that is lost before it returns. Both still wait for the site, or for `cellvpp recover`.
+
+## A restored marker
+
+A follower's disk and its marker, restored together, matched each other, and a committed report was lost. The inode
+number would not show it, because `cp` keeps the inode, and the kernel's boot id would not within one boot. The record
+now holds the time of its own write, and is void unless the file's change time is within 20 ms of that. A pause inside
+the write costs only a new incarnation. A snapshot of the machine's memory restores the change time too, so the
+documentation excludes it.
