@@ -23,8 +23,10 @@ def simulate(directory, content, *options):
 
 def test_verdict_is_followed_by_the_withheld_energy(tmp_path, capsys):
     summary = simulate(tmp_path, MORNING_SURGE)
-    withheld_fraction = 1 - summary["ev_delivered_mwh"] / summary["ev_requested_mwh"]
+    withheld_fraction = summary["ev_withheld_mwh"] / summary["ev_requested_mwh"]
     assert 0.1 < withheld_fraction < 1
+    net_mwh = summary["ev_requested_mwh"] - summary["ev_delivered_mwh"]
+    assert summary["ev_withheld_mwh"] == pytest.approx(net_mwh, rel=0.01)
     assert summary["ev_departure_count"] > 0
     expected = (
         f"of solar energy curtailed; {withheld_fraction:.1%} of requested EV energy not delivered; "

@@ -124,6 +124,7 @@ class DeviceTotals(msgspec.Struct, frozen=True):
     ev_undercharged_count: int  # departures before the required energy was delivered
     ev_requested_wh: float = 0.0  # since the start: the chargers' power without limit or dispatch
     ev_delivered_wh: float = 0.0
+    ev_withheld_wh: float = 0.0  # summed per charger, so optional charging offsets none of it
 
     @property
     def net_export_w(self) -> int:

@@ -104,6 +104,7 @@ class Summary(TrackingSummary, frozen=True, kw_only=True):
     curtailment_histogram: list[int]
     ev_requested_mwh: float | None = None  # the EV keys are None in the output of 0.3.0
     ev_delivered_mwh: float | None = None
+    ev_withheld_mwh: float | None = None
     ev_departure_count: int | None = None
     ev_undercharged_count: int | None = None
     baselines: dict[str, Baseline] | None = None
@@ -213,6 +214,7 @@ def summarise_run(
         curtailment_histogram=np.sum(histograms, axis=0).tolist(),
         ev_requested_mwh=round(sum(part.ev_requested_wh for part in devices) / 1e6, 6),
         ev_delivered_mwh=round(sum(part.ev_delivered_wh for part in devices) / 1e6, 6),
+        ev_withheld_mwh=round(sum(part.ev_withheld_wh for part in devices) / 1e6, 6),
         ev_departure_count=sum(part.ev_departure_count for part in devices),
         ev_undercharged_count=sum(part.ev_undercharged_count for part in devices),
         cpu_s={"control": execution.control_cpu_s, "fleet": execution.fleet_cpu_s},

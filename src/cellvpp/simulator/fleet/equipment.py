@@ -67,7 +67,7 @@ class Equipment:
         # Last, because the number of values that it draws depends on `solar_time_s`.
         self.batteries = create_batteries(homes, solar_time_s, generator)
         self._departure_count = self._undercharged_count = 0
-        self._ev_requested_wh = self._ev_delivered_wh = 0.0
+        self._ev_requested_wh = self._ev_delivered_wh = self._ev_withheld_wh = 0.0
         batteries = self.batteries
         self._has_ev_current_steps = model.has_ev_current_steps
         if field.battery_state_of_charge is not None:
@@ -85,8 +85,10 @@ class Equipment:
         elapsed_s, self.solar_time_s = solar_time_s - self.solar_time_s, solar_time_s
         self._step_batteries(solar_time_s, irradiance, elapsed_s)
         elapsed_h = elapsed_s / HOUR_S
-        self._ev_requested_wh -= _sum_power_w(self.powers.preferred_w[EV_CHARGER]) * elapsed_h
-        self._ev_delivered_wh -= _sum_power_w(self.powers.actual_w[EV_CHARGER]) * elapsed_h
+        requested_w, delivered_w, withheld_w = _sum_charging_w(self.powers, self._vehicles.home)
+        self._ev_requested_wh += requested_w * elapsed_h
+        self._ev_delivered_wh += delivered_w * elapsed_h
+        self._ev_withheld_wh += withheld_w * elapsed_h
         counts = step_vehicles(
             self._vehicles,
             self.powers,
@@ -121,6 +123,7 @@ class Equipment:
             ev_undercharged_count=self._undercharged_count,
             ev_requested_wh=self._ev_requested_wh,
             ev_delivered_wh=self._ev_delivered_wh,
+            ev_withheld_wh=self._ev_withheld_wh,
         )
 
     def _step_batteries(
@@ -146,6 +149,19 @@ def _compute_power_bound_w(homes: Homes, model: FieldModel) -> float:
     """Return a bound on the true and the measured power of any device."""
     rating_w = int(np.max((homes.battery_w, homes.ev_charger_w, homes.solar_w)))
     return rating_w * (1 + model.meter_gain_error) * (1 + model.availability_error) + 1
+
+
+@kernel
+def _sum_charging_w(powers: HomePowers, homes: Int32Array) -> tuple[int, int, int]:
+    """Return the requested, the delivered and the withheld power of the chargers of `homes`."""
+    requested_w = delivered_w = withheld_w = 0
+    for home in homes:
+        preferred_w = powers.preferred_w[EV_CHARGER, home]
+        actual_w = powers.actual_w[EV_CHARGER, home]
+        requested_w -= preferred_w
+        delivered_w -= actual_w
+        withheld_w += max(actual_w - preferred_w, 0)
+    return requested_w, delivered_w, withheld_w
 
 
 @kernel

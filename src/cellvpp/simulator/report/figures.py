@@ -157,7 +157,8 @@ def _format_curtailment(summary: Summary) -> str:
 def _format_charging(summary: Summary) -> str:
     if summary.ev_delivered_mwh is None or summary.ev_requested_mwh is None:
         return MISSING
-    return f"{format_energy(summary.ev_delivered_mwh)} of {format_energy(summary.ev_requested_mwh)}"
+    delivered, requested = map(format_energy, (summary.ev_delivered_mwh, summary.ev_requested_mwh))
+    return f"{delivered} (requested {requested})"
 
 
 def describe_service(summary: Summary) -> str:
@@ -166,7 +167,7 @@ def describe_service(summary: Summary) -> str:
     if available_mwh := summary.solar_available_mwh:
         clauses.append(f"{summary.curtailed_mwh / available_mwh:.1%} of solar energy curtailed")
     if requested_mwh := summary.ev_requested_mwh:
-        withheld_mwh = max(requested_mwh - (summary.ev_delivered_mwh or 0), 0)
+        withheld_mwh = summary.ev_withheld_mwh or 0
         clauses.append(f"{withheld_mwh / requested_mwh:.1%} of requested EV energy not delivered")
     if departure_count := summary.ev_departure_count:
         undercharged_count = summary.ev_undercharged_count
