@@ -119,16 +119,18 @@ def measure_live_ruvela(runner: Runner):
     """The noon and evening rows on real processes, with a killed head."""
     runner.require_full()
     kill = {"kind": "kill_node", "node": "cell_head", "at_s": 120.003, "duration_s": 14}
-    at_s, base = 200, {"field": REALISTIC, "events": [kill]}
+    at_s, base, runs = 200, {"field": REALISTIC, "events": [kill]}, {}
     for size_skew in (0.5, 1.0):
         grid = runner.create_grid(RUVELA_HOME_COUNT, phases=3, size_skew=size_skew)
         noon = base | {"grid": grid, "duration_s": at_s}
         desk = create_evening_desk(grid, at_s)
         evening = noon | {"start_time": "19:00", "duration_s": at_s + 80, "desk": desk}
-        noon_run, evening_run = (
-            runner.start_command(f"{name}-{size_skew}", table, LIVE_CORE_COUNT).result()
+        runs[size_skew] = [
+            runner.start_command(f"{name}-{size_skew}", table, LIVE_CORE_COUNT)
             for name, table in (("noon", noon), ("evening", evening))
-        )
+        ]
+    for size_skew, futures in runs.items():
+        noon_run, evening_run = (future.result() for future in futures)
         noon_totals, evening_totals = (
             [row["devices"] for row in run.intervals if SETTLED_S["direct"] <= row["at_s"] < at_s]
             for run in (noon_run, evening_run)
@@ -248,7 +250,8 @@ def measure_cre21(runner: Runner):
 def measure_wrong_records(name, compute_loss_percentage, runner: Runner):
     """The audit's count includes each excursion that obedient devices leave for over 30 s."""
     table = load_bundled_table(name)
-    table["grid"] = runner.create_grid(TOWN_HOME_COUNT, phases=table["grid"].get("phases", 1))
+    phases, feeders = table["grid"].get("phases", 1), PRESETS["town"].feeders
+    table["grid"] = runner.create_grid(TOWN_HOME_COUNT, phases=phases, feeders=feeders)
     errors = "impedance_error", "phase_error_fraction", "noncompliant_fraction"
     right_field = {key: value for key, value in table["field"].items() if key not in errors}
     for run_name, field in (("wrong", table["field"]), ("right", right_field)):

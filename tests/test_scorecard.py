@@ -1,0 +1,23 @@
+"""The scorecard reads the simulator's internals, so a change to them must not break it unseen."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+
+def test_probe_agrees_with_the_audit_and_a_missed_goal_sets_the_exit_code(tmp_path):
+    arguments = "wrong-records", "--homes", "600", "--jobs", "1", "--output", tmp_path / "output"
+    command = [sys.executable, "-m", "benchmarks.scorecard", *arguments]
+    result = subprocess.run(command, cwd=Path(__file__).parents[1], capture_output=True, text=True)
+    assert "energy withheld" in result.stdout, result.stdout + result.stderr
+    assert result.returncode == ("MISSED" in result.stdout)
+    probe, summary = (
+        json.loads((tmp_path / f"output/envelopes/wrong-records/wrong/{name}.json").read_text())
+        for name in ("probe", "summary")
+    )
+    curtailed_wh = sum(probe["solar_available_wh"]) - sum(probe["solar_wh"])
+    assert curtailed_wh / 1e6 == pytest.approx(summary["curtailed_mwh"], rel=0.02)
+    assert curtailed_wh > 0
