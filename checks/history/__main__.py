@@ -42,6 +42,8 @@ class HistoryCheck:
         grid = {"homes": self._home_count, "size_skew": 1.0}
         grid |= {"cells": self._home_count // 200, "feeders": max(self._home_count // 3333, 3)}
         cluster.initialise_cluster({"grid": grid, "start_time": "12:00:00"}, hosts)
+        field = get_host_directory(cluster.operator, "field")
+        shutil.copy(cluster.operator.client_file, field.client_file)  # it downloads the next model
         month_s = store_month(self._get_root(0))  # only on the host that is retired
         month = {path.name: path.read_bytes() for path in self._get_root(0).glob("homes/0/*")}
         cluster.start_hosts(*(host["name"] for host in hosts))

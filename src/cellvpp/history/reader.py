@@ -12,8 +12,8 @@ from typing import Any, Final
 import polars as pl
 
 from cellvpp.history.calls import AnyRequest, Caller, CallError, ReadRows, RenderView, StoredRows
-from cellvpp.history.files import SAMPLE_KIND, HistoryFiles
-from cellvpp.history.spool import get_period_start_s
+from cellvpp.history.files import HistoryFiles
+from cellvpp.history.spool import list_pending_starts_s
 from cellvpp.history.store import HistoryStore, get_directory
 from cellvpp.history.views import render_view
 
@@ -41,7 +41,7 @@ class HistoryReader:
         if time.monotonic() > deadline_s:
             raise CallError(f"the read was queued for over {_QUEUE_TIMEOUT_S:g} s")
         query, files = request.query, self._files
-        samples = files.list_files(*files.list_directories([SAMPLE_KIND]))
+        pending_starts_s = list_pending_starts_s(files)  # first, as the writer may finish one
         table = self._store.read_rows(
             query.axis, query.element_id, query.starts_s, request.verifies_files
         )
@@ -49,7 +49,7 @@ class HistoryReader:
         return StoredRows(
             table.rechunk().write_ipc(None, compression="lz4").getvalue(),
             [(file.start_s, file.end_s) for file in damaged],
-            set(map(get_period_start_s, samples)),
+            pending_starts_s,
         )
 
     async def _render_view(self, request: RenderView) -> bytes | None:

@@ -45,6 +45,16 @@ def get_period_start_s(file: HistoryFile) -> int:
     return (file.end_s - 1) // PERIOD_S * PERIOD_S
 
 
+def list_pending_starts_s(files: HistoryFiles) -> set[int]:
+    """Return the periods of which some shard has samples that no replica has summed."""
+    starts_s: set[int] = set()
+    for directory in files.list_directories([SAMPLE_KIND]):
+        listed = files.list_files(directory)
+        summed = {file.start_s for file in listed if file.path.endswith(".manifest")}
+        starts_s |= set(map(get_period_start_s, listed)) - summed
+    return starts_s
+
+
 class SampleSpool:
     def __init__(self, files: HistoryFiles) -> None:
         self._files, self._store = files, HistoryStore(files)
