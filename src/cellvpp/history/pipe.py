@@ -1,6 +1,7 @@
 """A node's side of the pipe to one of its history processes."""
 
 import asyncio
+import contextlib
 import logging
 import os
 import sys
@@ -14,6 +15,7 @@ from cellvpp.runtime.transport.framing import HEADER, encode_frames
 
 _MAX_QUEUED_BYTES: Final = 128 << 20
 _RESTART_DELAY_S: Final = 1.0
+_EXIT_TIMEOUT_S: Final = 1.0
 _DECODER: Final = create_decoder(HistoryMessage)
 
 _logger = logging.getLogger(__name__)
@@ -79,6 +81,7 @@ class HistoryPipe:
                     frame = await self._pop_frame()
         finally:
             writer.close()
+            await _wait_for_exit(process)
 
     async def _read_messages(self, reader: asyncio.StreamReader) -> None:
         while True:
@@ -87,3 +90,13 @@ class HistoryPipe:
     async def _log_errors(self, reader: asyncio.StreamReader) -> None:
         while text := (await reader.read(1 << 16)).decode(errors="replace"):
             _logger.warning("history error", extra={"reason": text.rstrip()})
+
+
+async def _wait_for_exit(process: asyncio.subprocess.Process) -> None:
+    """Give `process` `_EXIT_TIMEOUT_S` to store the samples that it was sent, and then kill it."""
+    try:
+        await asyncio.wait_for(process.communicate(), _EXIT_TIMEOUT_S)
+    except TimeoutError:
+        with contextlib.suppress(ProcessLookupError):
+            process.kill()
+        await process.wait()

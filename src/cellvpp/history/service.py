@@ -68,7 +68,9 @@ class HistoryService:
         host.on_history = self._route_message
 
     async def run(self) -> None:
-        await asyncio.gather(self._reader.run(), self._writer.run())
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._reader.run())
+            tasks.create_task(self._writer.run())
 
     @contextlib.contextmanager
     def count_open_read(self) -> Iterator[None]:

@@ -18,6 +18,7 @@ from typing import Final, Self
 from cellvpp.runtime.process.tuning import TUNED_ENVIRONMENT
 
 MAX_LOG_BYTES: Final = 8 << 20
+_ORPHAN_TIMEOUT_S: Final = 3.0
 
 # The kernel sends SIGHUP to an orphaned process group that has a stopped member.
 _WATCHDOG_SCRIPT: Final = "trap '' HUP INT TERM; echo; read _; kill -s KILL 0"
@@ -46,6 +47,12 @@ class Supervisor:
         self._watchdog.communicate()
         for process in self.processes.values():
             process.communicate()
+        # A killed node's history processes stay in the group until init reaps them.
+        deadline_s = time.monotonic() + _ORPHAN_TIMEOUT_S
+        with suppress(ProcessLookupError):
+            while time.monotonic() < deadline_s:
+                os.killpg(self._watchdog.pid, 0)
+                time.sleep(0.01)
 
     def start(self, name: str, module: str, *arguments: str) -> subprocess.Popen[bytes]:
         """Run `python -m module`, replacing any child named `name`. Its `stdin` is a pipe."""
