@@ -39,7 +39,62 @@ piecewise constant and that day has few dispatches, so real data will need more.
 The benchmark first showed exactly half of the true curtailment. The fault was in the benchmark, which
 added a shard's two cumulative summaries.
 
-## Left open
+## Second design: the head keeps no sums
 
-Files are not copied again after a replica is lost or retired; the operator does that. The effect on
-dispatch p99 at Ruvela's size was not measured by itself.
+### Problem
+
+The first design failed as a customer's record in four ways.
+
+- A head that stopped dropped its running period: 0.41 kWh of loss was shown for a true 1.2.
+- Files were never copied again, and one truncated file stopped every read and merge in its directory.
+- Rows were merged and formatted in threads of the node. They held the GIL, so 160 exporting clients
+  caused 12 s stalls and 14,737 lapses. Queries also filled the queue that carried the writes.
+- Losses were computed from the limits that were sent. A polled home was charged for a limit that it had
+  not fetched, and a home that ignored its limit was shown to lose 6.24 kW.
+
+### Options for the running period
+
+The figures of the options that were not built are estimates for 3 million homes.
+
+| option | outcome |
+| --- | --- |
+| flush the sums when a head stops | does nothing for a crash |
+| send the sums to the replicas, for the next head to resume | about 68 bytes a home each time, a remap at each model change, and more code in the head |
+| send samples, and sum them in each replica's memory | after a rolling restart each replica has a different hole, and sums that overlap cannot be joined |
+| keep those sums in a memory-mapped file | about 6 MB/s of writeback per node, beside the log's fsync |
+| send compressed samples, store each as a file, and sum a period when it ends | chosen: 5.5 to 6.5 bytes a home and sample |
+
+A sample counts for the time since the previous one, whoever sent that, so a takeover needs no code. Samples
+are immutable files like the rows, so one rule repairs both: fetch each name that a peer has and this node
+lacks. A merge keeps an input that already has every row, so replicas converge on the same names even if
+Parquet's bytes are not deterministic. A node remembers the names that it has merged until no peer lists them.
+
+### What each change gained
+
+| change | before | after |
+| --- | --- | --- |
+| compress bytes of equal significance together | 137 ns and 7.6 bytes a home | 74 ns with the transposition, and 6.4 bytes |
+| decompress one sample at a time, and run fewer Polars queries per table (measured together) | 6.3 µs a home and period | 2.8 µs |
+| one replica sums, and the others fetch the rows that its manifest names | three sums a period | one |
+| sort a day's merge in slices of 2,048 ids | 1,444 MB and 4.0 s | 735 MB and 3.4 s |
+| render reads in another process, two at a time, with 32 open | 12 s stalls | 1,083 months served and 22,368 refused in 60 s; the slowest report took 0.03 s, and no lease lapsed |
+
+A sample costs its head 170 to 190 ns a home, or about 15 ns a second. With 3 million homes in the ideal field and no
+desk, three writers used 31 ns per home and second together, beside 164 for the nodes. The first design's cost was not
+measured. Narrowing to int16 would save only the transposition, and would not hold a 500 kW connection.
+
+### Wrong guesses
+
+- A limit's version does not fit an int32: its high half is the epoch. Truncated versions swapped the names
+  of two limits, so a head now numbers its limits itself.
+- The first sample after a model change has only the inherited grants. It blamed the network for 606 kW of a
+  loss of which it caused 148. The sample before the change now covers that interval.
+- A polled home reports before it fetches, so its reading belongs to the previous limit. Readings alone would
+  shift each loss by a poll interval. An obedient home is therefore moved to the limit that it fetched, and marked
+  as an estimate. A load that changes between two polls stays invisible: one home of 300 was wrong by 67 Wh.
+- The 2.2 bytes a row above include the night. An hour of sun with readings takes 4.7 to 5.9.
+
+### Left open
+
+Only history reads leave the control thread. Views of cells and pages of reports still run on a head, as background
+work behind bounded queues. A node keeps the files of a shard that has moved away until they expire.

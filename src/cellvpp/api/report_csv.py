@@ -8,7 +8,7 @@ from typing import Final
 import msgspec
 
 from cellvpp.protocol.views import PowerByKind, Report, ShortfallByCause
-from cellvpp.spreadsheets import escape_formula as escape_formula
+from cellvpp.spreadsheets import escape_formula
 
 # New columns go last, so that a reader may address the others by index.
 _FIELD_COUNT_BEFORE_CAUSES: Final = Report.__struct_fields__.index("metered_home_fraction")

@@ -12,11 +12,11 @@ import numpy as np
 import typer
 from rich.console import Console
 
-from cellvpp.api.report_csv import escape_formula
 from cellvpp.cli.output import print_next_command
 from cellvpp.envelopes.planning import Planning, Policy
 from cellvpp.errors import InputError
 from cellvpp.grid.importers.formats import list_network_files
+from cellvpp.spreadsheets import escape_formula
 from cellvpp.study.envelopes import (
     DEFAULT_PLANNING,
     DEFAULT_REQUEST_KW,
