@@ -27,12 +27,16 @@ def run_command(
     basic: Annotated[
         bool, typer.Option("--basic", help="Only balanced grids and ideal devices, by day.")
     ] = False,
+    reserve: Annotated[
+        bool, typer.Option(help="Without the reserve for load steps, envelopes reach the limits.")
+    ] = True,
 ) -> None:
     """Check the four promises under random faults in virtual time. A seed replays exactly."""
     if trace and count != 1:
         raise InputError(f"--trace needs --count 1, not {count}")
     start_s = time.perf_counter()
-    run_trial, flag = partial(run_seed, is_basic=basic), " --basic" * basic
+    run_trial = partial(run_seed, is_basic=basic, has_reserve=reserve)
+    flag = " --basic" * basic + " --no-reserve" * (not reserve)
     # The first seed runs here, so that the workers find most kernels compiled.
     results = [run_trial(first, write_trace=typer.echo if trace else None)]
     _print_failures(results[0])

@@ -43,10 +43,14 @@ def run_seed(
     roles: Roles = PRODUCTION_ROLES,
     write_trace: Callable[[str], None] | None = None,
     is_basic: bool = False,
+    has_reserve: bool = True,
 ) -> SeedResult:
     """Equal arguments give equal results. An exception in the cluster counts as a failure."""
     trial = draw_basic_trial(seed) if is_basic else draw_trial(seed)
     scenario, timing, shard_count, gateway_count, repair_at_s = trial
+    if not has_reserve:  # a reserve keeps the box inside the limits even where the ledger is wrong
+        planning = replace(scenario.planning, minimum_headroom_fraction=1.0)
+        scenario = replace(scenario, planning=planning)
     cluster = VirtualCluster(scenario, roles, timing, _PHYSICS_STEP_S, shard_count, gateway_count)
     if write_trace:
         write_trace(f"{scenario}\n{timing}\nplacement: {cluster.settings.placement}")
