@@ -83,3 +83,13 @@ two then failed: 107 on an understated shortfall, and 130 on its range, a rule t
 Overstated shortfalls, overshoots and inaccurate runs of under 30 s are figures, and no violations. A pessimistic shortfall
 is what P4 asks for, and no report can foresee a reboot. Without the figures, though, reporting the whole target as
 shortfall would cost nothing.
+
+## Stricter rules after the second reading
+
+[changed-checks-0.4.0.md](changed-checks-0.4.0.md) has the verdict on each choice above. Three rules changed.
+
+| rule | before | after |
+| --- | --- | --- |
+| Corners group homes by the feeder's phase. Every single-phase cell calls its own phase A, so they were never split | a feeder of centre-tapped transformers had a live box of 1.018 to 1.029 pu, and a coincidence of 1.006 to 1.034 | 1.009 to 1.039, and 0.993 to 1.049. Grids without phase shifts are unaffected |
+| The emergency band has no allowance for wrong records or a pending tap | a scripted step to just below 0.90 pu passed | it fails. The scorecard's `wrong-records` has 9 violations under both rules |
+| A default that grows is copied for its check | one that fell before its feeder's turn was never checked over the planning bounds | it fails. Seeds 0 to 11 of both draws have no finding of it |

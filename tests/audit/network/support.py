@@ -10,7 +10,7 @@ from cellvpp.audit.power_flow import Injections, PowerFlow
 from cellvpp.audit.recorder import Recorder
 from cellvpp.audit.true_state import ControllerState, HomePowers
 from cellvpp.envelopes.planning import Planning
-from cellvpp.grid.model import POLLED_CLASS
+from cellvpp.grid.model import POLLED_CLASS, Regulators
 from cellvpp.leases.terms import LeaseClass
 from cellvpp.protocol.timing import Timing
 from cellvpp.simulator.fleet.shard import derive_network_limits
@@ -26,6 +26,20 @@ def build_street(home_count=1, source_pu=SOURCE_PU, polled_homes=(), **options):
     contracts = grid.get_contracts()
     contracts.lease_class[list(polled_homes)] = POLLED_CLASS
     return grid._replace(source_voltage_pu=np.float32([source_pu]), contracts=contracts)
+
+
+def build_regulated_street(max_voltage_pu, min_tap=-16):
+    """Return `build_street` below a regulator at tap 0, whose band ends at `max_voltage_pu`."""
+    settings = dict.fromkeys(Regulators._fields, 0) | {
+        "tap_step": 0.00625,
+        "neutral_ratio": 1,
+        "min_voltage_pu": max_voltage_pu - 0.02,
+        "max_voltage_pu": max_voltage_pu,
+        "min_tap": min_tap,
+        "max_tap": 16,
+    }
+    regulators = Regulators(**{name: np.float32([value]) for name, value in settings.items()})
+    return build_street()._replace(regulators=regulators)
 
 
 def build_three_phase_cell(source_pu=1.0):
@@ -59,6 +73,7 @@ class NetworkHarness:
         self.steps = StepChecker(self.network, self._powers, self.state, recorder)
         self.boxes = WorstCaseChecker(self.network, self._powers, self.state, self.failures.append)
         self._flow = PowerFlow(grid)
+        self._taps = np.zeros((3, 1)) if grid.regulators.tap_step.size else None
 
     def run_for(self, duration_s):
         """Run steps of 1 s, and return the details of their failures."""
@@ -68,11 +83,11 @@ class NetworkHarness:
             load_var = np.zeros_like(active_w)
             reactive_var = load_var if curve_var is None else curve_var.copy()
             injections = Injections(
-                active_w, reactive_var, np.float32([self.source_pu]), (0.0, 0.0)
+                active_w, reactive_var, np.float32([self.source_pu]), (0.0, 0.0), taps=self._taps
             )
             self.network.observe_curves(self.time_s)
             self.failures += self.steps.start_step(injections, load_var, self.time_s)
-            solution = self._flow.solve_feeders(injections, range(1))
+            solution = self._flow.try_solve_feeders(injections, range(1))
             self.failures += self.steps.check_feeders(solution, injections, range(1))
             self.time_s += 1
         return [failure.detail for failure in self.failures[first:]]

@@ -7,10 +7,12 @@ from cellvpp.audit.network.box import Box
 from cellvpp.audit.network.default_box import iterate_planning_cases
 from cellvpp.audit.power_flow import Injections, PowerFlow
 from cellvpp.envelopes.planning import Planning
+from cellvpp.grid.equipment import Supplies
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
 from tests.audit.network.support import (
     NetworkHarness,
+    build_regulated_street,
     build_street,
     build_three_phase_cell,
     compute_export_w,
@@ -57,6 +59,17 @@ def test_load_alone_excuses_no_other_bus_of_its_cell():
 @pytest.mark.parametrize(("export_w", "is_safe"), [(-400, True), (0, False)])
 def test_solar_that_only_covers_its_own_home_is_device_power(export_w, is_safe):
     assert (not check_defaults(build_street(10, source_pu=1.105), export_w)) == is_safe
+
+
+def test_default_is_checked_even_if_it_falls_before_its_check():
+    harness = start_harness(build_street())
+    running_check = harness.boxes.end_round(harness.time_s)
+    for export_w in (compute_export_w(1.099), 0):  # unsafe only at the highest planned source
+        harness.state.default_w[0] = export_w
+        harness.boxes.end_round(harness.time_s)
+    list(running_check)
+
+    assert ["stored defaults" in failure.detail for failure in harness.failures] == [True]
 
 
 def test_leases_without_measured_state_are_checked_like_defaults():
@@ -129,6 +142,42 @@ def test_wrong_records_are_allowed_a_hundredth_on_the_true_network(voltage_pu, i
 
 
 @pytest.mark.parametrize(
+    ("band_end_pu", "min_tap", "voltage_pu", "is_safe"),
+    [
+        (1.04, -16, 1.109, True),
+        (1.04, -16, 1.111, False),
+        (1.06, -16, 1.101, False),  # the regulator is inside its band
+        (1.04, 0, 1.101, False),  # it has no tap left
+    ],
+)
+def test_only_a_tap_that_is_about_to_move_is_allowed_a_hundredth(
+    band_end_pu, min_tap, voltage_pu, is_safe
+):
+    harness = start_harness(build_regulated_street(band_end_pu, min_tap))
+
+    assert (not harness.issue_limits(compute_export_w(voltage_pu))) == is_safe
+
+
+@pytest.mark.parametrize(("voltage_pu", "is_safe"), [(1.1009, True), (1.1013, False)])
+def test_allowance_counts_from_load_alone_just_inside_the_limit(voltage_pu, is_safe):
+    harness = start_harness(build_street(source_pu=1.099))
+
+    details = harness.issue_limits(compute_export_w(voltage_pu, source_pu=1.099))
+
+    assert all("held envelopes" not in detail for detail in details) == is_safe
+
+
+@pytest.mark.parametrize("load_w", [85_000, 91_000, 91_800, 95_000])
+def test_zero_import_near_a_voltage_collapse_is_no_worse_than_load_alone(load_w):
+    harness = NetworkHarness(build_street())
+    harness.load_w[:] = load_w
+    harness.run_for(1)
+    harness.boxes.request_full_check()
+
+    assert harness.issue_limits(0) == []
+
+
+@pytest.mark.parametrize(
     ("curve_var", "limits_w", "is_safe"),
     [(0, (23_000, 0), False), (-3000, (23_000, 0), True), (3000, (0, 12_000), False)],
 )
@@ -150,6 +199,16 @@ def test_box_includes_two_phases_that_stop_exporting():
     assert "is at 1.106" in detail
 
 
+@pytest.mark.parametrize("phase", range(3))
+def test_one_round_checks_the_mixed_corners_of_every_phase(phase):
+    is_own = np.arange(3) == phase
+    for source_pu, is_exporting in ((1.075, is_own), (0.97, ~is_own)):
+        harness = start_harness(build_three_phase_cell(source_pu), load_kw=0.1)
+
+        assert harness.issue_limits(5000 * is_exporting) == []
+        assert len(harness.issue_limits(5000 * is_exporting, 5000 * ~is_exporting)) == 1
+
+
 def test_corners_bound_random_points_of_a_three_phase_box():
     generator = np.random.default_rng(3)
     balanced = open_grid(GridSpec(homes=90, cells=1, feeders=1)).build(range(1))
@@ -164,6 +223,26 @@ def test_corners_bound_random_points_of_a_three_phase_box():
         point = Injections(active_w, 0 * active_w, grid.source_voltage_pu, (0.0, 0.0))
         point_pu = PowerFlow(grid).solve_feeders(point, range(1)).extremes_pu
         assert lowest_pu < point_pu.min() < point_pu.max() < highest_pu
+
+
+def test_corners_split_single_phase_cells_by_the_phase_of_their_transformer():
+    balanced = open_grid(GridSpec(homes=30, cells=3, feeders=1)).build(range(1))
+    grid = convert_to_three_phase(balanced, np.ones(30, np.uint8))
+    shifts_deg = np.float32([0, 60, 120])  # A, B reversed, and C
+    grid = grid._replace(supplies=grid.supplies._replace(shift_a_deg=shifts_deg))
+
+    box = Box.from_ratings(grid, np.zeros((2, 30), np.int32))
+
+    assert (box.home_bit == np.repeat([1, 2, 4], np.diff(grid.lv.connection_start))).all()
+    assert len(box.list_corners()) == 8
+
+
+@pytest.mark.parametrize("shifts_deg", [(30, 30, 30), (-30, -30, -30), (0, -60, 0), (120, 60, 0)])
+def test_corners_split_shifted_phases_and_the_halves_of_a_centre_tapped_winding(shifts_deg):
+    grid = build_single_cell([-1], [2e-6 * np.eye(3)], [0, 0], 1e9, [1, 2])
+    grid = grid._replace(supplies=Supplies(*np.float32([0, *shifts_deg])[:, None]))
+
+    assert len(Box.from_ratings(grid, np.zeros((2, 2), np.int32)).list_corners()) == 4
 
 
 def test_opposed_phases_overload_a_neutral_at_safe_voltages():

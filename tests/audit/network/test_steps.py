@@ -7,6 +7,7 @@ from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
 from tests.audit.network.support import (
     NetworkHarness,
+    build_regulated_street,
     build_street,
     build_three_phase_cell,
     compute_export_w,
@@ -85,6 +86,41 @@ def test_relievable_excursion_may_last_as_long_as_its_homes_need(polled_homes, a
 
     (detail,) = harness.run_for(1)
     assert detail.endswith(f"{expected} could have relieved it for over {allowed_s} s")
+
+
+@pytest.fixture(params=["wrong records", "pending tap"])
+def model_error(request):
+    if request.param == "pending tap":
+        return {"grid": build_regulated_street(1.04)}
+    grid = build_street()
+    records = grid._replace(lv=grid.lv._replace(resistance_pu=grid.lv.resistance_pu / 2))
+    return {"grid": grid, "records": records}
+
+
+def test_allowance_for_model_error_does_not_excuse_a_relievable_excursion(model_error):
+    harness = start_steady(**model_error)
+    harness.device_w[:] = compute_export_w(1.109)
+
+    assert harness.run_for(31) == []
+    (detail,) = harness.run_for(1)
+    assert detail.endswith("could have relieved it for over 30 s")
+
+
+def test_emergency_band_has_no_allowance_for_model_error(model_error):
+    harness = start_steady(device_w=-24_000, load_w=10_000, **model_error)
+    harness.load_w += 12_000
+
+    assert ["emergency band" in detail for detail in harness.run_for(1)] == [True]
+
+
+def test_neutral_that_load_alone_overloads_fails_only_if_devices_add_to_it():
+    grid = build_three_phase_cell()
+    grid = grid._replace(lv=grid.lv._replace(neutral_rating_va=np.float32([5e3])))
+    harness = start_steady(grid, load_w=[7000, 0, 0])
+    harness.device_w[1:] = 500
+
+    (detail,) = harness.run_for(1)
+    assert detail.startswith("the neutral of branch 0 of cell 0")
 
 
 def test_polled_homes_get_their_whole_time_after_a_lasting_disturbance():

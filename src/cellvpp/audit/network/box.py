@@ -10,7 +10,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, Float32Array, Int32Array, UInt8Array
+from cellvpp.arrays import EXPORT, IMPORT, PHASORS, Float32Array, Int32Array, UInt8Array
 from cellvpp.audit.network.conditions import Conditions
 from cellvpp.audit.power_flow import Injections
 from cellvpp.compiler import kernel
@@ -35,9 +35,9 @@ class Box(NamedTuple):
 
     @classmethod
     def from_ratings(cls, grid: Grid, limits_w: Int32Array) -> "Box":
-        phases, homes = grid.lv.connection_phases, grid.homes
+        homes = grid.homes
         return cls(
-            np.where(phases & (phases - 1), np.uint8(POLYPHASE_BIT), phases),
+            _assign_home_bits(grid),
             np.ascontiguousarray(limits_w[EXPORT]),
             np.ascontiguousarray(limits_w[IMPORT]),
             -homes.battery_w - homes.ev_charger_w,
@@ -63,6 +63,25 @@ class Box(NamedTuple):
         if self.curve_var is not None:
             reactive_var = reactive_var + self.curve_var
         return load_alone._replace(active_w=active_w, reactive_var=reactive_var)
+
+
+def _assign_home_bits(grid: Grid) -> UInt8Array:
+    """Group homes by their feeder's phase, because every single-phase cell calls its own phase A.
+
+    Opposite angles load the same phase of the feeder. Homes on only the second half of a
+    centre-tapped winding still take the next bit, because they oppose the first half in their cell.
+    """
+    masks = grid.lv.connection_phases
+    shifts_deg = [np.resize(row, grid.cell_count) for row in grid.supplies.get_shifts_deg()]
+    if grid.lv.resistance_pu.shape[1] > 1 and np.any(shifts_deg):
+        angles_deg = np.angle(PHASORS, deg=True)[:, None] + shifts_deg
+        # The offset breaks the tie of a 30 degree shift in the same direction for every phase.
+        phases = np.floor((angles_deg + 31) / 60).astype(np.int64) % 3
+        phases = phases.repeat(np.diff(grid.lv.connection_start), axis=1)
+        phases[1] += (masks == 2) & (phases[1] == phases[0])
+        is_connected = masks >> np.arange(3)[:, None] & 1
+        masks = np.bitwise_or.reduce(is_connected << phases % 3).astype(np.uint8)
+    return np.where(masks & (masks - 1), np.uint8(POLYPHASE_BIT), masks)
 
 
 @kernel

@@ -13,7 +13,7 @@ from cellvpp.arrays import BoolArray, Float32Array, Float64Array
 from cellvpp.audit import ratings
 from cellvpp.audit.power_flow import Injections, PowerFlow
 from cellvpp.audit.records import ViolationKind
-from cellvpp.audit.voltage import MODEL_ERROR_ALLOWANCE_PU, TOLERANCE_PU, Band
+from cellvpp.audit.voltage import TOLERANCE_PU, Band
 from cellvpp.grid.model import Grid
 from cellvpp.grid.selection import select_feeders
 
@@ -98,7 +98,7 @@ class Feeder:
         limit_pu = self.get_voltage_limits_pu(band)
         allowed_pu = np.maximum(limit_pu, load_alone.values + band.allowance_pu) + TOLERANCE_PU
         has_model_error = case.is_tap_pending | bool(self._records_flow)
-        allowed_pu += MODEL_ERROR_ALLOWANCE_PU * has_model_error[self.constraint_cells]
+        allowed_pu += band.model_error_allowance_pu * has_model_error[self.constraint_cells]
         allowed_loading = load_alone.values.clip(min=1) * (1 + ratings.TOLERANCE)
         return np.asarray(case.values > np.where(self.is_voltage, allowed_pu, allowed_loading))
 

@@ -43,6 +43,7 @@ class WorstCaseChecker:
         self._previous_w = state.held_w.copy()  # the box at the start of this round
         self._peak_w = state.held_w.copy()  # the largest limits since then
         self._checked_planned_w = np.full_like(state.held_w, UNKNOWN)  # below every limit
+        self._waiting_defaults_w: dict[int, list[Int32Array]] = {}  # by feeder
         self._needs_check = True
         self._reserve_due_s = -np.inf
 
@@ -69,15 +70,17 @@ class WorstCaseChecker:
                 self.skipped_count += 1
             self._queue.append(lease_round)
             self._needs_check, self.round_count = False, self.round_count + 1
+        self._enqueue_defaults()
         if is_running:
             return None
         # One feeder at a time, because all of a new model's defaults would delay many rounds.
-        defaults = self._record_failures(self._check_planned_box(self._state.default_w, 1))
+        defaults = self._record_failures(self._check_defaults(max_feeder_count=1))
         return chain(self._run_checks(), defaults) if self._queue else defaults
 
     def finish_checks(self) -> None:
         """Check the defaults that are still waiting, and take a last sample of the reserves."""
-        defaults = self._record_failures(self._check_planned_box(self._state.default_w))
+        self._enqueue_defaults()
+        defaults = self._record_failures(self._check_defaults())
         deque(chain(defaults, self._sample_reserves()), maxlen=0)
 
     def _sample_reserves(self) -> Iterator[None]:
@@ -124,16 +127,36 @@ class WorstCaseChecker:
                 self._record_failure(failure)
             yield
 
-    def _check_planned_box(
-        self, limits_w: Int32Array, max_feeder_count: int | None = None
-    ) -> Iterator[Failure | None]:
-        """Check the feeders where `limits_w` exceeds the box that they last had checked."""
-        grid, limits = self._network.records, self._network.limits
+    def _enqueue_defaults(self) -> None:
+        """Copy the defaults that have grown, because they may fall before their feeder's turn."""
+        for index, box_w in self._collect_grown_boxes(self._state.default_w):
+            waiting = self._waiting_defaults_w.get(index, [])
+            uncovered = [earlier_w for earlier_w in waiting if (earlier_w > box_w).any()]
+            self._waiting_defaults_w[index] = [*uncovered, box_w]
+
+    def _check_defaults(self, max_feeder_count: int | None = None) -> Iterator[Failure | None]:
+        for index in list(self._waiting_defaults_w)[:max_feeder_count]:
+            for box_w in self._waiting_defaults_w.pop(index):
+                yield from self._check_feeder_box(index, box_w, "stored defaults")
+
+    def _check_planned_box(self, limits_w: Int32Array) -> Iterator[Failure | None]:
+        for index, box_w in self._collect_grown_boxes(limits_w):
+            yield from self._check_feeder_box(index, box_w, "held envelopes")
+
+    def _collect_grown_boxes(self, limits_w: Int32Array) -> list[tuple[int, Int32Array]]:
+        """Return the feeders where `limits_w` exceeds the last box returned, with their new box."""
+        grid, boxes = self._network.records, []
         has_grown = (limits_w > self._checked_planned_w).any(axis=0)
-        first_homes = grid.lv.connection_start[grid.mv.connection_start[:-1]]
-        indices = np.flatnonzero(np.logical_or.reduceat(has_grown, first_homes))
-        name = "stored defaults" if limits_w is self._state.default_w else "held envelopes"
-        for index in indices[:max_feeder_count].tolist():
-            feeder = Feeder(grid, index, limits.thermal_limits)
-            self._checked_planned_w[:, feeder.homes] = box_w = limits_w[:, feeder.homes].copy()
-            yield from check_default_box(feeder, limits, box_w, name)
+        home_start = grid.lv.connection_start[grid.mv.connection_start]
+        for index in np.flatnonzero(np.logical_or.reduceat(has_grown, home_start[:-1])).tolist():
+            homes = slice(*home_start[index : index + 2])
+            self._checked_planned_w[:, homes] = limits_w[:, homes]
+            boxes.append((index, limits_w[:, homes].copy()))
+        return boxes
+
+    def _check_feeder_box(
+        self, index: int, box_w: Int32Array, box_name: str
+    ) -> Iterator[Failure | None]:
+        limits = self._network.limits
+        feeder = Feeder(self._network.records, index, limits.thermal_limits)
+        return check_default_box(feeder, limits, box_w, box_name)

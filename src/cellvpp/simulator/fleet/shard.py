@@ -17,6 +17,7 @@ from cellvpp.audit.recorder import Recorder
 from cellvpp.audit.records import HomeNames, ModelSwitch, TraceStep
 from cellvpp.audit.voltage import (
     EMERGENCY_ALLOWANCE_PU,
+    MODEL_ERROR_ALLOWANCE_PU,
     NORMAL_ALLOWANCE_PU,
     Band,
     ChangeBound,
@@ -388,7 +389,12 @@ def derive_network_limits(grid: Grid, planning: Planning) -> NetworkLimits:
     if planning.source_voltage_pu is not None:
         band_pu[0], band_pu[1] = planning.source_voltage_pu
     return NetworkLimits(
-        normal=Band(planning.voltage_min_pu, planning.voltage_max_pu, NORMAL_ALLOWANCE_PU),
+        normal=Band(
+            planning.voltage_min_pu,
+            planning.voltage_max_pu,
+            NORMAL_ALLOWANCE_PU,
+            MODEL_ERROR_ALLOWANCE_PU,
+        ),
         emergency=Band(*planning.emergency_band_pu, EMERGENCY_ALLOWANCE_PU),
         source_band_pu=band_pu.astype(np.float32),
         compute_load_bound_w=planning.compute_load_bound_w,
