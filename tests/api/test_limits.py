@@ -63,13 +63,13 @@ async def test_oversized_header_is_refused_before_it_ends():
 async def test_connection_limit_evicts_the_oldest_reader_and_keeps_writers():
     async with start_fake_cluster(limits=ApiLimits(max_connection_count=3)) as cluster:
         operator = await asyncio.open_connection(*cluster.nodes[0].address)
-        await exchange_bytes(operator, DRAIN_REQUEST, b"[]}")
+        await exchange_bytes(operator, DRAIN_REQUEST, b"{}}")
         readers = []
         for _ in range(3):
             readers.append(await asyncio.open_connection(*cluster.nodes[0].address))
             await exchange_bytes(readers[-1], HEALTH_REQUEST, b"}")
         assert await readers[0][0].read() == b""
-        assert (await exchange_bytes(operator, DRAIN_REQUEST, b"[]}")).startswith(b"HTTP/1.1 200")
+        assert (await exchange_bytes(operator, DRAIN_REQUEST, b"{}}")).startswith(b"HTTP/1.1 200")
         target = {"request_id": "a", "export_change_mw": 1}
         assert (await cluster.send_request("POST", "/v1/dispatches", json=target))[0] == 200
 
