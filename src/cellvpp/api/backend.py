@@ -11,7 +11,7 @@ from cellvpp.api.errors import ApiError
 from cellvpp.api.schemas import SimulationEventKind
 from cellvpp.consensus.storage import Record
 from cellvpp.history.service import HistoryHost
-from cellvpp.model.directory import NamedAxis
+from cellvpp.model.directory import NameSearch
 from cellvpp.model.store import ModelStore
 from cellvpp.protocol.requests import ListReports, Refusal, Request, Response
 from cellvpp.protocol.views import ReportPage, Status
@@ -38,14 +38,15 @@ class NodeBackend(Backend, HistoryHost, Protocol):
         """The node's model files. It may be used on any thread."""
 
     @property
+    def name_search(self) -> NameSearch:
+        """Its methods read the disk, and may run on any thread."""
+
+    @property
     def node_directory(self) -> Path:
         """Where the node keeps what must survive its restart."""
 
     def export_group(self, group: int) -> Iterator[Record] | None:
         """Return a checkpoint of `group`, or None unless this node is its head."""
-
-    def find_by_name(self, axis: NamedAxis, name: str) -> dict[int, str]:
-        """Return the matching names by id. This reads the disk, and may run on any thread."""
 
     def is_ready(self) -> bool:
         """Return whether the node can serve a dispatch."""

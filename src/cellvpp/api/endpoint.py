@@ -1,5 +1,6 @@
 """The declaration of a route, from which both its validation and its OpenAPI entry derive."""
 
+import asyncio
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from types import NoneType
@@ -30,12 +31,13 @@ class Services:
 
     backend: NodeBackend
     reads: Backend
-    overview_cache: Backend  # not throttled: it holds three requests, each sent once a second
+    overview_cache: Backend  # not throttled: it holds four requests, each sent once a second
     console_cache: Backend
     stream_cache: Backend
     history: HistoryService
     metrics: ApiMetrics
     inject_event: EventInjector | None
+    name_scans: asyncio.Semaphore
 
 
 @dataclass

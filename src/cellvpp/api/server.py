@@ -20,6 +20,7 @@ from cellvpp.api.operation_recorder import OperationRecorder
 from cellvpp.api.read_cache import ReadCache
 from cellvpp.api.read_throttle import ReadThrottle
 from cellvpp.api.report_stream import POLL_INTERVAL_S
+from cellvpp.api.routes.names import MAX_SCAN_COUNT
 from cellvpp.history.service import HistoryService
 from cellvpp.runtime.tokens import Tokens
 from cellvpp.runtime.transport.acceptor import (
@@ -79,6 +80,7 @@ async def serve_api(
         history=HistoryService(backend),
         metrics=ApiMetrics(backend.registry),
         inject_event=inject_event,
+        name_scans=asyncio.Semaphore(MAX_SCAN_COUNT),
     )
     connections = ConnectionTable(limit_pool_size(limits.max_connection_count))
     admission = AdmissionControl(tokens, limits)

@@ -101,6 +101,10 @@ def format_limit(view: LimitView) -> str:
             lines.append(f"  {direction} limit {limit_mw:,.4f} MW, permitted {permitted}")
     if view.import_limit_mw is not None and view.load_mw is not None:
         lines.append(f"  uncontrolled load {view.load_mw:,.4f} MW")
+    if (metered_mw := view.metered_net_export_mw) is not None:
+        lines.append(
+            f"  metered net export {metered_mw:,.4f} MW at {view.metered_home_count:,} homes"
+        )
     acknowledged_count = view.home_count - view.unacknowledged_home_count
     lines.append(f"  acknowledged by {acknowledged_count:,} of {view.home_count:,} homes")
     lines += [

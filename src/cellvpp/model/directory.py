@@ -1,20 +1,20 @@
-"""Finds homes and cells by name on any node, whichever bundles it holds."""
+"""Finds feeders, cells and homes by name on any node, whichever bundles it holds."""
 
 import re
 from bisect import bisect_left, bisect_right
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from functools import lru_cache, partial
-from typing import Literal, NamedTuple
+from typing import Final, NamedTuple
 
 import numpy as np
 
 from cellvpp.arrays import Int32Array
-from cellvpp.grid.ids import IdList
-from cellvpp.grid.names import NameArray, get_default_prefix
+from cellvpp.grid.ids import ABSENT, Axis, IdList
+from cellvpp.grid.names import NameArray, encode_names, get_default_prefix
 from cellvpp.model.index import ModelIndex
 from cellvpp.model.store import ModelStore, load_record
 
-NamedAxis = Literal["cells", "homes"]
+_SCAN_BLOCK_LENGTH: Final = 16_384
 
 
 class NameTable(NamedTuple):
@@ -49,9 +49,9 @@ class NameSearch:
     def __init__(self, store: ModelStore) -> None:
         self._load_directory = lru_cache(1)(partial(load_record, store, record_type=NameDirectory))
 
-    def find_by_name(self, index: ModelIndex, axis: NamedAxis, name: str) -> dict[int, str]:
+    def find_by_name(self, index: ModelIndex, axis: Axis, name: str) -> dict[int, str]:
         """Return the names, by id, of the elements whose whole name is `name`, ignoring case."""
-        ids, names = getattr(self._load_directory(index.directory_digest), axis)
+        ids, names = self._load_table(index, axis)
         key = name.casefold()
         start, stop = (bisect(names, key, key=_fold_name) for bisect in (bisect_left, bisect_right))
         found = {int(ids[row]): names[row].decode() for row in range(start, stop)}
@@ -60,6 +60,34 @@ class NameSearch:
             if index.find_shard(axis, element_id) and element_id not in ids:
                 found[element_id] = key
         return dict(sorted(found.items()))
+
+    def find_by_ids(self, index: ModelIndex, axis: Axis, ids: Sequence[int]) -> dict[int, str]:
+        """Return the names of those of `ids` that `index` has."""
+        table = self._load_table(index, axis)
+        all_ids = np.array(ids, np.int64)
+        present_ids = all_ids[getattr(index.ids, axis).find_positions(all_ids) != ABSENT]
+        found = {key: f"{get_default_prefix(axis)}{key}" for key in present_ids.tolist()}
+        for row in np.flatnonzero(np.isin(table.ids, present_ids)):
+            found[int(table.ids[row])] = table.names[row].decode()
+        return found
+
+    def scan_names(self, index: ModelIndex, axis: Axis, text: str) -> Iterator[dict[int, str]]:
+        """Yield, for each block of stored names, those that contain `text`, ignoring case."""
+        table, key = self._load_table(index, axis), text.casefold()
+        for start in range(0, len(table.ids), _SCAN_BLOCK_LENGTH):
+            ids, names = (column[start : start + _SCAN_BLOCK_LENGTH] for column in table)
+            may_match = key in _fold_name(names.tobytes())
+            rows = zip(ids.tolist(), names.tolist(), strict=True) if may_match else ()
+            yield {
+                element_id: name.decode() for element_id, name in rows if key in _fold_name(name)
+            }
+
+    def _load_table(self, index: ModelIndex, axis: Axis) -> NameTable:
+        if axis == "feeders":
+            names = encode_names(index.feeder_names)
+            return merge_name_tables([create_name_table(index.ids.feeders, names)])
+        table: NameTable = getattr(self._load_directory(index.directory_digest), axis)
+        return table
 
 
 def _fold_name(name: bytes) -> str:

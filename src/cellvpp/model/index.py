@@ -2,6 +2,7 @@
 
 import math
 from bisect import bisect_right
+from collections.abc import Sequence
 from functools import cached_property
 from itertools import accumulate
 from typing import Final, NamedTuple
@@ -9,9 +10,9 @@ from typing import Final, NamedTuple
 import msgspec
 import numpy as np
 
-from cellvpp.arrays import SOLAR, Float64Array
+from cellvpp.arrays import SOLAR, Float64Array, Int32Array
 from cellvpp.envelopes.planning import Planning
-from cellvpp.grid.ids import AXES, Axis, GridIds, IdList
+from cellvpp.grid.ids import ABSENT, AXES, Axis, GridIds, IdList
 from cellvpp.grid.model import Layout
 from cellvpp.leases.extension import compute_extensions_s
 from cellvpp.model.container import encode_container
@@ -119,6 +120,17 @@ class ModelIndex(msgspec.Struct, dict=True, eq=False, kw_only=True):
         except ValueError:
             return None
         return self.shards[bisect_right(self._shard_start[axis], position) - 1]
+
+    def locate_homes(self, axis: Axis, ids: Sequence[int]) -> Int32Array:
+        """Return the first and the end position in `layout` of each element's homes, as (2, ids).
+
+        Ids that this version does not have are omitted.
+        """
+        positions = getattr(self.ids, axis).find_positions(np.array(ids, np.int64))
+        spans: Int32Array = positions[positions != ABSENT] + np.array([[0], [1]], np.int32)
+        if axis == "feeders":
+            spans = self.layout.cell_start[spans]
+        return spans if axis == "homes" else self.layout.home_start[spans]
 
     def list_digests(self) -> list[str]:
         """Return the files that this index refers to."""

@@ -39,6 +39,8 @@ class LimitUsage(NamedTuple):
     load_w: int
     unacknowledged_home_count: int
     unacknowledged_homes: list[UnacknowledgedHome]
+    metered_w: int  # the net export of the homes with a reading
+    metered_home_count: int
 
 
 class LimitView(OperatorLimit, frozen=True, kw_only=True):
@@ -52,6 +54,8 @@ class LimitView(OperatorLimit, frozen=True, kw_only=True):
     unreported_shard_count: int  # their homes count as unacknowledged, and are not named
     unacknowledged_home_count: int
     unacknowledged_homes: list[UnacknowledgedHome]  # at most 100
+    metered_net_export_mw: float | None = None  # null if no home has a reading
+    metered_home_count: int = 0
 
 
 class LimitList(View, frozen=True, kw_only=True):

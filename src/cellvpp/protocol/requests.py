@@ -84,11 +84,12 @@ class GetHome(BaseRequest, frozen=True):
 
 
 class ListAnomalies(BaseRequest, frozen=True):
-    """Answered by the `AnomalyList` of `feeder` if that is set, or else of `shard`."""
+    """Answered by the `AnomalyList` of `element` if that is set, or else of `shard`."""
 
     limit: int
     shard: int = 0
-    feeder: int | None = None
+    element: tuple[Axis, int] | None = None
+    first_id: int | None = None  # list by id from this one, not the worst first
 
 
 class ListUnresponsive(BaseRequest, frozen=True):

@@ -90,6 +90,9 @@ def test_zero_export_outranks_a_target_and_holds_through_an_outage_until_it_is_l
     assert measure_export_w(cluster)[is_limited].max() <= 0
     (view,) = list_limits(cluster).limits
     assert view.is_met and view.unacknowledged_home_count == 0
+    true_mw = measure_export_w(cluster)[is_limited].sum() / 1e6
+    assert view.metered_net_export_mw == pytest.approx(true_mw, rel=0.1)
+    assert view.metered_home_count == is_limited.sum()
 
     assert lift_limit(cluster).limits == []
     cluster.run_for(20)

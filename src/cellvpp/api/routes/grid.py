@@ -1,24 +1,13 @@
 """Routes for capacity, feeders, cells and homes."""
 
-import asyncio
 from typing import Final
 
 import msgspec
 from starlette.responses import Response
 
 from cellvpp.api.backend import fetch_view_json
-from cellvpp.api.endpoint import Call, Endpoint, create_json_response, forward_read, forward_request
-from cellvpp.api.schemas import (
-    CapacityParameters,
-    CellList,
-    Derate,
-    HomeList,
-    IdParameters,
-    Input,
-    NamedElement,
-    NameParameters,
-)
-from cellvpp.model.directory import NamedAxis
+from cellvpp.api.endpoint import Call, Endpoint, forward_read, forward_request
+from cellvpp.api.schemas import CapacityParameters, Derate, IdParameters, Input
 from cellvpp.protocol import requests, views
 
 
@@ -51,22 +40,6 @@ async def get_cell(call: Call[IdParameters, None]) -> Response:
     return await forward_read(call, requests.GetCell(call.parameters.id))
 
 
-async def find_homes(call: Call[NameParameters, None]) -> Response:
-    """Return the homes whose whole name is `name`, ignoring case."""
-    return create_json_response(HomeList(await _find_elements(call, "homes")))
-
-
-async def find_cells(call: Call[NameParameters, None]) -> Response:
-    """Return the cells whose whole name is `name`, ignoring case."""
-    return create_json_response(CellList(await _find_elements(call, "cells")))
-
-
-async def _find_elements(call: Call[NameParameters, None], axis: NamedAxis) -> list[NamedElement]:
-    # The first search verifies the whole name directory, which must not delay a dispatch.
-    found = await asyncio.to_thread(call.services.backend.find_by_name, axis, call.parameters.name)
-    return [NamedElement(element_id, name) for element_id, name in found.items()]
-
-
 async def get_home(call: Call[IdParameters, None]) -> Response:
     """Return a home's envelope, lease, binding constraint and setpoints."""
     return await forward_read(call, requests.GetHome(call.parameters.id))
@@ -89,9 +62,7 @@ ENDPOINTS: Final = (
         "operate",
         logged_as="derate",
     ),
-    Endpoint("GET", "/v1/cells", find_cells, CellList),
     Endpoint("GET", "/v1/cells/{id}", get_cell, views.CellView),
-    Endpoint("GET", "/v1/homes", find_homes, HomeList),
     Endpoint("GET", "/v1/homes/{id}", get_home, views.HomeView),
     Endpoint(
         "POST",

@@ -8,9 +8,12 @@ import msgspec
 from starlette.responses import Response
 
 from cellvpp.api.backend import Backend, fetch_view_json
+from cellvpp.api.element_filter import ElementFilter, locate_element
 from cellvpp.api.endpoint import Call, Endpoint, create_json_response, forward_read
 from cellvpp.api.errors import ApiError
-from cellvpp.api.schemas import Acknowledgement, Input, LimitParameters, LimitTerms
+from cellvpp.api.schemas import Acknowledgement, LimitParameters, LimitTerms
+from cellvpp.grid.ids import AXES
+from cellvpp.model.index import ModelIndex
 from cellvpp.protocol.limits import MAX_ID_COUNT, LimitList, LimitView, OperatorLimit
 from cellvpp.protocol.requests import DeleteLimit, ListLimits, SetLimit
 
@@ -18,9 +21,16 @@ _MAX_BODY_BYTES: Final = 16 * MAX_ID_COUNT
 _ATTEMPT_COUNT: Final = 5
 
 
-async def list_limits(call: Call[Input, None]) -> Response:
-    """Return every operator limit, how far it is met, and the homes that have yet to confirm it."""
-    return await forward_read(call, ListLimits())
+async def list_limits(call: Call[ElementFilter, None]) -> Response:
+    """Return how far each limit is met: every limit, or those on any home of one element."""
+    response = await forward_read(call, ListLimits())
+    if not (element := call.parameters.get_element()):
+        return response
+    index = call.services.backend.get_topology().index
+    homes, _ = locate_element(index, *element)
+    table = msgspec.json.decode(response.body, type=LimitList)
+    limits = [limit for limit in table.limits if _covers_any_home(limit, index, homes)]
+    return create_json_response(LimitList(version=table.version, limits=limits))
 
 
 async def get_limit(call: Call[LimitParameters, None]) -> Response:
@@ -66,6 +76,11 @@ async def _change_limits(
 
 async def _fetch_limits(backend: Backend) -> LimitList:
     return msgspec.json.decode(await fetch_view_json(backend, ListLimits()), type=LimitList)
+
+
+def _covers_any_home(limit: OperatorLimit, index: ModelIndex, homes: range) -> bool:
+    spans = (index.locate_homes(axis, ids) for axis in AXES if (ids := getattr(limit, axis)))
+    return any(((starts < homes.stop) & (stops > homes.start)).any() for starts, stops in spans)
 
 
 def _find_limit(limits: LimitList, name: str) -> LimitView:

@@ -15,8 +15,9 @@ from cellvpp.api.errors import ApiError
 from cellvpp.api.metrics import ServiceCollector, ViewCollector
 from cellvpp.api.routes.rankings import fetch_ranking
 from cellvpp.api.schemas import Acknowledgement, Input
+from cellvpp.protocol.model_change import ModelView
 from cellvpp.protocol.rankings import Ranking
-from cellvpp.protocol.requests import GetCapacity, ListFeeders, ListReports, Request
+from cellvpp.protocol.requests import GetCapacity, GetModel, ListFeeders, ListReports, Request
 from cellvpp.protocol.views import Capacity, FeederTable, ReportPage, Status
 from cellvpp.runtime.tokens import Permission
 
@@ -34,6 +35,7 @@ class Overview(msgspec.Struct, frozen=True):
     capacity: Capacity | None
     feeders: FeederTable | None
     reports: ReportPage | None
+    model: ModelView | None
     permissions: list[Permission]
     operator: str  # the name of a personal token; empty for a shared one
     is_simulation: bool
@@ -52,13 +54,14 @@ async def _fetch_views_or_null(backend: Backend, *requests: Request) -> list[Any
 async def get_overview(call: Call[Input, None]) -> Response:
     """Return status, capacity, feeders and the newest reports, each at most a second old."""
     cache = call.services.overview_cache
-    capacity, reports, feeders = await _fetch_views_or_null(
-        cache, GetCapacity(), _NEWEST_REPORTS, ListFeeders()
+    capacity, reports, feeders, model = await _fetch_views_or_null(
+        cache, GetCapacity(), _NEWEST_REPORTS, ListFeeders(), GetModel()
     )
     overview = Overview(
         capacity=capacity,
         feeders=feeders,
         reports=reports,
+        model=model,
         status=cache.get_status(),
         created_at=datetime.now(UTC),
         permissions=call.caller.permissions,

@@ -207,6 +207,8 @@ class CellHead:
 
     def _needs_home_readings(self) -> bool:
         envelopes = self.envelopes
+        if envelopes.limits.is_limiting:
+            return True
         return envelopes.anomalies.needs_readings() or envelopes.estimator.needs_readings()
 
     def _handle_offers(self) -> None:

@@ -123,8 +123,8 @@ def _find_group(topology: Topology, request: Request) -> int | Refusal:
     match request:
         case GetFeeder(index) | DerateFeeder(index):
             axis = "feeders"
-        case ListAnomalies(feeder=int(index)):
-            axis = "feeders"
+        case ListAnomalies(element=tuple(element)):
+            axis, index = element
         case ListAnomalies(shard=shard_id) | RankElements(shard_id):
             return topology.shards[shard_id].cell_group
         case ListUnresponsive(cursor=cursor):

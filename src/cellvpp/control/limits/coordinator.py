@@ -202,6 +202,8 @@ class LimitCoordinator:
         )
         pending_count = sum(usage.unacknowledged_home_count for usage in usages)
         pending_homes = [home for usage in usages for home in usage.unacknowledged_homes]
+        metered_mw = sum(usage.metered_w for usage in usages) / 1e6
+        metered_count = sum(usage.metered_home_count for usage in usages)
         return LimitView(
             **asdict(limit),
             is_met=is_inside and not unreported_counts,
@@ -212,6 +214,8 @@ class LimitCoordinator:
             unreported_shard_count=len(unreported_counts),
             unacknowledged_home_count=pending_count + sum(unreported_counts),
             unacknowledged_homes=pending_homes[:MAX_NAMED_HOME_COUNT],
+            metered_net_export_mw=metered_mw if metered_count else None,
+            metered_home_count=metered_count,
         )
 
 

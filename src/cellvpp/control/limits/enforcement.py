@@ -7,7 +7,7 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, BoolArray, Float64Array, Int32Array, Int64Array
+from cellvpp.arrays import EXPORT, IMPORT, UNKNOWN, BoolArray, Float64Array, Int32Array, Int64Array
 from cellvpp.control.cell.leasing.issuer import EnvelopeIssuer
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import TelemetryStore
@@ -75,6 +75,10 @@ class LimitEnforcer:
     def limit_names(self) -> dict[int, str]:
         """The limits of the newest round, by number."""
         return {part.number: part.limit.name for part in self._parts.values()}
+
+    @property
+    def is_limiting(self) -> bool:
+        return bool(self._usages)
 
     def handle_command(self, command: LimitCommand, on_new_table: Callable[[], None]) -> None:
         context, table = self._context, command.table
@@ -168,11 +172,15 @@ class LimitEnforcer:
                 array_w[direction, homes] = np.minimum(array_w[direction, homes], cap_w)
         self._record_acknowledgements(part, caps, charges_w)
         pending_homes = homes[~part.is_acknowledged]
+        readings_w = telemetry.net_export_w[homes[is_online]]
+        readings_w = readings_w[readings_w != UNKNOWN]
         return LimitUsage(
             charges_w.sum(axis=1, dtype=np.int64),
             load_w,
             len(pending_homes),
             [self._describe_home(home) for home in pending_homes[:MAX_NAMED_HOME_COUNT].tolist()],
+            int(readings_w.sum()),
+            len(readings_w),
         )
 
     def _estimate_load_w(self, part: _ShardLimit, bound_per_home_w: float) -> int:

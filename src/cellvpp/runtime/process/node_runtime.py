@@ -13,7 +13,7 @@ from cellvpp.control.host.settings import NodeInfo
 from cellvpp.control.model_change.transfer import read_chunk
 from cellvpp.control.node import ControlNode, Output
 from cellvpp.errors import ProtocolError
-from cellvpp.model.directory import NamedAxis, NameSearch
+from cellvpp.model.directory import NameSearch
 from cellvpp.model.topology import Topology
 from cellvpp.protocol.gateway_frames import FieldFrame
 from cellvpp.protocol.history import HistoryMessage, HistoryPacket
@@ -69,7 +69,7 @@ class NodeRuntime(Driver):
         )
         self.metrics = NodeMetrics(self.transport, self.get_status)
         self.model_store = node.settings.store
-        self._name_search = NameSearch(node.settings.store)
+        self.name_search = NameSearch(node.settings.store)
         self.registry = self.metrics.registry
         self._log_writer = LogWriter(write_batch, self._confirm_durable, self.stop_with_error)
         self._records = records
@@ -103,9 +103,6 @@ class NodeRuntime(Driver):
 
     def get_status(self) -> Status:
         return self.node.get_status()
-
-    def find_by_name(self, axis: NamedAxis, name: str) -> dict[int, str]:
-        return self._name_search.find_by_name(self.node.settings.topology.index, axis, name)
 
     def send_history(self, packet: HistoryPacket) -> None:
         self._send_messages(Peer("node", packet.destination.node_id), [packet])

@@ -47,10 +47,19 @@ def test_inverters_that_ignore_their_limits_are_named():
     expected_ids = set(np.flatnonzero(inverters.excess_solar_w > 1000))
     assert set() < expected_ids <= {home.id for home in homes} <= set(inverters.noncompliant_homes)
     assert homes[0].name == f"home-{homes[0].id}" and "W under a limit of" in homes[0].evidence
-    parts = [list_anomalies(cluster, 1, feeder=feeder) for feeder in (0, 1)]
+    parts = [list_anomalies(cluster, 1, element=("feeders", feeder)) for feeder in (0, 1)]
     assert sum(part.home_count for part in parts) == len(homes)
     assert [len(part.homes) for part in parts] == [1, 1]
-    assert list_anomalies(cluster, feeder=2).reason == "not_found"
+    assert list_anomalies(cluster, element=("feeders", 2)).reason == "not_found"
+    last = homes[-1]
+    assert [home.id for home in list_anomalies(cluster, element=("homes", last.id)).homes] == [
+        last.id
+    ]
+    in_cell = list_anomalies(cluster, element=("cells", last.cell)).homes
+    assert [home.id for home in in_cell] == [home.id for home in homes if home.cell == last.cell]
+    ids = sorted(home.id for home in homes)
+    page = list_anomalies(cluster, 2, first_id=ids[1])
+    assert ([home.id for home in page.homes], page.home_count) == (ids[1:3], len(ids) - 1)
 
 
 def test_wrong_impedance_is_estimated():

@@ -1,6 +1,10 @@
 """Describes a shard's anomalies to users."""
 
+import numpy as np
+
+from cellvpp.arrays import Int64Array
 from cellvpp.control.cell.anomalies.monitor import AnomalyMonitor, EvidenceTable
+from cellvpp.grid.ids import IdList
 from cellvpp.grid.model import Grid
 from cellvpp.protocol.anomalies import AnomalyList, CellAnomaly, HomeAnomaly
 from cellvpp.protocol.requests import ListAnomalies
@@ -10,11 +14,18 @@ def list_anomalies(
     monitor: AnomalyMonitor, grid: Grid, request: ListAnomalies, now_s: float
 ) -> AnomalyList:
     cells, homes = monitor.cells.rank_elements(now_s), monitor.homes.rank_elements(now_s)
-    if request.feeder is not None:
-        feeder = grid.ids.feeders.index(request.feeder)
-        cell_range = grid.mv.connection_start[feeder : feeder + 2]
-        cells = cells[cell_range.searchsorted(cells, "right") == 1]
-        homes = homes[grid.lv.connection_start[cell_range].searchsorted(homes, "right") == 1]
+    if request.element:
+        axis, element_id = request.element
+        position = getattr(grid.ids, axis).index(element_id)
+        home_start = grid.lv.connection_start
+        span = np.array([position, position + 1])
+        span = grid.mv.connection_start[span] if axis == "feeders" else span
+        start, stop = span if axis == "homes" else home_start[span]
+        cells = cells[(home_start[cells] < stop) & (home_start[cells + 1] > start)]
+        homes = homes[(start <= homes) & (homes < stop)]
+    if request.first_id is not None:
+        cells = _order_by_id(cells, grid.ids.cells, request.first_id)
+        homes = _order_by_id(homes, grid.ids.homes, request.first_id)
     listed_cells, listed_homes = cells[: request.limit].tolist(), homes[: request.limit].tolist()
     return AnomalyList(
         cell_count=len(cells),
@@ -22,6 +33,11 @@ def list_anomalies(
         cells=[_describe_cell(monitor.cells, grid, cell, now_s) for cell in listed_cells],
         homes=[_describe_home(monitor.homes, grid, home, now_s) for home in listed_homes],
     )
+
+
+def _order_by_id(positions: Int64Array, all_ids: IdList, first_id: int) -> Int64Array:
+    ids = all_ids.select_ids(positions)
+    return positions[ids.argsort()][np.count_nonzero(ids < first_id) :]
 
 
 def _describe_cell(table: EvidenceTable, grid: Grid, cell: int, now_s: float) -> CellAnomaly:
