@@ -12,7 +12,15 @@ from cellvpp.api.client import Client
 from cellvpp.cli.api_client import run_with_client
 from cellvpp.deployment.cluster_directory import ClusterDirectory
 from cellvpp.runtime.credentials import read_client_config
-from tests.api.browser import click_button, get_card, open_page, open_view, type_text
+from tests.api.browser import (
+    click_button,
+    expect_post,
+    get_card,
+    open_page,
+    open_view,
+    post_target,
+    type_text,
+)
 from tests.live_cluster import start_cluster
 
 UP_ARGUMENTS = ("--preset", "town", "--nodes", "3")
@@ -32,20 +40,6 @@ def freeze_process(pid):
         yield
     finally:
         os.kill(pid, signal.SIGCONT)
-
-
-def post_target(page, target_mw):
-    """Type a target, and confirm it if the console asks."""
-    type_text(page.get_by_label("Target in MW"), str(target_mw))
-    if page.get_by_role("button", name="Post anyway").is_visible():
-        click_button(page, "Post anyway")
-
-
-def expect_post(page, target_mw):
-    def is_match(response):
-        return (response.request.post_data_json or {}).get("export_change_mw") == target_mw
-
-    return page.expect_response(is_match)
 
 
 def check_renewal_survives(page):
@@ -132,11 +126,12 @@ def check_rankings_and_sorting(page):
     table.get_by_role("button", name="Highest voltage").press("Enter")
     voltages = table.locator("td:nth-child(6)").all_inner_texts()
     assert voltages == sorted(voltages, reverse=True) and voltages[0] != voltages[-1]
-    table.get_by_role("link").last.press("Enter")
+    link = table.get_by_role("link", name=table.get_by_role("link").last.inner_text(), exact=True)
+    link.press("Enter")
     expect(get_card(page, "Grant lease")).to_be_visible()
     page.go_back()
-    expect(table.get_by_role("link").last).to_be_focused()
-    expect(table.get_by_role("link").last).to_be_in_viewport()
+    expect(link).to_be_focused()
+    expect(link).to_be_in_viewport()
 
 
 def check_dispatch_pages(page):
@@ -170,8 +165,7 @@ def check_drill_down(page):
     page.get_by_role("link", name=re.compile("^home-")).first.click()
     expect(page.locator("h1")).to_have_text(re.compile(r"Feeder 2 . Cell \d+ . home-\d+"))
     expect(page.locator(".tile", has_text="Envelope lease")).to_contain_text("s left")
-    page.get_by_label("Id or name").fill("999")
-    page.keyboard.press("Enter")
+    page.evaluate("location.hash = '#/feeders/999'")
     expect(page.get_by_role("alert")).to_contain_text(re.compile("Not available.*999"))
 
 
@@ -265,6 +259,11 @@ def test_engineer_signs_in_ranks_and_finds_cut_cells(data_directory):
         expect(get_card(page, "Grid voltage")).to_contain_text("10 cells unavailable")
         open_view(page, "Network")
         expect(get_card(page, "Unreachable cells").get_by_role("link")).to_have_count(10)
+        get_card(page, "Unreachable cells").get_by_role("link").first.click()
+        expect(page.get_by_text("cut off from all its homes")).to_be_visible()
+        expect(page.get_by_text("unavailable to its feeder")).to_be_visible()
+        page.locator("h1").get_by_role("link").click()
+        expect(page.get_by_text(re.compile("cells? unavailable: Cell"))).to_be_visible()
         open_view(page, "Desk")
         with page.expect_response(lambda response: response.status == 409):
             page.get_by_role("button", name="Kill a head").dblclick()

@@ -7,6 +7,7 @@ import msgspec
 import pytest
 from marionette_driver import By
 from marionette_driver.keys import Keys
+from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from cellvpp.protocol.history import HistoryRow, HistoryView
@@ -73,21 +74,23 @@ def check_targets(page, enter_text):
 
 def check_home_search(page, enter_text):
     field, result = page.get_by_label("Id or name"), page.locator("#search-result")
-    page.get_by_label("Kind", exact=True).select_option("Home")
     for text, name in {
         " 8 hill road": "8 Hill Road",
         "8": "9 Hill Road",
+        "Home 0": "1 Hill Road",
+        "17 hill": "17 Hill Road",
         HOME_NAMES[-1]: HOME_NAMES[-1],
     }.items():
         enter_text(field, text)
         expect(page.locator("h1")).to_have_text(re.compile(f". {name}$"))
-    enter_text(field, "8 Hill")
-    expect(result).to_contain_text('No home is named "8 Hill"')
+    enter_text(field, "Hill Road")
+    expect(result.get_by_role("link")).to_have_count(19)
     enter_text(field, "3")
-    expect(result.get_by_role("link")).to_have_text(["id 3", "3 (id 19)"])
-    page.get_by_label("Kind", exact=True).select_option("Cell")
-    enter_text(field, "0 Hill Road")
-    expect(result).to_contain_text("No cell is named")
+    expect(result.get_by_role("link")).to_have_text(
+        ["4 Hill Road (Home 3)", "3 (Home 19)", "13 Hill Road (Home 12)", "3 Hill Road (Home 2)"]
+    )
+    enter_text(field, "Cell 1")
+    expect(result).to_contain_text('No feeder, cell or home matches "Cell 1"')
     assert page.url.endswith("#/homes/20")
 
 
@@ -108,6 +111,10 @@ def test_engineer_sets_and_lifts_a_limit_on_a_phone(console_url):
         type_text(export_limit, "1,5 kW")
         expect(page.get_by_text("Not set")).to_contain_text("ambiguous. Write id:3 or id:19")
         type_text(members, "8 hill road\n\nname:3")
+        type_text(export_limit, "15")
+        expect(page.locator(".confirmation")).to_contain_text("2 homes (8 Hill Road, 3)")
+        export_limit.fill("1,5 kW")
+        expect(page.locator(".confirmation")).to_have_count(0)
         export_limit.press("Enter")
         with page.expect_response(lambda response: response.request.method == "PUT") as response:
             click_button(page, "Confirm limit")
@@ -115,32 +122,60 @@ def test_engineer_sets_and_lifts_a_limit_on_a_phone(console_url):
         assert (limit["homes"], limit["export_limit_mw"]) == ([7, 19], 0.0015)
         expect(page.get_by_role("cell", name="met", exact=True)).to_be_visible()
         assert page.evaluate("document.documentElement.scrollWidth") <= 375
+        row = get_card(page, "Operator limits").locator("tbody tr")
+        expect(row.get_by_role("link")).to_have_text(["8 Hill Road", "3"])
+        assert row.evaluate("row => row.closest('.scroll').scrollWidth") <= 375
         click_button(page, "Lift <b>storm #1?")
         click_button(page, "Confirm lift")
         expect(page.get_by_text("No limit is in force")).to_be_visible()
+        open_view(page, "Log")
+        expect(page.locator("td[data-label=Request]")).to_have_text(
+            [
+                'Lift the limit "<b>storm #1?"',
+                'Set the limit "<b>storm #1?" on 8 Hill Road, 3: total export at most 1.5 kW',
+            ]
+        )
 
 
 def test_history_requests_the_local_day_and_names_the_cause(console_url):
     starts = [datetime(2026, 7, 1, 10, minute, tzinfo=UTC) for minute in (0, 5)]
     observed = HistoryRow(starts[0], 300, 0, 0, "operator_limit", "none", 1, 1.1, 0, 0, 400, 0, 0)
-    body = msgspec.json.encode(HistoryView([observed, HistoryRow(starts[1])], []))
+    observed = replace(
+        observed,
+        observed_s=240,
+        estimated_s=60,
+        status="partial",
+        curtailed_operator_wh=100,
+        export_operator_limit="storm",
+    )
+    rows = [observed, HistoryRow(starts[1], status="unavailable")]
+    body = msgspec.json.encode(HistoryView(rows, [2], is_complete=False, observed_fraction=0.4))
     with open_page(console_url, timezone_id="Europe/Berlin") as page:
-        page.get_by_label("Kind", exact=True).select_option("Home")
         type_text(page.get_by_label("Id or name"), "8 Hill Road")
         local_day = re.compile("homes/7/history.since=2026-06-30T22:00.*until=2026-07-01T22:00")
         page.route(local_day, lambda route: route.fulfill(body=body))
         history = get_card(page, "History")
         expect(history).to_be_visible()  # `press_sequentially` does not wait for that
         page.get_by_label("Day").press_sequentially("07012026")
-        expect(history).to_contain_text("0.4 kWh by network limits")
-        expect(history.locator("tbody tr")).to_contain_text(["an operator's limit"])
+        expect(history).to_contain_text("0.4 kWh by network limits, 0.1 kWh by operator limits")
+        expect(history).to_contain_text("cover 40% of the time. For 60 s, power is an estimate")
+        expect(history).to_contain_text("Incomplete: 1 period unavailable; no answer from node 2")
+        expect(history.locator(".scroll tbody tr")).to_contain_text('the operator limit "storm"')
+        expect(history.locator(".scroll tbody tr")).to_contain_text(
+            "partial: 240 s, 60 s estimated"
+        )
         expect(history.locator("canvas")).to_have_count(2)
 
 
 def test_firefox_posts_stops_and_searches(console_url, tmp_path):
     with open_firefox(console_url, tmp_path, locale="de-DE") as browser:
         wait_for_text(browser, "main", "Post a target")
-        browser.find_element(By.CSS_SELECTOR, "main input").send_keys("-8,5", Keys.ENTER)
+        field = browser.find_element(By.CSS_SELECTOR, "main input")
+        field.send_keys("-800", Keys.ENTER)
+        wait_for_text(browser, ".confirmation", "800")
+        field.send_keys(Keys.END, Keys.BACK_SPACE, Keys.BACK_SPACE, ",5")
+        assert browser.find_elements(By.CSS_SELECTOR, ".confirmation") == []
+        field.send_keys(Keys.ENTER)
         browser.find_element(By.XPATH, "//button[.='Post anyway']").click()
         wait_for_text(browser, ".tile:nth-child(2)", "\N{MINUS SIGN}8.5")
         browser.find_element(By.XPATH, "//button[.='Stop']").click()
@@ -149,6 +184,5 @@ def test_firefox_posts_stops_and_searches(console_url, tmp_path):
         browser.find_element(By.LINK_TEXT, "Network").click()
         browser.find_element(By.XPATH, "//option[.='Homes']").click()
         wait_for_text(browser, "main", "Hill Road")
-        browser.find_element(By.XPATH, "//option[.='Home']").click()
         browser.find_element(By.NAME, "text").send_keys("8 hill road", Keys.ENTER)
         wait_for_text(browser, "h1", "8 Hill Road")

@@ -1,26 +1,47 @@
 // Outcomes, confirmations and downloads of a user's actions.
 
-import { createButton, createElement, createText, createToolbar } from "./elements.js";
+import { createButton, createElement, createNote, createText, createToolbar } from "./elements.js";
+import { formatTime } from "./format.js";
 
 export function describeFailure(error) {
   return `${error.isOutcomeUnknown ? "Outcome unknown" : "Refused"}: ${error.message}`;
 }
 
+/** Return a failure's text. If an outage caused it, `recoveryText` replaces it afterwards. */
+export function createFailureText(error, text, recoveryText = "") {
+  const element = createText("bad", text);
+  if (error.status >= 500) element.dataset.recoveryText = recoveryText;
+  return element;
+}
+
+export function showRecovery() {
+  for (const element of document.querySelectorAll("[data-recovery-text]")) {
+    element.replaceWith(element.dataset.recoveryText);
+  }
+}
+
 /** Return an element for the outcome of an action. `confirm()` would block a target's renewal. */
 export function createOutcome() {
-  const element = createElement("div", { className: "outcome", role: "status" });
-  const showText = (className, text) =>
-    element.replaceChildren(createElement("p", { className }, text));
+  const element = createElement("div", { className: "outcome", role: "status", tabIndex: -1 });
+
+  function showContent(...children) {
+    if (element.contains(document.activeElement)) element.focus();
+    element.replaceChildren(...children);
+  }
 
   /** Show the text that `performAction` returns, or its failure. */
   async function runAction(performAction) {
     // If the page shrank, the second click of a double-click could reach another button.
     element.style.minHeight = element.querySelector("p") ? `${element.offsetHeight}px` : "";
-    element.replaceChildren(createElement("p", {}));
+    const [note, time] = [createNote(), formatTime(Date.now())];
+    showContent(note);
     try {
-      showText("note", (await performAction()) ?? "");
+      const text = await performAction();
+      if (text) note.append(`${time} ${text}`);
     } catch (error) {
-      showText("bad", describeFailure(error));
+      const effect = error.isOutcomeUnknown ? "may have been applied" : "was not applied";
+      const recoveryText = `${time} This request ${effect}. The cluster now answers again.`;
+      note.append(createFailureText(error, `${time} ${describeFailure(error)}`, recoveryText));
     }
   }
 
@@ -29,28 +50,35 @@ export function createOutcome() {
     if (!warning) return runAction(performAction);
     const buttons = createToolbar(
       createButton(label, () => runAction(performAction), "primary"),
-      createButton("Cancel", () => element.replaceChildren()),
+      createButton("Cancel", showContent),
     );
-    element.replaceChildren(createElement("div", { className: "confirmation" }, warning, buttons));
+    showContent(createElement("div", { className: "confirmation" }, warning, buttons));
     buttons.lastChild.focus();
   }
 
-  return { element, runAction, confirmAction, showError: (text) => showText("bad", text) };
+  return {
+    element,
+    runAction,
+    confirmAction,
+    // A form calls this on every edit, so that only the values on the screen can be confirmed.
+    cancelConfirmation: () => element.querySelector(".confirmation")?.remove(),
+    showError: (text) => showContent(createElement("p", { className: "bad" }, text)),
+  };
 }
 
 export function createDownloadButton(api, label, fileName, getPath) {
-  const failure = createText("bad", "");
+  const failure = createText("", "");
   const button = createButton(label, async () => {
-    button.disabled = true;
+    button.ariaDisabled = true;
     failure.textContent = "";
     try {
       const href = URL.createObjectURL(await api.download(getPath()));
       createElement("a", { href, download: fileName }).click();
       URL.revokeObjectURL(href);
     } catch (error) {
-      failure.textContent = ` Export failed: ${error.message}`;
+      failure.append(createFailureText(error, ` Export failed: ${error.message}`));
     }
-    button.disabled = false;
+    button.ariaDisabled = false;
   });
   return createElement("span", {}, button, failure);
 }

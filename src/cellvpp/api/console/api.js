@@ -3,6 +3,7 @@
 const DEFAULT_TIMING = { hedgeDelayMs: 1000, timeoutMs: 5000 };
 const SHARD_READ_TIMING = { hedgeDelayMs: 20_000, timeoutMs: 40_000 };
 const DOWNLOAD_TIMEOUT_MS = 120_000;
+const TOKEN_PATTERN = /^[!-~]{0,1024}$/; // `fetch` throws on some other characters in a header
 
 export class ApiError extends Error {
   constructor(status, { message, outcome_unknown }) {
@@ -17,6 +18,10 @@ export class ClusterApi {
 
   constructor(token) {
     this.token = token;
+  }
+
+  get isTokenWellFormed() {
+    return TOKEN_PATTERN.test(this.token);
   }
 
   addNodes(nodes) {
@@ -65,6 +70,9 @@ export class ClusterApi {
   }
 
   async #send(url, options) {
+    if (!this.isTokenWellFormed) {
+      throw new ApiError(401, { message: "the token is malformed", outcome_unknown: false });
+    }
     const headers = { ...options.headers, authorization: `Bearer ${this.token}` };
     const response = await fetch(url, { ...options, headers });
     if (!response.ok) throw new ApiError(response.status, await response.json());

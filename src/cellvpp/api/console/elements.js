@@ -1,6 +1,8 @@
 // Builds DOM elements. Strings always become text nodes, so users' names are never markup.
 
-import { formatLabel } from "./format.js";
+import { formatInteger, formatLabel } from "./format.js";
+
+const LISTED_LINK_COUNT = 5;
 
 export function createElement(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
@@ -16,6 +18,34 @@ export function createLink(kind, id, text = `${kind} ${id}`) {
 
 export function createNamedLink(kind, id, name) {
   return createLink(kind, id, formatLabel(kind, id, name));
+}
+
+/** Run `update`. If it removes the focused descendant of `container`, focus an equal element. */
+export function preserveFocus(container, update) {
+  const focused = document.activeElement;
+  const hadFocus = container.contains(focused);
+  update();
+  if (!hadFocus || focused.isConnected) return;
+  const candidates = [...container.querySelectorAll(focused.tagName)];
+  const successor = candidates.find((candidate) => candidate.isEqualNode(focused));
+  if (!successor) container.tabIndex = 0;
+  (successor ?? container).focus({ preventScroll: true });
+}
+
+/** Replace the children of `element` unless they are equal, which keeps the user's selection. */
+export function updateChildren(element, ...children) {
+  const updated = element.cloneNode();
+  updated.append(...children);
+  if (updated.isEqualNode(element)) return;
+  preserveFocus(element, () => element.replaceChildren(...updated.childNodes));
+}
+
+/** Return links to the first few of `items`, and the number that remains of `totalCount`. */
+export function createLinkList(items, createItemLink, totalCount = items.length) {
+  const parts = items.slice(0, LISTED_LINK_COUNT).map((item) => createItemLink(item));
+  const omittedCount = totalCount - parts.length;
+  if (omittedCount) parts.push(`${formatInteger(omittedCount)}${parts.length ? " more" : ""}`);
+  return createElement("span", {}, ...parts.flatMap((part) => [", ", part]).slice(1));
 }
 
 export function createHeading(title, subtitle = "") {
@@ -39,7 +69,9 @@ export function createTile(title, className = "") {
   };
 }
 
-export function createButton(label, onclick, className = "") {
+/** Disable the button through `ariaDisabled`, because `disabled` would drop the focus. */
+export function createButton(label, handleClick, className = "") {
+  const onclick = ({ currentTarget }) => currentTarget.ariaDisabled !== "true" && handleClick();
   return createElement("button", { type: "button", className, onclick }, label);
 }
 

@@ -33,7 +33,11 @@ export const formatDateTime = (time) =>
   new Date(time).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "medium" });
 export const formatInteger = (count) => INTEGER.format(count);
 export const formatIdentifier = (identifier) => identifier.replaceAll("_", " ");
+export const formatAxis = (axis) => axis[0].toUpperCase() + axis.slice(1, -1);
 export const formatDeviceKind = (kind) => DEVICE_LABELS[kind] ?? kind;
+
+/** Round down, so that only a whole shows as 100%. */
+export const formatPercent = (fraction) => `${Math.floor(1000 * fraction) / 10}%`;
 
 export function formatCount(count, noun) {
   return `${INTEGER.format(count)} ${noun}${count === 1 ? "" : "s"}`;
@@ -53,5 +57,6 @@ export function formatVoltageRange({ voltage_min_pu, voltage_max_pu }) {
 
 // A default name, such as cell-4, only repeats the id.
 export function formatLabel(kind, id, name) {
+  if (kind === "Home") return name;
   return name === `${kind.toLowerCase()}-${id}` ? `${kind} ${id}` : `${kind} ${id} (${name})`;
 }

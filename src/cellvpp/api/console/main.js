@@ -1,8 +1,11 @@
 // Signs in, shows the view that the URL fragment names, refreshes it, and marks stale data.
 
+import { showRecovery } from "./actions.js";
 import { ClusterApi, sleep } from "./api.js";
 import { TargetController } from "./desk/target_controller.js";
+import { updateChildren } from "./elements.js";
 import { formatTime } from "./format.js";
+import { describePendingChange } from "./model.js";
 import { Router } from "./router.js";
 import { connectSearchForm } from "./search.js";
 import { ClusterStore } from "./store.js";
@@ -13,6 +16,7 @@ const STALE_AGE_MS = 5000;
 const main = document.querySelector("main");
 const banner = document.querySelector("#banner");
 const notice = document.querySelector("#notice");
+const modelChange = document.querySelector("#model-change");
 const signInForm = document.querySelector("#sign-in");
 const signOutButton = document.querySelector("#sign-out");
 
@@ -21,10 +25,11 @@ const store = new ClusterStore(api);
 const controller = new TargetController(store, showNotice); // renews in every view
 const router = new Router(main, store, controller);
 let view;
+let hasRefreshFailed = false;
 
 function setToken(token) {
-  api.token = token;
-  sessionStorage.setItem("token", token);
+  api.token = token.trim();
+  sessionStorage.setItem("token", api.token);
 }
 
 function showNotice(text) {
@@ -48,7 +53,16 @@ function renderView() {
   main.hidden = !signInForm.hidden || Boolean(view.path && !view.resource);
   signOutButton.hidden = !signInForm.hidden;
   if (store.status && !main.hidden) view.render?.(store, view.resource);
+  const pendingChange = store.model && signInForm.hidden ? describePendingChange(store.model) : "";
+  updateChildren(modelChange.firstElementChild, pendingChange);
+  modelChange.hidden = !pendingChange;
+  document.querySelector("#operator").textContent = describeOperator();
   renderFreshness();
+}
+
+function describeOperator() {
+  if (!store.status || !signInForm.hidden) return "";
+  return `${store.operator || "Shared token"} (${store.permissions.at(-1)})`;
 }
 
 function describeStaleness(receivedAtMs, source) {
@@ -69,11 +83,14 @@ function renderFreshness() {
     describeStaleness(store.dataReceivedAtMs, "the dispatcher");
   if (banner.textContent !== problem) banner.textContent = problem;
   banner.hidden = !problem || !signInForm.hidden;
-  document.body.classList.toggle("stale", Boolean(problem));
+  const isStale = Boolean(view.error?.status === 404 ? disconnection : problem);
+  document.body.classList.toggle("stale", isStale);
   document.body.classList.toggle("disconnected", Boolean(disconnection));
-  document.querySelector("#connection").textContent =
+  const connection = document.querySelector("#connection");
+  connection.hidden = !signInForm.hidden;
+  connection.textContent =
     store.status && !disconnection
-      ? `${problem ? "Stale" : "Live"} from node ${store.status.node}`
+      ? `${isStale ? "Stale" : "Live"} from node ${store.status.node}`
       : "Not connected";
 }
 
@@ -85,22 +102,30 @@ async function refreshResource(targetView) {
     Object.assign(targetView, { resource, error: null, receivedAtMs: Date.now() });
   } catch (error) {
     targetView.error = error;
+    if (error.status === 404) targetView.resource = null; // a model change has removed it
   }
   renderView();
 }
 
 function showSignInForm() {
   signInForm.hidden = false;
-  signInForm.querySelector(".bad").textContent = api.token && "The cluster refused this token.";
+  const cause = api.isTokenWellFormed
+    ? "The cluster refused this token."
+    : "This token has a stray character. Copy it again.";
+  signInForm.querySelector(".bad").textContent = api.token && cause;
 }
 
 async function refreshStore() {
+  let hasAnswer = false;
   try {
-    await store.refresh();
+    hasAnswer = await store.refresh();
     signInForm.hidden = true;
   } catch (error) {
     if (error.status === 401) showSignInForm(); // any other failure shows as stale data
   }
+  if (hasAnswer) controller.resumeRenewal();
+  if (hasAnswer && hasRefreshFailed) showRecovery();
+  hasRefreshFailed = !hasAnswer;
   renderView();
 }
 
@@ -113,7 +138,7 @@ async function refreshPeriodically(refresh) {
 
 signInForm.addEventListener("submit", async (event) => {
   event.preventDefault();
-  setToken(signInForm.elements.token.value.trim());
+  setToken(signInForm.elements.token.value);
   signInForm.reset();
   await refreshStore();
   refreshResource(view);
@@ -129,8 +154,5 @@ addEventListener("hashchange", showRoute);
 setInterval(renderFreshness, 500);
 
 showRoute();
-refreshStore().finally(() => {
-  controller.resumeRenewal();
-  refreshPeriodically(refreshStore);
-});
+refreshStore().finally(() => refreshPeriodically(refreshStore));
 refreshPeriodically(() => refreshResource(view));

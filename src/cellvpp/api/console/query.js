@@ -9,9 +9,9 @@ export class Query {
   #requestCount = 0;
   #dueAtMs = 0;
 
-  /** `render` takes the result of `load`, and updates `children`. */
-  constructor({ load, render, intervalMs = 0 }, ...children) {
-    this.#options = { load, render, intervalMs };
+  /** `render` takes the result of `load`, and updates `children`. A failure names `subject`. */
+  constructor({ load, render, intervalMs = 0, subject = "Data" }, ...children) {
+    this.#options = { load, render, intervalMs, subject };
     this.#content = createElement("div", {}, ...children);
     this.element = createElement("div", {}, this.#failure, this.#content);
   }
@@ -32,7 +32,9 @@ export class Query {
     const [{ value, reason: error }] = await Promise.allSettled([this.#options.load()]);
     if (requestNumber !== this.#requestCount) return;
     this.#dueAtMs = error ? 0 : Date.now() + this.#options.intervalMs;
-    this.#failure.textContent = error ? `Not available: ${error.message}` : "";
+    this.#failure.textContent = error
+      ? `${this.#options.subject} not available: ${error.message}`
+      : "";
     this.#content.classList.toggle("outdated", Boolean(error));
     if (!error) this.#options.render(value);
   }

@@ -10,6 +10,7 @@ import { createFeederView } from "./network/feeder.js";
 import { createHomeView } from "./network/home.js";
 import { createLimitsView } from "./network/limits.js";
 import { createNetworkView } from "./network/view.js";
+import { createOperatorLogView } from "./operator_log.js";
 
 const CACHED_VIEW_COUNT = 8;
 const VIEWS = {
@@ -17,6 +18,7 @@ const VIEWS = {
   "/dispatches": createDispatchesView,
   "/network": createNetworkView,
   "/limits": createLimitsView,
+  "/operations": createOperatorLogView,
   "/cluster": createClusterView,
 };
 const GRID_VIEWS = { feeders: createFeederView, cells: createCellView, homes: createHomeView };
@@ -57,6 +59,8 @@ export class Router {
   showView(route) {
     const views = this.#viewsByRoute;
     if (this.#view) this.#view.restorePosition = capturePosition(this.container);
+    // A confirmation or a result would be out of date when its view returns.
+    for (const outcome of this.container.querySelectorAll(".outcome")) outcome.replaceChildren();
     this.#view = views.get(route) ?? {
       ...createView(route, this.services),
       receivedAtMs: Date.now(),

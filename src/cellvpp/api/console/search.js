@@ -1,57 +1,54 @@
-// Opens the feeder, cell or home that the search form names, if it names exactly one.
+// Opens the feeder, cell or home that the search form names, or lists the candidates.
 
-import { createElement } from "./elements.js";
+import { createFailureText } from "./actions.js";
+import { createLink } from "./elements.js";
+import { formatAxis } from "./format.js";
 
-async function findByName(store, collection, name) {
-  if (collection !== "feeders") {
-    return (await store.api.get(`/v1/${collection}?${new URLSearchParams({ name })}`))[collection];
-  }
-  const feeders = store.feeders ?? (await store.api.get("/v1/feeders"));
-  return feeders.id
-    .map((id, row) => ({ id, name: feeders.name[row] }))
-    .filter((feeder) => feeder.name.toLowerCase() === name.toLowerCase());
+const MAX_PARTIAL_COUNT = 200;
+
+/** Return the `exact` matches of `text`, and up to `limit` `partial` ones. */
+export function findMatches(api, text, limit) {
+  return api.get(`/v1/search?${new URLSearchParams({ text, limit })}`);
 }
 
-/** Return a label for each id that `text` can mean. A home's name may be another home's id. */
-export async function findMatches(store, collection, text) {
-  const [, prefix, term] = text.match(/^(id:|name:)?(.+)$/s) ?? [];
-  const labelsById = new Map();
-  if (prefix !== "name:" && /^\d+$/.test(term)) labelsById.set(String(BigInt(term)), `id ${term}`);
-  if (prefix === "id:" || !term) return labelsById;
-  for (const { id, name } of await findByName(store, collection, term)) {
-    labelsById.set(String(id), `${name} (id ${id})`);
-  }
-  return labelsById;
+function createMatchLink({ axis, id, name }) {
+  const kind = formatAxis(axis);
+  const isDefaultName = name === `${kind.toLowerCase()}-${id}`;
+  return createLink(kind, id, isDefaultName ? undefined : `${name} (${kind} ${id})`);
 }
 
-export function connectSearchForm(form, output, store) {
+export function connectSearchForm(form, output, { api }) {
   let searchCount = 0;
 
   function showResult(...children) {
+    searchCount += 1;
     output.replaceChildren(...children);
-    output.hidden = children.length === 0;
   }
 
   async function submitSearch() {
-    const [collection, text] = [form.elements.collection.value, form.elements.text.value.trim()];
+    const text = form.elements.text.value.trim();
+    if (!text) return showResult();
     const searchNumber = ++searchCount;
-    const links = [...(await findMatches(store, collection, text))].map(([id, label]) =>
-      createElement("a", { href: `#/${collection}/${id}` }, label),
-    );
+    const { exact, partial } = await findMatches(api, text, MAX_PARTIAL_COUNT);
     if (searchNumber !== searchCount) return;
-    if (links.length === 1) {
+    const links = [...exact, ...partial].map(createMatchLink);
+    if (exact.length === 1 || links.length === 1) {
       showResult();
       location.hash = links[0].hash;
-    } else if (links.length > 1) {
-      showResult(`"${text}" matches ${links.length} ${collection}:`, ...links);
+    } else if (links.length) {
+      const count = `${partial.length === MAX_PARTIAL_COUNT ? "The first " : ""}${links.length}`;
+      showResult(`${count} matches for "${text}":`, ...links);
     } else {
-      showResult(`No ${collection.slice(0, -1)} is named "${text}". Enter a whole name, or an id.`);
+      showResult(`No feeder, cell or home matches "${text}".`);
     }
   }
 
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    submitSearch().catch((error) => showResult(`Search failed: ${error.message}`));
+    submitSearch().catch((error) =>
+      showResult(createFailureText(error, `Search failed: ${error.message}`)),
+    );
   });
-  addEventListener("hashchange", () => showResult());
+  form.addEventListener("input", () => showResult());
+  addEventListener("hashchange", () => output.replaceChildren());
 }

@@ -1,5 +1,7 @@
 // The newest data that the console has, which outlives a failed refresh.
 
+import { NameCache } from "./names.js";
+
 const HISTORY_LENGTH = 225; // 15 minutes at one dispatch every 4 s
 
 export const getExpiryMs = (report) => Date.parse(report.issued_at) + 1000 * report.valid_for_s;
@@ -8,8 +10,10 @@ export class ClusterStore {
   status = null;
   capacity = null;
   feeders = null;
+  model = null;
   reports = []; // in sequence order
   permissions = [];
+  operator = "";
   isSimulation = false;
   serverTimeMs = 0;
   statusReceivedAtMs = Date.now();
@@ -17,21 +21,28 @@ export class ClusterStore {
 
   constructor(api) {
     this.api = api;
+    this.names = new NameCache(this);
   }
 
+  /** Return whether the dispatcher has answered. */
   async refresh() {
     const overview = await this.api.get("/v1/overview");
     this.api.addNodes(overview.status.nodes);
     this.status = overview.status;
     this.permissions = overview.permissions;
+    this.operator = overview.operator;
     this.isSimulation = overview.is_simulation;
     this.serverTimeMs = Date.parse(overview.created_at);
     this.statusReceivedAtMs = Date.now();
-    if (!(overview.capacity && overview.feeders && overview.reports)) return this.api.rotateNodes();
-    this.capacity = overview.capacity;
-    this.feeders = overview.feeders;
-    await this.#mergeReports(overview.reports);
+    const { capacity, feeders, model, reports } = overview;
+    if (!(capacity && feeders && model && reports)) {
+      this.api.rotateNodes();
+      return false;
+    }
+    await this.#mergeReports(reports);
+    Object.assign(this, { capacity, feeders, model });
     this.dataReceivedAtMs = Date.now();
+    return true;
   }
 
   /** Return the newest report, unless its target has expired. */

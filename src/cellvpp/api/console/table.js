@@ -1,11 +1,11 @@
 // A table that sorts, and that adds rows as the user scrolls.
 
-import { createButton, createElement, createNote } from "./elements.js";
+import { createButton, createElement, createNote, preserveFocus } from "./elements.js";
 
 const ROWS_PER_BATCH = 250; // laying out all rows of a 5,000-home cell takes 2 s
 
 export function createSortableColumn(getSortKey, format = String) {
-  return Object.assign((item) => format(getSortKey(item)), { getSortKey });
+  return Object.assign((item) => format(getSortKey(item), item), { getSortKey });
 }
 
 /** Return `items` in the order of `sign` times their keys, with missing keys last. */
@@ -41,15 +41,17 @@ export function createTable(columns, emptyText = "") {
   let rowLimit = ROWS_PER_BATCH;
 
   function createRow(item) {
-    const contents = Object.values(columns).map((getContent) => getContent(item));
-    return createElement("tr", {}, ...contents.map((content) => createElement("td", {}, content)));
+    const cells = Object.entries(columns).map(([label, getContent]) => {
+      const cell = createElement("td", {}, getContent(item));
+      cell.dataset.label = label; // a `stacked` table shows it on a narrow screen
+      return cell;
+    });
+    return createElement("tr", {}, ...cells);
   }
 
-  /** A refresh changes values but not the sorted order, so that no row moves under the reader. */
   function setItems(newItems) {
-    const rankById = new Map(order ? items.map((item, rank) => [item.id, rank]) : []);
-    items = sortItems(newItems, { getSortKey: (item) => rankById.get(item.id) ?? null, sign: 1 });
-    renderRows();
+    items = order ? sortItems(newItems, order) : newItems;
+    preserveFocus(element, renderRows);
   }
 
   function renderRows() {
@@ -63,8 +65,7 @@ export function createTable(columns, emptyText = "") {
     order = { getSortKey, sign: order?.getSortKey === getSortKey ? -order.sign : -1 };
     for (const heading of headings) heading.ariaSort = null;
     headings[columnIndex].ariaSort = order.sign > 0 ? "ascending" : "descending";
-    items = sortItems(items, order);
-    renderRows();
+    setItems(items);
   }
 
   function extendRows() {

@@ -9,11 +9,11 @@ import {
   createToolbar,
 } from "../elements.js";
 import { formatDateTime, formatIdentifier, formatMs, formatMw } from "../format.js";
-import { Query } from "../query.js";
+import { createPager, encodeParameters } from "../pager.js";
 import { createTable } from "../table.js";
+import { formatMetered } from "./reports.js";
 import { listCauses } from "./shortfall.js";
 
-const PAGE_LENGTH = 100;
 const EXPORT_PERIOD_MS = 24 * 3600 * 1000;
 const NEGLIGIBLE_FRACTION = 0.001;
 
@@ -27,7 +27,7 @@ const COLUMNS = {
   Issued: (report) => formatDateTime(report.issued_at),
   Target: (report) => formatMw(report.target_mw),
   Expected: (report) => formatMw(report.expected_mw),
-  Metered: (report) => formatMw(report.metered_mw),
+  Metered: (report) => formatMetered(report, report.metered_mw),
   "Net target": (report) => formatMw(report.target_net_export_mw),
   "Net metered": (report) => formatMw(report.metered_net_export_mw),
   Shortfall: (report) => formatMw(report.shortfall_mw),
@@ -39,44 +39,26 @@ const COLUMNS = {
 
 export function createDispatchesView({ store: { api } }) {
   const table = createTable(COLUMNS, "There is no dispatch before this time.");
-  let cursors = []; // of each page after the first, up to the one that is shown
-  let nextCursor = null;
 
   const until = createElement("input", {
     type: "datetime-local",
     ariaLabel: "Issued before",
-    onchange: () => showPage([]),
+    onchange: () => pager.showFirstPage(),
   });
   const getUntil = () => (until.value ? new Date(until.value) : null);
-  const newer = createButton("Newer", () => showPage(cursors.slice(0, -1)));
-  const older = createButton("Older", () => showPage([...cursors, nextCursor]));
   const newest = createButton("Show newest", () => {
     until.value = "";
-    showPage([]);
+    pager.showFirstPage();
   });
-  const query = new Query(
-    { load: loadPage, render: renderPage, intervalMs: Infinity },
+  const render = (page) => table.setItems(page.dispatches);
+  const pager = createPager(
+    { load: loadPage, render, intervalMs: Infinity, labels: ["Newer", "Older"] },
     table.element,
   );
 
-  async function loadPage() {
-    const parameters = new URLSearchParams({ descending: true, limit: PAGE_LENGTH });
-    if (cursors.length) parameters.set("cursor", cursors.at(-1));
-    if (getUntil()) parameters.set("until", getUntil().toISOString());
-    return api.getFresh(`/v1/dispatches?${parameters}`);
-  }
-
-  function renderPage(page) {
-    nextCursor = page.next_cursor;
-    newer.disabled = cursors.length === 0;
-    older.disabled = nextCursor === null;
-    table.setItems(page.dispatches);
-    table.element.scrollTop = 0;
-  }
-
-  function showPage(newCursors) {
-    cursors = [...new Set(newCursors)];
-    query.reload();
+  function loadPage(cursor) {
+    const parameters = { descending: true, cursor, until: getUntil()?.toISOString() };
+    return api.getFresh(`/v1/dispatches?${encodeParameters(parameters)}`);
   }
 
   function getExportPath() {
@@ -91,11 +73,11 @@ export function createDispatchesView({ store: { api } }) {
     "dispatches.csv",
     getExportPath,
   );
-  const toolbar = createToolbar(newest, newer, older, "Issued before", until, download);
+  const toolbar = createToolbar(newest, ...pager.buttons, "Issued before", until, download);
   const heading = createHeading("Dispatches", "newest first, in this browser's time zone");
   return {
-    elements: [createCard("", heading, toolbar, query.element)],
-    queries: [query],
+    elements: [createCard("", heading, toolbar, pager.query.element)],
+    queries: [pager.query],
     isCacheable: false,
   };
 }

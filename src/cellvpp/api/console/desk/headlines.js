@@ -2,15 +2,17 @@
 
 import { formatDuration, formatIdentifier, formatMw, formatMwh, formatTime } from "../format.js";
 import { getExpiryMs } from "../store.js";
+import {
+  computeToleranceMw,
+  formatMetered,
+  getClientName,
+  getMeteredMw,
+  isAbsolute,
+  isBaseline,
+} from "./reports.js";
 import { SHORTFALL_CAUSES, listCauses } from "./shortfall.js";
-import { getClientName } from "./target_controller.js";
 
-export const RELATIVE_TOLERANCE = 0.02;
-const TOLERANCE_PER_HOME_MW = 2e-6;
 const SHORT_ENDURANCE_S = 900;
-
-const isAbsolute = (report) => report.target_net_export_mw !== null;
-const isBaseline = (report) => !report || (report.target_mw === 0 && !isAbsolute(report));
 
 export function describeControl(store, controller) {
   const report = store.getActiveReport();
@@ -18,7 +20,7 @@ export function describeControl(store, controller) {
     const last = store.reports.at(-1);
     return ["Nobody", last ? `The last target expired at ${formatTime(getExpiryMs(last))}.` : ""];
   }
-  const isOwn = ({ client_id }) => client_id === controller.clientId;
+  const isOwn = (recent) => controller.isOwnReport(recent);
   const names = store.reports
     .filter((recent) => getExpiryMs(recent) >= store.serverTimeMs)
     .map((recent) => (isOwn(recent) ? "This console" : getClientName(recent)))
@@ -35,34 +37,37 @@ export function describeControl(store, controller) {
 
 export function describeTarget(store) {
   const report = store.getActiveReport();
-  if (isBaseline(report)) return ["None", "Homes follow their baseline."];
+  if (isBaseline(report)) return ["None", "No change from the baseline is requested."];
   const [change, baseline] = [report.target_mw, report.baseline_mw].map(formatMw);
   if (!isAbsolute(report)) return [change, `Change from a baseline of ${baseline}.`];
   const detail = `Net export: ${change} from a baseline of ${baseline}.`;
   return [formatMw(report.target_net_export_mw), detail];
 }
 
+/** Return the newest report whose meters are due, unless it has expired. */
+function findMeteredReport({ reports, serverTimeMs }) {
+  const report = reports.findLast((recent) => recent.metered_mw !== null);
+  return report && getExpiryMs(report) >= serverTimeMs ? report : null;
+}
+
 /** Describe the expected power and the newest metered power, in the terms of the target. */
-function describePowers({ reports, serverTimeMs }, report) {
+function describePowers(report, metered) {
   const [field, offsetMw] = isAbsolute(report)
     ? ["metered_net_export_mw", report.baseline_mw]
     : ["metered_mw", 0];
   const expected = `Expected ${formatMw(report.expected_mw + offsetMw)}`;
-  const metered = reports.findLast((recent) => recent[field] !== null);
-  if (!metered || getExpiryMs(metered) < serverTimeMs) return `${expected}; not yet metered.`;
-  const percent = Math.floor(100 * metered.metered_home_fraction);
-  const coverage = percent < 100 ? ` at ${percent}% of homes` : "";
-  return `${expected}; last metered ${formatMw(metered[field])}${coverage}.`;
+  if (!metered) return `${expected}; not yet metered.`;
+  if (getMeteredMw(metered) === null) return `${expected}; no meter answered.`;
+  if (metered[field] === null) return `${expected}; too few meters answered.`;
+  return `${expected}; last metered ${formatMetered(metered, metered[field])}.`;
 }
 
 export function describeTracking(store) {
   const report = store.getActiveReport();
-  if (!report) return ["At baseline", `Net export is ${formatMw(store.capacity.baseline_mw)}.`];
-  const toleranceMw = Math.max(
-    RELATIVE_TOLERANCE * Math.abs(report.target_mw),
-    TOLERANCE_PER_HOME_MW * store.capacity.home_count,
-  );
-  const detail = describePowers(store, report);
+  if (!report) return ["No target", `The baseline is ${formatMw(store.capacity.baseline_mw)}.`];
+  const toleranceMw = computeToleranceMw(report, store.capacity);
+  const metered = findMeteredReport(store);
+  const detail = describePowers(report, metered);
   const { shortfall_mw, overshoot_mw } = report;
   if (shortfall_mw > toleranceMw) {
     const [cause] = listCauses(report);
@@ -72,7 +77,17 @@ export function describeTracking(store) {
   if (overshoot_mw > toleranceMw) return [`${formatMw(overshoot_mw)} over`, detail, "warning"];
   const doubtMw = Math.abs(report.expected_mw - report.target_mw); // from unreachable homes
   if (doubtMw > toleranceMw) return [`${formatMw(doubtMw)} in doubt`, detail, "warning"];
-  return isBaseline(report) ? ["At baseline", detail] : ["On target", detail, "good"];
+  const meteredMw = metered && getMeteredMw(metered);
+  if (meteredMw === null) return ["Not metered", detail, metered ? "warning" : ""];
+  if (isBaseline(report)) {
+    return [Math.abs(meteredMw) > toleranceMw ? "Not yet at baseline" : "At baseline", detail];
+  }
+  // The estimate and the meters each have a tolerance, and unmetered homes may deliver their part.
+  const unmeteredMw = (1 - metered.metered_home_fraction) * Math.abs(metered.expected_mw);
+  const marginMw = 2 * computeToleranceMw(metered, store.capacity) + unmeteredMw;
+  if (Math.abs(meteredMw - metered.expected_mw) > marginMw)
+    return ["Meters disagree", detail, "warning"];
+  return ["On target", detail, "good"];
 }
 
 export function describeEndurance(store) {

@@ -3,7 +3,7 @@
 import { createChart } from "../charts.js";
 import { createElement, createHeading } from "../elements.js";
 import { formatIdentifier } from "../format.js";
-import { RELATIVE_TOLERANCE } from "./headlines.js";
+import { RELATIVE_TOLERANCE, getMeteredMw } from "./reports.js";
 import { SHORTFALL_CAUSES } from "./shortfall.js";
 
 const MIN_SPAN_S = 60;
@@ -13,7 +13,7 @@ const METERED_STYLE = { label: "Metered", color: "teal", style: "points" };
 const CHANGE_SERIES = [
   { label: "Expected", color: "blue", style: "area", getValue: (report) => report.expected_mw },
   { ...TARGET_STYLE, getValue: (report) => report.target_mw },
-  { ...METERED_STYLE, getValue: (report) => report.metered_mw },
+  { ...METERED_STYLE, getValue: getMeteredMw },
 ];
 const NET_EXPORT_SERIES = [
   { label: "Baseline", color: "grey", style: "steps", getValue: (report) => report.baseline_mw },

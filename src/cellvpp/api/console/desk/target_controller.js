@@ -4,22 +4,26 @@
 import { describeFailure } from "../actions.js";
 import { sleep } from "../api.js";
 import { formatTime } from "../format.js";
-import { getExpiryMs } from "../store.js";
+import { getClientName, isBaseline } from "./reports.js";
+import { StopProgress } from "./stop.js";
 
 const RENEWAL_INTERVAL_MS = 4000;
 const READ_TIMEOUT_MS = 2500;
 const MAX_SUSPENSION_MS = 12_000;
-const STORAGE_KEY = "renewal";
-
-export const getClientName = (report) => report.client_id || "an unnamed client";
+const REMEMBERED_REQUEST_COUNT = 32;
+const STORAGE_KEY = "target";
+const ZERO_CHANGE = { export_change_mw: 0 };
 
 export class TargetController {
+  // Each load has its own id, because a duplicated tab gets a copy of the session storage.
   clientId = `console-${crypto.getRandomValues(new BigUint64Array(1))[0].toString(36)}`;
   isRenewalEnabled = true;
+  stopProgress = null;
+  #interrupted = JSON.parse(sessionStorage.getItem(STORAGE_KEY)); // until it resumes or is replaced
+  #requestIds = this.#interrupted?.requestIds ?? []; // the newest, also of earlier loads
   #clientSequence = 0;
   #target = null;
   #supersededSequence = 0; // reports up to this one do not end the renewal
-  #expiryMs = 0;
   #attemptedAtMs = 0;
   #pendingPostCount = 0;
   #hasRenewalFailed = false;
@@ -34,7 +38,17 @@ export class TargetController {
   }
 
   get renewedTarget() {
-    return this.isRenewalEnabled ? this.#target : null;
+    return this.isRenewalEnabled && this.#target !== ZERO_CHANGE ? this.#target : null;
+  }
+
+  isOwnReport({ client_id, request_id }) {
+    return client_id === this.clientId || this.#requestIds.includes(request_id);
+  }
+
+  /** Return the active report if another client has posted it, and it asks for a change. */
+  getForeignReport() {
+    const report = this.store.getActiveReport();
+    return isBaseline(report) || this.isOwnReport(report) ? null : report;
   }
 
   /** Post `target`. If the cluster refuses it, the previous target goes on being renewed. */
@@ -43,12 +57,17 @@ export class TargetController {
     const adoptTarget = (report) => {
       if (clientSequence === this.#clientSequence) this.#setTarget(target, report?.sequence);
     };
+    this.stopProgress = this.#interrupted = null;
     this.#pendingPostCount += 1;
+    const sent = this.#sendTarget(target);
+    // A reload before the answer must not bring back the previous target.
+    this.#storeRenewal(this.isRenewalEnabled ? target : null, this.store.reports.at(-1)?.sequence);
     try {
-      adoptTarget(await this.#sendTarget(target));
+      adoptTarget(await sent);
       this.showNotice("");
     } catch (error) {
       if (error.isOutcomeUnknown) adoptTarget(this.store.reports.at(-1));
+      else this.#storeRenewal();
       throw error;
     } finally {
       this.#pendingPostCount -= 1;
@@ -57,8 +76,13 @@ export class TargetController {
 
   /** End the renewal, and return the plant to its baseline at once. */
   async stopTarget() {
+    const [clientSequence, replacedReport] = [this.#clientSequence + 1, this.getForeignReport()];
+    this.stopProgress = null;
     this.#setTarget(null);
-    await this.#sendTarget({ export_change_mw: 0 });
+    const report = await this.#sendTarget(ZERO_CHANGE);
+    if (clientSequence !== this.#clientSequence) return;
+    this.stopProgress = new StopProgress(this.store, report, replacedReport);
+    this.#setTarget(ZERO_CHANGE, report.sequence);
     this.showNotice("");
   }
 
@@ -66,40 +90,48 @@ export class TargetController {
     const newest = this.store.reports.at(-1);
     const hasExpired =
       newest?.sequence >= this.#supersededSequence && !this.store.getActiveReport();
-    if (isEnabled && this.#target && hasExpired) this.#endRenewal("the target has expired");
     this.isRenewalEnabled = isEnabled;
+    if (this.renewedTarget && hasExpired) this.#endRenewal("the target has expired");
     this.#setTarget(this.#target, this.#supersededSequence);
     this.#renewTarget();
   }
 
-  /** Continue the renewal that a reload has interrupted, if its target is still in force. */
+  /** Continue the renewal that a reload has interrupted. The store must have the reports. */
   resumeRenewal() {
-    const stored = JSON.parse(sessionStorage.getItem(STORAGE_KEY));
-    if (!stored) return;
-    if (!this.store.capacity || this.store.serverTimeMs > stored.expiryMs) {
-      return this.#endRenewal("the target expired while this page was not loaded");
+    if (!this.#interrupted?.target) return;
+    const { target, sequence, storedAtMs } = this.#interrupted;
+    if (Date.now() - storedAtMs > MAX_SUSPENSION_MS) {
+      return this.#endRenewal(
+        `it could not post for ${MAX_SUSPENSION_MS / 1000} s around a reload`,
+      );
     }
-    this.#setTarget(stored.target, stored.sequence);
-    this.#renewTarget(stored.clientId);
+    this.#setTarget(target, sequence);
+    this.#renewTarget();
+  }
+
+  #getDueTarget() {
+    if (this.#target !== ZERO_CHANGE) return this.renewedTarget;
+    return this.stopProgress?.isPending ? ZERO_CHANGE : null;
   }
 
   #setTarget(target, supersededSequence = 0) {
+    this.#interrupted = null;
     this.#target = target;
     this.#supersededSequence = supersededSequence;
     this.#attemptedAtMs = Date.now();
     this.#timer.postMessage(RENEWAL_INTERVAL_MS);
     this.#storeRenewal();
+    this.#clearRenewalFailure();
   }
 
-  #storeRenewal() {
-    const { clientId, renewedTarget: target } = this;
-    const renewal = {
-      clientId,
-      target,
-      sequence: this.#supersededSequence,
-      expiryMs: this.#expiryMs,
-    };
-    sessionStorage.setItem(STORAGE_KEY, JSON.stringify(target && renewal));
+  #storeRenewal(target = this.renewedTarget, sequence = this.#supersededSequence) {
+    const renewal = { target, sequence, storedAtMs: Date.now(), requestIds: this.#requestIds };
+    sessionStorage.setItem(STORAGE_KEY, JSON.stringify(renewal));
+  }
+
+  #clearRenewalFailure() {
+    if (this.#hasRenewalFailed) this.showNotice("");
+    this.#hasRenewalFailed = false;
   }
 
   #endRenewal(cause) {
@@ -107,7 +139,7 @@ export class TargetController {
     this.showNotice(`This console has stopped renewing: ${cause}.`);
   }
 
-  async #sendTarget(target) {
+  #sendTarget(target) {
     this.#clientSequence += 1;
     const body = {
       ...target,
@@ -115,10 +147,9 @@ export class TargetController {
       client_id: this.clientId,
       client_sequence: this.#clientSequence,
     };
-    const report = await this.store.api.post("/v1/dispatches", body);
-    this.#expiryMs = getExpiryMs(report);
+    this.#requestIds = [...this.#requestIds, body.request_id].slice(-REMEMBERED_REQUEST_COUNT);
     this.#storeRenewal();
-    return report;
+    return this.store.api.post("/v1/dispatches", body);
   }
 
   /** A slow or refused read must not let the target expire, so the store is the fallback. */
@@ -131,25 +162,24 @@ export class TargetController {
     ]);
   }
 
-  async #renewTarget(ownClientId = this.clientId) {
-    const target = this.renewedTarget;
-    if (!target) return;
+  async #renewTarget() {
+    const target = this.#getDueTarget();
+    if (!target) return this.#clearRenewalFailure();
     if (Date.now() - this.#attemptedAtMs > MAX_SUSPENSION_MS) {
       return this.#endRenewal("the tab was suspended");
     }
     this.#attemptedAtMs = Date.now();
     try {
       const newest = await this.#readNewestReport();
-      if (target !== this.renewedTarget || this.#pendingPostCount) return;
-      if (newest?.sequence > this.#supersededSequence && newest.client_id !== ownClientId) {
+      if (target !== this.#getDueTarget() || this.#pendingPostCount) return;
+      if (newest?.sequence > this.#supersededSequence && !this.isOwnReport(newest)) {
         const time = formatTime(newest.issued_at);
         return this.#endRenewal(`${getClientName(newest)} took control at ${time}`);
       }
       await this.#sendTarget(target);
-      if (this.#hasRenewalFailed) this.showNotice("");
-      this.#hasRenewalFailed = false;
+      this.#clearRenewalFailure();
     } catch (error) {
-      if (target !== this.renewedTarget) return;
+      if (target !== this.#getDueTarget()) return;
       this.#hasRenewalFailed = true;
       this.showNotice(`The renewal failed, and is being retried. ${describeFailure(error)}`);
     }

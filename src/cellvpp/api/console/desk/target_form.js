@@ -1,27 +1,33 @@
 // The desk's form for a target.
 
 import { createOutcome } from "../actions.js";
-import { createButton, createElement, createHeading, createSelect } from "../elements.js";
+import {
+  createButton,
+  createElement,
+  createHeading,
+  createSelect,
+  updateChildren,
+} from "../elements.js";
 import { formatMw } from "../format.js";
 import { parsePowerMw } from "../parse.js";
-import { getClientName } from "./target_controller.js";
+import { getClientName } from "./reports.js";
 
 const TARGET_KINDS = { export_change_mw: "Export change", net_export_mw: "Net export" };
 
 /** Return why `target` needs a confirmation, or an empty string. */
 function describeRisks(store, controller, target) {
   const { capacity } = store;
-  const report = store.getActiveReport();
+  const report = controller.getForeignReport();
   const risks = [];
-  if (report && report.client_id !== controller.clientId) {
-    risks.push(`The plant is following ${getClientName(report)}.`);
-  }
+  if (report) risks.push(`The plant is following ${getClientName(report)}.`);
   if (capacity) {
     const changeMw = target.export_change_mw ?? target.net_export_mw - capacity.baseline_mw;
     const offeredMw = changeMw > 0 ? capacity.up_mw : capacity.down_mw;
     if (Math.abs(changeMw) > offeredMw) {
       risks.push(`A change of ${formatMw(changeMw)} exceeds the ${formatMw(offeredMw)} on offer.`);
     }
+  } else {
+    risks.push("The capacity on offer is unknown.");
   }
   return risks.join(" ");
 }
@@ -41,6 +47,7 @@ export function createTargetForm(store, controller) {
     onchange: () => controller.setRenewal(renewal.checked),
   });
   const outcome = createOutcome();
+  const stopProgress = createElement("p", { id: "stop-progress", role: "status" });
 
   function submitForm(event) {
     event.preventDefault();
@@ -51,20 +58,25 @@ export function createTargetForm(store, controller) {
       return outcome.showError(`Not posted: ${error.message}`);
     }
     const target = { [kind.value]: powerMw };
-    outcome.confirmAction(describeRisks(store, controller, target), "Post anyway", async () => {
-      await controller.postTarget(target);
+    const risks = describeRisks(store, controller, target);
+    const question = risks && `${TARGET_KINDS[kind.value]} ${formatMw(powerMw)}? ${risks}`;
+    outcome.confirmAction(question, "Post anyway", async () => {
+      await controller.postTarget(target).finally(render);
       return `Posted ${formatMw(powerMw)}.`;
     });
   }
 
-  async function stopTarget() {
-    await controller.stopTarget();
-    return "Stopped. Homes return to their baseline.";
+  function render() {
+    element.hidden = !store.permissions.includes("dispatch");
+    const [text, severity] = controller.stopProgress?.describeProgress() ?? ["", ""];
+    stopProgress.className = severity;
+    updateChildren(stopProgress, text);
   }
 
+  const stopTarget = () => controller.stopTarget().finally(render);
   const form = createElement(
     "form",
-    { className: "controls", onsubmit: submitForm },
+    { className: "controls", onsubmit: submitForm, oninput: outcome.cancelConfirmation },
     kind,
     power,
     createElement("button", { className: "primary" }, "Post target"),
@@ -72,5 +84,7 @@ export function createTargetForm(store, controller) {
     createElement("label", {}, renewal, " Renew every 4 s while this tab is open"),
   );
   const heading = createHeading("Post a target", "export is positive");
-  return createElement("div", { className: "subsection" }, heading, form, outcome.element);
+  const properties = { className: "subsection", hidden: true };
+  const element = createElement("div", properties, heading, form, stopProgress, outcome.element);
+  return { element, render };
 }

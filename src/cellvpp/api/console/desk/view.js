@@ -61,7 +61,7 @@ export function createDeskView({ store, controller }) {
   const clusterTile = createTile("Cluster", "from-status");
   const targetForm = createTargetForm(store, controller);
   const simulation = createSimulationCard(store.api);
-  targetForm.hidden = simulation.hidden = true;
+  simulation.hidden = true;
   const charts = createReportCharts();
   const bands = createCapacityTable("Price band", ({ band }) => formatDeviceKind(band));
   const horizons = createHorizonQuery(store.api);
@@ -72,7 +72,7 @@ export function createDeskView({ store, controller }) {
       ...dispatchTiles.elements,
       createCard(
         "span-4",
-        targetForm,
+        targetForm.element,
         capacityHeading,
         bands.element,
         createHeading("Capacity by duration"),
@@ -86,7 +86,7 @@ export function createDeskView({ store, controller }) {
     queries: [horizons],
     render() {
       clusterTile.setValue(...describeCluster(store));
-      targetForm.hidden = !store.permissions.includes("dispatch");
+      targetForm.render();
       simulation.hidden = !(store.isSimulation && store.permissions.includes("operate"));
       if (!store.capacity) return;
       for (const part of [dispatchTiles, plantTiles, charts]) part.render(store);

@@ -1,10 +1,17 @@
 // One feeder: its headroom, and each cell's grant and voltage range.
 
 import { createChart } from "../charts.js";
-import { createCard, createHeading, createNamedLink, createText } from "../elements.js";
-import { formatLabel, formatMw, formatVoltageRange, formatWatts } from "../format.js";
+import {
+  createCard,
+  createHeading,
+  createLinkList,
+  createNamedLink,
+  createText,
+} from "../elements.js";
+import { formatCount, formatLabel, formatMw, formatVoltageRange, formatWatts } from "../format.js";
 import { createSortableColumn, createTable } from "../table.js";
-import { VOLTAGE_COLUMNS, createLinkState, createResourceView } from "./resource.js";
+import { createAnomalyCard, createUnresponsiveCard } from "./problems.js";
+import { VOLTAGE_COLUMNS, createFilter, createLinkState, createResourceView } from "./resource.js";
 
 const createAlarmState = (hasAlarm) => (hasAlarm ? createText("warning", "raised") : "none");
 
@@ -17,7 +24,31 @@ function describeHeadroom(feeder, direction) {
   return [headroom, `${formatMw(feeder[`default_${direction}_mw`])} is reserved for defaults.`];
 }
 
+const createCellLink = (cell) => createNamedLink("Cell", cell.id, cell.name);
+
+function listConditions({ cells }) {
+  const describeCells = (severity, state, selected) =>
+    selected.length && [
+      severity,
+      `${formatCount(selected.length, "cell")} ${state}: `,
+      createLinkList(selected, createCellLink),
+    ];
+  return [
+    describeCells(
+      "bad",
+      "unavailable",
+      cells.filter((cell) => !cell.is_reachable),
+    ),
+    describeCells(
+      "warning",
+      "in alarm",
+      cells.filter((cell) => cell.has_alarm),
+    ),
+  ];
+}
+
 export function createFeederView(context) {
+  const [store, filter] = [context.store, createFilter(context)];
   const chart = createChart({
     series: [
       { label: "Highest home", color: "amber", style: "points" },
@@ -28,7 +59,7 @@ export function createFeederView(context) {
     xUnit: "",
   });
   const table = createTable({
-    Cell: (cell) => createNamedLink("Cell", cell.id, cell.name),
+    Cell: createCellLink,
     Link: createSortableColumn((cell) => cell.is_reachable, createLinkState),
     Alarm: createSortableColumn((cell) => cell.has_alarm, createAlarmState),
     Homes: createSortableColumn((cell) => cell.home_count),
@@ -40,6 +71,11 @@ export function createFeederView(context) {
   });
   return createResourceView(context, {
     getBreadcrumb: (feeder) => [formatLabel("Feeder", feeder.id, feeder.name)],
+    listConditions,
+    problems: [
+      createAnomalyCard(store.api, "homes", filter),
+      createUnresponsiveCard(store, filter),
+    ],
     tiles: {
       "Export headroom": (feeder) => describeHeadroom(feeder, "export"),
       "Import headroom": (feeder) => describeHeadroom(feeder, "import"),

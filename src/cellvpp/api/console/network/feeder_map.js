@@ -73,7 +73,7 @@ function createMap(title, legend, describeFeeder) {
 
 export function createFeederMaps() {
   const maps = [
-    createMap("Headroom use", USE_LEGEND, describeHeadroomUse),
+    createMap("Expected use of headroom", USE_LEGEND, describeHeadroomUse),
     createMap("Margin to the nearest voltage limit", MARGIN_LEGEND, describeVoltageMargin),
   ];
   return {

@@ -1,6 +1,6 @@
 // The network's headline figures. Each is `[value, detail, severity]`.
 
-import { formatCount, formatInteger, formatVoltageRange } from "../format.js";
+import { formatCount, formatInteger, formatPercent, formatVoltageRange } from "../format.js";
 
 export function describeGrid({ feeders, capacity }) {
   const selectFresh = (column) => column.filter((pu, id) => pu !== null && feeders.is_fresh[id]);
@@ -10,8 +10,8 @@ export function describeGrid({ feeders, capacity }) {
   const alarmCount = feeders.alarm_cell_count.reduce((sum, count) => sum + count, 0);
   const unavailableCount = capacity.unavailable_cell_count;
   const range = formatVoltageRange({ voltage_min_pu: minimumPu, voltage_max_pu: maximumPu });
-  const leasedPercent = Math.floor((1000 * capacity.leased_home_count) / capacity.home_count) / 10;
-  const detail = `${range}; ${formatCount(alarmCount, "alarm")}; ${leasedPercent}% hold a lease.`;
+  const leased = formatPercent(capacity.leased_home_count / capacity.home_count);
+  const detail = `${range}; ${formatCount(alarmCount, "alarm")}; ${leased} hold a lease.`;
   const [lowerLimitPu, upperLimitPu] = feeders.voltage_limits_pu;
   if (minimumPu < lowerLimitPu || maximumPu > upperLimitPu)
     return ["Outside limits", detail, "bad"];

@@ -10,17 +10,20 @@ import {
   createToolbar,
 } from "../elements.js";
 import {
+  formatCount,
   formatDateTime,
   formatDuration,
+  formatExportLimit,
+  formatPercent,
   formatVoltageRange,
   formatWattHours,
-  formatWatts,
 } from "../format.js";
 import { Query } from "../query.js";
 import { createTable } from "../table.js";
 
 const REFRESH_INTERVAL_MS = 60_000;
 const PERIOD_S = 300;
+const MISSING_STATUSES = { pending: "not summed yet", unavailable: "unavailable" };
 const CAUSE_LABELS = {
   none: "nothing",
   cell_network: "the cell's network",
@@ -67,16 +70,30 @@ const VOLTAGE_SERIES = [
   },
   { label: "Lowest voltage", color: "blue", style: "steps", getValue: (row) => row.voltage_min_pu },
 ];
+
+function describeCause(row, direction) {
+  const [cause, limitName] = [row[`${direction}_cause`], row[`${direction}_operator_limit`]];
+  if (!limitName) return CAUSE_LABELS[cause];
+  const limit = `the operator limit "${limitName}"`;
+  return cause === "operator_limit" ? limit : `${CAUSE_LABELS[cause]}, and ${limit}`;
+}
+
+function describeObservation({ status, observed_s, estimated_s }) {
+  const estimate = estimated_s ? `, ${estimated_s}\u00a0s estimated` : "";
+  return (status === "complete" ? status : `${status}: ${observed_s}\u00a0s`) + estimate;
+}
+
 const COLUMNS = {
   Start: (row) => formatDateTime(row.start),
-  Observed: (row) => formatDuration(row.observed_s),
-  "Export limit": (row) => formatWatts(row.export_limit_w),
-  "Export limited by": (row) => CAUSE_LABELS[row.export_cause],
-  "Import limited by": (row) => CAUSE_LABELS[row.import_cause],
+  Observed: describeObservation,
+  "Export limit": (row) => formatExportLimit(row.export_limit_w),
+  "Export limited by": (row) => describeCause(row, "export"),
+  "Import limited by": (row) => describeCause(row, "import"),
   Voltage: formatVoltageRange,
   "Net export": (row) => formatWattHours(row.net_export_wh),
   Dispatched: (row) => formatWattHours(row.dispatched_wh),
   Curtailed: (row) => formatWattHours(sumCurtailedWh(row)),
+  "Of that, by operator limits": (row) => formatWattHours(row.curtailed_operator_wh),
 };
 
 /** Return a chart's columns. Each period has a sample at its start and one at its end. */
@@ -98,6 +115,26 @@ function describeTotals(rows) {
   );
 }
 
+function describeCoverage({ rows, observed_fraction }) {
+  const estimatedS = rows.reduce((sum, row) => sum + row.estimated_s, 0);
+  const hasUndividedRows = rows.some((row) => row.observed_s && row.curtailed_operator_wh === null);
+  return [
+    `These figures cover ${formatPercent(observed_fraction)} of the time.`,
+    estimatedS ? ` For ${formatDuration(estimatedS)}, power is an estimate without a reading.` : "",
+    hasUndividedRows ? " Rows from version 0.3.0 count operator limits as network limits." : "",
+  ].join("");
+}
+
+function describeMissingRows({ rows, is_complete, unreachable_nodes }) {
+  if (is_complete) return "";
+  const causes = Object.entries(MISSING_STATUSES)
+    .map(([status, text]) => [rows.filter((row) => row.status === status).length, text])
+    .filter(([count]) => count)
+    .map(([count, text]) => `${formatCount(count, "period")} ${text}`);
+  if (unreachable_nodes.length) causes.push(`no answer from node ${unreachable_nodes.join(", ")}`);
+  return `Incomplete: ${causes.join("; ")}.`;
+}
+
 export function createHistory({ store, collection, id }) {
   const day = createElement("input", {
     type: "date",
@@ -115,7 +152,7 @@ export function createHistory({ store, collection, id }) {
     powerChart.element,
     voltageChart.element,
   );
-  const table = createTable(COLUMNS, "No finished period of this day was observed.");
+  const table = createTable(COLUMNS, "There are no figures for this day.");
 
   function getPath(suffix) {
     const path = `/v1/${collection}/${id}/history${suffix}`;
@@ -124,14 +161,13 @@ export function createHistory({ store, collection, id }) {
     return `${path}?since=${since.toISOString()}&until=${until.toISOString()}`;
   }
 
-  function render({ rows, unreachable_nodes }) {
+  function render(history) {
+    const { rows } = history;
     const observed = rows.filter((row) => row.observed_s);
     const plotted = rows.slice(rows.indexOf(observed[0]));
-    warning.textContent = unreachable_nodes.length
-      ? `No answer from node ${unreachable_nodes.join(", ")}, which may store missing periods.`
-      : "";
+    warning.textContent = describeMissingRows(history);
     charts.hidden = observed.length === 0;
-    totals.textContent = describeTotals(observed);
+    totals.textContent = `${describeTotals(observed)} ${describeCoverage(history)}`;
     powerChart.setData(createChartColumns(plotted, POWER_SERIES));
     const limits = store.feeders?.voltage_limits_pu;
     voltageChart.setData(createChartColumns(plotted, VOLTAGE_SERIES), { limits });

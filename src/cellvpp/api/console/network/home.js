@@ -9,17 +9,31 @@ import {
   formatWatts,
 } from "../format.js";
 import { createTable } from "../table.js";
+import { createAnomalyQuery, createUnresponsiveQuery } from "./conditions.js";
 import {
+  createFilter,
   createLinkState,
   createResourceView,
   describeConstraint,
   describeLease,
+  isAboveExportLimit,
 } from "./resource.js";
 
-function describeExport({ is_online, net_export_w, curtailed_w, register }) {
+function describeExport({ is_online, is_estimated, net_export_w, curtailed_w, register }) {
   if (!is_online) return ["Unknown", "The home is unreachable.", "warning"];
   const solar = `${formatWatts(curtailed_w)} of solar is curtailed.`;
-  return [formatWatts(net_export_w), register.solar_w ? solar : "The home has no solar."];
+  const source = is_estimated ? "An estimate from its limits and setpoints." : "Measured.";
+  return [formatWatts(net_export_w), `${source} ${register.solar_w ? solar : "It has no solar."}`];
+}
+
+function listConditions(home) {
+  return [
+    !home.is_online && ["bad", "The home is unreachable."],
+    isAboveExportLimit(home) && [
+      "bad",
+      `Its newest reading, ${formatWatts(home.net_export_w)}, is above its export limit.`,
+    ],
+  ];
 }
 
 function describeHomeLease({ is_online, lease }) {
@@ -52,6 +66,7 @@ function formatRating({ kind, home: { register } }) {
 }
 
 export function createHomeView(context) {
+  const [store, filter] = [context.store, createFilter(context)];
   const properties = createTable({ Property: ([name]) => name, Value: ([, value]) => value });
   const deviceColumns = {
     Device: ({ kind }) => formatDeviceKind(kind),
@@ -65,6 +80,8 @@ export function createHomeView(context) {
       createNamedLink("Cell", home.cell, home.cell_name),
       home.name,
     ],
+    listConditions,
+    conditionQueries: [createAnomalyQuery(store, filter), createUnresponsiveQuery(store, filter)],
     tiles: {
       "Net export": describeExport,
       "Export limit": (home) => [

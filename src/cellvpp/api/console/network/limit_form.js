@@ -2,12 +2,13 @@
 
 import { createOutcome } from "../actions.js";
 import { createCard, createElement, createHeading, createSelect } from "../elements.js";
-import { formatCount, formatMw } from "../format.js";
+import { formatCount } from "../format.js";
 import { parsePowerMw } from "../parse.js";
 import { findMatches } from "../search.js";
+import { DIRECTIONS, describeTerms } from "./limit_status.js";
 
-export const COLLECTIONS = { feeders: "Feeders", cells: "Cells", homes: "Homes" };
-const DIRECTIONS = ["export", "import"];
+const COLLECTIONS = { feeders: "Feeders", cells: "Cells", homes: "Homes" };
+const NAMED_MEMBER_COUNT = 5;
 const DURATIONS_S = {
   0: "Until lifted",
   900: "15 minutes",
@@ -18,25 +19,35 @@ const DURATIONS_S = {
 
 export const getLimitPath = (name) => `/v1/limits/${encodeURIComponent(name)}`;
 
-/** Return the id for each line of `text`. Throw `RangeError` unless each has exactly one. */
-async function resolveIds(store, collection, text) {
-  const ids = new Set();
+/** Return the names by id of the lines of `text`. Throw `RangeError` unless each has one match. */
+async function resolveMembers(api, collection, text) {
+  const namesById = new Map();
   for (const line of text.split("\n").map((untrimmed) => untrimmed.trim())) {
     if (!line) continue;
-    const matches = [...(await findMatches(store, collection, line)).keys()];
+    const matches = (await findMatches(api, line, 0)).exact.filter(
+      ({ axis }) => axis === collection,
+    );
     if (matches.length === 0)
-      throw new RangeError(`no ${collection.slice(0, -1)} is named "${line}".`);
-    if (matches.length > 1)
-      throw new RangeError(`"${line}" is ambiguous. Write id:${matches.join(" or id:")}.`);
-    ids.add(Number(matches[0]));
+      throw new RangeError(`there is no ${collection.slice(0, -1)} "${line}".`);
+    if (matches.length > 1) {
+      const choices = matches.map(({ id }) => `id:${id}`).join(" or ");
+      throw new RangeError(`"${line}" is ambiguous. Write ${choices}.`);
+    }
+    namesById.set(matches[0].id, matches[0].name);
   }
-  return [...ids];
+  return namesById;
 }
 
-/** Return `[direction, powerMw]` for each limit that is filled in. */
+function describeMembers(collection, names) {
+  const listed = names.slice(0, NAMED_MEMBER_COUNT).join(", ");
+  const count = formatCount(names.length, collection.slice(0, -1));
+  return `${count} (${listed}${names.length > NAMED_MEMBER_COUNT ? ", …" : ""})`;
+}
+
+/** Return `[field, powerMw]` for each limit that is filled in. */
 function parseLimits(fields) {
   const limits = DIRECTIONS.filter((direction) => fields[direction].value.trim()).map(
-    (direction) => [direction, parsePowerMw(fields[direction].value)],
+    (direction) => [`${direction}_limit_mw`, parsePowerMw(fields[direction].value)],
   );
   if (limits.length === 0) throw new RangeError("enter an export limit, an import limit or both.");
   if (limits.some(([, powerMw]) => powerMw < 0)) throw new RangeError("a limit must be 0 or more.");
@@ -65,23 +76,30 @@ function createFields(parameters) {
 export function createLimitForm({ store, parameters }, onChange) {
   const fields = createFields(parameters);
   const outcome = createOutcome();
+  let editCount = 0;
+
+  function handleEdit() {
+    editCount += 1;
+    outcome.cancelConfirmation();
+  }
 
   async function submitForm() {
+    const submittedEditCount = editCount;
     const [name, collection] = [fields.name.value.trim(), fields.collection.value];
     if (/^\.*$|\//.test(name)) throw new RangeError("a name needs more than dots, and no slash.");
     const [limits, durationMs] = [parseLimits(fields), 1000 * fields.duration.value];
-    const ids = await resolveIds(store, collection, fields.members.value);
+    const members = await resolveMembers(store.api, collection, fields.members.value);
     const existing = (await store.api.getFresh("/v1/limits")).limits;
-    const terms = limits.map(([direction, powerMw]) => `${direction} to ${formatMw(powerMw)}`);
+    if (editCount !== submittedEditCount) return;
+    const body = { [collection]: [...members.keys()], ...Object.fromEntries(limits) };
     const question =
-      `For ${formatCount(ids.length, collection.slice(0, -1))}, limit total ${terms.join(" and ")}?` +
+      `For ${describeMembers(collection, [...members.values()])}: ${describeTerms(body)}, ` +
+      `${durationMs ? `for ${DURATIONS_S[fields.duration.value]}` : "until lifted"}?` +
       (existing.some((limit) => limit.name === name) ? ` This replaces the limit "${name}".` : "");
     outcome.confirmAction(question, "Confirm limit", async () => {
-      const body = { [collection]: ids };
-      for (const [direction, powerMw] of limits) body[`${direction}_limit_mw`] = powerMw;
       if (durationMs) body.expires_at = new Date(store.serverTimeMs + durationMs);
       await store.api.sendOnce("PUT", getLimitPath(name), body).finally(onChange);
-      return `The limit "${name}" is set.`;
+      return `The limit "${name}" was set.`;
     });
   }
 
@@ -101,7 +119,7 @@ export function createLimitForm({ store, parameters }, onChange) {
   const button = createElement("button", { className: "primary" }, "Set limit");
   const form = createElement(
     "form",
-    { className: "fields", onsubmit: handleSubmit },
+    { className: "fields", onsubmit: handleSubmit, oninput: handleEdit },
     ...labels,
     button,
   );

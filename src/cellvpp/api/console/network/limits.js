@@ -6,37 +6,19 @@ import {
   createCard,
   createElement,
   createHeading,
-  createLink,
   createNote,
   createText,
 } from "../elements.js";
-import { formatDateTime, formatInteger, formatMw } from "../format.js";
+import { formatDateTime, formatMw } from "../format.js";
 import { Query } from "../query.js";
 import { createTable } from "../table.js";
-import { COLLECTIONS, createLimitForm, getLimitPath } from "./limit_form.js";
-
-const LISTED_LINK_COUNT = 5;
-
-function createLinkList(links, totalCount) {
-  if (totalCount === 0) return "none";
-  const parts = links.slice(0, LISTED_LINK_COUNT);
-  const omittedCount = totalCount - parts.length;
-  if (omittedCount) parts.push(`${formatInteger(omittedCount)}${parts.length ? " more" : ""}`);
-  return createElement("span", {}, ...parts.flatMap((part) => [", ", part]).slice(1));
-}
-
-function createMemberList(limit) {
-  const members = Object.entries(COLLECTIONS).flatMap(([collection, label]) =>
-    limit[collection].map((id) => [label.slice(0, -1), id]),
-  );
-  const links = members.slice(0, LISTED_LINK_COUNT).map(([kind, id]) => createLink(kind, id));
-  return createLinkList(links, members.length);
-}
-
-function createUnacknowledgedList(limit) {
-  const links = limit.unacknowledged_homes.map(({ id, name }) => createLink("Home", id, name));
-  return createLinkList(links, limit.unacknowledged_home_count);
-}
+import { createLimitForm, getLimitPath } from "./limit_form.js";
+import {
+  createMemberList,
+  createUnacknowledgedList,
+  describeReading,
+  describeState,
+} from "./limit_status.js";
 
 function describeBound(limit, direction) {
   const limitMw = limit[`${direction}_limit_mw`];
@@ -53,7 +35,7 @@ export function createLimitsView(context) {
   function createLiftButton({ name }) {
     async function liftLimit() {
       await store.api.sendOnce("DELETE", getLimitPath(name)).finally(() => query.reload());
-      return `The limit "${name}" is lifted.`;
+      return `The limit "${name}" was lifted.`;
     }
     const confirmLift = () => outcome.confirmAction(`Lift "${name}"?`, "Confirm lift", liftLimit);
     // The label also makes the table replace this button when its row shows another limit.
@@ -62,13 +44,14 @@ export function createLimitsView(context) {
 
   const columns = {
     Name: (limit) => limit.name,
-    State: (limit) => (limit.is_met ? createText("good", "met") : createText("bad", "not met")),
-    "Applies to": createMemberList,
+    "": (limit) => (mayOperate() ? createLiftButton(limit) : ""),
+    State: (limit) => createText(...describeState(limit)),
+    "Applies to": (limit) => createMemberList(limit, store.names),
     Export: (limit) => describeBound(limit, "export"),
     Import: (limit) => describeBound(limit, "import"),
+    Metered: describeReading,
     "Unacknowledged homes": createUnacknowledgedList,
     Expires: (limit) => (limit.expires_at ? formatDateTime(limit.expires_at) : "never"),
-    "": (limit) => (mayOperate() ? createLiftButton(limit) : ""),
   };
   const table = createTable(columns, "No limit is in force.");
   const load = () => store.api.getFresh("/v1/limits");
@@ -77,7 +60,7 @@ export function createLimitsView(context) {
   form.hidden = true;
   const heading = createHeading("Operator limits", "they outrank every target");
   return {
-    elements: [createCard("span-8", heading, query.element, outcome.element), form],
+    elements: [createCard("span-8 stacked", heading, query.element, outcome.element), form],
     queries: [query],
     render: () => (form.hidden = !mayOperate()),
   };

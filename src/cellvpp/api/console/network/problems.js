@@ -1,20 +1,36 @@
 // What needs an engineer's attention: alarms, unreachable cells, and devices or records at fault.
 
-import { createCard, createElement, createHeading, createLink, createNote } from "../elements.js";
-import { formatDeviceKind, formatDuration, formatInteger } from "../format.js";
-import { Query } from "../query.js";
+import {
+  createCard,
+  createElement,
+  createHeading,
+  createLink,
+  createNamedLink,
+  createNote,
+  createSelect,
+  createText,
+  createToolbar,
+} from "../elements.js";
+import { formatAxis, formatDeviceKind, formatDuration, formatInteger } from "../format.js";
+import { createPager, encodeParameters } from "../pager.js";
 import { createTable } from "../table.js";
 import { SHARD_READ_INTERVAL_MS, createRankingQuery, describeCoverage } from "./rankings.js";
 
-const createProblemCard = (title, subtitle, content) =>
-  createCard("span-6 compact", createHeading(title, subtitle), content);
+const PAGE_LENGTH = 100;
+const ANOMALY_ORDERS = { severity: `The worst ${PAGE_LENGTH}`, id: "All, by id" };
+const ANOMALY_TITLES = {
+  homes: "Homes above their limits",
+  cells: "Cells that contradict their records",
+};
 
-function createAlarmText(alarm) {
-  const [, cellId, text] = alarm.match(/^cell (\d+)(: .*)$/s) ?? [];
-  return cellId ? createElement("span", {}, createLink("Cell", cellId), text) : alarm;
-}
+const createProblemCard = (title, subtitle, ...children) =>
+  createCard("span-6 compact", createHeading(title, subtitle), ...children);
 
-export function createAlarmCard() {
+export function createAlarmCard(names) {
+  function createAlarmText(alarm) {
+    const [, cellId, text] = alarm.match(/^cell (\d+)(: .*)$/s) ?? [];
+    return cellId ? createElement("span", {}, names.createLink("cells", cellId), text) : alarm;
+  }
   const table = createTable({ Alarm: createAlarmText }, "None.");
   const element = createProblemCard(
     "Alarms",
@@ -36,52 +52,86 @@ export function createUnreachableCard(api) {
   };
 }
 
-export function createAnomalyCard(api) {
+function createProblemPager(load, render, ...children) {
+  const options = {
+    load,
+    render,
+    intervalMs: SHARD_READ_INTERVAL_MS,
+    labels: ["Previous", "Next"],
+  };
+  return createPager(options, ...children);
+}
+
+/** `filter` restricts the list to one element, as in `{ feeder: 4 }`. */
+export function createAnomalyCard(api, axis, filter = {}) {
   const columns = {
-    Name: ({ kind, id, name }) => createLink(kind, id, name),
+    Name: ({ id, name }) => createNamedLink(formatAxis(axis), id, name),
     Evidence: (anomaly) => anomaly.evidence,
     Duration: (anomaly) => formatDuration(anomaly.duration_s),
     "Last seen": (anomaly) => `${formatDuration(anomaly.age_s)} ago`,
   };
-  const table = createTable(columns, "None.");
+  const table = createTable(columns, "None has been confirmed.");
   const note = createNote();
-  function render({ homes, cells, home_count, cell_count, unreported_shard_count }) {
-    const anomalies = [
-      ...homes.map((anomaly) => ({ ...anomaly, kind: "Home" })),
-      ...cells.map((anomaly) => ({ ...anomaly, kind: "Cell" })),
-    ];
-    table.setItems(anomalies);
-    const totalCount = home_count + cell_count;
-    note.textContent = describeCoverage(anomalies.length, totalCount, unreported_shard_count);
+  const order = createSelect("Order", ANOMALY_ORDERS, () => pager.showFirstPage());
+
+  async function loadPage(cursor = 0) {
+    const isById = order.value === "id";
+    const parameters = { ...filter, limit: PAGE_LENGTH, first_id: isById ? cursor : undefined };
+    const list = await api.getFromShards(`/v1/anomalies?${encodeParameters(parameters)}`);
+    const [anomalies, remainingCount] = [list[axis], list[`${axis.slice(0, -1)}_count`]];
+    const hasNext = isById && anomalies.length < remainingCount;
+    return {
+      ...list,
+      anomalies,
+      remainingCount,
+      next_cursor: hasNext ? anomalies.at(-1).id + 1 : null,
+    };
   }
-  const load = () => api.getFromShards("/v1/anomalies");
-  const query = new Query(
-    { load, render, intervalMs: SHARD_READ_INTERVAL_MS },
-    table.element,
-    note,
-  );
-  const subtitle = "homes above their limits, and cells that contradict their records";
-  return { element: createProblemCard("Anomalies", subtitle, query.element), query };
+
+  function renderPage({ anomalies, remainingCount, unreported_shard_count }, pageIndex) {
+    const offset = pageIndex * PAGE_LENGTH;
+    const totalCount = offset + remainingCount;
+    table.setItems(anomalies);
+    toolbar.hidden = !offset && totalCount <= PAGE_LENGTH;
+    note.textContent = describeCoverage(
+      anomalies.length,
+      totalCount,
+      unreported_shard_count,
+      offset,
+    );
+  }
+
+  const pager = createProblemPager(loadPage, renderPage, table.element, note);
+  const toolbar = Object.assign(createToolbar(order, ...pager.buttons), { hidden: true });
+  const subtitle = "in three checks a minute apart";
+  const element = createProblemCard(ANOMALY_TITLES[axis], subtitle, toolbar, pager.query.element);
+  element.classList.toggle("span-6", axis === "homes"); // a cell's evidence is a long sentence
+  return { element, query: pager.query };
 }
 
-export function createUnresponsiveCard(api) {
+export function createUnresponsiveCard({ api, names }, filter = {}) {
   const columns = {
     Home: (device) => createLink("Home", device.home, device.home_name),
     Device: (device) => formatDeviceKind(device.kind),
-    Cell: (device) => createLink("Cell", device.cell),
+    Cell: (device) => names.createLink("cells", device.cell),
   };
-  const table = createTable(columns, "None.");
-  const note = createNote();
-  function render({ devices, next_cursor }) {
-    table.setItems(devices);
-    note.textContent = next_cursor === null ? "" : `The first ${devices.length}.`;
+  const table = createTable(columns, "None has been found.");
+  const pageNumber = createText("note", "");
+
+  function loadPage(cursor) {
+    const parameters = encodeParameters({ ...filter, limit: PAGE_LENGTH, cursor });
+    return api.getFromShards(`/v1/unresponsive-devices?${parameters}`);
   }
-  const load = () => api.getFromShards("/v1/unresponsive-devices");
-  const query = new Query(
-    { load, render, intervalMs: SHARD_READ_INTERVAL_MS },
-    table.element,
-    note,
-  );
+
+  function renderPage({ devices, next_cursor }, pageIndex) {
+    table.setItems(devices);
+    toolbar.hidden = !pageIndex && next_cursor === null;
+    pageNumber.textContent = `Page ${pageIndex + 1}`;
+  }
+
+  const pager = createProblemPager(loadPage, renderPage, table.element);
+  const toolbar = Object.assign(createToolbar(...pager.buttons, pageNumber), { hidden: true });
   const subtitle = "they acknowledge setpoints and do not follow them";
-  return { element: createProblemCard("Unresponsive devices", subtitle, query.element), query };
+  const element = createProblemCard("Unresponsive devices", subtitle, toolbar, pager.query.element);
+  return { element, query: pager.query };
 }

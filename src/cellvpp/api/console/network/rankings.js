@@ -22,9 +22,10 @@ const CRITERIA = {
 };
 
 /** Say how much of a list is shown, and whether shards are missing from it. */
-export function describeCoverage(shownCount, totalCount, unreportedShardCount) {
+export function describeCoverage(shownCount, totalCount, unreportedShardCount, offset = 0) {
+  const [first, last, total] = [offset + 1, offset + shownCount, totalCount].map(formatInteger);
   return [
-    shownCount < totalCount && `The first ${shownCount} of ${formatInteger(totalCount)}.`,
+    shownCount && shownCount < totalCount && `${first} to ${last} of ${total}.`,
     unreportedShardCount &&
       `Incomplete: ${formatCount(unreportedShardCount, "shard")} did not answer.`,
   ]

@@ -1,9 +1,17 @@
 // What the views of a feeder, a cell and a home share.
 
-import { createElement, createText, createTiles, createToolbar } from "../elements.js";
+import {
+  createElement,
+  createText,
+  createTiles,
+  createToolbar,
+  updateChildren,
+} from "../elements.js";
 import { formatVoltage } from "../format.js";
 import { createSortableColumn } from "../table.js";
+import { createConditionList, createLimitQuery } from "./conditions.js";
 import { createHistory } from "./history.js";
+import { exceedsLimit } from "./limit_status.js";
 
 export const VOLTAGE_COLUMNS = {
   "Lowest voltage": createSortableColumn((item) => item.voltage_min_pu, formatVoltage),
@@ -20,30 +28,59 @@ export function describeLease(lease, fallback) {
   return [`${lease.remaining_s.toFixed(1)} s left`, detail, "good"];
 }
 
+/** Return whether a home's reading is above the export limit of its newest envelope. */
+export function isAboveExportLimit({ is_estimated, net_export_w, envelope }) {
+  return !is_estimated && exceedsLimit(net_export_w, Math.max(envelope.export_limit_w, 0));
+}
+
 export function describeConstraint({ binding_constraint, setpoints_w }) {
   if (binding_constraint !== "request") return binding_constraint;
   return Object.keys(setpoints_w).length ? "none: the full request is granted" : "none: no device";
 }
 
+/** Return the query parameters that select the element of a view, such as `{ cell: 4 }`. */
+export const createFilter = ({ collection, id }) => ({ [collection.slice(0, -1)]: Number(id) });
+
 /**
- * Return a view with a breadcrumb, tiles, cards and the history. `tiles` maps each title to a
- * function from the resource to `[value, detail, severity]`.
+ * Return a view with a breadcrumb, conditions, tiles, cards and the history. `tiles` maps each title
+ * to a function from the resource to `[value, detail, severity]`. `problems` are cards with a query.
  */
-export function createResourceView(context, { getBreadcrumb, tiles, cards, renderCards }) {
+export function createResourceView(context, options) {
+  const {
+    getBreadcrumb,
+    listConditions,
+    conditionQueries = [],
+    tiles,
+    cards,
+    problems = [],
+    renderCards,
+  } = options;
   const { store, collection, id } = context;
-  const path = `/v1/${collection}/${id}`;
   const title = createElement("h1", {});
   const limitLink = createElement("a", { href: `#/limits?${collection}=${id}` }, "Set a limit");
+  const conditions = createConditionList();
+  const queries = [createLimitQuery(store, createFilter(context)), ...conditionQueries];
+  const conditionElements = [conditions, ...queries].map((part) => part.element);
   const headlines = createTiles(tiles);
-  const history = createHistory(context);
+  const queriedCards = [...problems, createHistory(context)];
   return {
-    path,
-    queries: [history.query],
-    elements: [createToolbar(title, limitLink), ...headlines.elements, ...cards, history.element],
+    path: `/v1/${collection}/${id}`,
+    queries: [...queries, ...queriedCards.map((card) => card.query)],
+    elements: [
+      createElement("div", {}, createToolbar(title, limitLink), ...conditionElements),
+      ...headlines.elements,
+      ...cards,
+      ...queriedCards.map((card) => card.element),
+    ],
     render(_, resource) {
-      const breadcrumb = getBreadcrumb(resource).flatMap((part) => [" › ", part]);
-      if (!title.hasChildNodes()) title.append(...breadcrumb.slice(1));
+      updateChildren(
+        title,
+        ...getBreadcrumb(resource)
+          .flatMap((part) => [" › ", part])
+          .slice(1),
+      );
       limitLink.hidden = !store.permissions.includes("operate");
+      conditions.setConditions(listConditions(resource));
       headlines.render(resource);
       renderCards(resource, store.feeders?.voltage_limits_pu);
     },

@@ -31,7 +31,7 @@ const FEEDER_COLUMNS = {
   Feeder: (feeder) => createNamedLink("Feeder", feeder.id, feeder.name),
   Data: createSortableColumn((feeder) => feeder.is_fresh, createFreshnessState),
   ...VOLTAGE_COLUMNS,
-  "Net export": createSortableColumn((feeder) => feeder.net_export_mw, formatMw),
+  "Expected net export": createSortableColumn((feeder) => feeder.net_export_mw, formatMw),
   "Export headroom": createSortableColumn((feeder) => feeder.export_headroom_mw, formatMw),
   "Import headroom": createSortableColumn((feeder) => feeder.import_headroom_mw, formatMw),
   "Cells unavailable": createSortableColumn((feeder) => feeder.unavailable_cell_count),
@@ -52,12 +52,13 @@ export function createNetworkView({ store }) {
     Unavailable: describeUnavailableCells,
     "Online without a lease": describeLapses,
   });
-  const alarms = createAlarmCard();
+  const alarms = createAlarmCard(store.names);
   const ranking = createRankingCard(store.api);
   const problems = [
     createUnreachableCard(store.api),
-    createAnomalyCard(store.api),
-    createUnresponsiveCard(store.api),
+    createAnomalyCard(store.api, "homes"),
+    createUnresponsiveCard(store),
+    createAnomalyCard(store.api, "cells"),
   ];
   const maps = createFeederMaps();
   const feeders = createTable(FEEDER_COLUMNS);

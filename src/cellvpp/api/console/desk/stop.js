@@ -1,0 +1,63 @@
+// The progress of a Stop, which is complete only once the meters show it.
+
+import { formatTime } from "../format.js";
+import { getExpiryMs } from "../store.js";
+import {
+  computeToleranceMw,
+  formatMetered,
+  getClientName,
+  getMeteredMw,
+  isBaseline,
+} from "./reports.js";
+
+const METERING_TIMEOUT_MS = 60_000;
+
+export class StopProgress {
+  /** `report` is that of the first change of 0 MW. `replacedReport` is another client's, if any. */
+  constructor(store, report, replacedReport) {
+    Object.assign(this, { store, report, replacedReport });
+  }
+
+  /** Only a report is metered, so the change of 0 MW is posted again while this is true. */
+  get isPending() {
+    const elapsedMs = this.store.serverTimeMs - Date.parse(this.report.issued_at);
+    return elapsedMs < METERING_TIMEOUT_MS && !this.#findSettledReport();
+  }
+
+  /** Return `[text, severity]`. */
+  describeProgress() {
+    const { store, replacedReport } = this;
+    const foreign = this.#listReports().findLast(
+      ({ client_id }) => client_id !== this.report.client_id,
+    );
+    if (foreign) {
+      if (isBaseline(foreign) || getExpiryMs(foreign) < store.serverTimeMs) return ["", ""];
+      const [client, time] = [getClientName(foreign), formatTime(foreign.issued_at)];
+      return [`Not stopped: ${client} posted a target at ${time}. Stop that client.`, "bad"];
+    }
+    if (replacedReport && store.serverTimeMs <= getExpiryMs(replacedReport)) {
+      return [`Stopping, unless ${getClientName(replacedReport)} posts again.`, "warning"];
+    }
+    const settled = this.#findSettledReport();
+    const metered = settled ?? this.#listMeteredReports().at(-1);
+    const reading = metered
+      ? `the metered change was ${formatMetered(metered, metered.metered_mw)} after ${formatTime(metered.issued_at)}.`
+      : "no meter has answered.";
+    if (settled) return [`Stopped: ${reading}`, "good"];
+    return [`${this.isPending ? "Stopping" : "The target has ended"}: ${reading}`, "warning"];
+  }
+
+  #listReports() {
+    return this.store.reports.filter(({ sequence }) => sequence >= this.report.sequence);
+  }
+
+  #listMeteredReports() {
+    return this.#listReports().filter((report) => getMeteredMw(report) !== null);
+  }
+
+  #findSettledReport() {
+    return this.#listMeteredReports().find(
+      (report) => Math.abs(report.metered_mw) <= computeToleranceMw(report, this.store.capacity),
+    );
+  }
+}
