@@ -26,7 +26,7 @@ from cellvpp.deployment.cluster_file import NodeConfig
 from cellvpp.deployment.provisioning import get_host_directory
 from cellvpp.runtime.credentials import read_client_config
 from cellvpp.runtime.transport.framing import HEADER, MAX_FRAME_BYTES, encode_frames
-from cellvpp.runtime.transport.handshake import MAX_HELLO_BYTES, Peer
+from cellvpp.runtime.transport.handshake import MAX_HELLO_BYTES, NODE_WIRE_VERSION, Peer
 
 GATEWAY = Peer("gateway", 0)
 TIMEOUT_S = 2.0  # below the node's own timeouts, so that only a refusal closes the connection
@@ -75,7 +75,9 @@ def create_cases(
     config, tokens = operator.load_config(), operator.load_tokens()
     key_file = get_host_directory(operator, config.gateways[0].host).get_key_file(GATEWAY.name)
     hello = encode_frames([replace(config.create_hello(GATEWAY), lane="bulk")])
-    node_hello = replace(config.create_hello(GATEWAY), kind="node", id=len(config.nodes))
+    node_hello = replace(
+        config.create_hello(GATEWAY), version=NODE_WIRE_VERSION, kind="node", id=len(config.nodes)
+    )
     handshakes = {
         "no certificate": (None, hello),
         "certificate of another authority": (foreign_key_file, hello),

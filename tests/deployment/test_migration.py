@@ -123,3 +123,15 @@ def test_running_node_or_edited_grid_is_refused_and_nothing_changes(tmp_path):
     with pytest.raises(InputError, match="fingerprint"):
         migrate_directory(directory, print)
     assert read_tree(tmp_path) == files
+
+
+def test_node_marks_an_older_log_and_refuses_a_newer_one(tmp_path):
+    directory = extract_directory("preset-0.2.0", tmp_path)
+    migrate_directory(directory, print)
+    config = directory.load_config()
+    identity_path = directory.claim_node_directory(config, 0) / "identity.toml"
+    replace_text(identity_path, "format_version = 3", "format_version = 2")
+    directory.claim_node_directory(config, 0)
+    replace_text(identity_path, "format_version = 3", "format_version = 4")
+    with pytest.raises(InputError, match="install the release that wrote it"):
+        directory.claim_node_directory(config, 0)

@@ -9,7 +9,7 @@ import msgspec
 from cellvpp.errors import ProtocolError
 from cellvpp.runtime.transport import transport
 from cellvpp.runtime.transport.endpoint import Endpoint
-from cellvpp.runtime.transport.handshake import Hello, NodeAddress, Peer
+from cellvpp.runtime.transport.handshake import Hello, NodeAddress, Peer, get_wire_version
 from cellvpp.runtime.transport.sockets import LOOPBACK_ADDRESS, bind_socket
 from checks.harness.processes import TIMEOUT_S, run_cli
 
@@ -25,7 +25,8 @@ class Blob(msgspec.Struct, tag=True):
 
 
 def create_hello(peer):
-    return Hello(cluster_id="secret", fingerprint="grid", kind=peer.kind, id=peer.id)
+    version = get_wire_version(peer.kind, "node")
+    return Hello(version=version, cluster_id="secret", fingerprint="grid", **peer._asdict())
 
 
 class Process:

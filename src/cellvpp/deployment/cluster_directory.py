@@ -38,6 +38,8 @@ from cellvpp.runtime.tokens import TOKENS_FILE, Tokens
 from cellvpp.runtime.transport.handshake import Peer
 
 BACKUP_NAME: Final = "before-migration"
+# Raise it when an earlier release could misread the log. That release then refuses the directory.
+LOG_FORMAT_VERSION: Final = 3
 
 
 class HostIdentity(Table, frozen=True):
@@ -135,17 +137,22 @@ class ClusterDirectory:
         """Return the node's directory, marked as its own. Raises `InputError` for another's."""
         directory = self.get_node_directory(node_id)
         path = directory / "identity.toml"
-        expected = NodeIdentity(config.cluster_id, node_id, FORMAT_VERSION)
+        expected = NodeIdentity(config.cluster_id, node_id, LOG_FORMAT_VERSION)
         found = read_toml_file(path, NodeIdentity) if path.exists() else None
-        if found == NodeIdentity(config.cluster_id, node_id, format_version=1):
-            for file in directory.iterdir():
-                backup_file = self.path / BACKUP_NAME / directory.name / file.name
-                write_file_atomically(backup_file, file.read_bytes())
-        elif found not in (None, expected):
+        if found and (found.cluster_id, found.node_id) != (config.cluster_id, node_id):
             raise InputError(
                 f"{directory} belongs to another node or cluster: it was written by {found}, "
                 f"and this is {expected}"
             )
+        if found and found.format_version > LOG_FORMAT_VERSION:
+            raise InputError(
+                f"{directory} has format_version {found.format_version}, but this release reads "
+                f"up to {LOG_FORMAT_VERSION}: install the release that wrote it"
+            )
+        if found and found.format_version == 1:
+            for file in directory.iterdir():
+                backup_file = self.path / BACKUP_NAME / directory.name / file.name
+                write_file_atomically(backup_file, file.read_bytes())
         if found != expected:
             write_file_atomically(path, encode_toml(expected))
         return directory

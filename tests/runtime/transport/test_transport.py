@@ -128,7 +128,7 @@ async def test_send_queue_to_a_peer_that_does_not_read_is_bounded(port, monkeypa
 @pytest.mark.parametrize(
     ("changes", "reason"),
     [
-        ({"version": 1}, b"uses wire version 1, but node-0 uses 2"),
+        ({"version": 2}, b"uses wire version 2, but node-0 uses 3"),
         ({"version": 1, "kind": "gateway", "id": 0}, b"gateway-0 uses wire version 1"),
         ({"cluster_id": "other"}, b"different clusters"),
         ({"fingerprint": "other"}, b"cluster files differ"),
@@ -144,6 +144,14 @@ async def test_incompatible_hello_is_rejected_with_a_reason(port, changes, reaso
     assert reason in answer
     assert b"secret" not in answer
     assert server.messages == server.lanes == []
+
+
+@run_async
+async def test_node_answers_a_gateway_in_wire_version_2(port):
+    async with create_server(port):
+        frames = encode_frames([replace(create_hello(GATEWAY), version=2), Vote(1)])
+        answer = await exchange_bytes(port, frames)
+    assert answer.startswith(encode_frames([replace(create_hello(SERVER), version=2)]))
 
 
 @pytest.mark.parametrize(

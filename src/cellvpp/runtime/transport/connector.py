@@ -22,6 +22,7 @@ from cellvpp.runtime.transport.handshake import (
     PeerKind,
     Rejection,
     decode_hello,
+    get_wire_version,
 )
 from cellvpp.runtime.transport.resolver import HostResolver
 from cellvpp.runtime.transport.sockets import connect_socket
@@ -97,7 +98,7 @@ class Connector:
                     ssl=tls.client if tls else None,
                     server_hostname=peer.name if tls else None,
                 )
-                self._send_hello(connection, lane)
+                self._send_hello(connection, peer.kind, lane)
                 await connection.handshake_ended.wait()
         except OSError as error:
             connection.abort(error)
@@ -112,8 +113,10 @@ class Connector:
             reason = repr(connection.error) if connection.error else "closed"
             _logger.warning("handshake failed", extra={"peer": peer_name, "reason": reason})
 
-    def _send_hello(self, connection: Connection, lane: Lane) -> None:
-        connection.send_messages([msgspec.structs.replace(self._endpoint.hello, lane=lane)])
+    def _send_hello(self, connection: Connection, remote_kind: PeerKind, lane: Lane) -> None:
+        local = self._endpoint.hello
+        version = get_wire_version(local.kind, remote_kind)
+        connection.send_messages([msgspec.structs.replace(local, version=version, lane=lane)])
 
     def _answer_hello(self, connection: Connection, payload: memoryview) -> None:
         try:
@@ -121,7 +124,7 @@ class Connector:
         except ProtocolError as error:
             connection.send_messages([Rejection(f"{error!s:.500}")])
             raise
-        self._send_hello(connection, hello.lane)
+        self._send_hello(connection, hello.kind, hello.lane)
         self._register_connection(connection, hello)
 
     def _check_answer(

@@ -9,7 +9,8 @@ from cellvpp.errors import ProtocolError
 from cellvpp.runtime.transport.framing import decode_payload
 from cellvpp.runtime.transport.sockets import Port
 
-WIRE_VERSION: Final = 2
+GATEWAY_WIRE_VERSION: Final = 2  # between a gateway and a node; docs/gateway-protocol.md
+NODE_WIRE_VERSION: Final = 3  # between two nodes; raise it when a node message changes
 MAX_HELLO_BYTES: Final = 4096
 
 PeerKind = Literal["node", "gateway"]
@@ -39,7 +40,7 @@ class NodeAddress(msgspec.Struct, frozen=True, tag=True):
 class Hello(msgspec.Struct, frozen=True, tag=True, kw_only=True):
     """The dialling side sends it first. Fields after `lane` are for nodes."""
 
-    version: int = WIRE_VERSION
+    version: int = GATEWAY_WIRE_VERSION
     cluster_id: str
     kind: PeerKind
     id: int
@@ -65,15 +66,19 @@ class Rejection(msgspec.Struct, frozen=True, tag=True):
 _DECODER: Final = create_decoder(Hello | Rejection)
 
 
+def get_wire_version(local_kind: PeerKind, remote_kind: PeerKind) -> int:
+    return NODE_WIRE_VERSION if local_kind == remote_kind == "node" else GATEWAY_WIRE_VERSION
+
+
 def decode_hello(payload: memoryview, local: Hello) -> Hello:
     """Return the peer's `Hello`, or raise `ProtocolError` if it is incompatible with `local`."""
     remote: Hello | Rejection = decode_payload(_DECODER, payload)
     if isinstance(remote, Rejection):
         raise ProtocolError(f"rejected by the peer: {remote.reason}")
-    if remote.version != local.version:
+    if remote.version != (version := get_wire_version(local.kind, remote.kind)):
         raise ProtocolError(
             f"{remote.peer.name} uses wire version {remote.version}, but {local.peer.name} uses "
-            f"{local.version}: upgrade the older of the two as CHANGELOG.md describes"
+            f"{version}: upgrade the older of the two as CHANGELOG.md describes"
         )
     causes = {"cluster_id": "the processes belong to different clusters"}
     if remote.kind == local.kind == "node":
