@@ -54,7 +54,7 @@ def test_stop_lasts_until_meters_show_it_and_yields_to_a_script(page, running_cl
         page,
         "/v1/overview",
         """({ reports }) => reports?.dispatches.forEach((report) => {
-            if (isLagging && report.metered_mw !== null) report.metered_mw = -0.5;
+            if (report.metered_mw !== null) report.metered_mw = isLagging ? -0.5 : 0.02;
         })""",
     )
     click_button(page, "Stop")
@@ -63,7 +63,7 @@ def test_stop_lasts_until_meters_show_it_and_yields_to_a_script(page, running_cl
     with expect_post(page, 0):
         pass
     page.evaluate("isLagging = false")
-    expect(progress).to_contain_text("Stopped: the metered change was")
+    expect(progress).to_contain_text("Stopped: the metered change was 20 kW")
     call_client(running_cluster.data_directory, lambda client: client.post_target(-0.1))
     expect(progress).to_contain_text("Not stopped")
     click_button(page, "Stop")
@@ -90,7 +90,7 @@ def test_estimate_that_meters_contradict_is_not_on_target(page):
         page,
         "/v1/overview",
         """({ reports }) => reports?.dispatches.forEach((report) => {
-            Object.assign(report, { metered_mw: 0, metered_home_fraction: 1 });
+            Object.assign(report, { metered_mw: 0.2, metered_home_fraction: 1 });
         })""",
     )
     post_target(page, -0.1)

@@ -36,8 +36,10 @@ const DESCRIBERS = {
   restore: () => ["Restore the cluster from a backup"],
 };
 
-function createOutcomeText({ outcome, error }) {
-  return createText(SEVERITY_BY_OUTCOME[outcome], error ? `${outcome}: ${error}` : outcome);
+function createOutcomeText({ kind, outcome, error }) {
+  // A model change continues after its request, and may still be aborted.
+  const text = outcome === "done" && kind.endsWith("model_change") ? "accepted" : outcome;
+  return createText(SEVERITY_BY_OUTCOME[outcome], error ? `${text}: ${error}` : text);
 }
 
 export function createOperatorLogView({ store: { api, names } }) {

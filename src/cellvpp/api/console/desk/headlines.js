@@ -3,6 +3,7 @@
 import { formatDuration, formatIdentifier, formatMw, formatMwh, formatTime } from "../format.js";
 import { getExpiryMs } from "../store.js";
 import {
+  computeMeterToleranceMw,
   computeToleranceMw,
   formatMetered,
   getClientName,
@@ -79,14 +80,14 @@ export function describeTracking(store) {
   if (doubtMw > toleranceMw) return [`${formatMw(doubtMw)} in doubt`, detail, "warning"];
   const meteredMw = metered && getMeteredMw(metered);
   if (meteredMw === null) return ["Not metered", detail, metered ? "warning" : ""];
+  const meterToleranceMw = computeMeterToleranceMw(metered, store.capacity);
   if (isBaseline(report)) {
-    return [Math.abs(meteredMw) > toleranceMw ? "Not yet at baseline" : "At baseline", detail];
+    return [Math.abs(meteredMw) > meterToleranceMw ? "Not yet at baseline" : "At baseline", detail];
   }
-  // The estimate and the meters each have a tolerance, and unmetered homes may deliver their part.
   const unmeteredMw = (1 - metered.metered_home_fraction) * Math.abs(metered.expected_mw);
-  const marginMw = 2 * computeToleranceMw(metered, store.capacity) + unmeteredMw;
-  if (Math.abs(meteredMw - metered.expected_mw) > marginMw)
+  if (Math.abs(meteredMw - metered.expected_mw) > meterToleranceMw + unmeteredMw) {
     return ["Meters disagree", detail, "warning"];
+  }
   return ["On target", detail, "good"];
 }
 

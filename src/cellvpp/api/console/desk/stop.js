@@ -3,6 +3,7 @@
 import { formatTime } from "../format.js";
 import { getExpiryMs } from "../store.js";
 import {
+  computeMeterToleranceMw,
   computeToleranceMw,
   formatMetered,
   getClientName,
@@ -55,9 +56,14 @@ export class StopProgress {
     return this.#listReports().filter((report) => getMeteredMw(report) !== null);
   }
 
+  /** Return the first report whose metered change is zero, or steady within the meters' error. */
   #findSettledReport() {
-    return this.#listMeteredReports().find(
-      (report) => Math.abs(report.metered_mw) <= computeToleranceMw(report, this.store.capacity),
-    );
+    const { capacity } = this.store;
+    return this.#listMeteredReports().find((report, index, reports) => {
+      const isNear = (powerMw) =>
+        Math.abs(report.metered_mw - powerMw) <= computeToleranceMw(report, capacity);
+      const isSmall = Math.abs(report.metered_mw) <= computeMeterToleranceMw(report, capacity);
+      return isNear(0) || (isSmall && index > 0 && isNear(reports[index - 1].metered_mw));
+    });
   }
 }
