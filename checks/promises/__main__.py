@@ -27,7 +27,7 @@ def write_record(output_directory: Path, settings: RunSettings) -> None:
         uvloop.run(record_run(deployment, record))
     finally:
         align_frames(record.frames, deployment.load_grids(record))
-        record.true_samples = deployment.read_true_samples(wall_clock_offset_s)
+        deployment.read_field_records(record)
         (output_directory / RECORD_NAME).write_bytes(encode_record(record))
 
 
@@ -39,6 +39,7 @@ def main() -> None:
     parser.add_argument(
         "--polled", action="store_true", help="add polled homes and CSIP-AUS clients"
     )
+    parser.add_argument("--curves", action="store_true", help="add volt-var and volt-watt response")
     parser.add_argument("--short", action="store_true", help="inject only three faults")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--output", type=Path, default=time.strftime("runs/promises-%Y%m%d-%H%M%S"))
@@ -54,6 +55,7 @@ def main() -> None:
             options.short,
             options.phases,
             options.polled,
+            options.curves,
         )
         write_record(options.output, settings)
     has_passed = check_record(options.output / RECORD_NAME)

@@ -8,7 +8,7 @@ from checks.promises.csip_clients import Schedule
 from checks.promises.desk import CLIENT_LIMIT_PATH
 from checks.promises.live_envelopes import DIRECTIONS
 from checks.promises.promise import CSIP_GATEWAY, INTERVAL_S, POLLED_TERMS, Results
-from checks.promises.record import Exchange, Record, get_token_key
+from checks.promises.record import UNKNOWN, Exchange, Record, get_token_key
 
 
 def check_controls_fit_leases(record: Record) -> Results:
@@ -35,6 +35,7 @@ def check_controls_fit_leases(record: Record) -> Results:
             )
             for pattern in ("{}_limit_w", "default_{}_w")
         )
+        np.maximum(limits_w, 0, out=limits_w, where=limits_w != UNKNOWN)  # as a control states it
         for exchange in exchanges:
             received, was_sent = Schedule(), sent_s < exchange.finished_s
             received.apply_response(exchange)

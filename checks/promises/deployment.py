@@ -42,6 +42,7 @@ GATEWAYS = (0, 1)
 EXECUTABLE = Path(sys.executable).with_name("cellvpp")
 SCENARIO_DELAY = timedelta(seconds=15)
 LIMIT_NAME = "storm"
+OPERATOR_NAME = "night-shift"
 LIMITS_W_PER_HOME = {"export_limit_mw": 300, "import_limit_mw": 1000}
 CLIENT_COUNT = 4
 APPLY_TIMEOUT_S = 400
@@ -60,6 +61,7 @@ class Deployment:
         scenario = msgspec.toml.decode(Path(__file__).with_name("scenario.toml").read_bytes())
         scenario["seed"], scenario["grid"]["preset"] = settings.seed, settings.preset
         scenario["field"] = {"model": settings.field_model}
+        scenario["field"] |= dict.fromkeys(("volt_var", "volt_watt"), settings.has_curves)
         scenario["grid"]["phases"] = settings.phase_count
         if settings.has_polled_homes:
             scenario["timing"] = {"polled": POLLED_TERMS}
@@ -81,6 +83,7 @@ class Deployment:
         self.client_files = dict(self._create_client() for _ in range(client_count))
         tokens_file = directory / "cluster/secrets/tokens.toml"
         self.tokens = msgspec.toml.decode(tokens_file.read_bytes())
+        self.tokens[OPERATOR_NAME] = self._issue_personal_token()
         self.urls = [f"http://{NODE_ADDRESS}:{node['api_port']}" for node in self.config["nodes"]]
         client_config = {"urls": self.urls, "token": self.tokens["operate"]}
         (directory / "cluster/client.json").write_bytes(msgspec.json.encode(client_config))
@@ -139,18 +142,20 @@ class Deployment:
                 digests[model["version"]] = model["digest"]
         return {version: self._load_shard_grids(digest) for version, digest in digests.items()}
 
-    def read_true_samples(self, wall_clock_offset_s: float) -> list[TrueSample]:
-        samples = []
+    def read_field_records(self, record: Record) -> None:
+        samples = record.true_samples
         for gateway in GATEWAYS:
             reader = RecordReader(self._host_directory / "records", f"gateway-{gateway}", dict)
             for wall_time_s, fields in reader.read_new():
-                header = fields["shard"], wall_time_s - wall_clock_offset_s
+                header = _, time_s = fields["shard"], wall_time_s - record.wall_clock_offset_s
                 if fields["type"] == "StepSample":
                     samples.append(TrueSample(*header, fields["net_export_w"], fields["change_w"]))
                 elif fields["type"] == "LimitSample":
                     _shape, power_w = fields["power_w"]
                     samples.append(TrueSample(*header, int(power_w[0]), None))
-        return sorted(samples, key=lambda sample: sample.time_s)
+                elif fields["type"] == "Violation":
+                    record.field_violations.append(f"at {time_s:.2f} s, {fields['detail']}")
+        samples.sort(key=lambda sample: sample.time_s)
 
     def _load_shard_grids(self, digest: str) -> list[Grid]:
         store = ClusterDirectory(self._host_directory).store
@@ -169,6 +174,11 @@ class Deployment:
         arguments = [EXECUTABLE, "model", *options, "--data-dir", self._directory / "cluster"]
         with (self._directory / "model.log").open("ab") as log:
             subprocess.run(arguments, check=True, stdout=log, timeout=APPLY_TIMEOUT_S)
+
+    def _issue_personal_token(self) -> str:
+        arguments = [EXECUTABLE, "token", "issue", OPERATOR_NAME, "--permission", "operate"]
+        arguments += ["--data-dir", self._directory / "cluster"]
+        return subprocess.run(arguments, check=True, capture_output=True, text=True).stdout.strip()
 
     def _initialise_cluster(self, client_count: int) -> None:
         """As `cellvpp init`, which has no option for external homes beside simulated fleets."""

@@ -4,17 +4,20 @@ import asyncio
 import itertools
 import random
 import time
+from datetime import UTC, datetime
 
 import aiohttp
 
-from checks.promises.deployment import LIMIT_NAME, NODES
-from checks.promises.promise import INTERVAL_S
+from checks.promises.deployment import LIMIT_NAME, NODES, OPERATOR_NAME
+from checks.promises.promise import HISTORY_PERIOD_S, INTERVAL_S
 from checks.promises.record import Exchange
 
 RESPONSE_TIMEOUT = aiohttp.ClientTimeout(total=56)  # longer than any pause
 HEDGE_DELAY_S = 0.4
 TARGETS_W_PER_HOME = (-270, -130, -60, 0, 60, 130, 5000, -9000)  # the last two are infeasible
 HELD_INTERVAL_COUNT = 5
+LIMIT_INTERVAL_S = 6
+HISTORY_INTERVAL_S = 0.2
 LIMIT_PATH = f"/v1/limits/{LIMIT_NAME}"
 CLIENT_LIMIT_PATH = "/v1/limits/clients"
 
@@ -34,6 +37,9 @@ class Desk:
         self._exchanges = exchanges
         self._rng = rng
         self._answered_posts: list[Exchange] = []
+        self._first_period = datetime.fromtimestamp(
+            time.time() // HISTORY_PERIOD_S * HISTORY_PERIOD_S, UTC
+        )
 
     async def send_request(
         self,
@@ -59,18 +65,27 @@ class Desk:
             pass
         finally:  # a cancelled request may take effect too
             exchange = Exchange(
-                node, method, path, body, started_s, time.monotonic(), *result, expected_status
+                node,
+                method,
+                path,
+                body,
+                started_s,
+                time.monotonic(),
+                *result,
+                expected_status,
+                token,
             )
             self._exchanges.append(exchange)
         return exchange
 
-    async def list_reports(self, query: str = "limit=50") -> list[dict]:
-        reports, cursor = [], ""
+    async def list_items(self, name: str, query: str = "limit=50") -> list[dict]:
+        """Return all pages of the `dispatches` or the `operations`."""
+        items, cursor = [], ""
         while True:
-            page = await self.send_request(f"/v1/dispatches?{query}{cursor}", expected_status=200)
-            reports += page.response["dispatches"]
+            page = await self.send_request(f"/v1/{name}?{query}{cursor}", expected_status=200)
+            items += page.response[name]
             if page.response["next_cursor"] is None:
-                return reports
+                return items
             cursor = f"&cursor={page.response['next_cursor']}"
 
     async def post_targets(self, client_id: str, home_count: int) -> None:
@@ -104,7 +119,12 @@ class Desk:
         async with asyncio.TaskGroup() as tasks:
             while True:
                 await asyncio.sleep(0.25)
-                paths = ["/v1/capacity", "/v1/status", LIMIT_PATH]
+                paths = [
+                    "/v1/capacity",
+                    "/v1/status",
+                    LIMIT_PATH,
+                    "/v1/operations?descending=1&limit=3",
+                ]
                 paths += [f"/v1/{name}/{rng.randrange(count)}" for name, count in counts.items()]
                 if self._answered_posts:
                     newest = self._answered_posts[-1].response
@@ -128,7 +148,38 @@ class Desk:
     async def derate_feeders(self, feeder_count: int) -> None:
         for feeder in self._rng.sample(range(feeder_count), feeder_count // 3):
             await asyncio.sleep(6)
-            await self.send_request(f"/v1/feeders/{feeder}/derate", {"factor": 0.3})
+            await self.send_request(
+                f"/v1/feeders/{feeder}/derate", {"factor": 0.3}, token=OPERATOR_NAME
+            )
+
+    async def change_limits(self, home_count: int) -> None:
+        """Keep setting limits that are too large to bind, and lift every second one."""
+
+        async def set_and_lift(number: int) -> None:
+            path, body = (
+                f"/v1/limits/loose-{number}",
+                {"homes": [home_count // 2], "export_limit_mw": 1},
+            )
+            exchange = await self.send_request(path, body, token=OPERATOR_NAME, method="PUT")
+            if exchange.status == 200 and number % 2:
+                await asyncio.sleep(LIMIT_INTERVAL_S / 2)
+                await self.send_request(path, token=OPERATOR_NAME, method="DELETE")
+
+        async with asyncio.TaskGroup() as tasks:
+            for number in itertools.count():
+                tasks.create_task(set_and_lift(number))
+                await asyncio.sleep(LIMIT_INTERVAL_S)
+
+    def format_history_path(self, kind: str, element_id: int) -> str:
+        return f"/v1/{kind}/{element_id}/history?since={self._first_period:%Y-%m-%dT%H:%M:%SZ}"
+
+    async def read_history(self, counts: dict[str, int]) -> None:
+        """Keep reading the history of the first and the last element of each kind."""
+        elements = [(kind, index) for kind, count in counts.items() for index in (0, count - 1)]
+        async with asyncio.TaskGroup() as tasks:
+            for element in itertools.cycle(elements):
+                tasks.create_task(self.send_request(self.format_history_path(*element)))
+                await asyncio.sleep(HISTORY_INTERVAL_S)
 
     async def _post_with_retries(self, client_id: str, sequence: int, target: dict) -> None:
         """Send `target` to one more node after each `HEDGE_DELAY_S` without a report."""

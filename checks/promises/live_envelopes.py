@@ -22,6 +22,7 @@ from checks.promises.promise import (
 from checks.promises.record import UNKNOWN, Frame, Record, get_token_key
 
 DIRECTIONS = ("export", "import")
+NO_POWER_W = np.array([[-1_000_000], [0]], np.int32)  # the limits that forbid all device power
 
 HomeTimes = float | np.ndarray  # one time for all homes, or one for each
 
@@ -31,6 +32,7 @@ class ShardEnvelopes:
 
     def __init__(self, record: Record, shard_id: int, grid: Grid, has_moved_cell: bool) -> None:
         self.id, self.grid, self._has_moved_cell = shard_id, grid, has_moved_cell
+        self.has_curves = record.settings.has_curves
         self.rounds = record.group_frames("Envelopes")[shard_id]
         self.telemetry = record.group_frames("Telemetry")[shard_id]
         polls = record.group_frames("Poll")[shard_id]
@@ -56,7 +58,15 @@ class ShardEnvelopes:
     def default_history(self) -> list[tuple[float, np.ndarray]]:
         return list(self._iterate_default_changes())
 
-    def compute_live_limits(self, start_s: float, end_s: float) -> np.ndarray:
+    @cached_property
+    def absorbed_var_per_w(self) -> float:
+        """The least ratio that any lease commands."""
+        arrays = [each.fields.get("absorbed_var_per_kw", np.zeros(1)) for each in self.rounds]
+        return min((each[each > 0].min() / 1e3 for each in arrays if each.max() > 0), default=0)
+
+    def compute_live_limits(
+        self, start_s: float, end_s: float, includes_absorbing: bool = True
+    ) -> np.ndarray:
         """Return the (2, homes) limits that are live throughout `start_s` to `end_s`."""
         first, last = (
             bisect_right(self.default_history, time_s, key=lambda change: change[0])
@@ -66,20 +76,17 @@ class ShardEnvelopes:
         newest = bisect_right(self.telemetry, end_s, key=lambda frame: frame.sent_s) - 1
         for frame, is_live in self._iterate_unexpired(start_s, end_s - self._settle_s):
             is_live &= self._settled_ids[newest] <= _pack_lease_id(*frame["lease_id"])
+            if not includes_absorbing:
+                is_live &= frame.fields.get("absorbed_var_per_kw", 0) <= 0
             for row, name in zip(limits_w, DIRECTIONS, strict=True):
-                np.maximum(row, frame[f"{name}_limit_w"] * is_live, out=row)
+                np.maximum(row, frame[f"{name}_limit_w"], out=row, where=is_live)
         return limits_w
 
     def get_measured_load_w(self, time_s: float) -> np.ndarray:
         return _get_newest_values(self.telemetry, "load_w", time_s).clip(0)
 
-    def get_preferred_w(self, time_s: float) -> np.ndarray:
-        return _get_newest_values(self.telemetry, "preferred_w", time_s)
-
-    def get_export_va_per_w(self, time_s: float) -> np.ndarray:
-        """Return each home's complex power per exported watt, by its newest lease."""
-        ratios = _get_newest_values(self.rounds, "absorbed_var_per_kw", time_s, "export_limit_w")
-        return 1 - 1e-3j * ratios.clip(0)
+    def get_measured_var(self, time_s: float) -> np.ndarray:
+        return _get_newest_values(self.telemetry, "net_export_var", time_s)
 
     def compute_capacity_w(self, time_s: float) -> np.ndarray:
         """Return each cell's lowest and highest change, by the protocol's rules for a home's power.
@@ -119,12 +126,15 @@ class ShardEnvelopes:
             buses[cell] = self.grid.mv.bus_start[feeder]
         return buses
 
+    def locate_feeders(self, time_s: float) -> np.ndarray:
+        return self.grid.mv.bus_start.searchsorted(self.locate_cells(time_s), "right") - 1
+
     def sum_by_cell(self, limits_w: np.ndarray) -> np.ndarray:
-        return np.add.reduceat(limits_w, self.grid.lv.connection_start[:-1], 1, np.int64)
+        """A negative limit counts as zero, because it admits zero net export at zero load."""
+        return np.add.reduceat(limits_w.clip(0), self.grid.lv.connection_start[:-1], 1, np.int64)
 
     def sum_by_feeder(self, limits_w: np.ndarray, time_s: float) -> np.ndarray:
-        cell_w = self.sum_by_cell(limits_w)
-        feeders = self.grid.mv.bus_start.searchsorted(self.locate_cells(time_s), "right") - 1
+        cell_w, feeders = self.sum_by_cell(limits_w), self.locate_feeders(time_s)
         return np.array([np.bincount(feeders, row_w, self.grid.feeder_count) for row_w in cell_w])
 
     def _iterate_default_changes(self) -> Iterator[tuple[float, np.ndarray]]:
@@ -135,7 +145,7 @@ class ShardEnvelopes:
         """
         # A simulated gateway's first frame has the defaults of its offline homes too.
         first_frames = {frame["gateway"]: frame for frame in reversed(self.telemetry)}.values()
-        stored_w = held_w = np.max([*map(_stack_defaults, first_frames)], axis=0, initial=0)
+        stored_w = held_w = np.max([*map(_stack_defaults, first_frames)], axis=0).clip(NO_POWER_W)
         yield -np.inf, held_w
         # By version: the flat indices and the values of the defaults that are not acknowledged.
         unacknowledged: dict[int, tuple[np.ndarray, np.ndarray]] = {}
@@ -144,10 +154,12 @@ class ShardEnvelopes:
             defaults_w = _stack_defaults(frame)
             if frame["type"] == "Envelopes":
                 version = _pack_lease_id(*frame["lease_id"])
-                indices = np.flatnonzero(defaults_w >= 0)
+                indices = np.flatnonzero(defaults_w != UNKNOWN)
                 unacknowledged[version] = indices, defaults_w.take(indices)
             else:
-                stored_w = np.where(frame["status"] == OFFLINE, stored_w, defaults_w)
+                stored_w = np.where(
+                    frame["status"] == OFFLINE, stored_w, defaults_w.clip(NO_POWER_W)
+                )
                 home_versions = next(settled_ids)
                 for version, (indices, sent_w) in unacknowledged.items():
                     is_pending = home_versions.take(indices, mode="wrap") < version
@@ -169,16 +181,14 @@ class ShardEnvelopes:
                 yield frame, is_unexpired & (frame["export_limit_w"] != UNKNOWN)
 
 
-def _get_newest_values(
-    frames: list[Frame], name: str, time_s: float, key_name: str | None = None
-) -> np.ndarray:
-    """Return each home's `name` from its last frame with a known `key_name`, or else 0."""
-    key_name = key_name or name
-    values = np.zeros_like(frames[0][key_name])
+def _get_newest_values(frames: list[Frame], name: str, time_s: float) -> np.ndarray:
+    """Return each home's last known `name`, or else 0."""
+    frames = [frame for frame in frames if name in frame.fields]
+    values = np.zeros_like(frames[0][name])
     is_missing = np.ones(len(values), bool)
     for frame in reversed(frames[: bisect_right(frames, time_s, key=lambda each: each.sent_s)]):
-        is_known = (frame[key_name] != UNKNOWN) & (frame.fields.get("status") != OFFLINE)
-        np.copyto(values, frame.fields.get(name, 0), where=is_known & is_missing)
+        is_known = (frame[name] != UNKNOWN) & (frame.fields.get("status") != OFFLINE)
+        np.copyto(values, frame[name], where=is_known & is_missing)
         is_missing &= ~is_known
         if not is_missing.any():
             break

@@ -1,6 +1,7 @@
 """Every check, with an edit of the record that it must detect."""
 
 from collections.abc import Callable
+from functools import partial
 from itertools import pairwise
 
 import numpy as np
@@ -10,15 +11,20 @@ from checks.promises import (
     csip_checks,
     envelope_checks,
     estimate_checks,
+    history_checks,
     limit_checks,
     log_checks,
+    operator_log_checks,
     report_checks,
     service_checks,
     true_power_checks,
+    voltage_checks,
 )
 from checks.promises.desk import CLIENT_LIMIT_PATH, LIMIT_PATH
 from checks.promises.promise import CSIP_GATEWAY, Check
-from checks.promises.record import Exchange, Record
+from checks.promises.record import UNKNOWN, Exchange, Record
+
+WIDENING_W = {"export": 200, "import": 3000}
 
 
 def list_successes(record: Record, path_prefix: str) -> list[Exchange]:
@@ -39,24 +45,22 @@ def raise_export_limits(record: Record) -> None:
         frame["export_limit_w"][frame["export_limit_w"] > 0] += 200
 
 
-def double_export_limits(record: Record) -> None:
+def widen_limits(direction: str, record: Record) -> None:
     for frame in record.list_frames("Envelopes"):
-        frame["export_limit_w"][frame["export_limit_w"] > 0] *= 2
+        limits_w = frame[f"{direction}_limit_w"]
+        limits_w[limits_w != UNKNOWN] += WIDENING_W[direction]
 
 
-def raise_voltages(record: Record) -> None:
-    """With three phases, an unbalanced corner binds long before the balanced one."""
-    (raise_export_limits if record.settings.phase_count == 1 else double_export_limits)(record)
-
-
-def raise_sent_defaults(record: Record) -> None:
-    for frame in record.list_frames("Envelopes"):
-        if "default_export_w" in frame.fields:
-            frame["default_export_w"][frame["default_export_w"] >= 0] += 3000
+def raise_stored_defaults(record: Record) -> None:
+    for frame in record.list_frames("Telemetry"):
+        frame.fields["default_export_w"] = frame["default_export_w"].clip(0) + 3000
 
 
 def raise_measured_voltage(record: Record) -> None:
-    record.list_frames("Telemetry")[-1].fields["voltage_range_pu"] = [1, 1.101]
+    record.list_frames("Telemetry")[-1].fields["voltage_range_pu"] = [
+        1,
+        1.101 if record.settings.phase_count == 1 else 1.131,
+    ]
 
 
 def shorten_polled_leases(record: Record) -> None:
@@ -79,8 +83,6 @@ def drop_client_polls(record: Record) -> None:
 def activate_model_early(record: Record) -> None:
     for frame in record.list_frames("Poll"):
         frame.fields["model_version"] += frame.sent_s > record.phases[0].started_s
-    if record.settings.phase_count == 3:
-        double_export_limits(record)
 
 
 def report_limit_met_early(record: Record) -> None:
@@ -229,6 +231,34 @@ def move_heads(record: Record) -> None:
         exchange.response["groups"][0]["epoch"] = epoch
 
 
+def add_field_violation(record: Record) -> None:
+    record.field_violations.append("cell 0 is at 1.2 pu")
+
+
+def lose_operation(record: Record) -> None:
+    """Remove the record of a limit that is still in force."""
+    names = {each["name"] for each in list_successes(record, "/v1/limits")[-1].response["limits"]}
+    record.operations.remove(
+        next(
+            each
+            for each in record.operations
+            if each["operator"]
+            and each["outcome"] == "done"
+            and each["arguments"].get("name") in names
+        )
+    )
+
+
+def lose_limits(record: Record) -> None:
+    list_successes(record, "/v1/limits")[-1].response["limits"].clear()
+
+
+def halve_final_history(record: Record) -> None:
+    for read in history_checks.list_history_reads(record):
+        for row in read.response["rows"] if read.expected_status else ():
+            row["observed_s"] = row["observed_s"] and row["observed_s"] / 2
+
+
 def crash_node(record: Record) -> None:
     record.crashed_processes.append("node-0")
 
@@ -240,15 +270,21 @@ def remove_field(record: Record) -> None:
 MUTATIONS: dict[Check, Callable[[Record], None]] = {
     envelope_checks.check_lease_terms: extend_lease,
     envelope_checks.check_homes_obey_expiry: shorten_leases,
-    envelope_checks.check_voltages: raise_voltages,
-    envelope_checks.check_lapsed_phases: double_export_limits,
-    envelope_checks.check_measured_voltages: raise_measured_voltage,
-    envelope_checks.check_default_voltages: raise_sent_defaults,
-    envelope_checks.check_model_activation: activate_model_early,
+    voltage_checks.check_upper_voltages: partial(widen_limits, "export"),
+    voltage_checks.check_lower_voltages: partial(widen_limits, "import"),
+    voltage_checks.check_measured_voltages: raise_measured_voltage,
+    voltage_checks.check_default_voltages: raise_stored_defaults,
+    voltage_checks.check_model_activation: activate_model_early,
+    voltage_checks.check_field_audit: add_field_violation,
     envelope_checks.check_published_headroom: raise_export_limits,
     envelope_checks.check_feeder_ratings: deepen_derates,
     limit_checks.check_limit_bounds_envelopes: report_limit_met_early,
     limit_checks.check_limit_bounds_true_power: exceed_limit_in_sum,
+    operator_log_checks.check_limits_are_durable: lose_limits,
+    operator_log_checks.check_operations_are_logged: lose_operation,
+    operator_log_checks.check_operator_log_is_durable: lose_operation,
+    history_checks.check_history_is_durable: halve_final_history,
+    history_checks.check_history_covers_service: halve_final_history,
     csip_checks.check_controls_fit_leases: shorten_polled_leases,
     csip_checks.check_clients_are_charged: release_charges_with_gateway,
     csip_checks.check_clients_keep_service: drop_client_polls,

@@ -13,6 +13,7 @@ GRANT_LEASE_S = {"ideal": 20.0, "realistic": 35.0}
 SETTLE_S = {"ideal": 1.0, "realistic": 15.0}
 CLOCK_DRIFT = 0.01
 INTERVAL_S = 4.0
+HISTORY_PERIOD_S = 300
 ROUNDING_MW = 1e-5
 TRACKING_FRACTION = 0.02
 TRACKING_MW_PER_HOME = 2e-6

@@ -25,7 +25,7 @@ Message = Frame | LogAcknowledgement
 
 STREAM_BUFFER_BYTES = 1 << 22
 ROUND_TAG, SHARES_TAG, REVISION_TAG = 1, 2, 14  # of log entries
-UNUSED_TELEMETRY_FIELDS = """measured_w battery_energy_wh net_export_w net_export_var capabilities
+UNUSED_TELEMETRY_FIELDS = """measured_w battery_energy_wh net_export_w capabilities
     storable_wh fetched_duration_ms export_limit_w import_limit_w generation_cap_w load_cap_w"""
 
 
@@ -44,7 +44,9 @@ def decode_fields(payload: bytes, settings: RunSettings) -> dict:
         case "Telemetry":
             for key in UNUSED_TELEMETRY_FIELDS.split():
                 fields.pop(key, None)
-            if not settings.is_ideal and settings.phase_count == 1:
+            if not settings.has_curves:
+                fields.pop("net_export_var", None)
+            if not settings.is_ideal:
                 fields = {key: fields[key] for key in fields.keys() - DEVICE_FIELDS}
             voltages_mpu = fields.pop("voltage_mpu")[fields["status"] != OFFLINE]
             if len(known_mpu := voltages_mpu[voltages_mpu != UNKNOWN]):

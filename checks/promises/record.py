@@ -22,6 +22,7 @@ class Exchange(msgspec.Struct):
     status: int
     response: Any
     expected_status: int | None = None
+    token: str | None = None  # its permission, or the name of its owner
 
 
 class Frame(msgspec.Struct):
@@ -75,6 +76,7 @@ class RunSettings(msgspec.Struct):
     is_short: bool
     phase_count: int = 1
     has_polled_homes: bool = False
+    has_curves: bool = False
 
     @property
     def is_ideal(self) -> bool:
@@ -95,7 +97,7 @@ class Phase(msgspec.Struct):
 
 
 class Record(msgspec.Struct):
-    """`history` is the list of all reports, read after the last fault."""
+    """`history` has all reports and `operations` the operator log, read after the last fault."""
 
     settings: RunSettings
     grid_table: dict[str, Any]
@@ -108,6 +110,8 @@ class Record(msgspec.Struct):
     true_samples: list[TrueSample] = []
     phases: list[Phase] = []
     history: list[dict[str, Any]] = []
+    operations: list[dict[str, Any]] = []
+    field_violations: list[str] = []
     crashed_processes: list[str] = []
 
     def group_frames(self, frame_type: str) -> dict[int, list[Frame]]:

@@ -85,6 +85,8 @@ async def play_faults_under_load(
             *(tasks.create_task(post_targets(name, counts["homes"])) for name in client_ids),
             tasks.create_task(desk.send_other_requests(counts)),
             tasks.create_task(desk.derate_feeders(counts["feeders"])),
+            tasks.create_task(desk.change_limits(counts["homes"])),
+            tasks.create_task(desk.read_history(counts)),
         ]
         if record.client_exchanges:
             clients.append(tasks.create_task(desk.watch_charges(list(record.client_exchanges))))
@@ -101,6 +103,10 @@ async def read_final_state(desk: Desk, record: Record, counts: dict[str, int]) -
     await probe_routes(desk, counts)
     for path in {each.path for each in record.exchanges if each.path.endswith("/derate")}:
         await desk.send_request(path.removesuffix("/derate"), expected_status=200)
-    record.history = await desk.list_reports()
+    for feeder in range(counts["feeders"]):
+        await desk.send_request(desk.format_history_path("feeders", feeder), expected_status=200)
+    await desk.send_request("/v1/limits", expected_status=200)
+    record.operations = await desk.list_items("operations")
+    record.history = await desk.list_items("dispatches")
     since, until = (record.history[index]["issued_at"] for index in (2, 8))
-    await desk.list_reports(f"since={since}&until={until}")
+    await desk.list_items("dispatches", f"since={since}&until={until}")

@@ -14,6 +14,7 @@ from checks.promises.record import UNKNOWN, Record
 SLOW_DISPATCH_S = 1.0  # half of the report cutoff
 DOCUMENTED_STATUSES = {200, 401, 403, 404, 409, 413, 422, 429, 503}
 ERROR_FIELDS = "error message outcome_unknown"
+HISTORY_FIELDS = "rows observed_fraction unreachable_nodes is_complete"
 REPORT_FIELDS = """sequence request_id target_mw accepted_mw delivered_mw unconfirmed_mw metered_mw
     confirmed_mw expected_mw expected_range_mw metered_home_fraction
     fallback_mw shortfall_mw overshoot_mw shortfall_by_cause_mw capacity stale unreachable no_quorum
@@ -46,7 +47,7 @@ def check_reports_continue(record: Record) -> Results:
         times_s = sorted(
             min(post.finished_s, end_s)
             for post in posts
-            if start_s < post.finished_s and post.started_s < end_s
+            if start_s < post.finished_s < end_s + INTERVAL_S and post.started_s < end_s
         )
         gap_s = max(later - earlier for earlier, later in pairwise([start_s, *times_s, end_s]))
         yield bool(times_s) and gap_s <= 2 * INTERVAL_S, f"none for {gap_s:.1f} s in {phase.name!r}"
@@ -124,7 +125,8 @@ def check_responses(record: Record) -> Results:
     for each in record.exchanges:
         if each.status or each.expected_status:
             prefix = next(filter(each.path.startswith, FIELDS_BY_PATH_PREFIX))
-            fields = FIELDS_BY_PATH_PREFIX[prefix] if each.status == 200 else ERROR_FIELDS
+            fields = HISTORY_FIELDS if "/history?" in each.path else FIELDS_BY_PATH_PREFIX[prefix]
+            fields = fields if each.status == 200 else ERROR_FIELDS
             missing = set(fields.split()) - _collect_keys(each.response)
             statuses = {each.expected_status} if each.expected_status else DOCUMENTED_STATUSES
             yield (
@@ -136,7 +138,7 @@ def check_responses(record: Record) -> Results:
 def check_time_filter(record: Record) -> Results:
     """A list of reports includes `since` and excludes `until`."""
     for each in record.exchanges:
-        if "since" in (query := dict(parse_qsl(urlsplit(each.path).query))):
+        if "until" in (query := dict(parse_qsl(urlsplit(each.path).query))):
             since, until = map(datetime.fromisoformat, (query["since"], query["until"]))
             expected = [
                 report

@@ -9,6 +9,7 @@ from checks.promises import (
     csip_checks,
     envelope_checks,
     estimate_checks,
+    history_checks,
     report_checks,
     service_checks,
     true_power_checks,
@@ -36,10 +37,12 @@ POLLED_CHECKS = {
     csip_checks.check_clients_are_charged,
     csip_checks.check_clients_keep_service,
 }
-# A short run has no gateway outage, and ends before a derate is due.
+# A short run has no gateway outage, and ends before a derate or a period of history is due.
 FULL_RUN_CHECKS = {
     envelope_checks.check_feeder_ratings,
     estimate_checks.check_baseline_estimate,
+    history_checks.check_history_is_durable,
+    history_checks.check_history_covers_service,
     service_checks.check_heads_are_stable,
     service_checks.check_readings_arrive,
     service_checks.check_dead_gateway_delay,
@@ -52,13 +55,6 @@ def select_checks(settings: RunSettings) -> list[Check]:
         excluded = excluded | FULL_RUN_CHECKS
     if not settings.has_polled_homes:
         excluded = excluded | POLLED_CHECKS
-    # The three-phase grids are so weak that every default is zero.
-    is_balanced = settings.phase_count == 1
-    excluded = excluded | {
-        envelope_checks.check_lapsed_phases
-        if is_balanced
-        else envelope_checks.check_default_voltages
-    }
     return [check for check in MUTATIONS if check not in excluded]
 
 
