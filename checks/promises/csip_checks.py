@@ -15,6 +15,8 @@ def check_controls_fit_leases(record: Record) -> Results:
     """P1: each control and default that a client received fits one that a node had sent."""
     token_times = record.get_token_times()
     rounds = record.group_frames_by_link("Envelopes")[0, CSIP_GATEWAY]
+    register = record.group_frames_by_link("HomeRegister")[0, CSIP_GATEWAY][0]
+    initial_exports_w = register.fields.get("initial_export_w", 0 * register["home_ids"])
     for home, exchanges in record.client_exchanges.items():
         sent_s = np.array([frame.sent_s for frame in rounds])
         expiries_s = np.array(
@@ -27,7 +29,7 @@ def check_controls_fit_leases(record: Record) -> Results:
             np.array(
                 [
                     [
-                        each[name][home] if name in each.fields else 0
+                        each[name][home] if name in each.fields else UNKNOWN
                         for name in map(pattern.format, DIRECTIONS)
                     ]
                     for each in rounds
@@ -35,13 +37,18 @@ def check_controls_fit_leases(record: Record) -> Results:
             )
             for pattern in ("{}_limit_w", "default_{}_w")
         )
-        np.maximum(limits_w, 0, out=limits_w, where=limits_w != UNKNOWN)  # as a control states it
+        initial_w = [
+            initial_exports_w[register["home_ids"] == home].item(),
+            0,
+        ]
         for exchange in exchanges:
             received, was_sent = Schedule(), sent_s < exchange.finished_s
             received.apply_response(exchange)
-            if any(received.default_w):
+            if exchange.status == 200 and exchange.path.endswith("/dderc"):
                 yield (
-                    (received.default_w <= defaults_w[was_sent].max(axis=0, initial=0)).all(),
+                    (
+                        received.default_w <= np.max([initial_w, *defaults_w[was_sent]], axis=0)
+                    ).all(),
                     f"home {home} got the default {received.default_w}",
                 )
             for control in received.controls.values():
@@ -90,7 +97,8 @@ def check_clients_keep_service(record: Record) -> Results:
     ]
     for home, exchanges in record.client_exchanges.items():
         for each in exchanges:
-            yield each.status < 400, f"home {home} got {each.status} for {each.path}"
+            is_early = (each.path, each.status) == ("/edev", 503)  # before the first register
+            yield each.status < 400 or is_early, f"home {home} got {each.status} for {each.path}"
         for time_s, schedule in _replay_schedule(exchanges, times_s):
             control = schedule.find_control(time_s + record.wall_clock_offset_s)
             yield control is not None, f"home {home} had no control at {time_s:.2f} s"

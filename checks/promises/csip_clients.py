@@ -16,7 +16,7 @@ from checks.harness.csip_aus import (
     encode_response,
     encode_site_meter,
 )
-from checks.promises.promise import POLLED_TERMS
+from checks.promises.promise import NO_GENERATION_W, POLLED_TERMS
 from checks.promises.record import Exchange
 
 ACTIVE = 1  # of `EventStatus.currentStatus`
@@ -57,7 +57,7 @@ class Schedule:
 
     def get_export_limit_w(self, unix_time: float) -> int:
         control = self.find_control(unix_time)
-        return (control.limits_w if control else self.default_w)[0]
+        return max((control.limits_w if control else self.default_w)[0], 0)
 
 
 class CsipClient:
@@ -101,7 +101,7 @@ class CsipClient:
     async def _send_request(
         self, session: aiohttp.ClientSession, path: str, body: bytes | None = None
     ) -> bool:
-        """Return whether the gateway responded."""
+        """Return whether the gateway responded, and was ready."""
         method, started_s, result = "POST" if body else "GET", time.monotonic(), (0, None)
         try:
             async with session.request(
@@ -113,7 +113,7 @@ class CsipClient:
         exchange = Exchange(0, method, path, body, started_s, time.monotonic(), *result)
         self._exchanges.append(exchange)
         self.schedule.apply_response(exchange)
-        return exchange.status > 0
+        return exchange.status not in (0, 503)
 
 
 def _parse_control(element: ElementTree.Element) -> Control:
@@ -126,9 +126,11 @@ def _parse_control(element: ElementTree.Element) -> Control:
 
 
 def _parse_limits_w(element: ElementTree.Element) -> tuple[int, int]:
+    """A generation cap of zero is how a control states a negative export limit."""
     powers = [element.find(f".//{{*}}{tag}") for tag in ("opModExpLimW", "opModImpLimW")]
     export_w, import_w = (
         int(power.findtext("{*}value")) * 10 ** int(power.findtext("{*}multiplier"))
         for power in powers
     )
-    return export_w, import_w
+    may_generate = element.findtext(".//{*}opModGenLimW/{*}value") != "0"
+    return export_w if may_generate else NO_GENERATION_W, import_w

@@ -9,6 +9,7 @@ from checks.promises.promise import CSIP_GATEWAY, INTERVAL_S, OFFLINE, ROUNDING_
 from checks.promises.record import Frame, Record
 
 MAX_UNMETERED_FRACTION = 0.05
+MAX_BASELINE_ERROR = 0.1
 DEFAULT_LIMIT_MW = 0.0015  # bounds the mean net power of unmetered homes without a lease
 
 
@@ -35,22 +36,18 @@ def check_net_export_estimate(record: Record) -> Results:
 
 
 def check_baseline_estimate(record: Record) -> Results:
-    """`baseline_mw` includes 0.5 to 2 times the last metered baseline of a dead gateway."""
-    outage, readings = record.get_gateway_outage(), group_readings(record)
-    newest_mw: dict[tuple[int, int], float] = {}
-    totals_mw = []  # by report: the baseline of the other gateways
+    """While a gateway is dead, `baseline_mw` is true to within 10% of the run's peak baseline."""
+    outage, (times_s, true_mw) = record.get_gateway_outage(), _list_true_baselines(record)
+    tolerance_mw = MAX_BASELINE_ERROR * np.abs(true_mw).max()
     for report in record.history:
-        frames = readings[report["sequence"]]
-        newest_mw |= {link: _compute_baseline_mw(frame) for link, frame in frames.items()}
-        dead_mw = sum(each_mw for (_, gateway), each_mw in newest_mw.items() if gateway == 0)
-        totals_mw.append(sum(newest_mw.values()) - dead_mw)
-        is_missing = all(gateway != 0 for _, gateway in frames)
-        if is_missing and outage.started_s < record.get_issue_time_s(report) < outage.ended_s:
-            # The plan's telemetry is up to two intervals older than its own readings.
-            ratios = [(report["baseline_mw"] - live_mw) / dead_mw for live_mw in totals_mw[-3:]]
+        if outage.started_s < (issued_s := record.get_issue_time_s(report)) < outage.ended_s:
+            # The plan's telemetry is up to two intervals old, and it predicts one interval.
+            near_mw = true_mw[abs(times_s - issued_s + INTERVAL_S / 2) <= 1.5 * INTERVAL_S]
+            lowest_mw, highest_mw = near_mw.min(), near_mw.max()
             yield (
-                min(ratios) <= 2 and max(ratios) >= 0.5,
-                f"report {report['sequence']}: ratio {min(ratios):.2f} to {max(ratios):.2f}",
+                lowest_mw - tolerance_mw <= report["baseline_mw"] <= highest_mw + tolerance_mw,
+                f"report {report['sequence']}: {report['baseline_mw']:.1f} MW, "
+                f"not {lowest_mw:.1f} to {highest_mw:.1f} within {tolerance_mw:.1f}",
             )
 
 
@@ -75,5 +72,11 @@ def _sum_offline_leases_w(shard: ShardEnvelopes, time_s: float) -> int:
     return (limits_w - 1e6 * DEFAULT_LIMIT_MW).clip(0) @ is_offline
 
 
-def _compute_baseline_mw(reading: Frame) -> float:
-    return (int(reading["net_export_w"].sum()) - reading["total_w"]) / 1e6
+def _list_true_baselines(record: Record) -> np.ndarray:
+    """Return the times of the physics steps, and the plant's true baseline in MW after each."""
+    newest_w, rows = {}, []
+    for sample in record.true_samples:
+        if sample.change_w is not None:
+            newest_w[sample.shard] = sample.net_export_w - sample.change_w
+            rows.append((sample.time_s, sum(newest_w.values()) / 1e6))
+    return np.transpose(rows)

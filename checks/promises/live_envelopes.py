@@ -13,6 +13,7 @@ from cellvpp.grid.spec import GridSpec
 from checks.promises.physics import locate_connections
 from checks.promises.promise import (
     CLOCK_DRIFT,
+    NO_GENERATION_W,
     OFFLINE,
     POLLED_FRACTION,
     POLLED_TERMS,
@@ -22,7 +23,7 @@ from checks.promises.promise import (
 from checks.promises.record import UNKNOWN, Frame, Record, get_token_key
 
 DIRECTIONS = ("export", "import")
-NO_POWER_W = np.array([[-1_000_000], [0]], np.int32)  # the limits that forbid all device power
+NO_POWER_W = np.array([[NO_GENERATION_W], [0]], np.int32)  # the limits that forbid all device power
 
 HomeTimes = float | np.ndarray  # one time for all homes, or one for each
 

@@ -1,7 +1,6 @@
 """Every check, with an edit of the record that it must detect."""
 
 from collections.abc import Callable
-from functools import partial
 from itertools import pairwise
 
 import numpy as np
@@ -24,8 +23,6 @@ from checks.promises.desk import CLIENT_LIMIT_PATH, LIMIT_PATH
 from checks.promises.promise import CSIP_GATEWAY, Check
 from checks.promises.record import UNKNOWN, Exchange, Record
 
-WIDENING_W = {"export": 200, "import": 3000}
-
 
 def list_successes(record: Record, path_prefix: str) -> list[Exchange]:
     return [e for e in record.exchanges if e.status == 200 and e.path.startswith(path_prefix)]
@@ -45,10 +42,17 @@ def raise_export_limits(record: Record) -> None:
         frame["export_limit_w"][frame["export_limit_w"] > 0] += 200
 
 
-def widen_limits(direction: str, record: Record) -> None:
+def raise_voltages(record: Record) -> None:
     for frame in record.list_frames("Envelopes"):
-        limits_w = frame[f"{direction}_limit_w"]
-        limits_w[limits_w != UNKNOWN] += WIDENING_W[direction]
+        frame["export_limit_w"][frame["export_limit_w"] > 0] += 600
+
+
+def lower_voltages(record: Record) -> None:
+    """At the load of noon, the ratings of all devices do not reach the lower limit."""
+    for frame in record.list_frames("Envelopes"):
+        frame["import_limit_w"][frame["import_limit_w"] > 0] *= 2
+    for frame in record.list_frames("Telemetry"):
+        frame["load_w"][frame["load_w"] != UNKNOWN] += 1500
 
 
 def raise_stored_defaults(record: Record) -> None:
@@ -205,9 +209,10 @@ def overstate_net_export(record: Record) -> None:
             report["metered_net_export_mw"] += error_mw
 
 
-def halve_baselines(record: Record) -> None:
+def lower_baselines(record: Record) -> None:
+    error_mw = 0.2 * max(report["baseline_mw"] for report in record.history)
     for report in record.history:
-        report["baseline_mw"] /= 2
+        report["baseline_mw"] -= error_mw
 
 
 def delay_partial_reports(record: Record) -> None:
@@ -253,10 +258,10 @@ def lose_limits(record: Record) -> None:
     list_successes(record, "/v1/limits")[-1].response["limits"].clear()
 
 
-def halve_final_history(record: Record) -> None:
+def lose_final_history(record: Record) -> None:
     for read in history_checks.list_history_reads(record):
         for row in read.response["rows"] if read.expected_status else ():
-            row["observed_s"] = row["observed_s"] and row["observed_s"] / 2
+            row["observed_s"] = None
 
 
 def crash_node(record: Record) -> None:
@@ -270,8 +275,8 @@ def remove_field(record: Record) -> None:
 MUTATIONS: dict[Check, Callable[[Record], None]] = {
     envelope_checks.check_lease_terms: extend_lease,
     envelope_checks.check_homes_obey_expiry: shorten_leases,
-    voltage_checks.check_upper_voltages: partial(widen_limits, "export"),
-    voltage_checks.check_lower_voltages: partial(widen_limits, "import"),
+    voltage_checks.check_upper_voltages: raise_voltages,
+    voltage_checks.check_lower_voltages: lower_voltages,
     voltage_checks.check_measured_voltages: raise_measured_voltage,
     voltage_checks.check_default_voltages: raise_stored_defaults,
     voltage_checks.check_model_activation: activate_model_early,
@@ -283,8 +288,8 @@ MUTATIONS: dict[Check, Callable[[Record], None]] = {
     operator_log_checks.check_limits_are_durable: lose_limits,
     operator_log_checks.check_operations_are_logged: lose_operation,
     operator_log_checks.check_operator_log_is_durable: lose_operation,
-    history_checks.check_history_is_durable: halve_final_history,
-    history_checks.check_history_covers_service: halve_final_history,
+    history_checks.check_history_is_durable: lose_final_history,
+    history_checks.check_history_covers_service: lose_final_history,
     csip_checks.check_controls_fit_leases: shorten_polled_leases,
     csip_checks.check_clients_are_charged: release_charges_with_gateway,
     csip_checks.check_clients_keep_service: drop_client_polls,
@@ -309,7 +314,7 @@ MUTATIONS: dict[Check, Callable[[Record], None]] = {
     report_checks.check_zero_targets: deliver_for_zero_target,
     report_checks.check_target_expiry: extend_setpoints,
     estimate_checks.check_net_export_estimate: overstate_net_export,
-    estimate_checks.check_baseline_estimate: halve_baselines,
+    estimate_checks.check_baseline_estimate: lower_baselines,
     service_checks.check_reports_continue: drop_responses,
     service_checks.check_leases_continue: shorten_leases,
     service_checks.check_heads_are_stable: move_heads,

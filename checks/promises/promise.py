@@ -14,6 +14,7 @@ SETTLE_S = {"ideal": 1.0, "realistic": 15.0}
 CLOCK_DRIFT = 0.01
 INTERVAL_S = 4.0
 HISTORY_PERIOD_S = 300
+NO_GENERATION_W = -1_000_000  # the export limit that forbids all generation
 ROUNDING_MW = 1e-5
 TRACKING_FRACTION = 0.02
 TRACKING_MW_PER_HOME = 2e-6
