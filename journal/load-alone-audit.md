@@ -93,3 +93,12 @@ shortfall would cost nothing.
 | Corners group homes by the feeder's phase. Every single-phase cell calls its own phase A, so they were never split | a feeder of centre-tapped transformers had a live box of 1.018 to 1.029 pu, and a coincidence of 1.006 to 1.034 | 1.009 to 1.039, and 0.993 to 1.049. Grids without phase shifts are unaffected |
 | The emergency band has no allowance for wrong records or a pending tap | a scripted step to just below 0.90 pu passed | it fails. The scorecard's `wrong-records` has 9 violations under both rules |
 | A default that grows is copied for its check | one that fell before its feeder's turn was never checked over the planning bounds | it fails. Seeds 0 to 11 of both draws have no finding of it |
+
+## One looser rule
+
+At 18:30, `cre21` and `smr8` had 36 overload findings, all on branches that load alone overloads, such as 130.2% against
+129.0%. No device added power through them. Import elsewhere lowered the voltage, so the same load drew more current. Only
+stopping the whole feeder avoids that, and one overloaded transformer must not take other cells' capacity.
+
+So such a branch of a cell is now compared at equal apparent power. 20 W of device power through it still fail, and so does
+import that takes a nearly full branch beyond its rating by lowering its voltage. The feeder's own branches are unchanged.

@@ -123,6 +123,25 @@ def test_neutral_that_load_alone_overloads_fails_only_if_devices_add_to_it():
     assert detail.startswith("the neutral of branch 0 of cell 0")
 
 
+def test_branch_that_load_alone_overloads_admits_import_only_beside_it():
+    grid = build_single_cell([-1, 0, 0], [3e-6, 1e-7, 1e-7], home_bus=[1, 2])
+    grid = grid._replace(lv=grid.lv._replace(rating_va=np.float32([1e9, 4000, 1e9])))
+    harness = start_steady(grid, device_w=[0, -8000], load_w=[5000, 0])
+    harness.device_w[0] = -20
+
+    (detail,) = harness.run_for(1)
+    assert "branch 1 of cell 0" in detail
+
+
+def test_import_beside_a_full_branch_may_not_overload_it_by_lowering_its_voltage():
+    grid = build_single_cell([-1, 0, 0], [3e-6, 1e-7, 1e-7], home_bus=[1, 2])
+    grid = grid._replace(lv=grid.lv._replace(rating_va=np.float32([1e9, 5100, 1e9])))
+    harness = start_steady(grid, load_w=[5000, 0])
+    harness.device_w[1] = -8000
+
+    assert len(harness.run_for(1)) == 1
+
+
 def test_polled_homes_get_their_whole_time_after_a_lasting_disturbance():
     harness = start_steady(build_street(polled_homes=[0]), compute_export_w(1.10))
     harness.source_pu += 0.003

@@ -94,12 +94,20 @@ class Feeder:
         return np.where(self.constraint_kinds == UPPER_VOLTAGE, band.max_pu, -band.min_pu)
 
     def find_violated(self, case: Measurement, load_alone: Measurement, band: Band) -> BoolArray:
-        """Mark the constraints where `case` is beyond both its limit and `load_alone`."""
+        """Mark the constraints where `case` is beyond both its limit and `load_alone`.
+
+        A cell's branch that load alone overloads may carry the same apparent power at a lower
+        voltage. Otherwise it would forbid all import on its feeder.
+        """
         limit_pu = self.get_voltage_limits_pu(band)
         allowed_pu = np.maximum(limit_pu, load_alone.values + band.allowance_pu) + TOLERANCE_PU
         has_model_error = case.is_tap_pending | bool(self._records_flow)
         allowed_pu += band.model_error_allowance_pu * has_model_error[self.constraint_cells]
         allowed_loading = load_alone.values.clip(min=1) * (1 + ratings.TOLERANCE)
+        is_cell_rating = self.constraint_kinds == CELL_RATING
+        if (is_overloaded := load_alone.values[is_cell_rating] > 1).any():
+            ratios = np.resize(self._compute_voltage_ratios(load_alone, case), len(is_overloaded))
+            allowed_loading[is_cell_rating] *= np.where(is_overloaded, ratios.clip(min=1), 1)
         return np.asarray(case.values > np.where(self.is_voltage, allowed_pu, allowed_loading))
 
     def check_case(
@@ -126,6 +134,12 @@ class Feeder:
                 worst = int(np.where(mask, case.values - load_alone.values, -np.inf).argmax())
                 detail = self._describe_constraint(worst, case, abs(load_alone.values[worst]))
                 yield Failure(kind, int(self.find_cells(mask).sum()), f"{detail} {context}")
+
+    def _compute_voltage_ratios(self, first: Measurement, second: Measurement) -> Float32Array:
+        """Return each LV bus's largest ratio of a phase's voltage in `first` to `second`."""
+        is_upper = self.constraint_kinds == UPPER_VOLTAGE
+        ratios = first.values[is_upper] / second.values[is_upper]
+        return np.asarray(ratios.reshape(len(self.grid.lv.parent), -1).max(axis=1))
 
     def _describe_constraint(self, index: int, case: Measurement, load_alone_value: float) -> str:
         grid, kind, value = self.grid, self.constraint_kinds[index], abs(case.values[index])
