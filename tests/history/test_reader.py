@@ -32,6 +32,16 @@ async def test_both_formats_tell_a_gap_from_a_period_that_could_not_be_read(tmp_
 
 
 @run_async
+async def test_partial_row_is_not_complete_while_a_fuller_one_may_be_unreachable(tmp_path):
+    cluster = HistoryCluster(tmp_path)
+    write_rows(cluster.roots[0], 0, [1])
+    write_rows(cluster.roots[2], 0, [1], observed_s=40)
+
+    assert not (await cluster.read_view(1, 0, 300, node_ids=[2])).is_complete
+    assert (await cluster.read_view(1, 0, 300, node_ids=[0])).is_complete
+
+
+@run_async
 async def test_read_fails_unless_most_connected_replicas_answer(tmp_path):
     cluster = HistoryCluster(tmp_path)
     cluster.failing_ids = {1}

@@ -13,13 +13,15 @@ def render_view(
     request: RenderView, replies: list[StoredRows], unreachable_ids: list[int]
 ) -> bytes:
     table = _list_periods(request.query.starts_s, replies, bool(unreachable_ids))
+    # An unreachable node may have a fuller copy of a partial row.
+    incomplete_statuses = ["pending", "unavailable"] + ["partial"] * bool(unreachable_ids)
     if request.format == "csv":
         names = pl.col("^.*_operator_limit$").map_elements(escape_formula, pl.String)
         return table.with_columns(names).write_csv(line_terminator="\r\n").encode()
     view = HistoryView(
         [HistoryRow(*row) for row in table.iter_rows()],
         unreachable_ids,
-        is_complete=not table["status"].is_in(["pending", "unavailable"]).any(),
+        is_complete=not table["status"].is_in(incomplete_statuses).any(),
         observed_fraction=int(table["observed_s"].sum()) / max(PERIOD_S * len(table), 1),
     )
     return msgspec.json.encode(view)
