@@ -188,12 +188,9 @@ def misstate_metered_power(record: Record) -> None:
     next(report for report in record.history if report["metered_mw"])["metered_mw"] += 0.001
 
 
-def exceed_infeasible_targets(record: Record) -> None:
-    targets_mw = {report["sequence"]: report["target_mw"] for report in record.history}
-    infeasible_mw = max(targets_mw.values()) / 2
+def exceed_targets(record: Record) -> None:
     for frame in record.list_frames("Setpoints"):
-        if targets_mw[frame["lease_id"][1]] > infeasible_mw:
-            frame.fields["total_w"] *= 1.01
+        frame.fields["total_w"] *= 1.01
 
 
 def deliver_for_zero_target(record: Record) -> None:
@@ -307,7 +304,7 @@ MUTATIONS: dict[Check, Callable[[Record], None]] = {
     report_checks.check_shortfall_is_explicit: narrow_ranges,
     report_checks.check_metered_power: misstate_metered_power,
     service_checks.check_readings_arrive: discard_readings,
-    report_checks.check_setpoints_fit_target: exceed_infeasible_targets,
+    report_checks.check_setpoints_fit_target: exceed_targets,
     report_checks.check_fallback_has_lapses: invent_fallback,
     true_power_checks.check_reports_match_true_power: narrow_ranges,
     true_power_checks.check_expected_power: lower_true_power,

@@ -1,7 +1,8 @@
 """P4: reports agree with themselves and with what homes confirmed, and targets expire."""
 
 from collections import defaultdict
-from itertools import product
+from functools import cache
+from itertools import pairwise, product
 
 import numpy as np
 
@@ -10,7 +11,6 @@ from checks.promises.promise import (
     CLOCK_DRIFT,
     INTERVAL_S,
     LAPSED,
-    OFFLINE,
     ROUNDING_MW,
     Results,
     compute_tolerance_mw,
@@ -28,11 +28,15 @@ def check_report_arithmetic(record: Record) -> Results:
         causes_mw = report["shortfall_by_cause_mw"].values()
         lowest_mw, highest_mw = report["expected_range_mw"]
         shortfall_mw, overshoot_mw = _compute_deviation_mw(report)
+        # The common doubt raises the shortfall, at most to that of the range's end.
+        sign = np.sign(report["target_mw"])
+        worst_mw = sign * (report["target_mw"] - (lowest_mw if sign > 0 else highest_mw))
         is_consistent = (
             min(*causes_mw, report["overshoot_mw"]) >= 0
             and abs(sum(causes_mw) - report["shortfall_mw"]) < ROUNDING_MW
             and lowest_mw <= report["expected_mw"] <= highest_mw
-            and abs(report["shortfall_mw"] - shortfall_mw) < ROUNDING_MW
+            and shortfall_mw - ROUNDING_MW < report["shortfall_mw"]
+            and report["shortfall_mw"] < max(shortfall_mw, worst_mw) + ROUNDING_MW
             and abs(report["overshoot_mw"] - overshoot_mw) < ROUNDING_MW
             and bool(report["unavailable_cell_count"]) == bool(report["affected_feeders"])
         )
@@ -113,21 +117,31 @@ def check_metered_power(record: Record) -> Results:
 
 
 def check_setpoints_fit_target(record: Record) -> Results:
-    """P4: setpoints and their revisions never pass a target by more than an opposing fallback."""
-    frames = defaultdict(lambda: defaultdict(list))
+    """P4: setpoints and their corrections never pass a target by more than opposing lapses."""
+    frames, list_shards = defaultdict(list), cache(lambda: list(iterate_shards(record)))
     for frame in record.list_frames("Setpoints"):
-        frames[frame["lease_id"][1]][frame["shard"]].append(frame)
-    for report in record.history:
-        if target_mw := report["target_mw"]:
-            shard_frames = frames[report["sequence"]].values()
-            total_w = sum(_compute_added_power_w(record, report, sent) for sent in shard_frames)
-            # The plan's fallback is in `unconfirmed_mw`. `fallback_mw` is that at the actuation.
-            fallbacks_mw = np.array([0, report["fallback_mw"], report["unconfirmed_mw"]])
-            opposing_mw = (-np.sign(target_mw) * fallbacks_mw).max()
-            yield (
-                total_w / 1e6 <= abs(target_mw) + opposing_mw + ROUNDING_MW,
-                f"dispatch {report['sequence']}: {total_w} W of setpoints for {target_mw} MW",
+        frames[frame["lease_id"][1]].append(frame)
+    for previous, report in pairwise([record.history[0], *record.history]):
+        target_mw, sent = report["target_mw"], frames[report["sequence"]]
+        if not (target_mw and sent):
+            continue
+        sign, issued_s = int(np.sign(target_mw)), record.get_issue_time_s(report)
+        total_w = max(sign * total_w for total_w in _list_totals_in_force_w(sent))
+        # Reports give the lapses at the start and the end of the interval. Any later are bounded.
+        fallbacks_mw = [previous["fallback_mw"], report["fallback_mw"], report["unconfirmed_mw"]]
+        opposing_mw = max(0, *(-sign * fallback_mw for fallback_mw in fallbacks_mw))
+        if sent[-1].sent_s > issued_s + INTERVAL_S:
+            period_s = issued_s, sent[-1].sent_s + LOOKAHEAD_S
+            opposing_mw += (
+                sum(_bound_pending_w(each, *period_s) for each in list_shards())[int(sign < 0)]
+                / 1e6
             )
+        if any(fallbacks_mw):  # the weather moves a lapse between two corrections
+            opposing_mw += compute_tolerance_mw(opposing_mw, record.count_elements("status"))
+        yield (
+            total_w / 1e6 <= abs(target_mw) + opposing_mw + ROUNDING_MW,
+            f"dispatch {report['sequence']}: {total_w} W of setpoints for {target_mw} MW",
+        )
 
 
 def check_fallback_has_lapses(record: Record) -> Results:
@@ -181,28 +195,14 @@ def check_target_expiry(record: Record) -> Results:
             )
 
 
-def _compute_added_power_w(record: Record, report: dict, frames: list[Frame]) -> int:
-    """Return one shard's largest setpoints towards the target, less those that replace a lapse.
-
-    Later frames hold homes that have returned at the power of their lapse, which adds no power.
-    The report cannot bound that part, because it nets the lapses of both signs.
-    """
-    sign, shard = int(np.sign(report["target_mw"])), frames[0]["shard"]
-    issued_s = record.get_issue_time_s(report)
-    is_in_report = frames[0].sent_s <= issued_s + report["latency_ms"] / 1e3
-    largest = max(frames, key=lambda frame: sign * frame["total_w"])
-    increase_w = sign * (largest["total_w"] - frames[0]["total_w"] * is_in_report)
-    statuses = [
-        frame["status"]
-        for frame in record.group_frames("Telemetry")[shard]
-        if issued_s - 2 * INTERVAL_S < frame.sent_s < largest.sent_s
-    ]
-    if increase_w <= 0 or not statuses:
-        return sign * largest["total_w"]
-    has_returned = np.isin(statuses, (LAPSED, OFFLINE)).any(axis=0) & (statuses[-1] != OFFLINE)
-    export_w, import_w = _find_largest_limits_w(record.group_frames("Envelopes")[shard])
-    lapse_bound_w = int((import_w if sign > 0 else export_w)[has_returned].sum())
-    return sign * largest["total_w"] - min(increase_w, lapse_bound_w)
+def _list_totals_in_force_w(frames: list[Frame]) -> list[int]:
+    """Return the sum of one dispatch's setpoints after each correction has reached all shards."""
+    newest_w, totals_w = {}, []
+    for frame, following in pairwise([*frames, None]):
+        newest_w[frame.link] = frame["total_w"]
+        if not following or following.sent_s > frame.sent_s + REORDERING_S / 2:
+            totals_w.append(sum(newest_w.values()))
+    return totals_w
 
 
 def _get_lookahead_end_s(record: Record, report: dict) -> float:

@@ -1,42 +1,40 @@
-"""`check_setpoints_fit_target` on a dispatch whose setpoints grow by a revision."""
+"""`check_setpoints_fit_target` on a dispatch of -10 kW to two shards, with one correction."""
 
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
-from cellvpp.protocol.gateway_frames import LAPSED, LEASED, OFFLINE
 from checks.promises.report_checks import check_setpoints_fit_target
 
 
 class FakeFrame(dict):
-    def __init__(self, sent_s, **fields):
-        super().__init__(fields, shard=0, lease_id=[1, 1])
-        self.sent_s = sent_s
+    def __init__(self, sent_s, shard, total_w):
+        super().__init__(total_w=total_w, lease_id=[1, 1])
+        self.sent_s, self.link = sent_s, (shard, 0)
 
 
 @pytest.mark.parametrize(
-    ("statuses", "totals_w", "expected"),
+    ("fallback_kw", "totals_kw", "expected"),
     [
-        ((OFFLINE, LAPSED), (-10_000, -13_000), True),
-        ((OFFLINE, LAPSED), (-10_000, -16_000), False),  # more than the home's lapse can be
-        ((OFFLINE, LAPSED), (-11_000, -13_000), False),  # the plan itself passes the target
-        ((OFFLINE, OFFLINE), (-10_000, -13_000), False),
-        ((LEASED, LEASED), (-10_000, -13_000), False),
+        (0, [(-7, -3), (-9, -1)], True),
+        (0, [(-7, -3), (-7, -3.1)], False),
+        (0, [(-7, -3.1), (-7, -3)], False),
+        (3, [(-7, -3), (-9, -4)], True),
+        (3, [(-7, -3), (-9, -5)], False),
+        (-3, [(-7, -3), (-9, -4)], False),
     ],
 )
-def test_revision_may_pass_the_target_only_by_an_ended_lapse(statuses, totals_w, expected):
-    limit_w = np.array([5000])
-    frames = {
-        "Envelopes": [FakeFrame(-20, export_limit_w=limit_w, import_limit_w=limit_w)],
-        "Telemetry": [FakeFrame(2 * i - 1, status=np.array([statuses[i]])) for i in range(2)],
-        "Setpoints": [FakeFrame(2 * i, total_w=totals_w[i]) for i in range(2)],
-    }
-    report = {"sequence": 1, "target_mw": -0.01, "fallback_mw": 0, "unconfirmed_mw": 0}
+def test_setpoints_may_pass_the_target_only_by_an_opposing_lapse(fallback_kw, totals_kw, expected):
+    frames = [
+        FakeFrame(correction + shard / 100, shard, 1000 * total_kw)
+        for (correction, shard), total_kw in np.ndenumerate(totals_kw)
+    ]
+    report = {"sequence": 1, "target_mw": -0.01, "unconfirmed_mw": 0}
     record = SimpleNamespace(
-        history=[report | {"latency_ms": 10}],
-        list_frames=frames.get,
-        group_frames=lambda frame_type: {0: frames[frame_type]},
+        history=[report | {"fallback_mw": fallback_kw / 1000}],
+        list_frames=lambda _: frames,
         get_issue_time_s=lambda _: 0,
+        count_elements=lambda _: 10,
     )
     assert [has_passed for has_passed, _ in check_setpoints_fit_target(record)] == [expected]

@@ -2,6 +2,7 @@ import msgspec
 import pytest
 from msgspec.structs import asdict, replace
 
+from cellvpp.control.cell.evidence.record import SentLeases
 from cellvpp.control.dispatcher.sequencer import MAX_QUEUED_TARGETS
 from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.protocol.gateway_frames import Setpoints
@@ -10,7 +11,7 @@ from cellvpp.protocol.requests import GetCapacity, GetReport, ListReports, Refus
 from cellvpp.protocol.views import Capacity, Report, ReportPage
 from cellvpp.simulator.field_events import CloudEdge, CutCells, FieldLink
 from tests.control.support import hold_messages, release_packets, start_cluster
-from tests.simulator.virtual.clusters import record_messages
+from tests.simulator.virtual.clusters import hold_packets, record_messages
 
 
 def test_setpoints_sum_to_a_feasible_target_and_are_metered():
@@ -49,11 +50,13 @@ def test_infeasible_target_uses_capacity_that_appears_during_its_interval():
 
 
 @pytest.mark.parametrize("target_mw", [-8, 3])
-def test_setpoints_never_exceed_an_infeasible_target(target_mw):
+def test_infeasible_target_gets_every_offer(target_mw):
     cluster = start_cluster()
     frames = record_messages(cluster, Setpoints)
+    capacity = cluster.send_request(GetCapacity(), Capacity)
     report = cluster.post_target(target_mw)
-    assert 0.999 < sum(int(frame.change_w.sum()) for frame in frames) / (1e6 * target_mw) <= 1
+    sent_mw = sum(int(frame.change_w.sum()) for frame in frames) / 1e6
+    assert sent_mw == (capacity.up_mw if target_mw > 0 else -capacity.down_mw)
     assert 0.99 < report.delivered_mw / report.accepted_mw <= 1
     assert report.shortfall_by_cause_mw.capacity > 0.1
 
@@ -115,6 +118,9 @@ def test_share_that_arrives_after_the_cutoff_is_not_actuated():
     assert report.unavailable_cell_count > 0
     frames = record_messages(cluster, Setpoints)
     release_packets(cluster, held)
+    hold_packets(
+        cluster, lambda item: isinstance(item.message, Shares) and item.message.terms.correction
+    )
     cluster.run_for(1)
     assert held and not frames
 
@@ -122,15 +128,18 @@ def test_share_that_arrives_after_the_cutoff_is_not_actuated():
 def test_other_cells_make_up_for_cut_cells_without_overshoot():
     cluster = start_cluster([CutCells(at_s=1, cells=3, link="devices")])
     reports = []
-    for _ in range(8):
+    for _ in range(14):
         reports.append(cluster.post_target(-2.0))
         cluster.run_for(4)
     assert all(report.latency_ms < 500 for report in reports)
     report = reports[-1]
     assert report.unavailable_cell_count == 3
-    assert report.fallback_mw == report.unconfirmed_mw < 0
+    assert pytest.approx(report.fallback_mw, rel=0.02) == report.unconfirmed_mw < 0
     assert report.delivered_mw + report.unconfirmed_mw == pytest.approx(-2.0, rel=0.01)
-    assert report.shortfall_mw + report.overshoot_mw < 0.02
+    assert report.expected_mw == pytest.approx(-2.0, abs=0.02)
+    assert (
+        report.shortfall_mw == report.shortfall_by_cause_mw.unconfirmed < -1.5 * report.fallback_mw
+    )
     assert cluster.post_target(-100).shortfall_by_cause_mw.unreachable > 0.1
 
 
@@ -155,12 +164,9 @@ def test_setpoints_follow_offers_that_change_while_the_shares_commit():
         for shard in cluster.topology.shards:
             [head] = cluster.list_heads(shard.cell_group)
             offering, issuer = head.envelopes.offering, head.envelopes.issuer
-            offering.update(
-                issuer.ledger.limits,
-                ~offering.is_offering,
-                issuer.expiry_s,
-                issuer.compute_lease_lags_s(),
-                head.context.now_s,
+            ledger, is_leased = issuer.ledger, ~offering.is_offering
+            offering.update_offers(
+                SentLeases(ledger.limits, ledger.default_charges, is_leased, issuer.expiry_s)
             )
 
     frames = record_messages(cluster, Setpoints)

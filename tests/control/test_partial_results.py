@@ -15,7 +15,6 @@ from cellvpp.protocol.messages import Reply, Shares, Summary
 from cellvpp.protocol.requests import DerateFeeder, GetReport, ListReports, Refusal
 from cellvpp.protocol.views import Report, ReportPage
 from cellvpp.simulator.field_events import CutCells
-from cellvpp.simulator.fleet.telemetry import TelemetryCollector
 from tests.control.support import hold_messages, release_packets, restart_every_node, start_cluster
 from tests.simulator.virtual.clusters import EXTENSION_S, record_messages
 
@@ -140,31 +139,19 @@ def test_new_cell_head_without_telemetry_expects_no_lapse_of_inherited_leases():
     assert report.expected_mw == pytest.approx(-2.0, abs=0.02)
 
 
-def test_setpoints_whose_acknowledgement_was_lost_count_in_later_reports(monkeypatch):
-    """The gateway has no optional readings, so its telemetry cannot show what has arrived."""
-    monkeypatch.setattr(TelemetryCollector, "select_readings", lambda *_: None)
-    cluster = start_cluster()
-    hold_messages(cluster, Acknowledgement)
-    cluster.post_target(-2.0)
-    hold_messages(cluster, GatewayFrame)
-    for _ in range(5):
-        report = cluster.post_target(0)
-        assert report.expected_range_mw[0] <= -1.99
-        assert report.overshoot_mw == -report.expected_mw == pytest.approx(0.8, abs=0.01)
-        cluster.run_for(1)
-
-
 @pytest.mark.parametrize("previous_mw", [0, -0.5])
 @pytest.mark.parametrize("lost_type", [Acknowledgement, Setpoints])
-def test_telemetry_shows_whether_unacknowledged_setpoints_arrived(lost_type, previous_mw):
+def test_later_reports_cover_setpoints_without_an_acknowledgement(lost_type, previous_mw):
     cluster = start_cluster()
     cluster.post_target(previous_mw)
     hold_messages(cluster, lost_type)
     cluster.post_target(-2.0)
-    cluster.run_for(4)
     hold_messages(cluster, GatewayFrame)
-    expected_mw = -2.0 if lost_type is Acknowledgement else previous_mw
-    assert cluster.post_target(0).expected_mw == pytest.approx(expected_mw, abs=0.01)
+    for _ in range(3):
+        report = cluster.post_target(0)
+        assert report.expected_range_mw[0] <= -1.99 < 0 <= report.expected_range_mw[1]
+        assert report.expected_mw == pytest.approx(previous_mw, abs=0.01)
+        cluster.run_for(1)
 
 
 @pytest.mark.parametrize("target_mw", [-7.0, 2.0])

@@ -45,7 +45,7 @@ def test_cluster_resumes_from_checkpoints_and_entries_of_format_1():
     ("struct_type", "field", "expected"),
     [
         (entries.AcceptedShares, "retired_digest", (3, 1.5)),
-        (entries.Plan, "allowance_w", -250),
+        (entries.Plan, "retired_allowance_w", -250),
         (entries.Metered, "net_export_mw", np.nan),
         (entries.Reported, "baselines_w", BASELINES_W),
         (entries.UnreachableCells, "baselines_w", BASELINES_W),

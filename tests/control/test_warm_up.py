@@ -6,14 +6,14 @@ import pytest
 
 SCRIPT = """
 import sys
-from cellvpp.control.estimation.acknowledgements import tally_acknowledgement
+from cellvpp.control.cell.evidence.arrays import store_answers
 from cellvpp.control.warm_up import compile_kernels
 from cellvpp.envelopes.allocation.cells import allocate_limits, trace_curves
 from cellvpp.envelopes.allocation.feeders import allocate_grants
 from cellvpp.market.setpoints import divide_bands
 
 compile_kernels(int(sys.argv[1]))
-kernels = trace_curves, allocate_grants, allocate_limits, divide_bands, tally_acknowledgement
+kernels = trace_curves, allocate_grants, allocate_limits, divide_bands, store_answers
 print([len(kernel.signatures) for kernel in kernels])
 """
 

@@ -2,7 +2,7 @@ import numpy as np
 
 from cellvpp.market.devices import DeviceRanges, build_device_table
 from cellvpp.market.flexibility import HomeLimits, compute_flexibility, create_flexibility
-from cellvpp.market.offers import BASELINE_W, LAPSE_CHANGE_W, LEASED_HOME_COUNT, create_offers
+from cellvpp.market.offers import create_offers, sum_rows
 
 
 def compute_offer(export_limit_w, import_limit_w, is_offering=True):
@@ -16,18 +16,18 @@ def compute_offer(export_limit_w, import_limit_w, is_offering=True):
         np.array([1000], np.int32),
         limits_w,
         np.array([[1500], [1500]], np.int32),
-        dispatch_limits_w=limits_w,
-        is_dispatchable=np.array([True]),
     )
     offers = create_offers(1)
-    compute_flexibility(table, DeviceRanges(*ranges_w), homes, create_flexibility(table), offers)
-    return offers.available_w[0].tolist(), offers.totals[0]
+    compute_flexibility(
+        table, DeviceRanges(*ranges_w), homes, np.array([True]), create_flexibility(table), offers
+    )
+    return offers.available_w[0].tolist(), sum_rows(offers)
 
 
 def test_wide_envelope_offers_each_device_range():
     available_w, totals = compute_offer(20_000, 20_000)
     assert available_w == [[3000, 1000, 0], [3000, 5000, 8000]]
-    assert (totals[BASELINE_W], totals[LAPSE_CHANGE_W]) == (5000, -3500)
+    assert (totals.baseline_w, totals.lapse_change_w) == (5000, -3500)
 
 
 def test_room_in_the_envelope_goes_to_the_cheapest_device():
@@ -37,11 +37,11 @@ def test_room_in_the_envelope_goes_to_the_cheapest_device():
 
 def test_baseline_charges_the_battery_to_meet_the_export_limit():
     available_w, totals = compute_offer(3000, 20_000)
-    assert totals[BASELINE_W] == 3000
+    assert totals.baseline_w == 3000
     assert available_w == [[0, 0, 0], [1000, 5000, 8000]]
 
 
 def test_home_without_a_lease_offers_nothing():
     available_w, totals = compute_offer(20_000, 20_000, is_offering=False)
     assert not np.any(available_w)
-    assert totals[LEASED_HOME_COUNT] == 0
+    assert totals.leased_home_count == 0

@@ -1,13 +1,14 @@
 import numpy as np
 
-from cellvpp.market.setpoints import compute_setpoints
+from cellvpp.market.setpoints import divide_bands, split_shares
 
 
 def divide_shares(share_w, flexibility_w, devices_per_band):
     band_start = np.arange(0, flexibility_w.shape[1] + 1, devices_per_band, dtype=np.int32)
     by_band_w = flexibility_w.reshape(2, -1, 3, devices_per_band).sum(axis=3)
     available_w = np.ascontiguousarray(by_band_w.transpose(1, 0, 2))
-    return compute_setpoints(np.array(share_w), available_w, band_start, flexibility_w)
+    band_w = split_shares(np.array(share_w), available_w).astype(np.int32)
+    return divide_bands(band_w, available_w, band_start, flexibility_w)
 
 
 def test_solar_is_curtailed_only_after_batteries_and_chargers():

@@ -343,16 +343,34 @@ MUTANTS = {
         "context.now_s + message.start_within_s",
         "control/test_dispatch.py::test_share_that_arrives_after_the_cutoff_is_not_actuated",
     ),
+    "range-has-no-independent-spans": Mutant(
+        "market.shortfall",
+        "_SPAN_FACTOR: Final = 1.95",
+        "_SPAN_FACTOR: Final = 0.0",
+        "control/estimation/test_spans.py::test_range_of_one_home_is_its_span",
+    ),
+    "range-omits-reboots": Mutant(
+        "control.cell.evidence.estimator",
+        "may_have_rebooted=status == OFFLINE",
+        "may_have_rebooted=status != status",
+        "control/estimation/test_cases.py::test_case_gives_its_expected_values[mass-reboot]",
+    ),
+    "shortfall-credits-unobserved-lapses": Mutant(
+        "market.shortfall",
+        "round(doubt_w) - excess_w",
+        "-excess_w",
+        "control/dispatcher/test_reporting.py::test_shortfall_covers_a_cloud_over_lapsed_cells",
+    ),
     "no-residual": Mutant(
-        "control.estimation.observer",
+        "control.cell.tracking.observer",
         "float(weights @ self._compute_residuals_w() / (weights.sum() + 1))",
         "0.0",
         BEHAVIOUR_TESTS + "test_meters_correct_power_that_homes_acknowledge_and_do_not_deliver",
     ),
-    "range-has-no-width": Mutant(
+    "range-has-no-common-doubt": Mutant(
         "control.dispatcher.reporting",
-        "(convert_to_mega(estimate_w[LOW]), convert_to_mega(estimate_w[HIGH]))",
-        "(convert_to_mega(estimate_w[EXPECTED]),) * 2",
+        "np.maximum(estimate.common_w, ",
+        "np.minimum(0, ",
         BEHAVIOUR_TESTS
         + "test_range_holds_the_true_power_of_cut_cells_and_is_narrow_before_the_cut",
     ),

@@ -32,7 +32,6 @@ def test_every_dispatch_is_delivered_with_extreme_timing(timing):
     [
         ({"retry_s": 3}, "retry_s = 3 must be below report_cutoff_s = 2"),
         ({"renewal_s": 0.25}, "retry_s = 0.5 must be below renewal_s = 0.25"),
-        ({"report_grace_s": 2}, "report_grace_s = 2 must be below report_cutoff_s"),
         ({"report_cutoff_s": 5}, "report_cutoff_s = 5 must be below request_timeout_s"),
         ({"target_validity_s": 1}, "request_timeout_s = 3.5 must be below target_validity_s"),
         ({"dispatch_interval_s": 20}, "dispatch_interval_s = 20 must be below target_validity_s"),

@@ -1,13 +1,14 @@
 """Conversions from the heads' arrays to the units of the views."""
 
 import math
+from typing import SupportsFloat
 
 from cellvpp.arrays import EXPORT, IMPORT, Int32Array
 from cellvpp.envelopes.models import get_voltage_band_pu
 from cellvpp.protocol.views import GrantView
 
 
-def convert_to_mega(value: float) -> float:
+def convert_to_mega(value: SupportsFloat) -> float:
     """Convert W to MW, or Wh to MWh."""
     return float(value) / 1e6
 

@@ -296,7 +296,7 @@ class ControlNode:
             self._rebalancing.record_shares(message.sequence, now_s)
             self._prepare_for_dispatch(now_s)
         elif isinstance(message, Outcome):
-            self._rebalancing.record_outcome(message.is_final, now_s)
+            self._rebalancing.record_outcome(now_s)
         head = self.get_head(message.group)
         if head and message.model_version == head.context.topology.index.version:
             head.handle_message(message)

@@ -47,7 +47,6 @@ class ShareLink:
         deadlines: Deadlines,
         present: BoolArray,
         share_w: Int64Array,
-        allowance_w: int,
         terms: PlanTerms,
     ) -> None:
         if request := self._get_newest_request():
@@ -61,7 +60,6 @@ class ShareLink:
                     margins.compute_duration_s(request, deadlines.expiry_s),
                     present,
                     share_w,
-                    allowance_w,
                     terms,
                 )
             )

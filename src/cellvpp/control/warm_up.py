@@ -7,8 +7,8 @@ from typing import Final
 import numpy as np
 
 from cellvpp.consensus.storage import RecoveredState
-from cellvpp.control.caps.warm_up import compile_cap_kernels
-from cellvpp.control.estimation.compliance import ComplianceMonitor, DeviceReadings
+from cellvpp.control.cell.caps.warm_up import compile_cap_kernels
+from cellvpp.control.cell.tracking.compliance import ComplianceMonitor, DeviceReadings
 from cellvpp.control.host.settings import NodeInfo, NodeSettings
 from cellvpp.control.node import ControlNode
 from cellvpp.envelopes.planning import Planning

@@ -4,11 +4,15 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import KIND_COUNT, MAX_HOUSEHOLD_POWER_W, Int32Array, Int64Array
+from cellvpp.arrays import KIND_COUNT, Int32Array, Int64Array
 from cellvpp.compiler import kernel
 from cellvpp.market.offers import DOWN, UP
 
-CORRECTION_PERIOD_S: Final = 1.0  # at which an absolute target is cleared again
+CORRECTION_PERIOD_S: Final = 1.0  # at which meters are read and a target is cleared again
+# A correction is worth its frames from this fraction of the power, plus a power per home. They are
+# a quarter and a half of the tolerances of a target.
+_MATERIAL_FRACTION: Final = 0.005
+_MATERIAL_HOME_W: Final = 1.0
 
 
 @kernel
@@ -39,8 +43,10 @@ def clear_offers(
     return share_w
 
 
-def compute_allowance_w(uncleared_w: int, device_count: int) -> int:
-    """Return each device's equal part of `uncleared_w`, rounded towards zero."""
-    return min(
-        max(int(uncleared_w / max(device_count, 1)), -MAX_HOUSEHOLD_POWER_W), MAX_HOUSEHOLD_POWER_W
-    )
+def clip_to_offers(change_w: int, available_w: Int64Array) -> int:
+    """Return the part of `change_w` that `available_w`, of shape (rows, 2, KIND_COUNT), covers."""
+    return min(max(change_w, -int(available_w[:, DOWN].sum())), int(available_w[:, UP].sum()))
+
+
+def is_material_change(change_w: float, power_w: float, home_count: int) -> bool:
+    return abs(change_w) > _MATERIAL_FRACTION * abs(power_w) + _MATERIAL_HOME_W * home_count

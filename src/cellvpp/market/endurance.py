@@ -6,7 +6,7 @@ import numpy as np
 
 from cellvpp.arrays import BATTERY, Float32Array, Float64Array, Int64Array
 from cellvpp.compiler import kernel
-from cellvpp.market.offers import DOWN, HORIZONS_S, SUSTAINED_W, UP
+from cellvpp.market.offers import DOWN, HORIZONS_S, UP, Offers
 
 MAX_HORIZON_S: Final = HORIZONS_S[-1]
 BATTERY_EFFICIENCY: Final = 0.95  # assumed, in each direction
@@ -68,13 +68,13 @@ def _find_lowest_offer_w(forecast: OfferForecast, change_w: float, lead_count: i
     return lowest_w
 
 
-def limit_to_horizon(available_w: Int64Array, totals: Int64Array, horizon_s: float) -> Int64Array:
-    """Return the part of `available_w`, of shape (2, KIND_COUNT), that lasts for `horizon_s`.
+def limit_to_horizon(totals: Offers, horizon_s: float) -> Int64Array:
+    """Return the part of the summed offers, in shape (2, KIND_COUNT), that lasts for `horizon_s`.
 
     Batteries are used first, so the reduction is theirs first, and then the others' pro rata.
     """
-    sustained_w = available_w.copy()
-    for band_w, curve_w in zip(sustained_w, _get_curves_w(available_w, totals), strict=True):
+    sustained_w = totals.available_w.copy()
+    for band_w, curve_w in zip(sustained_w, _get_curves_w(totals), strict=True):
         log_power = np.interp(np.log1p(horizon_s / _TIME_SCALE_S), _LOG_HORIZONS, np.log1p(curve_w))
         power_w, band_w[BATTERY] = round(np.expm1(log_power)), 0
         band_w[:] = band_w * min(power_w / max(band_w.sum(), 1), 1)
@@ -82,18 +82,16 @@ def limit_to_horizon(available_w: Int64Array, totals: Int64Array, horizon_s: flo
     return sustained_w
 
 
-def compute_exhaustion_s(
-    available_w: Int64Array, totals: Int64Array, change_w: int
-) -> float | None:
+def compute_exhaustion_s(totals: Offers, change_w: int) -> float | None:
     """Invert `limit_to_horizon`. Return None if `change_w` lasts for `MAX_HORIZON_S`."""
-    curve_w = _get_curves_w(available_w, totals)[UP if change_w > 0 else DOWN]
+    curve_w = _get_curves_w(totals)[UP if change_w > 0 else DOWN]
     if abs(change_w) <= curve_w[-1]:
         return None
     log_horizon = np.interp(-np.log1p(abs(change_w)), -np.log1p(curve_w), _LOG_HORIZONS)
     return float((_TIME_SCALE_S * np.expm1(log_horizon)).round())
 
 
-def _get_curves_w(available_w: Int64Array, totals: Int64Array) -> Int64Array:
+def _get_curves_w(totals: Offers) -> Int64Array:
     """Return the power by direction, at a horizon of 0 and then at `HORIZONS_S`."""
-    curves_w = np.column_stack([available_w.sum(axis=1), totals[SUSTAINED_W].reshape(2, -1)])
+    curves_w = np.column_stack([totals.available_w.sum(axis=1), totals.sustained_w])
     return np.minimum.accumulate(curves_w, axis=1)

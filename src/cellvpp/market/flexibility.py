@@ -15,7 +15,7 @@ from cellvpp.arrays import (
 from cellvpp.compiler import kernel
 from cellvpp.market.devices import DeviceRanges, DeviceTable
 from cellvpp.market.home import clip_change, clip_to_envelope
-from cellvpp.market.offers import BASELINE_W, DOWN, LAPSE_CHANGE_W, LEASED_HOME_COUNT, UP, Offers
+from cellvpp.market.offers import DOWN, UP, Offers
 from cellvpp.vectorisation import get_span, narrow_int32
 
 
@@ -26,8 +26,6 @@ class HomeLimits(NamedTuple):
     load_w: Int32Array  # (homes,)
     limits_w: Int32Array  # (2, homes)
     default_limits_w: Int32Array  # (2, homes)
-    dispatch_limits_w: Int32Array  # (2, homes) that no dispatch passes; at most `limits_w`
-    is_dispatchable: BoolArray  # (homes,) takes setpoints
 
 
 class Flexibility(NamedTuple):
@@ -36,25 +34,29 @@ class Flexibility(NamedTuple):
     device_w: Int32Array  # (2, devices) magnitudes, up and down from the baseline
     baseline_w: Int32Array  # (homes,) net export
     lapse_change_w: Int32Array  # (homes,) the change in export if its lease lapsed
-    surplus_w: Int32Array  # (homes,) preferred net export, less the default export limit
     device_baseline_w: Int32Array  # (devices,)
 
 
 def create_flexibility(table: DeviceTable) -> Flexibility:
     home_count = table.home_start[-1]
-    home_w, device_w = np.zeros((3, home_count), np.int32), np.zeros((3, len(table.home)), np.int32)
-    return Flexibility(device_w[:2], home_w[0], home_w[1], home_w[2], device_w[2])
+    home_w, device_w = np.zeros((2, home_count), np.int32), np.zeros((3, len(table.home)), np.int32)
+    return Flexibility(device_w[:2], home_w[0], home_w[1], device_w[2])
 
 
 @kernel
 def compute_flexibility(
-    table: DeviceTable, powers: DeviceRanges, homes: HomeLimits, result: Flexibility, offers: Offers
+    table: DeviceTable,
+    powers: DeviceRanges,
+    homes: HomeLimits,
+    is_dispatchable: BoolArray,
+    result: Flexibility,
+    offers: Offers,
 ) -> None:
     """Fill `result`, and the available power and home totals of `offers`.
 
     With S the sum of a home's preferred powers, its baseline is B = clip(S, -import, export +
     load). Its devices take up B - S in merit order. Then, again in merit order, each offers what
-    it can of the room that is left between B and the two dispatch limits.
+    it can of the room that is left between B and the two limits, if its home `is_dispatchable`.
     """
     home_count = len(homes.load_w)
     shift_w = np.zeros(home_count, np.int32)
@@ -62,7 +64,7 @@ def compute_flexibility(
     down_headroom_w = np.empty(home_count, np.int32)
     for device in range(len(table.home)):
         shift_w[np.uint32(table.home[device])] -= powers.preferred_w[device]
-    _compute_baselines(homes, (shift_w, up_headroom_w, down_headroom_w), result)
+    _compute_baselines(homes, is_dispatchable, (shift_w, up_headroom_w, down_headroom_w), result)
     _sum_homes(table.home_start, homes.is_offering, result, offers)
 
     device_up_w, device_down_w = result.device_w[UP], result.device_w[DOWN]
@@ -88,12 +90,14 @@ def compute_flexibility(
 
 @kernel
 def _compute_baselines(
-    homes: HomeLimits, work: tuple[Int32Array, Int32Array, Int32Array], result: Flexibility
+    homes: HomeLimits,
+    is_dispatchable: BoolArray,
+    work: tuple[Int32Array, Int32Array, Int32Array],
+    result: Flexibility,
 ) -> None:
     """Turn `work` = (-S, unset, unset) into (B - S, room above B, room below B)."""
     shift_w, up_headroom_w, down_headroom_w = work
     export_w, import_w = homes.limits_w[EXPORT], homes.limits_w[IMPORT]
-    up_limit_w, down_limit_w = homes.dispatch_limits_w[EXPORT], homes.dispatch_limits_w[IMPORT]
     default_export_w = homes.default_limits_w[EXPORT]
     default_import_w = homes.default_limits_w[IMPORT]
     for home in range(len(shift_w)):
@@ -104,18 +108,16 @@ def _compute_baselines(
         )
         min_headroom_w, max_headroom_w = narrow_int32(0), narrow_int32(MAX_HOME_POWER_W)
         up_w = min(
-            max(narrow_int32(up_limit_w[home] + load_w - power_w), min_headroom_w), max_headroom_w
+            max(narrow_int32(export_w[home] + load_w - power_w), min_headroom_w),
+            max_headroom_w,
         )
-        down_w = min(
-            max(narrow_int32(power_w + down_limit_w[home]), min_headroom_w), max_headroom_w
-        )
+        down_w = min(max(narrow_int32(power_w + import_w[home]), min_headroom_w), max_headroom_w)
         is_offering = homes.is_offering[home]
         shift_w[home] += power_w * is_offering
-        has_room = is_offering & homes.is_dispatchable[home]
+        has_room = is_offering & is_dispatchable[home]
         up_headroom_w[home], down_headroom_w[home] = up_w * has_room, down_w * has_room
         result.baseline_w[home] = power_w - load_w
         result.lapse_change_w[home] = lapsed_w - power_w
-        result.surplus_w[home] = preferred_w - load_w - default_export_w[home]
 
 
 @kernel
@@ -128,6 +130,6 @@ def _sum_homes(
             baseline_w += result.baseline_w[home] * is_offering[home]
             lapse_change_w += result.lapse_change_w[home] * is_offering[home]
             leased_count += is_offering[home]
-        offers.totals[cell, BASELINE_W] = baseline_w
-        offers.totals[cell, LAPSE_CHANGE_W] = lapse_change_w
-        offers.totals[cell, LEASED_HOME_COUNT] = leased_count
+        offers.baseline_w[cell] = baseline_w
+        offers.lapse_change_w[cell] = lapse_change_w
+        offers.leased_home_count[cell] = leased_count

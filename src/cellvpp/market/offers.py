@@ -1,8 +1,10 @@
-"""What a cell or a feeder offers, as columns that add exactly from one tier to the next."""
+"""What a cell or a feeder offers, in fields that add exactly from one tier to the next."""
 
-from typing import Final, NamedTuple
+from collections.abc import Callable
+from typing import Any, Final, NamedTuple, TypeVar
 
 import numpy as np
+from numpy.typing import NDArray
 
 from cellvpp.arrays import KIND_COUNT, Int32Array, Int64Array
 
@@ -12,46 +14,65 @@ DOWN: Final = 1
 BAND_NAMES: Final = ("battery", "ev_charger", "solar")
 HORIZONS_S: Final = (300, 600, 1200, 2400, 4200, 7200)
 
-# Columns of `Offers.totals`. Log entries store them, so new ones go last.
-BASELINE_W: Final = 0  # net export without a dispatch, of all but the unknown homes
-LAPSE_CHANGE_W: Final = 1  # how export would change if the remaining leases lapsed
-FALLBACK_W: Final = 2  # how export has changed through leases that have certainly lapsed
-UNREACHABLE_LOW_W: Final = 3  # in a plan: the range of the change that unreachable homes make
-UNREACHABLE_HIGH_W: Final = 4
-LOST_UP_W: Final = 5  # what unreachable homes would offer
-LOST_DOWN_W: Final = 6
-STORED_WH: Final = 7
-STORABLE_WH: Final = 8
-LEASED_HOME_COUNT: Final = 9
-UNAVAILABLE_CELL_COUNT: Final = 10
-UNKNOWN_HOME_COUNT: Final = 11  # homes without a baseline
-SUSTAINED_W: Final = slice(12, 24)  # lasting power, up and then down, for each of `HORIZONS_S`
-POLLED_UP_W: Final = 24  # what polled homes offer through caps, within one poll interval
-POLLED_DOWN_W: Final = 25
-RECOVERY_WH: Final = 26  # what batteries would store without past dispatches, less what they store
-POLLED_LAPSE_CHANGE_W: Final = 27  # the polled homes' part of `LAPSE_CHANGE_W`
-UNREACHABLE_LAPSE_CHANGE_W: Final = 28  # the unreachable homes' part of it
-TOTAL_COUNT: Final = 29
+_Record = TypeVar("_Record", bound=tuple[NDArray[Any], ...])
+_Array = TypeVar("_Array", bound=NDArray[Any])
 
 
 class Offers(NamedTuple):
-    """The offers of a range of cells or feeders."""
+    """The offers of a range of cells or feeders. Every field has a row for each."""
 
-    available_w: Int64Array  # (offers, 2, KIND_COUNT) magnitudes, up and down, by price band
-    totals: Int64Array  # (offers, TOTAL_COUNT)
+    available_w: Int64Array  # (rows, 2, KIND_COUNT) magnitudes, up and down, by price band
+    sustained_w: Int64Array  # (rows, 2, horizons) the part that lasts for each of `HORIZONS_S`
+    lost_w: Int64Array  # (rows, 2) what unreachable homes would offer
+    polled_w: Int64Array  # (rows, 2) what polled homes offer through caps
+    lapse_range_w: Int64Array  # (rows, 2) the most that a lapse of all homes adds, and removes
+    baseline_w: Int64Array  # net export without a dispatch, of all but the unknown homes
+    fallback_w: Int64Array  # how export has changed through leases that have certainly lapsed
+    lapse_change_w: Int64Array  # how it would change if the remaining leases lapsed
+    polled_lapse_change_w: Int64Array  # the reachable polled homes' part of that
+    unreachable_lapse_change_w: Int64Array  # the unreachable homes' part
+    stored_wh: Int64Array
+    storable_wh: Int64Array
+    recovery_wh: Int64Array  # what batteries would store without past dispatches, less `stored_wh`
+    leased_home_count: Int64Array
+    unknown_home_count: Int64Array  # homes without a baseline
+    unavailable_cell_count: Int64Array
 
 
-def create_offers(offer_count: int) -> Offers:
+def create_offers(row_count: int) -> Offers:
     """Return offers of nothing."""
-    return Offers(
-        np.zeros((offer_count, 2, KIND_COUNT), np.int64),
-        np.zeros((offer_count, TOTAL_COUNT), np.int64),
-    )
+    shapes: list[tuple[int, ...]] = [(2, KIND_COUNT), (2, len(HORIZONS_S)), (2,), (2,), (2,)]
+    shapes += [()] * (len(Offers._fields) - len(shapes))
+    return Offers._make(np.zeros((row_count, *shape), np.int64) for shape in shapes)
 
 
-def sum_by_parent(values: Int64Array, child_start: Int32Array) -> Int64Array:
+def compute_default_export_w(offers: Offers) -> Int64Array:
+    """Return the net export of each row's known homes on their default limits."""
+    return offers.baseline_w + offers.fallback_w + offers.lapse_change_w
+
+
+def map_fields(function: Callable[..., NDArray[Any]], *records: _Record) -> _Record:
+    """Apply `function` to each field of `records`, which are named tuples of one type."""
+    return type(records[0])(*map(function, *records))
+
+
+def copy_rows(target: _Record, rows: slice | NDArray[Any], source: _Record) -> None:
+    for target_values, values in zip(target, source, strict=True):
+        target_values[rows] = values
+
+
+def sum_rows(record: _Record) -> _Record:
+    """Return the totals of `record`, whose fields then have no row axis."""
+    return map_fields(lambda values: values.sum(axis=0), record)
+
+
+def sum_children(record: _Record, child_start: Int32Array) -> _Record:
+    return map_fields(lambda values: sum_by_parent(values, child_start), record)
+
+
+def sum_by_parent(values: _Array, child_start: Int32Array) -> _Array:
     """Sum the rows of each parent's children. Every parent has at least one child."""
-    return np.add.reduceat(values, child_start[:-1])
+    return np.add.reduceat(values, child_start[:-1])  # type: ignore[return-value]
 
 
 def sum_spans(values: Int32Array, start: Int32Array) -> Int64Array:

@@ -2,28 +2,9 @@
 
 import numpy as np
 
-from cellvpp.arrays import (
-    KIND_COUNT,
-    MAX_HOME_POWER_W,
-    BoolArray,
-    Int32Array,
-    Int64Array,
-)
+from cellvpp.arrays import KIND_COUNT, Int32Array, Int64Array
 from cellvpp.compiler import kernel
-from cellvpp.market.devices import DeviceTable
 from cellvpp.market.offers import DOWN, UP
-
-
-def compute_setpoints(
-    share_w: Int64Array, available_w: Int64Array, band_start: Int32Array, flexibility_w: Int32Array
-) -> Int32Array:
-    """Divide each cell's share among its devices: cheapest band first, pro rata in a band.
-
-    `share_w` has shape (cells,) and `flexibility_w` (2, devices). `available_w`, of shape
-    (cells, 2, KIND_COUNT), holds the sums of `flexibility_w`. A cell's setpoints sum exactly to
-    its share, or to everything on offer if that is less.
-    """
-    return divide_bands(split_shares(share_w, available_w), available_w, band_start, flexibility_w)
 
 
 @kernel
@@ -41,7 +22,7 @@ def split_shares(share_w: Int64Array, available_w: Int64Array) -> Int64Array:
 
 @kernel
 def divide_bands(
-    band_w: Int64Array, available_w: Int64Array, band_start: Int32Array, flexibility_w: Int32Array
+    band_w: Int32Array, available_w: Int64Array, band_start: Int32Array, flexibility_w: Int32Array
 ) -> Int32Array:
     """Divide each element of `band_w`, up to the band's offer, pro rata among its devices."""
     change_w = np.zeros(flexibility_w.shape[1], np.int32)
@@ -59,34 +40,13 @@ def divide_bands(
 
 
 @kernel
-def compute_remainder_w(share_w: Int64Array, available_w: Int64Array) -> Int64Array:
-    """Return the part of each share, of shape (cells,), that exceeds its cell's offer."""
-    remainder_w = np.empty_like(share_w)
-    for cell in range(len(share_w)):
-        up_w, down_w = available_w[cell, UP].sum(), available_w[cell, DOWN].sum()
-        remainder_w[cell] = share_w[cell] - min(max(share_w[cell], -down_w), up_w)
-    return remainder_w
-
-
-@kernel
-def spread_remainder(
-    remainder_w: Int64Array, setpoints_w: Int32Array, table: DeviceTable, is_offering: BoolArray
-) -> Int32Array:
-    """Add an equal part of its cell's remainder to the setpoint of each offering home's devices.
-
-    Homes clamp the result, so they use capacity that appears later, and never exceed the share.
-    `remainder_w` has shape (cells,), `setpoints_w` (devices,) and `is_offering` (homes,).
-    """
-    change_w = setpoints_w.copy()
-    for cell in range(len(remainder_w)):
-        start, stop = table.band_start[cell * KIND_COUNT], table.band_start[(cell + 1) * KIND_COUNT]
-        part_w = int(remainder_w[cell] / max(stop - start, 1))
-        if not part_w:
-            continue
-        for device in range(np.uint32(start), np.uint32(stop)):
-            total_w = setpoints_w[device] + part_w * is_offering[np.uint32(table.home[device])]
-            change_w[device] = min(max(total_w, -MAX_HOME_POWER_W), MAX_HOME_POWER_W)
-    return change_w
+def sum_clipped_w(setpoints_w: Int32Array, flexibility_w: Int32Array) -> int:
+    """Return by how much `setpoints_w`, of shape (devices,), exceed the devices' offers."""
+    clipped_w = 0
+    for device in range(len(setpoints_w)):
+        up_w, down_w = flexibility_w[UP, device], flexibility_w[DOWN, device]
+        clipped_w += max(setpoints_w[device] - up_w, -setpoints_w[device] - down_w, 0)
+    return clipped_w
 
 
 @kernel

@@ -1,10 +1,17 @@
 """P4: how much of a target is cleared, and how far a dispatch fell short of it or passed it."""
 
 from collections.abc import Mapping
-from typing import NamedTuple
+from typing import Final, NamedTuple, SupportsFloat
 
-from cellvpp.arrays import Int64Array
-from cellvpp.market.offers import FALLBACK_W, UNREACHABLE_HIGH_W, UNREACHABLE_LOW_W
+import numpy as np
+from numpy.typing import ArrayLike
+
+from cellvpp.arrays import Float64Array
+from cellvpp.market.offers import DOWN, UP
+
+# By Hoeffding's inequality, a sum of independent terms is further than this times the root of
+# their squared spans from its mean with a probability of at most 0.1%.
+_SPAN_FACTOR: Final = 1.95
 
 
 class Deviation(NamedTuple):
@@ -15,55 +22,47 @@ class Deviation(NamedTuple):
 
 
 class PlanTerms(NamedTuple):
-    """What a cell needs to keep its change as planned until the next dispatch."""
+    """What a cell needs to know of a plan besides its share. Log entries store it."""
 
-    doubt_fraction: float = 0.0  # see `compute_doubt_fraction`
+    retired_doubt_fraction: float = 0.0  # the retired fields were stored by 0.3.0
     is_absolute: bool = False  # the target is a net export
-    fallback_w: int | None = None  # that the plan assumed of the shard, if its head remembers
+    retired_fallback_w: int | None = None
     correction: int = 0  # orders the plans of one dispatch
     cap_fraction: float = 0.0  # see `Plan`
-    deferred_w: int = 0  # that the shard adds late in the interval; see `compute_deferred_w`
+    retired_deferred_w: int = 0
 
 
-def compute_offset_w(target_w: int, totals: Int64Array) -> int:
+def compute_offset_w(target_w: int, fallback_w: int, low_w: int, high_w: int) -> int:
     """Return the change that a plan assumes of unreachable homes. The others get the rest.
 
-    Certain lapses count in either direction. Power in doubt counts at its far end if it helps and
-    as zero if it opposes, and never sends the other homes against the target.
+    Certain lapses count in either direction. The range from `low_w` to `high_w` counts at its end
+    towards the target, but never sends the other homes against the target.
     """
-    fallback_w = int(totals[FALLBACK_W])
     if target_w > 0:
-        return max(fallback_w, min(int(totals[UNREACHABLE_HIGH_W]), target_w))
+        return max(fallback_w, min(high_w, target_w))
     if target_w < 0:
-        return min(fallback_w, max(int(totals[UNREACHABLE_LOW_W]), target_w))
+        return min(fallback_w, max(low_w, target_w))
     return fallback_w
 
 
-def compute_deferred_w(target_w: int, totals: Int64Array, pending_w: int) -> int:
-    """Return the power that must wait for the lapses of `pending_w`, which are part of `totals`."""
-    in_doubt = totals.copy()
-    in_doubt[FALLBACK_W] -= pending_w
-    in_doubt[UNREACHABLE_HIGH_W if pending_w < 0 else UNREACHABLE_LOW_W] -= pending_w
-    return compute_offset_w(target_w, in_doubt) - compute_offset_w(target_w, totals)
+def combine_spans_w(squared_spans_w2: SupportsFloat, ends_w: ArrayLike = np.inf) -> Float64Array:
+    """Return how far a sum of independent homes may be from its mean: at most to their `ends_w`."""
+    return np.asarray(np.minimum(ends_w, _SPAN_FACTOR * float(squared_spans_w2) ** 0.5))
 
 
-def compute_doubt_fraction(target_w: int, totals: Int64Array) -> float:
-    """Return where the offset lies, from -1 (low end) through 0 (the fallback) to 1 (high end)."""
-    fallback_w = int(totals[FALLBACK_W])
-    far_end_w = int(totals[UNREACHABLE_HIGH_W if target_w > 0 else UNREACHABLE_LOW_W])
-    return (compute_offset_w(target_w, totals) - fallback_w) / max(abs(far_end_w - fallback_w), 1)
-
-
-def compute_deviation(target_w: int, counted_w: int, expected_w: int) -> Deviation:
+def compute_deviation(
+    target_w: int, counted_w: int, expected_w: int, common_w: Float64Array
+) -> Deviation:
     """`counted_w` is the delivered power plus the fallback: it omits unreachable setpoints.
 
-    Those never lower the shortfall, but they raise it if they oppose the target.
+    The shortfall is at least that of `expected_w` with the doubt `common_w` against the target.
     """
     if target_w == 0:
         return Deviation(0, abs(expected_w))
-    sign = 1 if target_w > 0 else -1
+    sign, doubt_w = (1, common_w[DOWN]) if target_w > 0 else (-1, common_w[UP])
     excess_w = sign * (expected_w - target_w)
-    return Deviation(max(sign * (target_w - counted_w), -excess_w, 0), max(excess_w, 0))
+    shortfall_w = max(sign * (target_w - counted_w), round(doubt_w) - excess_w, 0)
+    return Deviation(shortfall_w, max(excess_w, 0))
 
 
 def attribute_shortfall(

@@ -13,7 +13,6 @@ from cellvpp.arrays import (
     UInt8Array,
 )
 from cellvpp.grid.ids import GridIds
-from cellvpp.market.offers import Offers
 from cellvpp.market.shortfall import PlanTerms
 from cellvpp.protocol.conditions import ConditionChange
 from cellvpp.protocol.limits import OperatorLimit
@@ -48,7 +47,7 @@ class UnreachableChildren(NamedTuple):
 
     indices: Int64Array
     unreachable_for_s: Float64Array
-    offers: Offers
+    retired_offers: tuple[Int64Array, Int64Array] | None  # stored before 0.4.0
     setpoint_range_w: Int64Array
 
 
@@ -70,9 +69,9 @@ class AcceptedShares(Entry, frozen=True, tag=2):
     addressed: BoolArray  # (cells,)
     share_w: Int32Array  # (cells,) zero where not addressed
     retired_digest: tuple[int, float] | None = None  # stored by 0.2.0; `HomeDigest` replaces it
-    offered_w: Int32Array | None = None  # (cells,) `share_w` without its allowance
+    offered_w: Int32Array | None = None  # stored before 0.4.0: `share_w` up to the offers
     terms: PlanTerms = PlanTerms()
-    band_w: Int32Array | None = None  # (cells, kinds) the closed loop's commands
+    band_w: Int32Array | None = None  # (cells, kinds) the commands; optional before 0.4.0
     added_homes: Int32Array | None = None  # positions of those that a later model brought in
 
 
@@ -121,15 +120,11 @@ class Plan(Entry, frozen=True, tag=4):
     request: PostTarget
     target_w: int
     share_w: Int32Array  # (feeders,)
-    totals: Int64Array  # (TOTAL_COUNT,) of the offers that it was cleared against
-    allowance_w: int = 0  # per device: its part of the target that the offers could not cover
+    retired_totals: Int64Array | None = None  # stored before 0.4.0, as is the next
+    retired_allowance_w: int = 0
     polled_w: int = 0  # the change expected from caps that polled homes have fetched
     cap_fraction: float = 0.0  # of the polled homes' offers, for the next caps; negative is down
-
-    @property
-    def direct_target_w(self) -> int:
-        """The part of the target that is left for the direct homes."""
-        return self.target_w - self.polled_w
+    offset_w: int = 0  # the change that it assumes of unreachable homes
 
 
 class Reported(Entry, frozen=True, tag=5):
@@ -137,7 +132,7 @@ class Reported(Entry, frozen=True, tag=5):
 
     report: Report
     unreachable_feeders: UnreachableChildren | None = None
-    baselines_w: Int64Array | None = None  # (feeders, 4) if they have moved; 3 columns in 0.2.0
+    baselines_w: Int64Array | None = None  # (feeders, fields) of `OfferTable`, if they have moved
 
 
 class Metered(Entry, frozen=True, tag=6):
@@ -157,7 +152,7 @@ class UnreachableCells(Entry, frozen=True, tag=8):
     """Replaces what a shard's feeders last knew of their unreachable cells."""
 
     cells: UnreachableChildren | None
-    baselines_w: Int64Array | None = None  # (cells, 4) if they have moved; 3 columns in 0.2.0
+    baselines_w: Int64Array | None = None  # (cells, fields) of `OfferTable`, if they have moved
 
 
 class EpochStart(Entry, frozen=True, tag=9):

@@ -22,23 +22,13 @@ from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.market.offers import Offers
 from cellvpp.market.shortfall import PlanTerms
 from cellvpp.protocol.entries import LimitTable
-from cellvpp.protocol.forecast import ESTIMATE_COLUMN_COUNT
+from cellvpp.protocol.forecast import Delivery, Estimate, Forecast
 from cellvpp.protocol.grid_health import GridHealth
 from cellvpp.protocol.history import HistoryMessage, HistorySample
 from cellvpp.protocol.limits import LimitUsage
 from cellvpp.protocol.model_change import BlockingHome, ModelId, MovedHomes
 from cellvpp.protocol.records import HeadroomRecord
 from cellvpp.protocol.requests import Refusal, Request
-
-# Columns of `Outcome.power_w`.
-ACCEPTED: Final = 0
-DELIVERED: Final = 1  # expected of the reachable homes
-UNCONFIRMED: Final = 2  # sent to homes that have not answered
-UNREACHABLE: Final = 3  # shares that did not reach their cells
-CONFIRMED: Final = 4  # the sum of the acknowledgements
-FIRST_ESTIMATE_COLUMN: Final = 5
-OUTCOME_COLUMN_COUNT: Final = FIRST_ESTIMATE_COLUMN + ESTIMATE_COLUMN_COUNT
-ESTIMATE: Final = slice(FIRST_ESTIMATE_COLUMN, OUTCOME_COLUMN_COUNT)  # of all homes
 
 # Columns of `Metering.power_w`.
 METERED_CHANGE: Final = 0  # from the baseline
@@ -75,10 +65,10 @@ class Summary(HeadMessage, frozen=True):
     token: Token
     present: BoolArray
     offers: Offers
-    forecast_w: Int64Array  # (rows, FORECAST_STEP_COUNT, ESTIMATE_COLUMN_COUNT) unreachable homes
+    forecast: Forecast
     health: GridHealth
     grant_request: GrantRequest | None
-    age_s: float = 0.0  # of `offers` and `forecast_w`, which a retry does not renew
+    age_s: float = 0.0  # of `offers` and `forecast`, which a retry does not renew
     lease_age_s: float = 0.0  # the mean of the homes' leases, at the time of `offers`
 
 
@@ -102,19 +92,18 @@ class Shares(HeadMessage, frozen=True):
     duration_s: float
     present: BoolArray
     share_w: Int64Array
-    allowance_w: int = 0  # of the `Plan`; feeders add it to their cells' shares
     terms: PlanTerms = PlanTerms()
 
 
 class Outcome(HeadMessage, frozen=True):
-    """What has become of a shard's shares so far."""
+    """What has become of a shard's shares."""
 
     shard: int
     sequence: int
-    is_final: bool
     present: BoolArray
-    power_w: Int64Array  # (rows, OUTCOME_COLUMN_COUNT)
-    failed_cell_count: Int64Array  # (rows,) cells that were addressed and gave no answer
+    goal_w: int  # the part of its shares that `estimate` assumes: no more than it offers
+    delivery: Delivery
+    estimate: Estimate
 
 
 class Metering(HeadMessage, frozen=True):
@@ -127,7 +116,7 @@ class Metering(HeadMessage, frozen=True):
 
 
 class MeteredBaseline(HeadMessage, frozen=True):
-    """A shard's present baseline by its meters. In closed loop, it is sent every second."""
+    """A shard's present baseline by its meters. While it learns, it sends one a second."""
 
     shard: int
     baseline_w: int

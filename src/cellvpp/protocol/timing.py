@@ -13,7 +13,6 @@ from cellvpp.leases.terms import LeaseClass, LeaseMargins
 _ORDERED_DURATIONS: Final = (
     ("retry_s", "renewal_s"),
     ("retry_s", "report_cutoff_s"),
-    ("report_grace_s", "report_cutoff_s"),
     ("report_cutoff_s", "request_timeout_s"),
     ("request_timeout_s", "target_validity_s"),
     ("dispatch_interval_s", "target_validity_s"),
@@ -42,7 +41,7 @@ class Timing(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     dispatch_interval_s: float = 4.0
     request_timeout_s: float = 3.5
     report_cutoff_s: float = 2.0
-    report_grace_s: float = 0.01
+    report_grace_s: float = 0.01  # unused; the models of earlier versions store it
     baseline_memory_s: float = 300.0  # how long a lapsed home's baseline keeps its last envelope
     margins: LeaseMargins = LeaseMargins()
     polled: LeaseClass | msgspec.UnsetType = msgspec.UNSET  # without it, no polled home is leased

@@ -89,4 +89,5 @@ def test_retried_summary_renews_neither_offers_nor_leases():
     cluster.run_for(13)
     report = cluster.post_target(-2.0)
     assert report.fallback_mw < -0.3
-    assert report.shortfall_mw < 0.02
+    assert report.expected_mw == pytest.approx(-2.0, abs=0.02)
+    assert -report.fallback_mw <= report.shortfall_mw < -1.25 * report.fallback_mw

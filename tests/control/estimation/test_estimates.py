@@ -3,14 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
-from cellvpp.model.topology import DISPATCHER_GROUP
-from cellvpp.protocol.forecast import FALLBACK
 from cellvpp.protocol.gateway_frames import Envelopes
-from cellvpp.protocol.messages import ESTIMATE, Outcome, Summary
+from cellvpp.protocol.messages import Summary
 from cellvpp.protocol.requests import GetReport
 from cellvpp.protocol.views import Report
 from cellvpp.simulator.field_events import CloudEdge, CutCells, FieldLink
-from tests.control.support import hold_messages, restart_every_node, start_cluster
+from tests.control.support import restart_every_node, start_cluster
 from tests.simulator.virtual.clusters import EXTENSION_S
 
 LOAD_NOISE_MW = 0.06
@@ -141,7 +139,7 @@ def test_no_lapse_is_offset_while_an_unreachable_shard_renews_its_leases():
 
 
 @pytest.mark.parametrize("event", [CutCells(at_s=8.3, cells=4), FieldLink(at_s=8.3, offline=0.5)])
-def test_range_covers_the_allowance_of_unreachable_homes_until_it_expires(event):
+def test_range_covers_the_setpoints_of_an_infeasible_target_until_they_expire(event):
     cluster = start_cluster([CloudEdge(at_s=0, duration_s=9, solar_systems=1400, ramp_s=0), event])
     cluster.run_for(8)
     cluster.post_target(-8)
@@ -165,40 +163,10 @@ def test_fallback_follows_a_cloud_that_arrives_after_the_lapse(event):
     assert measure_change_mw(cluster) == pytest.approx(0, abs=0.1 * -before.fallback_mw)
 
 
-def post_target_after_unreported_return(cell_count):
+@pytest.mark.parametrize("cell_count", [3, 7])
+def test_plant_keeps_its_target_when_lapsed_homes_return_between_targets(cell_count):
     cluster = start_cluster([CutCells(at_s=0, duration_s=20 + EXTENSION_S, cells=cell_count)])
-    cluster.run_for(20 + EXTENSION_S)
-    cluster.network.drop_rules.append(
-        lambda packet: (
-            isinstance(packet.message, Summary) and packet.message.group == DISPATCHER_GROUP
-        )
-    )
-    cluster.run_for(2.9)
-    report = cluster.post_target(-2.0)
-    cluster.run_for(0.1)
-    return cluster, report
-
-
-def test_report_covers_the_revision_for_homes_that_returned_in_every_shard():
-    cluster, report = post_target_after_unreported_return(cell_count=7)
-    check_range(report, measure_change_mw(cluster))
-    assert report.expected_mw == pytest.approx(measure_change_mw(cluster), rel=0.1)
-
-
-def test_cells_hold_homes_whose_return_the_plan_did_not_know_of():
-    cluster, report = post_target_after_unreported_return(cell_count=3)
-    assert report.unconfirmed_mw < report.fallback_mw - 0.1
-    assert measure_change_mw(cluster) == pytest.approx(-2.0, abs=0.03)
-
-
-def test_open_report_moves_the_fallback_of_returned_homes_to_their_setpoints():
-    cluster = start_cluster([CutCells(at_s=0, duration_s=20 + EXTENSION_S, cells=3)])
-    cluster.run_for(21.5 + EXTENSION_S)
-    stale_report = cluster.post_target(-2.0)
-    outcomes = hold_messages(cluster, Outcome)
-    cluster.post_target(-2.0)
-    fallbacks_w = {
-        item.message.shard: item.message.power_w[:, ESTIMATE][:, FALLBACK].sum()
-        for item in outcomes
-    }
-    assert stale_report.fallback_mw + 0.1 < sum(fallbacks_w.values()) / 1e6
+    cluster.run_for(19.5 + EXTENSION_S)
+    assert cluster.post_target(-3.0).fallback_mw < -0.5
+    cluster.run_for(6)
+    assert measure_change_mw(cluster) == pytest.approx(-3.0, abs=0.03)

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from cellvpp.control.estimation.meters import sum_readings
-from cellvpp.market.offers import BASELINE_W, LAPSE_CHANGE_W, LEASED_HOME_COUNT, TOTAL_COUNT
+from cellvpp.market.offers import create_offers, sum_rows
 from cellvpp.protocol.messages import METERED_HOME_COUNT, METERED_NET_EXPORT
 from cellvpp.simulator.field_events import FieldLink
 from tests.control.estimation.test_estimates import measure_net_export_mw, read_metered_report
@@ -15,9 +15,11 @@ from tests.control.support import start_cluster
 
 @pytest.mark.parametrize("leased_count", [96, 0], ids=["fresh offers", "inherited totals"])
 def test_unmetered_homes_stay_on_their_defaults_while_meters_lag_a_lower_envelope(leased_count):
-    power_w, totals = np.zeros((1, 3), np.int64), np.zeros(TOTAL_COUNT, np.int64)
+    power_w, totals = np.zeros((1, 3), np.int64), sum_rows(create_offers(1))
     power_w[0, [METERED_NET_EXPORT, METERED_HOME_COUNT]] = 96 * 3000, 96
-    totals[[BASELINE_W, LAPSE_CHANGE_W, LEASED_HOME_COUNT]] = 100 * 1200, -100 * 200, leased_count
+    totals = totals._replace(
+        baseline_w=100 * 1200, lapse_change_w=-100 * 200, leased_home_count=leased_count
+    )
     entry = sum_readings(1, [SimpleNamespace(power_w=power_w)], 100, totals)
     assert 1e6 * entry.net_export_mw == pytest.approx(96 * 3000 + 4 * 1000)
 

@@ -3,8 +3,6 @@
 import pytest
 
 from cellvpp.control.dispatcher.execution import Execution
-from cellvpp.protocol.forecast import EXPECTED, HIGH, LOW
-from cellvpp.protocol.messages import ESTIMATE
 from cellvpp.simulator.virtual.seeds.runner import run_seed
 
 
@@ -20,13 +18,13 @@ def test_loop_opens_although_gateways_read_their_meters_at_different_times():
 
 
 def test_biased_estimate_fails_its_seed(monkeypatch):
-    complete_estimate = Execution.complete_estimate
+    finish = Execution.finish
 
-    def complete_biased_estimate(execution):
-        complete_estimate(execution)
-        execution.power_w[0, ESTIMATE][[EXPECTED, LOW, HIGH]] += 30_000
+    def finish_with_bias(execution):
+        execution.estimate.expected_w[0] += 30_000
+        finish(execution)
 
-    monkeypatch.setattr(Execution, "complete_estimate", complete_biased_estimate)
+    monkeypatch.setattr(Execution, "finish", finish_with_bias)
     assert any(
         "reports were inaccurate" in failure for failure in run_seed(94, is_basic=True).failures
     )

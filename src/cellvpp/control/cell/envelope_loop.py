@@ -12,10 +12,10 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.control.caps.dispatch import create_cap_dispatch
 from cellvpp.control.cell.alarms import AlarmTable
 from cellvpp.control.cell.anomalies.monitor import AnomalyMonitor
 from cellvpp.control.cell.backstop.regulator import VoltageBackstop
+from cellvpp.control.cell.evidence.record import SentLeases
 from cellvpp.control.cell.health import assess_cells, summarise_health
 from cellvpp.control.cell.leasing.issuer import EnvelopeIssuer
 from cellvpp.control.cell.measured_state import MeasuredState
@@ -25,8 +25,6 @@ from cellvpp.control.cell.planning.planner import EnvelopePlanner
 from cellvpp.control.cell.self_supply import SelfSupplyLimiter
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import TelemetryStore
-from cellvpp.control.estimation.children import estimate_lease_age_s
-from cellvpp.control.estimation.homes import HomeEstimator
 from cellvpp.control.host.coalescing_task import CoalescingTask
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.scheduler import Task
@@ -41,10 +39,6 @@ from cellvpp.protocol.messages import Grants, Summary
 
 # Inherited leases have already waited for the takeover, so their renewal comes before a full plan.
 _FIRST_OPTIMISATION_TIMEOUT_S: Final = 0.05
-# Offers are updated between rounds while this fraction of the offering homes is lagging, which
-# means that their reported lease is this many renewal periods older than settling explains.
-_LAGGING_FRACTION: Final = 0.01
-_LAG_PERIOD_COUNT: Final = 2.5
 
 
 class EnvelopeLoop:
@@ -63,9 +57,8 @@ class EnvelopeLoop:
         self._telemetry = telemetry
         self._on_offers = on_offers
         self._has_inherited = not is_empty(state.ledger)
-        self._offered_s = self._summary_sent_s = -math.inf
+        self._summary_sent_s = -math.inf
         self._granted_token_s = -math.inf
-        self._lease_age_s, self._has_lagging_homes = 0.0, True
         self._refresh_duration_s = 0.0
         self.alarms = AlarmTable(context, model)
         self.measured = MeasuredState(context, model, telemetry, state.conditions)
@@ -85,11 +78,7 @@ class EnvelopeLoop:
             model, telemetry, context.settings.planning, context.timing, self.issuer.ledger.ceilings
         )
         self.self_supply = SelfSupplyLimiter(model, telemetry, context.settings.planning)
-        self.estimator = HomeEstimator(model, context.timing, state, context.now_s)
-        caps = create_cap_dispatch(telemetry, model.register, context.timing)
-        self.offering = CellOffering(
-            telemetry, model.cells.default_limits_w, model.register, self.estimator, caps
-        )
+        self.offering = CellOffering(context, state, model, telemetry)
         self.anomalies = AnomalyMonitor(context, model, telemetry)
         self.limits = LimitEnforcer(context, state, model, telemetry, self.issuer)
         self.preparation = ModelPreparation(context, state, model, self.measured)
@@ -110,11 +99,6 @@ class EnvelopeLoop:
         is_urgent = has_time and self.planner.try_schedule_refresh(grants.get_grants(now_s))
         if is_urgent or (grants.is_valid_at(deadline_s) & ~was_valid).any():
             self.refresh.request()
-
-    def republish_offers(self) -> None:
-        """Update the forecast of lagging homes, without a round of leases."""
-        if self._has_lagging_homes:
-            self.refresh.start_if_idle(self._publish_offers())
 
     def resend_summary(self) -> None:
         if self._summary_sent_s > -math.inf:
@@ -184,27 +168,16 @@ class EnvelopeLoop:
             is_offering = self._telemetry.status == LEASED
         else:
             is_unexpired = issuer.expiry_s > now_s
-            is_offering = issuer.is_leased & is_unexpired & ~issuer.is_refusing
+            is_offering = issuer.is_leased & is_unexpired
         text = "may still have a default that is unsafe in this model"
         self.alarms.set_alarm(None, "home", issuer.find_unsafe_defaults(), text)
-        self.offering.set_ceilings(issuer.ledger.ceilings)
-        self.offering.set_defaults(issuer.ledger.default_charges)
-        limits_w = self.self_supply.apply_limits(issuer.ledger.limits)
-        lags_s, timing = issuer.compute_lease_lags_s(), self._context.timing
-        self.offering.update(limits_w, is_offering, issuer.expiry_s, lags_s, now_s)
-        is_lagging = lags_s > timing.margins.settle_s + _LAG_PERIOD_COUNT * timing.renewal_s
-        lagging_count = np.count_nonzero(is_lagging & is_offering)
-        self._has_lagging_homes = bool(lagging_count > _LAGGING_FRACTION * len(is_offering))
-        self._offered_s = now_s
-        self._lease_age_s = estimate_lease_age_s(
-            issuer.expiry_s,
-            is_offering,
-            now_s + issuer.direct_lease_s,
-            self._telemetry.table.home_start,
+        limits_w = self.self_supply.apply_limits(issuer.ledger.limits).clip(
+            max=issuer.ledger.ceilings
+        )
+        self.offering.update_offers(
+            SentLeases(limits_w, issuer.ledger.default_charges, is_offering, issuer.expiry_s)
         )
         self._send_summary()
-        if digest := self.estimator.pop_changed_digest():
-            self._context.commit(digest, lambda: None)
         self._refresh_duration_s = now_s - self.refresh.requested_s
         self.refresh.finish()
         yield
@@ -224,11 +197,11 @@ class EnvelopeLoop:
                 context.create_token(),
                 np.ones(len(self._model.shard.cells), np.bool_),
                 self.offering.offers,
-                self.offering.create_forecast(),
+                self.offering.forecast,
                 self._summarise_health(),
                 issuer.create_grant_request(self.planner.get_curves(), self.planner.desired_w),
-                age_s=context.now_s - self._offered_s,
-                lease_age_s=self._lease_age_s,
+                age_s=context.now_s - self.offering.offered_s,
+                lease_age_s=self.offering.lease_age_s,
             )
         )
         sent_s = self._summary_sent_s = context.now_s

@@ -71,13 +71,12 @@ class CellHead:
         charge_unlogged_defaults(
             self.envelopes.issuer.ledger, state.ledger, context.topology.index, model.register
         )
-        self._monitor = GatewayMonitor(context, self._handle_responsiveness)
+        self._monitor = GatewayMonitor(context, lambda _: self.envelopes.refresh.request())
         self._poller = Poller(
             context,
             self.telemetry,
             self.envelopes.alarms,
             self.envelopes.refresh.request,
-            self.envelopes.republish_offers,
         )
         self.tracker = Tracker(
             context, state, model, self.telemetry, self.envelopes.offering, self._poller
@@ -180,7 +179,7 @@ class CellHead:
                 self._handle_telemetry(gateway, frame)
             case RegisterRequest():
                 self._register_sender.send_register(gateway)
-            case MeterReading(sequence=None) if self.tracker.is_closed_loop:
+            case MeterReading(sequence=None) if self.tracker.is_learning:
                 if self.tracker.record_reading(gateway, frame):
                     self.dispatch.handle_feedback()
             case MeterReading(sequence=int(sequence)) if self.dispatch.is_reading_due(sequence):
@@ -193,10 +192,6 @@ class CellHead:
         issuer = self.envelopes.issuer
         self.telemetry.store(gateway, frame, self.context.now_s)
         issuer.record_telemetry(gateway)
-        baseline_w = self.envelopes.offering.flexibility.baseline_w
-        self.envelopes.estimator.record_telemetry(
-            gateway.id, self.telemetry, baseline_w, self.context.now_s
-        )
         refusing_homes = gateway.home_indices[issuer.is_refusing[gateway.homes]]
         self.envelopes.alarms.set_alarm(
             gateway, "home", refusing_homes, "holds no lease, although it was sent one"
@@ -206,23 +201,13 @@ class CellHead:
             self._poller.schedule_confirmation(gateway, issuer.compute_unconfirmed_fraction)
 
     def _needs_home_readings(self) -> bool:
-        envelopes = self.envelopes
-        if envelopes.limits.is_limiting:
-            return True
-        return envelopes.anomalies.needs_readings() or envelopes.estimator.needs_readings()
+        return self.envelopes.limits.is_limiting or self.envelopes.anomalies.needs_readings()
 
     def _handle_offers(self) -> None:
+        self.tracker.record_offers()
         self.dispatch.handle_new_offers()
         self.envelopes.planner.solar_margin = self.tracker.compute_solar_margin()
-        if self.envelopes.estimator.unconfirmed.pop_poll_request():
-            for gateway in self.telemetry.gateways.values():
-                self._poller.poll_gateway(gateway)
         self._history.record_round()
-
-    def _handle_responsiveness(self, gateway: Gateway) -> None:
-        self.envelopes.refresh.request()
-        if not gateway.is_responsive:
-            self.dispatch.stop_awaiting(gateway)
 
     def _send_metering(self, sequence: int, readings: dict[int, MeterReading]) -> None:
         shard = self.model.shard

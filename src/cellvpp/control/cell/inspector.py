@@ -13,7 +13,7 @@ from cellvpp.arrays import (
     Float64Array,
     Int32Array,
 )
-from cellvpp.control.cell.dispatch_loop import ActiveDispatch, DispatchLoop
+from cellvpp.control.cell.dispatch_loop import DispatchLoop
 from cellvpp.control.cell.envelope_loop import EnvelopeLoop
 from cellvpp.control.cell.health import assess_cells
 from cellvpp.control.cell.history.limits import HeldLimits
@@ -63,7 +63,7 @@ class CellInspector:
         context, grants, ledger = self._context, self._issuer.grants, self._issuer.ledger
         homes = slice(*self._telemetry.table.home_start[cell : cell + 2].tolist())
         charged_w = ledger.compute_charges(context.now_s, homes).sum(axis=1)
-        active = self._get_active_dispatch()
+        active = self._dispatch.get_unexpired_dispatch()
         alarms = assess_cells(
             self._telemetry, ledger.limits, self._model.cells, context.settings.planning, cell
         ).alarms
@@ -96,7 +96,7 @@ class CellInspector:
 
     def create_sampler(self) -> Callable[[range], Int32Array]:
         """Return a function from cells to the present values of their homes, by `Column`."""
-        is_in_force = self._get_active_dispatch() is not None
+        is_in_force = self._dispatch.get_unexpired_dispatch() is not None
         setpoints_w = self._envelopes.offering.list_changes_w(is_in_force)
         return lambda cells: sample_cells(
             self._telemetry,
@@ -119,7 +119,7 @@ class CellInspector:
         is_offline = telemetry.status[homes] == OFFLINE
         last_expiry_s = np.where(
             is_offline,
-            self._envelopes.estimator.get_lease_expiries_s(homes),
+            self._envelopes.offering.record.evidence.leases.latest_expiry_s[homes],
             issuer.expiry_s[homes],
         )
         expiries_s = last_expiry_s.tolist()
@@ -152,7 +152,10 @@ class CellInspector:
         limits_w = np.where(is_offline, charges_w, sent_w[:, homes])
         envelopes = _describe_envelopes(limits_w)
         constraints = self._list_constraints(cell, homes)
-        setpoints_w, confirmed_w = self._list_setpoints(cell, homes), self._list_confirmed_w(homes)
+        setpoints_w, confirmed_w = (
+            self._list_setpoints(cell, homes),
+            self._dispatch.list_answers_w(homes).tolist(),
+        )
         return [
             HomeView(
                 id=home_id,
@@ -202,13 +205,9 @@ class CellInspector:
         first_home = int(self._telemetry.table.home_start[cell])
         return constraints[homes.start - first_home : homes.stop - first_home]
 
-    def _get_active_dispatch(self) -> ActiveDispatch | None:
-        active = self._dispatch.active
-        return active if active and active.deadlines.expiry_s > self._context.now_s else None
-
     def _list_setpoints(self, cell: int, homes: slice) -> list[dict[str, int]]:
         table = self._telemetry.table
-        is_in_force = self._get_active_dispatch() is not None
+        is_in_force = self._dispatch.get_unexpired_dispatch() is not None
         setpoints_w: list[dict[str, int]] = [{} for _ in range(homes.start, homes.stop)]
         for band, name in enumerate(BAND_NAMES, start=cell * KIND_COUNT):
             devices = slice(*table.band_start[band : band + 2])
@@ -218,12 +217,6 @@ class CellInspector:
                 if 0 <= index < len(setpoints_w):
                     setpoints_w[index][name] = change_w
         return setpoints_w
-
-    def _list_confirmed_w(self, homes: slice) -> list[int]:
-        """Return the change that each home has acknowledged, or `NO_ANSWER`."""
-        if active := self._get_active_dispatch():
-            return list(self._dispatch.collect_answers(active)[homes].tolist())
-        return [NO_ANSWER] * int(homes.stop - homes.start)
 
     def _find_feeder(self, cell: int) -> int:
         feeder = np.searchsorted(self._model.grid.mv.connection_start, cell, side="right") - 1

@@ -2,129 +2,86 @@
 
 import numpy as np
 
-from cellvpp.arrays import EV_CHARGER, UNKNOWN, BoolArray, Float64Array, Int32Array, Int64Array
-from cellvpp.control.caps.dispatch import CapDispatch
-from cellvpp.control.cell.battery_energy import EnduranceEstimator
+from cellvpp.arrays import EV_CHARGER, BoolArray, Int32Array
+from cellvpp.control.cell.caps.dispatch import create_cap_dispatch
+from cellvpp.control.cell.endurance.estimator import EnduranceEstimator
+from cellvpp.control.cell.evidence.digest import has_changed
+from cellvpp.control.cell.evidence.estimator import HomeEstimator
+from cellvpp.control.cell.evidence.record import EvidenceRecord, SentLeases
+from cellvpp.control.cell.evidence.weather import IRRADIANCE
+from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import TelemetryStore
-from cellvpp.control.estimation.compliance import ComplianceMonitor
-from cellvpp.control.estimation.homes import HomeEstimator, RoundState
-from cellvpp.leases.image import NO_CEILING
-from cellvpp.market import offers as column
+from cellvpp.control.cell.tracking.compliance import ComplianceMonitor
+from cellvpp.control.host.context import HeadContext
+from cellvpp.control.shard_model import ShardModel
 from cellvpp.market.charger_rotation import rotate_setpoints
-from cellvpp.market.flexibility import HomeLimits, compute_flexibility, create_flexibility
+from cellvpp.market.flexibility import compute_flexibility, create_flexibility
 from cellvpp.market.offers import create_offers
-from cellvpp.market.setpoints import (
-    compute_remainder_w,
-    compute_setpoints,
-    divide_bands,
-    spread_remainder,
-)
-from cellvpp.model.register import Register
-from cellvpp.protocol.gateway_frames import LAPSED
+from cellvpp.market.setpoints import divide_bands
+from cellvpp.protocol.forecast import create_forecast
 
 
 class CellOffering:
-    """`offers` always holds the sums of `flexibility`, and is replaced rather than changed."""
+    """`offers` holds the sums of `flexibility`. It and `forecast` are replaced, not changed."""
 
     def __init__(
-        self,
-        telemetry: TelemetryStore,
-        default_limits_w: Int32Array,
-        register: Register,
-        estimator: HomeEstimator,
-        caps: CapDispatch | None = None,
+        self, context: HeadContext, state: CellState, model: ShardModel, telemetry: TelemetryStore
     ) -> None:
-        self.caps = caps
+        register, cell_count = model.register, len(telemetry.home_counts)
+        self._context, self._telemetry, self._logged_digest = context, telemetry, state.digest
         self._is_dispatchable = ~(register.is_polled | register.is_opted_out)
-        self._telemetry, self._is_polled = telemetry, register.is_polled
-        self._default_limits_w = default_limits_w
-        self.is_offering: BoolArray = np.zeros(len(telemetry.status), np.bool_)
-        self.ceilings_w: Int32Array = np.full_like(default_limits_w, NO_CEILING)
-        self.flexibility = create_flexibility(telemetry.table)
-        self.estimator = estimator
+        self.record = EvidenceRecord(context, state, model, telemetry)
+        self.estimator = HomeEstimator(
+            self.record, telemetry, register.is_polled, context.timing, state.digest
+        )
+        self.caps = create_cap_dispatch(telemetry, register, context.timing)
         self.compliance = ComplianceMonitor(telemetry.table)
-        self.endurance = EnduranceEstimator(telemetry, register)
-        self._updated_s = 0.0
-        self._mean_offer_w = np.zeros((2, len(telemetry.home_counts)))  # per home, up and down
-        self.offers = create_offers(len(telemetry.home_counts))
-        self.setpoints_w: Int32Array = np.zeros(len(telemetry.table.home), np.int32)  # the newest
-        self._prepared: tuple[Int32Array, Int32Array, Int32Array] | None = None
+        self._endurance = EnduranceEstimator(context, telemetry, register, state.energy)
+        self.flexibility = create_flexibility(telemetry.table)
+        self.offers, self.forecast = create_offers(cell_count), create_forecast(cell_count)
+        self.offered_s = -np.inf
+        self.lease_age_s = 0.0  # by which leases are shorter than new ones, as their grants end
+        self._mean_offer_w = np.zeros((cell_count, 2))  # per home, up and down
+        self.setpoints_w: Int32Array = np.zeros(len(telemetry.table.home), np.int32)  # in force
+        self._setpoint_expiry_s = np.inf
 
-    def set_ceilings(self, ceilings_w: Int32Array) -> None:
-        """Bound the dispatch from the next `update` on, also below zero, where no lease can."""
-        self.ceilings_w = ceilings_w
+    @property
+    def is_offering(self) -> BoolArray:
+        return np.asarray(self.record.is_offering)
 
-    def set_defaults(self, default_limits_w: Int32Array) -> None:
-        """Set the limits that homes fall back to, from the next `update` on."""
-        self._default_limits_w = default_limits_w
-
-    def update(
-        self,
-        limits_w: Int32Array,
-        is_leased: BoolArray,
-        lease_expiry_s: Float64Array,
-        lease_lag_s: Float64Array,
-        now_s: float,
-    ) -> None:
+    def update_offers(self, leases: SentLeases) -> None:
         """Recompute the offers from the newest telemetry and the envelopes that homes hold."""
-        telemetry, sent_limits_w = self._telemetry, limits_w
-        is_lapsed, default_w = telemetry.status == LAPSED, self._default_limits_w
-        # A polled home stays on its default until it fetches the lease that it was sent.
-        is_offering = is_leased & ~(is_lapsed & self._is_polled)
-        if self._is_polled.any():  # it then keeps that lease through many newer rounds
-            fetched_w, fetched_expiry_s = telemetry.fetched_limits_w, telemetry.fetched_expiry_s
-            limits_w = np.where(self._is_polled & (fetched_w != UNKNOWN), fetched_w, limits_w)
-            # The ledger charges an upper bound, and a lapsed home reports the default in force.
-            default_w = np.where(self._is_polled & is_lapsed, telemetry.default_w, default_w)
-            has_fetched = self._is_polled & np.isfinite(fetched_expiry_s) & ~is_lapsed
-            lease_expiry_s = np.where(has_fetched, fetched_expiry_s, lease_expiry_s)
-            lease_lag_s = lease_lag_s * ~has_fetched
-            is_offering &= ~has_fetched | (fetched_expiry_s > now_s)
-        for gateway in telemetry.gateways.values():
-            if not gateway.is_responsive:
-                is_offering[gateway.homes] = False
-        self.is_offering, self._updated_s = is_offering, now_s
-        self.offers, self._prepared = create_offers(len(telemetry.home_counts)), None
-        dispatch_limits_w = np.minimum(limits_w, self.ceilings_w)
-        homes = HomeLimits(
-            is_offering,
-            telemetry.load_w,
-            limits_w,
-            default_w,
-            dispatch_limits_w,
-            self._is_dispatchable,
+        telemetry, flexibility, now_s = self._telemetry, self.flexibility, self._context.now_s
+        if now_s >= self._setpoint_expiry_s:
+            self.setpoints_w, self._setpoint_expiry_s = np.zeros_like(self.setpoints_w), np.inf
+        limits, offers = self.record.record_round(leases), create_offers(len(telemetry.home_counts))
+        compute_flexibility(
+            telemetry.table, telemetry.powers, limits, self._is_dispatchable, flexibility, offers
         )
-        compute_flexibility(telemetry.table, telemetry.powers, homes, self.flexibility, self.offers)
-        self.compliance.choose_test_setpoints(self.flexibility, now_s)
-        self.withdraw_unresponsive()
-        self.endurance.update_offers(self.offers, self.flexibility, is_offering, now_s)
-        totals = self.offers.totals
-        totals[:, column.STORED_WH] = telemetry.stored_wh
-        totals[:, column.STORABLE_WH] = telemetry.storable_wh
-        has_no_lease = totals[:, column.LEASED_HOME_COUNT] == 0
-        totals[:, column.UNAVAILABLE_CELL_COUNT] = has_no_lease & (telemetry.home_counts > 0)
+        self.compliance.choose_test_setpoints(flexibility, now_s)
+        self.offers, self.offered_s = self.compliance.withdraw_offers(flexibility, offers), now_s
+        self._endurance.update_offers(
+            self.offers, flexibility, limits.is_offering, self.setpoints_w
+        )
+        offers.stored_wh[:], offers.storable_wh[:] = telemetry.stored_wh, telemetry.storable_wh
+        has_no_lease = offers.leased_home_count == 0
+        offers.unavailable_cell_count[:] = has_no_lease & (telemetry.home_counts > 0)
         if self.caps:
-            unresponsive = self.compliance.unresponsive
-            sent = homes._replace(
-                limits_w=sent_limits_w, dispatch_limits_w=np.minimum(sent_limits_w, self.ceilings_w)
+            irradiance, unresponsive = (
+                self.record.weather.values[IRRADIANCE],
+                self.compliance.counts,
             )
-            self.caps.update_offers(homes, sent, self.flexibility, unresponsive, totals, now_s)
-        state = RoundState(
-            homes,
-            self.flexibility,
-            telemetry.powers,
-            lease_expiry_s,
-            is_lapsed,
-            lease_lag_s,
-            telemetry.fetched_s if self._is_polled.any() else np.zeros(0),
-        )
-        self.estimator.record_round(state, totals, now_s)
-        if not is_offering.all():
-            self._estimate_lost_offers()
-
-    def create_forecast(self) -> Int64Array:
-        forecast_w = self.estimator.forecast_w
-        return self.caps.add_forecast(forecast_w) if self.caps else forecast_w
+            self.caps.update_offers(
+                limits, leases.limits_w, flexibility, irradiance, unresponsive, offers, now_s
+            )
+        self.forecast, digest = self.estimator.complete_offers(offers, now_s)
+        if self.caps:
+            self.forecast.polled_w[:] = self.caps.forecast.expected_w.T
+        self._estimate_lost_offers()
+        self._estimate_lease_age()
+        if has_changed(digest, self._logged_digest):
+            self._logged_digest = digest
+            self._context.commit(digest, lambda: None)
 
     def list_changes_w(self, has_setpoints: bool, devices: slice = np.s_[:]) -> Int32Array:
         """Return the change that setpoints, if they are in force, or a cap ask of each device."""
@@ -134,52 +91,35 @@ class CellOffering:
     def withdraw_unresponsive(self) -> None:
         self.offers = self.compliance.withdraw_offers(self.flexibility, self.offers)
 
-    def divide_commands(self, band_w: Int32Array) -> Int32Array:
-        """Return the devices' setpoints for the closed loop's `band_w`, of shape (cells, kinds)."""
-        band_start, available_w = self._telemetry.table.band_start, self.offers.available_w
+    def replace_setpoints(
+        self, band_w: Int32Array, is_addressed: BoolArray, expiry_s: float, has_real_chargers: bool
+    ) -> None:
+        """Divide the commands `band_w`, of shape (cells, kinds), among the devices."""
+        table, flexibility = self._telemetry.table, self.flexibility
         setpoints_w = divide_bands(
-            band_w.astype(np.int64), available_w, band_start, self.flexibility.device_w
+            band_w, self.offers.available_w, table.band_start, flexibility.device_w
         )
-        if band_w[:, EV_CHARGER].any():
-            table, baseline_w = self._telemetry.table, self.flexibility.device_baseline_w
-            setpoints_w = rotate_setpoints(table, setpoints_w, baseline_w, self._updated_s)
+        if has_real_chargers and band_w[:, EV_CHARGER].any():
+            baseline_w = flexibility.device_baseline_w
+            setpoints_w = rotate_setpoints(table, setpoints_w, baseline_w, self.offered_s)
         self.compliance.add_test_setpoints(setpoints_w)
-        return setpoints_w
-
-    def prepare_setpoints(self, share_w: Int32Array) -> tuple[Int32Array, Int32Array]:
-        """Return `divide_shares(share_w)`, which is cached until the offers change."""
-        if self._prepared is None or self._prepared[0] is not share_w:
-            self._prepared = share_w, *self.divide_shares(share_w.astype(np.int64))
-        return self._prepared[1:]
-
-    def replace_setpoints(self, share_w: Int32Array) -> Int32Array:
-        """Set `setpoints_w` for a new dispatch, and return the part of them that is on offer."""
-        self.setpoints_w, offered_w = self.prepare_setpoints(share_w)
-        return offered_w
-
-    def divide_shares(self, share_w: Int64Array) -> tuple[Int32Array, Int32Array]:
-        """Return the devices' setpoints for `share_w`, and the part of them that is on offer."""
-        table, available_w = self._telemetry.table, self.offers.available_w
-        offered_w = compute_setpoints(
-            share_w, available_w, table.band_start, self.flexibility.device_w
-        )
-        remainder_w = compute_remainder_w(share_w, available_w)
-        if not remainder_w.any():
-            return offered_w, offered_w
-        # A home clamps the remainder only to its lease, which may be above its ceiling.
-        is_uncapped = self.is_offering & (self.ceilings_w.min(axis=0) == NO_CEILING)
-        return spread_remainder(
-            remainder_w, offered_w, table, is_uncapped & self._is_dispatchable
-        ), offered_w
+        self.setpoints_w, self._setpoint_expiry_s = setpoints_w, expiry_s
+        self.record.record_setpoints(setpoints_w, is_addressed, expiry_s)
 
     def _estimate_lost_offers(self) -> None:
         """Unreachable homes would offer about as much as their neighbours do."""
-        available_w, totals = self.offers
-        leased_counts, offered_w = totals[:, column.LEASED_HOME_COUNT], available_w.sum(axis=2).T
-        shard_mean_w = offered_w.sum(axis=1, keepdims=True) / max(leased_counts.sum(), 1)
-        if leased_counts.any():
-            self._mean_offer_w = np.where(
-                leased_counts, offered_w / np.maximum(leased_counts, 1), shard_mean_w
-            )
-        lost_w = self._mean_offer_w * (self._telemetry.home_counts - leased_counts)
-        totals[:, column.LOST_UP_W], totals[:, column.LOST_DOWN_W] = lost_w
+        offered_w, counts = (
+            self.offers.available_w.sum(axis=2),
+            self.offers.leased_home_count[:, None],
+        )
+        if counts.any():
+            shard_mean_w = offered_w.sum(axis=0) / counts.sum()
+            self._mean_offer_w = np.where(counts, offered_w / counts.clip(1), shard_mean_w)
+        self.offers.lost_w[:] = self._mean_offer_w * (self._telemetry.home_counts[:, None] - counts)
+
+    def _estimate_lease_age(self) -> None:
+        """A cell's leases end together, so its first home stands for it."""
+        homes = self._telemetry.table.home_start[:-1].clip(max=len(self.is_offering) - 1)
+        expiry_s = self.record.evidence.leases.latest_expiry_s[homes]
+        ages_s = (self.offered_s + self.record.lease_s - expiry_s)[self.is_offering[homes]]
+        self.lease_age_s = float(ages_s.clip(0).sum() / max(len(ages_s), 1))

@@ -25,11 +25,7 @@ _SHED_RENEWAL_FACTOR: Final = 1.5
 
 
 class Poller:
-    """Calls `on_telemetry` when a poll is answered or has timed out, and for each late answer.
-
-    In closed loop the timeout is longer, and `on_delay` is called at the time of the usual one,
-    unless there is no telemetry to make offers from.
-    """
+    """Calls `on_telemetry` when a poll is answered or has timed out, and for each late answer."""
 
     def __init__(
         self,
@@ -37,12 +33,11 @@ class Poller:
         telemetry: TelemetryStore,
         alarms: AlarmTable,
         on_telemetry: Callable[[], None],
-        on_delay: Callable[[], None],
     ) -> None:
         self._context = context
         self._telemetry = telemetry
         self._alarms = alarms
-        self._on_telemetry, self._on_delay = on_telemetry, on_delay
+        self._on_telemetry = on_telemetry
         # The fields of each `Poll`:
         self.needs_device_readings = self.needs_home_readings = False
         self.meter_period_s = 0.0
@@ -133,8 +128,6 @@ class Poller:
         self._send_polls(poll_number, attempt_number + 1)
         last_attempt_number = _FIRST_POLL_ATTEMPT_COUNT if poll_number == 1 else 1
         if self.meter_period_s and len(self._unanswered) == len(self._telemetry.gateways):
-            if attempt_number == last_attempt_number and self._telemetry.list_requests():
-                self._on_delay()
             last_attempt_number = _SLOW_FIELD_ATTEMPT_COUNT
         for gateway in self._unanswered.values():
             if attempt_number >= last_attempt_number and not gateway.request:

@@ -6,7 +6,7 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, UNKNOWN, BoolArray, Float64Array, Int32Array
+from cellvpp.arrays import EXPORT, IMPORT, UNKNOWN, BoolArray, Float64Array, Int32Array, Int64Array
 from cellvpp.leases.terms import LeaseRequest
 from cellvpp.market.devices import DeviceRanges, DeviceTable
 from cellvpp.model.gateway_scope import GatewayScope
@@ -125,6 +125,11 @@ class TelemetryStore:
         """Return each cell's number of marked homes."""
         homes = np.flatnonzero(is_counted)
         return np.diff(np.searchsorted(homes, self.table.home_start)).astype(np.int32)
+
+    def find_cells(self, homes: Int64Array) -> Int64Array:
+        """Return the cell of each of `homes`, which must be sorted."""
+        counts = np.diff(homes.searchsorted(self.table.home_start))
+        return np.arange(len(counts)).repeat(counts)
 
     def expand_to_homes(self, cell_flags: BoolArray) -> BoolArray:
         return np.repeat(cell_flags, self.home_counts)

@@ -16,7 +16,7 @@ class RebalancingWindow:
     def __init__(self) -> None:
         self._sequence, self._request_id = 0, ""
         self._started_s = self._open_s = -math.inf
-        self._finished_s = math.inf  # the time of the newest outcome, if it is final
+        self._finished_s = math.inf  # the time of the newest outcome
 
     def record_shares(self, sequence: int, now_s: float) -> None:
         if sequence > self._sequence:
@@ -26,8 +26,8 @@ class RebalancingWindow:
         if request_id != self._request_id:
             self._request_id, self._started_s, self._finished_s = request_id, now_s, math.inf
 
-    def record_outcome(self, is_final: bool, now_s: float) -> None:
-        self._finished_s = now_s if is_final else math.inf
+    def record_outcome(self, now_s: float) -> None:
+        self._finished_s = now_s
 
     def is_open(self, timing: Timing, now_s: float) -> bool:
         """Call this at each step."""

@@ -1,10 +1,9 @@
-"""Clears an absolute target again between dispatches, as the metered baseline moves.
+"""Clears the newest target again, every second and on new offers, until it expires.
 
-A correction keeps its dispatch's sequence and expiry, and has a number of its own. The cells log it
-before they act on it. The dispatcher does not, because a new head corrects only its own dispatches.
+That follows a moving baseline, capacity that comes and goes, and unreachable homes that lapse or
+return. A correction keeps its dispatch's sequence and expiry, and has a number of its own. Cells
+log it before they act on it. The dispatcher does not, because it follows from the logged target.
 """
-
-from typing import Final
 
 import numpy as np
 
@@ -12,48 +11,59 @@ from cellvpp.control.dispatcher.execution import Execution
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.share_link import Deadlines
-from cellvpp.market.clearing import CORRECTION_PERIOD_S
-from cellvpp.protocol.entries import Plan
-
-_MIN_CHANGE_HOME_W: Final = 1.0  # of the sum of the shares, per home
+from cellvpp.leases.terms import LeaseId
+from cellvpp.market.clearing import CORRECTION_PERIOD_S, clip_to_offers, is_material_change
+from cellvpp.protocol.gateway_frames import REVISION_COUNT
 
 
 class Corrector:
-    """Corrects one plan, until `stop` or the plan's expiry."""
+    """Corrects the plan of one finished execution, in phase with its interval."""
 
-    def __init__(
-        self, context: HeadContext, market: Market, execution: Execution, expiry_s: float
-    ) -> None:
-        self._context, self._market = context, market
-        self._execution, self._expiry_s = execution, expiry_s
-        self._correction_count = 0
-        context.call_later(CORRECTION_PERIOD_S, self._correct_plan)
+    def __init__(self, context: HeadContext, market: Market, execution: Execution) -> None:
+        self._context, self._market, self._plan = context, market, execution.plan
+        self._share_w = execution.share_w * execution.has_answered
+        self._expiry_s = execution.deadlines.expiry_s
+        # The epoch orders this head's corrections after those of a previous head of the plan.
+        self._correction = LeaseId(context.epoch, 0).pack()
+        self._unscheduled_s = -np.inf  # the time of the last correction between two periods
+        # The last period's midpoint, which its shares are for, is the end of the interval.
+        remaining_s = (
+            execution.end_s - CORRECTION_PERIOD_S / 2 - context.now_s
+        ) % CORRECTION_PERIOD_S
+        self._period_start_s = context.now_s + remaining_s - CORRECTION_PERIOD_S
+        context.call_later(remaining_s, self._run_period)
 
     def stop(self) -> None:
         self._expiry_s = -np.inf
 
-    def _correct_plan(self) -> None:
-        context, market = self._context, self._market
-        if context.now_s >= self._expiry_s:
-            return
-        context.call_later(CORRECTION_PERIOD_S, self._correct_plan)
-        if not market.has_metered_baselines():
-            return
-        previous = self._execution.plan
-        plan = market.create_plan(previous.sequence, previous.request)
-        change_w = abs(int(plan.share_w.sum()) - int(previous.share_w.sum()))
-        if change_w > _MIN_CHANGE_HOME_W * market.home_count:
-            self._execution.replace_plan(plan)
-            self._send_shares(plan)
+    def handle_new_offers(self) -> None:
+        """Correct at once, unless that rate would use up the revisions within an interval."""
+        min_gap_s = 2 * self._context.timing.dispatch_interval_s / REVISION_COUNT
+        if self._context.now_s >= self._unscheduled_s + min_gap_s and self._correct_plan():
+            self._unscheduled_s = self._context.now_s
 
-    def _send_shares(self, plan: Plan) -> None:
+    def _run_period(self) -> None:
+        if self._context.now_s < self._expiry_s:
+            self._context.call_later(CORRECTION_PERIOD_S, self._run_period)
+            self._period_start_s = self._context.now_s
+            self._correct_plan()
+
+    def _correct_plan(self) -> bool:
+        """Send new shares and return True, unless the present ones deliver about as much."""
         market, now_s = self._market, self._context.now_s
-        self._correction_count += 1
-        share_w = plan.share_w.astype(np.int64)
+        if now_s >= self._expiry_s:
+            return False
+        time_s = market.compute_effect_time_s(self._period_start_s)
+        share_w = market.clear_target(self._plan.request, time_s).share_w
+        available_w = market.offers.get_available_w(now_s)
+        kept_w = sum(
+            clip_to_offers(int(self._share_w[feeders].sum()), available_w[feeders])
+            for feeders in market.feeders
+        )
+        if not is_material_change(int(share_w.sum()) - kept_w, kept_w, market.home_count):
+            return False
+        self._correction, self._share_w = self._correction + 1, share_w
         deadlines = Deadlines(min(now_s + CORRECTION_PERIOD_S, self._expiry_s), self._expiry_s)
-        for shard, feeders in enumerate(market.feeders):
-            terms = market.create_terms(plan, shard)._replace(correction=self._correction_count)
-            present = np.ones_like(share_w[feeders], np.bool_)
-            market.links[shard].send_shares(
-                plan.sequence, deadlines, present, share_w[feeders], plan.allowance_w, terms
-            )
+        for shard in sorted(market.find_addressed_shards(share_w)):
+            market.send_shares(shard, self._plan, share_w, deadlines, self._correction)
+        return True

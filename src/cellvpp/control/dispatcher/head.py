@@ -5,11 +5,11 @@ from typing import Final
 
 import numpy as np
 
+from cellvpp.control.dispatcher.lease_probe import LeaseProbe
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.dispatcher.metering import MeteringLog
 from cellvpp.control.dispatcher.sequencer import Sequencer
 from cellvpp.control.dispatcher.state import DispatcherState
-from cellvpp.control.estimation.lease_probe import LeaseProbe
 from cellvpp.control.host.context import HeadContext, Respond
 from cellvpp.control.limits.coordinator import LimitCoordinator
 from cellvpp.control.model_change.coordinator import ChangeCoordinator
@@ -54,7 +54,8 @@ class DispatcherHead:
         offers.inherit_estimates(state.baselines_w, state.unreachable_feeders, context.now_s)
         if plan := state.reported_plan:
             self.market.caps.inherit_fraction(plan.cap_fraction, context.now_s)
-            offers.inherit_shares(plan.share_w.astype(np.int64), context.now_s)
+            age = context.settings.read_wall_clock() - plan.request.issued_at
+            offers.inherit_shares(plan.share_w.astype(np.int64), age.total_seconds(), context.now_s)
         self.lease_probe = LeaseProbe(context, offers)
         self._metering = MeteringLog(context, state, self.market)
         self.sequencer = Sequencer(context, state, self.market, self._metering.handle_report)
@@ -72,8 +73,8 @@ class DispatcherHead:
             case Summary():
                 is_new_head = message.epoch > self.market.links[message.shard].epoch
                 self.market.store_summary(message)
-                if returning_shards := self.sequencer.returning_shards:
-                    returning_shards.handle_summary(message.shard)
+                if self.sequencer.corrector:
+                    self.sequencer.corrector.handle_new_offers()
                 if is_new_head and execution:
                     execution.send_shares(message.shard)
                 elif is_new_head:
@@ -152,7 +153,7 @@ class DispatcherHead:
 
     def _send_beacons(self) -> None:
         context, first_feeders = self.context, [feeders.start for feeders in self.market.feeders]
-        remaining_s = self.market.offers.get_earliest_lapses_s()[first_feeders] - context.now_s
+        remaining_s = self.market.offers.earliest_expiry_s[first_feeders] - context.now_s
         token, sequence = context.create_token(), self.state.last_sequence
         context.broadcast(Beacon(context.epoch, token, sequence, remaining_s.astype(np.float32)))
         context.call_later(_BEACON_PERIOD_S, self._send_beacons)

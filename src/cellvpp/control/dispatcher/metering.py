@@ -6,6 +6,7 @@ from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.estimation.meters import MAX_OPEN_COUNT, MeterCollector, sum_readings
 from cellvpp.control.host.context import HeadContext
+from cellvpp.market.offers import sum_rows
 from cellvpp.protocol.entries import Metered
 from cellvpp.protocol.messages import Metering
 from cellvpp.protocol.requests import ListReports
@@ -52,7 +53,7 @@ class MeteringLog:
 
     def _sum_shards(self, sequence: int, readings: dict[int, Metering]) -> None:
         market, open_plan = self._market, self._state.open_plan
-        totals = market.offers.get_offers(self._context.now_s).totals.sum(axis=0)
+        totals = sum_rows(market.offers.get_offers(self._context.now_s))
         entry = sum_readings(sequence, readings.values(), market.home_count, totals)
         if open_plan and open_plan.sequence == sequence:
             self._deferred_entry = entry

@@ -15,7 +15,6 @@ from cellvpp.control.dispatcher.corrections import Corrector
 from cellvpp.control.dispatcher.execution import Execution
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.dispatcher.reporting import build_report
-from cellvpp.control.dispatcher.returning_shards import ReturningShards
 from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.host.context import HeadContext, Respond
 from cellvpp.control.share_link import Deadlines
@@ -64,8 +63,7 @@ class Sequencer:
             context.now_s + timeout_s for timeout_s in timeouts_s
         )
         self.execution: Execution | None = None
-        self.returning_shards: ReturningShards | None = None
-        self._corrector: Corrector | None = None
+        self.corrector: Corrector | None = None
         for timeout_s in timeouts_s:
             context.call_later(timeout_s, self.start_next)
 
@@ -136,11 +134,10 @@ class Sequencer:
             self._targets.pop(request.request_id).respond(refusal)
         else:
             self._is_busy = True
-            self.returning_shards = None
-            if self._corrector:
-                self._corrector.stop()
+            if self.corrector:
+                self.corrector.stop()
             plan = self._market.create_plan(self._state.last_sequence + 1, request)
-            self._commit_plan(plan, target)
+            self._context.commit(plan, lambda: self._execute_plan(plan, target))
 
     def _find_order_conflict(self, request: PostTarget) -> Refusal | None:
         if request.client_sequence is None:
@@ -154,15 +151,15 @@ class Sequencer:
     def _finish_inherited(self, plan: Plan) -> None:
         self._is_busy = True
         now_s = self._context.now_s
+        expiry_s = now_s + self._context.timing.target_validity_s
+        self._market.offers.record_shares(slice(None), plan.share_w.astype(int), expiry_s, now_s)
         retry = self._targets.get(plan.request.request_id)
         if retry and not self._is_expired(retry):
             self._execute_plan(plan, retry)
         else:
             target = _Target(plan.request, now_s, now_s, {})
             target = self._targets.setdefault(plan.request.request_id, target)
-            execution = self._create_execution(plan, target)
-            execution.complete_estimate()
-            self._commit_report(execution, target)
+            self._create_execution(plan, target).finish()
 
     def _is_expired(self, target: _Target) -> bool:
         return self._context.now_s > target.posted_s + self._context.timing.request_timeout_s
@@ -177,23 +174,9 @@ class Sequencer:
             context, self._market, plan, deadlines, lambda due: self._commit_report(due, target)
         )
 
-    def _commit_plan(self, plan: Plan, target: _Target) -> None:
-        expiry_s = target.posted_s + self._context.timing.target_validity_s
-        # Before the commit, while the estimates are still those of `plan`.
-        returning_shards = ReturningShards(self._context, self._market, plan, expiry_s)
-
-        def execute_plan() -> None:
-            self.returning_shards = returning_shards
-            self._execute_plan(plan, target)
-
-        self._context.commit(plan, execute_plan)
-
     def _execute_plan(self, plan: Plan, target: _Target) -> None:
-        execution = self.execution = self._create_execution(plan, target)
-        execution.start()  # with no reachable shard, this reports and resets `self.execution`
-        if plan.request.net_export_mw is not None:
-            expiry_s = target.posted_s + self._context.timing.target_validity_s
-            self._corrector = Corrector(self._context, self._market, execution, expiry_s)
+        self.execution = self._create_execution(plan, target)
+        self.execution.start()
 
     def _commit_report(self, execution: Execution, target: _Target) -> None:
         report = build_report(
@@ -206,10 +189,11 @@ class Sequencer:
             self._is_busy = False
             self.start_next()
 
-        self.execution = None
+        if self.execution:
+            self.execution, self.corrector = None, Corrector(self._context, self._market, execution)
         offers = self._market.offers
         unreachable_feeders = offers.describe_unreachable(self._context.now_s)
-        baselines_w = offers.describe_moved_baselines(self._state.baselines_w)
+        baselines_w = offers.describe_moved_baselines(self._state.baselines_w, self._context.now_s)
         self._context.commit(Reported(report, unreachable_feeders, baselines_w), answer)
 
 

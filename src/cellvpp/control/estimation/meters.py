@@ -6,10 +6,9 @@ from typing import Final, Generic, TypeVar
 
 import numpy as np
 
-from cellvpp.arrays import Int64Array
 from cellvpp.control.formatting import convert_to_mega
 from cellvpp.control.host.context import HeadContext
-from cellvpp.market import offers as column
+from cellvpp.market.offers import Offers, compute_default_export_w
 from cellvpp.protocol.entries import Metered
 from cellvpp.protocol.messages import (
     METERED_CHANGE,
@@ -57,13 +56,13 @@ class MeterCollector(Generic[_Reading]):
 
 
 def sum_readings(
-    sequence: int, readings: Iterable[Metering], home_count: int, totals: Int64Array
+    sequence: int, readings: Iterable[Metering], home_count: int, totals: Offers
 ) -> Metered:
     """Sum `readings`. The net export includes an estimate for the other homes."""
     sums = np.concatenate([reading.power_w for reading in readings]).sum(axis=0).tolist()
     change_w, metered_count = sums[METERED_CHANGE], sums[METERED_HOME_COUNT]
     unmetered_count, net_export_mw = home_count - metered_count, math.nan
-    known_count = home_count - int(totals[column.UNKNOWN_HOME_COUNT])
+    known_count = home_count - int(totals.unknown_home_count)
     if unmetered_count <= min(MAX_UNMETERED_FRACTION * home_count, known_count):
         unmetered_w = _estimate_unmetered_w(unmetered_count, known_count, home_count, totals)
         net_export_mw = convert_to_mega(sums[METERED_NET_EXPORT] + unmetered_w)
@@ -72,14 +71,14 @@ def sum_readings(
 
 
 def _estimate_unmetered_w(
-    unmetered_count: int, known_count: int, home_count: int, totals: Int64Array
+    unmetered_count: int, known_count: int, home_count: int, totals: Offers
 ) -> int:
     """Return the export of average homes on their defaults, plus what their live leases add.
 
     It uses the offers alone, because the meters follow a new envelope only as devices settle.
     """
-    default_w = int(totals[[column.BASELINE_W, column.LAPSE_CHANGE_W, column.FALLBACK_W]].sum())
-    unreachable_count = home_count - int(totals[column.LEASED_HOME_COUNT])
-    leased_w = -int(totals[column.UNREACHABLE_LAPSE_CHANGE_W])
+    default_w = int(compute_default_export_w(totals))
+    unreachable_count = home_count - int(totals.leased_home_count)
+    leased_w = -int(totals.unreachable_lapse_change_w)
     home_w = default_w / max(known_count, 1) + leased_w / max(unreachable_count, unmetered_count, 1)
     return round(unmetered_count * home_w)

@@ -11,9 +11,10 @@ from cellvpp.control.feeder.inspector import FeederInspector
 from cellvpp.control.feeder.state import FeederState
 from cellvpp.control.host.context import HeadContext, Respond
 from cellvpp.control.shard_model import ShardModel
-from cellvpp.market.offers import Offers, sum_by_parent
+from cellvpp.market.offers import sum_by_parent, sum_children
 from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.protocol.entries import Derate, UnreachableCells
+from cellvpp.protocol.forecast import compute_leads_s
 from cellvpp.protocol.grid_health import HealthTable, summarise_feeders
 from cellvpp.protocol.messages import (
     Call,
@@ -93,7 +94,7 @@ class FeederHead:
     def _log_unreachable_cells(self) -> None:
         offers = self.dispatch.offers
         cells = offers.describe_unreachable(self.context.now_s)
-        baselines_w = offers.describe_moved_baselines(self.state.baselines_w)
+        baselines_w = offers.describe_moved_baselines(self.state.baselines_w, self.context.now_s)
         if cells or self.state.unreachable_cells or baselines_w is not None:
             self.context.commit(UnreachableCells(cells, baselines_w), lambda: None)
 
@@ -108,7 +109,7 @@ class FeederHead:
         context, cell_start = self.context, self._cell_start
         if context.now_s >= self._offered_s + context.timing.offer_validity_s:
             return
-        available_w, totals = self.dispatch.offers.get_offers(self._offered_s)
+        offers, times_s = self.dispatch.offers, self._offered_s + compute_leads_s(context.timing)
         health = summarise_feeders(
             self._cell_health.get_health(context.now_s),
             cell_start,
@@ -121,8 +122,8 @@ class FeederHead:
                 context.epoch,
                 context.create_token(),
                 self.dispatch.all_feeders,
-                Offers(sum_by_parent(available_w, cell_start), sum_by_parent(totals, cell_start)),
-                sum_by_parent(self.dispatch.offers.compute_forecast(self._offered_s), cell_start),
+                sum_children(offers.get_offers(self._offered_s), cell_start),
+                sum_children(offers.compute_forecast(self._offered_s, times_s), cell_start),
                 health,
                 grant_request=None,
                 age_s=context.now_s - self._offered_s,

@@ -9,7 +9,6 @@ from numpy.typing import ArrayLike, NDArray
 from cellvpp.arrays import Int32Array
 from cellvpp.grid.ids import ABSENT, IdList
 from cellvpp.leases.image import Arrivals
-from cellvpp.market.offers import Offers
 from cellvpp.protocol.entries import (
     AbortModel,
     AcceptedShares,
@@ -86,7 +85,7 @@ def remap_unreachable(
     return UnreachableChildren(
         positions[is_kept].astype(np.int64),
         children.unreachable_for_s[is_kept],
-        Offers(*(rows[is_kept] for rows in children.offers)),
+        None,
         children.setpoint_range_w[:, is_kept],
     )
 

@@ -122,11 +122,11 @@ def test_unresponsive_devices_are_listed_tested_and_readmitted():
     assert len(offering.compliance.unresponsive) < len(listed_homes)
 
 
-def test_loop_opens_again_once_the_links_are_fast():
+def test_learning_stops_once_the_links_are_fast():
     targets = (Target(0, -0.3), Target(32, 0.3), Target(44, -0.2))
     run = start_run(48, targets, [FieldLink(at_s=2, duration_s=14, delay_s=2)], model="ideal")
     run.cluster.run_for(14)
-    assert get_cell_head(run).tracker.is_closed_loop
+    assert get_cell_head(run).tracker.is_learning
     report = run.play_to_end().desk[-1].report
     assert report.expected_mw == -0.2
     assert report.expected_range_mw == pytest.approx((-0.2, -0.2), abs=0.006)

@@ -2,8 +2,8 @@ import numpy as np
 import pytest
 
 from cellvpp.control.cell.tracking.control_law import ControlLaw
-from cellvpp.control.estimation.observer import PlantObserver
-from cellvpp.control.estimation.readings import ShardReading
+from cellvpp.control.cell.tracking.observer import PlantObserver
+from cellvpp.control.cell.tracking.readings import ShardReading
 
 HOME_COUNT, SHARE_W = 1000, 100_000
 AVAILABLE_W = np.array([[10**7, 0, 0], [10**7, 0, 0]])

@@ -16,7 +16,7 @@ from cellvpp.arrays import (
     Int32Array,
     Int64Array,
 )
-from cellvpp.control.caps.dispatch import CapDispatch
+from cellvpp.control.cell.caps.dispatch import CapDispatch
 from cellvpp.control.cell.leasing.grant_needs import GrantNeeds
 from cellvpp.control.cell.leasing.grants import HeldGrants
 from cellvpp.control.cell.measured_state import MeasuredState
@@ -40,7 +40,6 @@ from cellvpp.protocol.gateway_frames import (
 from cellvpp.protocol.messages import GrantRequest
 
 _MAX_AWAITING_COUNT: Final = 1024  # earlier confirmations take effect, but get no answer
-_MAX_SENT_ROUND_COUNT: Final = 512  # covers a poll interval
 
 
 class _HomeClass(NamedTuple):
@@ -94,8 +93,6 @@ class EnvelopeIssuer:
         # Homes that still report no lease, half a renewal period after they were sent one.
         self.is_refusing: BoolArray = np.zeros(len(telemetry.status), np.bool_)
         self._unconfirmed_since_s = np.full(len(telemetry.status), np.inf)
-        # The packed id of each recent round, and the arrival of its newest token.
-        self._sent_rounds: deque[tuple[int, float]] = deque(maxlen=_MAX_SENT_ROUND_COUNT)
 
     def record_telemetry(self, gateway: Gateway) -> None:
         """Apply the releases and defaults that `gateway` has reported, and update `is_refusing`."""
@@ -117,19 +114,6 @@ class EnvelopeIssuer:
         """Return the fraction of homes that were lapsed, and have only just been sent a lease."""
         is_unconfirmed = self._unconfirmed_since_s[gateway.homes] < np.inf
         return float((is_unconfirmed & ~self.is_refusing[gateway.homes]).mean())
-
-    def compute_lease_lags_s(self) -> Float64Array:
-        """Return the time from each home's settled lease to the newest round, or 0 if unknown."""
-        settled_ids = self._telemetry.settled_id
-        if not self._sent_rounds:
-            return np.zeros(len(settled_ids))
-        round_ids, sent_s = map(np.array, zip(*self._sent_rounds, strict=True))
-        indices = settled_ids - (round_ids[0] - 1)  # the ids are consecutive
-        lags_s: Float64Array = np.append(0, sent_s[-1] - sent_s).take(indices, mode="clip")
-        if polled := self._classes.get(Horizon.SLOW):
-            # A polled home reports before the lease that it has just fetched can settle.
-            np.minimum(lags_s, polled.terms.renewal_s, out=lags_s, where=polled.is_member)
-        return lags_s
 
     def find_unsafe_defaults(self) -> Int64Array:
         """Return the homes whose old default keeps their cell from fitting its grant."""
@@ -196,7 +180,6 @@ class EnvelopeIssuer:
         evaluate_fit = partial(self._evaluate_fit, self.grants.nest_grants(context.now_s))
         grant_expiry_s = self.grants.expiry_s.copy()
         requests = telemetry.list_requests()
-        token_s = max((request.received_s for _, request in requests), default=context.now_s)
         grant_id, holds_newest = self.grants.newest_id, self.grants.holds_newest()
         selected = {horizon: self._select_homes(horizon) for horizon in self._classes}
         is_leased = np.logical_or.reduce(list(selected.values()))
@@ -230,7 +213,6 @@ class EnvelopeIssuer:
                 self._record_expiry(gateway, request, frame)
             self.released_id, self.has_released = grant_id, lease_round.fits & holds_newest
             self.is_leased, self._logged_image = is_leased, lease_round.image
-            self._sent_rounds.append((lease_round.lease_id.pack(), token_s))
             since_s = self._unconfirmed_since_s
             since_s[lapsed_homes] = np.minimum(since_s[lapsed_homes], context.now_s)
             for callback in callbacks:

@@ -6,9 +6,9 @@ import numpy as np
 
 from cellvpp.arrays import Int64Array
 from cellvpp.control.cell.state import CellState
+from cellvpp.control.cell.tracking.compliance import ComplianceMonitor
 from cellvpp.control.cell.tracking.control_law import ControlLaw
-from cellvpp.control.estimation.compliance import ComplianceMonitor
-from cellvpp.control.estimation.observer import PlantObserver
+from cellvpp.control.cell.tracking.observer import PlantObserver
 from cellvpp.control.host.context import HeadContext
 from cellvpp.protocol.entries import OpenLoop, TrackingState, UnresponsiveDevices
 
@@ -49,7 +49,9 @@ class TrackingCheckpoints:
         self._context.commit(entry, lambda: None)
         self._commit_flags()
 
-    def commit_open_loop(self) -> None:
+    def commit_exact_field(self) -> None:
+        self._flags_logged_s = -np.inf
+        self._commit_flags()
         self._context.commit(OpenLoop(), lambda: None)
 
     def restore_state(self, home_counts: Int64Array) -> None:
@@ -64,7 +66,6 @@ class TrackingCheckpoints:
         observer.model.link_delay_s = entry.link_delay_s
         observer.learns_from_s = self._context.now_s + _LEARNING_PAUSE_S
         observer.restore_residual(entry.residual_w, logged_s)
-        self._law.probe_end_s = -np.inf
         weights = home_counts / max(home_counts.sum(), 1)
         for age_s, kind_w in zip(entry.command_age_s, entry.commands_w, strict=True):
             observer.commands.record_command(np.outer(weights, kind_w), logged_s - age_s)

@@ -10,7 +10,7 @@ from typing import Final
 import numpy as np
 
 from cellvpp.arrays import BATTERY, EV_CHARGER, SOLAR, Float64Array, Int64Array
-from cellvpp.control.estimation.observer import PlantObserver
+from cellvpp.control.cell.tracking.observer import PlantObserver
 from cellvpp.market.offers import DOWN, UP
 
 # By kind, the part of a step that is achieved at the horizon. Its inverse is the overdrive.
@@ -36,7 +36,7 @@ class ControlLaw:
     def __init__(self, observer: PlantObserver, home_count: int) -> None:
         self._observer, self._home_count = observer, home_count
         self.recent_shares: deque[tuple[float, float]] = deque()  # (time_s, share_w)
-        self.probe_end_s = np.inf
+        self.probe_end_s = -np.inf  # set it to infinity to start a probe
 
     def record_share(self, share_w: float, now_s: float) -> None:
         self.recent_shares.append((now_s, share_w))

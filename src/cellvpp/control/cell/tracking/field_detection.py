@@ -4,12 +4,11 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float64Array
-from cellvpp.control.estimation.acknowledgements import Tally
-from cellvpp.control.estimation.readings import ShardReading
+from cellvpp.arrays import BoolArray, Float64Array, Int32Array
+from cellvpp.control.cell.tracking.readings import ShardReading
+from cellvpp.market.offers import sum_spans
 from cellvpp.model.gateway_scope import GatewayScope
-from cellvpp.protocol.gateway_frames import MeterReading
-from cellvpp.protocol.messages import DELIVERED, UNCONFIRMED
+from cellvpp.protocol.gateway_frames import NO_ANSWER, MeterReading
 
 # A reading matches a command within this fraction, plus a power per home.
 _TOLERANCE_FRACTION: Final = 0.02
@@ -26,12 +25,16 @@ class FieldDetector:
         self._mismatched_gateways: set[int] = set()  # in their newest reading
         self._matched_commands_w: list[Float64Array] = []
 
-    def detect_mismatch(self, gateway: GatewayScope, frame: MeterReading, tally: Tally) -> bool:
+    def detect_mismatch(
+        self, gateway: GatewayScope, frame: MeterReading, answers_w: Int32Array
+    ) -> bool:
         """Return whether most of `gateway` has missed its confirmed change in two dispatches."""
-        confirmed_w = tally.power_w[:, DELIVERED]
+        confirmed_w = sum_spans(answers_w * (answers_w != NO_ANSWER), gateway.home_start)
         tolerance_w = _TOLERANCE_FRACTION * abs(confirmed_w) + _TOLERANCE_HOME_W * frame.home_count
         is_mismatch = np.abs(frame.change_w - confirmed_w) > tolerance_w
-        is_mismatch &= (tally.power_w[:, UNCONFIRMED] == 0) & ~tally.has_failed
+        is_mismatch &= frame.home_count == sum_spans(
+            (answers_w != NO_ANSWER).astype(np.int32), gateway.home_start
+        )
         is_mismatch &= ~self._has_polled_homes[gateway.cells]
         was_mismatched = gateway.id in self._mismatched_gateways
         self._mismatched_gateways.discard(gateway.id)

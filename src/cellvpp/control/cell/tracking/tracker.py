@@ -1,14 +1,13 @@
-"""Closes the loop of one shard.
+"""Chooses the commands of one shard, and predicts what its reachable homes make of them.
 
-    open loop --late answers, or two readings that contradict the answers--> closed loop
-    closed loop --readings that show an exact and instant response--> open loop
+    exact --late answers, or two readings that contradict the answers--> learning
+    learning --readings that show an exact and instant response--> exact
 
-In open loop, setpoints sum exactly to the shares. In closed loop, the tracker reads the meters
-every second, and chooses each band's command so that the true change meets the sum of the shares.
+Both states use the same control law. While the field is exact, the response is instant and the
+residual zero, so setpoints sum to the shares. While it learns, it reads the meters every second.
 """
 
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 from copy import copy
 from statistics import fmean
 from typing import Final
@@ -23,19 +22,20 @@ from cellvpp.arrays import (
     Float64Array,
     Int32Array,
     Int64Array,
+    Selection,
 )
+from cellvpp.control.cell.evidence.estimator import Answers
 from cellvpp.control.cell.offering import CellOffering
 from cellvpp.control.cell.polling import Poller
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
+from cellvpp.control.cell.tracking.baseline_trend import BaselineTrend
 from cellvpp.control.cell.tracking.checkpoint import TrackingCheckpoints
+from cellvpp.control.cell.tracking.compliance import DeviceReadings
 from cellvpp.control.cell.tracking.control_law import ControlLaw
 from cellvpp.control.cell.tracking.field_detection import FieldDetector
-from cellvpp.control.estimation.acknowledgements import Tally
-from cellvpp.control.estimation.baseline_trend import BaselineTrend
-from cellvpp.control.estimation.compliance import DeviceReadings
-from cellvpp.control.estimation.observer import PlantObserver
-from cellvpp.control.estimation.readings import (
+from cellvpp.control.cell.tracking.observer import PlantObserver
+from cellvpp.control.cell.tracking.readings import (
     CellTotals,
     ShardReading,
     find_usable_cells,
@@ -44,20 +44,19 @@ from cellvpp.control.estimation.readings import (
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.market.clearing import CORRECTION_PERIOD_S
-from cellvpp.market.offers import BASELINE_W, DOWN, LEASED_HOME_COUNT, UP, sum_spans
+from cellvpp.market.offers import DOWN, UP, sum_spans
 from cellvpp.model.topology import DISPATCHER_GROUP
-from cellvpp.protocol.forecast import EXPECTED, HIGH, LOW
-from cellvpp.protocol.gateway_frames import LAPSED, NO_ANSWER, MeterReading
-from cellvpp.protocol.messages import DELIVERED, ESTIMATE, MeteredBaseline
+from cellvpp.protocol.forecast import Estimate
+from cellvpp.protocol.gateway_frames import LAPSED, NO_ANSWER, OFFLINE, MeterReading
+from cellvpp.protocol.messages import MeteredBaseline
 
-_METER_PERIOD_S: Final = 1.0
-_MAX_LATE_FRACTION: Final = 0.1  # of a gateway's offering homes, in open loop
-# A correction must change the commands by this fraction of the share, plus a power per home.
-_MIN_CORRECTION_FRACTION: Final = 0.005
-_MIN_CORRECTION_HOME_W: Final = 1.0
-_SOLAR_MARGIN: Final = 0.04
+_MAX_LATE_FRACTION: Final = 0.1  # of the homes; fewer late answers are losses, not slow links
+_SOLAR_MARGIN: Final = 0.04  # most of a curtailed inverter's error of 5% in its available power
 _SATURATION_FRACTION: Final = 0.5  # of the offered solar, above which some inverters reach zero
-_MAX_LINK_DELAY_S: Final = 5.0
+_SATURATION_BIAS: Final = 0.01  # by which the sun and the envelopes move an offer in an interval
+_APPLIANCE_W: Final = 2000.0  # a usual step of one home's load
+_TYPICAL_LINK_DELAY_S: Final = 1.0  # of slow links, until a final acknowledgement measures it
+_MAX_LINK_DELAY_S: Final = 5.0  # a gateway takes a slower home for offline
 
 
 class Tracker:
@@ -83,45 +82,62 @@ class Tracker:
         self._checkpoints = TrackingCheckpoints(
             context, state, self.observer, self._law, offering.compliance
         )
-        self.is_closed_loop = state.tracking is not None
         self._checkpoints.restore_state(home_counts)
+        # Unresponsive devices are tested against the readings, which only learning asks for.
+        self.is_learning = bool(state.tracking or len(offering.compliance.unresponsive))
+        offering.record.link_delay_s = self.observer.model.link_delay_s
+        self._device_counts = np.diff(telemetry.table.band_start).reshape(-1, KIND_COUNT)
+        self._is_addressed: BoolArray = np.ones(len(home_counts), np.bool_)  # by the newest command
         self._request_readings()
         # (cells,) how far the readings that feedback cannot use are from the prediction.
         self._unexplained_w = np.zeros(len(home_counts))
         self._detector = FieldDetector(has_polled_homes)
         self._link_delays_s: dict[int, float] = {}  # by gateway id
+        self._timed_dispatches_s: dict[int, float] = {}  # the start of their dispatches
         self._expiry_s = context.now_s + context.timing.target_validity_s  # of the newest command
         self._pending_frames: dict[int, tuple[Gateway, MeterReading, float]] = {}  # by gateway id
         self._reading: ShardReading | None = None
-        self._is_usable: BoolArray = np.zeros(len(home_counts), np.bool_)  # in that reading
         self._compared_s = -np.inf  # when device readings were last compared with setpoints
-        self._totals = CellTotals(*np.zeros((4, len(home_counts)), np.int64))
+        self._totals = CellTotals(*np.zeros((5, len(home_counts)), np.int64))
         self._totals_s = self._planned_s = -np.inf
         self._has_prompt_answers = False
 
-    def record_answers(self, gateway: Gateway, confirmed_w: Int32Array, waited_s: float) -> None:
-        """Estimate the link delay from a final acknowledgement that took `waited_s`."""
+    def record_answers(self, gateway: Gateway, confirmed_w: Int32Array, started_s: float) -> None:
+        """Estimate the link delay from the first final acknowledgement of a dispatch."""
+        if not self.is_learning or self._timed_dispatches_s.get(gateway.id) == started_s:
+            return
+        self._timed_dispatches_s[gateway.id], waited_s = started_s, self._context.now_s - started_s
         is_offering = self._offering.is_offering[gateway.homes] & self._is_direct[gateway.homes]
         if not (answer_count := int(np.count_nonzero(is_offering & (confirmed_w != NO_ANSWER)))):
             return
         fraction = answer_count / int(np.count_nonzero(is_offering))
         # If round trips are uniform from zero, the longest is `waited_s / fraction`.
         self._link_delays_s[gateway.id] = min(waited_s / fraction / 4, _MAX_LINK_DELAY_S)
-        self.observer.model.link_delay_s = fmean(self._link_delays_s.values())
-        if fraction < 1 - _MAX_LATE_FRACTION:
-            self._close_loop()
+        self._set_link_delay(fmean(self._link_delays_s.values()))
 
-    def record_prompt_answers(self) -> None:
-        """Keep the open loop's assumption of instant devices, if links become slow later."""
-        if not self._has_prompt_answers:
-            self._has_prompt_answers = True
-            self.observer.model.assume_instant_response()
+    def record_late_answers(self, answers: Answers) -> None:
+        """Devices that once answered promptly stay instant if only their links slow down."""
+        if self.is_learning or not (reachable_count := answers.reachable_count.sum()):
+            return
+        if answers.unacknowledged_count.sum() > _MAX_LATE_FRACTION * reachable_count:
+            self._start_learning(is_response_known=self._has_prompt_answers)
+            self._set_link_delay(_TYPICAL_LINK_DELAY_S)
+        self._has_prompt_answers = True
 
-    def compare_reading(self, gateway: Gateway, frame: MeterReading, tally: Tally) -> None:
-        """Close the loop if most of a gateway's cells have not made the change they confirmed."""
-        if not self.is_closed_loop and self._detector.detect_mismatch(gateway, frame, tally):
-            self.observer.model.assume_unknown_response()
-            self._close_loop()
+    def compare_reading(
+        self,
+        gateway: Gateway,
+        frame: MeterReading,
+        list_answers_w: Callable[[Selection], Int32Array],
+    ) -> None:
+        """Start to learn if most of a gateway's cells have not made the change they confirmed."""
+        if self.is_learning:
+            return
+        answers_w = np.where(
+            self._offering.is_offering[gateway.homes], list_answers_w(gateway.homes), NO_ANSWER
+        )
+        if self._detector.detect_mismatch(gateway, frame, answers_w):
+            self._start_learning(is_response_known=False)
 
     def record_share(self, share_w: int) -> None:
         self._law.record_share(share_w, self._context.now_s)
@@ -135,22 +151,27 @@ class Tracker:
         self._planned_s = self._context.now_s
         return _divide_commands(commands_w, available_w)
 
-    def is_material_change(self, band_w: Int32Array, share_w: int) -> bool:
-        change_w = np.abs((band_w - self.observer.commands.band_w).sum(axis=0)).sum()
-        minimum_w = _MIN_CORRECTION_FRACTION * abs(share_w)
-        return bool(change_w > minimum_w + _MIN_CORRECTION_HOME_W * len(self._shard.homes))
+    def compute_step_w(self, band_w: Int32Array) -> int:
+        """Return by how much `band_w` changes the kinds' commands."""
+        return int(np.abs((band_w - self.observer.commands.band_w).sum(axis=0)).sum())
 
-    def record_command(self, band_w: Int32Array | Int64Array, expiry_s: float) -> None:
+    def record_command(self, band_w: Int32Array, is_addressed: BoolArray, expiry_s: float) -> None:
         self._record_expiry()
         self.observer.commands.record_command(band_w.astype(np.float64), self._context.now_s)
-        self._expiry_s = expiry_s
-        if self.is_closed_loop:
+        self._is_addressed, self._expiry_s = is_addressed, expiry_s
+        if self.is_learning:
             self._checkpoints.commit_state()
 
     def record_offers(self) -> None:
         """Use the telemetry from which the newest offers were computed."""
+        if not self.is_learning:
+            return
         offering, now_s = self._offering, self._context.now_s
+        previous_counts = self._totals.offering_count
         self._sum_telemetry()
+        # The homes that have stopped offering take their part of the past commands with them.
+        kept = np.where(previous_counts, self._totals.offering_count / previous_counts.clip(1), 1)
+        self.observer.commands.scale_commands(kept.clip(max=1)[:, None])
         if now_s < self._compared_s + 0.75 * self._context.timing.renewal_s:
             return
         self._compared_s = now_s
@@ -188,61 +209,96 @@ class Tracker:
         the negative errors, and the sum of the others would be a shortfall that no meter shows.
         """
         solar_steps_w = self.observer.commands.sum_steps_w()[:, SOLAR]
-        return _SOLAR_MARGIN * bool(self.is_closed_loop and (solar_steps_w.cumsum() <= -1).any())
+        return _SOLAR_MARGIN * bool(self.is_learning and (solar_steps_w.cumsum() <= -1).any())
 
-    def find_metered_cells(self) -> BoolArray:
-        """Mark the cells whose newest periodic reading is fresh and usable."""
-        oldest_s = self._context.now_s - 2 * _METER_PERIOD_S
-        is_fresh = self._reading is not None and self._reading.time_s > oldest_s
-        return self._is_usable & (self.is_closed_loop and is_fresh)
+    def find_slow_cells(self, is_final: bool) -> BoolArray:
+        """Mark the cells whose homes may follow setpoints without an acknowledgement.
 
-    @contextmanager
-    def assume_corrections(self, share_w: int, end_s: float) -> Iterator[None]:
-        """Let predictions include the corrections of an absolute target that precede `end_s`."""
-        observer, available_w = self.observer, self._offering.offers.available_w
-        sent, observer.commands = observer.commands, copy(observer.commands)
-        lead_s = CORRECTION_PERIOD_S
-        planned_s = max(self._planned_s, self._context.now_s - CORRECTION_PERIOD_S)
-        while (time_s := planned_s + lead_s) < end_s - CORRECTION_PERIOD_S / 2:
-            goal_w = share_w - lead_s * self._trend.slope_w_per_s
-            kind_w = self._law.compute_commands_w(goal_w, available_w.sum(axis=0), time_s, time_s)
-            observer.commands.record_command(_divide_commands(kind_w, available_w), time_s)
-            lead_s += CORRECTION_PERIOD_S
-        try:
-            yield
-        finally:
-            observer.commands = sent
-
-    def apply_prediction(
-        self, power_w: Int64Array, has_failed: BoolArray, end_s: float, has_corrections: bool
-    ) -> None:
-        """Replace the reachable homes' part of the outcome `power_w` with that at `end_s`."""
-        observer, now_s = self.observer, self._context.now_s
-        offering_counts = self._offering.offers.totals[:, LEASED_HOME_COUNT]
-        weights = offering_counts / max(offering_counts.sum(), 1)
-        predicted_w = observer.predict_bands_w(end_s).sum(axis=1)
-        loss_w = self._predict_curtailment_loss_w(end_s)
-        predicted_w += weights * (observer.compute_residual_w(now_s) + max(loss_w, 0))
-        low_w, high_w = observer.compute_error_range_w(
-            end_s, now_s, int(offering_counts.sum()), has_corrections
+        That needs a gateway that still waits or has slow links, and no reading of zero homes.
+        """
+        is_slow = np.full(
+            len(self._is_addressed),
+            not is_final or self.observer.model.link_delay_s > self._context.timing.retry_s / 2,
         )
-        low_w, high_w = low_w - abs(loss_w), high_w + abs(loss_w)
-        shift_w = (predicted_w.astype(np.int64) - power_w[:, DELIVERED]) * ~has_failed
-        power_w[:, DELIVERED] += shift_w
-        estimate_w = power_w[:, ESTIMATE]
-        estimate_w[:, [EXPECTED, LOW, HIGH]] += shift_w[:, None]
-        for column, error_w, select in ((LOW, low_w, np.minimum), (HIGH, high_w, np.maximum)):
-            end_w = select(estimate_w[:, column], predicted_w + self._unexplained_w)
-            end_w = np.where(self._unexplained_w, end_w, estimate_w[:, column])
-            estimate_w[:, column] = end_w + weights * error_w
+        if reading := self._get_fresh_reading():
+            is_slow &= reading.home_count > 0
+        return is_slow
 
-    def _predict_curtailment_loss_w(self, end_s: float) -> float:
+    def add_prediction(
+        self, estimate: Estimate, answers: Answers, end_s: float, moving_goal_w: int | None
+    ) -> None:
+        """Add the reachable homes' change at `end_s`, with corrections towards any moving goal."""
+        observer, offers = self.observer, self._offering.offers
+        fractions = answers.reachable_count / offers.leased_home_count.clip(1)
+        delivered_w = answers.reachable_w.astype(np.float64)
+        if self.is_learning:
+            sent, observer.commands = observer.commands, copy(observer.commands)
+            if moving_goal_w is not None:
+                self._assume_corrections(moving_goal_w, end_s)
+            home_count, now_s = int(offers.leased_home_count.sum()), self._context.now_s
+            weights = answers.reachable_count / max(home_count, 1)
+            saturation = self._compute_solar_saturation()
+            loss_w = -saturation * self._trend.predict_step_w(end_s)
+            delivered_w = observer.predict_bands_w(end_s).sum(axis=1) * fractions
+            delivered_w += weights * (observer.compute_residual_w(now_s) + max(loss_w, 0))
+            bias_w = observer.compute_bias_w(end_s, now_s, home_count, moving_goal_w is not None)
+            exposure = saturation if moving_goal_w is None else 1
+            bias_w += abs(loss_w) + exposure * self._trend.compute_error_w(end_s)
+            estimate.bias_w[:] += np.outer(weights, bias_w)
+            if not self._link_delays_s and answers.unacknowledged_count.any():
+                # Until the delay is measured, the newest commands may not have arrived at all.
+                late_w = observer.predict_bands_w(end_s - _MAX_LINK_DELAY_S).sum(axis=1) * fractions
+                estimate.bias_w[:] += np.outer(late_w - delivered_w, (1, -1)).clip(0)
+            estimate.bias_w[:] += np.outer(self._unexplained_w * fractions, (1, -1)).clip(0)
+            observer.commands = sent
+            estimate.common_w[:] += self._bound_unreported_w(answers, delivered_w)
+        estimate.delivered_w[:] += delivered_w
+        estimate.expected_w[:] += delivered_w
+        # Load and sun move a device's range, which takes more of a setpoint the nearer its end is.
+        band_w = observer.commands.band_w * fractions[:, None]
+        offered_w = np.where(band_w > 0, offers.available_w[:, UP], offers.available_w[:, DOWN])
+        usage = np.minimum(np.abs(band_w) / offered_w.clip(1), 1)
+        exposed_w = np.abs(band_w) * usage**2
+        spans_w = np.minimum(exposed_w, _APPLIANCE_W * self._device_counts)
+        estimate.saturation_w2[:] += (spans_w**2 / self._device_counts.clip(1)).sum(axis=1)
+        estimate.bias_w[:] += _SATURATION_BIAS * exposed_w.sum(axis=1)[:, None]
+
+    def _bound_unreported_w(self, answers: Answers, delivered_w: Float64Array) -> Float64Array:
+        """Return the spans of the homes that have left or returned by the meters' counts alone."""
+        offers, reading = self._offering.offers, self._get_fresh_reading()
+        if not reading:
+            return np.zeros(2)
+        offering_counts, offline_counts = offers.leased_home_count, self._totals.offline_count
+        missing = (answers.reachable_count - reading.home_count).clip(0) / offering_counts.clip(1)
+        returned = (reading.home_count + offline_counts - self._telemetry.home_counts).clip(0)
+        changes_w = np.array(
+            [
+                missing * (offers.lapse_change_w - offers.unreachable_lapse_change_w),
+                missing * -delivered_w,
+                returned / offline_counts.clip(1) * -offers.fallback_w,
+            ]
+        )
+        return np.transpose([changes_w.clip(0).sum(axis=0), (-changes_w).clip(0).sum(axis=0)])
+
+    def _get_fresh_reading(self) -> ShardReading | None:
+        oldest_s = self._context.now_s - 2 * CORRECTION_PERIOD_S
+        return self._reading if self._reading and self._reading.time_s > oldest_s else None
+
+    def _assume_corrections(self, goal_w: int, end_s: float) -> None:
+        """Add to the observer's commands those that will follow the baseline until `end_s`."""
+        available_w = self._offering.offers.available_w * self._is_addressed[:, None, None]
+        planned_s = max(self._planned_s, self._context.now_s - CORRECTION_PERIOD_S)
+        last_s, period_s = end_s - CORRECTION_PERIOD_S / 2, CORRECTION_PERIOD_S
+        for time_s in np.arange(last_s, self._context.now_s, -period_s)[::-1].tolist():
+            moved_w = goal_w - (time_s - planned_s) * self._trend.slope_w_per_s
+            kind_w = self._law.compute_commands_w(moved_w, available_w.sum(axis=0), time_s, time_s)
+            self.observer.commands.record_command(_divide_commands(kind_w, available_w), time_s)
+
+    def _compute_solar_saturation(self) -> float:
         """An inverter at zero curtails its whole baseline, so its change follows the weather."""
         offered_w = max(int(self._offering.offers.available_w[:, DOWN, SOLAR].sum()), 1)
         fraction = -float(self.observer.commands.band_w[:, SOLAR].sum()) / offered_w
-        saturation = min(max(fraction - _SATURATION_FRACTION, 0) / (1 - _SATURATION_FRACTION), 1)
-        lead_s = max(end_s - self._context.now_s, 0) + self.observer.model.link_delay_s
-        return -self._trend.slope_w_per_s * lead_s * saturation
+        return min(max(fraction - _SATURATION_FRACTION, 0) / (1 - _SATURATION_FRACTION), 1)
 
     def _update_estimates(self, all_homes: ShardReading) -> None:
         self._record_expiry()
@@ -254,7 +310,8 @@ class Tracker:
         is_usable = find_usable_cells(reading, self._reading, self._totals) & np.isfinite(change_w)
         # Without a quorum no offers are computed, so `_totals` would not show the lapses.
         is_usable &= now_s < self._totals_s + self._context.timing.offer_validity_s
-        self._reading, self._is_usable = reading, is_usable
+        is_usable &= self._is_addressed
+        self._reading = reading
         if self._detector.detect_instant_response(reading, self.observer.commands.band_w):
             self._reset_response()
             return
@@ -276,31 +333,36 @@ class Tracker:
         baseline = MeteredBaseline(
             DISPATCHER_GROUP,
             self._shard.id,
-            round(self._offering.offers.totals[:, BASELINE_W].sum() + drift_w),
+            round(self._offering.offers.baseline_w.sum() + drift_w),
             self._trend.slope_w_per_s,
             float(self.observer.model.compute_rise_times_s(0.5)[BATTERY]),
         )
         self._context.send_to_head(baseline)
 
-    def _close_loop(self) -> None:
-        if not self.is_closed_loop:
-            self.is_closed_loop = True
-            self._sum_telemetry()
-            self._request_readings()
-            for gateway in self._telemetry.gateways.values():
-                self._poller.poll_gateway(gateway)
+    def _start_learning(self, is_response_known: bool) -> None:
+        if not is_response_known:
+            self.observer.model.assume_unknown_response()
+        self.is_learning, self._law.probe_end_s = True, np.inf
+        self._sum_telemetry()
+        self._request_readings()
+        for gateway in self._telemetry.gateways.values():
+            self._poller.poll_gateway(gateway)
 
     def _reset_response(self) -> None:
-        """Only the closed loop tests unresponsive devices, so it stays closed for them."""
         self.observer.reset_response()
+        self._link_delays_s.clear()
+        self._set_link_delay(0.0)
         if not len(self._offering.compliance.unresponsive):
-            self.is_closed_loop = False
+            self.is_learning, self._law.probe_end_s = False, -np.inf
             self._request_readings()
-            self._checkpoints.commit_open_loop()
+            self._checkpoints.commit_exact_field()
+
+    def _set_link_delay(self, delay_s: float) -> None:
+        self.observer.model.link_delay_s = self._offering.record.link_delay_s = delay_s
 
     def _request_readings(self) -> None:
-        self._poller.needs_device_readings |= self.is_closed_loop
-        self._poller.meter_period_s = _METER_PERIOD_S * self.is_closed_loop
+        self._poller.needs_device_readings |= self.is_learning
+        self._poller.meter_period_s = CORRECTION_PERIOD_S * self.is_learning
 
     def _record_expiry(self) -> None:
         commands = self.observer.commands
@@ -313,8 +375,9 @@ class Tracker:
         home_start = telemetry.table.home_start
         self._totals_s = self._context.now_s
         self._totals = CellTotals(
-            offering.offers.totals[:, LEASED_HOME_COUNT],
+            offering.offers.leased_home_count,
             telemetry.count_homes(telemetry.status == LAPSED).astype(np.int64),
+            telemetry.count_homes(telemetry.status == OFFLINE).astype(np.int64),
             sum_spans(telemetry.load_w * offering.is_offering, home_start),
             sum_spans(offering.flexibility.baseline_w * offering.is_offering, home_start),
         )
@@ -324,5 +387,5 @@ def _divide_commands(commands_w: Float64Array, available_w: Int64Array) -> Int32
     total_w = available_w.sum(axis=0)
     bands = np.where(commands_w > 0, UP, DOWN), np.arange(KIND_COUNT)
     fractions = commands_w / np.maximum(total_w[bands], 1)
-    band_w: Int32Array = np.rint(available_w[:, *bands] * fractions).astype(np.int32, order="C")
-    return band_w
+    totals_w = np.rint(available_w[:, *bands].cumsum(axis=0) * fractions)  # so that no watt is lost
+    return np.ascontiguousarray(np.diff(totals_w, axis=0, prepend=0), np.int32)

@@ -1,0 +1,1 @@
+"""For how long a shard can hold its offers, from stored energy, ratings and the sun's path."""

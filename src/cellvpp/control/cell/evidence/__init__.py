@@ -1,0 +1,8 @@
+"""What a cell head knows of each home, and the estimate of those that it cannot reach.
+
+arrays     per home: what was sent and acknowledged, the lease, and the last reading
+record     their only writer
+weather    how a home's last reading has moved, by its online neighbours
+digest     what a head logs for its successor
+estimator  from that evidence to an estimate per cell
+"""

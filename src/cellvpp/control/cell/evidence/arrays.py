@@ -1,0 +1,238 @@
+"""The evidence on a shard's homes, and the kernels with which `EvidenceRecord` writes it."""
+
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from cellvpp.arrays import (
+    BATTERY,
+    EV_CHARGER,
+    EXPORT,
+    IMPORT,
+    KIND_COUNT,
+    SOLAR,
+    BoolArray,
+    Float32Array,
+    Float64Array,
+    Int32Array,
+    Int64Array,
+    UInt8Array,
+)
+from cellvpp.compiler import borrowing_kernel, inline_kernel
+from cellvpp.market.devices import DeviceRanges, DeviceTable
+from cellvpp.market.flexibility import HomeLimits
+from cellvpp.market.home import clip_to_envelope
+from cellvpp.market.offers import DOWN, UP
+from cellvpp.protocol.gateway_frames import LAPSED, LEASED, NO_ANSWER, OFFLINE
+from cellvpp.vectorisation import get_span
+
+# Values of `Commands.state`, for the newest setpoints that were sent to the home's cell.
+UNREACHABLE: Final = 0  # its gateway has not acknowledged them, or has given up on the home
+UNACKNOWLEDGED: Final = 1  # its answer may still come, so it is expected to follow them
+ACKNOWLEDGED: Final = 2
+
+
+class Commands(NamedTuple):
+    """The change that each home was asked for, and that it holds. Shapes are (homes,)."""
+
+    state: UInt8Array
+    sent_w: Int32Array  # in the newest frame; 0 if the home did not offer
+    held_w: Int32Array  # the newest that it has acknowledged, or is presumed to have received
+    low_w: Int32Array  # the range over 0, `held_w` and all that it was sent since
+    high_w: Int32Array
+    held_expiry_s: Float64Array
+    sent_expiry_s: Float64Array  # of the newest setpoints that it was sent while it offered
+
+
+class Leases(NamedTuple):
+    """The lease that each home holds, or held last."""
+
+    margin_w: Int32Array  # (2, homes) its limits, less its defaults
+    lapse_range_w: Int32Array  # (2, homes) the most that its end adds, and removes, in any weather
+    earliest_expiry_s: Float64Array  # (homes,) of the newest one that it has certainly received
+    expected_expiry_s: Float64Array
+    latest_expiry_s: Float64Array  # of the newest one that it was sent
+
+
+class Readings(NamedTuple):
+    """The last telemetry of each home."""
+
+    status: UInt8Array  # (homes,) in the newest round; `OFFLINE` if its gateway is unresponsive
+    load_w: Int32Array  # (homes,)
+    preferred_w: Int32Array  # (kinds, homes)
+    battery_range_w: Int32Array  # (2, homes) magnitudes, up and down from the preferred power
+    default_w: Int32Array  # (2, homes)
+    weather: Float32Array  # (2, homes) its cell's, when it went offline; NaN if unknown
+
+
+class Evidence(NamedTuple):
+    commands: Commands
+    leases: Leases
+    readings: Readings
+    is_common: BoolArray  # (homes,) it stopped offering together with more than the usual churn
+
+
+class Round(NamedTuple):
+    """A shard's homes after a round of envelopes. Arrays have shape (homes,)."""
+
+    limits: HomeLimits
+    status: UInt8Array
+    has_limits: BoolArray  # it is expected to receive `limits`, or has reported them
+    expiry_s: Float64Array  # of the newest lease that it was sent
+    solar_rating_w: Int32Array
+    charger_rating_w: Int32Array
+
+
+class RoundTimes(NamedTuple):
+    now_s: float
+    status_delay_s: float  # by which slow links delay the news that a home is offline
+    settle_s: float
+    baseline_memory_s: float
+
+
+def create_evidence(default_w: Int32Array) -> Evidence:
+    """Return the evidence on homes that have never been reachable."""
+    count = default_w.shape[1]
+
+    def create_powers(*shape: int) -> Int32Array:
+        return np.zeros((*shape, count), np.int32)
+
+    return Evidence(
+        Commands(np.zeros(count, np.uint8), *create_powers(4), *np.full((2, count), -np.inf)),
+        Leases(*create_powers(2, 2), *np.full((3, count), -np.inf)),
+        Readings(
+            np.full(count, OFFLINE, np.uint8),
+            *(create_powers(), create_powers(KIND_COUNT), create_powers(2), default_w.copy()),
+            np.full((2, count), np.nan, np.float32),
+        ),
+        np.ones(count, np.bool_),
+    )
+
+
+@inline_kernel
+def compute_lapse_change_w(evidence: Evidence, home: int, preferred_w: int, load_w: int) -> int:
+    """Return the home's power on its defaults, less that under its lease."""
+    default_w, margin_w = evidence.readings.default_w, evidence.leases.margin_w
+    export_w, import_w = default_w[EXPORT, home], default_w[IMPORT, home]
+    leased_w = clip_to_envelope(
+        preferred_w, load_w, export_w + margin_w[EXPORT, home], import_w + margin_w[IMPORT, home]
+    )
+    return clip_to_envelope(preferred_w, load_w, export_w, import_w) - leased_w
+
+
+@borrowing_kernel
+def store_readings(
+    table: DeviceTable, powers: DeviceRanges, status: UInt8Array, readings: Readings
+) -> None:
+    for band in range(len(table.band_start) - 1):
+        kind = band % KIND_COUNT
+        for device in get_span(table.band_start, band):
+            home, power_w = np.uint32(table.home[device]), powers.preferred_w[device]
+            if status[home] != OFFLINE:
+                readings.preferred_w[kind, home] = power_w
+                if kind == BATTERY:
+                    readings.battery_range_w[UP, home] = powers.maximum_w[device] - power_w
+                    readings.battery_range_w[DOWN, home] = power_w - powers.minimum_w[device]
+
+
+@borrowing_kernel
+def store_leases(state: Round, times: RoundTimes, evidence: Evidence) -> None:
+    """An online home holds its previous lease or reports a lapse, and may be sent a new one."""
+    leases, readings, limits = evidence.leases, evidence.readings, state.limits
+    for home in range(len(state.status)):
+        readings.status[home] = status = state.status[home]
+        if status == OFFLINE:
+            continue
+        is_offering, previous_s = limits.is_offering[home], leases.latest_expiry_s[home]
+        is_remembered = leases.expected_expiry_s[home] + times.baseline_memory_s > times.now_s
+        readings.load_w[home] = limits.load_w[home]
+        has_default = state.has_limits[home] or status == LAPSED or not is_remembered
+        for side in range(2 * has_default):
+            default_w = limits.default_limits_w[side, home]
+            held_w = readings.default_w[side, home] + leases.margin_w[side, home]
+            held_w = held_w if is_remembered else default_w
+            held_w = limits.limits_w[side, home] if state.has_limits[home] else held_w
+            readings.default_w[side, home] = default_w
+            leases.margin_w[side, home] = held_w - default_w
+        if is_offering or state.has_limits[home]:
+            _store_lapse_range(state, evidence, home, is_remembered and not state.has_limits[home])
+        if is_offering:
+            leases.latest_expiry_s[home] = state.expiry_s[home]
+        if status == LEASED and is_offering:
+            confirmed_s = min(max(previous_s, times.now_s), state.expiry_s[home])
+            leases.earliest_expiry_s[home] = confirmed_s - times.status_delay_s
+            leases.expected_expiry_s[home] = state.expiry_s[home] - times.status_delay_s
+        elif status == LAPSED:
+            if leases.earliest_expiry_s[home] > times.now_s:  # a reboot, which needs no settling
+                leases.earliest_expiry_s[home] = times.now_s - times.settle_s
+            if leases.expected_expiry_s[home] > times.now_s:
+                leases.expected_expiry_s[home] = leases.earliest_expiry_s[home]
+            if not is_offering:
+                leases.latest_expiry_s[home] = min(previous_s, times.now_s)
+
+
+@inline_kernel
+def _store_lapse_range(state: Round, evidence: Evidence, home: int, keeps_range: bool) -> None:
+    """By day, a lapse removes the most in full sun without load. It adds most to a charging car."""
+    limits_w, default_w = state.limits.limits_w, state.limits.default_limits_w
+    preferred_w, range_w = evidence.readings.preferred_w, evidence.leases.lapse_range_w
+    battery_w, solar_w = preferred_w[BATTERY, home], preferred_w[SOLAR, home]
+    highest_w = max(state.solar_rating_w[home] * (solar_w > 0), battery_w + solar_w)
+    lowest_w = min(
+        -state.charger_rating_w[home], battery_w + preferred_w[EV_CHARGER, home] + solar_w
+    )
+    up_w = min(-lowest_w, limits_w[IMPORT, home]) - default_w[IMPORT, home]
+    down_w = min(highest_w, limits_w[EXPORT, home]) - default_w[EXPORT, home]
+    range_w[UP, home] = max(up_w, range_w[UP, home] * keeps_range)
+    range_w[DOWN, home] = max(down_w, range_w[DOWN, home] * keeps_range)
+
+
+@borrowing_kernel
+def store_setpoints(
+    table: DeviceTable,
+    setpoints_w: Int32Array,
+    is_addressed: BoolArray,
+    is_offering: BoolArray,
+    times_s: tuple[float, float],
+    commands: Commands,
+) -> None:
+    """Record the frame `setpoints_w` (devices,). `times_s` is the present and its expiry."""
+    now_s, expiry_s = times_s
+    for cell in range(len(is_addressed)):
+        if not is_addressed[cell]:
+            continue
+        for home in get_span(table.home_start, cell):
+            is_expired = commands.sent_expiry_s[home] <= now_s
+            if is_expired or commands.state[home] == UNACKNOWLEDGED:
+                commands.held_w[home] = held_w = commands.sent_w[home] * (not is_expired)
+                commands.held_expiry_s[home] = commands.sent_expiry_s[home]
+                commands.low_w[home], commands.high_w[home] = min(held_w, 0), max(held_w, 0)
+            commands.sent_w[home], commands.state[home] = 0, UNREACHABLE
+        for device in get_span(table.band_start[::KIND_COUNT], cell):
+            commands.sent_w[np.uint32(table.home[device])] += setpoints_w[device]
+        for home in get_span(table.home_start, cell):
+            commands.low_w[home] = min(commands.low_w[home], commands.sent_w[home])
+            commands.high_w[home] = max(commands.high_w[home], commands.sent_w[home])
+            if is_offering[home]:
+                commands.sent_expiry_s[home] = expiry_s
+
+
+@borrowing_kernel
+def store_answers(
+    homes: Int64Array,
+    confirmed_w: Int32Array,
+    may_answer: BoolArray,
+    expiry_s: float,
+    commands: Commands,
+) -> None:
+    """Record one gateway's acknowledgement. `may_answer` has shape (homes of the shard,)."""
+    for index in range(len(homes)):
+        home, answer_w = np.uint64(homes[index]), confirmed_w[index]
+        if answer_w == NO_ANSWER:
+            commands.state[home] = UNACKNOWLEDGED if may_answer[home] else UNREACHABLE
+        else:
+            commands.state[home], commands.held_w[home] = ACKNOWLEDGED, answer_w
+            commands.held_expiry_s[home] = commands.sent_expiry_s[home] = expiry_s
+            # An answer does not name its revision, so it may be to an earlier one.
+            commands.low_w[home] = min(answer_w, commands.sent_w[home], 0)
+            commands.high_w[home] = max(answer_w, commands.sent_w[home], 0)

@@ -1,0 +1,179 @@
+"""Turns the evidence on a shard's homes into an estimate per cell. It changes no evidence."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from cellvpp.arrays import BoolArray, Float64Array, Int32Array, Int64Array
+from cellvpp.compiler import borrowing_kernel
+from cellvpp.control.cell.evidence.arrays import ACKNOWLEDGED, UNACKNOWLEDGED, UNREACHABLE, Commands
+from cellvpp.control.cell.evidence.digest import create_digest
+from cellvpp.control.cell.evidence.neighbours import NeighbourMean
+from cellvpp.control.cell.evidence.record import EvidenceRecord
+from cellvpp.control.cell.telemetry_store import TelemetryStore
+from cellvpp.control.estimation.spans import Holders, estimate_holders, forecast_holders
+from cellvpp.market.offers import DOWN, UP, Offers, sum_spans
+from cellvpp.protocol.entries import HomeDigest
+from cellvpp.protocol.forecast import Estimate, Forecast, compute_leads_s
+from cellvpp.protocol.gateway_frames import LAPSED, OFFLINE
+from cellvpp.protocol.timing import Timing
+from cellvpp.vectorisation import get_span
+
+
+class Answers(NamedTuple):
+    """How the homes have answered the newest setpoints. Sums have shape (cells,)."""
+
+    is_reachable: BoolArray  # (homes,) it offers, and has acknowledged them or still may
+    reachable_count: Int64Array
+    unacknowledged_count: Int64Array  # among those
+    reachable_w: Int64Array  # what those homes have acknowledged, or else were sent
+    confirmed_w: Int64Array
+    unacknowledged_w: Int64Array
+
+
+class HomeEstimator:
+    def __init__(
+        self,
+        record: EvidenceRecord,
+        telemetry: TelemetryStore,
+        is_polled: BoolArray,
+        timing: Timing,
+        digest: HomeDigest | None,
+    ) -> None:
+        self._record, self._telemetry = record, telemetry
+        self._is_polled, self._timing = is_polled, timing
+        self._default_export_w = NeighbourMean(len(telemetry.home_counts))  # per home
+        if digest:
+            mean_w = digest.default_export_w / telemetry.home_counts.clip(1)
+            self._default_export_w.restore_values(mean_w)
+
+    def complete_offers(self, offers: Offers, now_s: float) -> tuple[Forecast, HomeDigest]:
+        """Add the unreachable homes to `offers`, which cover the others.
+
+        Such a home's baseline is its neighbours' export on their defaults, less its lapse change.
+        """
+        telemetry, leases = self._telemetry, self._record.evidence.leases
+        cell_count, leased_counts = len(telemetry.home_counts), offers.leased_home_count
+        holders = self._list_holders(~self._record.is_offering, self._record.is_offering, now_s)
+        times_s = now_s + compute_leads_s(self._timing)
+        forecast = forecast_holders(holders, cell_count, self._timing, times_s)
+        unreachable_counts, mean = telemetry.home_counts - leased_counts, self._default_export_w
+        mean.update_values(offers.baseline_w + offers.lapse_change_w, leased_counts)
+        if leased_counts.any() or len(holders.rows):
+            offers.baseline_w[:] += (unreachable_counts * mean.values).astype(np.int64)
+        else:
+            offers.unknown_home_count[:] = unreachable_counts
+        change_w = np.bincount(holders.rows, holders.lapse_change_w, cell_count).astype(np.int64)
+        recent_counts = np.bincount(holders.rows, minlength=cell_count)
+        digest = create_digest(
+            offers.baseline_w + offers.lapse_change_w,
+            offers.lapse_change_w + change_w,
+            [unreachable_counts - recent_counts, recent_counts, change_w],
+            holders.expected_expiry_s - now_s,
+        )
+        offers.baseline_w[:] -= change_w
+        offers.fallback_w[:] = forecast.fallback_w[:, 0]
+        offers.unreachable_lapse_change_w[:] = change_w - offers.fallback_w
+        offers.lapse_change_w[:] += offers.unreachable_lapse_change_w
+        is_recent = self._find_recent(now_s)
+        for side, range_w in enumerate(leases.lapse_range_w):
+            offers.lapse_range_w[:, side] = sum_spans(
+                range_w * is_recent, telemetry.table.home_start
+            )
+        return forecast, digest
+
+    def sum_answers(self, is_addressed: BoolArray) -> Answers:
+        """Homes outside the cells `is_addressed` keep older setpoints, so they are unreachable."""
+        record, home_start = self._record, self._telemetry.table.home_start
+        is_reachable = record.is_offering & self._telemetry.expand_to_homes(is_addressed)
+        answers = Answers(is_reachable, *np.zeros((5, len(is_addressed)), np.int64))
+        _sum_answers(home_start, is_addressed, record.evidence.commands, answers)
+        return answers
+
+    def sum_stranded_w(self, expiry_s: float) -> int:
+        """Sum the setpoints until `expiry_s` that homes may hold although they no longer offer."""
+        commands, homes = self._record.evidence.commands, np.flatnonzero(~self._record.is_offering)
+        homes = homes[commands.sent_expiry_s[homes] >= expiry_s]
+        return int(commands.low_w[homes].sum() + commands.high_w[homes].sum())
+
+    def estimate_unreachable(self, is_reachable: BoolArray, now_s: float, end_s: float) -> Estimate:
+        """A reachable home may lapse too, if it reports so or its leases arrive too late."""
+        record = self._record
+        due_s: Float64Array | float = record.round_s + self._timing.renewal_s
+        if record.link_delay_s:  # a home's round trip is at most twice the age of its reading
+            due_s = record.round_s + self._telemetry.reading_age_ms.clip(0) / 500
+        may_lapse = record.evidence.leases.latest_expiry_s < due_s
+        may_lapse |= record.evidence.readings.status == LAPSED
+        holders = self._list_holders(~is_reachable | may_lapse, is_reachable, now_s)
+        return estimate_holders(holders, len(self._telemetry.home_counts), self._timing, end_s)
+
+    def _find_recent(self, now_s: float) -> BoolArray:
+        """Mark the homes whose baseline may still differ from their default."""
+        expiry_s = self._record.evidence.leases.latest_expiry_s
+        return expiry_s > now_s - self._timing.baseline_memory_s
+
+    def _list_holders(self, is_listed: BoolArray, is_reachable: BoolArray, now_s: float) -> Holders:
+        """The setpoints of a reachable home are left to the tracker."""
+        record, telemetry, timing = self._record, self._telemetry, self._timing
+        commands, leases, readings, is_common = evidence = record.evidence
+        homes = np.flatnonzero(is_listed & self._find_recent(now_s))
+        cells, status = telemetry.find_cells(homes), readings.status[homes]
+        is_offering, weights = record.is_offering[homes], 1.0 - is_reachable[homes]
+        online_counts = telemetry.home_counts - telemetry.count_homes(readings.status == OFFLINE)
+        # An online home can accept a lease at any time, even if it has refused the last one.
+        return_s = np.where(is_offering, now_s, now_s + timing.baseline_memory_s)
+        if timing.polled and len(polled := np.flatnonzero(self._is_polled[homes])):
+            interval_s = timing.polled.renewal_s
+            age_s = np.nan_to_num(now_s - telemetry.fetched_s[homes[polled]], posinf=0)
+            # A poll that is less than a round overdue is still expected.
+            poll_counts = np.ceil((age_s - timing.renewal_s) / interval_s).clip(1)
+            return_s[polled] = now_s - age_s + poll_counts * interval_s
+        return Holders(
+            rows=cells,
+            setpoint_w=commands.held_w[homes] * weights,
+            setpoint_expiry_s=commands.held_expiry_s[homes],
+            low_w=commands.low_w[homes] * weights,
+            high_w=commands.high_w[homes] * weights,
+            range_expiry_s=commands.sent_expiry_s[homes],
+            lapse_change_w=record.weather.estimate_lapse_changes_w(evidence, homes, cells),
+            lapse_low_w=-leases.lapse_range_w[DOWN, homes].astype(np.float64),
+            lapse_high_w=leases.lapse_range_w[UP, homes].astype(np.float64),
+            earliest_expiry_s=np.minimum(
+                leases.earliest_expiry_s[homes], np.where(weights, np.inf, now_s)
+            ),
+            expected_expiry_s=leases.expected_expiry_s[homes],
+            latest_expiry_s=leases.latest_expiry_s[homes],
+            return_s=np.where((status == LAPSED) | is_reachable[homes], return_s, np.inf),
+            # The rule of succession: the chance of weather that none of its neighbours has.
+            common_weather=1 / (1 + online_counts[cells]),
+            is_common=is_common[homes] | is_offering | (online_counts[cells] == 0),
+            may_have_rebooted=status == OFFLINE,
+        )
+
+
+@borrowing_kernel
+def _sum_answers(
+    home_start: Int32Array, is_addressed: BoolArray, commands: Commands, answers: Answers
+) -> None:
+    """Fill the sums of `answers`, and clear `is_reachable` where the state contradicts it."""
+    for cell in range(len(is_addressed)):
+        count = unacknowledged_count = reachable_w = confirmed_w = total_w = 0
+        for home in get_span(home_start, cell):
+            state, held_w, sent_w = (
+                commands.state[home],
+                commands.held_w[home],
+                commands.sent_w[home],
+            )
+            is_reachable = answers.is_reachable[home] & (state != UNREACHABLE)
+            answers.is_reachable[home] = is_reachable
+            change_w = held_w if state == ACKNOWLEDGED else sent_w
+            count += is_reachable
+            unacknowledged_count += state == UNACKNOWLEDGED
+            reachable_w += change_w * is_reachable
+            confirmed_w += change_w * (state == ACKNOWLEDGED)
+            total_w += change_w
+        if is_addressed[cell]:
+            answers.reachable_count[cell], answers.reachable_w[cell] = count, reachable_w
+            answers.unacknowledged_count[cell] = unacknowledged_count
+            answers.confirmed_w[cell] = confirmed_w
+            answers.unacknowledged_w[cell] = total_w - confirmed_w

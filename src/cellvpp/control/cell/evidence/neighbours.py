@@ -1,0 +1,34 @@
+"""A value per cell, which a cell without reachable homes takes from the rest of its shard."""
+
+import numpy as np
+
+from cellvpp.arrays import Float64Array, Int64Array
+
+
+class NeighbourMean:
+    """A weighted mean over each cell's reachable homes.
+
+    A cell without any moves as the shard's other cells do, or takes their mean if it has no value.
+    """
+
+    def __init__(self, cell_count: int) -> None:
+        self.values = np.zeros(cell_count)
+        self.is_known = np.zeros(cell_count, np.bool_)
+        self._was_measured = np.zeros(cell_count, np.bool_)
+
+    def restore_values(self, values: Float64Array) -> None:
+        self.values = values
+        self.is_known[:] = self._was_measured[:] = True
+
+    def update_values(self, sums: Int64Array, weights: Int64Array) -> None:
+        is_measured = weights > 0
+        measured = sums / np.maximum(weights, 1)
+        common_weights = weights * self._was_measured
+        if not common_weights.any():  # returning cells measure the change during a total outage
+            common_weights = weights * self.is_known
+        shard_change = (measured - self.values) @ common_weights / max(common_weights.sum(), 1)
+        shard_mean = sums.sum() / max(weights.sum(), 1)
+        inferred = np.where(self.is_known, self.values + shard_change, shard_mean)
+        values = np.where(is_measured, measured, inferred)
+        self.values, self._was_measured = values, is_measured
+        self.is_known |= is_measured.any()

@@ -1,0 +1,217 @@
+"""The only writer of the evidence: what each home was sent, has acknowledged, holds and read."""
+
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from cellvpp.arrays import (
+    EXPORT,
+    IMPORT,
+    SOLAR,
+    UNKNOWN,
+    BoolArray,
+    Float64Array,
+    Int32Array,
+    UInt8Array,
+)
+from cellvpp.control.cell.evidence import arrays
+from cellvpp.control.cell.evidence.digest import expand_digest
+from cellvpp.control.cell.evidence.weather import Weather
+from cellvpp.control.cell.state import CellState
+from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
+from cellvpp.control.host.context import HeadContext
+from cellvpp.control.shard_model import ShardModel
+from cellvpp.market.flexibility import HomeLimits
+from cellvpp.market.offers import DOWN, UP
+from cellvpp.protocol.entries import AcceptedShares, HomeDigest
+from cellvpp.protocol.gateway_frames import LAPSED, LEASED, OFFLINE
+
+_USUAL_CHURN: Final = 2e-4  # of the homes per round, until learnt: 3% offline, for 10 minutes each
+_CHURN_WEIGHT: Final = 0.05  # of the newest round in the usual churn
+_CHURN_QUANTILE: Final = 3.09  # standard deviations, for 99.9%
+_INHERITED_MARGIN: Final = 1.1  # of a lease over its lapse change, so that weather can raise that
+
+
+class SentLeases(NamedTuple):
+    """All that dispatch reads of the envelopes. Limits and defaults can be negative."""
+
+    limits_w: Int32Array  # (2, homes) as last sent
+    default_limits_w: Int32Array  # (2, homes)
+    is_leased: BoolArray  # (homes,) the newest round has an unexpired lease for it
+    expiry_s: Float64Array  # (homes,) of that lease; -inf if a previous head sent it
+
+
+class EvidenceRecord:
+    """`evidence` and `is_offering` are read-only for all others."""
+
+    def __init__(
+        self, context: HeadContext, state: CellState, model: ShardModel, telemetry: TelemetryStore
+    ) -> None:
+        self._context, self._register, self._telemetry = context, model.register, telemetry
+        extension_s = context.topology.index.get_lease_extensions_s(model.shard)
+        self.lease_s = context.timing.envelope_lease_s + extension_s  # (cells,)
+        self.evidence = arrays.create_evidence(model.cells.default_limits_w)
+        self.weather = Weather(model.register, telemetry.table.home_start)
+        self.is_offering, self._has_offered = np.zeros((2, len(telemetry.status)), np.bool_)
+        self.link_delay_s = 0.0  # the mean, one way
+        # When a home that reports a lapse was first sent a new lease.
+        self._renewed_s = np.full(len(telemetry.status), np.inf)
+        self._usual_churn = _USUAL_CHURN * len(telemetry.status)
+        self._started_s, self.round_s = context.now_s, -np.inf
+        self._inherited_digest = state.digest
+        if state.shares:
+            self._inherit_setpoints(state.shares)
+
+    def record_round(self, leases: SentLeases) -> HomeLimits:
+        """Store the newest telemetry and `leases`, and return the limits that the homes hold."""
+        timing, now_s, telemetry = self._context.timing, self._context.now_s, self._telemetry
+        status, is_fresh = telemetry.status.copy(), np.zeros_like(self.is_offering)
+        for gateway, request in telemetry.list_requests():
+            # A home that proves to be offline has received the rounds just after its telemetry.
+            is_fresh[gateway.homes] = request.received_s > min(
+                self.round_s, now_s - timing.retry_s / 5
+            )
+            if not gateway.is_responsive:
+                status[gateway.homes] = OFFLINE
+        # A slow home's answer counts for the poll after its own, and its lease for its own token.
+        delay_s = min(4 * self.link_delay_s, timing.renewal_s) + 2 * self.link_delay_s
+        is_offering = self._find_offering(leases, status, timing.renewal_s / 2 + delay_s)
+        limits = HomeLimits(is_offering, telemetry.load_w, leases.limits_w, leases.default_limits_w)
+        expiry_s = leases.expiry_s
+        if expiry_s.min() == -np.inf:
+            inherited_s = (self._started_s + self.lease_s).repeat(telemetry.home_counts)
+            expiry_s = np.where(expiry_s > -np.inf, expiry_s, inherited_s)
+        has_limits = is_fresh & is_offering & (status == LEASED)
+        ratings_w = self._register.solar_w, self._register.ev_charger_w
+        state = arrays.Round(limits, status, has_limits, expiry_s, *ratings_w)
+        if has_polled_homes := self._register.is_polled.any():
+            state = self._apply_fetches(state)
+        self._record_departures(state)
+        # Gateways answer a new head one by one, so the set that the digest describes can shrink.
+        if self._inherited_digest and self.round_s < self._started_s + timing.offer_validity_s:
+            self._inherit_leases(self._inherited_digest, leases, status)
+        times = arrays.RoundTimes(
+            *map(
+                float,
+                (
+                    now_s,
+                    delay_s,
+                    timing.margins.settle_s,
+                    timing.baseline_memory_s,
+                ),
+            )
+        )
+        arrays.store_readings(telemetry.table, telemetry.powers, status, self.evidence.readings)
+        arrays.store_leases(state, times, self.evidence)
+        if has_polled_homes:
+            self._record_polled_expiries(state, expiry_s)
+        self._record_weather()
+        self.is_offering, self.round_s = state.limits.is_offering, now_s
+        return state.limits
+
+    def record_setpoints(
+        self, setpoints_w: Int32Array, is_addressed: BoolArray, expiry_s: float
+    ) -> None:
+        table, times_s = self._telemetry.table, (float(self._context.now_s), float(expiry_s))
+        arrays.store_setpoints(
+            table, setpoints_w, is_addressed, self.is_offering, times_s, self.evidence.commands
+        )
+
+    def record_answers(
+        self, gateway: Gateway, confirmed_w: Int32Array, may_answer: BoolArray, expiry_s: float
+    ) -> None:
+        """In the cells `may_answer`, an offering home without an answer is only slow."""
+        may_answer = self._telemetry.expand_to_homes(may_answer) & self.is_offering
+        arrays.store_answers(
+            gateway.home_indices, confirmed_w, may_answer, float(expiry_s), self.evidence.commands
+        )
+
+    def _find_offering(self, leases: SentLeases, status: UInt8Array, timeout_s: float) -> BoolArray:
+        """A lapsed home is expected to accept its new lease, until `timeout_s` after the first."""
+        is_offering, now_s = leases.is_leased & (status != OFFLINE), self._context.now_s
+        homes = np.flatnonzero(is_offering & (status == LAPSED))
+        renewed_s = np.minimum(self._renewed_s[homes], now_s)
+        self._renewed_s.fill(np.inf)
+        self._renewed_s[homes], is_offering[homes] = renewed_s, now_s < renewed_s + timeout_s
+        return np.asarray(is_offering)
+
+    def _apply_fetches(self, state: arrays.Round) -> arrays.Round:
+        """A polled home keeps the lease that it has fetched through many newer rounds."""
+        telemetry, is_polled, limits = self._telemetry, self._register.is_polled, state.limits
+        has_fetched = is_polled & (telemetry.fetched_limits_w != UNKNOWN)
+        is_lapsed = is_polled & (state.status == LAPSED)
+        is_expired = has_fetched[EXPORT] & (telemetry.fetched_expiry_s <= self._context.now_s)
+        limits = limits._replace(
+            is_offering=limits.is_offering & ~(is_lapsed | is_expired),
+            limits_w=np.where(has_fetched, telemetry.fetched_limits_w, limits.limits_w),
+            # The ledger charges an upper bound, and a lapsed home reports the default in force.
+            default_limits_w=np.where(is_lapsed, telemetry.default_w, limits.default_limits_w),
+        )
+        return state._replace(limits=limits, has_limits=state.has_limits | has_fetched[EXPORT])
+
+    def _record_polled_expiries(self, state: arrays.Round, sent_expiry_s: Float64Array) -> None:
+        """A gateway dates each fetch. While it is unreachable, its homes fetch its last round."""
+        telemetry, leases = self._telemetry, self.evidence.leases
+        is_dated = np.zeros_like(self.is_offering)
+        for gateway, _ in telemetry.list_requests():
+            is_dated[gateway.homes] = gateway.is_responsive
+        is_dated &= self._register.is_polled & np.isfinite(telemetry.fetched_expiry_s)
+        expiry_s = np.where(state.limits.is_offering, sent_expiry_s, telemetry.fetched_expiry_s)
+        earliest_s = np.minimum(telemetry.fetched_expiry_s, expiry_s)
+        np.copyto(leases.earliest_expiry_s, earliest_s, where=is_dated)
+        np.copyto(leases.expected_expiry_s, expiry_s, where=is_dated)
+        np.copyto(leases.latest_expiry_s, expiry_s, where=is_dated)
+
+    def _record_departures(self, state: arrays.Round) -> None:
+        """Homes leave independently up to the quantile of the usual churn, which is Poisson."""
+        readings = self.evidence.readings
+        homes = np.flatnonzero((readings.status != OFFLINE) & (state.status == OFFLINE))
+        readings.weather[:, homes] = self.weather.values[:, self._telemetry.find_cells(homes)]
+        if len(homes := np.flatnonzero(self.is_offering > state.limits.is_offering)):
+            max_count = (self._usual_churn**0.5 + _CHURN_QUANTILE / 2) ** 2
+            self.evidence.is_common[homes] = len(homes) > max_count
+            self._usual_churn += _CHURN_WEIGHT * (min(len(homes), max_count) - self._usual_churn)
+
+    def _record_weather(self) -> None:
+        """The first weather that a head sees stands for that of the readings that it inherited."""
+        readings, was_unknown = self.evidence.readings, np.isnan(self.weather.values[:, 0])
+        self.weather.record_readings(readings)
+        for row in np.flatnonzero(was_unknown & np.isfinite(self.weather.values[:, 0])):
+            readings.weather[row] = self.weather.values[row].repeat(self._telemetry.home_counts)
+
+    def _inherit_setpoints(self, shares: AcceptedShares) -> None:
+        """Assume that the previous head's last dispatch has just started, in equal parts."""
+        telemetry, commands = self._telemetry, self.evidence.commands
+        was_present = np.ones_like(self.is_offering)
+        if shares.added_homes is not None:
+            was_present[shares.added_homes] = False
+        share_w = shares.share_w if shares.offered_w is None else shares.offered_w
+        mean_w = share_w // telemetry.count_homes(was_present).clip(1)
+        commands.held_w[:] = held_w = mean_w.repeat(telemetry.home_counts) * was_present
+        commands.low_w[:], commands.high_w[:] = held_w.clip(max=0), held_w.clip(min=0)
+        expiry_s = self._started_s + self._context.timing.target_validity_s
+        commands.held_expiry_s[:] = commands.sent_expiry_s[:] = expiry_s
+
+    def _inherit_leases(self, digest: HomeDigest, sent: SentLeases, status: UInt8Array) -> None:
+        """Give each home that has not shown a lease a reading with the logged lapse change."""
+        leases, readings = self.evidence.leases, self.evidence.readings
+        self._has_offered |= self.is_offering | (status == LEASED)
+        homes = np.flatnonzero(~self._has_offered)
+        change_w, earliest_s, latest_s = expand_digest(
+            digest, self._telemetry, self._register.solar_w, self.lease_s, homes
+        )
+        # The digest is up to one round older than this head.
+        renewal_s = self._context.timing.renewal_s
+        leases.earliest_expiry_s[homes] = self._started_s + earliest_s - renewal_s
+        leases.expected_expiry_s[homes] = self._started_s + latest_s - renewal_s / 2
+        leases.latest_expiry_s[homes] = self._started_s + latest_s
+        self.evidence.commands.held_w[homes] *= earliest_s < latest_s  # it was leased then
+        readings.default_w[:, homes] = default_w = sent.default_limits_w[:, homes]
+        margin_w = np.maximum(
+            sent.limits_w[:, homes] - default_w, np.outer((-1, 1), _INHERITED_MARGIN * change_w)
+        )
+        leases.margin_w[:, homes] = margin_w = margin_w.clip(0)
+        leases.lapse_range_w[DOWN, homes], leases.lapse_range_w[UP, homes] = margin_w
+        readings.load_w[homes] = readings.preferred_w[:, homes] = 0
+        limit_w = np.where(change_w > 0, -default_w[IMPORT], default_w[EXPORT].clip(0))
+        readings.preferred_w[SOLAR, homes] = np.rint(limit_w - change_w)

@@ -1,0 +1,109 @@
+"""Homes without a fresh reading share the sun and the EV charging of their online neighbours."""
+
+from typing import Final
+
+import numpy as np
+
+from cellvpp.arrays import (
+    BATTERY,
+    EV_CHARGER,
+    SOLAR,
+    BoolArray,
+    Float64Array,
+    Int32Array,
+    Int64Array,
+)
+from cellvpp.compiler import inline_kernel, kernel
+from cellvpp.control.cell.evidence.arrays import Evidence, Readings, compute_lapse_change_w
+from cellvpp.control.cell.evidence.neighbours import NeighbourMean
+from cellvpp.market.offers import DOWN, UP
+from cellvpp.model.register import Register
+from cellvpp.protocol.gateway_frames import OFFLINE
+from cellvpp.vectorisation import get_span
+
+# Rows of the weather.
+IRRADIANCE: Final = 0  # the available fraction of the solar rating
+CHARGING: Final = 1  # the fraction of the chargers that are active
+
+
+class Weather:
+    """Polled homes' readings are minutes old, so they count only in a shard without direct ones."""
+
+    def __init__(self, register: Register, home_start: Int32Array) -> None:
+        cell_count = len(home_start) - 1
+        self._home_start, self._ratings_w = home_start, (register.solar_w, register.ev_charger_w)
+        self._is_counted = ~register.is_polled | register.is_polled.all()
+        self._means = NeighbourMean(cell_count), NeighbourMean(cell_count)
+        self.values = np.full((2, cell_count), np.nan)  # NaN until a home has been online
+
+    def record_readings(self, readings: Readings) -> None:
+        sums = _sum_readings(self._home_start, self._ratings_w, self._is_counted, readings)
+        for row, mean in enumerate(self._means):
+            mean.update_values(*sums[row])
+            self.values[row] = np.where(mean.is_known, mean.values.clip(0, 1), np.nan)
+
+    def estimate_lapse_changes_w(
+        self, evidence: Evidence, homes: Int64Array, cells: Int64Array
+    ) -> Float64Array:
+        """Return the expected change from a lapse of each of `homes`, which are in `cells`."""
+        return _estimate_lapse_changes_w(evidence, self._ratings_w, self.values, homes, cells)
+
+
+@kernel
+def _sum_readings(
+    home_start: Int32Array,
+    ratings_w: tuple[Int32Array, Int32Array],
+    is_counted: BoolArray,
+    readings: Readings,
+) -> Int64Array:
+    """Return the numerator and the denominator of each row of the weather: (2, 2, cells)."""
+    sums = np.empty((2, 2, len(home_start) - 1), np.int64)
+    for cell in range(sums.shape[2]):
+        solar_w = rated_w = active_count = charger_count = 0
+        for home in get_span(home_start, cell):
+            is_online = is_counted[home] & (readings.status[home] != OFFLINE)
+            solar_w += readings.preferred_w[SOLAR, home] * is_online
+            rated_w += ratings_w[0][home] * is_online
+            active_count += (readings.preferred_w[EV_CHARGER, home] < 0) & is_online
+            charger_count += (ratings_w[1][home] > 0) & is_online
+        sums[IRRADIANCE, 0, cell], sums[IRRADIANCE, 1, cell] = solar_w, rated_w
+        sums[CHARGING, 0, cell], sums[CHARGING, 1, cell] = active_count, charger_count
+    return sums
+
+
+@kernel
+def _estimate_lapse_changes_w(
+    evidence: Evidence,
+    ratings_w: tuple[Int32Array, Int32Array],
+    weather: Float64Array,
+    homes: Int64Array,
+    cells: Int64Array,
+) -> Float64Array:
+    """A charger has switched as often as the neighbours' chargers have left its last state."""
+    changes_w, readings = np.empty(len(homes)), evidence.readings
+    for index, home in enumerate(homes):
+        solar_step_w = probability = 0.0
+        charger_w = readings.preferred_w[EV_CHARGER, home]
+        if readings.status[home] == OFFLINE:
+            rise = weather[IRRADIANCE, cells[index]] - readings.weather[IRRADIANCE, home]
+            solar_step_w = ratings_w[0][home] * rise if np.isfinite(rise) else 0.0
+            old, new = float(readings.weather[CHARGING, home]), weather[CHARGING, cells[index]]
+            ratio = new / old if charger_w < 0 else (1 - new) / (1 - old)
+            probability = 1 - ratio if ratio < 1 else 0.0
+        step_w = max(int(solar_step_w), min(-readings.preferred_w[SOLAR, home], 0))
+        switch_w = -charger_w if charger_w < 0 else -ratings_w[1][home]
+        changes_w[index] = (1 - probability) * _compute_stepped_change_w(evidence, home, step_w)
+        changes_w[index] += probability * _compute_stepped_change_w(
+            evidence, home, step_w + switch_w
+        )
+    return changes_w
+
+
+@inline_kernel
+def _compute_stepped_change_w(evidence: Evidence, home: int, step_w: int) -> int:
+    """A battery in self-consumption opposes `step_w` while that brings net export nearer to 0."""
+    _, load_w, preferred_w, range_w, _, _ = evidence.readings
+    total_w = preferred_w[BATTERY, home] + preferred_w[EV_CHARGER, home] + preferred_w[SOLAR, home]
+    opposing_w = -min(max(total_w + step_w - load_w[home], min(step_w, 0)), max(step_w, 0))
+    opposing_w = min(max(opposing_w, -range_w[DOWN, home]), range_w[UP, home])
+    return compute_lapse_change_w(evidence, home, total_w + step_w + opposing_w, load_w[home])

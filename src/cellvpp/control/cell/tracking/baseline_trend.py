@@ -1,0 +1,62 @@
+"""A shard's baseline from its meters, which show a cloud several seconds before its offers do."""
+
+from collections import deque
+from typing import Final
+
+import numpy as np
+
+from cellvpp.arrays import BoolArray, Float64Array, Int64Array
+from cellvpp.control.cell.tracking.readings import ShardReading
+
+_SLOPE_TIME_CONSTANT_S: Final = 0.5
+# A slope is limited to the larger of these; `journal/dispatcher-reports.md` compares other values.
+_MAX_SLOPE_GROWTH: Final = 4.0  # times the slope before the readings' delay spread
+_MAX_NEW_SLOPE_HOME_W_PER_S: Final = 25.0
+_SLOPE_HISTORY_LENGTH: Final = 12
+
+
+class BaselineTrend:
+    """Cells are compared by their mean per home, because homes enter and leave the readings."""
+
+    def __init__(self, home_counts: Int64Array) -> None:
+        self._home_counts = home_counts
+        self._measured_s = -np.inf
+        self._mean_w = np.full(len(home_counts), np.nan)
+        self._raw_slopes_w_per_s = deque([0.0], _SLOPE_HISTORY_LENGTH)  # newest first
+        self.slope_w_per_s = 0.0
+
+    def record_reading(self, reading: ShardReading, is_usable: BoolArray, age_s: float) -> None:
+        mean_w = (reading.net_export_w - reading.change_w) / np.maximum(reading.home_count, 1)
+        mean_w[~is_usable] = np.nan
+        if (elapsed_s := reading.time_s - age_s - self._measured_s) > 0:
+            raw_slope_w_per_s = self._sum_homes(mean_w - self._mean_w) / elapsed_s
+            slope_w_per_s = self._limit_slope(raw_slope_w_per_s, round(2 * age_s / elapsed_s))
+            self._raw_slopes_w_per_s.appendleft(raw_slope_w_per_s)
+            weight = -np.expm1(-elapsed_s / _SLOPE_TIME_CONSTANT_S)
+            self.slope_w_per_s += float(weight * (slope_w_per_s - self.slope_w_per_s))
+        self._measured_s, self._mean_w = reading.time_s - age_s, mean_w
+
+    def compute_drift_w(self, offered_mean_w: Float64Array, now_s: float) -> float:
+        """Return the baseline at `now_s`, less that of offers with `offered_mean_w` per home."""
+        return self._sum_homes(self._mean_w - offered_mean_w) + self.predict_step_w(now_s)
+
+    def predict_step_w(self, time_s: float) -> float:
+        """Return the movement from the newest reading to `time_s`, or 0 if that is out of date."""
+        lead_s = time_s - self._measured_s
+        return self.slope_w_per_s * lead_s if lead_s < _SLOPE_HISTORY_LENGTH else 0.0
+
+    def compute_error_w(self, time_s: float) -> float:
+        """Return the error at `time_s` if the slope changes as much as it recently has."""
+        slopes_w_per_s = list(self._raw_slopes_w_per_s)[:5]
+        return float(np.ptp(slopes_w_per_s) * min(time_s - self._measured_s, 5) / 2)
+
+    def _limit_slope(self, slope_w_per_s: float, spread_count: int) -> float:
+        """Link delays spread a step over `spread_count` readings; only a ramp lasts longer."""
+        history = self._raw_slopes_w_per_s
+        sustained_w_per_s = _MAX_SLOPE_GROWTH * history[min(spread_count, len(history) - 1)]
+        new_w_per_s = _MAX_NEW_SLOPE_HOME_W_PER_S * int(self._home_counts.sum())
+        limits_w_per_s = sustained_w_per_s, -new_w_per_s, new_w_per_s
+        return min(max(slope_w_per_s, min(limits_w_per_s)), max(limits_w_per_s))
+
+    def _sum_homes(self, mean_w: Float64Array) -> float:
+        return float(np.nansum(mean_w * self._home_counts))

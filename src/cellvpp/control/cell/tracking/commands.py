@@ -1,0 +1,32 @@
+"""The recent commands of a shard, from which the power that is still to come is predicted."""
+
+import numpy as np
+
+from cellvpp.arrays import KIND_COUNT, BoolArray, Float64Array, Int32Array
+from cellvpp.control.cell.tracking.response import KNOTS_S
+
+
+class CommandHistory:
+    """Steps in each band's command, oldest first. Steps that have settled are merged."""
+
+    def __init__(self, cell_count: int) -> None:
+        self.sent_s = np.zeros(0)
+        self.steps_w = np.zeros((0, cell_count, KIND_COUNT))
+        self.band_w = np.zeros((cell_count, KIND_COUNT))  # the sum of the steps
+
+    def record_command(self, band_w: Int32Array | Float64Array, now_s: float) -> None:
+        first = max(int(np.searchsorted(self.sent_s, now_s - KNOTS_S[-1])) - 1, 0)
+        steps_w = np.concatenate([self.steps_w[first:], [band_w - self.band_w]])
+        steps_w[0] += self.steps_w[:first].sum(axis=0)
+        self.sent_s, self.steps_w = np.append(self.sent_s[first:], now_s), steps_w
+        self.band_w = band_w.astype(np.float64)
+
+    def sum_steps_w(self, is_counted: BoolArray | None = None) -> Float64Array:
+        """Sum the steps of the cells in `is_counted`, or of all: (commands, kinds)."""
+        weights = np.ones(len(self.band_w)) if is_counted is None else is_counted.astype(np.float64)
+        return weights @ self.steps_w
+
+    def scale_commands(self, factors: Float64Array) -> None:
+        """Multiply every command by its kind's element of `factors`."""
+        self.steps_w *= factors
+        self.band_w *= factors

@@ -1,0 +1,191 @@
+"""Predicts the change that a shard's reachable homes make: a Smith predictor.
+
+    prediction = the learnt response to all recent commands + residual
+
+The *residual* is the part of the newest meter readings that the response does not explain, so
+feedback never acts on power that is only delayed.
+"""
+
+from collections import deque
+from math import hypot
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from cellvpp.arrays import KIND_COUNT, BoolArray, Float64Array
+from cellvpp.control.cell.tracking.commands import CommandHistory
+from cellvpp.control.cell.tracking.readings import ShardReading
+from cellvpp.control.cell.tracking.response import ResponseModel, compute_knot_weights
+
+_RESIDUAL_TIME_CONSTANT_S: Final = 1.5
+_RESIDUAL_TIMEOUT_S: Final = 12.0  # without a usable reading, after which the residual is halved
+_COARSE_SAMPLING_S: Final = 1.0
+_SAMPLE_COUNT: Final = 12
+_MAX_EXTRAPOLATION: Final = 1.5  # from the homes with usable readings to all offering homes
+# The response is fitted to `reading - _WHITENING * previous reading`, which removes slow errors.
+_WHITENING: Final = 0.8
+_HOME_NOISE_W: Final = 10.0  # of one home's reading; independent between homes
+_HOME_DISTURBANCE_W: Final = 0.15  # the same in all homes, so it dominates in a large shard
+_RELATIVE_NOISE: Final = 0.005  # of a kind's change
+_SHAPE_NOISE: Final = 0.15  # of its movement since the previous reading
+_GAIN_ADAPTATION: Final = 0.2  # of a reading's relative error
+_GAIN_FLOOR_HOME_W: Final = 30.0  # a smaller change says little about the gain
+_HOME_TIMING_ERROR_W: Final = 3.0  # at which a reading has half of its weight in the residual
+
+# Terms of the error bound. All but the first are independent, and add in quadrature.
+_HOME_BIAS_W: Final = 2.0
+_HOME_ERROR_W: Final = 50.0  # independent between homes
+_TRANSIENT_ERROR: Final = 0.12  # of the movement that no reading has shown yet
+_RELATIVE_ERROR: Final = 0.012
+_HOME_CORRECTION_W: Final = 4.5  # of the corrections that are predicted to follow a report
+
+
+class _Sample(NamedTuple):
+    time_s: float
+    regressors_w: Float64Array  # (kinds, knots)
+    change_w: float
+    weight: float = 1.0
+
+
+class PlantObserver:
+    """Learns `model` from the readings and from `commands`, to which the tracker appends."""
+
+    def __init__(self, has_polled_homes: BoolArray) -> None:
+        self.has_polled_homes, cell_count = has_polled_homes, len(has_polled_homes)
+        self.model = ResponseModel()
+        self.model.assume_instant_response()
+        self.commands = CommandHistory(cell_count)
+        # The change that meters show and no setpoint has caused.
+        self.uncommanded_w = np.zeros((cell_count, KIND_COUNT))
+        self.learns_from_s = -np.inf
+        self._samples: deque[_Sample] = deque(maxlen=_SAMPLE_COUNT)
+        self._previous: tuple[ShardReading, BoolArray, float] | None = None
+
+    def record_reading(
+        self, reading: ShardReading, is_usable: BoolArray, age_s: float, offering_count: int
+    ) -> None:
+        """Update the response and the residual from the cells in `is_usable`."""
+        reading = reading._replace(
+            change_w=reading.change_w - self.uncommanded_w.sum(axis=1),
+            kind_change_w=reading.kind_change_w - self.uncommanded_w,
+        )
+        has_kinds = is_usable & np.isfinite(reading.kind_change_w).all(axis=1)
+        timing_errors_w = self._compute_timing_errors_w(reading.time_s, age_s)
+        if reading.time_s >= self.learns_from_s and has_kinds.any():
+            self._learn_response(reading, has_kinds, age_s, timing_errors_w)
+        self._previous = reading, has_kinds, age_s
+        scale = min(offering_count / reading.home_count[is_usable].sum(), _MAX_EXTRAPOLATION)
+        regressors_w = self._compute_regressors_w(reading.time_s, age_s, is_usable)
+        change_w = reading.change_w[is_usable].sum()
+        weight = 1 / (1 + (timing_errors_w.sum() / (_HOME_TIMING_ERROR_W * offering_count)) ** 2)
+        self._samples.append(
+            _Sample(reading.time_s, scale * regressors_w, scale * change_w, weight)
+        )
+
+    def reset_response(self) -> None:
+        """Assume an instant response, until readings contradict it."""
+        self.model = ResponseModel()
+        self.model.assume_instant_response()
+        self._samples.clear()
+
+    def restore_residual(self, residual_w: float, now_s: float) -> None:
+        self._samples.append(_Sample(now_s, np.zeros_like(self.model.values), residual_w))
+
+    def exclude_commands(self, fractions: Float64Array) -> None:
+        """Remove the `fractions` (kinds,) of all commands that went to unresponsive devices."""
+        factors = np.maximum(1 - fractions, 1e-3)
+        self.commands.scale_commands(factors)
+        self.model.scale_gains(1 / factors)
+        for sample in self._samples:
+            sample.regressors_w[:] *= factors[:, None]
+
+    def compute_residual_w(self, now_s: float) -> float:
+        """Compare recent readings with the present response, so that no error counts twice."""
+        ages_s = np.array([now_s - sample.time_s for sample in self._samples])
+        weights = np.exp((_RESIDUAL_TIMEOUT_S - ages_s) / _RESIDUAL_TIME_CONSTANT_S)
+        weights *= [sample.weight for sample in self._samples]
+        return float(weights @ self._compute_residuals_w() / (weights.sum() + 1))
+
+    def predict_bands_w(self, time_s: float) -> Float64Array:
+        """Return the change at `time_s` without the residual, in shape (cells, kinds)."""
+        fractions = self.model.compute_fractions(time_s - self.commands.sent_s)
+        band_w: Float64Array = np.einsum("ek,eck->ck", fractions, self.commands.steps_w)
+        return band_w
+
+    def predict_kinds_w(self, time_s: float) -> Float64Array:
+        """Return `predict_bands_w` summed over the cells."""
+        regressors_w = self._compute_regressors_w(time_s)
+        kind_w: Float64Array = (regressors_w * self.model.values).sum(axis=1)
+        return kind_w
+
+    def compute_bias_w(
+        self, time_s: float, now_s: float, offering_count: int, has_corrections: bool
+    ) -> Float64Array:
+        """Return how far the true change at `time_s` may be above and below the prediction."""
+        model, kind_w = self.model, self.predict_kinds_w(time_s)
+        transient_w = kind_w - self.predict_kinds_w(now_s - model.link_delay_s)
+        residuals_w = self._compute_residuals_w()[-_SAMPLE_COUNT // 3 :]
+        margins_w = (
+            np.ptp(residuals_w) if len(residuals_w) else 0,
+            _RELATIVE_ERROR * np.abs(kind_w).sum(),
+            _HOME_CORRECTION_W * offering_count * has_corrections,
+            _HOME_ERROR_W * offering_count**0.5,
+        )
+        deviations_w = model.compute_deviations_w(self._compute_regressors_w(time_s))
+        errors_w = np.hypot(deviations_w, _TRANSIENT_ERROR * transient_w)
+        # Whatever its response, a kind stays between its lowest and its highest command.
+        commands_w = self.commands.sum_steps_w().cumsum(axis=0)
+        low_w = np.maximum(-errors_w, commands_w.min(axis=0, initial=0) - kind_w)
+        high_w = np.minimum(errors_w, commands_w.max(axis=0, initial=0) - kind_w)
+        bias_w = _HOME_BIAS_W * offering_count
+        return np.array([bias_w + hypot(end_w.sum(), *margins_w) for end_w in (high_w, low_w)])
+
+    def _compute_residuals_w(self) -> Float64Array:
+        values = self.model.values
+        return np.array(
+            [sample.change_w - np.vdot(sample.regressors_w, values) for sample in self._samples]
+        )
+
+    def _compute_regressors_w(
+        self, time_s: float, age_s: float = 0.0, is_counted: BoolArray | None = None
+    ) -> Float64Array:
+        weights = compute_knot_weights(
+            time_s - self.commands.sent_s, self.model.link_delay_s, age_s
+        )
+        return self.commands.sum_steps_w(is_counted).T @ weights
+
+    def _compute_timing_errors_w(self, time_s: float, age_s: float) -> Float64Array:
+        """The part of `age_s` that is no link delay comes from sampling, at unknown instants."""
+        error_s = max(age_s - self.model.link_delay_s, 0)
+        change_w = self._compute_regressors_w(time_s + error_s, age_s)
+        change_w -= self._compute_regressors_w(time_s - error_s, age_s)
+        errors_w: Float64Array = np.abs((change_w * self.model.values).sum(axis=1)) / 2
+        if error_s > _COARSE_SAMPLING_S:
+            # The response may be faster than the model, at worst instant.
+            errors_w = np.maximum(errors_w, np.abs(change_w.sum(axis=1)) / 2)
+        return errors_w
+
+    def _learn_response(
+        self, reading: ShardReading, cells: BoolArray, age_s: float, timing_errors_w: Float64Array
+    ) -> None:
+        terms = [(1.0, reading, age_s)]
+        if self._previous and (cells & self._previous[1]).any():
+            previous, previous_cells, previous_age_s = self._previous
+            cells = cells & previous_cells
+            terms.append((-_WHITENING, previous, previous_age_s))
+        regressors_w, measured_w = np.zeros_like(self.model.values), np.zeros(KIND_COUNT)
+        for weight, term, term_age_s in terms:
+            regressors_w += weight * self._compute_regressors_w(term.time_s, term_age_s, cells)
+            measured_w += weight * term.kind_change_w[cells].sum(axis=0)
+        change_w = reading.kind_change_w[cells].sum(axis=0)
+        noise_w = _RELATIVE_NOISE * np.abs(change_w)
+        noise_w += timing_errors_w + _SHAPE_NOISE * np.abs(measured_w - (1 - _WHITENING) * change_w)
+        home_count = reading.home_count[cells].sum()
+        noise_w += _HOME_NOISE_W * home_count**0.5 + _HOME_DISTURBANCE_W * home_count
+        # Whitening hides a lasting error, which shows that devices have stopped or resumed.
+        level_w = self._compute_regressors_w(reading.time_s, age_s, cells)
+        predicted_w = (level_w * self.model.values).sum(axis=1)
+        scale_w = np.abs(predicted_w) + _GAIN_FLOOR_HOME_W * home_count
+        errors = (np.abs(change_w - predicted_w) / scale_w).clip(max=1)
+        self.model.widen_gains(_GAIN_ADAPTATION * errors * np.abs(predicted_w) / scale_w)
+        self.model.update_values(regressors_w, measured_w, noise_w)

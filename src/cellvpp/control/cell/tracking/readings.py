@@ -1,0 +1,74 @@
+"""Merges the gateways' meter readings of a shard, and selects the cells that feedback may use."""
+
+from collections.abc import Iterable
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from cellvpp.arrays import KIND_COUNT, UNKNOWN, BoolArray, Float64Array, Int64Array
+from cellvpp.model.gateway_scope import GatewayScope
+from cellvpp.protocol.gateway_frames import MeterReading
+
+_HOME_COUNT_TOLERANCE: Final = 0.015  # relative
+_LOAD_TOLERANCE: Final = 0.25  # relative; load moves between a poll and a reading
+_LOAD_TOLERANCE_W: Final = 3000
+
+
+class ShardReading(NamedTuple):
+    """Arrays have a row per cell. An optional value that a gateway omitted is NaN."""
+
+    time_s: float
+    change_w: Float64Array
+    net_export_w: Float64Array
+    home_count: Float64Array
+    age_s: Float64Array  # the mean, at `time_s`
+    kind_power_w: Float64Array  # (cells, kinds)
+    kind_change_w: Float64Array
+
+
+class CellTotals(NamedTuple):
+    """What telemetry said of each cell when the newest offers were computed."""
+
+    offering_count: Int64Array
+    lapsed_count: Int64Array
+    offline_count: Int64Array
+    load_w: Int64Array  # of the offering homes, as is `baseline_w`
+    baseline_w: Int64Array
+
+
+def merge_readings(
+    readings: Iterable[tuple[GatewayScope, MeterReading, float]], cell_count: int, now_s: float
+) -> ShardReading:
+    """Sum `readings`, each of which has its gateway and its arrival time."""
+    totals, kinds_w = np.zeros((4, cell_count)), np.zeros((2, cell_count, KIND_COUNT))
+    for gateway, frame, received_s in readings:
+        age_ms = 0 if frame.mean_age_ms is None else frame.mean_age_ms.clip(0)
+        age_sum_s = (age_ms / 1000 + now_s - received_s) * frame.home_count
+        totals[:, gateway.cells] += frame.change_w, frame.net_export_w, frame.home_count, age_sum_s
+        for sum_w, band_w in zip(kinds_w, (frame.kind_power_w, frame.kind_change_w), strict=True):
+            if band_w is None:
+                sum_w[gateway.cells] = np.nan
+            else:
+                known_w = np.where(band_w == UNKNOWN, np.nan, band_w)
+                sum_w[gateway.cells] += known_w.reshape(-1, KIND_COUNT)
+    change_w, net_export_w, home_count, age_sums_s = totals
+    age_s = age_sums_s / np.maximum(home_count, 1)
+    return ShardReading(now_s, change_w, net_export_w, home_count, age_s, *kinds_w)
+
+
+def find_usable_cells(
+    reading: ShardReading, previous: ShardReading | None, totals: CellTotals
+) -> BoolArray:
+    """Mark the cells whose reading covers the offering homes, and is neither frozen nor scaled.
+
+    The load that a reading implies is compared with telemetry, because no dispatch changes it.
+    Lapses are left to the plan, which would otherwise offset them twice.
+    """
+    offering_counts, lapsed_counts, _, load_w, _ = totals
+    count_error = np.maximum(np.abs(reading.home_count - offering_counts), lapsed_counts)
+    is_usable: BoolArray = count_error < _HOME_COUNT_TOLERANCE * offering_counts
+    load_error_w = np.abs(reading.kind_power_w.sum(axis=1) - reading.net_export_w - load_w)
+    is_usable &= ~(load_error_w > _LOAD_TOLERANCE * load_w + _LOAD_TOLERANCE_W)
+    if previous:
+        is_usable &= reading.net_export_w != previous.net_export_w
+    return is_usable

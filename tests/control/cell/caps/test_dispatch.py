@@ -1,0 +1,169 @@
+"""Targets that need the polled homes, in virtual time and with every promise checked."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from cellvpp.arrays import EXPORT, SOLAR
+from cellvpp.audit.run import audit_run
+from cellvpp.control.cell.caps.estimator import CapEstimator
+from cellvpp.control.cell.evidence.record import SentLeases
+from cellvpp.errors import SafetyError
+from cellvpp.grid.spec import GridSpec
+from cellvpp.market.offers import DOWN
+from cellvpp.model.topology import DISPATCHER_GROUP
+from cellvpp.protocol.gateway_frames import Envelopes
+from cellvpp.protocol.requests import GetCapacity
+from cellvpp.protocol.views import Capacity
+from cellvpp.simulator.field_events import CloudEdge, EvSurge
+from cellvpp.simulator.field_settings import FieldSettings
+from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.targets import DeskTable, Target
+from cellvpp.simulator.virtual.checkers.promises import watch_promises
+from cellvpp.simulator.virtual.cluster import VirtualCluster
+from cellvpp.simulator.virtual.run import VirtualRun
+from tests.simulator.virtual.clusters import CELL_GROUP
+
+POLL_INTERVAL_S = 32
+TARGET_MW = -1.4  # direct homes offer about 1 MW
+
+
+def start_run(targets_mw, duration_s, *events, is_absolute=False, **field):
+    key = "net_export_mw" if is_absolute else "export_change_mw"
+    scenario = Scenario(
+        duration_s=duration_s,
+        grid=GridSpec(homes=600, ev_chargers=200, cells=3, feeders=1),
+        field=FieldSettings(polled_fraction=0.7, poll_interval_s=POLL_INTERVAL_S, **field),
+        desk=DeskTable(targets=tuple(Target(at_s, **{key: mw}) for at_s, mw in targets_mw.items())),
+        events=events,
+    )
+    cluster = VirtualCluster(scenario, physics_step_s=1, shard_count=1)
+    checker, run = watch_promises(cluster), VirtualRun(cluster)
+    run.desk.observers.append(checker.check_report)
+    return run
+
+
+def finish_run(run):
+    """Return the true power and the report of each interval."""
+    records = run.play_to_end()
+    result = audit_run(records)
+    assert result.findings == []
+    reports = [post.report for post in sorted(records.desk, key=lambda post: post.index)]
+    return np.array([score.true_mw for score in result.scores]), reports
+
+
+def test_polled_homes_fetch_their_part_and_direct_homes_offset_it_when_the_target_falls():
+    true_mw, reports = finish_run(start_run({0: 0, 16: TARGET_MW, 64: -0.5, 76: 0}, 124))
+    first = reports[4]
+    assert first.polled_mw == 0
+    assert first.shortfall_by_cause_mw.unconfirmed == pytest.approx(first.shortfall_mw, abs=0.01)
+    assert first.shortfall_mw > 0.2
+    assert true_mw[14:16] == pytest.approx(TARGET_MW, rel=0.02)
+    assert true_mw[16:19] == pytest.approx(-0.5, abs=0.05)
+    low_mw, high_mw = np.array([report.expected_range_mw for report in reports]).T
+    assert ((low_mw <= true_mw) & (true_mw <= high_mw)).all()
+    assert (reports[-1].polled_mw, reports[-1].accepted_mw, true_mw[-1]) == (0, 0, 0)
+
+
+@pytest.mark.parametrize("sign", [-1, 1])
+def test_capacity_is_what_an_infeasible_target_gets_at_once_and_after_a_poll_interval(sign):
+    run = start_run({0: 0, 80: 9 * sign}, 124, EvSurge(at_s=0, ev_chargers=30, ramp_s=0))
+    run.cluster.run_for(79)
+    capacity = run.cluster.send_request(GetCapacity(), Capacity)
+    direct_mw = capacity.up_mw if sign > 0 else -capacity.down_mw
+    polled_mw = capacity.polled_up_mw if sign > 0 else -capacity.polled_down_mw
+    true_mw, _ = finish_run(run)
+    assert capacity.polled_delay_s == POLL_INTERVAL_S
+    assert true_mw[20] == pytest.approx(direct_mw, abs=0.15 * abs(polled_mw))
+    assert true_mw[-1] - direct_mw == pytest.approx(polled_mw, rel=0.15)
+
+
+def test_offers_use_the_sent_limits_and_held_caps_use_the_fetched_limits():
+    cluster = start_run({0: TARGET_MW}, 48).cluster
+    cluster.run_for(44)
+    head = cluster.list_heads(CELL_GROUP)[-1]
+    issuer, offering = head.envelopes.issuer, head.envelopes.offering
+    limits_w = issuer.ledger.limits.copy()
+    leases = SentLeases(limits_w, issuer.ledger.default_charges, issuer.is_leased, issuer.expiry_s)
+    offering.update_offers(leases)
+    offered_w = offering.offers.polled_w[:, DOWN].sum()
+    held_w = offering.caps.device_change_w.sum()
+    limits_w[EXPORT] = 0
+    offering.update_offers(leases)
+    assert 0 < offering.offers.polled_w[:, DOWN].sum() < offered_w / 2
+    assert offering.caps.device_change_w.sum() == held_w < 0
+
+
+def test_caps_end_one_poll_interval_after_their_target_without_any_node():
+    cluster = start_run({0: TARGET_MW}, 48).cluster
+    state = cluster.fleet.machine.simulations[0].homes.leases.state
+    is_polled = cluster.fleet.machine.simulations[0].homes.polled.is_polled
+    cluster.run_for(48)
+    for node in cluster.nodes:
+        node.kill()
+    assert state.setpoint_w[SOLAR, is_polled].sum() < -300_000
+    cluster.run_for(cluster.scenario.timing.target_validity_s + POLL_INTERVAL_S)
+    assert state.is_leased[is_polled].all()
+    assert not state.setpoint_w.any()
+
+
+@pytest.mark.parametrize("group", [DISPATCHER_GROUP, CELL_GROUP])
+def test_new_head_continues_the_pro_rata_caps(group):
+    run = start_run({0: -0.8}, 124)
+    run.cluster.run_for(82)
+    run.cluster.kill_node(run.cluster.find_head_node(group))
+    true_mw, reports = finish_run(run)
+    assert max(report.polled_mw for report in reports[21:]) < 0.6 * reports[20].polled_mw < -0.03
+    assert true_mw[20:] == pytest.approx(-0.8, rel=0.04)
+
+
+def test_reports_follow_a_cloud_before_the_capped_homes_report_it():
+    cloud = CloudEdge(at_s=49, solar_systems=480, ramp_s=0, irradiance=0.3)
+    true_mw, reports = finish_run(start_run({0: -9}, 68, cloud))
+    assert true_mw[14] > 0.6 * true_mw[11]
+    assert [report.expected_mw for report in reports[14:]] == pytest.approx(true_mw[14:], rel=0.1)
+
+
+def test_homes_that_ignore_their_caps_are_not_counted_once_they_have_reported():
+    true_mw, reports = finish_run(
+        start_run({0: -0.5, 40: -9}, 120, model="realistic", unresponsive_fraction=0.4)
+    )
+    assert reports[-1].polled_mw < -0.3
+    assert reports[-1].expected_mw == pytest.approx(true_mw[-1], rel=0.04)
+
+
+def test_absolute_target_is_met_before_polled_homes_report_a_cloud():
+    cloud = CloudEdge(at_s=41, solar_systems=480, ramp_s=0, irradiance=0.75)
+    run = start_run({0: 1.0}, 60, cloud, is_absolute=True)
+    scores = audit_run(run.play_to_end()).scores
+    assert [score.true_net_export_mw for score in scores[12:]] == pytest.approx([1] * 3, abs=0.04)
+
+
+@pytest.mark.parametrize(
+    ("target_mw", "error"), [(0, "P3: .* caps that no dispatch"), (-9, "P4: caps outlive")]
+)
+def test_checkers_refuse_unlogged_and_overlong_caps(target_mw, error):
+    cluster = start_run({0: target_mw}, 20).cluster
+    packets = []
+    cluster.network.add_observer(Envelopes, packets.append)
+    cluster.run_for(10)
+    packet, frame = packets[-1], packets[-1].message
+    frame = replace(frame, load_cap_w=frame.import_limit_w, cap_validity_s=2 * frame.cap_validity_s)
+    with pytest.raises(SafetyError, match=error):
+        cluster.network.send_packet(replace(packet, message=frame))
+
+
+def test_reading_just_after_a_renewal_of_the_same_cap_verifies_it(monkeypatch):
+    _, expected_reports = finish_run(start_run({0: 0, 16: -9}, 120))
+    verify_responses = CapEstimator._verify_responses
+
+    def verify_early_readings(estimator, reported):
+        with monkeypatch.context() as patch:
+            read_s = estimator._telemetry.compute_reading_times_s()
+            read_s[estimator._devices.homes] = estimator.fetched_s + 1
+            patch.setattr(estimator._telemetry, "compute_reading_times_s", lambda: read_s)
+            verify_responses(estimator, reported)
+
+    monkeypatch.setattr(CapEstimator, "_verify_responses", verify_early_readings)
+    _, reports = finish_run(start_run({0: 0, 16: -9}, 120))
+    assert reports[-1].polled_mw == pytest.approx(expected_reports[-1].polled_mw, rel=0.01)

@@ -1,0 +1,60 @@
+import numpy as np
+import pytest
+
+from cellvpp.arrays import EXPORT
+from cellvpp.grid.spec import GridSpec
+from cellvpp.protocol.gateway_frames import LAPSED
+from cellvpp.simulator.field_events import FieldLink
+from cellvpp.simulator.field_settings import FieldSettings
+from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.virtual.cluster import VirtualCluster
+from tests.control.support import start_cluster
+
+
+def create_head_with_lapsed_homes():
+    field = FieldSettings(polled_fraction=1.0, poll_interval_s=60)
+    cluster = VirtualCluster(Scenario(grid=GridSpec(homes=60, cells=3, feeders=1), field=field))
+    cluster.wait_until_ready()
+    cluster.run_for(30)
+    head = cluster.list_heads(cluster.topology.shards[0].cell_group)[-1]
+    homes = np.flatnonzero(head.model.register.is_polled)
+    head.telemetry.status[homes] = LAPSED
+    return head, homes
+
+
+def test_home_that_lapses_between_polls_returns_one_poll_after_its_last_fetch():
+    head, homes = create_head_with_lapsed_homes()
+    list(head.envelopes._publish_offers())
+    is_polled, now_s = head.model.register.is_polled, head.context.now_s
+    return_s = head.envelopes.offering.estimator._list_holders(
+        is_polled, ~is_polled, now_s
+    ).return_s
+    assert len(homes)
+    np.testing.assert_allclose(return_s - head.telemetry.fetched_s[homes], 60)
+
+
+def test_lapse_change_uses_the_reported_default_if_the_ledger_charges_more():
+    head, homes = create_head_with_lapsed_homes()
+    offering = head.envelopes.offering
+
+    def estimate_lapse_changes_w():
+        list(head.envelopes._publish_offers())
+        record, cells = offering.record, head.telemetry.find_cells(homes)
+        return record.weather.estimate_lapse_changes_w(record.evidence, homes, cells)
+
+    previous_w = estimate_lapse_changes_w()
+    index = previous_w.argmin()
+    default_w = head.telemetry.default_w[EXPORT, homes[index]]
+    assert previous_w[index] < 0 < default_w
+    head.telemetry.default_w[EXPORT, homes[index]] = 0
+    assert estimate_lapse_changes_w()[index] == previous_w[index] - default_w
+
+
+@pytest.mark.parametrize(("offline", "is_common"), [(0.002, False), (0.1, True)])
+def test_homes_that_leave_beyond_the_usual_churn_are_common_doubt(offline, is_common):
+    cluster = start_cluster([FieldLink(at_s=0, offline=offline)])
+    cluster.run_for(5)
+    heads = [cluster.list_heads(shard.cell_group)[-1] for shard in cluster.topology.shards]
+    records = [head.envelopes.offering.record for head in heads]
+    flags = np.concatenate([record.evidence.is_common[~record.is_offering] for record in records])
+    assert set(flags) == {is_common}

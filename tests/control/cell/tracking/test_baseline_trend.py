@@ -1,0 +1,38 @@
+"""The baseline's extrapolation, from readings whose link delays are uniform from 0 to 2 s."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from cellvpp.control.cell.tracking.baseline_trend import BaselineTrend
+
+DELAYS_S = np.linspace(0, 2, 100)
+
+
+def predict_baselines_w(compute_baseline_w, times_s):
+    """Return the prediction for one home, 2 s after each of `times_s`."""
+    trend, predictions_w = BaselineTrend(np.array([1])), []
+    for time_s in times_s:
+        net_export_w = compute_baseline_w(time_s - DELAYS_S).mean(keepdims=True)
+        reading = SimpleNamespace(
+            time_s=time_s, net_export_w=net_export_w, change_w=0, home_count=1
+        )
+        trend.record_reading(reading, np.array([True]), DELAYS_S.mean())
+        predictions_w.append(trend.compute_drift_w(np.zeros(1), time_s + 2))
+    return np.array(predictions_w)
+
+
+@pytest.mark.parametrize("step_w", [1000, -1000])
+@pytest.mark.parametrize("step_time_s", [5.0, 5.3, 5.7])
+def test_step_is_not_extrapolated_as_a_ramp(step_w, step_time_s):
+    predicted_w = predict_baselines_w(lambda time_s: step_w * (time_s > step_time_s), range(15))
+    assert (predicted_w / step_w).max() < 1.1
+    assert predicted_w[-1] == pytest.approx(step_w, rel=0.001)
+
+
+@pytest.mark.parametrize(("slope_w_per_s", "from_s"), [(20, 4), (-150, 7)])
+def test_sustained_ramp_is_extrapolated(slope_w_per_s, from_s):
+    times_s = np.arange(15.0)
+    predicted_w = predict_baselines_w(lambda time_s: slope_w_per_s * time_s.clip(0), times_s)
+    assert predicted_w[from_s:] == pytest.approx(slope_w_per_s * (times_s[from_s:] + 2), rel=0.01)
