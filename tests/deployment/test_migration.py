@@ -16,7 +16,8 @@ from cellvpp.runtime.transport.sockets import reserve_port
 from cellvpp.runtime.wal.file_system import LocalFileSystem
 from cellvpp.runtime.wal.store import LogStore
 from checks.harness.processes import read_tree, run_cli
-from tests.live_cluster import start_cluster
+from checks.upgrade.stored_state import list_differences, read_stored_state
+from tests.live_cluster import run_command, start_cluster
 
 NAMES = ["preset-0.1.0", "network-0.1.0", "preset-0.2.0", "network-0.2.0"]
 
@@ -72,6 +73,33 @@ def test_cluster_resumes_with_its_reports_derate_token_and_epochs(name, tmp_path
     assert all(term > old_terms[group] for group, term in read_terms(directory).items())
     for path, content in old_logs.items():
         assert (tmp_path / BACKUP_NAME / "node-0" / path.name).read_bytes() == content
+
+
+@pytest.mark.parametrize("name", ["preset-0.3.0", "network-0.3.0"])
+def test_cluster_of_0_3_0_resumes_with_its_limit_and_held_model_change(name, tmp_path):
+    """The logs have checkpoints and entries. The preset has polled homes and lagging devices."""
+    extract_directory(name, tmp_path)
+    stored = json.loads((tmp_path / "state.json").read_text())
+    with (
+        start_cluster(tmp_path) as cluster,
+        httpx.Client(
+            base_url=cluster.urls[0], headers={"Authorization": f"Bearer {cluster.token}"}
+        ) as client,
+    ):
+        state = read_stored_state(lambda path: client.get(path).json(), *stored["period"])
+        target = {"request_id": "new", "export_change_mw": -0.01}
+        report = client.post("/v1/dispatches", json=target).json()
+        confirmation, recompilation, repetition = (
+            run_command("model", *arguments, "--data-dir", tmp_path).stdout
+            for arguments in (["confirm"], ["apply", "--yes"], ["diff"])
+        )
+
+    assert list_differences(stored["state"], state) == []
+    assert report["sequence"] == len(state["reports"]) + 1 > 10
+    assert report["accepted_mw"] < -0.005
+    assert "version 3: active" in confirmation
+    assert "compiler_version: 1 ->" in recompilation and "version 4: active" in recompilation
+    assert "Nothing differs" in repetition
 
 
 def test_migration_that_fails_at_any_write_completes_when_repeated(tmp_path, monkeypatch):

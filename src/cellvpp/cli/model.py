@@ -184,8 +184,6 @@ def _compile_model(
 ) -> ModelIndex:
     from cellvpp.model import proposal
 
-    if network is None and settings_path is None:
-        raise InputError("pass a NETWORK, or --settings FILE, or both")
     settings = proposal.update_settings(active, proposal.read_settings_file(settings_path, network))
     changes = proposal.read_proposal(network, settings)
     for note in changes.notes:

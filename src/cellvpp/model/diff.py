@@ -8,9 +8,9 @@ import numpy as np
 import polars as pl
 
 from cellvpp.grid.selection import concatenate_grids
-from cellvpp.model.bundle import load_bundle
+from cellvpp.model.bundle import BundleSource, load_bundle
 from cellvpp.model.index import ModelIndex, Shard
-from cellvpp.model.store import ModelStore
+from cellvpp.model.store import ModelStore, load_record
 from cellvpp.model.tables.schema import KEY_COLUMNS, ModelTables
 from cellvpp.model.tables.tabulation import tabulate_grid
 
@@ -41,7 +41,7 @@ class ModelDiff(NamedTuple):
 
 
 def compare_models(old: ModelIndex, new: ModelIndex, store: ModelStore) -> ModelDiff:
-    parts = [pl.DataFrame(list(_compare_settings(old, new)), _CHANGE_SCHEMA, orient="row")]
+    parts = [pl.DataFrame(list(_compare_settings(old, new, store)), _CHANGE_SCHEMA, orient="row")]
     pairs = zip(old.shards, new.shards, strict=True)
     changed = [pair for pair in pairs if pair[0].bundle_digest != pair[1].bundle_digest]
     if not changed:
@@ -96,8 +96,15 @@ def _format_values(values: pl.Expr, dtype: pl.DataType) -> pl.Expr:
     return (values.round_sig_figs(7) if dtype.is_float() else values).cast(pl.String)
 
 
-def _compare_settings(old: ModelIndex, new: ModelIndex) -> Iterator[tuple[str | None, ...]]:
+def _compare_settings(
+    old: ModelIndex, new: ModelIndex, store: ModelStore
+) -> Iterator[tuple[str | None, ...]]:
     before, after = (dict(_flatten_settings(_collect_settings(index))) for index in (old, new))
+    digests = [index.shards[0].bundle_digest for index in (old, new)]
+    if digests[0] != digests[1]:  # another compiler replaces every bundle
+        for settings, digest in zip((before, after), digests, strict=True):
+            source = load_record(store, digest, BundleSource)
+            settings["compiler_version"] = str(source.compiler_version)
     for name in before | after:
         if before.get(name) != after.get(name):
             yield "settings", name, "changed", None, before.get(name), after.get(name)
