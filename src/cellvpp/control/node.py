@@ -141,7 +141,7 @@ class ControlNode:
             settings.node_id, self.cluster.nodes, self.replicas.get_leader, self.replicas.list_nodes
         )
         self._router = Router(settings, self._scheduler, self._outbox)
-        self._frames = FrameQueue(self._scheduler)
+        self.frame_queue = FrameQueue(self._scheduler)
         self._reads = ReadQueue(self._scheduler, self._answer_call)
         self._transfers = FileTransfers(settings.store, self._scheduler, self._outbox, run_job)
         self.catalog = ModelCatalog(settings, self._scheduler, self._transfers, run_job)
@@ -190,9 +190,9 @@ class ControlNode:
         key, deliver = (type(frame), frame.shard, gateway_id), partial(self._deliver_frame, frame)
         match frame:
             case Telemetry():
-                self._frames.submit_frame(key, Priority.RENEWAL, deliver)
+                self.frame_queue.submit_frame(key, Priority.RENEWAL, deliver)
             case MeterReading(sequence=None):
-                self._frames.submit_frame(key, Priority.METER_FEEDBACK, deliver)
+                self.frame_queue.submit_frame(key, Priority.METER_FEEDBACK, deliver)
             case _:
                 deliver()
 
@@ -268,7 +268,7 @@ class ControlNode:
             scheduler.has_ready_task and not outbox.local_messages,
         )
         outbox.clear()
-        scheduler.load.record_step(now_s, now_s if output.has_background_work else output.wake_at_s)
+        scheduler.record_step(output.wake_at_s)
         return output
 
     def get_status(self) -> Status:

@@ -111,6 +111,30 @@ def test_outage_of_the_gateway_itself_moves_no_head(detection_spread_s):
     assert cluster.get_status().groups == initial_groups
 
 
+def report_keepalive(cluster, node_id, is_timely):
+    process = cluster.nodes[node_id].process
+    process.run_step(process.machine.report_gateway_keepalive, 0, is_timely)
+
+
+def test_short_stalls_of_a_gateway_move_no_head_although_one_node_misses_them():
+    cluster = start_cluster()
+    initial_groups = cluster.get_status().groups
+    for is_timely in [False, True] * 8:
+        for node_id in (0, 1):
+            report_keepalive(cluster, node_id, is_timely)
+        cluster.run_for(0.5)
+    assert cluster.get_status().groups == initial_groups
+
+
+def test_cell_head_leaves_the_only_node_to_which_its_gateway_is_silent():
+    cluster = start_cluster()
+    group = cluster.topology.shards[0].cell_group
+    node_id = cluster.find_head_node(group)
+    report_keepalive(cluster, node_id, False)
+    cluster.run_for(1.5)
+    assert cluster.find_head_node(group) != node_id
+
+
 def test_gateway_that_disconnects_from_every_head_soon_stops_moving_it():
     cluster = start_cluster()
     group = cluster.topology.shards[0].cell_group

@@ -1,24 +1,30 @@
+import pytest
+
 from cellvpp.control.host.shedding import LoadShedder, Priority
 
 
-def apply_load(shedder, seconds, busy_fraction):
+def apply_load(shedder, seconds, busy_fraction, priority=Priority.RENEWAL):
     for second in seconds:
-        shedder.record_step(second, second)
-        shedder.record_step(second + busy_fraction, second + 1)
+        shedder.record_step(second, second + 1, priority)
+        shedder.record_step(second + busy_fraction, second + 1, None)
 
 
-def test_priorities_are_shed_from_the_lowest_and_restored_within_20_s():
+def test_late_renewals_shed_everything_else_first_and_all_is_restored_within_20_s():
     shedder = LoadShedder(0.0)
-    apply_load(shedder, range(9), 0.95)
-    assert list(filter(shedder.is_shed, Priority)) == [
-        Priority.REPLANNING,
-        Priority.HISTORY_AND_VIEWS,
-    ]
-    apply_load(shedder, range(9, 100), 0.95)
+    apply_load(shedder, range(5), 0.95)
+    assert set(filter(shedder.is_shed, Priority)) == set(Priority) - {Priority.RENEWAL}
+    apply_load(shedder, range(5, 100), 0.95)
     assert all(map(shedder.is_shed, Priority))
     apply_load(shedder, range(100, 120), 0.3)
     assert shedder.shed_count == 0
     assert shedder.has_spare_capacity
+
+
+@pytest.mark.parametrize("priority", Priority)
+def test_backlog_sheds_no_higher_priority(priority):
+    shedder = LoadShedder(0.0)
+    apply_load(shedder, range(60), 0.95, priority)
+    assert min(filter(shedder.is_shed, Priority)) == priority
 
 
 def test_busy_process_sheds_nothing_and_has_no_spare_capacity():
@@ -28,7 +34,9 @@ def test_busy_process_sheds_nothing_and_has_no_spare_capacity():
     assert not shedder.has_spare_capacity
 
 
-def test_one_long_stall_sheds_only_the_lowest_priority():
+def test_stall_is_remembered_for_at_most_two_windows():
     shedder = LoadShedder(0.0)
-    shedder.record_step(60.0, 60.05)
-    assert list(filter(shedder.is_shed, Priority)) == [Priority.HISTORY_AND_VIEWS]
+    apply_load(shedder, range(1, 6), 0.0)
+    assert shedder.longest_stall_s == 1
+    apply_load(shedder, range(6, 10), 0.0)
+    assert shedder.longest_stall_s == 0

@@ -18,6 +18,7 @@ from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.control.cell.tracking.tracker import Tracker
 from cellvpp.control.host.context import HeadContext
+from cellvpp.control.host.shedding import Priority
 from cellvpp.control.share_link import Deadlines, read_deadlines
 from cellvpp.leases.terms import LeaseId
 from cellvpp.market.clearing import CORRECTION_PERIOD_S, clip_to_offers, is_material_change
@@ -212,6 +213,10 @@ class DispatchLoop:
         is_newest = active.shares.sequence == self._proposed_sequence
         if not is_newest or active.is_committing or active.revision + 1 == REVISION_COUNT:
             return
+        context, timing = self._context, self._context.timing
+        next_target_s = active.sent_s + timing.dispatch_interval_s + timing.report_cutoff_s
+        if context.is_shed(Priority.METER_FEEDBACK) and context.now_s < next_target_s:
+            return
         tracker, goal_w = self._tracker, self._compute_goal_w(active)
         due_s = self._compute_due_s(active.shares.terms, active.started_s)
         band_w = tracker.plan_commands(goal_w, active.addressed, due_s)
@@ -263,7 +268,8 @@ class DispatchLoop:
                 context.send_to_gateway(gateway.id, frame)
         if None in active.is_final.values():
             context.call_later(
-                timing.retry_s, lambda: self._send_frames(active, addressed, revision)
+                context.compute_backoff_s(0),
+                lambda: self._send_frames(active, addressed, revision),
             )
 
     def _request_outcome(self, active: ActiveDispatch) -> None:

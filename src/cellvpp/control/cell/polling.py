@@ -88,9 +88,15 @@ class Poller:
         context.call_after_pause(self._start_poll)
         if not context.is_shed(Priority.REPLANNING):
             context.call_later(period_s / 2, self._poll_if_changed)
-        if context.is_shed(Priority.RENEWAL):
-            period_s *= _SHED_RENEWAL_FACTOR
-        context.call_later(period_s, self._start_period)
+        context.call_later(period_s, self._end_period)
+
+    def _end_period(self) -> None:
+        """An answer that is still queued gets no older: a lease counts from its token."""
+        if self._context.is_shed(Priority.RENEWAL) and not self._unanswered:
+            delay_s = (_SHED_RENEWAL_FACTOR - 1) * self._context.timing.renewal_s
+            self._context.call_later(delay_s, self._start_period)
+        else:
+            self._start_period()
 
     def _poll_if_changed(self) -> None:
         changed_home_count = sum(self._changed_home_counts.values())
@@ -123,7 +129,10 @@ class Poller:
         self._context.send_to_gateway(gateway.id, Poll(*gateway.header, *options, is_urgent))
 
     def _retry_poll(self, poll_number: int, attempt_number: int) -> None:
-        if poll_number != self._poll_count:
+        # An overloaded node may have the answers in its own queue.
+        is_queued = self._context.is_shed(Priority.METER_FEEDBACK)
+        is_queued &= len(self._unanswered) == len(self._telemetry.gateways)
+        if poll_number != self._poll_count or is_queued:
             return
         self._send_polls(poll_number, attempt_number + 1)
         last_attempt_number = _FIRST_POLL_ATTEMPT_COUNT if poll_number == 1 else 1

@@ -69,7 +69,8 @@ class Execution:
         if not self._is_due:
             for shard in sorted(self._unanswered_shards):
                 self.send_shares(shard)
-            self._context.call_later(self._context.timing.retry_s, self._send_until_due)
+            # The cutoff bounds these retries, and a lossy link needs each of them.
+            self._context.call_later(self._context.compute_backoff_s(0), self._send_until_due)
 
     def _stop_waiting(self) -> None:
         if not self._is_due:

@@ -11,6 +11,7 @@ import numpy as np
 
 from cellvpp.control.estimation.children import OfferTable
 from cellvpp.control.host.context import HeadContext
+from cellvpp.control.host.shedding import Priority
 from cellvpp.leases.terms import LeaseId
 from cellvpp.model.topology import Shard
 from cellvpp.protocol.gateway_frames import ANY_VERSION, LAPSED, Poll, Telemetry
@@ -73,6 +74,9 @@ class LeaseProbe:
             offered_s = self._offers.offered_s[feeder]
             if is_reachable[feeder] or offered_s == -np.inf:
                 continue
+            is_late = now_s < offered_s + context.timing.envelope_lease_s
+            if is_late and context.is_shed(Priority.METER_FEEDBACK):
+                continue  # the shard is probably overloaded too
             if not (outage := self._outages.get(shard.id)) or outage.offered_s != offered_s:
                 outage = self._outages[shard.id] = _Outage(offered_s)
             if now_s >= outage.polled_s + context.timing.renewal_s / 2:

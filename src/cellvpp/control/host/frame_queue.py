@@ -14,6 +14,7 @@ class FrameQueue:
     """
 
     def __init__(self, scheduler: Scheduler) -> None:
+        self.queued_count = 0  # of all frames that were not handled at once
         self._scheduler = scheduler
         self._handlers: dict[Hashable, Callback] = {}
 
@@ -22,8 +23,9 @@ class FrameQueue:
             if self._scheduler.load.has_spare_capacity:
                 handle_frame()
                 return
-            self._scheduler.start_task(None, self._run_handler(key), priority)
+            self._scheduler.start_task(None, self._run_handler(key), priority, is_input=True)
         self._handlers[key] = handle_frame
+        self.queued_count += 1
 
     def _run_handler(self, key: Hashable) -> Task:
         with suppress(ProtocolError):  # it is too late to close the sender's connection

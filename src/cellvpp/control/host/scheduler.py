@@ -33,6 +33,7 @@ class _QueuedTask(NamedTuple):
     task: Task
     started_s: float
     priority: int
+    is_input: bool
 
 
 class Scheduler:
@@ -68,14 +69,21 @@ class Scheduler:
         while self._write_callbacks:
             self.call_at(self.now_s, *self._write_callbacks.popitem())
 
-    def start_task(self, group: int | None, task: Task, priority: int = Priority.RENEWAL) -> None:
-        self._tasks.append(_QueuedTask(group, task, self.now_s, priority))
+    def start_task(
+        self,
+        group: int | None,
+        task: Task,
+        priority: int = Priority.RENEWAL,
+        is_input: bool = False,
+    ) -> None:
+        """A task that `is_input` starts more work, so it waits for the others of its priority."""
+        self._tasks.append(_QueuedTask(group, task, self.now_s, priority, is_input))
 
     def find_overdue_groups(self, timeout_s: float) -> set[int]:
         """Return the groups that have a renewal task that started more than `timeout_s` ago."""
         return {
             group
-            for group, _, started_s, priority in self._tasks
+            for group, _, started_s, priority, _ in self._tasks
             if group is not None
             and priority == Priority.RENEWAL
             and self.now_s > started_s + timeout_s
@@ -101,6 +109,12 @@ class Scheduler:
             self._last_unpaused_s = self.now_s
         elif self.now_s > self._last_unpaused_s + _STARVATION_TIMEOUT_S:
             self._pauses_suspended_until_s = self.now_s + _PAUSE_SUSPENSION_S
+
+    def record_step(self, wake_at_s: float) -> None:
+        """Measure the load. Call this at the end of each step, with the process's next timer."""
+        tasks = self._tasks if self.has_ready_task else ()
+        priority = min((queued.priority for queued in tasks), default=None)
+        self.load.record_step(self.now_s, wake_at_s, priority)
 
     def fire_timers(self) -> None:
         while self._timers and self._timers[0][0] <= self.now_s:
@@ -149,7 +163,7 @@ class Scheduler:
     def _choose_task(self) -> _QueuedTask:
         if next(self._slice_numbers) % _FAIR_SLICE_PERIOD == 0:
             return self._tasks[0]
-        return min(self._tasks, key=lambda queued: queued.priority)
+        return min(self._tasks, key=lambda queued: (queued.priority, queued.is_input))
 
     def _advance_task(self) -> None:
         queued = self._find_urgent_task() or self._choose_task()

@@ -31,23 +31,25 @@ def list_shed_work(shed_count: int) -> list[str]:
 
 
 class LoadShedder:
-    """Sums a process's scheduling delay, and changes `shed_count` by at most one in each window.
+    """Sums the scheduling delay of each priority, and revises `shed_count` after each window.
 
-    The delay counts whatever its cause: too much work, a slow processor or another process.
+    A priority is delayed while work of that or a higher priority is due, whatever the cause: too
+    much work, a slow processor or another process. If it is overloaded, all lower priorities are
+    shed, and if that is not enough, so is that one. A flood of reads therefore sheds only views.
     """
 
-    def __init__(self, now_s: float, max_shed_count: int = len(Priority)) -> None:
+    def __init__(self, now_s: float) -> None:
         self.shed_count = 0
-        self._max_shed_count = max_shed_count
         self._window_start_s = self._due_s = now_s
-        self._delay_s = 0.0  # in the present window
-        self._previous_fraction = 0.0
+        self._due_priority: int = Priority.RENEWAL
+        self._delays_s = dict.fromkeys(Priority, 0.0)  # in the present window
+        self._was_busy = False  # in the previous window
         self._stall_s = self._previous_stall_s = 0.0
 
     @property
     def has_spare_capacity(self) -> bool:
-        fraction = max(self._previous_fraction, self._delay_s / LOAD_WINDOW_S)
-        return not self.shed_count and fraction < _SPARE_FRACTION
+        is_busy = max(self._delays_s.values()) >= _SPARE_FRACTION * LOAD_WINDOW_S
+        return not (self.shed_count or self._was_busy or is_busy)
 
     @property
     def longest_stall_s(self) -> float:
@@ -57,17 +59,31 @@ class LoadShedder:
     def is_shed(self, priority: Priority) -> bool:
         return priority >= len(Priority) - self.shed_count
 
-    def record_step(self, now_s: float, next_due_s: float) -> None:
-        """Record a step at `now_s`, after which the process has no work until `next_due_s`."""
-        self._delay_s += max(now_s - self._due_s, 0.0)
-        self._stall_s = max(self._stall_s, now_s - self._due_s)
-        self._due_s = max(next_due_s, now_s)
-        if (elapsed_s := now_s - self._window_start_s) < LOAD_WINDOW_S:
-            return
-        fraction = self._previous_fraction = self._delay_s / elapsed_s
-        self._window_start_s, self._delay_s = now_s, 0.0
-        self._previous_stall_s, self._stall_s = self._stall_s, 0.0
-        if fraction > _OVERLOAD_FRACTION:
-            self.shed_count = min(self.shed_count + 1, self._max_shed_count)
-        elif fraction < _SPARE_FRACTION:
-            self.shed_count = max(self.shed_count - 1, 0)
+    def record_step(self, now_s: float, wake_at_s: float, ready_priority: int | None) -> None:
+        """Record a step, its next timer, and the highest priority of the tasks that it left."""
+        if (delay_s := now_s - self._due_s) > 0:
+            self._stall_s = max(self._stall_s, delay_s)
+            # One long pause of the process is no overload.
+            counted_s = min(delay_s, _SPARE_FRACTION * LOAD_WINDOW_S)
+            for priority in self._delays_s:
+                self._delays_s[priority] += counted_s * (priority >= self._due_priority)
+        if ready_priority is None:
+            self._due_s, self._due_priority = max(wake_at_s, now_s), Priority.RENEWAL
+        else:
+            self._due_s, self._due_priority = now_s, ready_priority
+        if now_s >= self._window_start_s + LOAD_WINDOW_S:
+            self._revise_shedding(now_s - self._window_start_s)
+            self._window_start_s, self._delays_s = now_s, dict.fromkeys(Priority, 0.0)
+            self._previous_stall_s, self._stall_s = self._stall_s, 0.0
+
+    def _revise_shedding(self, window_s: float) -> None:
+        # Delays grow towards the lowest priority, so each count is of the lowest priorities.
+        overloaded_count, busy_count = (
+            sum(delay_s >= fraction * window_s for delay_s in self._delays_s.values())
+            for fraction in (_OVERLOAD_FRACTION, _SPARE_FRACTION)
+        )
+        self._was_busy = busy_count > 0
+        if overloaded_count > self.shed_count:
+            self.shed_count = max(overloaded_count - 1, self.shed_count + 1)
+        elif busy_count < self.shed_count:
+            self.shed_count -= 1

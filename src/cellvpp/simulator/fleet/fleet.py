@@ -41,7 +41,7 @@ class Fleet:
     def __init__(self, settings: FleetSettings, now_s: float) -> None:
         compile_model_kernels(settings.index.phase_count, settings.field.model)
         self._scheduler = scheduler = ScenarioScheduler(float(now_s))
-        self._received = FrameQueue(scheduler)
+        self.frame_queue = FrameQueue(scheduler)
         self._frames: list[tuple[int, FieldFrame]] = []
         self._records: list[FieldRecord] = []
         self._settings = settings
@@ -106,7 +106,7 @@ class Fleet:
         successor._scheduler.now_s, successor._scheduler.origin_s = now_s, self._scheduler.origin_s
         self._frames, self._records, self._events = successor._frames, successor._records, []
         self._scheduler, self.simulations = successor._scheduler, successor.simulations
-        self.index, self._received = successor.index, successor._received
+        self.index, self.frame_queue = successor.index, successor.frame_queue
         for event in events:
             self.add_event(event)
         for shard_id, simulation in self.simulations.items():
@@ -133,7 +133,7 @@ class Fleet:
             deliver()
         else:
             key = type(frame), frame.shard, frame.gateway, frame.model_version, node_id
-            self._received.submit_frame(key, FleetPriority.PROTOCOL, deliver)
+            self.frame_queue.submit_frame(key, FleetPriority.PROTOCOL, deliver)
 
     def run_background(self, now_s: float) -> None:
         """Run one slice of protocol work, physics or auditing."""
@@ -158,7 +158,7 @@ class Fleet:
         )
         self._frames.clear()
         self._records.clear()
-        scheduler.load.record_step(now_s, now_s if output.has_background_work else output.wake_at_s)
+        scheduler.record_step(output.wake_at_s)
         return output
 
     def _send_frame(self, node_id: int, frame: FieldFrame) -> None:

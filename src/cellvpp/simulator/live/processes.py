@@ -1,6 +1,5 @@
 """The node and fleet processes of a cluster on this machine, and the faults that act on them."""
 
-import os
 import shutil
 import signal
 from contextlib import suppress
@@ -18,8 +17,6 @@ from cellvpp.simulator.node_events import FailDisk, KillNode, PauseNode
 
 NODE_PREFIX: Final = "node-"
 GATEWAY_PREFIX: Final = "gateway-"
-# Nodes that share cores with the fleet would otherwise starve it, and then wait for its answers.
-_SHARED_CORE_NICENESS: Final = 5
 
 
 class ClusterProcesses:
@@ -125,8 +122,6 @@ class ClusterProcesses:
         self._expected_exits.discard(name)
         child = self._supervisor.start(name, module, str(self._directory.path), str(node))
         pin_process(child.pid, self._cores[node])
-        if not self._cores[node]:
-            os.setpriority(os.PRIO_PROCESS, child.pid, os.nice(0) + _SHARED_CORE_NICENESS)
         self._send_line(node, self._options)
         self._send_line(node, compute_fault_state(self._faults, node, self.node_count))
 

@@ -74,8 +74,11 @@ class Process(ABC, Generic[_Machine]):
             self._backlog.append(partial(self.run_step, handler, *arguments, pass_count=pass_count))
             return
         now_s = self.clock.read_s()
+        queued_count = self.machine.frame_queue.queued_count
         if handler:
             handler(*arguments, now_s)
+        if self.machine.frame_queue.queued_count > queued_count:
+            pass_count = 0  # a background slice will read the frame
         output = self.machine.advance(now_s)
         self._has_background_work = output.has_background_work
         self._schedule_wake(output.wake_at_s)
