@@ -40,12 +40,13 @@ async def test_routes_forward_their_parameters():
             requests.DerateFeeder(1, 0.5, 2)
         ),
         ("/v1/homes/3/disconnection", "{}"): requests.ConfirmDisconnection(3),
+        ("/v1/homes/4/disconnection", ""): requests.ConfirmDisconnection(4),
         ("/v1/nodes/2/drain", '{"is_drained": false}'): requests.DrainNode(2, False),
         ("/v1/recovery", '{"lost_nodes": [1]}'): requests.RecoverGroups([1]),
     }
     async with start_fake_cluster() as cluster:
         for path, body in expected_requests:
-            await cluster.send_request("POST" if body else "GET", path, data=body)
+            await cluster.send_request("GET" if body is None else "POST", path, data=body)
         assert cluster.nodes[0].requests == list(expected_requests.values())
 
 

@@ -39,6 +39,8 @@ async def parse_body(
     if issubclass(body_type, bytearray):
         return await _read_body(request, MAX_FILE_BYTES)
     body = await _read_body(request, max_bytes)
+    if body_type is Input and not body:  # the route takes no fields
+        return Input()
     try:
         return msgspec.json.decode(body, type=body_type)
     except msgspec.ValidationError as error:
