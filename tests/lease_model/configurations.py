@@ -2,22 +2,43 @@
 
 from dataclasses import replace
 
-from cellvpp.leases.image import NO_CEILING
+import numpy as np
+
+from tests.lease_model.rows import Rows
 from tests.lease_model.tier import Configuration
 
 
-def check_cell_fit(limits, grant):
-    """Homes have (export limit,). A grant is (export budget, voltage rise that its band allows).
+def compute_least_grant(limits):
+    """Homes have (export limit,). A grant is (export budget, voltage rise that it leaves).
 
     The home at index `i` raises the voltage at the end of the line by `i + 1` for each unit.
     """
-    budget, allowed_rise = grant
     rise = sum(distance * export for distance, (export,) in enumerate(limits, start=1))
-    return sum(export for (export,) in limits) <= budget and rise <= allowed_rise
+    return sum(export for (export,) in limits), rise
+
+
+def check_cell_fit(limits, grant):
+    budget, rise = compute_least_grant(limits)
+    return budget <= grant[0] and rise <= grant[1]
+
+
+def limit_cell_round(proposal, grant, _default_charges):
+    count = len(proposal.is_leased)
+    return Rows(((1,) * count, tuple(range(1, count + 1))), grant).limit_proposal(proposal)[None]
+
+
+def limit_feeder_round(proposal, grant, default_charges):
+    """Budgets grow only inside every live allowance, and an allowance covers every live budget."""
+    (budgets, allowances), defaults, charges, previous, _ = proposal
+    floors = np.maximum(defaults, default_charges)[0]
+    budgets = Rows(((1, 1),), grant).reduce_limits([floors], np.maximum(budgets, floors))
+    room = min(grant[0], -allowances.max(), -charges[1].max())
+    budgets = Rows(((1, 1),), (room,)).limit_growth(charges[0], previous[0], budgets)
+    return np.int32([budgets, np.minimum(allowances, -np.maximum(budgets, charges[0]).sum())])
 
 
 def check_feeder_fit(limits, grant):
-    """Cells have (export budget, negated band maximum). The grant is (rating,).
+    """Cells have (export budget, negated voltage allowance). The grant is (rating,).
 
     The cells share one bus, whose voltage is the sum of their budgets.
     """
@@ -31,27 +52,24 @@ CELL = Configuration(
     default_grant=(2, 3),
     grants=((3, 6), (4, 6)),
     evaluate_fit=check_cell_fit,
-    has_leased_parent=True,
+    limit_round=limit_cell_round,
+    compute_least_grant=compute_least_grant,
 )
 
-# Cell 0 asks for a band that is narrower than cell 1's growth would leave.
+# Cell 0 asks for an allowance that is smaller than cell 1's growth would leave.
 FEEDER = Configuration(
     defaults=((1, -4), (1, -4)),
     demands=(((2, -3), (0, -9)), ((0, -9), (2, -4)), ((2, -4), (2, -4))),
     default_grant=(3,),
     grants=((3,), (4,)),
     evaluate_fit=check_feeder_fit,
-    has_leased_parent=False,
+    limit_round=limit_feeder_round,
 )
 
 NARROW_DEFAULTS = replace(FEEDER, defaults=((1, -2), (1, -2)))
 
-# Home 0 may be capped below its default, and released again. Home 1 could use that default.
-CEILINGS = replace(
-    CELL,
-    demands=(((2,), (0,)), ((2,), (3,))),
-    ceilings=(((0,), (NO_CEILING,)), ((NO_CEILING,), (NO_CEILING,))),
-)
+# A grant that is smaller than the defaults lowers them, and the next one restores them.
+LOWERED_DEFAULTS = replace(CELL, demands=CELL.demands[:2], grants=((0, 0), (3, 6)))
 
 # A default moves between the homes, or leaves the cell with part of its default grant.
 CELL_DEFAULTS = replace(
@@ -66,9 +84,7 @@ CELL_DEFAULTS = replace(
 CELL_CLASSES = replace(
     CELL,
     slow_holders=(True, False),
-    fast_holders=(False, True),
     slow_extra_ticks=1,
-    slow_grants=((2, 3), (3, 6)),
 )
 
 FEEDER_DEFAULTS = replace(
@@ -79,9 +95,7 @@ FEEDER_DEFAULTS = replace(
 
 FEEDER_CLASSES = replace(
     FEEDER,
-    demands=FEEDER.demands[1:],
-    slow_demands=FEEDER.demands[:2],
-    slow_holders=(True, True),
+    slow_holders=(True, False),
     slow_extra_ticks=1,
 )
 
@@ -99,7 +113,7 @@ CONFIGURATIONS = {
     "feeder": FEEDER,
     "feeder-narrow-defaults": NARROW_DEFAULTS,
     "cell-bands": replace(CELL, grants=((3, 6), (4, 4), (4, 6))),
-    "cell-ceilings": CEILINGS,
+    "cell-lowered-defaults": LOWERED_DEFAULTS,
     "cell-long-leases": replace(CELL, lease_ticks=2, grant_ticks=(2, 3)),
     "cell-extensions": replace(EXTENDED, max_round_count=2),
     "cell-merged-slots": replace(
@@ -112,9 +126,7 @@ CONFIGURATIONS = {
     "cell-defaults-and-classes": replace(
         CELL_DEFAULTS,
         slow_holders=(True, False),
-        fast_holders=(False, True),
         slow_extra_ticks=1,
-        slow_grants=CELL_DEFAULTS.grants,
         max_round_count=2,
     ),
     "feeder-defaults-and-classes": replace(

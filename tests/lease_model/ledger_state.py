@@ -4,7 +4,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cellvpp.leases.growth import HorizonLimits
 from cellvpp.leases.horizons import Horizon
 from cellvpp.leases.live_leases import LiveLeases
 from cellvpp.leases.terms import LeaseId
@@ -17,9 +16,9 @@ class LiveState(NamedTuple):
 
 class LedgerState(NamedTuple):
     sequence: int
-    limits: tuple  # of the newest round, per horizon
+    limits: tuple  # of the newest round
+    defaults: tuple
     live: tuple  # a LiveState or None, per horizon
-    ceilings: tuple
 
 
 def to_array(limits):
@@ -32,12 +31,10 @@ def to_tuple(array):
 
 def restore_ledger(ledger, state, slot_count):
     ledger.lease_id = LeaseId(ledger.lease_id.epoch, state.sequence)
-    ledger.ceilings = to_array(state.ceilings)
-    defaults = to_array(state.limits[Horizon.DEFAULT])
-    for horizon, limits, live in zip(Horizon, state.limits, state.live, strict=True):
-        ledger._newest[horizon] = HorizonLimits(to_array(limits), defaults)
+    ledger.limits, ledger.defaults = to_array(state.limits), to_array(state.defaults)
+    for horizon, live in zip(Horizon, state.live, strict=True):
         if live:
-            ledger._live[horizon] = restore_leases(live, defaults.shape, slot_count)
+            ledger._live[horizon] = restore_leases(live, ledger.defaults.shape, slot_count)
     ledger.default_charges = ledger.defaults
     ledger._update_default_charges()
     return ledger
@@ -56,9 +53,9 @@ def restore_leases(state, shape, slot_count):
 def dump_ledger(ledger, now_s=0.0):
     return LedgerState(
         ledger.lease_id.sequence,
-        tuple(to_tuple(ledger._newest[horizon].limits) for horizon in Horizon),
+        to_tuple(ledger.limits),
+        to_tuple(ledger.defaults),
         tuple(dump_leases(ledger._live.get(horizon), now_s) for horizon in Horizon),
-        to_tuple(ledger.ceilings),
     )
 
 

@@ -1,149 +1,179 @@
-"""A model of leases that rest on readings, and of credit, around the production ledger.
+"""A model of limits that rest on N, around the production ledger and rule 6.
 
-Two homes export on different phases of one cable. One step is a round, and a lease lasts two.
-Uncontrolled power adds `disturbance` to both constraints, and moves by at most 1 in a step. Each
-frame may be lost, each home may stop exporting, and the head may fail over.
+Two homes export on different phases, and home 0 has a load. One step is a round, and a lease lasts
+two. N and the load move freely between rounds, each frame may be lost, and the head may fail over.
 
-    flow = disturbance + export[0] + export[1]
-    voltage[home] = disturbance + 2 export[home] - export[other]
+    voltage[home] = N[home] + 2 power[home] - power[other]
+    power[home] <= max(limit[home] + load[home], 0), and at most its phase's budget
 """
 
-from functools import partial
+from functools import cache
 from itertools import product
 from typing import NamedTuple
 
 import numpy as np
 
-from cellvpp.leases.horizons import Horizon
-from cellvpp.leases.image import LedgerImage
-from cellvpp.leases.ledger import Ledger, Lifetimes, Requests, finish_round
-from cellvpp.leases.scaling import LimitScaler
-from cellvpp.leases.transition import Caps, plan_transition
+from cellvpp.leases.ledger import Ledger, Lifetimes
 from tests.lease_model import ledger_state
+from tests.lease_model.rows import LOWEST_LIMIT, Rows
 
-MAX_FLOW = 7
-MAX_VOLTAGE = 6
-MAX_DISTURBANCE = 4
+MAX_VOLTAGE = 4
+PHASE_BUDGETS = (3, 1)
+MATRIX = ((2, 0), (0, 2), (0, 1))  # both voltages, and the only budget that can bind
+CONDITIONS = tuple(product((0, MAX_VOLTAGE - 1), (0, 1)))  # N and the load of home 0
 LEASE_STEP_COUNT = 2
-DESIRED_LIMITS = ((3, 2), (0, 3))
+DESIRED_LIMITS = ((2, 2), (0, 0))
+
+
+class Home(NamedTuple):
+    default: int
+    limit: int | None = None  # of its lease
+    has_newest_round: bool = False
+
+    @property
+    def largest_limit(self):
+        """It may lapse or reboot at any moment."""
+        return self.default if self.limit is None else max(self.default, self.limit)
 
 
 class State(NamedTuple):
     ledger: ledger_state.LedgerState
-    disturbance: int
-    leases: tuple  # per home: the limit, and whether it is from the newest round
+    homes: tuple
+    violation: str = ""  # by the round that led here
+
+
+def compute_reach(limits, load):
+    return np.maximum(np.add(limits, (load, 0)), 0)
+
+
+def mark_fitting_homes(limits, no_power, load):
+    """The true worst case: each home at its reach, while the other has stopped."""
+    power = compute_reach(limits, load)
+    return (np.add((no_power, 0), 2 * power) <= MAX_VOLTAGE) & (power <= PHASE_BUDGETS)
 
 
 class MeasuredTier:
-    """Credit is for the other home's measured export, and each home responds to its own voltage."""
+    """The rules as designed. Each subclass lacks one of them."""
 
-    change_bound = LEASE_STEP_COUNT
-    has_credit = has_response = True
+    def __init__(self, defaults=(1, 1)):
+        self.defaults = defaults
+        self.issue_round = cache(self.issue_round)
+
+    def create_ledger(self):
+        lifetimes = Lifetimes(LEASE_STEP_COUNT - 0.5, LEASE_STEP_COUNT - 0.5)
+        return Ledger(np.int32([self.defaults]), np.int32([0, 2]), lifetimes, 1)
 
     def create_initial_state(self):
-        return State(ledger_state.dump_ledger(create_ledger()), 0, ((0, False),) * 2)
-
-    def list_transitions(self, state):
-        readings = product(*({0, limit * self.has_credit} for limit, _ in state.leases))
-        for exports, desired, is_failover in product(readings, DESIRED_LIMITS, (False, True)):
-            ledger, limits = self._issue_round(state, exports, desired, is_failover)
-            options = [
-                {(new, True), (limit * was_newest, False)}
-                for new, (limit, was_newest) in zip(limits, state.leases, strict=True)
-            ]
-            for leases, change in product(product(*options), (-1, 0, 1)):
-                disturbance = min(max(state.disturbance + change, 0), MAX_DISTURBANCE)
-                yield (exports, desired, is_failover, leases), State(ledger, disturbance, leases)
+        ledger = ledger_state.dump_ledger(self.create_ledger())
+        return State(ledger, tuple(map(Home, self.defaults)))
 
     def is_safe(self, state):
-        for exports in product(*({0, limit} for limit, _ in state.leases)):
-            if state.disturbance + sum(exports) > MAX_FLOW:
-                return False
-            if self.has_response:
-                exports = respond_to_voltages(state.disturbance, list(exports))
-            if max(compute_voltages(state.disturbance, exports, exports)) > MAX_VOLTAGE:
-                return False
-        return True
+        return not state.violation
 
-    def evaluate_fit(self, disturbance, limits, exports):
-        voltages = compute_voltages(disturbance, limits, exports)
-        return disturbance + sum(limits) <= MAX_FLOW and max(voltages) <= MAX_VOLTAGE
+    def list_transitions(self, state):
+        held = tuple(home.largest_limit for home in state.homes)
+        releases = tuple(home.has_newest_round for home in state.homes)
+        for conditions, desired, is_failover in product(CONDITIONS, DESIRED_LIMITS, (False, True)):
+            for power in product(*({0, int(each)} for each in compute_reach(held, conditions[1]))):
+                rooms = self.compute_rooms(self.estimate_no_power(conditions[0], power), power)
+                inputs = rooms, self.get_load(conditions[1]), desired, is_failover
+                ledger, limits, defaults = self.issue_round(state.ledger, releases, *inputs)
+                violation = self.check_round(limits, defaults, conditions, desired)
+                options = [
+                    (
+                        Home(self.store_default(home, default), limit, True),
+                        Home(home.default, home.limit if home.has_newest_round else None),
+                    )
+                    for home, limit, default in zip(state.homes, limits, defaults, strict=True)
+                ]
+                if any(accepted.default > accepted.limit for accepted, _ in options):
+                    violation = "a lapse raises power"
+                for homes in product(*options):
+                    action = conditions, power, desired, is_failover, homes, violation
+                    yield action, State(ledger, homes, violation)
 
-    def run_round(self, ledger, desired, evaluate_fit):
-        requests = Requests(desired, np.ones(2, np.bool_))
-        return ledger.issue_round({Horizon.FAST: requests}, evaluate_fit, 0.0).image
+    def check_round(self, limits, defaults, conditions, desired):
+        if not mark_fitting_homes(np.maximum(limits, defaults), *conditions).all():
+            return "the round does not fit the true state"
+        if limits[1] < min(desired[1], PHASE_BUDGETS[1]):
+            return "a row holds back a home that does not worsen it"
+        return ""
 
-    def _issue_round(self, state, exports, desired, is_failover):
-        ledger = ledger_state.restore_ledger(create_ledger(), state.ledger, LEASE_STEP_COUNT + 1)
-        ledger.release(np.array([ledger.lease_id.pack() * is_new for _, is_new in state.leases]))
-        bound = min(state.disturbance + self.change_bound, MAX_DISTURBANCE)
-
-        def evaluate_fit(_horizon, limits, parents):
-            return np.full(len(parents), self.evaluate_fit(bound, limits[0].tolist(), exports))
-
-        image = self.run_round(ledger, np.array([desired], np.int32), evaluate_fit)
+    def issue_round(self, dumped, releases, rooms, load, desired, is_failover):
+        ledger = ledger_state.restore_ledger(self.create_ledger(), dumped, LEASE_STEP_COUNT + 1)
+        ledger.release(ledger.lease_id.pack() * np.array(releases))
+        target, is_leased = (np.int32([self.defaults]), np.int32([desired])), np.ones(2, np.bool_)
+        proposal = ledger.start_round(target, is_leased, lambda _, cells: cells >= 0, 0.0)
+        limits = self.limit_proposal(Rows(MATRIX, rooms, (load, 0)), proposal)
+        image = ledger.finish_round(proposal._replace(limits=limits[None]), ~is_leased, 0.0).image
         if is_failover:
-            (ledger := create_ledger()).inherit(image, 1.0)
+            (ledger := self.create_ledger()).inherit(image, 1.0)
         ledger.compute_charges(1.0)  # expires rounds
         dumped = ledger_state.dump_ledger(ledger, 1.0)
         while dumped.sequence > 1 and ledger_state.has_first_round_expired(dumped):
             dumped = ledger_state.remove_first_round(dumped)
-        return dumped, image.limits[0].tolist()
+        return dumped, limits.tolist(), image.defaults[0].tolist()
+
+    # Each of the remaining methods is one rule.
+
+    def estimate_no_power(self, no_power, power):
+        """Subtract the modelled effect of the same sample's power from home 0's reading."""
+        reading = no_power + 2 * power[0] - power[1]
+        return reading - self.model_effect(power)
+
+    def model_effect(self, power):
+        return 2 * power[0] - power[1]
+
+    def compute_rooms(self, no_power, power):
+        return MAX_VOLTAGE - no_power, MAX_VOLTAGE, PHASE_BUDGETS[1]
+
+    def get_load(self, load):
+        return load
+
+    def limit_proposal(self, rows, proposal):
+        return rows.limit_proposal(proposal)
+
+    def store_default(self, home, default):
+        return default
 
 
-def create_ledger():
-    lifetimes = Lifetimes(LEASE_STEP_COUNT - 0.5, LEASE_STEP_COUNT - 0.5)
-    return Ledger(np.zeros((1, 2), np.int32), np.array([0, 2], np.int32), lifetimes, 1)
+class KeepsReliefInN(MeasuredTier):
+    def model_effect(self, power):
+        return 2 * power[0]
 
 
-def compute_voltages(disturbance, exports, credits):
-    return [disturbance + 2 * exports[home] - credits[1 - home] for home in range(2)]
+class SubtractsPowerOfAnotherSample(MeasuredTier):
+    def model_effect(self, power):
+        return super().model_effect((power[0] + 1, power[1]))
 
 
-def respond_to_voltages(disturbance, exports):
-    """One home's response raises the other's voltage, so it can cause a response there."""
-    while any(exports):
-        voltages = compute_voltages(disturbance, exports, exports)
-        high = [home for home in range(2) if voltages[home] > MAX_VOLTAGE and exports[home]]
-        if not high:
-            break
-        exports[high[0]] -= 1
-    return exports
+class HasOneTotalBudget(MeasuredTier):
+    def compute_rooms(self, no_power, power):
+        return *super().compute_rooms(no_power, power)[:2], sum(PHASE_BUDGETS) - 2
 
 
-class PreparedChange(MeasuredTier):
-    """The network is that of the next model, which only the caps of a transition protect."""
-
-    has_credit = has_response = False
-
-    def run_round(self, ledger, desired, evaluate_fit):
-        defaults = ledger.defaults
-        image = LedgerImage(ledger.limits, ledger.compute_charges(0.0), None, defaults, defaults)
-        steps = plan_transition(
-            image,
-            Caps(defaults, desired),
-            np.ones(2, np.bool_),
-            LimitScaler(np.array([0, 2], np.int32)),
-            partial(evaluate_fit, Horizon.FAST),
-        )
-        capped = finish_round(steps).caps.limits
-        return super().run_round(ledger, capped, lambda *_: np.ones(1, np.bool_))
+class IgnoresSelfSupply(MeasuredTier):
+    def get_load(self, load):
+        return 0
 
 
-class WithoutCredit(MeasuredTier):
-    has_credit = has_response = False
+class HasNoNegativeLimit(MeasuredTier):
+    def limit_proposal(self, rows, proposal):
+        return super().limit_proposal(rows, proposal).clip(0)
 
 
-class BoundShorterThanLease(WithoutCredit):
-    change_bound = LEASE_STEP_COUNT - 1
+class HasNoLimitBelowDefault(MeasuredTier):
+    def limit_proposal(self, rows, proposal):
+        return np.maximum(super().limit_proposal(rows, proposal), proposal.defaults[0])
 
 
-class CreditWithoutResponse(MeasuredTier):
-    has_response = False
+class KeepsStoredDefault(MeasuredTier):
+    def store_default(self, home, default):
+        return home.default
 
 
-class CreditForLimits(WithoutCredit):
-    """The check is then not monotone: a larger limit makes room for the other."""
-
-    def evaluate_fit(self, disturbance, limits, exports):
-        return super().evaluate_fit(disturbance, limits, limits)
+class FreezesTheWholeCell(MeasuredTier):
+    def limit_proposal(self, rows, proposal):
+        limits, charges = super().limit_proposal(rows, proposal), proposal.charges[0]
+        fits = (rows.reduce_limits([np.full(2, LOWEST_LIMIT)], charges) == charges).all()
+        return limits if fits else np.minimum(limits, proposal.previous[0])

@@ -11,11 +11,11 @@ from typing import NamedTuple
 
 import numpy as np
 
+from cellvpp.envelopes.plans.offline import run_steps
 from cellvpp.leases import transition
 from cellvpp.leases.image import Arrivals, LedgerImage, compute_total_charges, remap_image
-from cellvpp.leases.ledger import finish_round
 from cellvpp.leases.scaling import LimitScaler
-from tests.lease_model.configurations import check_cell_fit
+from tests.lease_model.configurations import check_cell_fit, limit_cell_round
 from tests.lease_model.ledger_state import dump_ledger, to_array, to_tuple
 from tests.lease_model.tier import (
     GRANTOR_RATE,
@@ -40,9 +40,8 @@ def create_network(capacity, defaults, demands, **options):
         default_grant=capacity,
         grants=(capacity,),
         evaluate_fit=check_cell_fit,
-        has_leased_parent=False,
+        limit_round=limit_cell_round,
         slow_holders=(False,) * len(defaults),
-        fast_holders=(True,) * len(defaults),
         **{"max_round_count": 2, **options},
     )
 
@@ -157,7 +156,7 @@ class ModelChange:
             if not self.is_capped(state):
                 defaults, limits = old.defaults, demand
             stage = READY if is_ready else state.stage
-            capped = self.old.issue_round(shard, (defaults, limits, limits))
+            capped = self.old.issue_round(shard, defaults, limits)
             yield ("capped round", demand, is_reachable), state._replace(stage=stage, shard=capped)
 
     def list_source_transitions(self, state):
@@ -169,7 +168,7 @@ class ModelChange:
         if state.is_fenced and len(state.source.messages) < self.change.source.max_round_count:
             image = load_image(state.source)
             fence = self.get_fence(image)
-            source = self.source.issue_round(state.source, (to_tuple(image.defaults), fence, fence))
+            source = self.source.issue_round(state.source, to_tuple(image.defaults), fence)
             departure = state.departure or self.report_departure(image)
             yield ("fenced round",), state._replace(source=source, departure=departure)
 
@@ -217,7 +216,7 @@ class ModelChange:
             np.minimum(defaults, to_array(self.change.new.defaults)),
             to_array(self.reorder(demand, (0,))),
         )
-        plan = finish_round(
+        plan = run_steps(
             transition.plan_transition(
                 self.remap_for_check(image, arrival),
                 desired,

@@ -9,7 +9,8 @@ from tests.lease_model.weakenings import WEAKENINGS
 
 
 @pytest.mark.parametrize(
-    "name", ["cell-bands", "cell-ceilings", "cell-extensions", "feeder", "feeder-narrow-defaults"]
+    "name",
+    ["cell-bands", "cell-lowered-defaults", "cell-extensions", "feeder", "feeder-narrow-defaults"],
 )
 def test_rules_are_safe_with_two_rounds_in_flight(name):
     result = search_states(Tier(replace(CONFIGURATIONS[name], max_round_count=2)))

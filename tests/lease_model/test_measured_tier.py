@@ -1,18 +1,16 @@
 import pytest
 
-from tests.lease_model import measured_state as model
+from tests.lease_model.measured_state import MeasuredTier
 from tests.lease_model.search import search_states
 
 
-@pytest.mark.parametrize("tier", [model.WithoutCredit, model.MeasuredTier, model.PreparedChange])
-def test_leases_that_rest_on_readings_are_safe(tier):
-    result = search_states(tier())
+@pytest.mark.parametrize("defaults", [(1, 1), (0, 0), (-1, 1)])
+def test_limits_that_rest_on_n_are_safe(defaults):
+    result = search_states(MeasuredTier(defaults))
     assert result.counterexample is None
     assert result.state_count > 100
 
 
-@pytest.mark.parametrize(
-    "weakening", [model.BoundShorterThanLease, model.CreditWithoutResponse, model.CreditForLimits]
-)
+@pytest.mark.parametrize("weakening", MeasuredTier.__subclasses__())
 def test_weakened_rule_has_a_counterexample(weakening):
-    assert search_states(weakening()).counterexample
+    assert search_states(weakening((1, 0))).counterexample

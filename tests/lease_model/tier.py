@@ -18,15 +18,15 @@ runs have any length, with any number of failovers and reboots. The reductions k
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cache
-from itertools import compress, product
+from itertools import product
 from typing import NamedTuple
 
 import numpy as np
 
 from cellvpp.leases.holder import accept_lease, create_holders
 from cellvpp.leases.horizons import Horizon
-from cellvpp.leases.image import NO_CEILING, LedgerImage
-from cellvpp.leases.ledger import Ledger, Lifetimes, Requests
+from cellvpp.leases.image import LedgerImage
+from cellvpp.leases.ledger import Ledger, Lifetimes
 from cellvpp.leases.live_leases import SLOT_COUNT
 from cellvpp.leases.terms import LeaseId, LeaseMargins, LeaseRequest, Token
 from tests.lease_model.ledger_state import (
@@ -66,21 +66,23 @@ class Configuration:
     default_grant: tuple
     grants: tuple
     evaluate_fit: Callable[[tuple, tuple], bool]
-    has_leased_parent: bool  # otherwise a grant is a rating, which holds until the next derate
+    limit_round: Callable  # rule 6: the limits for a proposal, a grant and the default charges
+    # For a cell's residual. Without it, a grant is a rating, which holds until the next derate.
+    compute_least_grant: Callable[[tuple], tuple] | None = None
     lease_ticks: int = 1
     extension_ticks: int = 0  # the part of `lease_ticks` that any round may omit
     grant_ticks: tuple = (2,)  # the possible remaining times of a grant when it arrives
     max_round_count: int = 3  # in the network at once
-    ceilings: tuple = ()  # that any round may adopt; otherwise it keeps the ledger's
     target_defaults: tuple = ()  # that any round may aim for; otherwise `defaults`
     default_grants: tuple = ()  # that may come with a grant; otherwise `default_grant`
-    slow_grants: tuple = ()  # likewise
-    slow_demands: tuple = ()  # otherwise the same as the fast demand
     slow_holders: tuple = (False, False)
-    fast_holders: tuple = (True, True)
     slow_extra_ticks: int = 0  # by which slow leases and grants are longer than fast ones
     slot_count: int = SLOT_COUNT
     has_rounds_without_grant: bool = False  # as when only the shard's other cells have one
+
+    @property
+    def has_leased_parent(self):
+        return self.compute_least_grant is not None
 
 
 class Grant(NamedTuple):
@@ -95,7 +97,7 @@ class Message(NamedTuple):
 
 
 class HolderState(NamedTuple):
-    held_positions: tuple  # per horizon, of the message that it has settled on, from 1; 0 if none
+    held_position: int  # of the message that it has settled on, from 1; 0 if none
     boot_position: int  # messages up to this position echo a token of an earlier boot
     stored_default: tuple  # the largest that it may have, apart from those that it can still accept
 
@@ -107,10 +109,9 @@ class State(NamedTuple):
     holders: tuple
     grants: tuple  # per horizon, the newest that the head holds, or None
     honoured: tuple  # per horizon, the grants that the parent still charges
-    adopted_ceilings: tuple  # by the newest round that changed them
 
 
-NOTHING_HELD, NO_GRANTS = (0, 0, 0), (None, None, None)
+NOTHING_HELD, NO_GRANTS = 0, (None, None, None)
 
 
 @cache
@@ -144,9 +145,9 @@ class Tier:
             SLOW: slow_ticks * HOLDER_RATE,
             FAST: configuration.lease_ticks * HOLDER_RATE,
         }
-        self.is_member = {SLOW: configuration.slow_holders, FAST: configuration.fast_holders}
+        self.is_slow = np.array(configuration.slow_holders)
+        self.is_member = {SLOW: self.is_slow.tolist(), FAST: (~self.is_slow).tolist()}
         self.lifetime_ticks = slow_ticks + SETTLE_TICKS
-        self.no_ceilings = to_tuple(np.full_like(to_array(configuration.defaults), NO_CEILING))
         for name in (
             *("run_round", "run_release", "run_takeover", "age_ledger", "list_new_grants"),
             *("compute_duration_s", "offer_lease", "compute_acting_limits"),
@@ -156,23 +157,17 @@ class Tier:
     def create_initial_state(self):
         configuration, defaults = self.configuration, self.ledger_defaults
         holders = tuple(HolderState(NOTHING_HELD, 0, stored) for stored in configuration.defaults)
-        image = LedgerImage(defaults, defaults, self.no_ceilings, defaults, defaults)
+        image = LedgerImage(*[defaults] * 5)
         grant = Grant(configuration.default_grant, PERMANENT)
         if configuration.has_leased_parent:
             grants, honoured = NO_GRANTS, ((grant,), (), ())
         else:
             grants, honoured = (grant,) * 3, ((), (), (grant,))
         ledger = dump_ledger(self.create_ledger())
-        return State(ledger, image, (), holders, grants, honoured, self.no_ceilings)
+        return State(ledger, image, (), holders, grants, honoured)
 
     def is_safe(self, state):
-        """Return whether all that the holders could act on fits what the parent honours.
-
-        The newest limits, issued or inherited, must also be within the adopted ceilings.
-        """
-        for limits, ceilings in zip(state.ledger.limits[FAST], state.adopted_ceilings, strict=True):
-            if compute_maximum((limits, ceilings)) != ceilings:
-                return False
+        """Return whether all that the holders could act on fits what the parent honours."""
         acting = tuple(
             self.compute_acting_limits(state.messages, index, holder)
             for index, holder in enumerate(state.holders)
@@ -186,41 +181,25 @@ class Tier:
         for index, holder in enumerate(state.holders):
             yield ("reboot", index), self.reboot(state, index)
             for position in range(1, len(state.messages) + 1):
-                for horizon in self.list_release_horizons():
-                    if self.could_accept(holder, horizon, position):
-                        released = self.release(state, index, position, horizon)
-                        yield ("release", index, position, horizon), released
+                if self.could_accept(holder, position):
+                    yield ("release", index, position), self.release(state, index, position)
         if len(state.messages) < self.configuration.max_round_count:
             yield from self.list_rounds(state)
 
-    def list_release_horizons(self):
-        """A home releases all horizons at once. A cell may release only the shorter ones."""
-        configuration = self.configuration
-        if configuration.has_leased_parent:
-            return (DEFAULT,)
-        is_distinct = (True, configuration.target_defaults, any(configuration.slow_holders))
-        return tuple(compress(HORIZONS, is_distinct))
-
     def list_rounds(self, state):
         configuration = self.configuration
-        for (grants, honoured), defaults, slow_demand, demand, ceilings in product(
+        for (grants, honoured), *targets in product(
             ((state.grants, state.honoured), *self.list_new_grants(state.honoured)),
             configuration.target_defaults or (self.ledger_defaults,),
-            configuration.slow_demands or (None,),
             configuration.demands,
-            (None, *configuration.ceilings),
         ):
-            if not (grants[SLOW] or configuration.has_rounds_without_grant):
+            if not (grants[FAST] or configuration.has_rounds_without_grant):
                 continue
-            start = state._replace(grants=grants, honoured=honoured)
-            if ceilings:
-                ledger = state.ledger._replace(ceilings=ceilings)
-                start = start._replace(ledger=ledger, adopted_ceilings=ceilings)
-            targets = (defaults, slow_demand or demand, demand)
-            issued = self.issue_round(start, targets)
-            yield ("round", grants, targets, ceilings), issued
+            issued = self.issue_round(state._replace(grants=grants, honoured=honoured), *targets)
+            yield ("round", grants, targets), issued
+            yield ("round", grants, targets, "report lost"), issued._replace(honoured=honoured)
             if configuration.extension_ticks:
-                yield ("short round", grants, targets, ceilings), self.omit_extension(issued)
+                yield ("short round", grants, targets), self.omit_extension(issued)
 
     def omit_extension(self, state):
         """A model change can give a cell another extension, so its rounds differ in duration."""
@@ -242,9 +221,8 @@ class Tier:
                 for new in ratings
             ]
         results = []
-        for default, slow, fast, ticks in product(
+        for default, value, ticks in product(
             configuration.default_grants or (configuration.default_grant,),
-            configuration.slow_grants or (None,),
             configuration.grants,
             configuration.grant_ticks,
         ):
@@ -252,8 +230,8 @@ class Tier:
             if all(old.remaining_ticks <= ticks for old in honoured[FAST]):
                 grants = (
                     Grant(default, PERMANENT),
-                    Grant(slow or default, ticks + configuration.slow_extra_ticks),
-                    Grant(fast, ticks),
+                    Grant(value, ticks + configuration.slow_extra_ticks),
+                    Grant(value, ticks),
                 )
                 results.append((grants, tuple(map(add_grant, honoured, grants))))
         return results
@@ -262,44 +240,47 @@ class Tier:
         """Defaults outlast any derate, so they must fit the least rating."""
         return Grant(self.configuration.default_grant, PERMANENT)
 
-    def issue_round(self, state, targets):
+    def issue_round(self, state, defaults, demand):
         durations_s = (
             PERMANENT,
-            self.compute_duration_s(SLOW, state.grants[SLOW]),
+            self.compute_duration_s(SLOW, state.grants[FAST] and state.grants[SLOW]),
             self.compute_duration_s(FAST, state.grants[FAST]),
         )
-        ledger, image, fits = self.run_round(
+        ledger, image, charges = self.run_round(
             state.ledger,
-            targets,
-            self.nest_grants(state.grants),
+            (defaults, demand),
+            self.select_grants(state.grants),
             tuple(duration_s > 0 for duration_s in durations_s),
         )
-        honoured = state.honoured
-        if state.grants[DEFAULT]:
-            honoured = tuple(
-                old[-1:] if is_released else old
-                for old, is_released in zip(honoured, fits, strict=True)
-            )
-        messages = (*state.messages, Message(0, durations_s, ledger.limits))
-        return state._replace(ledger=ledger, image=image, messages=messages, honoured=honoured)
+        if self.configuration.has_leased_parent and state.grants[DEFAULT]:
+            state = state._replace(honoured=self.release_grants(state.honoured, image, charges))
+        message = Message(0, durations_s, (ledger.defaults, ledger.limits, ledger.limits))
+        return state._replace(ledger=ledger, image=image, messages=(*state.messages, message))
 
-    def nest_grants(self, grants):
-        """Return each horizon's grant, which includes the unexpired ones of longer horizons."""
-        values = [grants[DEFAULT].value if grants[DEFAULT] else self.configuration.default_grant]
-        for grant in grants[SLOW:]:
-            values.append(compute_maximum((values[-1], grant.value)) if grant else values[-1])
-        return tuple(values)
+    def release_grants(self, honoured, image, charges):
+        """The parent keeps only its newest grant, and charges the residuals like a new grant."""
+        compute_least_grant = self.configuration.compute_least_grant
+        values = map(compute_least_grant, (image.default_charges, charges, charges))
+        residuals = map(Grant, values, self.list_residual_ticks())
+        return tuple((new, *old[-1:]) for new, old in zip(residuals, honoured, strict=True))
 
-    def release(self, state, index, position, longest):
-        """Holder `index` settles on message `position`, in `longest` and shorter horizons."""
+    def list_residual_ticks(self):
+        ticks = max(self.configuration.grant_ticks)
+        return PERMANENT, ticks + self.configuration.slow_extra_ticks, ticks
+
+    def select_grants(self, grants):
+        """Return the values that the defaults and the leases must fit."""
+        default = grants[DEFAULT].value if grants[DEFAULT] else self.configuration.default_grant
+        return default, grants[FAST].value if grants[FAST] else default
+
+    def release(self, state, index, position):
+        """Holder `index` settles on message `position`."""
         sequence = position - len(state.messages) + state.ledger.sequence
         held_id = LeaseId(CURRENT_EPOCH, sequence) if sequence > 0 else LeaseId(OLD_EPOCH, position)
-        held, boot_position, stored_default = state.holders[index]
-        held = (*held[:longest], *(max(old, position) for old in held[longest:]))
-        if longest == DEFAULT:
-            stored_default = state.messages[position - 1].limits[DEFAULT][index]
-        state = self.replace_holder(state, index, HolderState(held, boot_position, stored_default))
-        return state._replace(ledger=self.run_release(state.ledger, held_id, index, longest))
+        stored_default = state.messages[position - 1].limits[DEFAULT][index]
+        holder = HolderState(position, state.holders[index].boot_position, stored_default)
+        state = self.replace_holder(state, index, holder)
+        return state._replace(ledger=self.run_release(state.ledger, held_id, index))
 
     def reboot(self, state, index):
         default = self.compute_largest_default(state.messages, index, state.holders[index])
@@ -326,7 +307,7 @@ class Tier:
                 ledger = remove_first_round(ledger)
             holders = tuple(
                 HolderState(
-                    tuple(max(position - 1, 0) for position in holder.held_positions),
+                    max(holder.held_position - 1, 0),
                     max(holder.boot_position - 1, 0),
                     self.compute_largest_default(messages[:1], index, holder),
                 )
@@ -335,9 +316,7 @@ class Tier:
             messages = messages[1:]
         grants = tuple(map(age_grant, state.grants))
         honoured = tuple(tuple(filter(None, map(age_grant, old))) for old in state.honoured)
-        return State(
-            ledger, state.image, messages, holders, grants, honoured, state.adopted_ceilings
-        )
+        return State(ledger, state.image, messages, holders, grants, honoured)
 
     def is_expired(self, message):
         holder = HolderState(NOTHING_HELD, 0, ())
@@ -345,12 +324,12 @@ class Tier:
             self.could_act(holder, horizon, 1, message) for horizon in (SLOW, FAST)
         )
 
-    def could_accept(self, holder, horizon, position):
-        held_position = holder.held_positions[horizon]
+    def could_accept(self, holder, position):
+        held_position = holder.held_position
         return self.offer_lease(held_position, holder.boot_position, position, 0, 0.0) is not None
 
     def could_act(self, holder, horizon, position, message):
-        held_position, duration_s = holder.held_positions[horizon], message.durations_s[horizon]
+        held_position, duration_s = holder.held_position, message.durations_s[horizon]
         if position == held_position:
             held_position = 0
         expiry_s = self.offer_lease(
@@ -364,7 +343,7 @@ class Tier:
         defaults = [
             message.limits[DEFAULT][index]
             for position, message in enumerate(messages, start=1)
-            if self.could_accept(holder, DEFAULT, position)
+            if self.could_accept(holder, position)
         ]
         return compute_maximum((holder.stored_default, *defaults))
 
@@ -398,23 +377,27 @@ class Tier:
 
     def run_round(self, state, targets, grants, has_grant):
         ledger = self.load_ledger(state)
-        ledger.target_defaults = to_array(targets[DEFAULT])
-        requests = {
-            horizon: Requests(to_array(targets[horizon]), np.array(is_member) & has_grant[horizon])
-            for horizon, is_member in self.is_member.items()
-            if any(is_member)
-        }
 
-        def evaluate_fit(horizon, limits, parents):
-            fits = self.configuration.evaluate_fit(to_tuple(limits), grants[horizon])
+        def evaluate_defaults(defaults, parents):
+            fits = self.configuration.evaluate_fit(to_tuple(defaults), grants[0])
             return np.full(len(parents), fits)
 
-        _, image, fits = ledger.issue_round(requests, evaluate_fit, 0.0)
-        return dump_ledger(ledger), LedgerImage(*map(to_tuple, image)), to_tuple(fits)[0]
+        is_leased = np.where(self.is_slow, has_grant[SLOW], has_grant[FAST])
+        proposal = ledger.start_round(
+            tuple(map(to_array, targets)), is_leased, evaluate_defaults, 0
+        )
+        limits = self.limit_round(proposal, grants[1], ledger.default_charges)
+        proposal = proposal._replace(limits=limits)
+        image = LedgerImage(*map(to_tuple, ledger.finish_round(proposal, self.is_slow, 0.0).image))
+        image = image._replace(retired_ceilings=self.ledger_defaults)  # unused, so kept constant
+        return dump_ledger(ledger), image, to_tuple(ledger.compute_charges(0.0))
 
-    def run_release(self, state, held_id, index, longest):
+    def limit_round(self, proposal, *bounds):
+        return self.configuration.limit_round(proposal, *bounds)
+
+    def run_release(self, state, held_id, index):
         ledger = self.load_ledger(state)
-        ledger.release(np.array([held_id.pack()]), index, HORIZONS[longest:])
+        ledger.release(np.array([held_id.pack()]), index)
         return dump_ledger(ledger)
 
     def run_takeover(self, image):

@@ -1,14 +1,11 @@
 """Tiers that each lack one part of one lease rule."""
 
 from dataclasses import replace
-from unittest.mock import patch
 
 import numpy as np
 
-from cellvpp.leases.growth import RoundPlanner
 from cellvpp.leases.ledger import Ledger
 from tests.lease_model.configurations import (
-    CEILINGS,
     CELL,
     CELL_CLASSES,
     CELL_DEFAULTS,
@@ -16,12 +13,12 @@ from tests.lease_model.configurations import (
     FEEDER,
     FEEDER_CLASSES,
     FEEDER_DEFAULTS,
+    LOWERED_DEFAULTS,
     NARROW_DEFAULTS,
 )
 from tests.lease_model.tier import (
     CLOCK_DRIFT,
     DEFAULT,
-    FAST,
     GRANTOR_RATE,
     PERMANENT,
     SETTLE_TICKS,
@@ -65,8 +62,8 @@ class AcceptsTokenOfEarlierBoot(Tier):
 class NewestRoundLedger(Ledger):
     rows = slice(None)
 
-    def compute_charges(self, now_s, horizon=FAST):
-        charges = super().compute_charges(now_s, horizon=horizon)
+    def compute_charges(self, now_s):
+        charges = super().compute_charges(now_s)
         charges[self.rows] = self.limits[self.rows]
         return charges
 
@@ -100,14 +97,9 @@ class GrowsBeforeShrinking(Tier):
         return super().run_round(state._replace(live=(None, None, None)), *request)
 
 
-class ChargeBoundedLedger(Ledger):
-    def issue_round(self, requests, evaluate_fit, now_s):
-        self._newest[FAST] = self._newest[FAST]._replace(limits=self.compute_charges(now_s))
-        return super().issue_round(requests, evaluate_fit, now_s)
-
-
-class RegrowsBelowCharges(Tier):
-    ledger_class = ChargeBoundedLedger
+class RenewsAllCharges(Tier):
+    def limit_round(self, proposal, *bounds):
+        return np.maximum(super().limit_round(proposal, *bounds), proposal.charges)
 
 
 class ReleasesBeforeSettling(Tier):
@@ -115,10 +107,27 @@ class ReleasesBeforeSettling(Tier):
         return super().release(state, *release)._replace(holders=state.holders)
 
 
-class ReleasesGrantBeforeChargesFit(Tier):
-    def run_round(self, *request):
-        ledger, image, _ = super().run_round(*request)
-        return ledger, image, (True, True, True)
+class ReportsNewestRoundAsResidual(Tier):
+    def release_grants(self, honoured, image, charges):
+        return super().release_grants(honoured, image, image.limits)
+
+
+class ReportsNewestDefaultsAsResidual(Tier):
+    def release_grants(self, honoured, image, charges):
+        image = image._replace(default_charges=image.defaults)
+        return super().release_grants(honoured, image, charges)
+
+
+class ChargesResidualAsFast(Tier):
+    def list_residual_ticks(self):
+        default, _, fast = super().list_residual_ticks()
+        return default, fast, fast
+
+
+class ChargesSlowGrantAsFast(Tier):
+    def release_grants(self, *report):
+        default, _, fast = super().release_grants(*report)
+        return default, fast, fast
 
 
 class ReleasesGrantWithoutCommit(Tier):
@@ -160,26 +169,6 @@ class UsesInheritedGrant(Tier):
         return super().fail_over(state)._replace(grants=(state.grants[DEFAULT], *renewed))
 
 
-class CeilingChargingLedger(Ledger):
-    """Charges a holder that has no lease above its default at most its ceiling."""
-
-    def issue_round(self, requests, evaluate_fit, now_s):
-        def check_capped_fit(horizon, limits, parents):
-            capped = np.where(limits > self.defaults, limits, np.minimum(limits, self.ceilings))
-            return evaluate_fit(horizon, capped, parents)
-
-        return super().issue_round(requests, check_capped_fit, now_s)
-
-
-class ChargesCeilingBelowDefault(Tier):
-    ledger_class = CeilingChargingLedger
-
-
-class InheritsNoCeilings(Tier):
-    def run_takeover(self, image):
-        return super().run_takeover(image._replace(ceilings=self.no_ceilings))
-
-
 class NewestDefaultLedger(Ledger):
     def _charge_defaults(self, defaults, sequence):
         self.default_charges = self.defaults
@@ -203,20 +192,13 @@ class InheritsNewestDefault(Tier):
 
 
 class FitsDefaultsToFastGrant(Tier):
-    def nest_grants(self, grants):
-        _, slow, fast = super().nest_grants(grants)
-        return fast, slow, fast
+    def select_grants(self, grants):
+        return super().select_grants(grants)[1:] * 2
 
 
 class FitsDefaultsToPresentRating(Tier):
     def get_default_rating(self, rating):
         return rating
-
-
-class FitsSlowLeasesToFastGrant(Tier):
-    def nest_grants(self, grants):
-        default, _, fast = super().nest_grants(grants)
-        return default, fast, fast
 
 
 class ChargesSlowLeasesAsFast(Tier):
@@ -242,28 +224,6 @@ class InheritsNoExtension(Tier):
         return ChargesNoExtension(self.configuration).run_takeover(image)
 
 
-class ReplacesPlannerMethod(Tier):
-    """Replaces the method `method_name` of `RoundPlanner` with `replacement`."""
-
-    def run_round(self, *request):
-        with patch.object(RoundPlanner, self.method_name, self.replacement):
-            return super().run_round(*request)
-
-
-class GrowsWithoutShorterHorizons(ReplacesPlannerMethod):
-    method_name = "_fits_with_shorter_horizons"
-    replacement = staticmethod(lambda planner, *arguments: planner._evaluate_fit(*arguments))
-
-
-class RenewsWithoutLongerHorizons(GrowsWithoutShorterHorizons):
-    method_name = "_fits_with_longer_horizons"
-
-
-class ReleasesEachHorizonAlone(ReplacesPlannerMethod):
-    method_name = "find_releasable_grants"
-    replacement = staticmethod(lambda planner: planner._fits)
-
-
 ONLY_DEFAULTS = replace(CELL_DEFAULTS, demands=CELL_DEFAULTS.demands[:1])
 
 WEAKENINGS = {
@@ -277,9 +237,9 @@ WEAKENINGS = {
     "rule-5-reserves-no-default": (ReservesNoDefault, replace(CELL, grants=((2, 3),))),
     "rule-5-reserves-no-default-band": (ReservesNoDefaultBand, NARROW_DEFAULTS),
     "rule-6-grows-before-shrinking": (GrowsBeforeShrinking, CELL),
-    "rule-6-regrows-below-charges": (RegrowsBelowCharges, CELL),
+    "rule-6-renews-what-no-longer-fits": (RenewsAllCharges, FEEDER),
     "rule-7-releases-before-settling": (ReleasesBeforeSettling, CELL),
-    "rule-7-releases-before-charges-fit": (ReleasesGrantBeforeChargesFit, CELL),
+    "rule-7-omits-older-leases": (ReportsNewestRoundAsResidual, CELL),
     "rule-7-releases-without-commit": (ReleasesGrantWithoutCommit, CELL),
     "rule-8-outlives-grant": (OutlivesGrant, CELL),
     "rule-8-ignores-drift": (IgnoresDrift, CELL),
@@ -288,8 +248,7 @@ WEAKENINGS = {
     "rule-9-uses-inherited-grant": (UsesInheritedGrant, CELL),
     "extension-is-not-charged": (ChargesNoExtension, EXTENDED),
     "extension-is-not-inherited": (InheritsNoExtension, EXTENDED),
-    "ceiling-is-charged-below-default": (ChargesCeilingBelowDefault, CEILINGS),
-    "ceiling-is-not-inherited": (InheritsNoCeilings, CEILINGS),
+    "lowered-default-is-not-charged": (ChargesNewestDefault, LOWERED_DEFAULTS),
     "default-grant-is-leased": (
         LeasesUnderDefaultGrant,
         replace(CELL, default_grant=(3, 6), lease_ticks=2, has_rounds_without_grant=True),
@@ -303,11 +262,13 @@ WEAKENINGS = {
     "default-charge-is-not-inherited": (InheritsNewestDefault, ONLY_DEFAULTS),
     "default-fits-the-fast-grant": (FitsDefaultsToFastGrant, ONLY_DEFAULTS),
     "default-fits-the-present-rating": (FitsDefaultsToPresentRating, FEEDER_DEFAULTS),
-    "default-grant-is-released-alone": (ReleasesEachHorizonAlone, CELL_DEFAULTS),
-    "slow-lease-fits-the-fast-grant": (FitsSlowLeasesToFastGrant, CELL_CLASSES),
+    "default-residual-is-omitted": (ReportsNewestDefaultsAsResidual, ONLY_DEFAULTS),
+    "slow-grant-is-charged-as-fast": (ChargesSlowGrantAsFast, CELL_CLASSES),
+    "slow-residual-is-charged-as-fast": (
+        ChargesResidualAsFast,
+        replace(CELL_CLASSES, grants=((2, 3), (4, 6))),
+    ),
     "slow-lease-is-charged-as-fast": (ChargesSlowLeasesAsFast, CELL_CLASSES),
     "slow-lease-is-not-inherited": (InheritsNoSlowLeases, CELL_CLASSES),
     "slow-grant-is-not-inherited": (InheritsNoSlowLeases, FEEDER_CLASSES),
-    "slow-lease-grows-without-fast-charges": (GrowsWithoutShorterHorizons, CELL_CLASSES),
-    "fast-round-fits-without-slow-charges": (RenewsWithoutLongerHorizons, CELL_CLASSES),
 }

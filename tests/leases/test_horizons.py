@@ -1,57 +1,43 @@
-"""Defaults and slow leases, for two holders with a budget per horizon on their sum."""
+"""Defaults and slow leases, for two holders with a budget on their sum."""
 
 import numpy as np
 
-from cellvpp.leases.horizons import Horizon
-from cellvpp.leases.image import NO_CEILING, encode_change
-from cellvpp.leases.ledger import Requests, finish_round
-from tests.leases.test_ledger import create_ledger, get_limits, release
+from cellvpp.leases.image import encode_change
+from tests.leases.test_ledger import create_ledger, get_limits, issue_round, release, start_round
 
 LATER_S = 1e6
+MOVED = (4, 16)
 
 
 def to_limits(*values):
     return np.array([values], np.int32)
 
 
-def create_check(default=20, slow=60, fast=100):
-    budgets = (default, slow, fast)
-    return lambda horizon, limits, parents: np.full(len(parents), limits.sum() <= budgets[horizon])
+def issue_direct(ledger, now_s, desired=(0, 0), **options):
+    return issue_round(ledger, desired, now_s, **options)
 
 
-def issue_direct(ledger, now_s, desired=(0, 0), is_requesting=(True, True), **budgets):
-    requests = {Horizon.FAST: Requests(to_limits(*desired), np.array(is_requesting))}
-    return ledger.issue_round(requests, create_check(**budgets), now_s)
-
-
-def issue_mixed(ledger, now_s, desired, **budgets):
+def issue_mixed(ledger, now_s, desired):
     """Holder 0 is polled, and holder 1 is direct."""
-    desired, is_polled = to_limits(*desired), np.array([True, False])
-    requests = {
-        Horizon.SLOW: Requests(desired, is_polled),
-        Horizon.FAST: Requests(desired, ~is_polled),
-    }
-    return ledger.issue_round(requests, create_check(**budgets), now_s)
+    return issue_round(ledger, desired, now_s, is_slow=(True, False))
 
 
 def start_moving_default():
     ledger = create_ledger()
-    ledger.target_defaults = to_limits(4, 16)
-    return ledger, issue_direct(ledger, 0.0)
+    return ledger, issue_direct(ledger, 0.0, defaults=MOVED)
 
 
 def test_default_rises_only_after_its_neighbour_has_acknowledged_a_lower_one():
     ledger, lowered = start_moving_default()
-    assert issue_direct(ledger, LATER_S).image.defaults.tolist() == [[4, 10]]
+    assert issue_direct(ledger, LATER_S, defaults=MOVED).image.defaults.tolist() == [[4, 10]]
     release(ledger, lowered, [True, False])
-    assert issue_direct(ledger, LATER_S).image.defaults.tolist() == [[4, 16]]
+    assert issue_direct(ledger, LATER_S, defaults=MOVED).image.defaults.tolist() == [[4, 16]]
 
 
 def test_lease_from_before_a_lower_default_does_not_acknowledge_it():
     ledger = create_ledger()
     earlier = issue_direct(ledger, 0.0)
-    ledger.target_defaults = to_limits(4, 10)
-    issue_direct(ledger, 4.0)
+    issue_direct(ledger, 4.0, defaults=(4, 10))
     release(ledger, earlier, [True, True])
     assert ledger.default_charges.tolist() == [[10, 10]]
 
@@ -66,22 +52,22 @@ def test_lease_id_that_this_head_has_not_issued_releases_nothing():
 def test_new_head_charges_an_unacknowledged_default_without_expiry():
     ledger = create_ledger(epoch=2, defaults=[[4, 16]])
     ledger.inherit(start_moving_default()[1].image, 0.0)
-    assert issue_direct(ledger, LATER_S).image.default_charges.tolist() == [[10, 10]]
+    assert issue_direct(ledger, LATER_S, defaults=MOVED).image.default_charges.tolist() == [
+        [10, 10]
+    ]
 
 
 def test_confirmed_disconnection_releases_an_old_default():
     ledger, _ = start_moving_default()
     ledger.confirm_disconnection(np.array([0], np.int32))
-    assert issue_direct(ledger, 4.0).image.default_charges.tolist() == [[4, 16]]
+    assert issue_direct(ledger, 4.0, defaults=MOVED).image.default_charges.tolist() == [[4, 16]]
 
 
 def test_reported_default_is_charged_until_a_round_that_starts_later_is_acknowledged():
     ledger = create_ledger()
-    requests = {Horizon.FAST: Requests(to_limits(0, 0), np.ones(2, bool))}
-    steps = ledger.issue_round_in_steps(requests, create_check(), 0.0)
-    next(steps)
+    proposal = start_round(ledger, (0, 0), 0.0)
     ledger.charge_reported_defaults(to_limits(40), first_holder=1)
-    release(ledger, finish_round(steps), [True, True])
+    release(ledger, ledger.finish_round(proposal, np.zeros(2, bool), 0.0), [True, True])
 
     later = issue_direct(ledger, 4.0, desired=(90, 0))
 
@@ -90,24 +76,15 @@ def test_reported_default_is_charged_until_a_round_that_starts_later_is_acknowle
     assert ledger.default_charges.tolist() == [[10, 10]]
 
 
-def test_default_does_not_rise_without_a_lease_or_under_a_ceiling():
+def test_default_does_not_rise_without_a_lease():
     ledger = create_ledger(defaults=[[2, 2]])
-    ledger.target_defaults, ledger.ceilings = to_limits(10, 10), to_limits(NO_CEILING, 9)
-    assert issue_direct(ledger, 0.0, is_requesting=(False, True)).image.defaults.max() == 2
-    ledger.ceilings = to_limits(NO_CEILING, 10)
-    assert issue_direct(ledger, 4.0).image.defaults.min() == 10
+    lease_round = issue_direct(ledger, 0.0, is_requesting=(False, True), defaults=(10, 10))
+    assert lease_round.image.defaults.tolist() == [[2, 10]]
 
 
-def test_default_grant_is_released_only_when_every_horizon_fits():
+def test_slow_lease_is_charged_for_its_own_lifetime():
     ledger = create_ledger()
-    issue_direct(ledger, 0.0, desired=(50, 50))
-    assert not issue_direct(ledger, 4.0, fast=60).fits.any()
-    assert issue_direct(ledger, 8.0, default=19).fits[:, 0].tolist() == [False, True, True]
-
-
-def test_slow_lease_fits_the_slow_grant_and_is_charged_for_its_own_lifetime():
-    ledger = create_ledger()
-    assert get_limits(issue_mixed(ledger, 0.0, (90, 50))) == [50, 50]
+    assert get_limits(issue_mixed(ledger, 0.0, (50, 50))) == [50, 50]
     assert ledger.compute_charges(599.0).tolist() == [[50, 10]]
     assert ledger.compute_charges(601.0).tolist() == [[10, 10]]
 
@@ -119,12 +96,6 @@ def test_slow_lease_grows_only_into_what_fast_leases_have_released():
     assert get_limits(shrunk) == [10, 50]
     release(ledger, shrunk, [False, True])
     assert get_limits(issue_mixed(ledger, 8.0, (50, 50))) == [50, 50]
-
-
-def test_fast_round_fits_a_reduced_grant_beside_the_slow_charges():
-    ledger = create_ledger()
-    issue_mixed(ledger, 0.0, (50, 50))
-    assert get_limits(issue_mixed(ledger, 4.0, (10, 50), fast=70)) == [10, 20]
 
 
 def test_new_head_charges_slow_leases_for_a_full_slow_lifetime():
@@ -140,19 +111,3 @@ def test_lasting_charges_are_logged_once():
     images = [issue_mixed(ledger, now_s, (20, 50)).image for now_s in (20.0, 24.0)]
     settled = issue_direct(create_ledger(), 0.0).image
     assert encode_change(*images) == encode_change(settled, settled)
-
-
-def test_slow_export_charge_does_not_block_import():
-    ledger = create_ledger(defaults=[[10, 10], [10, 10]])
-    for desired in ([[90, 10], [10, 10]], [[10, 90], [10, 90]]):
-        desired, is_polled = np.array(desired, np.int32), np.array([True, False])
-        requests = {
-            Horizon.SLOW: Requests(desired, is_polled),
-            Horizon.FAST: Requests(desired, ~is_polled),
-        }
-        ledger.issue_round(
-            requests,
-            lambda _, limits, parents: np.full(len(parents), limits.sum(1).max() <= 100),
-            0,
-        )
-    assert ledger.limits.tolist() == [[10, 10], [10, 90]]

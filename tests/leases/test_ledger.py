@@ -1,10 +1,15 @@
 """One parent with two holders, a default of 10 each, and a budget on their sum."""
 
+from functools import cache
+
 import numpy as np
 
-from cellvpp.leases.horizons import Horizon
-from cellvpp.leases.image import NO_CEILING
-from cellvpp.leases.ledger import Ledger, Lifetimes, Requests
+from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.safety.box import Reach, limit_growth, reduce_to_fit
+from cellvpp.envelopes.safety.sweeps import FLOW
+from cellvpp.envelopes.safety.trees import build_cell_tier
+from cellvpp.grid.minimal import MinimalGrid
+from cellvpp.leases.ledger import Ledger, Lifetimes
 
 EXPIRY_S = 13.25
 
@@ -14,14 +19,42 @@ def create_ledger(epoch=1, defaults=((10, 10),), holder_start=(0, 2)):
     return Ledger(defaults, holder_start, Lifetimes(600.0, EXPIRY_S), epoch)
 
 
-def issue_round(ledger, desired, now_s, budget=100, is_requesting=(True, True)):
-    def evaluate_fit(horizon, limits, parents):
-        return np.full(len(parents), limits.sum() <= budget)
-
-    desired = np.array([desired], np.int32)
-    return ledger.issue_round(
-        {Horizon.FAST: Requests(desired, np.array(is_requesting))}, evaluate_fit, now_s
+@cache
+def build_trees():
+    grid = MinimalGrid(1).build(range(1))
+    lv = grid.lv._replace(
+        connection_start=np.int32([0, 2]),
+        connection_bus=np.int32([0, 0]),
+        connection_phases=np.uint8([1, 1]),
     )
+    return build_cell_tier(grid._replace(lv=lv), Planning()).trees
+
+
+def apply_budget(proposal, budget):
+    """Apply rule 6 to one flow row."""
+    trees = build_trees()
+    limits, defaults, *held = (np.vstack([rows, 0 * rows]) for rows in proposal[:4])
+    room = np.ones((2, len(trees.branches), 1, 2), np.float32)
+    room[FLOW] = budget + 0.2  # a step aims just inside its row
+    reach = Reach(np.zeros((2, 2), np.float32), np.full((2, 2), 1e6, np.float32))
+    floor = np.where(proposal.is_leased, defaults, held[0])
+    limits = reduce_to_fit(trees, room, reach, [floor], limits)
+    return proposal._replace(
+        limits=limit_growth(trees, room, reach, held, limits, is_gradual=False)[:1]
+    )
+
+
+def start_round(ledger, desired, now_s, is_requesting=(True, True), defaults=None):
+    """The defaults have a budget of 20."""
+    target = ledger.defaults if defaults is None else np.int32([defaults]), np.int32([desired])
+    return ledger.start_round(
+        target, np.array(is_requesting), lambda rows, parents: parents + rows.sum() <= 20, now_s
+    )
+
+
+def issue_round(ledger, desired, now_s, budget=100, is_slow=(False, False), **options):
+    proposal = apply_budget(start_round(ledger, desired, now_s, **options), budget)
+    return ledger.finish_round(proposal, np.array(is_slow), now_s)
 
 
 def release(ledger, lease_round, has_released, first_holder=0):
@@ -80,7 +113,6 @@ def test_rule_6_round_fits_a_reduced_grant():
     issue_round(ledger, [50, 50], 0.0)
     reduced = issue_round(ledger, [50, 50], 4.0, budget=60)
     assert get_limits(reduced) == [30, 30]
-    assert not reduced.fits[0]
 
 
 def test_rule_6_no_holder_grows_while_charges_exceed_the_grant():
@@ -121,49 +153,21 @@ def test_rule_9_new_head_keeps_to_the_inherited_round_while_charges_exceed_the_g
     assert get_limits(issue_round(ledger, [10, 50], 0.0, budget=60)) == [10, 10]
 
 
-def test_blocked_parent_does_not_hold_back_another():
-    ledger = create_ledger(defaults=[[10] * 4], holder_start=[0, 2, 4])
-
-    def evaluate_fit(horizon, limits, parents):
-        return limits.reshape(2, 2).sum(axis=1)[parents] <= 100
-
-    for desired in [[90, 10, 10, 10], [10, 90, 10, 90]]:
-        desired = np.array([desired], np.int32)
-        lease_round = ledger.issue_round(
-            {Horizon.FAST: Requests(desired, np.ones(4, bool))}, evaluate_fit, 0.0
-        )
-    assert get_limits(lease_round) == [10, 10, 10, 90]
-
-
-def test_new_request_does_not_block_growth_that_has_been_released_for():
-    ledger = create_ledger(defaults=[[10] * 4], holder_start=[0, 4])
-
-    def check_both_circuits(horizon, limits, parents):
-        return np.full(len(parents), limits.reshape(2, 2).sum(axis=1).max() <= 100)
-
-    for desired in [[90, 10, 90, 10], [10, 90, 90, 10], [10, 90, 10, 90]]:
-        desired = np.array([desired], np.int32)
-        lease_round = ledger.issue_round(
-            {Horizon.FAST: Requests(desired, np.ones(4, bool))}, check_both_circuits, 0.0
-        )
-        release(ledger, lease_round, [True] * 4)
-    assert get_limits(lease_round) == [10, 90, 10, 10]
-
-
-def test_lease_below_the_default_is_charged_as_the_default():
+def test_rule_7_residual_is_charged_in_place_of_the_released_leases():
     ledger = create_ledger()
-    ledger.ceilings = np.array([[-5, NO_CEILING]], np.int32)
-    lease_round = issue_round(ledger, [50, 100], 0.0)
-    assert get_limits(lease_round) == [0, 90]
-    assert lease_round.image.charges.tolist() == [[10, 90]]
-    assert ledger.compute_charges(0.0).tolist() == [[10, 90]]
+    issue_round(ledger, [90, 10], 0.0)
+    release(ledger, issue_round(ledger, [20, 10], 4.0), [True, True])
+    proposal = start_round(ledger, [20, 10], 8.0)
+    image = ledger.finish_round(proposal, np.zeros(2, bool), 8.0, np.int32([[60, 0]])).image
+    assert image.limits.tolist() == [[20, 10]] and image.charges.tolist() == [[60, 10]]
+    assert ledger.compute_charges(8.0 + EXPIRY_S - 0.01).tolist() == [[60, 10]]
 
 
-def test_ceilings_survive_a_failover_until_they_are_replaced():
-    old_ledger, ledger = create_ledger(), create_ledger(epoch=2)
-    old_ledger.ceilings = np.array([[4, 30]], np.int32)
-    ledger.inherit(issue_round(old_ledger, [50, 50], 0.0).image, 0.0)
-    assert ledger.limits.tolist() == [[4, 30]]
-    assert get_limits(issue_round(ledger, [50, 50], 1.0)) == [4, 30]
-    ledger.ceilings = np.full((1, 2), NO_CEILING, np.int32)
-    assert get_limits(issue_round(ledger, [50, 50], 2.0)) == [50, 50]
+def test_limit_below_the_default_lowers_it_but_is_charged_the_old_one_until_released():
+    ledger = create_ledger()
+    proposal = start_round(ledger, [50, 50], 0.0)._replace(limits=np.int32([[-5, 50]]))
+    lease_round = ledger.finish_round(proposal, np.zeros(2, bool), 0.0)
+    assert lease_round.image.defaults.tolist() == [[-5, 10]]
+    assert ledger.compute_charges(1000.0).tolist() == [[10, 10]]
+    release(ledger, lease_round, [True, True])
+    assert ledger.compute_charges(1000.0).tolist() == [[-5, 10]]

@@ -25,15 +25,15 @@ BEHAVIOUR_TESTS = "control/test_behaviour.py::"
 
 MUTANTS = {
     "no-voltage-check": Mutant(
-        "envelopes.hierarchy",
-        "self.compute_loading(grants, rating_factor, feeders).fits[feeders]",
-        "feeders >= 0",
-        BEHAVIOUR_TESTS + "test_voltage_headroom_of_unreachable_holders_is_not_granted_again",
+        "envelopes.safety.box",
+        "np.array([2e-6, 1.0]",
+        "np.array([1.0, 1.0]",
+        ISSUER_TESTS + "test_rounds_are_safe_whatever_the_planners_ask_for",
     ),
     "no-voltage-feedback": Mutant(
-        "control.cell.backstop.regulator",
-        "if not is_active.any():",
-        "if True:",
+        "envelopes.safety.estimation",
+        "residual_pu[is_frozen | readings.is_stale]",
+        "residual_pu[:]",
         BEHAVIOUR_TESTS + "test_voltage_returns_within_30_s_of_a_source_step_beyond_the_reserve",
     ),
     "rule-1-expiry-ignores-the-token": Mutant(
@@ -64,10 +64,9 @@ MUTANTS = {
     ),
     "rule-3-cell-chooses-token-after-commit": Mutant(
         "control.cell.leasing.issuer",
-        "send_to_gateway(gateway.id, capped)",
-        "send_to_gateway(gateway.id, "
-        "self._build_frame(gateway, gateway.request, lease_round, is_leased, grant_expiry_s, "
-        "thresholds_mpu))",
+        "context.send_to_gateway(gateway.id, capped)",
+        "from msgspec.structs import replace; "
+        "context.send_to_gateway(gateway.id, replace(capped, token=gateway.request.token))",
         CLUSTER_TESTS + "test_rule_3_slow_round_echoes_the_token_from_before_its_commit[cell]",
     ),
     "rule-3-cell-chooses-token-after-planning": Mutant(
@@ -80,7 +79,7 @@ MUTANTS = {
         "control.feeder.grant_loop",
         "context.send_to_head(message)",
         "from msgspec.structs import replace; "
-        "context.send_to_head(replace(message, token=self._summary.token))",
+        "context.send_to_head(replace(message, token=self._newest[0].token))",
         CLUSTER_TESTS + "test_rule_3_slow_round_echoes_the_token_from_before_its_commit[feeder]",
     ),
     "rule-4-accepts-any-lease-id": Mutant(
@@ -104,21 +103,21 @@ MUTANTS = {
         LEDGER_TESTS + "test_rule_5_charge_is_the_maximum_of_default_and_live_leases",
     ),
     "rule-6-grows-before-shrinking": Mutant(
-        "leases.growth",
-        "check_growth(np.maximum(charges, target), ",
-        "check_growth(target, ",
+        "envelopes.safety.box",
+        "charges_w, previous_w = held_w",
+        "charges_w, previous_w = limits_w, held_w[1]",
         LEDGER_TESTS + "test_rule_6_growth_waits_for_the_release",
     ),
     "rule-6-round-exceeds-a-reduced-grant": Mutant(
-        "leases.growth",
-        "yield from self._scale(defaults, target, blocked, check_round)",
-        "pass",
+        "envelopes.safety.box",
+        "for floor_w in floors_w:",
+        "for floor_w in ():",
         LEDGER_TESTS + "test_rule_6_round_fits_a_reduced_grant",
     ),
     "rule-6-round-exceeds-the-round-before": Mutant(
-        "leases.growth",
-        "upper, np.maximum(previous.limits, defaults), ",
-        "upper, charges, ",
+        "envelopes.safety.box",
+        "np.minimum(previous_w, limits_w)",
+        "limits_w",
         LEDGER_TESTS + "test_rule_6_no_holder_grows_while_charges_exceed_the_grant",
     ),
     "rule-7-home-releases-before-settling": Mutant(
@@ -128,22 +127,22 @@ MUTANTS = {
         HOME_TESTS + "test_home_releases_a_larger_lease_only_after_it_has_settled",
         is_in_kernel=True,
     ),
-    "rule-7-cell-releases-before-charges-fit": Mutant(
-        "control.cell.leasing.issuer",
-        "lease_round.fits & holds_newest",
-        "np.ones_like(lease_round.fits) & holds_newest",
+    "rule-7-feeder-ignores-the-residual": Mutant(
+        "control.feeder.grant_loop",
+        "self._context.now_s, request.residuals",
+        "self._context.now_s, self.ledger.defaults",
         CLUSTER_TESTS + "test_rule_7_cell_keeps_its_grant_while_its_homes_hold_old_envelopes",
     ),
     "rule-7-cell-releases-before-commit": Mutant(
         "control.cell.leasing.issuer",
         "context.commit(",
-        "self.released_id = grant_id; context.commit(",
+        "self._held_id = held_id; context.commit(",
         CLUSTER_TESTS + "test_rule_7_cell_releases_a_grant_only_after_the_commit",
     ),
     "rule-7-cell-releases-for-a-grant-that-arrived-in-mid-round": Mutant(
         "control.cell.leasing.issuer",
-        "self.has_released = grant_id,",
-        "self.has_released = self.grants.newest_id,",
+        "            self._held_id,\n",
+        "            self.grants.get_oldest_id(),\n",
         ISSUER_TESTS + "test_round_ignores_a_token_and_a_grant_that_arrive_between_its_steps",
     ),
     "rule-8-envelope-takes-the-expiry-of-a-later-grant": Mutant(
@@ -178,7 +177,7 @@ MUTANTS = {
     ),
     "rule-9-feeder-inherits-nothing": Mutant(
         "control.feeder.grant_loop",
-        "self.ledger.inherit(state.ledger, context.now_s + state.model.old_lease_s)",
+        "self.ledger.inherit(widen_image(state.ledger), context.now_s + state.model.old_lease_s)",
         "pass",
         CLUSTER_TESTS + "test_rule_9_new_head_keeps_charging_for_unreachable_homes[feeder]",
     ),
@@ -188,17 +187,12 @@ MUTANTS = {
         "",
         CLUSTER_TESTS + "test_rule_9_grant_of_the_previous_head_authorises_nothing",
     ),
-    "ceiling-lowers-the-charge-below-the-default": Mutant(
+    "lapse-raises-a-lowered-limit": Mutant(
         "leases.ledger",
-        "charges = self.default_charges[:, holders].copy()",
-        "charges = apply_ceilings(self.default_charges, self.ceilings)[:, holders]",
-        LEDGER_TESTS + "test_lease_below_the_default_is_charged_as_the_default",
-    ),
-    "ceiling-is-lost-in-a-failover": Mutant(
-        "leases.ledger",
-        "self.ceilings = image.ceilings",
-        "pass",
-        LEDGER_TESTS + "test_ceilings_survive_a_failover_until_they_are_replaced",
+        "np.minimum(proposal.defaults, self.limits)",
+        "proposal.defaults",
+        LEDGER_TESTS
+        + "test_limit_below_the_default_lowers_it_but_is_charged_the_old_one_until_released",
     ),
     "default-falls-without-acknowledgement": Mutant(
         "leases.ledger",
@@ -231,40 +225,28 @@ MUTANTS = {
         HORIZON_TESTS
         + "test_reported_default_is_charged_until_a_round_that_starts_later_is_acknowledged",
     ),
-    "default-rises-under-a-ceiling": Mutant(
+    "default-rises-without-a-lease": Mutant(
         "leases.ledger",
-        " & (ceilings >= target)",
-        "",
-        HORIZON_TESTS + "test_default_does_not_rise_without_a_lease_or_under_a_ceiling",
-    ),
-    "horizon-is-released-alone": Mutant(
-        "leases.growth",
-        "np.logical_and.accumulate(self._fits[::-1])[::-1]",
-        "self._fits",
-        HORIZON_TESTS + "test_default_grant_is_released_only_when_every_horizon_fits",
+        "np.minimum(defaults, self.defaults))",
+        "defaults)",
+        HORIZON_TESTS + "test_default_does_not_rise_without_a_lease",
     ),
     "slow-lease-is-charged-as-fast": Mutant(
         "leases.ledger",
         "self.lifetimes.slow_s if",
         "self.lifetimes.fast_s if",
-        HORIZON_TESTS + "test_slow_lease_fits_the_slow_grant_and_is_charged_for_its_own_lifetime",
-    ),
-    "slow-lease-grows-into-fast-charges": Mutant(
-        "leases.growth",
-        "if shorter > horizon:",
-        "if False:",
-        HORIZON_TESTS + "test_slow_lease_grows_only_into_what_fast_leases_have_released",
+        HORIZON_TESTS + "test_slow_lease_is_charged_for_its_own_lifetime",
     ),
     "fast-round-ignores-slow-charges": Mutant(
-        "leases.growth",
-        "np.maximum(limits, outlasting)",
-        "limits",
-        HORIZON_TESTS + "test_fast_round_fits_a_reduced_grant_beside_the_slow_charges",
+        "control.cell.leasing.issuer",
+        "masks.append(is_leased & ~self._is_polled)",
+        "pass",
+        ISSUER_TESTS + "test_direct_homes_make_room_beside_the_charges_of_polled_ones",
     ),
     "slow-charge-is-lost-in-a-failover": Mutant(
         "leases.ledger",
-        "(Horizon.SLOW, image.slow_limits, image.slow_charges),",
-        "",
+        "(Horizon.SLOW, image.slow_charges)",
+        "(Horizon.SLOW, None)",
         HORIZON_TESTS + "test_new_head_charges_slow_leases_for_a_full_slow_lifetime",
     ),
     "merged-slot-keeps-the-earlier-sequence": Mutant(
@@ -283,15 +265,15 @@ MUTANTS = {
     ),
     "feeder-trusts-the-models-default": Mutant(
         "control.feeder.grant_loop",
-        "self.ledger.charge_reported_defaults(request.default_grants)",
+        "ledger.charge_reported_defaults(add_leased_rows(request.default_grants))",
         "pass",
         DEFAULT_TESTS
         + "test_larger_defaults_of_an_old_configuration_are_charged_and_then_replaced",
     ),
     "default-grant-fits-the-present-rating": Mutant(
         "control.feeder.grant_loop",
-        "np.zeros_like(rating_factor)",
-        "rating_factor",
+        "np.zeros_like(self._state.rating_factor)",
+        "self._state.rating_factor",
         DEFAULT_TESTS + "test_default_moves_to_another_cell_only_after_a_confirmed_disconnection",
     ),
     "unacknowledged-default-is-not-sent": Mutant(
@@ -304,7 +286,7 @@ MUTANTS = {
         "control.feeder.grant_loop",
         "(0.0, timing.slow_grant_lease_s)",
         "(0.0, timing.longest_grant_lease_s)",
-        CLASS_TESTS + "test_feeder_keeps_only_the_slow_grants_of_cut_cells_until_they_expire",
+        CLASS_TESTS + "test_feeder_keeps_the_grants_of_cut_cells_until_their_polled_leases_expire",
     ),
     "no-clock-allowance": Mutant(
         "protocol.timing",

@@ -4,7 +4,6 @@ import pytest
 
 from cellvpp.audit.records import IntervalSample
 from cellvpp.audit.run import audit_run
-from cellvpp.control.cell.backstop.regulator import VoltageBackstop
 from cellvpp.control.node import PRODUCTION_ROLES
 from cellvpp.deployment.settings import ClusterTable
 from cellvpp.envelopes.planning import Planning
@@ -28,11 +27,12 @@ FAILOVER = (
 
 
 def create_export_scenario(events):
+    """Until just after the failover, homes are curtailed, so no reading shows their envelopes."""
     return Scenario(
-        duration_s=28,
+        duration_s=36,
         grid=GridSpec(homes=3400, feeders=1),
-        planning=Planning(voltage_max_pu=1.09),
-        desk=DeskTable(targets=(Target(at_s=0, export_change_mw=5),)),
+        planning=Planning(voltage_max_pu=1.08),
+        desk=DeskTable(targets=(Target(0, -8), Target(24, 5))),
         events=events,
     )
 
@@ -50,8 +50,7 @@ def test_ordinary_audit_fails_only_with_the_flaw(flaw, events, counters):
     assert sound.findings == []
 
 
-def test_forgotten_leases_raise_the_true_voltage_without_the_backstop(monkeypatch):
-    monkeypatch.setattr(VoltageBackstop, "update_ceilings", lambda *_: iter(()))
+def test_forgotten_leases_raise_the_true_voltage():
     scenario = create_export_scenario(FAILOVER)
     flawed_pu, sound_pu = (
         max(sample.voltage_max_pu for sample in records.list_field_records(IntervalSample))

@@ -18,7 +18,9 @@ def test_trace_has_the_true_state_of_every_home_and_step_and_changes_no_result(t
     steps = rows.reshape(16, SMALL_GRID["homes"])
     assert (np.arange(1, 17) / 2 == steps["time_s"].T).all()
     assert (steps["connection_point"] == [f"home-{home}" for home in range(3000)]).all()
-    assert (rows["net_export_kw"] - rows["export_limit_kw"]).max() == 0
+    limits_kw = steps["export_limit_kw"]  # a home settles inside a lower one within two steps
+    unsettled_kw = np.maximum.reduce([limits_kw[2:], limits_kw[1:-1], limits_kw[:-2]])
+    assert (steps["net_export_kw"][2:] - unsettled_kw).max() == 0
     assert np.allclose(rows["net_export_kvar"], -0.3287 * rows["load_kw"], atol=1e-3)
     dispatches = (tmp_path / "traced/dispatches.jsonl").read_text()
     last, step = json.loads(dispatches.splitlines()[-1]), steps[-1]

@@ -3,6 +3,9 @@
 from typing import NamedTuple
 
 from cellvpp.envelopes.hierarchy import CellModel, FeederModel
+from cellvpp.envelopes.safety.estimation import State
+from cellvpp.envelopes.safety.planned_state import bound_state
+from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.grid.model import Grid
 from cellvpp.market.devices import DeviceTable, build_device_table
 from cellvpp.model.bundle import load_bundle
@@ -18,9 +21,11 @@ class ShardModel(NamedTuple):
     version: int
     grid: Grid
     register: Register
-    feeders: FeederModel
+    feeders: FeederModel  # at the planning bounds, as is `cells`
     cells: CellModel
     devices: DeviceTable
+    tiers: Tiers
+    bounded_state: State | None  # what leases assume without `planning.measured_state`
 
 
 def load_shard_model(index: ModelIndex, shard_id: int, store: ModelStore) -> ShardModel:
@@ -30,11 +35,16 @@ def load_shard_model(index: ModelIndex, shard_id: int, store: ModelStore) -> Sha
     devices = build_device_table(
         grid.lv.connection_start, homes.battery_w, homes.ev_charger_w, homes.solar_w
     )
+    (feeders, cells), tiers = bundle.create_models(), Tiers(grid, index.planning)
+    networks = feeders.arrays.network, cells.arrays.network, feeders.arrays.source_squares
     return ShardModel(
         shard,
         index.version,
         grid,
         get_register(grid),
-        *bundle.create_models(),
+        feeders,
+        cells,
         devices,
+        tiers,
+        None if index.planning.measured_state else bound_state(tiers, *networks),
     )

@@ -13,7 +13,7 @@ from cellvpp.control.host.settings import NodeInfo, NodeSettings
 from cellvpp.control.node import ControlNode
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.minimal import MinimalGrid
-from cellvpp.leases.ledger import Ledger, Lifetimes
+from cellvpp.leases.scaling import LimitScaler
 from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.market.devices import DeviceTable
 from cellvpp.model.compiler import compile_in_memory
@@ -25,7 +25,7 @@ from cellvpp.protocol.timing import Timing
 
 _STEP_S: Final = 0.02
 _STEPS_PER_REQUEST: Final = 100
-_OVERVOLTAGE_FROM_S: Final = 4.5  # after both targets; the backstop has its own kernels
+_OVERVOLTAGE_FROM_S: Final = 4.5  # after both targets; a reduction has its own kernels
 _INFEASIBLE_TARGET_MW: Final = -1.0  # it needs one more kernel than a feasible target
 
 
@@ -66,10 +66,11 @@ def compile_kernels(phase_count: int) -> None:
     start, empty = np.zeros(1, np.int32), np.zeros(0, np.int32)
     readings = DeviceReadings(empty, empty, empty, empty, np.zeros(0, np.bool_))
     ComplianceMonitor(DeviceTable(start, start, empty)).record_readings(readings)
-    # The ledger scales a round only when it does not fit, which needs a grant that shrinks.
-    defaults = np.zeros((2, 1), np.int32)
-    ledger = Ledger(defaults, np.arange(2, dtype=np.int32), Lifetimes(1.0, 1.0), 1)
-    ledger.reduce_to_fit(defaults, lambda _horizon, _limits, parents: parents < 0)
+    # Defaults are scaled only when they change and do not fit.
+    defaults, scaler = np.zeros((2, 1), np.int32), LimitScaler(np.arange(2, dtype=np.int32))
+    list(
+        scaler.scale_to_fit(defaults, defaults + 1, scaler.parents, lambda _, parents: parents < 0)
+    )
 
 
 def _answer_frame(

@@ -30,7 +30,7 @@ class LedgerImage(NamedTuple):
 
     limits: Int32Array  # of the newest round
     charges: Int32Array  # of the fast leases, including the newest round
-    ceilings: Int32Array  # that the newest round observed
+    retired_ceilings: Int32Array  # logged by 0.3.0; it keeps the later arrays' indices
     defaults: Int32Array | None = None  # None before the first round that logged them
     default_charges: Int32Array | None = None
     slow_limits: Int32Array | None = None  # None while no slow lease is live
@@ -67,7 +67,7 @@ def remap_image(image: LedgerImage, old_indices: Int32Array, arrivals: Arrivals)
     column of `arrivals`. A holder that is left out is no longer charged.
     """
     is_new = old_indices < 0
-    fills: dict[str, Any] = {"ceilings": NO_CEILING, "charges": arrivals.charges}
+    fills: dict[str, Any] = {"retired_ceilings": NO_CEILING, "charges": arrivals.charges}
     arrays = {
         name: np.where(is_new, fills.get(name, arrivals.defaults), array.take(old_indices, 1))
         for name, array in image._asdict().items()
@@ -105,7 +105,7 @@ def apply_change(image: LedgerImage, change: bytes) -> LedgerImage:
         name, is_in_block = image._fields[block + 1], blocks == block
         array = np.full(image.limits.shape, _fill_absent(getattr(image, name)), np.int32)
         array.ravel()[indices[is_in_block]] += differences[is_in_block]
-        arrays[name] = None if name != "ceilings" and (array == _NO_LIMIT).all() else array
+        arrays[name] = None if name != "retired_ceilings" and (array == _NO_LIMIT).all() else array
     image = image._replace(**arrays)
     if arrays.keys() & {"defaults", "default_charges"} and np.array_equal(*image[3:5]):  # type: ignore[arg-type]
         return image._replace(default_charges=image.defaults)  # one copy, on every replica

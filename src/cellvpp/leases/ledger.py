@@ -4,24 +4,21 @@ One ledger serves many parents (feeders or cells), each with a contiguous range 
 or homes). Limits are int32 arrays of shape (rows, holders) in which a larger value is always more
 for the holder, so the narrowest voltage band is an elementwise maximum like any other charge.
 
-    issue_round -> live -> released by its holder, or expired -> forgotten
+    start_round -> finish_round -> live -> released by its holder, or expired -> forgotten
 
-A round gives each holder a default, and may give it a slow lease, a fast lease or both. A default
-is a lease that never expires. A holder's ceiling caps its leases, even below its default. It never
-lowers the charge below the default, to which the holder returns when its lease lapses.
+A round gives each holder a default, and may give it a slow or a fast lease. A default is a lease
+that never expires. It is never above the limit that it travels with, so a lapse raises no power.
 """
 
-from collections.abc import Generator, Iterable
-from typing import NamedTuple, cast
+from typing import NamedTuple
 
 import numpy as np
 
 from cellvpp.arrays import BoolArray, Int32Array, Int64Array
-from cellvpp.leases.growth import HorizonLimits, RoundPlanner
-from cellvpp.leases.horizons import FitEvaluator, Horizon
+from cellvpp.leases.horizons import Horizon
 from cellvpp.leases.image import NO_CEILING, LedgerImage
 from cellvpp.leases.live_leases import LiveLeases
-from cellvpp.leases.scaling import LimitScaler
+from cellvpp.leases.scaling import BoundCheck, LimitScaler
 from cellvpp.leases.selection import select_limits
 from cellvpp.leases.terms import LeaseId
 
@@ -33,11 +30,14 @@ class Lifetimes(NamedTuple):
     fast_s: float
 
 
-class Requests(NamedTuple):
-    """The holders that a round leases to in one horizon, and the limits that it aims for."""
+class Proposal(NamedTuple):
+    """What a round aims for. The tier's rows decide how much of it rule 6 allows."""
 
-    desired: Int32Array
-    is_requesting: BoolArray
+    limits: Int32Array  # the charges, for a holder that gets no lease
+    defaults: Int32Array
+    charges: Int32Array
+    previous: Int32Array  # the limits of the round before
+    is_leased: BoolArray  # (holders,)
 
 
 class Round(NamedTuple):
@@ -45,16 +45,6 @@ class Round(NamedTuple):
 
     lease_id: LeaseId
     image: LedgerImage
-    fits: BoolArray  # (horizons, parents) grants before the newest can be released
-
-
-def finish_round(steps: Generator[None, None, Round]) -> Round:
-    """Run the remaining `steps` of a round without yielding."""
-    try:
-        while True:
-            next(steps)
-    except StopIteration as end:
-        return cast(Round, end.value)
 
 
 class Ledger:
@@ -71,53 +61,32 @@ class Ledger:
         # DEFAULT is present only while a holder may have a larger default than the newest, and
         # SLOW only while a slow round has not expired.
         self._live = {Horizon.FAST: LiveLeases(defaults.shape)}
-        self._newest = dict.fromkeys(Horizon, HorizonLimits(defaults, defaults))
+        self._retired_ceilings: Int32Array = np.broadcast_to(np.int32(NO_CEILING), defaults.shape)
+        # Of the newest round. A holder that got no lease has its default as its limit.
         self.lease_id = LeaseId(epoch, 0)
+        self.limits = self.defaults = defaults
         self.default_charges = defaults  # the largest default that each holder may have
-        # For the following rounds:
-        self.lifetimes = lifetimes
-        self.target_defaults = defaults
-        self.ceilings: Int32Array = np.full_like(defaults, NO_CEILING)  # if negative, leases zero
-
-    @property
-    def limits(self) -> Int32Array:
-        """Each holder's fast lease in the newest round, or else its slow lease, or its default."""
-        return self._newest[Horizon.FAST].limits
-
-    @property
-    def defaults(self) -> Int32Array:
-        """The defaults of the newest round."""
-        return self._newest[Horizon.DEFAULT].limits
-
-    def get_limits(self, horizon: Horizon) -> Int32Array:
-        """Return the newest round's limits, from a longer horizon for holders that did not ask."""
-        return self._newest[horizon].limits
+        self.lifetimes = lifetimes  # for the following rounds
 
     def inherit(self, image: LedgerImage, now_s: float) -> None:
         """Count the previous heads' charges as live for a full lease from `now_s` (rule 9)."""
-        self.ceilings = image.ceilings
+        self._retired_ceilings = image.retired_ceilings
         if image.defaults is not None and image.default_charges is not None:
-            self._newest = dict.fromkeys(Horizon, HorizonLimits(image.defaults, image.defaults))
+            self.defaults = image.defaults
             self._charge_defaults(image.default_charges, self.lease_id.sequence)
+        self.limits = np.maximum(image.limits, self.defaults)
         everyone = np.ones(self.defaults.shape[1], np.bool_)
-        for horizon, limits, charges in (
-            (Horizon.SLOW, image.slow_limits, image.slow_charges),
-            (Horizon.FAST, image.limits, image.charges),
-        ):
-            if limits is not None and charges is not None:
-                capped = apply_ceilings(np.maximum(limits, self.defaults), self.ceilings)
-                self._newest[horizon] = HorizonLimits(capped, self.defaults)
+        for horizon, charges in ((Horizon.SLOW, image.slow_charges), (Horizon.FAST, image.charges)):
+            if charges is not None:
                 self._charge_leases(horizon, charges, everyone, now_s)
 
-    def release(
-        self, held_ids: Int64Array, first_holder: int = 0, horizons: Iterable[Horizon] = Horizon
-    ) -> None:
+    def release(self, held_ids: Int64Array, first_holder: int = 0) -> None:
         """Stop charging each holder for the rounds before its packed id in `held_ids`."""
         sequences = held_ids - LeaseId(self.lease_id.epoch, 0).pack()
         is_issued = (sequences > 0) & (sequences <= self.lease_id.sequence)
         held_sequences = sequences.astype(np.int32) * is_issued
-        for horizon in self._live.keys() & horizons:
-            self._live[horizon].release(held_sequences, first_holder)
+        for live in self._live.values():
+            live.release(held_sequences, first_holder)
         self._update_default_charges()
 
     def charge_reported_defaults(self, reported: Int32Array, first_holder: int = 0) -> None:
@@ -136,81 +105,67 @@ class Ledger:
             live.discard_leases(holders)
             self._update_default_charges()
 
-    def compute_charges(
-        self, now_s: float, holders: slice = slice(None), horizon: Horizon = Horizon.FAST
-    ) -> Int32Array:
-        """Return the maximum of all that may be live in `horizon` or a longer one (rule 5)."""
+    def compute_charges(self, now_s: float, holders: slice = slice(None)) -> Int32Array:
+        """Return the maximum of every default and lease that may be live (rule 5)."""
         self._expire_rounds(now_s)
         charges = self.default_charges[:, holders].copy()
-        for other, live in self._live.items():
-            if Horizon.DEFAULT < other <= horizon:
+        for horizon, live in self._live.items():
+            if horizon != Horizon.DEFAULT:
                 live.raise_charges(charges, int(holders.start or 0))
         return charges
 
-    def issue_round(
-        self, requests: dict[Horizon, Requests], evaluate_fit: FitEvaluator, now_s: float
-    ) -> Round:
-        return finish_round(self.issue_round_in_steps(requests, evaluate_fit, now_s))
+    def start_round(
+        self,
+        target: tuple[Int32Array, Int32Array],
+        is_leased: BoolArray,
+        evaluate_defaults: BoundCheck,
+        now_s: float,
+    ) -> Proposal:
+        """Aim for `target`, the defaults and then the limits.
 
-    def issue_round_in_steps(
-        self, requests: dict[Horizon, Requests], evaluate_fit: FitEvaluator, now_s: float
-    ) -> Generator[None, None, Round]:
-        """Move toward `target_defaults` and `requests` as far as rule 6 allows, and charge that.
-
-        `requests` has FAST, and may have SLOW. The round may only be sent with tokens that were
-        received by `now_s` (rule 3). Between steps, holders may release and report, but no other
-        round may start.
+        A default travels with a lease. It rises only as far as all defaults that holders may have
+        pass `evaluate_defaults`. Until `finish_round`, holders may release and report.
         """
-        ceilings = self.ceilings
-        self._expire_rounds(now_s)
-        horizons = sorted((self._live.keys() | requests.keys()) - {Horizon.DEFAULT})
-        charges = {horizon: self.compute_charges(now_s, horizon=horizon) for horizon in horizons}
-        charges[Horizon.DEFAULT] = self.default_charges
-        planner = RoundPlanner(self._scaler, charges, evaluate_fit, len(self._live) > 1)
-        planned = {Horizon.DEFAULT: (yield from self._plan_defaults(planner, requests, ceilings))}
-        longer = defaults = planned[Horizon.DEFAULT].limits
-        nobody = Requests(defaults, np.zeros(defaults.shape[1], np.bool_))
-        for horizon in horizons:
-            desired, is_requesting = requests.get(horizon, nobody)
-            target = np.maximum(np.minimum(desired, ceilings), defaults)
-            target = select_limits(is_requesting, target, defaults)
-            plan = yield from planner.plan_limits(horizon, target, self._newest[horizon], defaults)
-            longer = apply_ceilings(select_limits(is_requesting, plan.limits, longer), ceilings)
-            planned[horizon] = plan._replace(limits=longer)
-        self._charge_round(planned, requests, now_s)
-        image = self._create_image(charges[Horizon.FAST], ceilings)
-        return Round(self.lease_id, image, planner.find_releasable_grants())
+        defaults, limits = target
+        if (defaults > self.defaults).any():
+            defaults = select_limits(is_leased, defaults, np.minimum(defaults, self.defaults))
+            upper = np.maximum(defaults, self.default_charges)
+            parents = self._scaler.find_parents(np.logical_or.reduce(defaults > self.defaults))
+            fits = evaluate_defaults(self.default_charges, parents)
+            scale = self._scaler.scale_directions_to_fit
+            list(scale(self.default_charges, upper, parents[fits], evaluate_defaults))
+            upper = select_limits(self._scaler.mark_holders(parents[fits]), upper, self.defaults)
+            defaults = np.minimum(defaults, upper)
+        charges = self.compute_charges(now_s)
+        limits = select_limits(is_leased, np.maximum(limits, defaults), charges)
+        previous = select_limits(is_leased, self.limits, charges)
+        return Proposal(limits, defaults, charges, previous, is_leased)
 
-    def reduce_to_fit(self, limits: Int32Array, evaluate_fit: FitEvaluator) -> Int32Array:
-        """Return `limits`, moved toward the defaults for each parent that they do not fit."""
-        return self._scaler.reduce_to_fit(self.defaults, limits, Horizon.FAST, evaluate_fit)
+    def finish_round(
+        self,
+        proposal: Proposal,
+        is_slow: BoolArray,
+        now_s: float,
+        residuals: Int32Array | None = None,
+    ) -> Round:
+        """Charge a `proposal` whose limits have been lowered as far as rule 6 requires.
 
-    def _plan_defaults(
-        self, planner: RoundPlanner, requests: dict[Horizon, Requests], ceilings: Int32Array
-    ) -> Generator[None, None, HorizonLimits]:
-        """A default travels with a lease, and does not rise while a ceiling is below its target."""
-        previous, target = self._newest[Horizon.DEFAULT], self.target_defaults
-        if target is not previous.limits and not np.array_equal(target, previous.limits):
-            is_leased = np.logical_or.reduce([part.is_requesting for part in requests.values()])
-            may_rise = is_leased & (ceilings >= target)
-            target = np.where(may_rise, target, np.minimum(target, previous.limits))
-            if not np.array_equal(target, previous.limits):
-                return (
-                    yield from planner.plan_limits(Horizon.DEFAULT, target, previous, self.defaults)
-                )
-        planner.keep_limits(Horizon.DEFAULT)
-        return previous
-
-    def _charge_round(
-        self, planned: dict[Horizon, HorizonLimits], requests: dict[Horizon, Requests], now_s: float
-    ) -> None:
-        previous_defaults, defaults = self.defaults, planned[Horizon.DEFAULT].limits
-        self._newest = {Horizon.SLOW: HorizonLimits(defaults, defaults)} | planned
-        if defaults is not previous_defaults:
+        The round may only be sent with tokens that were received by `now_s` (rule 3). `residuals`
+        is what holders still use of leases that they have released, and is charged like the round.
+        """
+        is_leased, previous_defaults = proposal.is_leased, self.defaults
+        self.limits = select_limits(is_leased, proposal.limits, proposal.defaults)
+        if not np.array_equal(
+            defaults := np.minimum(proposal.defaults, self.limits), self.defaults
+        ):
+            self.defaults = defaults
             self._charge_defaults(previous_defaults, self.lease_id.sequence)
         self.lease_id = LeaseId(self.lease_id.epoch, self.lease_id.sequence + 1)
-        for horizon, (_, is_requesting) in requests.items():
-            self._charge_leases(horizon, planned[horizon].limits, is_requesting, now_s)
+        charged = self.limits if residuals is None else np.maximum(self.limits, residuals)
+        self._charge_leases(Horizon.FAST, charged, is_leased & ~is_slow, now_s)
+        if (is_leased & is_slow).any():
+            self._charge_leases(Horizon.SLOW, charged, is_leased & is_slow, now_s)
+        return Round(self.lease_id, self._create_image(is_slow))
 
     def _charge_leases(
         self, horizon: Horizon, limits: Int32Array, is_leased: BoolArray, now_s: float
@@ -245,25 +200,13 @@ class Ledger:
         if (slow := self._live.get(Horizon.SLOW)) and not slow.expire_rounds(now_s):
             del self._live[Horizon.SLOW]
 
-    def _create_image(self, earlier_charges: Int32Array, ceilings: Int32Array) -> LedgerImage:
+    def _create_image(self, is_slow: BoolArray) -> LedgerImage:
         """Each horizon logs only its own charges, so that a lasting one is logged once."""
-
-        def compute_own_charges(horizon: Horizon) -> Int32Array:
-            newest = np.maximum(self._newest[horizon].limits, self.defaults)
-            return self._live[horizon].raise_charges(newest)
-
-        if len(self._live) > 1:
-            charges = compute_own_charges(Horizon.FAST)
-        else:
-            charges = np.maximum(earlier_charges, self.limits)
-        image = LedgerImage(self.limits, charges, ceilings, self.defaults, self.default_charges)
-        if Horizon.SLOW not in self._live:
-            return image
-        return image._replace(
-            slow_limits=self._newest[Horizon.SLOW].limits,
-            slow_charges=compute_own_charges(Horizon.SLOW),
+        charges = self._live[Horizon.FAST].raise_charges(self.limits.copy())
+        image = LedgerImage(
+            self.limits, charges, self._retired_ceilings, self.defaults, self.default_charges
         )
-
-
-def apply_ceilings(limits: Int32Array, ceilings: Int32Array) -> Int32Array:
-    return np.minimum(limits, np.maximum(ceilings, 0))
+        if not (slow := self._live.get(Horizon.SLOW)):
+            return image
+        limits = select_limits(is_slow, self.limits, self.defaults)
+        return image._replace(slow_limits=limits, slow_charges=slow.raise_charges(limits.copy()))

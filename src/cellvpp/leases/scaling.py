@@ -1,18 +1,16 @@
 """Finds limits that fit by bisection, for each parent separately."""
 
 from collections.abc import Callable, Iterator
-from functools import partial
 from typing import Final
 
 import numpy as np
 
 from cellvpp.arrays import BoolArray, Float64Array, Int32Array
 from cellvpp.compiler import kernel
-from cellvpp.leases.horizons import FitEvaluator, Horizon
 from cellvpp.leases.selection import select_limits
 from cellvpp.vectorisation import get_span
 
-# A `FitEvaluator` whose horizons have been chosen.
+# Says, for each of the given parents, whether the limits fit. It must be monotone in the limits.
 BoundCheck = Callable[[Int32Array, Int32Array], BoolArray]
 
 _BISECTION_STEP_COUNT: Final = 6
@@ -28,6 +26,10 @@ class LimitScaler:
         self._holder_start = holder_start
         self._holder_counts = np.diff(holder_start)
         self.parents = np.arange(len(holder_start) - 1, dtype=np.int32)
+
+    def find_parents(self, is_marked: BoolArray) -> Int32Array:
+        has_mark = np.logical_or.reduceat(is_marked, self._holder_start[:-1])
+        return self.parents.compress(has_mark)
 
     def mark_holders(self, parents: Int32Array) -> BoolArray:
         is_marked = np.zeros(len(self.parents), np.bool_)
@@ -65,14 +67,6 @@ class LimitScaler:
             trial[direction::_DIRECTION_COUNT] = upper[direction::_DIRECTION_COUNT]
             lower = self.select_fitting(trial, lower, parents, evaluate_fit)
         yield from self.scale_to_fit(lower, upper, parents, evaluate_fit)
-
-    def reduce_to_fit(
-        self, lower: Int32Array, upper: Int32Array, horizon: Horizon, evaluate_fit: FitEvaluator
-    ) -> Int32Array:
-        """Return the result of `scale_directions_to_fit` for all parents, without yielding."""
-        reduced, check_horizon = upper.copy(), partial(evaluate_fit, horizon)
-        list(self.scale_directions_to_fit(lower, reduced, self.parents, check_horizon))
-        return reduced
 
     def select_fitting(
         self, trial: Int32Array, fallback: Int32Array, parents: Int32Array, evaluate_fit: BoundCheck

@@ -40,13 +40,20 @@ def select_horizon(image: LedgerImage, horizon: Horizon) -> LedgerImage:
     limits, charges = image.defaults, image.default_charges
     if horizon == Horizon.SLOW and image.slow_limits is not None and image.slow_charges is not None:
         limits, charges = image.slow_limits, image.slow_charges
-    return LedgerImage(limits, charges, image.ceilings, image.defaults, image.default_charges)
+    return LedgerImage(
+        limits, charges, image.retired_ceilings, image.defaults, image.default_charges
+    )
 
 
-def compute_fixed_charges(image: LedgerImage, is_reachable: BoolArray) -> Int32Array:
-    """Return the charges that neither a round nor the passage of time can lower."""
+def compute_fixed_charges(
+    image: LedgerImage, is_reachable: BoolArray, defaults: Int32Array | int = 0
+) -> Int32Array:
+    """Return the charges that neither a round nor the passage of time can lower.
+
+    A round can take a holder to zero, or to its part of `defaults` if that is negative.
+    """
     default_charges = image.charges if image.default_charges is None else image.default_charges
-    return np.where(is_reachable, 0, default_charges)
+    return np.where(is_reachable, np.minimum(defaults, 0, dtype=np.int32), default_charges)
 
 
 def get_fence(image: LedgerImage) -> Int32Array:
@@ -74,7 +81,8 @@ def plan_transition(
     evaluate_fit: BoundCheck,
 ) -> Generator[None, None, TransitionPlan]:
     """Lower `desired` for the round that follows the committed `image`."""
-    charges, fixed = compute_total_charges(image), compute_fixed_charges(image, is_reachable)
+    charges = compute_total_charges(image)
+    fixed = compute_fixed_charges(image, is_reachable, desired.defaults)
     if image.slow_charges is not None:  # they outlast this round
         np.maximum(fixed, image.slow_charges, out=fixed)
     fits = evaluate_fit(charges, scaler.parents)
@@ -83,9 +91,9 @@ def plan_transition(
     is_feasible[~fits] = evaluate_fit(fixed, scaler.parents[~fits])
     parents = scaler.parents[is_feasible]
 
-    defaults = np.maximum(fixed, desired.defaults * is_reachable)
+    defaults = np.maximum(fixed, np.where(is_reachable, desired.defaults, fixed))
     yield from _scale_unfit(scaler, fixed, defaults, parents, evaluate_fit)
-    limits = np.maximum(defaults, desired.limits * is_reachable)
+    limits = np.maximum(defaults, np.where(is_reachable, desired.limits, fixed))
     yield from _scale_unfit(scaler, defaults, limits, parents, evaluate_fit)
 
     upper = np.maximum(charges, limits)

@@ -1,10 +1,11 @@
 """The log entries and snapshots of the three roles. These structs are stored formats."""
 
-from typing import Final, NamedTuple
+from typing import Any, Final, NamedTuple
 
 import msgspec
 
 from cellvpp.arrays import (
+    GRANT_ROW_COUNT,
     BoolArray,
     Float32Array,
     Float64Array,
@@ -14,7 +15,6 @@ from cellvpp.arrays import (
 )
 from cellvpp.grid.ids import GridIds
 from cellvpp.market.shortfall import PlanTerms
-from cellvpp.protocol.conditions import ConditionChange
 from cellvpp.protocol.limits import OperatorLimit
 from cellvpp.protocol.model_change import (
     FIRST_MODEL,
@@ -39,7 +39,8 @@ class LeaseRound(Entry, frozen=True, tag=1):
     """A round of grants or envelopes, encoded by `cellvpp.leases.image`."""
 
     change: bytes
-    conditions: ConditionChange | None = None  # that the round assumed, if they have changed
+    retired_conditions: Any = None  # stored by 0.3.0
+    grant_row_count: int = GRANT_ROW_COUNT  # for a feeder group; 0.3.0 and earlier had no others
 
 
 class UnreachableChildren(NamedTuple):
@@ -187,6 +188,7 @@ class ActivateModel(Entry, frozen=True, tag=22):
     old_lease_s: float  # for which leases of another timing may stay live
     arrivals: MovedHomes  # for a cell group
     grant_ledger: bytes  # for a feeder group: its whole new image
+    grant_row_count: int = GRANT_ROW_COUNT
 
 
 class OldLeasesExpired(Entry, frozen=True, tag=23):
@@ -287,7 +289,6 @@ class CellSnapshot(msgspec.Struct, frozen=True):
     digest: HomeDigest | None = None
     model: ModelState = ModelState()
     home_count: int | None = None  # None in the snapshots of 0.2.0 and earlier
-    conditions: Int32Array | None = None
     tracking: TrackingState | None = None
     unresponsive: UnresponsiveDevices | None = None
     energy: EnergyDigest | None = None
@@ -303,7 +304,7 @@ class FeederSnapshot(msgspec.Struct, frozen=True):
     baselines_w: Int64Array | None = None
     model: ModelState = ModelState()
     cell_count: int | None = None  # None in the snapshots of 0.2.0 and earlier
-    conditions: Int32Array | None = None
+    grant_row_count: int = GRANT_ROW_COUNT
 
 
 class DispatcherSnapshot(msgspec.Struct, frozen=True):

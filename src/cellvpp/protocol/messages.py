@@ -18,6 +18,7 @@ import msgspec
 
 from cellvpp.arrays import BoolArray, Float32Array, Int32Array, Int64Array
 from cellvpp.consensus import messages as consensus
+from cellvpp.envelopes.safety.grants import CellDemand
 from cellvpp.leases.terms import LeaseId, Token
 from cellvpp.market.offers import Offers
 from cellvpp.market.shortfall import PlanTerms
@@ -39,12 +40,11 @@ METERED_HOME_COUNT: Final = 2
 class GrantRequest(NamedTuple):
     """What cells tell their feeders in order to get grants."""
 
-    curves: Float32Array | None  # (cells, CURVE_SIZE); None until a new head has computed them
-    held_id: LeaseId
-    has_released: BoolArray  # (horizons, cells) the grants before `held_id`
+    demand: CellDemand
+    feeder_state: Float32Array  # the fields of a `TierState`
+    held_id: LeaseId  # of the oldest grants that later rounds of envelopes can use
+    residuals: Int32Array  # the least leased grants that cover the live envelopes
     default_grants: Int32Array  # the least that cover the defaults that the homes may have
-    slow_grants: Int32Array | None  # requested; None if the shard has no polled home
-    conditions: tuple[Int32Array, ...] = ()  # measured, for the fast and then the slow horizon
 
 
 class _VersionedMessage(msgspec.Struct, frozen=True, tag=True, array_like=True, kw_only=True):
@@ -79,8 +79,11 @@ class Grants(HeadMessage, frozen=True):
     lease_id: LeaseId
     duration_s: float
     present: BoolArray
-    grants: Int32Array  # (horizons, GRANT_ROW_COUNT, cells)
-    slow_duration_s: float = 0.0  # `duration_s` is the fast grants'; default grants never expire
+    grants: Int32Array  # (LEASED_ROW_COUNT, cells)
+    default_grants: Int32Array  # (GRANT_ROW_COUNT, cells) they never expire
+    is_below_defaults: BoolArray  # (2, ports) the homes' defaults must fall to fit the budget
+    unused_pu: Float32Array  # (cells, P, 2) of the allowances, by the powers that are expected
+    slow_duration_s: float = 0.0  # of the same grants, for the leases of polled homes
 
 
 class Shares(HeadMessage, frozen=True):

@@ -4,12 +4,12 @@ None of them injects a failure. They do real work, and fail only through the phy
 """
 
 from collections import deque
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Mapping
 from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float32Array, Int32Array
+from cellvpp.arrays import Float32Array, Int32Array
 from cellvpp.control.cell.head import CellHead
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.feeder.head import FeederHead
@@ -18,7 +18,9 @@ from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.scheduler import Task
 from cellvpp.control.node import PRODUCTION_ROLES, Roles
 from cellvpp.control.shard_model import ShardModel
-from cellvpp.envelopes.models import FeederModel
+from cellvpp.envelopes.safety.network import UNLIMITED
+from cellvpp.envelopes.safety.rows import CellRows, FeederRows
+from cellvpp.envelopes.safety.sweeps import VOLTAGE
 from cellvpp.leases.ledger import Ledger
 from cellvpp.protocol.gateway_frames import ChangeNotice, FieldFrame
 from cellvpp.protocol.messages import RoleMessage
@@ -67,8 +69,9 @@ class EagerCellHead(CellHead):
         envelopes, gateway = self.envelopes, self.telemetry.gateways[notice.gateway]
         cells = np.arange(len(self.model.shard.cells), dtype=np.int32)[gateway.cells]
         for cell in np.repeat(cells, notice.changed_home_count)[:, None]:
-            grants = envelopes.issuer.grants.get_grants(self.context.now_s)
-            envelopes.planner.plan_cells(cell, grants)
+            envelopes.planner.cells.discard_plans(cell)
+            if sample := envelopes.sample:
+                yield from envelopes.planner.plan_cells(sample.rows, sample.requests)
             envelopes.resend_summary()
             yield
 
@@ -93,53 +96,49 @@ def _release_inherited_leases(ledger: Ledger) -> None:
     ledger.compute_charges(now_s=np.inf)  # expires every lease
 
 
-class _NominalNeighbourModel(FeederModel):
-    """Sizes and checks each cell's grant with every other cell at its default grant."""
+class _NominalNeighbourRows(FeederRows):
+    """Gives each cell the allowance of its own budget, with every other cell at its defaults."""
 
-    def allocate(
-        self,
-        curves: Float32Array,
-        rating_factor: Float32Array,
-        feeders: Int32Array,
-        grants: Int32Array,
-    ) -> None:
-        for has_cell, cells in self._iterate_cells(feeders):
-            own_curves, own_grants = np.zeros_like(curves), self.default_grants.copy()
-            own_curves[cells] = curves[cells]
-            super().allocate(own_curves, rating_factor, feeders[has_cell], own_grants)
-            grants[:, cells] = own_grants[:, cells]
+    def compute_room(self, allowance_pu: Float32Array | float) -> Float32Array:
+        room = super().compute_room(allowance_pu)
+        room[VOLTAGE] = UNLIMITED
+        return room
 
-    def evaluate_fit(
-        self, grants: Int32Array, rating_factor: Float32Array, feeders: Int32Array
-    ) -> BoolArray:
-        fits = np.ones(len(feeders), np.bool_)
-        for has_cell, cells in self._iterate_cells(feeders):
-            own_grants = self.default_grants.copy()
-            own_grants[:, cells] = grants[:, cells]
-            fits[has_cell] &= super().evaluate_fit(own_grants, rating_factor, feeders[has_cell])
-        return fits
+    def compute_allowance_pu(self, budget_w: Float32Array) -> Float32Array:
+        cell_start = self.tiers.grid.mv.connection_start
+        positions = np.arange(cell_start[-1]) - cell_start[:-1].repeat(np.diff(cell_start))
+        allowance_pu = np.zeros_like(self.floor.allowance_pu)
+        for is_own in np.equal.outer(np.unique(positions), positions):
+            own_w = np.where(is_own.repeat(self.trees.phase_count), budget_w, self.floor.budget_w)
+            allowance_pu[is_own] = super().compute_allowance_pu(own_w)[is_own]
+        return allowance_pu
 
-    def _iterate_cells(self, feeders: Int32Array) -> Iterator[tuple[BoolArray, Int32Array]]:
-        """For n = 0, 1, ..., yield which of `feeders` have an nth cell, and those cells."""
-        cell_start = self.arrays.network.connection_start
-        cell_counts = np.diff(cell_start)[feeders]
-        for position in range(cell_counts.max(initial=0)):
-            has_cell = position < cell_counts
-            yield has_cell, cell_start[feeders[has_cell]] + position
+
+class _NominalNeighbourCellRows(CellRows):
+    def compute_terminal_effect_pu(self, limits_w: Int32Array) -> Float32Array:
+        return 0 * super().compute_terminal_effect_pu(limits_w)
+
+
+class NominalNeighbourCellHead(CellHead):
+    """Takes each cell's allowance as granted, whatever the other cells have leased."""
+
+    def __init__(self, context: HeadContext, state: CellState, model: ShardModel) -> None:
+        super().__init__(context, state, model)
+        self.envelopes.row_type = _NominalNeighbourCellRows
 
 
 class NominalNeighbourFeederHead(FeederHead):
     """Lets each cell assume that its neighbours stay at their nominal output."""
 
     def __init__(self, context: HeadContext, state: FeederState, model: ShardModel) -> None:
-        feeders = _NominalNeighbourModel(
-            model.feeders.arrays, context.settings.planning, model.feeders.outlets
-        )
-        super().__init__(context, state, model._replace(feeders=feeders))
+        super().__init__(context, state, model)
+        self.grants.row_type = _NominalNeighbourRows
 
 
 FLAWS: Final[Mapping[str, Roles]] = {
     "unbounded-fan-in": PRODUCTION_ROLES._replace(cell=EagerCellHead),
     "forget-leases": PRODUCTION_ROLES._replace(feeder=ForgetfulFeederHead, cell=ForgetfulCellHead),
-    "nominal-neighbours": PRODUCTION_ROLES._replace(feeder=NominalNeighbourFeederHead),
+    "nominal-neighbours": PRODUCTION_ROLES._replace(
+        feeder=NominalNeighbourFeederHead, cell=NominalNeighbourCellHead
+    ),
 }

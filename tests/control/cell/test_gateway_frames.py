@@ -118,7 +118,7 @@ def test_optional_readings_arrive_only_while_they_are_requested(cluster):
     measured_w = telemetry.measured_w[gateway.devices].sum()
     assert measured_w == power_w.sum()
     assert (telemetry.net_export_w + telemetry.load_w)[::2].sum() == measured_w
-    assert (telemetry.net_export_w[1::2] == UNKNOWN).all()
+    assert (telemetry.net_export_w != UNKNOWN).all()  # every poll asks for it
     assert 0 <= telemetry.reading_age_ms[0] <= 1000
 
     readings.clear()

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from cellvpp.arrays import UNKNOWN
+from cellvpp.arrays import MAX_HOME_POWER_W, UNKNOWN
 from cellvpp.envelopes.planning import Planning
 from cellvpp.grid.spec import GridSpec
 from cellvpp.grid.stored import StoredGrid
@@ -252,7 +252,7 @@ def test_change_notices_count_each_home_at_most_once():
     for _ in range(80):
         cluster.network.deliver_packet(Packet(GATEWAY, cluster.find_head_node(CELL_GROUP), notice))
         cluster.run_for(0.1)
-    assert polls.count(Poll(1, 0, 1)) == 2
+    assert polls.count(Poll(1, 0, 1, needs_home_readings=True)) == 2
 
 
 @pytest.mark.parametrize("seed", range(5))
@@ -278,9 +278,11 @@ def test_random_values_cost_only_their_gateway(seed):
     limits_w = np.array(
         [(frame.export_limit_w, frame.import_limit_w) for frame in frames if frame.gateway == 0]
     )
-    assert (limits_w[limits_w != UNKNOWN] >= 0).all() and (
-        limits_w <= largest_w[:, : limits_w.shape[2]]
-    ).all()
+    assert (
+        (limits_w[limits_w != UNKNOWN] >= -MAX_HOME_POWER_W).all()
+        and (limits_w[:, 1] >= 0).all()
+        and (limits_w <= largest_w[:, : limits_w.shape[2]]).all()
+    )
 
 
 def test_homes_that_refuse_their_leases_count_as_lapsed_and_offer_nothing():

@@ -83,10 +83,9 @@ def test_new_cell_head_continues_the_fallback_of_single_offline_homes():
 
 def test_new_cell_head_estimates_cells_that_were_lost_with_the_old_one():
     cluster = start_cluster([CutCells(at_s=0, cells=2)])
-    baseline_mw = measure_net_export_mw(cluster)
     restart_every_node(cluster)
     cluster.run_for(15)
-    check_range(cluster.post_target(-2.0), measure_net_export_mw(cluster) - baseline_mw)
+    check_range(cluster.post_target(-2.0), measure_change_mw(cluster))
 
 
 def test_new_dispatcher_head_estimates_a_shard_that_was_lost_with_the_old_one():
@@ -116,13 +115,12 @@ def test_range_includes_the_previous_setpoints_of_single_homes_that_miss_a_dispa
 
 def test_no_lapse_is_offset_while_an_unreachable_shard_renews_its_leases():
     cluster = start_cluster()
-    baseline_mw = measure_net_export_mw(cluster)
     shard = cluster.topology.shards[0]
 
     def measure_dispatch_after(delay_s):
         cluster.run_for(delay_s)
         report = cluster.post_target(-2.0)
-        true_mw = measure_net_export_mw(cluster) - baseline_mw
+        true_mw = measure_change_mw(cluster)
         check_range(report, true_mw)
         return true_mw
 
@@ -147,7 +145,7 @@ def test_range_covers_the_setpoints_of_an_infeasible_target_until_they_expire(ev
         cluster.run_for(4)
         report = cluster.post_target(-0.5)
         check_range(report, measure_change_mw(cluster))
-    assert report.expected_range_mw[0] > -1.5
+    assert report.expected_mw > -0.5 - LOAD_NOISE_MW
 
 
 @pytest.mark.parametrize("event", [CutCells(at_s=0, cells=3), FieldLink(at_s=0, offline=0.3)])

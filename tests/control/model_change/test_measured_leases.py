@@ -5,11 +5,9 @@ import pytest
 
 from cellvpp.arrays import EXPORT
 from cellvpp.audit.records import Lapses, Violation
-from cellvpp.control.model_change.next_bounds import MeasuredBounds, PlannedBounds
-from cellvpp.envelopes.measured.conditions import TERMINAL_RANGE
-from cellvpp.envelopes.measured.readings import Readings
+from cellvpp.control.model_change.next_bounds import MeasuredBounds, Observation
+from cellvpp.envelopes.safety.estimation import Readings
 from cellvpp.grid.spec import GridSpec
-from cellvpp.leases.horizons import Horizon
 from cellvpp.model.physics_digest import mark_unchanged_feeders
 from cellvpp.protocol.model_change import ModelView
 from cellvpp.protocol.requests import DecideChange
@@ -35,7 +33,7 @@ def sum_export_limits_w(cluster):
         index = head.context.topology.index
         feeders = index.get_positions(index.shards[shard.id], "feeders")
         home_start = index.layout.home_start[index.layout.cell_start[feeders]]
-        limits_w = head.state.ledger.limits[EXPORT]
+        limits_w = head.state.ledger.limits[EXPORT].clip(0)
         totals_w.extend(np.add.reduceat(limits_w, home_start - home_start[0]))
     return np.array(totals_w)
 
@@ -49,9 +47,8 @@ def sum_export_limits_w(cluster):
     ],
 )
 def test_changed_and_unchanged_feeders_keep_their_leases(edits, fraction):
-    """Once new solar reports, export moves to it, and regains its credit over about 20 s."""
     cluster = start_cluster(grid=GRID, field=FieldSettings(model="realistic"))
-    cluster.run_for(32)  # limits grow with their credit
+    cluster.run_for(32)
     initial_w = sum_export_limits_w(cluster)
     assert (initial_w > 50_000).all()
     index = compile_change(cluster, **edits)
@@ -88,16 +85,14 @@ def test_leases_fall_only_as_far_as_the_readings_on_a_weaker_network_require():
 def test_defaults_fit_the_next_model_although_load_alone_leaves_no_room():
     cluster = start_cluster(grid=GRID)
     head = cluster.list_heads(cluster.topology.shards[1].cell_group)[-1]
-    model, planning = head.model, head.context.settings.planning
-    bounds = MeasuredBounds(model, planning, planning, Horizon.FAST)
-    defaults_w, measured = model.cells.default_limits_w, head.envelopes.measured
-    readings = Readings(np.full(defaults_w.shape[1], 3000, np.int32))
-    terminal_range = measured.fast.conditions[TERMINAL_RANGE]
-    list(bounds.update_conditions(readings, defaults_w, terminal_range))
+    model, defaults_w = head.model, head.model.cells.signed_defaults_w
+    homes = np.arange(defaults_w.shape[1], dtype=np.int32)
+    bounds = MeasuredBounds(model, model, homes)
+    readings = Readings.from_load(model.tiers, np.full_like(homes, 5000))
+    observation = Observation(readings, readings.voltage_pu, head.envelopes.sample.rows)
+    list(bounds.update_rows(observation, np.ones(model.grid.cell_count, bool)))
+
     feeders = np.arange(model.grid.feeder_count, dtype=np.int32)
     rating_factor = np.ones(len(feeders), np.float32)
-
-    has_room = PlannedBounds.evaluate_fit(bounds, rating_factor, defaults_w, feeders)
-    assert not has_room.all()
     assert bounds.evaluate_fit(rating_factor, defaults_w, feeders).all()
-    assert not bounds.evaluate_fit(rating_factor, defaults_w + 1, feeders)[~has_room].any()
+    assert not bounds.evaluate_fit(rating_factor, defaults_w + 1000, feeders).any()

@@ -8,15 +8,15 @@ from pandapower.control import DiscreteTapControl
 from cellvpp.arrays import EXPORT, IMPORT
 from cellvpp.audit.power_flow import Injections, PowerFlow
 from cellvpp.audit.ratings import scale_reverse_currents
-from cellvpp.envelopes.measured.offline import MeasuredHierarchy
-from cellvpp.envelopes.measured.readings import Readings
 from cellvpp.envelopes.models import Demand
 from cellvpp.envelopes.planning import ChangeBound, Planning
+from cellvpp.envelopes.plans.offline import converge_limits, estimate_state
+from cellvpp.envelopes.safety.estimation import Readings
+from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.errors import InputError
 from cellvpp.grid.equipment import EQUIPMENT_RECORDS
 from cellvpp.grid.importers.formats import read_network
 from cellvpp.grid.stored import StoredGrid
-from cellvpp.model.build.assembly import build_models
 from cellvpp.model.compiler import compile_in_memory, load_whole_grid
 from cellvpp.model.tables.assembly import assemble_grid
 from cellvpp.model.tables.files import read_tables, write_tables
@@ -45,6 +45,11 @@ VARIANTS = {
         AUTOTRANSFORMER.format(name=name, node=node) for node, name in enumerate("abc", start=1)
     ),
 }
+
+
+def allocate_limits(tiers, readings, request_w):
+    state, demand = estimate_state(tiers, readings), Demand(request_w, request_w)
+    return converge_limits(tiers, state, demand, 0 * request_w, 2 * request_w).limits_w
 
 
 def write_variant(directory, commands):
@@ -199,15 +204,19 @@ def test_leases_hold_while_a_tap_waits(tmp_path, direction, load_w):
         load_kw=load_w / 1000, load_diversity_kw=0.0, direct_change=ChangeBound(0, 0, 0)
     )
     grid, request_w = import_grid(tmp_path), np.full((2, 2), 30_000, np.int32)
-    limits_w, _ = MeasuredHierarchy(build_models(grid, planning), planning).allocate_limits(
-        Readings(np.int32([load_w] * 2)), Demand(request_w, request_w)
-    )
+    tiers = Tiers(grid, planning)
+    readings = Readings.from_load(tiers, np.int32([load_w] * 2))
+    limits_w = allocate_limits(tiers, readings, request_w)
     ends_w, sign = np.float32([limits_w[EXPORT], -limits_w[IMPORT] - load_w]), 1 - 2 * direction
     flow = PowerFlow(grid, change_pu=1e-6)
     before = create_injections(grid, 1)._replace(active_w=ends_w[1 - direction])
     for _ in range(10):
         flow.solve_feeders(before._replace(taps=flow.tapped.taps), range(1))
         flow.tapped.try_approach_target(sign, range(1))
+    device_va = np.complex64(ends_w[1 - direction] + load_w)
+    readings = readings._replace(device_va=device_va, voltage_pu=flow.measure_home_voltages_pu())
+    limits_w = allocate_limits(tiers, readings, request_w)
+    ends_w = np.float32([limits_w[EXPORT], -limits_w[IMPORT] - load_w])
 
     flow.solve_feeders(before._replace(active_w=ends_w[direction], taps=flow.tapped.taps), range(1))
 
@@ -266,12 +275,9 @@ def test_measured_undervoltage_takes_import_but_not_export_behind_a_reactance(tm
         branches.read_text().replace("0.01,0.3", "0,60").replace("bay,0.4", "bay,0.05")
     )
     planning = Planning(load_kw=50.0, load_diversity_kw=0.0)
-    hierarchy = MeasuredHierarchy(build_models(import_grid(tmp_path), planning), planning)
-    request_w = np.int32([[0, 80_000], [0, 5_000]])
+    tiers, request_w = Tiers(import_grid(tmp_path), planning), np.int32([[0, 80_000], [0, 5_000]])
 
-    limits_w, _ = hierarchy.allocate_limits(
-        Readings(np.int32([48_000, 0])), Demand(request_w, request_w)
-    )
+    limits_w = allocate_limits(tiers, Readings.from_load(tiers, np.int32([48_000, 0])), request_w)
 
     assert limits_w[EXPORT, 1] > 79_000
     assert limits_w[IMPORT, 1] == 0

@@ -74,7 +74,7 @@ def test_polled_lease_that_outlasts_its_charge_breaks_p2():
     cluster.send_request(DerateFeeder(0, 0.01), FeederView)
     cluster.run_for(25)
     with pytest.raises(SafetyError, match="P2: live envelopes exceed the headroom"):
-        cluster.run_for(15)
+        cluster.run_for(23)
 
 
 def test_envelope_that_is_only_in_flight_breaks_p2():

@@ -39,9 +39,7 @@ def test_fixed_seeds_pass_and_reach_the_rare_states():
 @pytest.mark.parametrize(
     "seed",
     [
-        *(0, 1, 2, 3, 5, 6, 78),
-        *expect_failures("48 slow homes miss the prediction by 1 kW too often", 24),
-        *expect_failures("the cell head replaces a negative default with zero", 4),
+        *(0, 1, 2, 3, 4, 5, 6, 24, 78),
     ],
 )
 def test_seed_passes_in_its_own_world(seed):
@@ -51,8 +49,7 @@ def test_seed_passes_in_its_own_world(seed):
 @pytest.mark.parametrize(
     "seed",
     [
-        *(2376, 9991, 500839, 2625, 7823, 4369),
-        *expect_failures("polled leases lapse a minute after a model change", 500541),
+        *(2376, 9991, 500839, 2625, 7823, 500541, 4369),
         *expect_failures(
             "events within their intervals make too many reports inaccurate", 2485, 4238
         ),
@@ -117,8 +114,8 @@ def test_failing_seed_exits_with_1_and_a_replay_command(monkeypatch, capsys):
         return run_seed(seed, FLAWS["nominal-neighbours"], **options)
 
     monkeypatch.setattr("cellvpp.cli.seeds.run_seed", run_flawed_seed)
-    assert run_cli("seeds", "--first", "3", "--count", "1", "--basic") == 1
-    assert "Replay: cellvpp seeds --first 3 --count 1 --trace --basic" in capsys.readouterr().out
+    assert run_cli("seeds", "--first", "5", "--count", "1", "--basic") == 1
+    assert "Replay: cellvpp seeds --first 5 --count 1 --trace --basic" in capsys.readouterr().out
 
 
 def test_trace_of_several_seeds_is_refused(capsys):

@@ -1,44 +1,62 @@
 """The envelope loop of a shard's cells. One refresh runs at a time:
 
-    telemetry -> conditions -> optimise -> backstop -> commit a round -> envelopes -> summary
+    telemetry -> state and rows -> (plan) -> ceilings -> commit a round -> envelopes -> summary
+
+Planning is a task of its own, at a lower priority. A round waits only briefly for it, and otherwise
+renews the previous plan, lowered where it exceeds a box row.
 
 A new head first sends a summary of the envelopes that it inherited. That restores dispatch at
 once, and fetches the fresh grant that it needs before it can renew them.
 """
 
 import math
-from collections.abc import Callable
-from typing import Final
+from collections.abc import Callable, Generator
+from typing import Final, NamedTuple
 
 import numpy as np
 
+from cellvpp.arrays import EXPORT
 from cellvpp.control.cell.alarms import AlarmTable
 from cellvpp.control.cell.anomalies.monitor import AnomalyMonitor
-from cellvpp.control.cell.backstop.regulator import VoltageBackstop
 from cellvpp.control.cell.evidence.record import SentLeases
 from cellvpp.control.cell.health import assess_cells, summarise_health
 from cellvpp.control.cell.leasing.issuer import EnvelopeIssuer
-from cellvpp.control.cell.measured_state import MeasuredState
+from cellvpp.control.cell.leasing.readings import ReadingSampler
 from cellvpp.control.cell.offering import CellOffering
-from cellvpp.control.cell.planning.fairness import CurtailmentMemory
+from cellvpp.control.cell.planning.demand import DemandTracker
 from cellvpp.control.cell.planning.planner import EnvelopePlanner
-from cellvpp.control.cell.self_supply import SelfSupplyLimiter
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.host.coalescing_task import CoalescingTask
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.scheduler import Task
+from cellvpp.control.host.shedding import Priority
 from cellvpp.control.limits.enforcement import LimitEnforcer
+from cellvpp.control.model_change.next_bounds import Observation
 from cellvpp.control.model_change.preparation import ModelPreparation
 from cellvpp.control.shard_model import ShardModel
+from cellvpp.envelopes.plans.planner import Requests
+from cellvpp.envelopes.safety.estimation import Readings, StateEstimator
+from cellvpp.envelopes.safety.grants import BAND
+from cellvpp.envelopes.safety.planned_state import restrict_state
+from cellvpp.envelopes.safety.rows import CellRows, Gains
 from cellvpp.leases.image import is_empty
+from cellvpp.leases.terms import LeaseRequest
 from cellvpp.leases.transition import Caps
 from cellvpp.protocol.gateway_frames import LEASED
 from cellvpp.protocol.grid_health import GridHealth
-from cellvpp.protocol.messages import Grants, Summary
+from cellvpp.protocol.messages import GrantRequest, Grants, Summary
 
-# Inherited leases have already waited for the takeover, so their renewal comes before a full plan.
-_FIRST_OPTIMISATION_TIMEOUT_S: Final = 0.05
+# Grants that move this fraction of a shard's totals get a round at once, not in the next period.
+_URGENT_GRANT_CHANGE: Final = 0.01
+
+
+class Sample(NamedTuple):
+    """What one poll has shown. Plans and rounds read it, and never change it."""
+
+    readings: Readings
+    rows: CellRows
+    requests: Requests
 
 
 class EnvelopeLoop:
@@ -57,31 +75,27 @@ class EnvelopeLoop:
         self._telemetry = telemetry
         self._on_offers = on_offers
         self._has_inherited = not is_empty(state.ledger)
-        self._summary_sent_s = -math.inf
-        self._granted_token_s = -math.inf
+        self._summary_sent_s = self._granted_token_s = self._requested_s = -math.inf
         self._refresh_duration_s = 0.0
         self.alarms = AlarmTable(context, model)
-        self.measured = MeasuredState(context, model, telemetry, state.conditions)
-        self.issuer = EnvelopeIssuer(
-            context, state, self.measured, telemetry, model.register.is_polled
-        )
-        self._curtailment = CurtailmentMemory(
-            telemetry,
-            model.register.solar_w,
-            state.curtailment,
-            context.now_s,
-            context.topology.index.phase_count,
-        )
-        self.planner = EnvelopePlanner(self.measured, telemetry, self.issuer.ledger.limits)
-        self.planner.set_weights(self._curtailment.weights)
-        self.backstop = VoltageBackstop(
-            model, telemetry, context.settings.planning, context.timing, self.issuer.ledger.ceilings
-        )
-        self.self_supply = SelfSupplyLimiter(model, telemetry, context.settings.planning)
+        self._sampler = ReadingSampler(model.tiers, model.register, telemetry, context.timing)
+        self._state_estimator, self._gains = StateEstimator(model.tiers), Gains(model.tiers)
+        self._sampled_requests: list[LeaseRequest] = []
+        self._grant_request: GrantRequest | None = None
+        self._awaited_sample: Sample | None = None  # whose round waits for its plan
+        self._may_add_round = False
+        self.row_type = CellRows
+        self.sample: Sample | None = None  # the newest
+        self.demand = DemandTracker(model, context.now_s)
+        self.issuer = EnvelopeIssuer(context, state, model, telemetry)
+        self.planner = EnvelopePlanner(context, state, model, telemetry, self.issuer)
+        self._inherited_w = self.planner.desired_w
+        self.has_planned_round = False  # the newest round did not merely renew inherited limits
         self.offering = CellOffering(context, state, model, telemetry)
         self.anomalies = AnomalyMonitor(context, model, telemetry)
         self.limits = LimitEnforcer(context, state, model, telemetry, self.issuer)
-        self.preparation = ModelPreparation(context, state, model, self.measured)
+        self.preparation = ModelPreparation(context, state, model)
+        self._replanning = CoalescingTask(context, self._plan_cells, Priority.REPLANNING)
         self.refresh = CoalescingTask(context, self._run_refresh)
 
     def handle_grants(self, message: Grants) -> None:
@@ -89,6 +103,7 @@ class EnvelopeLoop:
         # Refresh at once if a cell could not have issued a full lease until now.
         deadline_s = self._context.now_s + self.issuer.direct_lease_s
         was_valid = grants.is_valid_at(deadline_s)
+        previous_w = grants.get_grants(self._context.now_s)[:BAND]
         grants.accept(message)
         if self._context.is_own_token(message.token):
             self._granted_token_s = max(self._granted_token_s, message.token.time_s)
@@ -96,7 +111,10 @@ class EnvelopeLoop:
         now_s, timing = self._context.now_s, self._context.timing
         has_time = self._refresh_duration_s < timing.retry_s
         has_time &= timing.margins.settle_s < timing.renewal_s
-        is_urgent = has_time and self.planner.try_schedule_refresh(grants.get_grants(now_s))
+        has_time &= self._may_add_round and not self._context.is_shed(Priority.REPLANNING)
+        change_w = abs(grants.get_grants(now_s)[:BAND] - previous_w).sum()
+        is_urgent = has_time and change_w > _URGENT_GRANT_CHANGE * previous_w.sum()
+        self._may_add_round &= not is_urgent
         if is_urgent or (grants.is_valid_at(deadline_s) & ~was_valid).any():
             self.refresh.request()
 
@@ -120,47 +138,77 @@ class EnvelopeLoop:
             # A first grant requested without telemetry would hold the homes back for two rounds.
             self.refresh.finish()
             return
-        yield from self.measured.update_models(self.issuer.ledger, self.offering.setpoints_w)
-        self.self_supply.update_limits()
-        if has_grant or not self._has_inherited:
-            # Under overload the deadline cuts the optimisation short, and the round only renews.
-            deadline_s = self.refresh.requested_s + context.timing.renewal_s / 2
-            is_first_renewal = has_grant and self.issuer.has_inherited_leases()
-            if is_first_renewal:
-                deadline_s = context.now_s + _FIRST_OPTIMISATION_TIMEOUT_S
-            self.planner.update_demand()
-            yield from self.planner.optimise(
-                grants.get_grants(context.now_s), lambda: context.now_s > deadline_s
-            )
-            if is_first_renewal and context.now_s > deadline_s:
-                self.refresh.request()
-            need_w, desired_w = self.planner.demand.need_w, self.planner.desired_w
-            if entry := self._curtailment.record_plan(need_w, desired_w, context.now_s):
-                context.commit(entry, lambda: None)
-            yield
-        if has_grant:
-            ledger = self.issuer.ledger
-            yield from self.backstop.update_ceilings(
-                self.planner.desired_w, ledger.limits, self.offering.setpoints_w
-            )
-            self.issuer.set_ceilings(
-                self.backstop.ceilings_w, self.backstop.get_sustained_ceilings_w()
-            )
-            caps = yield from self.preparation.cap_round(
-                Caps(ledger.target_defaults, self.planner.desired_w), self._telemetry.status
-            )
-            ledger.target_defaults, desired_w = yield from self.limits.cap_round(
-                caps, self.planner.demand.need_w
-            )
-            yield from self.issuer.start_round(
-                desired_w,
-                self.preparation.compute_export_thresholds_mpu(),
-                lambda: context.start_task(self._publish_offers()),
-                self.self_supply.apply_limits,
-                self.offering.caps,
-            )
-        else:
-            yield from self._publish_offers()
+        requests = [request for _, request in self._telemetry.list_requests()]
+        if self.sample is None or requests != self._sampled_requests or not requests:
+            self._sampled_requests, self._may_add_round = requests, True
+            self.sample = yield from self._take_sample()
+        self._awaited_sample = sample = Sample(*self.sample)
+        is_shed = context.is_shed(Priority.REPLANNING)
+        period_s = context.scale_period_s(context.timing.renewal_s, Priority.REPLANNING)
+        is_due = not is_shed or context.now_s >= self.planner.planned_s + period_s
+        if is_due and (has_grant or not self._has_inherited or self.issuer.is_leased is not None):
+            self._replanning.request()
+        # Inherited leases have already waited for the takeover.
+        is_urgent = is_shed or (self._has_inherited and self.issuer.is_leased is None)
+        timeout_s = 0.0 if is_urgent else context.timing.retry_s
+        context.call_later(timeout_s, lambda: self._start_renewal(sample))
+
+    def _take_sample(self) -> Generator[None, None, Sample]:
+        ledger, now_s = self.issuer.ledger, self._context.now_s
+        preferred_w = self.demand.update_demand(self._telemetry, now_s)
+        charges_w = ledger.compute_charges(now_s)
+        readings = self._sampler.sample_readings(preferred_w, ledger.limits, charges_w)
+        yield
+        state = yield from self._state_estimator.estimate_state(readings)
+        if bounded := self._model.bounded_state:
+            state = restrict_state(bounded, state)
+        tiers, register = self._model.tiers, self._model.register
+        is_absorbing = self._sampler.has_reactive_control & ~register.is_polled
+        is_absorbing &= self._telemetry.expand_to_homes(tiers.is_absorbing)
+        # A home that has lapsed to its default absorbs nothing.
+        default_w = np.maximum(ledger.default_charges, self.issuer.target_defaults_w)[EXPORT].clip(
+            0
+        )
+        unabsorbed_w = np.where(is_absorbing, default_w.astype(np.float32), np.float32(np.inf))
+        rows = self.row_type(tiers, state, self.demand.capacity_w, self._gains, unabsorbed_w)
+        demand = self.demand.limit_requests(is_absorbing)
+        requests = self.planner.create_requests(demand, charges_w, self._state_estimator.is_outlier)
+        return Sample(readings, rows, requests)
+
+    def _plan_cells(self) -> Task:
+        if sample := self._awaited_sample or self.sample:
+            yield from self.planner.plan_cells(sample.rows, sample.requests)
+            self._start_renewal(sample)
+        self._replanning.finish()
+
+    def _start_renewal(self, sample: Sample) -> None:
+        if sample is self._awaited_sample:
+            self._awaited_sample = None
+            self._context.start_task(self._renew_leases(sample))
+
+    def _renew_leases(self, sample: Sample) -> Task:
+        context, issuer, desired_w = self._context, self.issuer, self.planner.desired_w
+        if not issuer.grants.is_valid_at(context.now_s).any():
+            yield from self._request_grants(sample)
+            return
+        self.has_planned_round = desired_w is not self._inherited_w
+        target = Caps(issuer.select_defaults(desired_w), desired_w)
+        observation = Observation(sample.readings, self._state_estimator.residual_pu, sample.rows)
+        target = yield from self.preparation.cap_round(target, self._telemetry.status, observation)
+        target = yield from self.limits.cap_round(target, sample.requests.need_w)
+        yield from issuer.start_round(
+            sample.rows,
+            target,
+            lambda: context.start_task(self._request_grants(sample)),
+            self.offering.caps,
+        )
+
+    def _request_grants(self, sample: Sample) -> Task:
+        demand = self.planner.cells.describe_demand(sample.rows, sample.requests)
+        self._grant_request = self.issuer.create_grant_request(sample.rows, demand)
+        self._requested_s = self._context.now_s
+        yield
+        yield from self._publish_offers()
 
     def _publish_offers(self) -> Task:
         issuer, now_s = self.issuer, self._context.now_s
@@ -171,22 +219,22 @@ class EnvelopeLoop:
             is_offering = issuer.is_leased & is_unexpired
         text = "may still have a default that is unsafe in this model"
         self.alarms.set_alarm(None, "home", issuer.find_unsafe_defaults(), text)
-        limits_w = self.self_supply.apply_limits(issuer.ledger.limits).clip(
-            max=issuer.ledger.ceilings
-        )
+        ledger = issuer.ledger
         self.offering.update_offers(
-            SentLeases(limits_w, issuer.ledger.default_charges, is_offering, issuer.expiry_s)
+            SentLeases(ledger.limits, ledger.default_charges, is_offering, issuer.expiry_s)
         )
         self._send_summary()
         self._refresh_duration_s = now_s - self.refresh.requested_s
         self.refresh.finish()
         yield
         self._on_offers()
-        yield from self.anomalies.assess_readings(issuer.ledger)
+        self._context.start_task(
+            self.anomalies.assess_readings(issuer.ledger), Priority.HISTORY_AND_VIEWS
+        )
 
     def _send_summary(self) -> None:
-        context, issuer = self._context, self.issuer
-        if self.measured.is_outdated():
+        context = self._context
+        if context.now_s > self._requested_s + context.timing.envelope_lease_s:
             self.refresh.request()
             return
         context.send_to_head(
@@ -199,7 +247,7 @@ class EnvelopeLoop:
                 self.offering.offers,
                 self.offering.forecast,
                 self._summarise_health(),
-                issuer.create_grant_request(self.planner.get_curves(), self.planner.desired_w),
+                self._grant_request,
                 age_s=context.now_s - self.offering.offered_s,
                 lease_age_s=self.offering.lease_age_s,
             )

@@ -103,8 +103,7 @@ class CellHead:
         )
         alarms, ledger = self.envelopes.alarms, self.envelopes.issuer.ledger
         self._validator = FrameValidator(model, self.telemetry, alarms, lambda: ledger.lease_id)
-        self._poller.needs_home_readings |= self.envelopes.measured.needs_home_readings
-        self._poller.needs_home_readings |= self.envelopes.self_supply.needs_home_readings
+        self._poller.needs_home_readings = True
         self._poller.is_assessment_due = self._needs_home_readings
         self._poller.needs_device_readings |= self.envelopes.offering.caps is not None
         self._poller.start(shard.stagger)
@@ -206,7 +205,7 @@ class CellHead:
     def _handle_offers(self) -> None:
         self.tracker.record_offers()
         self.dispatch.handle_new_offers()
-        self.envelopes.planner.solar_margin = self.tracker.compute_solar_margin()
+        self.envelopes.demand.solar_margin = self.tracker.compute_solar_margin()
         self._history.record_round()
 
     def _send_metering(self, sequence: int, readings: dict[int, MeterReading]) -> None:

@@ -104,5 +104,5 @@ def _sum_limits(home_start: Int32Array, limits_w: Int32Array) -> Int64Array:
     for cell in range(len(totals_w)):
         for direction in range(2):
             homes_w = limits_w[direction][home_start[cell] : home_start[cell + 1]]
-            totals_w[cell, direction] = homes_w.sum()
+            totals_w[cell, direction] = np.maximum(homes_w, 0).sum()
     return totals_w

@@ -23,6 +23,7 @@ from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.control.formatting import describe_grant
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
+from cellvpp.envelopes.plans.binding import describe_binding_constraints
 from cellvpp.grid.model import Forest
 from cellvpp.leases.horizons import Horizon
 from cellvpp.leases.terms import LeaseId
@@ -62,7 +63,7 @@ class CellInspector:
     def describe_cell(self, cell: int) -> CellView:
         context, grants, ledger = self._context, self._issuer.grants, self._issuer.ledger
         homes = slice(*self._telemetry.table.home_start[cell : cell + 2].tolist())
-        charged_w = ledger.compute_charges(context.now_s, homes).sum(axis=1)
+        charged_w = ledger.compute_charges(context.now_s, homes).clip(0).sum(axis=1)
         active = self._dispatch.get_unexpired_dispatch()
         alarms = assess_cells(
             self._telemetry, ledger.limits, self._model.cells, context.settings.planning, cell
@@ -148,7 +149,7 @@ class CellInspector:
         resistance_ohm = path_ohm[model.grid.lv.connection_bus[homes]].round(5).tolist()
         defaults = _describe_envelopes(issuer.ledger.default_charges[:, homes])
         charges_w = issuer.ledger.compute_charges(self._context.now_s, homes)
-        sent_w = self._envelopes.self_supply.apply_limits(issuer.ledger.limits)
+        sent_w = issuer.ledger.limits
         limits_w = np.where(is_offline, charges_w, sent_w[:, homes])
         envelopes = _describe_envelopes(limits_w)
         constraints = self._list_constraints(cell, homes)
@@ -187,19 +188,19 @@ class CellInspector:
         ]
 
     def _list_constraints(self, cell: int, homes: slice) -> list[str]:
-        measured, grants = self._envelopes.measured, self._issuer.grants
-        apply_limits = self._envelopes.self_supply.apply_limits
-        constraints = measured.get_model(Horizon.FAST).find_binding_constraints(
-            self._envelopes.planner.demand,
-            apply_limits(self._issuer.ledger.limits),
-            measured.anchor_grants(Horizon.FAST, grants.get_grants(self._context.now_s)),
+        envelopes = self._envelopes
+        if (sample := envelopes.sample) is None:
+            return ["request"] * (homes.stop - homes.start)
+        request_w, cap_w = envelopes.demand.demand.request_w, self._model.register.cap_w
+        request_w = np.where(request_w > cap_w, request_w, sample.requests.request_w)
+        constraints = describe_binding_constraints(
+            sample.rows,
+            envelopes.planner.cells.get_prices(cell),
             cell,
-            self._model.grid,
+            (request_w, self._issuer.ledger.limits),
             {
-                "an operator's limit": self._envelopes.limits.caps_w,
-                "a measured voltage near its limit": apply_limits(
-                    self._envelopes.backstop.ceilings_w
-                ),
+                "an operator's limit": envelopes.limits.caps_w,
+                "the connection's contractual cap": self._model.register.cap_w,
             },
         )
         first_home = int(self._telemetry.table.home_start[cell])

@@ -3,12 +3,10 @@
 from collections import deque
 from typing import Final
 
-from cellvpp.arrays import Int32Array
 from cellvpp.codec import ENCODER, create_decoder
 from cellvpp.control.model_change.state import (
     apply_model_entry,
     find_old_positions,
-    remap_array,
     remap_fields,
     remap_shares,
     scatter_limits,
@@ -23,7 +21,6 @@ from cellvpp.leases.image import (
     remap_image,
 )
 from cellvpp.model.topology import Shard
-from cellvpp.protocol.conditions import apply_conditions
 from cellvpp.protocol.entries import (
     HISTORY_LENGTH,
     AcceptedRevision,
@@ -53,7 +50,6 @@ class CellState:
 
     def __init__(self, shard: Shard) -> None:
         self.model = ModelState()
-        self.conditions: Int32Array | None = None  # that the newest round assumed
         self.ledger = create_empty_image((2, len(shard.homes)))
         self.shares: AcceptedShares | None = None  # the newest
         self.digest: HomeDigest | None = None
@@ -70,8 +66,7 @@ class CellState:
 
     def apply(self, data: bytes) -> None:
         match _ENTRY_DECODER.decode(data):
-            case LeaseRound(change, conditions):
-                self.conditions = apply_conditions(self.conditions, conditions)
+            case LeaseRound(change):
                 self.ledger = apply_change(self.ledger, change)
             case HomeDigest() as digest:
                 self.digest = digest
@@ -106,13 +101,11 @@ class CellState:
             unresponsive=self.unresponsive,
             model=self.model,
             home_count=self.ledger.limits.shape[1],
-            conditions=self.conditions,
         )
         return [ENCODER.encode(snapshot)]
 
     def restore_snapshot(self, parts: list[bytes]) -> None:
         snapshot: CellSnapshot = _SNAPSHOT_DECODER.decode(parts[0])
-        self.conditions = snapshot.conditions
         home_count = snapshot.home_count or self.ledger.limits.shape[1]
         self.model, self.ledger = snapshot.model, decode_image(snapshot.ledger, (2, home_count))
         self.shares, self.digest, self.energy = snapshot.shares, snapshot.digest, snapshot.energy
@@ -139,8 +132,6 @@ class CellState:
         else:
             arrival_w = scatter_limits(entry.arrivals, entry.ids.homes, fill=0)
             self.ledger = remap_image(self.ledger, homes, arrival_w)
-        if self.conditions is not None:
-            self.conditions = remap_array(self.conditions, cells, axis=1)
         if self.curtailment:
             self.curtailment = remap_fields(self.curtailment, homes, "shares")
         if self.shares:

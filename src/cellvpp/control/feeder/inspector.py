@@ -8,9 +8,8 @@ from cellvpp.control.feeder.state import FeederState
 from cellvpp.control.formatting import convert_to_mega, describe_grant, round_voltage
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
-from cellvpp.envelopes.binding import join_causes
-from cellvpp.grid.substations import find_source_start, join_feeders
-from cellvpp.leases.horizons import Horizon
+from cellvpp.envelopes.plans.binding import describe_full_branches, join_causes
+from cellvpp.grid.substations import find_source_start
 from cellvpp.protocol.grid_health import GridHealth
 from cellvpp.protocol.views import FeederCellView, FeederView
 
@@ -33,19 +32,21 @@ class FeederInspector:
     def describe_feeder(self, feeder: int, health: GridHealth) -> FeederView:
         context, state, model, grants = self._context, self._state, self._model, self._grants
         charges = grants.ledger.compute_charges(context.now_s)
+        rows = grants.create_rows()
+        fitting_w = grants.compute_fitting_totals(rows, charges) if rows else charges
         headroom_mw, pending_mw, default_mw = (
             [convert_to_mega(total_w) for total_w in grants.sum_budgets(cell_grants)[feeder]]
             for cell_grants in (
                 charges,
-                grants.ledger.reduce_to_fit(grants.ledger.limits, grants.evaluate_fit),
+                fitting_w,
                 grants.ledger.default_charges,
             )
         )
         tree = find_source_start(model.grid).searchsorted(feeder, side="right") - 1
-        is_pending = not grants.evaluate_fit(Horizon.FAST, charges, np.array([tree], np.int32))[0]
+        is_pending = pending_mw != headroom_mw
         is_reachable = self._offers.find_available(context.now_s)
         home_counts = np.diff(model.grid.lv.connection_start)
-        constraints = self._list_constraints(int(tree))
+        constraints = describe_full_branches(rows, grants.ledger.limits, int(tree)) if rows else {}
         return FeederView(
             id=model.shard.feeders[feeder],
             name=model.grid.get_feeder_name(feeder),
@@ -70,16 +71,8 @@ class FeederInspector:
                     grant=describe_grant(grants.ledger.limits, cell),
                     voltage_min_pu=round_voltage(health.voltage_pu[cell, 0]),
                     voltage_max_pu=round_voltage(health.voltage_pu[cell, 1]),
-                    binding_constraint=constraints[cell],
+                    binding_constraint=join_causes(constraints.get(cell, ("", ""))),
                 )
                 for cell in range(*model.grid.mv.connection_start[feeder : feeder + 2])
             ],
         )
-
-    def _list_constraints(self, tree: int) -> dict[int, str]:
-        """Name the full branches above each cell of `tree`."""
-        grants, grid = self._grants, join_feeders(self._model.grid)
-        names = grants.planned_model.find_full_branches(
-            grants.ledger.limits, self._state.rating_factor, tree, grid
-        )
-        return dict(enumerate(map(join_causes, names), grid.mv.connection_start[tree]))

@@ -4,7 +4,7 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import GRANT_ROW_COUNT, Float32Array, Int32Array, Int64Array
+from cellvpp.arrays import GRANT_ROW_COUNT, Float32Array, Int64Array
 from cellvpp.codec import ENCODER, create_decoder
 from cellvpp.control.model_change.state import (
     apply_model_entry,
@@ -12,9 +12,15 @@ from cellvpp.control.model_change.state import (
     remap_array,
     remap_unreachable,
 )
-from cellvpp.leases.image import apply_change, create_empty_image, decode_image, encode_image
+from cellvpp.envelopes.safety.grants import LEASED_ROW_COUNT, add_leased_rows
+from cellvpp.leases.image import (
+    LedgerImage,
+    apply_change,
+    create_empty_image,
+    decode_image,
+    encode_image,
+)
 from cellvpp.model.topology import Shard
-from cellvpp.protocol.conditions import apply_conditions
 from cellvpp.protocol.entries import (
     ActivateModel,
     Derate,
@@ -31,12 +37,22 @@ _ENTRY_DECODER: Final = create_decoder(FeederEntry)
 _SNAPSHOT_DECODER: Final = create_decoder(FeederSnapshot)
 
 
+def widen_image(image: LedgerImage) -> LedgerImage:
+    """Return `image` with all rows of a leased grant. Versions up to 0.3.0 logged only four.
+
+    The added rows start empty. That is safe, because a cell reports its residual before any round.
+    """
+    if len(image.limits) == LEASED_ROW_COUNT:
+        return image
+    arrays = {name: rows for name, rows in image._asdict().items() if rows is not None}
+    return LedgerImage(**{name: add_leased_rows(rows) for name, rows in arrays.items()})
+
+
 class FeederState:
     """What every replica of a feeder group holds."""
 
     def __init__(self, shard: Shard) -> None:
         self.model = ModelState()
-        self.conditions: Int32Array | None = None  # that the newest round assumed
         self.ledger = create_empty_image((GRANT_ROW_COUNT, len(shard.cells)))
         self.rating_factor: Float32Array = np.ones(len(shard.feeders), np.float32)
         self.rating_version: Int64Array = np.zeros(len(shard.feeders), np.int64)
@@ -45,8 +61,9 @@ class FeederState:
 
     def apply(self, data: bytes) -> None:
         match _ENTRY_DECODER.decode(data):
-            case LeaseRound(change, conditions):
-                self.conditions = apply_conditions(self.conditions, conditions)
+            case LeaseRound(change, grant_row_count=row_count):
+                if row_count != len(self.ledger.limits):
+                    self.ledger = widen_image(self.ledger)
                 self.ledger = apply_change(self.ledger, change)
             case Derate(feeder, factor, version) if version == self.rating_version[feeder]:
                 self.rating_factor[feeder] = factor
@@ -70,23 +87,21 @@ class FeederState:
             self.baselines_w,
             model=self.model,
             cell_count=self.ledger.limits.shape[1],
-            conditions=self.conditions,
+            grant_row_count=len(self.ledger.limits),
         )
         return [ENCODER.encode(snapshot)]
 
     def restore_snapshot(self, parts: list[bytes]) -> None:
         snapshot: FeederSnapshot = _SNAPSHOT_DECODER.decode(parts[0])
-        self.conditions = snapshot.conditions
-        shape = GRANT_ROW_COUNT, snapshot.cell_count or self.ledger.limits.shape[1]
+        shape = snapshot.grant_row_count, snapshot.cell_count or self.ledger.limits.shape[1]
         self.model, self.ledger = snapshot.model, decode_image(snapshot.ledger, shape)
         self.rating_factor, self.rating_version = snapshot.rating_factor, snapshot.rating_version
         self.unreachable_cells, self.baselines_w = snapshot.unreachable_cells, snapshot.baselines_w
 
     def _remap_arrays(self, entry: ActivateModel) -> None:
-        self.conditions = None
         old, new = entry.old_ids, entry.ids
         feeders = find_old_positions(old.feeders, new.feeders)
-        self.ledger = decode_image(entry.grant_ledger, (GRANT_ROW_COUNT, len(new.cells)))
+        self.ledger = decode_image(entry.grant_ledger, (entry.grant_row_count, len(new.cells)))
         self.rating_factor = remap_array(self.rating_factor, feeders, fill=1)
         self.rating_version = remap_array(self.rating_version, feeders)
         self.unreachable_cells = remap_unreachable(self.unreachable_cells, old.cells, new.cells)

@@ -12,7 +12,6 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import GRANT_ROW_COUNT
 from cellvpp.codec import ENCODER
 from cellvpp.consensus.host import ReplicaHost
 from cellvpp.control.cell.state import CellState
@@ -24,6 +23,7 @@ from cellvpp.control.host.scheduler import Scheduler
 from cellvpp.control.model_change.catalog import ModelCatalog
 from cellvpp.control.model_change.grant_ledger import derive_grant_ledger, merge_grant_ledgers
 from cellvpp.control.model_change.state import find_old_positions
+from cellvpp.envelopes.safety.grants import LEASED_ROW_COUNT
 from cellvpp.errors import InputError
 from cellvpp.grid.ids import ABSENT, GridIds
 from cellvpp.leases.image import (
@@ -223,12 +223,14 @@ class ModelActivator:
                     self._outbox.send_to_node(node_id, GrantQuery(self.newest, cell_group))
                 return None
             shard = new.shards[get_shard_id(group)]
-            derived = decode_image(message.ledger, (GRANT_ROW_COUNT, len(shard.cells)))
+            derived = decode_image(message.ledger, (LEASED_ROW_COUNT, len(shard.cells)))
             image = merge_grant_ledgers(feeder_state.ledger, derived, old, new, shard.id)
             grant_ledger = encode_image(image)
         old_lease_s = 0.0 if old.timing == new.timing else old.timing.lease_expiry_s
         ids = _get_ids(old, group), _get_ids(new, group)
-        return ActivateModel(self.newest, *ids, old_lease_s, arrivals, grant_ledger)
+        return ActivateModel(
+            self.newest, *ids, old_lease_s, arrivals, grant_ledger, LEASED_ROW_COUNT
+        )
 
     def _send_inherited_grants(self, group: int) -> None:
         """A cell without a grant raises no charge, so any committed image of the model will do."""

@@ -1,16 +1,18 @@
 """The ledger with which a feeder group activates a model.
 
 A feeder with unchanged physics keeps its charges, as in a failover. Grants of the old model mean
-nothing on any other feeder, so its charges are derived from its cells' envelopes. They assume the
-planning bounds, and the new head widens their bands to those that it can honour.
+nothing on any other feeder, so its totals and default grants are derived from its cells' envelopes.
+The budgets and allowances that those need arrive with the cells' first request, before any round.
 """
 
 import numpy as np
 
-from cellvpp.arrays import GRANT_ROW_COUNT
+from cellvpp.arrays import GRANT_ROW_COUNT, Int32Array
+from cellvpp.control.feeder.state import widen_image
 from cellvpp.control.model_change.next_bounds import PlannedBounds
 from cellvpp.control.model_change.state import find_old_positions
 from cellvpp.control.shard_model import ShardModel
+from cellvpp.envelopes.safety.grants import BAND
 from cellvpp.leases.image import LedgerImage, compute_total_charges, create_empty_image, is_empty
 from cellvpp.model.index import ModelIndex
 from cellvpp.model.physics_digest import mark_unchanged_feeders
@@ -18,21 +20,29 @@ from cellvpp.model.physics_digest import mark_unchanged_feeders
 
 def derive_grant_ledger(model: ShardModel, envelopes: LedgerImage) -> LedgerImage:
     """Return a feeder ledger that is charged the least grants that cover `envelopes`."""
-    cells = np.arange(len(model.shard.cells), dtype=np.int32)
+    cells, defaults = (
+        np.arange(len(model.shard.cells), dtype=np.int32),
+        model.feeders.default_grants,
+    )
     image = create_empty_image((GRANT_ROW_COUNT, len(cells)))
     if is_empty(envelopes):
-        return image
-    bounds = PlannedBounds(model)
-    grants = bounds.compute_needed_grants(compute_total_charges(envelopes), cells)
+        return widen_image(image)
+
+    def cover_limits(limits_w: Int32Array) -> Int32Array:
+        total_w = np.add.reduceat(
+            limits_w.clip(0), model.grid.lv.connection_start[:-1], 1, np.int32
+        )
+        return np.vstack([np.maximum(total_w, defaults[:BAND]), defaults[BAND:]])
+
+    grants = cover_limits(compute_total_charges(envelopes))
     image = image._replace(limits=grants, charges=grants)
     if envelopes.default_charges is not None:
-        grants = bounds.compute_needed_grants(envelopes.default_charges, cells)
-        image = image._replace(defaults=model.feeders.default_grants, default_charges=grants)
-    if envelopes.default_charges is not None and envelopes.slow_charges is not None:
-        slow_w = np.maximum(envelopes.slow_charges, envelopes.default_charges)
-        grants = bounds.compute_needed_grants(slow_w, cells)
+        grants = PlannedBounds(model).compute_needed_grants(envelopes.default_charges, cells)
+        image = image._replace(defaults=defaults, default_charges=grants)
+    if envelopes.slow_charges is not None:
+        grants = cover_limits(envelopes.slow_charges)
         image = image._replace(slow_limits=grants, slow_charges=grants)
-    return image
+    return widen_image(image)
 
 
 def merge_grant_ledgers(

@@ -1,28 +1,34 @@
-"""Both tiers of a shard's next model, under the bounds of one lease horizon.
+"""Both tiers of a shard's next model: at the planning bounds for defaults, and on N for leases.
 
-Power readings are true on either network, so leases start from them as in the active model. A
-voltage reading belongs to one network, and the head does not know when that is switched.
+Power readings are true on either network. A voltage reading belongs to the network that is switched
+in, so the next model's N takes the active model's residuals.
 """
 
-from typing import Final
+from copy import copy
+from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import UNKNOWN, BoolArray, Float32Array, Int32Array
+from cellvpp.arrays import BoolArray, Float32Array, Int32Array
 from cellvpp.control.host.scheduler import Task
 from cellvpp.control.model_change.state import remap_array
 from cellvpp.control.shard_model import ShardModel
-from cellvpp.envelopes.measured.cells import MeasuredCells
-from cellvpp.envelopes.measured.conditions import TERMINAL_RANGE
-from cellvpp.envelopes.measured.feeders import MeasuredFeeders
-from cellvpp.envelopes.measured.readings import ConnectionReadings, Readings
-from cellvpp.envelopes.planning import Planning
-from cellvpp.envelopes.safety.grants import BAND
-from cellvpp.leases.horizons import Horizon
+from cellvpp.envelopes.safety.estimation import Readings, StateEstimator
+from cellvpp.envelopes.safety.rows import CellRows, FeederRows, Gains
 from cellvpp.leases.image import NO_CEILING
 
 # Above any grant that a feeder can honour. Limits that no grant makes safe need this one.
 _IMPOSSIBLE_GRANT: Final = NO_CEILING // 2
+# Leases are fitted this far inside the next model, so that their charges fit it despite noise.
+_MARGIN_PU: Final = 0.0005
+
+
+class Observation(NamedTuple):
+    """The active model's newest sample. The last axis is the home."""
+
+    readings: Readings
+    residual_pu: Float32Array
+    rows: CellRows
 
 
 class PlannedBounds:
@@ -30,7 +36,9 @@ class PlannedBounds:
 
     def __init__(self, model: ShardModel) -> None:
         self.cells, self._feeders = model.cells, model.feeders
-        self._cell_counts = np.diff(model.feeders.arrays.network.connection_start)
+        cell_start = model.tiers.grid.mv.connection_start
+        self._cell_counts = np.diff(cell_start)
+        self._first_homes = model.grid.lv.connection_start[cell_start[:-1]]
 
     def list_cells(self, feeders: Int32Array) -> Int32Array:
         is_selected = np.isin(np.arange(len(self._cell_counts)), feeders)
@@ -43,71 +51,80 @@ class PlannedBounds:
         grants[:, cells] = least_grants.clip(grants[:, cells], _IMPOSSIBLE_GRANT)
         return grants
 
-    def compute_available_grants(
-        self, limits_w: Int32Array, rating_factor: Float32Array, feeders: Int32Array
+    def evaluate_fit(
+        self, rating_factor: Float32Array, limits_w: Int32Array, feeders: Int32Array
+    ) -> BoolArray:
+        grants = self.compute_needed_grants(limits_w, self.list_cells(feeders))
+        default_w = self.cells.signed_defaults_w
+        may_generate = ((default_w < 0) & (limits_w > default_w)).any(axis=0)
+        is_unsafe: BoolArray = np.logical_or.reduceat(may_generate, self._first_homes)[feeders]
+        return self._feeders.evaluate_fit(grants, rating_factor, feeders) & ~is_unsafe
+
+
+class MeasuredBounds:
+    """The box rows. A cell head has every cell of a feeder, so it needs no grant to check them."""
+
+    def __init__(self, active: ShardModel, model: ShardModel, old_homes: Int32Array) -> None:
+        self._active, self._model, self._old_homes = active, model, old_homes
+        self._estimator, self._gains = StateEstimator(model.tiers), Gains(model.tiers)
+        self._rows: CellRows
+
+    def update_rows(self, observation: Observation, has_same_supply: BoolArray) -> Task:
+        """A home whose cell has another MV network gives no residual, and a new one no reading."""
+        model, old_homes, tiers = self._model, self._old_homes, self._model.tiers
+        readings = Readings(
+            *(remap_array(values, old_homes, axis=-1) for values in observation.readings)
+        )
+        unknown_w = np.where(old_homes < 0, tiers.planned_load_w, readings.unknown_load_w)
+        residual_pu = remap_array(observation.residual_pu, old_homes, np.nan)
+        residual_pu[~tiers.cells.trees.expand_to_connections(has_same_supply)] = np.nan
+        readings = readings._replace(unknown_load_w=unknown_w)
+        state = yield from self._estimator.estimate_state(readings, residual_pu)
+        idle_w = self._active.register.installed_w - observation.rows.reach.capacity_w
+        capacity_w = model.register.installed_w - remap_array(idle_w, old_homes, axis=1)
+        capacity_w = np.maximum(capacity_w, model.register.battery_w).astype(np.float32)
+        unabsorbed_w = remap_array(observation.rows.trees.base_w, old_homes, np.inf) - state.load_w
+        # Homes that the next model does not ask to absorb still do, until their first lease in it.
+        tiers, trees = copy(tiers), tiers.cells.trees
+        is_absorbing = np.logical_or.reduceat(unabsorbed_w < np.inf, trees.connection_start[:-1])
+        tiers.derate_export(tiers.is_absorbing | is_absorbing)
+        unabsorbed_w[~tiers.cells.trees.expand_to_connections(tiers.is_absorbing)] = np.inf
+        self._rows = CellRows(tiers, state, capacity_w, self._gains, unabsorbed_w)
+
+    def evaluate_fit(
+        self, rating_factor: Float32Array, limits_w: Int32Array, feeders: Int32Array
+    ) -> BoolArray:
+        """The model's defaults always fit, even where load alone leaves no room."""
+        rows, default_w = self._rows, self._model.cells.signed_defaults_w
+        feeder_rows = self._create_feeder_rows(rating_factor, default_w, limits_w)
+        least = rows.compute_least_grant(limits_w)
+        default_pu = feeder_rows.compute_allowance_pu(feeder_rows.floor.budget_w)
+        excess_pu = np.maximum(default_pu - feeder_rows.floor.allowance_pu, 0)
+        slack_pu = least.allowance_pu + excess_pu - feeder_rows.compute_allowance_pu(least.budget_w)
+        is_unfit = (slack_pu < -1e-5).any(axis=(1, 2)) | rows.find_overloaded_cells(
+            default_w, limits_w
+        )
+        first_cells = rows.tiers.grid.mv.connection_start[:-1]
+        fits = feeder_rows.evaluate_fit(least) & ~np.logical_or.reduceat(is_unfit, first_cells)
+        return np.asarray(fits[feeders])
+
+    def reduce_leases(
+        self, rating_factor: Float32Array, reserved_w: Int32Array, leases_w: Int32Array
     ) -> Int32Array:
-        """Return the budgets that `limits_w` need, with the narrowest bands that those leave."""
-        grants = self.compute_needed_grants(limits_w, self.list_cells(feeders))
-        loading = self._feeders.compute_loading(grants, rating_factor, feeders)
-        return np.vstack([grants[:BAND], loading.narrowest_bands])
-
-    def evaluate_fit(
-        self, rating_factor: Float32Array, limits_w: Int32Array, feeders: Int32Array
-    ) -> BoolArray:
-        grants = self.compute_needed_grants(limits_w, self.list_cells(feeders))
-        return self._feeders.evaluate_fit(grants, rating_factor, feeders)
-
-
-class MeasuredBounds(PlannedBounds):
-    """The newest readings, plus the change bound of `horizon`."""
-
-    def __init__(
-        self, model: ShardModel, active_planning: Planning, planning: Planning, horizon: Horizon
-    ) -> None:
-        super().__init__(model)
-        change = planning.direct_change if horizon == Horizon.FAST else planning.polled_change
-        # Credit relies on the voltage thresholds in the leases of the active model.
-        has_thresholds = (
-            active_planning.voltage_credit
-            and active_planning.voltage_max_pu <= planning.voltage_max_pu
+        """Return `leases_w`, moved toward `reserved_w` only where they worsen an exceeded row."""
+        rows, feeder_rows = (
+            self._rows,
+            self._create_feeder_rows(rating_factor, reserved_w, leases_w),
         )
-        self.measured_cells = MeasuredCells(
-            (model.feeders, model.cells),
-            planning,
-            change,
-            allows_credit=has_thresholds and horizon == Horizon.FAST,
-        )
-        self._home_start = model.grid.lv.connection_start
-        self._default_limits_w = model.cells.default_limits_w
-        home_counts = np.diff(self._home_start)
-        self._measured_feeders = MeasuredFeeders(model.feeders, home_counts, planning, change)
-        self.cells, self._feeders = self.measured_cells.model, self._measured_feeders.model
+        tolerance_pu = np.maximum(feeder_rows.floor.allowance_pu - _MARGIN_PU, 0)
+        grant = feeder_rows.reduce_grant(rows.compute_least_grant(leases_w), tolerance_pu)
+        allowance_pu = feeder_rows.compute_allowance_pu(grant.budget_w) + np.float32(_MARGIN_PU)
+        rows.calibrate_gains(allowance_pu, leases_w)
+        return rows.reduce_limits(grant._replace(allowance_pu=allowance_pu), [reserved_w], leases_w)
 
-    def evaluate_fit(
-        self, rating_factor: Float32Array, limits_w: Int32Array, feeders: Int32Array
-    ) -> BoolArray:
-        """The model's defaults always fit, as in a round, even where load alone leaves no room."""
-        is_above_default = (limits_w > self._default_limits_w).any(axis=0)
-        home_start = self._home_start[self._feeders.arrays.network.connection_start[:-1]]
-        needs_room: BoolArray = np.logical_or.reduceat(is_above_default, home_start)[feeders]
-        return super().evaluate_fit(rating_factor, limits_w, feeders) | ~needs_room
-
-    def update_conditions(
-        self, readings: Readings, charges_w: Int32Array, active_terminal_range: Int32Array
-    ) -> Task:
-        """A terminal voltage may be what either model infers from the readings."""
-        yield from self.measured_cells.update_conditions_in_steps(readings)
-        conditions = self.measured_cells.conditions.copy()
-        conditions[TERMINAL_RANGE] = np.maximum(conditions[TERMINAL_RANGE], active_terminal_range)
-        grants = self._feeders.default_grants.copy()
-        grants[:BAND] = np.add.reduceat(charges_w, self._home_start[:-1], axis=1)
-        self._measured_feeders.update_conditions(conditions, grants)
-
-
-def remap_readings(readings: Readings, old_homes: Int32Array, charges_w: Int32Array) -> Readings:
-    """A home that the active shard lacks has no reading, and may follow its `charges_w`."""
-    load_w = remap_array(readings.load_w, old_homes, UNKNOWN)
-    if (connections := readings.connections) is None:
-        return Readings(load_w)
-    remapped = ConnectionReadings(*(remap_array(row, old_homes, axis=-1) for row in connections))
-    return Readings(load_w, remapped._replace(charges_w=charges_w))
+    def _create_feeder_rows(
+        self, rating_factor: Float32Array, floors_w: Int32Array, limits_w: Int32Array
+    ) -> FeederRows:
+        rows, floor = self._rows, self._rows.compute_least_grant(floors_w)
+        state, base_w = rows.state.feeders, rows.sum_unabsorbed_export(limits_w)
+        return FeederRows(rows.tiers, state, rating_factor, floor, floor.total_w, base_w)

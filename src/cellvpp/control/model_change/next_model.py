@@ -15,13 +15,9 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from cellvpp.arrays import BoolArray, Float32Array, Int32Array, Int64Array
-from cellvpp.control.cell.measured_state import MeasuredState
-from cellvpp.control.host.scheduler import Task
-from cellvpp.control.model_change.next_bounds import MeasuredBounds, PlannedBounds, remap_readings
+from cellvpp.control.model_change.next_bounds import MeasuredBounds, Observation, PlannedBounds
 from cellvpp.control.model_change.state import find_old_positions, remap_array, scatter_limits
 from cellvpp.control.shard_model import ShardModel
-from cellvpp.envelopes.measured.conditions import TERMINAL_RANGE, UNMEASURED_RANGE_PU
-from cellvpp.envelopes.safety.grants import BAND_UNIT_PU
 from cellvpp.grid.ids import ABSENT
 from cellvpp.grid.selection import select_feeders
 from cellvpp.leases.horizons import Horizon
@@ -45,7 +41,7 @@ from cellvpp.model.index import ModelIndex
 from cellvpp.model.physics_digest import mark_unchanged_feeders
 from cellvpp.protocol.model_change import MAX_NAMED_HOME_COUNT, BlockingHome, MovedHomes
 
-_UNREPORTED: Final = -1
+_UNREPORTED: Final = -NO_CEILING
 
 
 class Neighbours(NamedTuple):
@@ -84,7 +80,7 @@ class NextModel:
         is_removed = index.ids.homes.find_positions(old.homes.select_ids(missing)) == ABSENT
         self._removed, self._leaving = missing[is_removed], missing[~is_removed]
         # Feeders that share a source count as one, as in `model.feeders`.
-        cell_start = model.feeders.arrays.network.connection_start
+        cell_start = model.tiers.grid.mv.connection_start
         first_feeders = model.grid.mv.connection_start.searchsorted(cell_start[:-1])
         home_start = model.grid.lv.connection_start
         self._cells_by_feeder = LimitScaler(cell_start)
@@ -92,16 +88,11 @@ class NextModel:
         self._homes_by_feeder = LimitScaler(home_start[cell_start])
         is_unchanged = mark_unchanged_feeders(old, new)
         self._is_unchanged = is_unchanged[first_feeders]
-        unchanged = self._cells_by_feeder.parents[self._is_unchanged]
         self._changed = self._cells_by_feeder.parents[~self._is_unchanged]
-        is_exempt = self._homes_by_feeder.mark_holders(unchanged)
-        self._is_measured = active_index.planning.measured_state and index.planning.measured_state
-        is_allowed = model.cells.withholding.is_allowed | is_exempt | self._is_measured
-        self._largest_w = model.register.cap_w * is_allowed
+        self._largest_w = model.register.cap_w
         self._rating_factor = np.ones(len(new.feeders), np.float32)
-        self._plannings = active_index.planning, index.planning
         self._planned = PlannedBounds(model)
-        self._measured: dict[Horizon, MeasuredBounds] = {}
+        self._measured = MeasuredBounds(active, model, self._old_homes)
         has_same_supply = [
             is_same or self._has_same_mv_network(feeder)
             for feeder, is_same in enumerate(is_unchanged)
@@ -111,7 +102,7 @@ class NextModel:
         )
         self._arrival_w = np.zeros((2, 2, len(self._arriving)), np.int32)
         self._has_fitted = self._is_unchanged.copy()  # since `_arrival_w` last rose
-        default_w = model.cells.default_limits_w[:, self._arriving]
+        default_w = model.cells.signed_defaults_w[:, self._arriving]
         self.requested_defaults = MovedHomes(
             new.homes.select_ids(self._arriving), default_w, default_w
         )
@@ -122,17 +113,17 @@ class NextModel:
         desired: Caps,
         is_reachable: BoolArray,
         neighbours: Neighbours,
-        measured: MeasuredState,
+        observation: Observation,
         are_removed_homes_disconnected: bool,
     ) -> Generator[None, None, Assessment]:
         """Measure the committed `image`, and cap the round that follows it."""
         self._rating_factor = remap_array(neighbours.rating_factor, self._old_feeders, 1)
-        default_w = self._model.cells.default_limits_w
+        default_w = self._model.cells.signed_defaults_w
         reported_w = np.stack(
             scatter_limits(neighbours.departures, self._model.shard.homes, _UNREPORTED)
         )
         unreported = self._arriving[reported_w[0, 0, self._arriving] == _UNREPORTED]
-        arrival_w = reported_w.clip(min=0)
+        arrival_w = np.maximum(reported_w, np.minimum(default_w, 0))
         arrival_w[..., unreported] = default_w[:, unreported]
         new_image = remap_image(image, self._old_homes, Arrivals(*arrival_w))
         is_reachable = remap_array(is_reachable, self._old_homes, False)
@@ -140,13 +131,16 @@ class NextModel:
         self._arrival_w = arrival_w[..., self._arriving]
         yield
         horizons = self._list_horizons(image)
-        yield from self._update_bounds(horizons, measured, compute_total_charges(new_image))
+        if len(self._changed):
+            yield from self._measured.update_rows(observation, self._has_same_supply)
         caps = yield from self._plan_horizons(horizons, new_image, desired, is_reachable)
         yield
         charges_w = compute_total_charges(image)
-        is_charged = charges_w[:, self._removed].any(axis=0) & (not are_removed_homes_disconnected)
+        is_charged = (charges_w[:, self._removed] > 0).any(axis=0) & (
+            not are_removed_homes_disconnected
+        )
         removed = self._removed[is_charged]
-        fixed_w = compute_fixed_charges(new_image, is_reachable)
+        fixed_w = compute_fixed_charges(new_image, is_reachable, default_w)
         kept = self._find_blocking_homes(new_image, fixed_w, self._has_fitted)
         return Assessment(
             self._convert_caps(caps, image, neighbours.requested_defaults),
@@ -155,15 +149,6 @@ class NextModel:
             len(removed) + len(kept),
             _name_homes(self._active, removed, True) + _name_homes(self._model, kept, False),
         )
-
-    def compute_threshold_caps_mpu(self) -> Int32Array | None:
-        """Return the changed feeders' voltage thresholds, in the active model's order of homes."""
-        fast = self._measured.get(Horizon.FAST)
-        if not (fast and fast.measured_cells.allows_credit):
-            return None
-        thresholds_mpu = fast.measured_cells.compute_export_thresholds_mpu()
-        thresholds_mpu[:, ~self._homes_by_feeder.mark_holders(self._changed)] = NO_CEILING
-        return remap_array(thresholds_mpu, self._new_homes, NO_CEILING, axis=1)
 
     def _has_same_mv_network(self, feeder: int) -> bool:
         """If so, a terminal voltage implies the same source voltage in both models."""
@@ -180,21 +165,6 @@ class NextModel:
         has_slow_leases = image.slow_charges is not None or self._active.register.is_polled.any()
         return [horizon for horizon in Horizon if has_slow_leases or horizon != Horizon.SLOW]
 
-    def _update_bounds(
-        self, horizons: list[Horizon], measured: MeasuredState, charges_w: Int32Array
-    ) -> Task:
-        if not (measured.fast and self._is_measured and len(self._changed)):
-            return
-        readings = remap_readings(measured.readings, self._old_homes, charges_w)
-        terminal_range = measured.fast.conditions[TERMINAL_RANGE].take(self._old_cells, axis=1)
-        terminal_range[:, ~self._has_same_supply] = UNMEASURED_RANGE_PU / BAND_UNIT_PU
-        for horizon in horizons[1:]:
-            if horizon not in self._measured:
-                self._measured[horizon] = MeasuredBounds(self._model, *self._plannings, horizon)
-            yield from self._measured[horizon].update_conditions(
-                readings, charges_w, terminal_range
-            )
-
     def _plan_horizons(
         self, horizons: list[Horizon], image: LedgerImage, desired: Caps, is_reachable: BoolArray
     ) -> Generator[None, None, Caps]:
@@ -202,17 +172,19 @@ class NextModel:
         scaler = self._homes_by_feeder
         is_polled = remap_array(self._active.register.is_polled, self._old_homes, False)
         is_leased = np.stack([np.zeros_like(is_polled), is_polled, np.ones_like(is_polled)])
-        fixed_w = compute_fixed_charges(image, is_reachable)
+        fixed_w = compute_fixed_charges(image, is_reachable, self._model.cells.signed_defaults_w)
         defaults_w = yield from self._fit_defaults(desired, fixed_w)
         limits_w = np.minimum(remap_array(desired.limits, self._old_homes, axis=1), self._largest_w)
         caps = Caps(*np.full((2, *limits_w.shape), NO_CEILING, np.int32))
         fits, is_feasible = np.ones((2, len(scaler.parents)), np.bool_)
         for horizon in horizons:
-            bounds = self._measured.get(horizon, self._planned)
+            bounds = self._planned if horizon == Horizon.DEFAULT else self._measured
             reserved_w = np.maximum(fixed_w, defaults_w)
-            leases_w = np.maximum(reserved_w, limits_w * (is_leased[horizon] & is_reachable))
-            if horizon != Horizon.DEFAULT:
-                yield from self._fit_leases(bounds, reserved_w, leases_w)
+            is_free = is_leased[horizon] & is_reachable
+            leases_w = np.where(is_free, np.maximum(reserved_w, limits_w), reserved_w)
+            if horizon != Horizon.DEFAULT and len(self._changed):
+                reduced_w = self._measured.reduce_leases(self._rating_factor, reserved_w, leases_w)
+                np.copyto(leases_w, reduced_w, where=scaler.mark_holders(self._changed))
             plan = yield from plan_transition(
                 select_horizon(image, horizon),
                 Caps(defaults_w, leases_w),
@@ -232,7 +204,7 @@ class NextModel:
         return caps
 
     def _evaluate_fit(
-        self, bounds: PlannedBounds, limits_w: Int32Array, feeders: Int32Array
+        self, bounds: PlannedBounds | MeasuredBounds, limits_w: Int32Array, feeders: Int32Array
     ) -> BoolArray:
         fits = self._is_unchanged[feeders]
         if len(changed := feeders[~fits]):
@@ -249,30 +221,19 @@ class NextModel:
         grants = remap_array(grants, self._old_cells, model.default_grants, axis=1)
         np.maximum(grants, model.default_grants, out=grants)
         defaults_w = remap_array(desired.defaults, self._old_homes, axis=1)
-        np.minimum(defaults_w, model.default_limits_w, out=defaults_w)
+        np.minimum(defaults_w, model.signed_defaults_w, out=defaults_w)
         reserved_w = np.maximum(fixed_w, defaults_w)
-        yield from self._scale_cells(self._planned, grants, fixed_w, reserved_w)
-        return np.asarray(np.minimum(defaults_w, reserved_w))
 
-    def _fit_leases(
-        self, bounds: PlannedBounds, reserved_w: Int32Array, leases_w: Int32Array
-    ) -> Task:
-        """Lower a cell that needs too narrow a band, before its whole feeder is lowered."""
-        grants = bounds.compute_available_grants(leases_w, self._rating_factor, self._changed)
-        yield from self._scale_cells(bounds, grants, reserved_w, leases_w)
-
-    def _scale_cells(
-        self, bounds: PlannedBounds, grants: Int32Array, lower_w: Int32Array, upper_w: Int32Array
-    ) -> Task:
         def evaluate_fit(limits_w: Int32Array, cells: Int32Array) -> BoolArray:
-            return bounds.cells.evaluate_fit(limits_w, grants, cells)
+            return model.evaluate_fit(limits_w, grants, cells)
 
         yield
-        cells = bounds.list_cells(self._changed)
-        cells = cells[evaluate_fit(lower_w, cells) & ~evaluate_fit(upper_w, cells)]
+        cells = self._planned.list_cells(self._changed)
+        cells = cells[evaluate_fit(fixed_w, cells) & ~evaluate_fit(reserved_w, cells)]
         yield from self._homes_by_cell.scale_directions_to_fit(
-            lower_w, upper_w, cells, evaluate_fit
+            fixed_w, reserved_w, cells, evaluate_fit
         )
+        return np.asarray(np.minimum(defaults_w, reserved_w))
 
     def _convert_caps(self, caps: Caps, image: LedgerImage, requested: MovedHomes) -> Caps:
         """A removed home gets nothing. One that leaves gets its default, which can only fall."""
@@ -294,7 +255,7 @@ class NextModel:
         self, image: LedgerImage, fixed_w: Int32Array, fits: BoolArray
     ) -> Int64Array:
         """Return the homes of unfit feeders that are above their new default and stay there."""
-        scaler, default_w = self._homes_by_feeder, self._model.cells.default_limits_w
+        scaler, default_w = self._homes_by_feeder, self._model.cells.signed_defaults_w
         is_unreleased = compute_total_charges(image) > np.maximum(default_w, image.limits)
         is_above = (is_unreleased | (fixed_w > default_w)).any(axis=0)
         return np.flatnonzero(scaler.mark_holders(scaler.parents[~fits]) & is_above)

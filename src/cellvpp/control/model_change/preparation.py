@@ -11,11 +11,11 @@ from collections.abc import Generator
 import numpy as np
 from msgspec.structs import replace
 
-from cellvpp.arrays import Int32Array, UInt8Array
-from cellvpp.control.cell.measured_state import MeasuredState
+from cellvpp.arrays import UInt8Array
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.limits.scope import mark_entering_homes
+from cellvpp.control.model_change.next_bounds import Observation
 from cellvpp.control.model_change.next_model import Assessment, Neighbours, NextModel
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.leases.image import compute_total_charges, is_empty
@@ -30,13 +30,10 @@ from cellvpp.protocol.model_change import NO_MOVED_HOMES
 class ModelPreparation:
     """Logs the dispatcher's commands, caps the rounds, and reports the shard's progress."""
 
-    def __init__(
-        self, context: HeadContext, state: CellState, model: ShardModel, measured: MeasuredState
-    ) -> None:
+    def __init__(self, context: HeadContext, state: CellState, model: ShardModel) -> None:
         self._context = context
         self._state = state
         self._model = model
-        self._measured = measured
         # By change id, for the pending change at most:
         self._commands: dict[int, PrepareCommand] = {}
         self._next_models: dict[int, NextModel] = {}
@@ -61,7 +58,9 @@ class ModelPreparation:
             )
             self._context.commit(entry, self._send_progress)
 
-    def cap_round(self, desired: Caps, status: UInt8Array) -> Generator[None, None, Caps]:
+    def cap_round(
+        self, desired: Caps, status: UInt8Array, observation: Observation
+    ) -> Generator[None, None, Caps]:
         """Return what the next round may aim for. No other round may be uncommitted."""
         pending, image = self._state.model.pending, self._state.ledger
         if pending is None or is_empty(image) or image.defaults is None:
@@ -74,32 +73,25 @@ class ModelPreparation:
         # An operator limit has no budget for these homes until the change is active.
         limits, index = self._state.limit_table.limits.values(), self._context.topology.index
         is_entering = mark_entering_homes(limits, index, next_model.index, self._model.shard)
-        desired = Caps(*(caps_w * ~is_entering for caps_w in desired))
+        desired = Caps(
+            *(np.where(is_entering, np.minimum(caps_w, 0), caps_w) for caps_w in desired)
+        )
         assessment = yield from next_model.assess_charges(
             image,
             desired,
             status != OFFLINE,
             neighbours,
-            self._measured,
+            observation,
             pending.are_removed_homes_disconnected,
         )
         self._assessments = {pending.change_id: assessment}
-        is_charged = compute_total_charges(image)[is_entering & (status != OFFLINE)].any()
+        is_charged = (compute_total_charges(image)[is_entering & (status != OFFLINE)] > 0).any()
         if assessment.is_ready and not is_charged and pending.arrivals is None:
             entry = replace(pending, arrivals=neighbours.departures)
             self._context.commit(entry, self._send_progress)
         else:
             self._send_progress()
         return Caps(*map(np.minimum, desired, assessment.caps))
-
-    def compute_export_thresholds_mpu(self) -> Int32Array | None:
-        """Return the voltage thresholds of the next round, which suit both models."""
-        thresholds_mpu = self._measured.compute_export_thresholds_mpu()
-        for next_model in self._next_models.values():
-            caps_mpu = next_model.compute_threshold_caps_mpu()
-            if thresholds_mpu is not None and caps_mpu is not None:
-                np.minimum(thresholds_mpu, caps_mpu, out=thresholds_mpu)
-        return thresholds_mpu
 
     def _get_neighbours(self, pending: PrepareModel) -> Neighbours:
         """Once the shard is ready, it reserves the logged arrivals, which activation charges."""

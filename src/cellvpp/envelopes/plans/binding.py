@@ -6,13 +6,13 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import Float32Array, Int32Array
+from cellvpp.arrays import IMPORT, Float32Array, Int32Array
 from cellvpp.envelopes.plans.solver import STEP
 from cellvpp.envelopes.safety.grants import Grant
 from cellvpp.envelopes.safety.network import UNLIMITED
 from cellvpp.envelopes.safety.rows import CellRows, FeederRows
 from cellvpp.envelopes.safety.sweeps import FLOW, compute_usage
-from cellvpp.envelopes.safety.trees import ALIGNED, OPPOSED, THROUGH, Trees
+from cellvpp.envelopes.safety.trees import EITHER, Trees
 from cellvpp.grid.names import append_name, get_stored_name
 
 _DIRECTION_NAMES: Final = ("export", "import")
@@ -108,10 +108,10 @@ def _compute_coefficients(trees: Trees, tree: int, row: tuple[int, ...]) -> Floa
     path = [bus + trees.bus_start[tree]]
     while kind != FLOW and path[-1] != trees.bus_start[tree]:
         path.append(trees.branches["parent"][path[-1]])
-    effect = slots["effect"][:, :, phase, side] * np.isin(slots["bus"], path)[:, None]
-    by_direction = np.zeros((2, len(slots) + 1), np.float32)
-    by_direction[side, :-1] = effect[:, THROUGH if kind == FLOW else ALIGNED]
-    by_direction[1 - side, :-1] = effect[:, OPPOSED] * (kind != FLOW)
+    effect = slots["effect"][:, [EITHER, IMPORT], phase, side].T
+    if kind == FLOW:
+        effect = np.outer(np.eye(2)[side], slots["share"][:, phase])
+    by_direction = np.pad(effect * np.isin(slots["bus"], path), ((0, 0), (0, 1)))
     # Sum along the paths by doubling. The last index stands for the source.
     above = np.append(slots["parent"].astype(np.int64) - first, len(slots))
     above[above == np.arange(len(above))] = len(slots)

@@ -1,26 +1,36 @@
 """The limits that a shard's cells aim for, and what they ask of their feeders."""
 
 from collections.abc import Iterator
+from typing import Final
 
 import numpy as np
 
 from cellvpp.arrays import Float32Array, Int32Array
-from cellvpp.envelopes.plans.planner import Requests, TreePlanner
+from cellvpp.envelopes.plans.planner import Problem, Requests, TreePlanner
 from cellvpp.envelopes.safety.grants import CellDemand, Grant
 from cellvpp.envelopes.safety.rows import LEAST_ROOM_PU, CellRows
-from cellvpp.envelopes.safety.sweeps import VOLTAGE, compute_effects, compute_usage
+from cellvpp.envelopes.safety.sweeps import FLOW, VOLTAGE, compute_effects, compute_usage
 from cellvpp.envelopes.safety.tiers import Tiers
-from cellvpp.envelopes.safety.trees import ALIGNED
+from cellvpp.envelopes.safety.trees import ALIGNED, OPPOSED
+from cellvpp.grid.model import POLLED_CLASS
+
+# A polled home is charged its largest limit for minutes, so its plan must ride out more noise.
+_POLLED_NOISE_PU: Final = 0.002
+_GRANT_DEADBAND_PU: Final = 0.001  # of the expected voltage at a cell's terminal
 
 
 class CellPlanner:
     """Plans each cell with no budget, which is its request, and again if its budget is smaller."""
 
     def __init__(self, tiers: Tiers, inherited_w: Int32Array) -> None:
-        self._tiers, planning = tiers, tiers.planning
+        self._tiers, home_start = tiers, tiers.cells.trees.connection_start
+        is_polled = tiers.grid.get_contracts().lease_class == POLLED_CLASS
+        polled_shares = np.add.reduceat(is_polled, home_start[:-1]) / np.diff(home_start)
+        noise_pu = (_POLLED_NOISE_PU * polled_shares).astype(np.float32)
         self._unbudgeted, self._budgeted = (
-            TreePlanner(tiers.cells.trees, planning, planning.policy, inherited_w) for _ in range(2)
+            TreePlanner(tiers.cells.trees, tiers.planning, inherited_w, noise_pu) for _ in range(2)
         )
+        self._expected_pu = np.zeros((len(noise_pu), tiers.cells.trees.phase_count, 2), np.float32)
         self.limits_w = inherited_w  # replaced, never changed
 
     def discard_plans(self, cells: Int32Array) -> None:
@@ -31,11 +41,21 @@ class CellPlanner:
         """Return the prices of the shard's rows, from the plan that `cell` follows."""
         return (self._budgeted if self._budgeted.is_planned[cell] else self._unbudgeted).prices
 
-    def plan_cells(self, rows: CellRows, requests: Requests, grant: Grant) -> Iterator[None]:
-        """Plan the cells whose state, demand or grant has left its deadband."""
+    def plan_cells(
+        self, rows: CellRows, requests: Requests, grant: Grant, unused_pu: Float32Array
+    ) -> Iterator[None]:
+        """Plan the cells whose state, demand or grant has left its deadband.
+
+        `unused_pu` is the part of each allowance that the expected powers do not use.
+        """
         state, reach, room = rows.state.cells, rows.reach, rows.compute_room(grant.allowance_pu)
-        is_outdated = self._unbudgeted.find_outdated_trees(room, reach, requests)
-        yield from self._unbudgeted.plan_trees(room, state, reach, requests, is_outdated)
+        expected_pu = grant.allowance_pu - unused_pu
+        unused_pu = rows.trees.expand_to_buses(unused_pu * self._tiers.ratio[:, None, None])
+        problem = Problem(rows.trees, room, state, reach, requests, None, unused_pu)
+        is_outdated = self._unbudgeted.find_outdated_trees(problem)
+        is_outdated |= (abs(expected_pu - self._expected_pu) > _GRANT_DEADBAND_PU).any(axis=(1, 2))
+        self._expected_pu[is_outdated] = expected_pu[is_outdated]
+        yield from self._unbudgeted.plan_trees(problem, is_outdated)
         limits_w = self._unbudgeted.limits_w
         is_over = self._tiers.sum_ports(reach.compute_power_w(limits_w)) > grant.budget_w + 1
         is_limited = np.asarray(is_over.reshape(2, len(is_outdated), -1).any(axis=(0, 2)))
@@ -45,10 +65,11 @@ class CellPlanner:
             yield
             room = rows.apply_budgets(room, grant.budget_w)
             # A budget needs no reserve, so the transformer's reserve counts from its rating.
-            change_w = state.flow_change_w - (rows.compute_room(grant.allowance_pu) - room)[1]
+            change_w = state.flow_change_w - (problem.room - room)[FLOW]
             state = state._replace(flow_change_w=np.maximum(change_w, 0))
-            is_outdated = is_limited & self._budgeted.find_outdated_trees(room, reach, requests)
-            yield from self._budgeted.plan_trees(room, state, reach, requests, is_outdated)
+            problem = problem._replace(room=room, state=state)
+            is_outdated = is_limited & self._budgeted.find_outdated_trees(problem)
+            yield from self._budgeted.plan_trees(problem, is_outdated)
             is_budgeted = rows.trees.expand_to_connections(is_limited)
             limits_w = np.where(is_budgeted, self._budgeted.limits_w, limits_w)
         self.limits_w = limits_w
@@ -63,8 +84,10 @@ class CellPlanner:
         start_w = np.maximum(floors_w.astype(np.float32), -reach.load_w)
         growth_w = np.maximum(self._unbudgeted.limits_w.astype(np.float32) - start_w, 0)
         need_w = (requests.need_w.astype(np.float32) - floor_w).clip(0, growth_w)
-        floor_pu = compute_usage(trees, floor_w)[VOLTAGE]
-        grown_pu = floor_pu + compute_effects(trees, growth_w, trees.list_trees())[ALIGNED]
+        floor, grown = (
+            compute_effects(trees, w, trees.list_trees()) for w in (floor_w, floor_w + growth_w)
+        )
+        floor_pu, grown_pu = floor[ALIGNED] + floor[OPPOSED], grown[ALIGNED] + floor[OPPOSED]
         idle_pu, default_pu, planned_pu = map(
             rows.compute_tolerance_pu, (compute_usage(trees, lowest_w)[VOLTAGE], floor_pu, grown_pu)
         )
@@ -73,4 +96,7 @@ class CellPlanner:
         ports = map(tiers.sum_ports, (lowest_w, floor_w, need_w, growth_w, unused_w, weights))
         least_pu = np.maximum(idle_pu / 2, LEAST_ROOM_PU / tiers.ratio[:, None, None])
         tolerances_pu = np.maximum(default_pu, least_pu), default_pu - planned_pu
-        return CellDemand._make([rows.sum_limits(requests.defaults_w), *ports, *tolerances_pu])
+        base_w = rows.sum_unabsorbed_export(np.maximum(self._unbudgeted.limits_w, floors_w))
+        return CellDemand._make(
+            [rows.sum_limits(requests.defaults_w), *ports, *tolerances_pu, base_w]
+        )

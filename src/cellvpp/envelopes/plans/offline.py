@@ -42,7 +42,7 @@ def converge_limits(
     requests = Requests(lowest_w, defaults_w, *demand, np.zeros_like(defaults_w), weights)
     grant = Grant.create_unlimited(len(tiers.ratio), rows.trees.phase_count)
     cells, rating_factor = CellPlanner(tiers, defaults_w), np.ones(tiers.feeder_count, np.float32)
-    list(cells.plan_cells(rows, requests, grant))
+    list(cells.plan_cells(rows, requests, grant, grant.allowance_pu))
     for _ in range(_ROUND_COUNT):
         rows.calibrate_gains(grant.allowance_pu, cells.limits_w)
         cell_demand, feeders = cells.describe_demand(rows, requests), FeederPlanner(tiers)
@@ -50,7 +50,7 @@ def converge_limits(
         feeder_rows = FeederRows(tiers, state.feeders, rating_factor, floor, floor.total_w)
         list(feeders.plan_feeders(feeder_rows, cell_demand))
         grant = feeder_rows.reduce_grant(feeders.create_grant(feeder_rows))
-        list(cells.plan_cells(rows, requests, grant))
+        list(cells.plan_cells(rows, requests, grant, grant.allowance_pu - feeders.expected_pu))
     rows.calibrate_gains(grant.allowance_pu, cells.limits_w)
     limits_w = rows.reduce_limits(grant, [defaults_w, lowest_w], cells.limits_w)
     return Allocation(limits_w, grant, rows, feeder_rows, cells)

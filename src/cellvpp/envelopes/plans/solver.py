@@ -12,17 +12,16 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import Float32Array, Int32Array
+from cellvpp.arrays import IMPORT, Float32Array, Int32Array
 from cellvpp.compiler import inline_kernel, inner_kernel, kernel
 from cellvpp.envelopes.safety.network import Record, RecordArray
 from cellvpp.envelopes.safety.sweeps import (
     FLOW,
     VOLTAGE,
     clear_effects,
-    get_direction,
     sweep_effects,
 )
-from cellvpp.envelopes.safety.trees import ALIGNED, OPPOSED, THROUGH, Trees
+from cellvpp.envelopes.safety.trees import ABSORBING, ALIGNED, COLUMN_COUNT, OPPOSED, THROUGH, Trees
 from cellvpp.vectorisation import get_span
 
 STEP: Final = 2  # a third kind of row, after those of `sweeps`
@@ -38,13 +37,15 @@ _MAX_ITERATION_COUNT: Final = 60  # after which prices only rise, for as many ag
 _REWEIGHTED_ITERATION_COUNT: Final = 120
 _REWEIGHT_RATE: Final = 0.3
 _MAX_GAIN: Final = 16.0
+_MAX_SPEND: Final = 1e9  # keeps prices finite
 _MAX_STEP: Final = 0.6
 _REVIVAL_SHARE: Final = 0.02  # of a direction's spending, from which a row's price can grow back
 _MAX_PAUSE_ROUND_COUNT: Final = 6
 
 _CLAIM: Final = np.dtype(
-    [(name, np.uint32) for name in ("connection", "slot", "direction")]
-    + [(name, np.float32) for name in ("need_w", "span_w", "minimum_w", "weight", "power_w")]
+    [(name, np.uint32) for name in ("connection", "slot", "direction", "column")]
+    + [(name, np.float32) for name in ("need_w", "span_w", "minimum_w", "base_w")]
+    + [(name, np.float32) for name in ("weight", "power_w")]
 )
 _ROW: Final = np.dtype(
     [(name, np.uint32) for name in ("kind", "bus", "phase", "side")]
@@ -59,6 +60,7 @@ class Claims(NamedTuple):
     span_w: Float32Array  # at least `need_w`
     minimum_w: Float32Array  # below which power is of no use
     weights: Float32Array
+    floor_w: Float32Array  # the power that the others count from
 
 
 class _Problem(NamedTuple):
@@ -67,7 +69,7 @@ class _Problem(NamedTuple):
     trees: Trees
     tree: int
     claims: RecordArray
-    slot_values: tuple[Float32Array, Float32Array]  # (slots, 2) powers or prices
+    slot_values: tuple[Float32Array, Float32Array]  # (slots, columns) powers or prices
     effects: tuple[Float32Array, Float32Array]  # or their prices
 
 
@@ -86,7 +88,7 @@ def allocate_claims(
     starts. Both have shape (3, buses, P, 2).
     """
     room, prices = row_arrays
-    slot_w, effects = np.empty((len(trees.slots), 2), np.float32), np.empty_like(room)
+    slot_w, effects = np.empty((len(trees.slots), COLUMN_COUNT), np.float32), np.empty_like(room)
     scratch = (slot_w, np.empty_like(slot_w)), (effects, np.empty_like(room))
     all_claims, rows = np.empty(power_w.size, _CLAIM), np.empty(room.size, _ROW)
     for tree in selected:
@@ -119,6 +121,10 @@ def _list_claims(
             claim.slot, claim.weight = trees.connection_slot[connection], claims.weights[node]
             claim.need_w, claim.minimum_w = claims.need_w[node], claims.minimum_w[node]
             claim.power_w = claim.span_w = claims.span_w[node]
+            claim.column = IMPORT if direction else trees.base_column[connection]
+            claim.base_w = (
+                np.inf if direction else max(trees.base_w[connection] - claims.floor_w[node], 0)
+            )
             power_w[node] = 0
             count += claim.span_w > 0
     return count
@@ -128,12 +134,28 @@ def _list_claims(
 def _evaluate_claims(problem: _Problem) -> None:
     trees, tree, claims, (all_w, need_w), effects = problem
     for slot in get_span(trees.slot_start, tree):
-        all_w[slot, 0] = all_w[slot, 1] = need_w[slot, 0] = need_w[slot, 1] = 0
+        for column in range(COLUMN_COUNT):
+            all_w[slot, column] = need_w[slot, column] = 0
     for claim in claims:
-        all_w[claim.slot, claim.direction] += claim.power_w
-        need_w[claim.slot, claim.direction] += min(claim.power_w, claim.need_w)
+        _add_power(claim, claim.power_w, all_w)
+        _add_power(claim, min(claim.power_w, claim.need_w), need_w)
     sweep_effects(trees, tree, all_w, effects[0])
     sweep_effects(trees, tree, need_w, effects[1])
+
+
+@inline_kernel
+def _add_power(claim: Record, power_w: float, slot_w: Float32Array) -> None:
+    slot_w[claim.slot, claim.column] += min(power_w, claim.base_w)
+    slot_w[claim.slot, ABSORBING] += power_w - min(power_w, claim.base_w)
+
+
+@inline_kernel
+def _get_price(claim: Record, slot_price: Float32Array) -> float:
+    """Return the price of a claim's last watt, or else what its base adds to the mean price."""
+    base_price = slot_price[claim.slot, claim.column]
+    if claim.span_w <= claim.base_w:
+        return float(base_price)
+    return float(max(slot_price[claim.slot, ABSORBING], base_price * claim.base_w / claim.span_w))
 
 
 @inline_kernel
@@ -228,7 +250,7 @@ def _adjust_prices(problem: _Problem, rows: RecordArray, may_fall: bool) -> tupl
         row.error = error
         step = min(max(row.gain * error, -_MAX_STEP * may_fall), _MAX_STEP)
         revived = _REVIVAL_SHARE * (lower if row.side else upper) * error / len(rows) ** 0.5
-        row.spend = max(row.spend * (1 + step) / (1 - step), revived)
+        row.spend = min(max(row.spend * (1 + step) / (1 - step), revived), _MAX_SPEND)
     return largest_ratio, max(upper_unused / upper, lower_unused / lower) * may_fall
 
 
@@ -244,19 +266,18 @@ def _respond_to_prices(problem: _Problem, rows: RecordArray, is_equal: bool) -> 
         needs[OPPOSED, row.bus, row.phase, row.side] += price * (row.kind == STEP)
     _sweep_prices(trees, tree, every, all_price)
     _sweep_prices(trees, tree, needs, need_price)
-    export_price = import_price = np.float32(1e-20)
+    export_price = import_price = 1e-20
     for claim in claims[: len(claims) * is_equal]:
-        node = claim.slot, claim.direction
-        price = all_price[node] + need_price[node]
-        export_price = max(export_price, price * np.float32(claim.direction == 0))
-        import_price = max(import_price, price * np.float32(claim.direction))
+        price = _get_price(claim, all_price) + _get_price(claim, need_price)
+        export_price = max(export_price, price * (claim.direction != IMPORT))
+        import_price = max(import_price, price * (claim.direction == IMPORT))
     for claim in claims:
-        node, least = (
-            (claim.slot, claim.direction),
+        price, least = (
+            _get_price(claim, all_price),
             import_price if claim.direction else export_price,
         )
-        needed_w = claim.weight / max(all_price[node] + need_price[node], least)
-        flexible_w = np.float32(_FLEXIBILITY_WEIGHT) * claim.weight / max(all_price[node], least)
+        needed_w = claim.weight / max(price + _get_price(claim, need_price), least)
+        flexible_w = _FLEXIBILITY_WEIGHT * claim.weight / max(price, least)
         power_w = min(claim.need_w + flexible_w, claim.span_w)
         claim.power_w = min(power_w, needed_w) if claim.need_w > 0 else power_w
 
@@ -274,13 +295,16 @@ def _sweep_prices(trees: Trees, tree: int, prices: Float32Array, slot_price: Flo
                     prices[kind, parent, phase, side] += prices[kind, bus, phase, side]
     for index in get_span(trees.slot_start, tree):
         slot = trees.slots[index]
-        for direction in range(2):
-            price = slot_price[slot.parent, direction] if slot.parent != index else np.float32(0)
-            for kind in range(3):
-                side = get_direction(kind, direction)
-                for phase in range(phase_count):
-                    price += slot.effect[kind, phase, side] * prices[kind, slot.bus, phase, side]
-            slot_price[index, direction] = price
+        for column in range(COLUMN_COUNT):
+            price = slot_price[slot.parent, column] if slot.parent != index else np.float32(0)
+            side, other = (1, 0) if column == IMPORT else (0, 1)
+            for phase in range(phase_count):
+                price += (
+                    slot.effect[column, phase, side] * prices[ALIGNED, slot.bus, phase, side]
+                    + slot.effect[column, phase, other] * prices[OPPOSED, slot.bus, phase, other]
+                    + slot.share[phase] * prices[THROUGH, slot.bus, phase, side]
+                )
+            slot_price[index, column] = price
 
 
 @inner_kernel

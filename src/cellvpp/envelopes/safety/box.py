@@ -1,7 +1,7 @@
 """The box row, and lease rule 6 on it: how far limits must fall, and how far they may rise.
 
-Each function moves a connection only for the rows that it worsens, and needs no search, because a
-row is linear in the connections' reach.
+Each function moves a connection only for the rows that it worsens. It needs no bisection,
+because a row is linear in the connections' reach.
 """
 
 from typing import Final, NamedTuple
@@ -22,6 +22,7 @@ from cellvpp.envelopes.safety.trees import Trees
 # wrong impedance in time. It may always use `_MIN_GROWTH_PU`.
 _GROWTH_FRACTION: Final = 0.5
 _MIN_GROWTH_PU: Final = 0.01
+_STEP_FRACTIONS: Final = (0.999, 0.9, 0.7, 0.3, 0.0)  # of the free slack, that each step aims for
 # By which a voltage and a flow may pass their rows, for the rounding of float32 sums.
 _TOLERANCES: Final = np.array([2e-6, 1.0], np.float32).reshape(2, 1, 1, 1)
 
@@ -31,6 +32,10 @@ class Reach(NamedTuple):
 
     load_w: Float32Array  # that devices may cover besides the limit; zero for import
     capacity_w: Float32Array
+
+    @classmethod
+    def from_load(cls, load_w: Float32Array, capacity_w: Float32Array) -> "Reach":
+        return cls(np.stack([load_w, np.zeros_like(load_w)]), capacity_w)
 
     def compute_power_w(self, limits_w: Int32Array) -> Float32Array:
         return _compute_reach(self, limits_w)
@@ -51,8 +56,7 @@ def reduce_to_fit(
             break
         lower_w = np.minimum(floor_w, limits_w)
         base = compute_usage(trees, reach.compute_power_w(lower_w), selected)
-        shares = minimise_over_rows(trees, _divide_rows(room - base, usage - base), selected)
-        limits_w = _interpolate(reach, lower_w, limits_w, shares)
+        limits_w = _scale_growth(trees, (base, room - base), reach, lower_w, limits_w, selected)
     return limits_w
 
 
@@ -76,23 +80,42 @@ def limit_growth(
     )
     if not len(selected := np.flatnonzero(is_growing).astype(np.int32)):
         return limits_w
-    upper_w = np.maximum(charges_w, limits_w)
     base = compute_usage(trees, reach.compute_power_w(charges_w), selected)
-    free, growth = (
-        room - base,
-        compute_usage(trees, reach.compute_power_w(upper_w), selected) - base,
-    )
+    free = room - base
+    if len(exceeded := find_exceeded_trees(trees, room, base)):
+        shares = minimise_over_rows(trees, (free >= -_TOLERANCES).astype(np.float32), exceeded)
+        limits_w = _interpolate(reach, np.minimum(previous_w, limits_w), limits_w, shares)
     if is_gradual:
         step_pu = np.maximum(_GROWTH_FRACTION * free[VOLTAGE], _MIN_GROWTH_PU)
         np.minimum(free[VOLTAGE], step_pu, out=free[VOLTAGE])
-    shares = minimise_over_rows(trees, _divide_rows(free, growth), selected)
-    lower_w = np.where(shares < 0, previous_w, charges_w)
-    return _interpolate(reach, np.minimum(lower_w, limits_w), limits_w, shares)
+    upper_w = np.maximum(charges_w, limits_w)
+    return np.minimum(
+        limits_w, _scale_growth(trees, (base, free), reach, charges_w, upper_w, selected)
+    )
 
 
-def _divide_rows(free: Float32Array, growth: Float32Array) -> Float32Array:
-    """Return the share of `growth` that fits in `free`, which is negative for an exceeded row."""
-    return np.asarray((free + _TOLERANCES / 2) / np.maximum(growth, _TOLERANCES / 1000))
+def _scale_growth(
+    trees: Trees,
+    rows: tuple[Float32Array, Float32Array],
+    reach: Reach,
+    lower_w: Int32Array,
+    upper_w: Int32Array,
+    selected: Int32Array,
+) -> Int32Array:
+    """Return limits from `lower_w` to `upper_w` that have been evaluated, or else `lower_w`.
+
+    `rows` has the usage of `lower_w`, and what is free above it. One step is exact unless a holder
+    starts to absorb on its way.
+    """
+    base, free = rows[0], np.maximum(rows[1], 0)
+    for fraction in _STEP_FRACTIONS:
+        growth = compute_usage(trees, reach.compute_power_w(upper_w), selected) - base
+        if not len(selected := find_exceeded_trees(trees, free, growth)):
+            break
+        is_over = growth > free + _TOLERANCES
+        ratios = np.divide(fraction * free, growth, out=np.ones_like(free), where=is_over)
+        upper_w = _interpolate(reach, lower_w, upper_w, minimise_over_rows(trees, ratios, selected))
+    return upper_w
 
 
 @kernel

@@ -30,10 +30,10 @@ class Readings(NamedTuple):
     load_w: Float32Array  # zero where it is unknown
     unknown_load_w: Float32Array  # by which the true load may be larger
     uncontrolled_va: Phasors  # the load, and any power beyond the envelope
-    device_w: Float32Array  # inside the envelope
+    device_va: Phasors  # inside the envelope, with the absorption that it commands
     absorbed_var: Float32Array  # by volt-var response
     voltage_pu: Float32Array  # NaN where there is no reading
-    is_estimated: BoolArray  # `device_w` is no measurement of this sample
+    error_w: Float32Array  # (2, homes) by which the net power may overstate each direction
     is_stale: BoolArray  # the voltage is an earlier sample's, or a polled home's
     is_repeated: BoolArray  # an earlier sample had this reading
 
@@ -43,8 +43,9 @@ class Readings(NamedTuple):
         known_w, zeros = load_w.clip(0).astype(np.float32), np.zeros(len(load_w), np.float32)
         load_va = known_w * np.complex64(complex(1, tiers.planning.reactive_ratio))
         unknown_w, is_set = tiers.planned_load_w * (load_w == UNKNOWN), zeros > 0
+        device_va, error_w = 0 * load_va, np.stack([zeros, zeros])
         return cls(
-            known_w, unknown_w, -load_va, zeros, zeros, zeros + np.nan, is_set, is_set, is_set
+            known_w, unknown_w, -load_va, device_va, zeros, zeros + np.nan, error_w, is_set, is_set
         )
 
 
@@ -105,15 +106,23 @@ class StateEstimator:
             model_pu[..., EXPORT] = absorbing.voltage_pu + relief_pu
             yield
         if residual_pu is None:
-            if readings.device_w.any():
-                measured = self._solve_tiers(injected_va + readings.device_w, idle.tap_pu)
+            if readings.device_va.any():
+                measured = self._solve_tiers(injected_va + readings.device_va, idle.tap_pu)
             residual_pu = self._update_residuals(readings, measured.voltage_pu)
             yield
-        correction_pu, feeder_correction_pu = self._spread_residuals(readings, residual_pu)
+        correction_pu, feeder_correction_pu = self._spread_residuals(residual_pu)
         yield
         feeder_pu = idle.feeder_voltage_pu[..., None] * SIDE_SIGNS + feeder_correction_pu
         largest_load = bound_load_effect(tiers.cells.trees, readings.load_w, True)[..., ::-1]
         change = tiers.cell_drift + np.maximum(tiers.cell_step, largest_load)
+        if readings.error_w.any():
+            hidden_pu = self._bound_hidden_pu(readings, correction_pu)
+            correction_pu += hidden_pu
+            # A source at the edge of its planned band steps no further.
+            change[VOLTAGE] -= np.minimum(hidden_pu, tiers.planning.direct_change.source_step_pu)
+        # A rating needs no reserve for load beyond the planning bound.
+        unused_w = np.maximum(tiers.planned_flow_w + idle.flow_va.real, 0)
+        np.minimum(change[FLOW, ..., IMPORT], unused_w, out=change[FLOW, ..., IMPORT])
         cells = self._create_state(tiers.cells, model_pu + correction_pu, absorbing.flow_va, change)
         feeders = self._create_state(
             tiers.feeders, feeder_pu, absorbing.feeder_flow_va, tiers.feeder_change
@@ -143,7 +152,7 @@ class StateEstimator:
         return _Solution(voltage_pu, flow_va, feeder_pu, feeder_va, tap_pu)
 
     def _update_residuals(self, readings: Readings, model_pu: Float32Array) -> Float32Array:
-        """Stale readings count only in a cell that has no others."""
+        """A cell with only stale readings takes their mean, because each saw other loads."""
         trees = self._tiers.cells.trees
         residual_pu = readings.voltage_pu - gather_voltages(trees, model_pu)
         is_new = (readings.voltage_pu != self._voltage_pu) | (
@@ -154,17 +163,20 @@ class StateEstimator:
         is_frozen = abs(residual_pu - self._first_residual_pu) > _FROZEN_MOVEMENT_PU
         residual_pu[is_frozen | readings.is_stale] = np.nan
         if readings.is_stale.any():
-            has_none = np.logical_and.reduceat(np.isnan(residual_pu), trees.connection_start[:-1])
-            is_used = readings.is_stale & trees.expand_to_connections(has_none)
-            np.copyto(residual_pu, self._first_residual_pu, where=is_used)
+            first_homes, stale_pu = trees.connection_start[:-1], self._first_residual_pu
+            has_none = np.logical_and.reduceat(np.isnan(residual_pu), first_homes)
+            is_used = (
+                readings.is_stale & ~np.isnan(stale_pu) & trees.expand_to_connections(has_none)
+            )
+            sums_pu = np.add.reduceat(np.where(is_used, stale_pu, 0), first_homes)
+            mean_pu = sums_pu / np.maximum(np.add.reduceat(is_used, first_homes), 1)
+            np.copyto(residual_pu, trees.expand_to_connections(mean_pu), where=is_used)
         self.is_outlier = find_outliers(trees, residual_pu)
         residual_pu[self.is_outlier] = np.nan
         self.residual_pu = residual_pu
         return residual_pu
 
-    def _spread_residuals(
-        self, readings: Readings, residual_pu: Float32Array
-    ) -> tuple[Float32Array, Float32Array]:
+    def _spread_residuals(self, residual_pu: Float32Array) -> tuple[Float32Array, Float32Array]:
         """Return both tiers' corrections. Without readings, the source's planned band applies."""
         tiers = self._tiers
         cells, feeders = tiers.cells, tiers.feeders
@@ -178,13 +190,13 @@ class StateEstimator:
             inherited_pu += tiers.cell_unmetered_pu
             np.copyto(correction_pu, inherited_pu, where=np.isnan(correction_pu))
         self._offset_pu = np.nan_to_num(offset_pu)
-        if readings.is_estimated.any():
-            # Power that was overestimated hides part of N, but not the part that the model knows.
-            estimated_w = np.outer(SIDE_SIGNS, readings.device_w * readings.is_estimated).clip(0)
-            hidden_pu = tiers.compute_usage(estimated_w)[0][VOLTAGE]
-            prior_pu = cells.trees.expand_to_buses(tiers.refer_to_cells(tiers.feeder_prior_pu))
-            correction_pu += (prior_pu + tiers.cell_unmetered_pu - correction_pu).clip(0, hidden_pu)
+        np.maximum(correction_pu, tiers.least_correction_pu, out=correction_pu)
         return correction_pu, feeder_pu
+
+    def _bound_hidden_pu(self, readings: Readings, correction_pu: Float32Array) -> Float32Array:
+        """A wrong estimate of power hides part of N, but not the part that the model knows."""
+        usage, _ = self._tiers.compute_usage(readings.error_w)
+        return np.asarray((self._tiers.cell_prior_pu - correction_pu).clip(0, usage[VOLTAGE]))
 
     def _create_state(
         self, tier: Tier, signed_pu: Float32Array, flow_va: Phasors, change: Float32Array

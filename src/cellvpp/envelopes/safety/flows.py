@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from cellvpp.arrays import EXPORT, IMPORT, Float32Array, Int32Array
 from cellvpp.compiler import inline_kernel, inner_kernel, kernel
 from cellvpp.envelopes.safety.network import PHASE_SHARE
-from cellvpp.envelopes.safety.trees import ALIGNED, OPPOSED, Trees
+from cellvpp.envelopes.safety.trees import ABSORBED_VAR_PER_W, ABSORBING, Trees
 from cellvpp.vectorisation import get_span
 
 Phasors = NDArray[np.complex64]  # (buses, P) unless stated
@@ -103,6 +103,18 @@ def solve_flows(
     return magnitude_pu, bus_va
 
 
+@inline_kernel
+def _select_corner_va(
+    trees: Trees, connection: int, reach_w: Float32Array, phase: int, side: int
+) -> complex:
+    is_harmful = trees.slots[np.uint32(trees.connection_slot[connection])].is_harmful
+    base_w = min(reach_w[EXPORT, connection], trees.base_w[connection])
+    absorbing_w = (reach_w[EXPORT, connection] - base_w) * is_harmful[ABSORBING, phase, side]
+    if absorbing_w or is_harmful[EXPORT, phase, side]:
+        return complex(base_w + absorbing_w, -ABSORBED_VAR_PER_W * absorbing_w)
+    return complex(-reach_w[IMPORT, connection], 0.0)
+
+
 @kernel
 def calibrate_gains(
     trees: Trees,
@@ -130,10 +142,8 @@ def calibrate_gains(
         for corner in range(2 * phase_count):
             phase, side = corner // 2, corner % 2
             for connection in get_span(trees.connection_start, tree):
-                slot = trees.slots[np.uint32(trees.connection_slot[connection])]
-                exports = slot.is_harmful[ALIGNED if side == EXPORT else OPPOSED, phase, side]
-                power_w = reach_w[EXPORT, connection] if exports else -reach_w[IMPORT, connection]
-                _add_power(trees, connection, power_w + 0j, bus_va)
+                injected_va = _select_corner_va(trees, connection, reach_w, phase, side)
+                _add_power(trees, connection, injected_va, bus_va)
             _solve_tree(
                 trees, tree + 0, source_pu, (bus_va, linear_pu, current), min(sweep_count, 1)
             )

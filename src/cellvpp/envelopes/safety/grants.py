@@ -64,6 +64,7 @@ class CellDemand(NamedTuple):
     weights: Float32Array  # of the homes that ask for growth
     tolerance_pu: Float32Array  # (cells, P, 2) the largest allowance that suits `floor_w`
     growth_pu: Float32Array  # (cells, P, 2) how much of that `growth_w` would use
+    base_w: Float32Array  # (ports,) the export with no sure absorption
 
     def get_floor(self) -> Grant:
         return Grant(self.default_total_w, np.ceil(self.floor_w), self.tolerance_pu)

@@ -5,6 +5,7 @@ from typing import Final
 import numpy as np
 
 from cellvpp.arrays import (
+    EXPORT,
     IMPORT,
     MAX_HOME_POWER_W,
     BoolArray,
@@ -17,8 +18,8 @@ from cellvpp.envelopes.safety.flows import calibrate_gains
 from cellvpp.envelopes.safety.grants import Grant
 from cellvpp.envelopes.safety.network import UNLIMITED
 from cellvpp.envelopes.safety.sweeps import FLOW, VOLTAGE, compute_usage, find_trees
-from cellvpp.envelopes.safety.tiers import Tiers
-from cellvpp.envelopes.safety.trees import IMPORT_VA_PER_W
+from cellvpp.envelopes.safety.tiers import Tiers, add_absorption
+from cellvpp.envelopes.safety.trees import IMPORT_VA_PER_W, Trees
 
 # What all devices together may add at a bus that load alone takes to its limit or beyond.
 LEAST_ROOM_PU: Final = 0.0018
@@ -39,9 +40,11 @@ class Gains:
         self._calibrated_w = np.zeros((4, len(tiers.feeders.trees.connection_slot)), np.float32)
         self.values: Float32Array = np.ones_like(tiers.cell_unmetered_pu)
 
-    def calibrate_cells(self, state: State, room_pu: Float32Array, power_w: Float32Array) -> bool:
-        """Make `values` valid for the box of `power_w`, and return whether any has changed."""
-        tiers, trees, load_va = self._tiers, self._tiers.cells.trees, state.uncontrolled_va
+    def calibrate_cells(
+        self, trees: Trees, state: State, room_pu: Float32Array, power_w: Float32Array
+    ) -> None:
+        """Make `values` valid for the box of `power_w`."""
+        tiers, load_va = self._tiers, state.uncontrolled_va
         load_w = np.stack([load_va.real, load_va.imag])
         port_w = np.vstack([tiers.sum_ports(power_w), tiers.sum_ports(load_w)])
         change_w = abs(port_w - self._calibrated_w).sum(axis=0)
@@ -54,15 +57,24 @@ class Gains:
             calibrate_gains(trees, power, state.terminal_pu, self._edges_pu, cells, self.values)
             ports = np.add.outer(trees.phase_count * cells, np.arange(trees.phase_count))
             self._calibrated_w[:, ports] = port_w[:, ports]
-        return bool(len(cells))
 
 
 class CellRows:
     """A cell's rows use N plus its grant's allowance in place of its terminal voltage."""
 
-    def __init__(self, tiers: Tiers, state: State, capacity_w: Float32Array, gains: Gains) -> None:
-        self.tiers, self.trees, self.state, self._gains = tiers, tiers.cells.trees, state, gains
-        self.reach = Reach(np.stack([state.load_w, np.zeros_like(state.load_w)]), capacity_w)
+    def __init__(
+        self,
+        tiers: Tiers,
+        state: State,
+        capacity_w: Float32Array,
+        gains: Gains,
+        unabsorbed_w: Float32Array | None = None,
+    ) -> None:
+        """A home is sure to absorb only for its net export above `unabsorbed_w`."""
+        self.tiers, self.state, self._gains = tiers, state, gains
+        base_w = None if unabsorbed_w is None else state.load_w + unabsorbed_w
+        self.trees = add_absorption(tiers.cells.trees, base_w)
+        self.reach = Reach.from_load(state.load_w, capacity_w)
         self._roots = self.trees.bus_start[:-1]
         self._voltage_room_pu = np.maximum(state.cells.voltage_room_pu, LEAST_ROOM_PU)
         # A rating limits current. Homes that export at the rating are above their transformer's N.
@@ -74,6 +86,7 @@ class CellRows:
         voltage_pu = self.trees.expand_to_buses(planning.voltage_min_pu + above_limit_pu)
         self._flow_room_w = _compute_flow_room(state.cells, tiers.cell_rating_va * voltage_pu)
         self._above_limit_pu = above_limit_pu
+        self._flow_room_w[..., EXPORT] /= tiers.export_va_per_w[0]
 
     def compute_room(self, allowance_pu: Float32Array) -> Float32Array:
         """Return what the homes' box may use of each row, in the linear model, with no budget."""
@@ -116,16 +129,31 @@ class CellRows:
         budget_w = np.ceil(usage[FLOW, self._roots].reshape(-1, 2).T, order="C")
         return Grant(self.sum_limits(limits_w), budget_w, self.compute_tolerance_pu(usage[VOLTAGE]))
 
+    def sum_unabsorbed_export(self, limits_w: Int32Array) -> Float32Array:
+        """Return each port's reach with no sure absorption, or infinity if no home absorbs."""
+        base_w = np.minimum(self.reach.compute_power_w(limits_w)[EXPORT], self.trees.base_w)
+        total_w, counts = self.tiers.sum_ports(np.stack([base_w, self.trees.base_column]))
+        return np.where(counts > 0, total_w, np.float32(np.inf))
+
+    def create_feeder_trees(self, limits_w: Int32Array) -> Trees:
+        return add_absorption(self.tiers.feeders.trees, self.sum_unabsorbed_export(limits_w))
+
+    def compute_terminal_effect_pu(self, limits_w: Int32Array) -> Float32Array:
+        """Return how far the box of all cells' `limits_w` moves each cell's MV bus from N."""
+        trees = self.create_feeder_trees(limits_w)
+        port_w = self.tiers.sum_ports(self.reach.compute_power_w(limits_w))
+        return np.asarray(compute_usage(trees, port_w)[VOLTAGE, self.tiers.port_buses])
+
     def sum_limits(self, limits_w: Int32Array) -> Int32Array:
         first_homes = self.trees.connection_start[:-1]
         return np.asarray(np.add.reduceat(np.maximum(limits_w, 0), first_homes, 1, np.int32))
 
-    def calibrate_gains(self, allowance_pu: Float32Array, limits_w: Int32Array) -> bool:
+    def calibrate_gains(self, allowance_pu: Float32Array, limits_w: Int32Array) -> None:
         room_pu, power_w = (
             self._subtract_allowance(allowance_pu),
             self.reach.compute_power_w(limits_w),
         )
-        return self._gains.calibrate_cells(self.state, room_pu, power_w)
+        self._gains.calibrate_cells(self.trees, self.state, room_pu, power_w)
 
     def reduce_limits(
         self, grant: Grant, floors_w: list[Int32Array], limits_w: Int32Array
@@ -138,8 +166,14 @@ class CellRows:
     def limit_growth(
         self, grant: Grant, charges_w: Int32Array, previous_w: Int32Array, limits_w: Int32Array
     ) -> Int32Array:
-        """Return the part of `limits_w` that may be live together with `charges_w`."""
-        room = self.compute_room(grant.allowance_pu)
+        """Return the part of `limits_w` that may be live together with `charges_w`.
+
+        Load that has risen since the grants can take the cells' reach beyond their allowances.
+        """
+        if not (limits_w > previous_w).any():
+            return limits_w
+        effect_pu = self.compute_terminal_effect_pu(np.maximum(charges_w, limits_w))
+        room = self.compute_room(np.maximum(grant.allowance_pu, effect_pu))
         room, held_w = self.apply_budgets(room, grant.budget_w), (charges_w, previous_w)
         limits_w = limit_growth(self.trees, room, self.reach, held_w, limits_w, is_gradual=True)
         upper_w = self._scale_totals(charges_w, np.maximum(charges_w, limits_w), grant.total_w)
@@ -176,13 +210,16 @@ class FeederRows:
         rating_factor: Float32Array,
         floor: Grant,
         default_total_w: Int32Array,
+        base_w: Float32Array | None = None,
     ) -> None:
         """No rating or derate goes below the budgets of `floor`, or below `default_total_w`."""
         self._default_total_w = default_total_w
-        self.tiers, self.trees, self.state, self.floor = tiers, tiers.feeders.trees, state, floor
+        self.tiers, self.state, self.floor = tiers, state, floor
+        self.trees = add_absorption(tiers.feeders.trees, base_w)
         self.reach = Reach(np.zeros_like(floor.budget_w), np.full_like(floor.budget_w, UNLIMITED))
         rating_va = tiers.derate_feeders(rating_factor)
         room_w = _compute_flow_room(state, rating_va)
+        room_w[..., EXPORT] /= tiers.export_va_per_w[1]
         room_w[..., IMPORT] /= abs(IMPORT_VA_PER_W)
         floor_flow_w = compute_usage(self.trees, floor.budget_w)[FLOW]
         total_flow_w = compute_usage(self.trees, self._divide_totals(floor.total_w))[FLOW]
@@ -202,7 +239,8 @@ class FeederRows:
         return room
 
     def compute_allowance_pu(self, budget_w: Float32Array) -> Float32Array:
-        return self.tiers.compute_terminal_effect_pu(budget_w)
+        """Return how far any powers inside `budget_w` move each cell's MV bus from N."""
+        return np.asarray(compute_usage(self.trees, budget_w)[VOLTAGE, self.tiers.port_buses])
 
     def evaluate_fit(self, grant: Grant) -> BoolArray:
         """Return, for each tree, whether `grant` fits the rows of the MV buses and branches."""

@@ -9,19 +9,21 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float32Array, Int32Array
-from cellvpp.compiler import inline_kernel, inner_kernel, kernel
-from cellvpp.envelopes.safety.trees import ALIGNED, OPPOSED, THROUGH, Trees
+from cellvpp.arrays import EXPORT, IMPORT, BoolArray, Float32Array, Int32Array
+from cellvpp.compiler import inner_kernel, kernel
+from cellvpp.envelopes.safety.trees import (
+    ABSORBING,
+    ALIGNED,
+    COLUMN_COUNT,
+    EITHER,
+    OPPOSED,
+    THROUGH,
+    Trees,
+)
 from cellvpp.vectorisation import get_span
 
 VOLTAGE: Final = 0
 FLOW: Final = 1
-
-
-@inline_kernel
-def get_direction(kind: int, side: int) -> int:
-    """Return the direction of the power that has this kind of effect on `side`."""
-    return 1 - side if kind == OPPOSED else side
 
 
 @inner_kernel
@@ -34,21 +36,26 @@ def clear_effects(trees: Trees, tree: int, effects: Float32Array) -> None:
 
 @inner_kernel
 def sweep_effects(trees: Trees, tree: int, slot_w: Float32Array, effects: Float32Array) -> None:
-    """Write one tree's `effects`. `slot_w`, of shape (slots, 2), becomes the sums below."""
+    """Write one tree's `effects`. `slot_w`, by slot and column, becomes the sums below."""
     slots, phase_count = trees.slots, len(trees.slots[0].load_effect)
     clear_effects(trees, tree, effects)
     for position in range(trees.slot_start[tree + 1] - 1, trees.slot_start[tree] - 1, -1):
         index = np.uint32(position)
-        slot, power_w = slots[index], (slot_w[index, 0], slot_w[index, 1])
-        if slot.parent != index:
-            slot_w[slot.parent, 0] += power_w[0]
-            slot_w[slot.parent, 1] += power_w[1]
-        own_bus = slot.bus
-        for kind in range(3):
-            for phase in range(phase_count):
-                for side in range(2):
-                    effect = slot.effect[kind, phase, side] * power_w[get_direction(kind, side)]
-                    effects[kind, own_bus, phase, side] += effect
+        slot, own_bus = slots[index], slots[index].bus
+        power_w = slot_w[index, 0], slot_w[index, 1], slot_w[index, 2], slot_w[index, 3]
+        for column in range(COLUMN_COUNT if slot.parent != index else 0):
+            slot_w[slot.parent, column] += slot_w[index, column]
+        export_w = power_w[EXPORT] + power_w[ABSORBING] + power_w[EITHER]
+        for phase in range(phase_count):
+            effects[THROUGH, own_bus, phase, EXPORT] += slot.share[phase] * export_w
+            effects[THROUGH, own_bus, phase, IMPORT] += slot.share[phase] * power_w[IMPORT]
+            for side in range(2):
+                by_import = slot.effect[IMPORT, phase, side] * power_w[IMPORT]
+                by_export = slot.effect[EXPORT, phase, side] * power_w[EXPORT]
+                by_export += slot.effect[ABSORBING, phase, side] * power_w[ABSORBING]
+                by_export += slot.effect[EITHER, phase, side] * power_w[EITHER]
+                effects[ALIGNED, own_bus, phase, side] += by_import if side else by_export
+                effects[OPPOSED, own_bus, phase, side] += by_export if side else by_import
     for bus in get_span(trees.bus_start, tree):
         parent = trees.branches[bus].parent
         for kind in range(THROUGH if parent != bus else 0):
@@ -62,12 +69,17 @@ def compute_effects(trees: Trees, power_w: Float32Array, selected: Int32Array) -
     """Return the worst effects of any powers up to `power_w`, or zero outside `selected` trees."""
     phase_count = len(trees.slots[0].load_effect)
     effects = np.zeros((3, len(trees.branches), phase_count, 2), np.float32)
-    slot_w = np.zeros((len(trees.slots), 2), np.float32)
+    slot_w = np.zeros((len(trees.slots), COLUMN_COUNT), np.float32)
     for tree in selected:
         for connection in get_span(trees.connection_start, tree):
-            slot = np.uint32(trees.connection_slot[connection])
-            slot_w[slot, 0] += power_w[0, connection]
-            slot_w[slot, 1] += power_w[1, connection]
+            slot, export_w = (
+                np.uint32(trees.connection_slot[connection]),
+                power_w[EXPORT, connection],
+            )
+            base_w = min(export_w, trees.base_w[connection])
+            slot_w[slot, trees.base_column[connection]] += base_w
+            slot_w[slot, ABSORBING] += export_w - base_w
+            slot_w[slot, IMPORT] += power_w[IMPORT, connection]
         sweep_effects(trees, tree + 0, slot_w, effects)
     return effects
 
@@ -99,7 +111,7 @@ def minimise_over_rows(trees: Trees, values: Float32Array, selected: Int32Array)
     The result is at most 1. This overwrites `values`, which has the shape of rows.
     """
     slots, phase_count = trees.slots, len(trees.slots[0].load_effect)
-    by_slot = np.ones((len(slots), 2), np.float32)
+    by_slot = np.ones((len(slots), COLUMN_COUNT), np.float32)
     result = np.ones((2, len(trees.connection_slot)), np.float32)
     for tree in selected:
         for bus in range(trees.bus_start[tree + 1] - 1, trees.bus_start[tree], -1):
@@ -109,19 +121,19 @@ def minimise_over_rows(trees: Trees, values: Float32Array, selected: Int32Array)
                     values[above] = min(values[above], values[VOLTAGE, bus, phase, side])
         for index in get_span(trees.slot_start, tree):
             slot = slots[index]
-            by_slot[index, 0], by_slot[index, 1] = by_slot[slot.parent, 0], by_slot[slot.parent, 1]
-            for kind in range(3):
+            for column in range(COLUMN_COUNT):
+                least = by_slot[slot.parent, column]
                 for phase in range(phase_count):
+                    flow = values[FLOW, slot.bus, phase, int(column == IMPORT)]
+                    least = min(least, flow if slot.share[phase] else least)
                     for side in range(2):
-                        if slot.is_harmful[kind, phase, side]:
-                            value = values[kind // THROUGH, slot.bus, phase, side]
-                            own = index, get_direction(kind, side)
-                            by_slot[own] = min(by_slot[own], value)
+                        value = values[VOLTAGE, slot.bus, phase, side]
+                        least = min(least, value if slot.is_harmful[column, phase, side] else least)
+                by_slot[index, column] = least
         for connection in get_span(trees.connection_start, tree):
-            for direction in range(2):
-                result[direction, connection] = by_slot[
-                    trees.connection_slot[connection], direction
-                ]
+            own = np.uint32(trees.connection_slot[connection])
+            result[EXPORT, connection] = by_slot[own, trees.base_column[connection]]
+            result[IMPORT, connection] = by_slot[own, IMPORT]
     return result
 
 
@@ -141,7 +153,7 @@ def bound_load_effect(trees: Trees, load_w: Float32Array, is_single: bool) -> Fl
             slot_w[slot.parent] = max(above_w, power_w) if is_single else above_w + power_w
         for phase in range(phase_count):
             for row, side in ((VOLTAGE, 0), (VOLTAGE, 1), (FLOW, 1)):
-                per_w = slot.effect[THROUGH, phase, side] if row else slot.load_effect[phase, side]
+                per_w = slot.share[phase] if row else slot.load_effect[phase, side]
                 used = rows[row, slot.bus, phase, side]
                 added = max(per_w * power_w - used, 0) if is_single else per_w * power_w
                 rows[row, slot.bus, phase, side] = used + added

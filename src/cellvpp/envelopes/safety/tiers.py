@@ -1,10 +1,10 @@
 """Both tiers of a shard, with everything about them that no reading changes."""
 
-from typing import Any
+from typing import Any, Final
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, Float32Array
+from cellvpp.arrays import EXPORT, IMPORT, BoolArray, Float32Array
 from cellvpp.compiler import kernel
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.network import (
@@ -15,6 +15,7 @@ from cellvpp.envelopes.safety.network import (
 )
 from cellvpp.envelopes.safety.sweeps import FLOW, VOLTAGE, bound_load_effect, compute_usage
 from cellvpp.envelopes.safety.trees import (
+    EITHER,
     Trees,
     accumulate_paths,
     build_cell_tier,
@@ -23,6 +24,9 @@ from cellvpp.envelopes.safety.trees import (
 from cellvpp.grid.model import Grid
 from cellvpp.grid.substations import find_outlets, find_source_start, join_feeders
 from cellvpp.vectorisation import get_span
+
+# The flow per watt of export that absorbs: 1.12 by itself, and more beside the load's own var.
+_ABSORBING_VA_PER_W: Final = 1.2
 
 
 class Tiers:
@@ -47,6 +51,7 @@ class Tiers:
         self._set_source_bands()
         self._set_ratings()
         self._set_change_bounds()
+        self._choose_absorbing_cells()
 
     def sum_ports(self, power_w: Float32Array) -> Float32Array:
         """Sum the homes' `power_w` to shape (2, ports)."""
@@ -55,10 +60,6 @@ class Tiers:
     def refer_to_cells(self, feeder_pu: Float32Array) -> Float32Array:
         """Return the value of `feeder_pu`, of shape (MV buses, ...), at each cell's LV source."""
         return np.ascontiguousarray((feeder_pu[self.port_buses].T * self.ratio).T)
-
-    def compute_terminal_effect_pu(self, budget_w: Float32Array) -> Float32Array:
-        """Return how far any powers inside the ports' `budget_w` move each cell's MV bus."""
-        return np.asarray(compute_usage(self.feeders.trees, budget_w)[VOLTAGE, self.port_buses])
 
     def compute_usage(self, power_w: Float32Array) -> tuple[Float32Array, Float32Array]:
         """Return the rows of each tier that the homes' box uses, through both tiers."""
@@ -103,6 +104,13 @@ class Tiers:
             half_width_pu[zone] = (highest_pu - lowest_pu) / 2
         self._feeder_unmetered_pu = accumulate_paths(self.feeders.forest, self.feeders.unmetered_pu)
         self.feeder_prior_pu = half_width_pu[:, None, None] + self._feeder_unmetered_pu
+        terminal_pu = self.cells.trees.expand_to_buses(self.refer_to_cells(self.feeder_prior_pu))
+        self.cell_prior_pu: Float32Array = terminal_pu + self.cell_unmetered_pu
+        # Readings make N better than the model only as far as the source or a tap can explain.
+        self.least_correction_pu = -self.cell_prior_pu[..., ::-1]
+        self.least_correction_pu[
+            self.cells.trees.expand_to_buses(self._zone_pu[self.port_buses] > 0)
+        ] = -1
 
     def _set_ratings(self) -> None:
         """A feeder's rating is also published as power, so a high voltage does not raise it."""
@@ -134,8 +142,54 @@ class Tiers:
         self.cell_drift = bound_load_effect(cells, drift_w, False)
         terminal_pu = self.refer_to_cells(self.feeder_change[VOLTAGE])
         self.cell_drift[VOLTAGE] += cells.expand_to_buses(terminal_pu) + self.cell_unmetered_pu
+        home_counts = compute_usage(cells, np.ones((2, len(step_w)), np.float32))[FLOW, ..., IMPORT]
+        self.planned_flow_w = self.planning.compute_load_bound_w(home_counts).astype(np.float32)
         # Load can drift down as well.
         self.cell_drift[FLOW, ..., EXPORT] = self.cell_drift[FLOW, ..., IMPORT] / 4
+
+    def _choose_absorbing_cells(self) -> None:
+        """A three-phase cell absorbs if its solar reaches the upper limit well before a rating."""
+        solar_w, feeders = self.grid.homes.solar_w.astype(np.float32), self.feeders.trees
+        usage, _ = self.compute_usage(np.stack([solar_w, np.zeros_like(solar_w)]))
+        trees, source_pu = self.cells.trees, feeders.expand_to_buses(self.source_pu)
+        no_load_pu = self.refer_to_cells(source_pu + self.compute_tap_rise_pu(source_pu))[:, 0]
+        rise_pu, loading = (
+            np.maximum.reduceat(rows[..., EXPORT].max(axis=1), trees.bus_start[:-1])
+            for rows in (usage[VOLTAGE], usage[FLOW] / self.cell_rating_va)
+        )
+        room_pu = (self.planning.voltage_max_pu - no_load_pu) * (
+            _ABSORBING_VA_PER_W * loading
+        ).clip(1)
+        self.is_absorbing = (
+            (rise_pu > room_pu)
+            & self.planning.reactive_power
+            & self.planning.measured_state
+            & (trees.phase_count > 1)
+        )
+        self.derate_export(self.is_absorbing)
+
+    def derate_export(self, is_absorbing: BoolArray) -> None:
+        """Make the ratings cover the reactive power of the cells that are marked."""
+        trees, feeders, solar_w = (
+            self.cells.trees,
+            self.feeders.trees,
+            self.grid.homes.solar_w.astype("f4"),
+        )
+        absorbing_w = solar_w * trees.expand_to_connections(is_absorbing)
+        below_w = compute_usage(feeders, self.sum_ports(np.stack([absorbing_w, solar_w])))[FLOW]
+        shares = (
+            trees.expand_to_buses(is_absorbing)[:, None],
+            below_w[..., 0] / below_w[..., 1].clip(1),
+        )
+        # By LV and by MV bus, and phase:
+        self.export_va_per_w = [1 + np.float32(_ABSORBING_VA_PER_W - 1) * share for share in shares]
+
+
+def add_absorption(trees: Trees, base_w: Float32Array | None) -> Trees:
+    """Let each connection's export absorb above its `base_w`, which may be infinite."""
+    if base_w is None:
+        return trees
+    return trees._replace(base_column=(base_w < np.inf) * np.uint8(EITHER), base_w=base_w)
 
 
 @kernel

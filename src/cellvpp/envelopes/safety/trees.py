@@ -22,6 +22,7 @@ from cellvpp.arrays import (
     Float64Array,
     Int32Array,
     Int64Array,
+    UInt8Array,
 )
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.safety.network import (
@@ -39,6 +40,14 @@ ALIGNED: Final = 0
 OPPOSED: Final = 1
 THROUGH: Final = 2
 
+# Columns of a slot's power. The first two are the directions, at unity power factor.
+ABSORBING: Final = 2  # export with `ABSORBED_VAR_PER_W`
+EITHER: Final = 3  # export with or without it
+COLUMN_COUNT: Final = 4
+
+# Below tan(30 degrees), where absorption starts to raise another phase through the neutral.
+ABSORBED_VAR_PER_W: Final = 0.5
+
 SIDE_SIGNS: Final = np.array([1, -1], np.float32)
 # What a feeder carries per watt that a cell's devices import, with the cell's losses.
 IMPORT_VA_PER_W: Final = 1.08 + 0.1j
@@ -53,9 +62,10 @@ def _get_dtypes(phase_count: int) -> tuple[np.dtype[Any], np.dtype[Any]]:
     slot = [
         ("parent", np.uint32),
         ("bus", np.uint32),
-        ("effect", np.float32, (3, phase_count, 2)),  # per watt, by kind, phase and side
+        ("share", np.float32, (phase_count,)),  # of the power, in each phase of the branch
+        ("effect", np.float32, (COLUMN_COUNT, phase_count, 2)),  # on each side's voltage, per watt
         ("load_effect", np.float32, (phase_count, 2)),  # on voltage, per watt of added load
-        ("is_harmful", np.uint8, (3, phase_count, 2)),  # the effect of the whole path is positive
+        ("is_harmful", np.uint8, (COLUMN_COUNT, phase_count, 2)),  # over the whole path
     ]
     return np.dtype(branch), np.dtype(slot, align=True)
 
@@ -70,6 +80,9 @@ class Trees(NamedTuple):
     connection_set: Int32Array  # the row of `PHASE_SHARE`
     branches: RecordArray  # (buses,)
     slots: RecordArray
+    # A connection's export is in its `base_column` up to its `base_w`, and ABSORBING above that.
+    base_column: UInt8Array
+    base_w: Float32Array
 
     @property
     def phase_count(self) -> int:
@@ -130,11 +143,10 @@ def build_feeder_tier(grid: Grid, planning: Planning) -> Tier:
     tier = _build_tier(forest, impedance_pu, spread_pu, IMPORT_VA_PER_W, planning)
 
     slots = tier.trees.slots
-    slots["effect"][:, :THROUGH, :, IMPORT] /= planning.voltage_min_pu
+    slots["effect"][..., IMPORT] /= planning.voltage_min_pu
     # The three-phase equivalent of a single-phase branch divides all power equally.
     is_equivalent = (abs(negative_pu) < 1e-3 * abs(positive_pu))[slots["bus"]]
-    slots["effect"][is_equivalent, THROUGH] = 1 / phase_count
-    slots["is_harmful"][is_equivalent, THROUGH] = True
+    slots["share"][is_equivalent] = 1 / phase_count
     return tier
 
 
@@ -217,12 +229,10 @@ def _build_tier(
     def subtract_parents(effect: Float64Array) -> Float64Array:
         return np.asarray(effect - (effect[slots["parent"]].T * (forest.parent[buses] >= 0)).T)
 
-    effect = np.stack([split_signs(1.0), split_signs(-import_va_per_w)], axis=1)
-    effect[..., IMPORT] = effect[:, ::-1, :, IMPORT]
-    slots["effect"][:, :THROUGH] = subtract_parents(effect)
-    slots["effect"][:, THROUGH] = shares[..., None]
-    slots["is_harmful"][:, THROUGH] = shares[..., None] > 0
-    slots["is_harmful"][:, :THROUGH] = effect > 0
+    columns = list(map(split_signs, (1.0, -import_va_per_w, 1 - 1j * ABSORBED_VAR_PER_W)))
+    effect = np.stack([*columns, np.maximum(columns[EXPORT], columns[ABSORBING])], axis=1)
+    slots["effect"], slots["is_harmful"] = subtract_parents(effect), effect > 0
+    slots["share"] = shares
     slots["load_effect"] = subtract_parents(split_signs(-1 - 1j * planning.reactive_ratio))
     trees = Trees(
         forest.bus_start,
@@ -232,6 +242,8 @@ def _build_tier(
         connection_set,
         branches,
         slots,
+        np.full(len(connection_set), EXPORT, np.uint8),
+        np.full(len(connection_set), np.inf, np.float32),
     )
     return Tier(forest, trees, *_bound_unmetered_power(forest, impedance_pu))
 

@@ -3,7 +3,8 @@
 import numpy as np
 
 from cellvpp.arrays import BATTERY, SOLAR, BoolArray, Float32Array, Int32Array, Int64Array
-from cellvpp.audit.true_state import HomePowers, sum_devices
+from cellvpp.audit.power_flow import Injections
+from cellvpp.audit.true_state import HomePowers
 from cellvpp.compiler import kernel
 from cellvpp.simulator.field_settings import FieldModel
 from cellvpp.simulator.fleet.batteries import sum_energy_by_cell
@@ -29,6 +30,7 @@ class Sensors:
         errors_mpu = np.rint(1000 * model.voltage_error_pu * voltage_errors)
         self._voltage_error_mpu = errors_mpu.astype(np.int8)
         self._false_voltages_mpu: dict[int, int] = {}  # by home
+        self._net_export = np.zeros((2, len(gain)), np.float32)
 
     def measure_powers(self, availability_error_w: Int32Array, now_s: float) -> None:
         self.measured_s = now_s
@@ -56,9 +58,18 @@ class Sensors:
         true_wh = (batteries.energy_wh[indices] - batteries.reserve_wh[indices]).clip(0)
         return np.asarray(self._battery_gain[indices] * true_wh, np.int32)
 
+    def record_solution(self, injections: Injections, feeders: range) -> None:
+        """A meter samples its power together with its voltage, which `feeders` have just got."""
+        grid = self._equipment.grid
+        cells = grid.mv.connection_start[[feeders.start, feeders.stop]]
+        homes = slice(*grid.lv.connection_start[cells])
+        self._net_export[0, homes] = injections.active_w[homes]
+        self._net_export[1, homes] = injections.reactive_var[homes]
+
     def measure_net_export(self, homes: Int64Array) -> Int32Array:
         """Return the net active and reactive export of `homes`, of shape (2, homes)."""
-        return _measure_net_export(self.powers, self._equipment.export_var, self._gain, homes)
+        gain = np.float32(1) if self._gain is None else self._gain.take(homes)
+        return np.asarray(gain * self._net_export.take(homes, axis=1), np.int32)
 
     def set_voltage_faults(self, readings_pu: dict[int, float | None]) -> None:
         """Fix the readings of some homes. None keeps a home's present reading."""
@@ -66,18 +77,6 @@ class Sensors:
             home: self.measure_voltages_mpu()[home] if pu is None else round(1000 * pu)
             for home, pu in readings_pu.items()
         }
-
-
-@kernel
-def _measure_net_export(
-    measured: HomePowers, true_var: Float32Array, gain: Float32Array | None, homes: Int64Array
-) -> Int32Array:
-    export = np.empty((2, len(homes)), np.int32)
-    for index in range(len(homes)):
-        home = np.uint64(homes[index])
-        export[0, index] = sum_devices(measured.actual_w, int(home)) - measured.load_w[home]
-        export[1, index] = true_var[home] if gain is None else true_var[home] * gain[home]
-    return export
 
 
 @kernel

@@ -192,6 +192,7 @@ class ShardSimulation:
         for feeders in self._slices:
             yield
             solution = homes.equipment.network.try_solve_feeders(injections, feeders)
+            homes.sensors.record_solution(injections, feeders)
             homes.audit.check_step(solution, injections, feeders)
         if row_time_s is not None:
             self._record_trace(row_time_s, injections, export_limit_w)

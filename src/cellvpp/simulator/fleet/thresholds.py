@@ -15,8 +15,8 @@ from cellvpp.arrays import EXPORT, IMPORT, MAX_HOME_POWER_W, BoolArray, Float32A
 from cellvpp.audit.power_flow import Injections, PowerFlow
 from cellvpp.audit.true_state import ControllerState, HomePowers
 from cellvpp.compiler import kernel
-from cellvpp.envelopes.measured.inverters import InverterState
 from cellvpp.protocol.gateway_frames import Envelopes
+from cellvpp.simulator.fleet.inverter_capacity import InverterState
 from cellvpp.simulator.fleet.link import select_answers
 
 # Rows of the response terms of homes' envelopes. They are 0 where a home has none.

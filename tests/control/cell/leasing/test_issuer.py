@@ -1,8 +1,12 @@
+from cellvpp.audit.run import audit_run
 from cellvpp.leases.horizons import Horizon
 from cellvpp.leases.terms import LeaseRequest, Token
 from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.protocol.messages import Grants
+from cellvpp.simulator.field_settings import FieldSettings
+from tests.control.cell.leasing.plant import Plant
 from tests.control.support import hold_messages
+from tests.control.test_behaviour import FULL_EXPORT, play_scenario
 from tests.simulator.virtual.clusters import CELL_GROUP, record_messages, start_cluster
 
 
@@ -12,10 +16,16 @@ def test_round_ignores_a_token_and_a_grant_that_arrive_between_its_steps():
     cluster.run_for(12)
     head = cluster.list_heads(CELL_GROUP)[-1]
     issuer, [(gateway, request)] = head.envelopes.issuer, head.telemetry.list_requests()
-    grant_id, grant_expiry_s = issuer.grants.newest_id, issuer.grants.expiry_s[Horizon.FAST].max()
+    grant_id, grant_expiry_s = (
+        issuer.grants.get_oldest_id(),
+        issuer.grants.expiry_s[Horizon.FAST].max(),
+    )
+    rows = head.envelopes.sample.rows
     frames.clear()
 
-    steps = issuer.start_round(issuer.ledger.limits, None, lambda: None)
+    steps = issuer.start_round(
+        rows, (issuer.ledger.defaults, issuer.ledger.limits), lambda: None, None
+    )
     next(steps)
     issuer.grants.accept(held[-1].message)
     newer_token = Token(request.token.boot_id, request.token.time_s + 0.01)
@@ -24,5 +34,21 @@ def test_round_ignores_a_token_and_a_grant_that_arrive_between_its_steps():
     cluster.wait_until(lambda: frames)
 
     assert frames[0].token == request.token
-    assert issuer.released_id == grant_id < issuer.grants.newest_id
+    assert (
+        issuer.create_grant_request(rows, None).held_id == grant_id < issuer.grants.get_oldest_id()
+    )
     assert 0 < frames[0].duration_s.max() < grant_expiry_s - request.received_s
+
+
+def test_rounds_are_safe_whatever_the_planners_ask_for(monkeypatch):
+    monkeypatch.setattr("cellvpp.envelopes.plans.planner.allocate_claims", lambda *_: None)
+    fault = {"kind": "field_link", "offline": 0.5, "at_s": 20}
+    result = audit_run(play_scenario(FULL_EXPORT, duration_s=40, events=[fault]))
+    assert max(score.voltage_max_pu for score in result.scores) > 1.07
+    assert result.count_violations()["voltage"] == 0
+
+
+def test_direct_homes_make_room_beside_the_charges_of_polled_ones():
+    plant = Plant(field=FieldSettings(polled_fraction=0.6))
+    plant.step_source_to(1.112)
+    assert 0 < plant.run_for(20) <= 10

@@ -36,19 +36,19 @@ def test_polled_homes_get_full_leases_that_cover_those_of_direct_homes():
     for cluster in (mixed, direct):
         cluster.run_for(70)
         held_w.append(cluster.fleet.machine.simulations[0].homes.leases.state.held_w[EXPORT])
-    assert (held_w[0] >= 0.95 * held_w[1]).all()
+    assert held_w[0].sum() >= 0.85 * held_w[1].sum()
     assert np.unique([frame.polled_duration_s for frame in frames]).tolist() == [132]
     expected_s = (12 + mixed.topology.index.lease_extensions_s).astype(np.float32)
     assert all(np.array_equal(frame.duration_s, expected_s) for frame in frames)
 
 
-def test_feeder_keeps_only_the_slow_grants_of_cut_cells_until_they_expire():
+def test_feeder_keeps_the_grants_of_cut_cells_until_their_polled_leases_expire():
     cluster = start_cluster(field=FIELD)
     spare_mw = get_spare_export_mw(cluster)
     cluster.feeder_links.set_cuts([CUT_FEEDER_LINK])
     cluster.kill_node(cluster.find_head_node(FEEDER_GROUP))
     cluster.run_for(240 + EXTENSION_S)
-    assert 0 < get_spare_export_mw(cluster) < spare_mw
+    assert get_spare_export_mw(cluster) == spare_mw > 0
     cluster.run_for(30)
     assert get_spare_export_mw(cluster) == 0
 

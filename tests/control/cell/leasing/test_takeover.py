@@ -5,8 +5,8 @@ from cellvpp.protocol.gateway_frames import Envelopes, Poll
 from tests.control.model_change.support import compile_change, start_change, start_cluster
 
 
-def optimise_until_overdue(_planner, _grants, is_overdue):
-    while not is_overdue():
+def plan_forever(*_):
+    while True:
         yield
 
 
@@ -17,7 +17,7 @@ def test_renewal_of_inherited_leases_does_not_wait_for_a_slow_optimisation(monke
     def record_frame(packet):
         frame = packet.message
         if frame.model_version == 2:
-            monkeypatch.setattr(EnvelopePlanner, "optimise", optimise_until_overdue)
+            monkeypatch.setattr(EnvelopePlanner, "plan_cells", plan_forever)
             sent_s.setdefault((type(frame), frame.shard), cluster.loop.now_s)
 
     for frame_type in (Poll, Envelopes):

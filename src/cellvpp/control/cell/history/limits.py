@@ -19,18 +19,14 @@ def describe_sent_limits(
 ) -> HomeLimits:
     """Return the newest round's limits for the homes of `cells`, in new arrays."""
     home_start = model.devices.home_start[cells.start : cells.stop + 1]
-    homes, apply_limits = (
-        np.s_[:, home_start[0] : home_start[-1]],
-        envelopes.self_supply.apply_limits,
-    )
-    limits_w = apply_limits(envelopes.issuer.ledger.limits)[homes].copy()
-    ceilings_w = apply_limits(envelopes.backstop.ceilings_w)[homes]
-    network_limits_w = np.minimum(envelopes.limits.uncapped_w[homes], ceilings_w, order="C")
+    homes = np.s_[:, home_start[0] : home_start[-1]]
+    limits_w = envelopes.issuer.ledger.limits[homes].copy()
+    network_limits_w = envelopes.limits.uncapped_w[homes].copy()
     budget_w = envelopes.issuer.grants.get_grants(now_s)[:2, cells.start : cells.stop]
-    leased_w = np.add.reduceat(limits_w, home_start[:-1] - home_start[0], axis=1)
+    leased_w = np.add.reduceat(limits_w.clip(0), home_start[:-1] - home_start[0], axis=1)
     cell_causes = np.where(leased_w >= 0.99 * budget_w, Cause.FEEDER_BUDGET, Cause.CELL_NETWORK)
     causes = cell_causes.astype(np.int32).repeat(np.diff(home_start), axis=1)
-    causes[limits_w >= ceilings_w] = Cause.MEASURED_VOLTAGE
+    causes[limits_w < model.cells.signed_defaults_w[homes]] = Cause.MEASURED_VOLTAGE
     causes[limits_w >= model.register.cap_w[homes]] = Cause.CONTRACT
     is_capped = envelopes.limits.caps_w[homes] < network_limits_w
     np.negative(envelopes.limits.cap_numbers[homes], out=causes, where=is_capped)
@@ -54,7 +50,7 @@ class HeldLimits:
 
     @property
     def has_sent_round(self) -> bool:
-        return self._envelopes.issuer.is_leased is not None
+        return self._envelopes.has_planned_round
 
     def record_round(self, now_s: float) -> None:
         """Attribute the fetches since the previous call to the round of that call."""

@@ -3,6 +3,7 @@
 import numpy as np
 
 from cellvpp.arrays import BoolArray, Float64Array, Int32Array
+from cellvpp.envelopes.safety.grants import BAND, Grant, add_leased_rows
 from cellvpp.leases.holder import accept_leases, create_holders
 from cellvpp.leases.horizons import Horizon
 from cellvpp.leases.terms import LeaseId
@@ -10,20 +11,21 @@ from cellvpp.protocol.messages import Grants
 
 
 class HeldGrants:
-    """Each cell's newest grant of each horizon. They arrive together, under one lease id."""
+    """Each cell's newest grant, with its expiry for the leases of each horizon."""
 
-    def __init__(self, default_grants: Int32Array, boot_id: int, unused_s: Float64Array) -> None:
-        """A cell plans with `default_grants` until it has a grant, but leases nothing.
-
-        Fast grants last for the longest extension. Each cell ends its own `unused_s` earlier.
-        """
+    def __init__(
+        self, default_grants: Int32Array, phase_count: int, boot_id: int, unused_s: Float64Array
+    ) -> None:
+        """Grants last for the longest extension. Each cell ends its own `unused_s` earlier."""
         cell_count = default_grants.shape[1]
-        self._boot_id = boot_id
-        self._unused_s = unused_s
-        self._grants = np.stack([default_grants] * len(Horizon))
+        self._phase_count, self._boot_id, self._unused_s = phase_count, boot_id, unused_s
+        unlimited = Grant.create_unlimited(cell_count, phase_count)
+        self._grants = self._unlimited_grants = unlimited.to_rows(default_grants[BAND:])
+        self.default_grants = default_grants
+        self.is_below_defaults: BoolArray = np.zeros(unlimited.budget_w.shape, np.bool_)
+        self.unused_pu = unlimited.allowance_pu
         self.holders = create_holders(cell_count)
         self.expiry_s: Float64Array = np.full((len(Horizon), cell_count), -np.inf)
-        self.newest_id = LeaseId(0, 0)
 
     def accept(self, message: Grants) -> None:
         is_accepted = accept_leases(
@@ -36,12 +38,16 @@ class HeldGrants:
         durations_s = np.array([[np.inf], [message.slow_duration_s], [message.duration_s]])
         np.copyto(self.expiry_s, message.token.time_s + durations_s, where=is_accepted)
         self.expiry_s[Horizon.FAST] -= self._unused_s * is_accepted
-        np.copyto(self._grants, message.grants, where=is_accepted)
-        if is_accepted.any():
-            self.newest_id = max(self.newest_id, message.lease_id)
+        self._grants = np.where(is_accepted, message.grants, self._grants)
+        self.default_grants = np.where(is_accepted, message.default_grants, self.default_grants)
+        self.unused_pu = np.where(is_accepted[:, None, None], message.unused_pu, self.unused_pu)
+        is_accepted = is_accepted.repeat(self._phase_count)
+        self.is_below_defaults = np.where(
+            is_accepted, message.is_below_defaults, self.is_below_defaults
+        )
 
-    def holds_newest(self) -> BoolArray:
-        return np.equal(self.holders.lease_id, self.newest_id.pack())
+    def get_oldest_id(self) -> LeaseId:
+        return LeaseId.unpack(int(self.holders.lease_id.min()))
 
     def is_valid_at(
         self, now_s: float | Float64Array, horizon: Horizon = Horizon.FAST
@@ -50,13 +56,10 @@ class HeldGrants:
         return is_valid
 
     def get_grants(self, now_s: float) -> Int32Array:
-        """Return the fast grants, with the default grant in place of each that has expired."""
-        default, _, fast = self._grants
-        return np.asarray(np.where(self.is_valid_at(now_s), fast, default))
+        """Return the rows of the grants, with the default grant for each that has expired."""
+        return np.where(self.is_valid_at(now_s), self._grants, add_leased_rows(self.default_grants))
 
-    def nest_grants(self, now_s: float) -> Int32Array:
-        """Return, for each horizon, the maximum of the valid grants that last at least as long."""
-        is_valid = (self.expiry_s > now_s)[:, None]
-        valid = np.where(is_valid, self._grants, self._grants[Horizon.DEFAULT])
-        nested: Int32Array = np.maximum.accumulate(valid)
-        return nested
+    def get_planned_grant(self, now_s: float) -> Grant:
+        """A cell with no valid grant leases nothing, and plans as if it were alone."""
+        rows = np.where(self.is_valid_at(now_s), self._grants, self._unlimited_grants)
+        return Grant.from_rows(rows, self._phase_count)

@@ -1,38 +1,40 @@
-"""Turns desired limits into envelope leases: rules 2, 3, 7 and 8 on the cell's side."""
+"""Turns desired limits into envelope leases: rules 2, 3 and 6 to 8 on the cell's side."""
 
 from collections import deque
-from collections.abc import Callable
-from functools import cache, partial
+from collections.abc import Callable, Generator
 from typing import Final, NamedTuple
 
 import numpy as np
 
 from cellvpp.arrays import (
     EXPORT,
+    GRANT_ROW_COUNT,
     IMPORT,
+    UNKNOWN,
     BoolArray,
-    Float32Array,
     Float64Array,
     Int32Array,
     Int64Array,
 )
 from cellvpp.control.cell.caps.dispatch import CapDispatch
-from cellvpp.control.cell.leasing.grant_needs import GrantNeeds
 from cellvpp.control.cell.leasing.grants import HeldGrants
-from cellvpp.control.cell.measured_state import MeasuredState
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.scheduler import Task
+from cellvpp.control.shard_model import ShardModel
+from cellvpp.envelopes.safety.grants import BAND, CellDemand, Grant
+from cellvpp.envelopes.safety.rows import NO_POWER_W, CellRows
+from cellvpp.envelopes.safety.trees import ABSORBED_VAR_PER_W
 from cellvpp.leases.horizons import Horizon
-from cellvpp.leases.image import encode_change
-from cellvpp.leases.ledger import Ledger, Lifetimes, Requests, Round
+from cellvpp.leases.image import NO_CEILING, encode_change
+from cellvpp.leases.ledger import Ledger, Lifetimes, Proposal, Round
+from cellvpp.leases.selection import select_limits
 from cellvpp.leases.terms import LeaseClass, LeaseId, LeaseRequest
-from cellvpp.protocol.conditions import encode_conditions
+from cellvpp.leases.transition import Caps
 from cellvpp.protocol.entries import LeaseRound
 from cellvpp.protocol.gateway_frames import (
     LAPSED,
-    LEASED,
     NO_LEASE,
     OFFLINE,
     Envelopes,
@@ -55,18 +57,16 @@ class EnvelopeIssuer:
         self,
         context: HeadContext,
         state: CellState,
-        measured: MeasuredState,
+        model: ShardModel,
         telemetry: TelemetryStore,
-        is_polled: BoolArray,
     ) -> None:
         timing, home_start = context.timing, telemetry.table.home_start
-        model = measured.get_model(Horizon.DEFAULT)
-        self._context, self._state, self._measured = context, state, measured
+        self._context, self._planned, is_polled = context, model.cells, model.register.is_polled
+        self._is_polled = is_polled
         self._logged_image = state.ledger  # then each round's, which shares its unchanged arrays
         self._telemetry = telemetry
-        self._get_fit_cache = cache(measured.create_fit_cache)
         self._awaiting_commit: deque[Callable[[], None]] = deque(maxlen=_MAX_AWAITING_COUNT)
-        self._needs = GrantNeeds(measured)
+        self._default_grants = model.cells.signed_defaults_w, model.cells.default_grants
         topology = context.topology
         extension_s = topology.index.get_lease_extensions_s(topology.get_shard(context.group))
         self.direct_lease_s = timing.envelope_lease_s + extension_s  # (cells,)
@@ -75,19 +75,21 @@ class EnvelopeIssuer:
             lease_s = np.full_like(extension_s, timing.polled.lease_s)
             self._classes[Horizon.SLOW] = _HomeClass(timing.polled, is_polled, lease_s)
         self.grants = HeldGrants(
-            model.default_grants, context.boot_id, timing.lease_extension_s - extension_s
+            model.cells.default_grants,
+            topology.index.phase_count,
+            context.boot_id,
+            timing.lease_extension_s - extension_s,
         )
         lifetimes = Lifetimes(
             timing.compute_lifetime_s(timing.polled or LeaseClass()),
             timing.compute_lifetime_s(timing.direct),
         )
-        self.ledger = Ledger(model.default_limits_w, home_start, lifetimes, context.epoch)
+        self.ledger = Ledger(model.cells.signed_defaults_w, home_start, lifetimes, context.epoch)
         self.ledger.inherit(state.ledger, context.now_s + state.model.old_lease_s)
         # For the following rounds; replace the array to change it.
-        self.target_defaults_w = model.default_limits_w
+        self.target_defaults_w = model.cells.signed_defaults_w
         # As of the newest committed round:
-        self.released_id = LeaseId(0, 0)
-        self.has_released: BoolArray = np.zeros(self.grants.expiry_s.shape, np.bool_)
+        self._held_id = LeaseId(0, 0)
         self.is_leased: BoolArray | None = None  # (homes,)
         self.expiry_s = np.full(len(telemetry.status), -np.inf)
         # Homes that still report no lease, half a renewal period after they were sent one.
@@ -99,16 +101,24 @@ class EnvelopeIssuer:
         context, telemetry = self._context, self._telemetry
         homes, span = gateway.homes, gateway.home_span
         self.ledger.release(telemetry.settled_id[span], span.start)
-        reported_w = telemetry.default_w[:, span] * (telemetry.status[span] != OFFLINE)
+        reported_w = np.where(
+            telemetry.status[span] == OFFLINE, NO_POWER_W, telemetry.default_w[:, span]
+        )
         self.ledger.charge_reported_defaults(reported_w, span.start)
         since_s = self._unconfirmed_since_s[homes]
         since_s[telemetry.status[homes] != LAPSED] = np.inf
         self._unconfirmed_since_s[homes] = since_s  # a copy if `homes` is an index array
         self.is_refusing[homes] = since_s < context.now_s - context.timing.renewal_s / 2
 
-    def has_inherited_leases(self) -> bool:
-        """Return whether an online home holds a lease that this head has yet to renew."""
-        return bool((self._telemetry.status[self.expiry_s == -np.inf] == LEASED).any())
+    def find_reachable_homes(self) -> BoolArray:
+        """Mark the homes that get a lease in the next round, if their cell has a grant."""
+        has_class = np.logical_or.reduce([each.is_member for each in self._classes.values()])
+        return np.asarray(has_class & (self._telemetry.status != OFFLINE))
+
+    def select_defaults(self, desired_w: Int32Array) -> Int32Array:
+        """Homes write each new default to storage, so a lowered one returns only in full."""
+        lowered_w = np.minimum(desired_w, self.ledger.defaults)
+        return np.where(desired_w < self.target_defaults_w, lowered_w, self.target_defaults_w)
 
     def compute_unconfirmed_fraction(self, gateway: Gateway) -> float:
         """Return the fraction of homes that were lapsed, and have only just been sent a lease."""
@@ -118,89 +128,75 @@ class EnvelopeIssuer:
     def find_unsafe_defaults(self) -> Int64Array:
         """Return the homes whose old default keeps their cell from fitting its grant."""
         charges_w, now_s = self.ledger.default_charges, self._context.now_s
-        grants = self.grants.nest_grants(now_s)[Horizon.FAST]
-        is_unfit = (self._needs.compute_default_grants(charges_w) > grants).any(axis=0)
+        is_unfit = (
+            self._compute_default_grants() > self.grants.get_grants(now_s)[:GRANT_ROW_COUNT]
+        ).any(axis=0)
         is_unfit &= self.grants.is_valid_at(now_s)
         if not is_unfit.any():
             return np.zeros(0, np.int64)
         is_old = (charges_w > self.ledger.defaults).any(axis=0)
         return np.flatnonzero(is_old & self._telemetry.expand_to_homes(np.asarray(is_unfit)))
 
-    def set_ceilings(self, leases_w: Int32Array, defaults_w: Int32Array | None) -> None:
-        """Cap the leases of the following rounds, and the defaults that they send.
-
-        Homes write each new default to storage, so a capped default does not follow its cap upward.
-        """
-        ledger, target_w = self.ledger, self.target_defaults_w
-        if defaults_w is not None:
-            capped_w = np.minimum(defaults_w, ledger.defaults)
-            target_w = np.where(defaults_w < target_w, capped_w, target_w)
-        ledger.ceilings, ledger.target_defaults = leases_w, target_w
-
     def confirm_disconnection(self, home: int, on_committed: Callable[[], None]) -> None:
         """Release the older defaults of `home`. The next round commits that."""
         self.ledger.confirm_disconnection(np.array([home], np.int32))
         self._awaiting_commit.append(on_committed)
 
-    def create_grant_request(
-        self, curves: Float32Array | None, desired_w: Int32Array
-    ) -> GrantRequest:
-        now_s, slow_grants = self._context.now_s, None
-        if polled := self._classes.get(Horizon.SLOW):
-            slow_grants = self._needs.compute_slow_grants(
-                self.ledger.compute_charges(now_s, horizon=Horizon.SLOW),
-                desired_w * polled.is_member,
-                self.grants.get_grants(now_s),
-            )
-        default_grants = self._needs.compute_default_grants(self.ledger.default_charges)
+    def create_grant_request(self, rows: CellRows, demand: CellDemand) -> GrantRequest:
+        """Release all grants before those of the newest committed round (rule 7)."""
+        default_grants = self._compute_default_grants()
+        residual = rows.compute_least_grant(self.ledger.compute_charges(self._context.now_s))
         return GrantRequest(
-            curves,
-            self.released_id,
-            self.has_released,
+            demand,
+            np.stack(rows.state.feeders),
+            self._held_id,
+            residual.to_rows(default_grants[BAND:]),
             default_grants,
-            slow_grants,
-            self._measured.list_conditions(),
         )
 
+    def get_usable_grant(self, rows: CellRows, floors_w: Int32Array) -> Grant:
+        """Return the grant that plans and renewals must fit.
+
+        The reach of the defaults grows with the load. That lowers none, unless the feeder says so.
+        """
+        grant = self.grants.get_planned_grant(self._context.now_s)
+        floor_w = rows.tiers.sum_ports(rows.reach.compute_power_w(floors_w))
+        budget_w = np.maximum(grant.budget_w, (floor_w + 1) * ~self.grants.is_below_defaults)
+        return grant._replace(budget_w=budget_w)
+
     def start_round(
-        self,
-        desired_w: Int32Array,
-        thresholds_mpu: Int32Array | None,
-        on_sent: Callable[[], None],
-        lower_limits: Callable[[Int32Array], Int32Array] = np.asarray,
-        caps: CapDispatch | None = None,
+        self, rows: CellRows, target: Caps, on_sent: Callable[[], None], caps: CapDispatch | None
     ) -> Task:
         """Commit a round for the homes that have asked, send it, and then call `on_sent`.
 
         The grants and the tokens are all read before the first yield. Any that arrive later wait
-        for the next round, as if the network had delayed them. `lower_limits` turns the logged
-        limits into those to send.
+        for the next round, as if the network had delayed them.
         """
-        context, telemetry = self._context, self._telemetry
-        evaluate_fit = partial(self._evaluate_fit, self.grants.nest_grants(context.now_s))
+        context, telemetry, started_s = self._context, self._telemetry, self._context.now_s
         grant_expiry_s = self.grants.expiry_s.copy()
         requests = telemetry.list_requests()
-        grant_id, holds_newest = self.grants.newest_id, self.grants.holds_newest()
+        held_id = self.grants.get_oldest_id()
         selected = {horizon: self._select_homes(horizon) for horizon in self._classes}
         is_leased = np.logical_or.reduce(list(selected.values()))
         lapsed_homes = np.flatnonzero(selected[Horizon.FAST] & (telemetry.status == LAPSED))
-        lease_round = yield from self.ledger.issue_round_in_steps(
-            {horizon: Requests(desired_w, homes) for horizon, homes in selected.items()},
-            evaluate_fit,
-            context.now_s,
-        )
-        self._measured.absorption.select_ratios(lease_round, context.now_s)
         callbacks = [on_sent, *self._awaiting_commit]
         self._awaiting_commit.clear()
+        proposal = self.ledger.start_round(target, is_leased, self._evaluate_defaults, started_s)
+        proposal = yield from self._limit_proposal(rows, proposal)
+        lease_round = self.ledger.finish_round(proposal, self._is_polled, started_s)
         yield
-        sent_image = lease_round.image._replace(limits=lower_limits(lease_round.image.limits))
-        sent_round = lease_round._replace(image=sent_image)
+        var_per_kw = (rows.trees.base_w < np.inf) * np.int32(1000 * ABSORBED_VAR_PER_W)
         frames = [
             (
                 gateway,
                 request,
                 self._build_frame(
-                    gateway, request, sent_round, is_leased, grant_expiry_s, thresholds_mpu
+                    gateway,
+                    request,
+                    lease_round,
+                    is_leased,
+                    grant_expiry_s,
+                    var_per_kw[gateway.homes],
                 ),
             )
             for gateway, request in requests
@@ -211,16 +207,15 @@ class EnvelopeIssuer:
                 capped = caps.add_caps(frame, gateway, request, context.now_s) if caps else frame
                 context.send_to_gateway(gateway.id, capped)
                 self._record_expiry(gateway, request, frame)
-            self.released_id, self.has_released = grant_id, lease_round.fits & holds_newest
             self.is_leased, self._logged_image = is_leased, lease_round.image
+            self._held_id = held_id
             since_s = self._unconfirmed_since_s
             since_s[lapsed_homes] = np.minimum(since_s[lapsed_homes], context.now_s)
             for callback in callbacks:
                 callback()
 
         change = encode_change(self._logged_image, lease_round.image)
-        conditions = encode_conditions(self._state.conditions, self._measured.list_assumptions())
-        context.commit(LeaseRound(change, conditions), send_round)
+        context.commit(LeaseRound(change), send_round)
 
     def _select_homes(self, horizon: Horizon) -> BoolArray:
         """Mark the homes of a class that have asked, and whose grant leaves time for a lease."""
@@ -233,14 +228,47 @@ class EnvelopeIssuer:
         )
         return np.not_equal(telemetry.status, OFFLINE) & has_grant & is_member
 
-    def _evaluate_fit(
-        self, grants: Int32Array, horizon: Horizon, limits_w: Int32Array, cells: Int32Array
-    ) -> BoolArray:
-        if limits_w is self.ledger.default_charges:
-            rows_fit = self._needs.compute_default_grants(limits_w) <= grants[horizon]
-            return np.asarray(rows_fit.all(axis=0)[cells])
-        anchored = self._measured.anchor_grants(horizon, grants[horizon])
-        return self._get_fit_cache(horizon).evaluate_fit(limits_w, anchored, cells)
+    def _limit_proposal(
+        self, rows: CellRows, proposal: Proposal
+    ) -> Generator[None, None, Proposal]:
+        """Apply rule 6. Polled homes fall slowly, so direct ones fit beside their charges."""
+        limits_w, defaults_w, charges_w, previous_w, is_leased = proposal
+        defaults_w = np.maximum(defaults_w, np.minimum(limits_w, 0))  # as in a plan
+        grant = self.grants.get_planned_grant(self._context.now_s)
+        usable = self.get_usable_grant(rows, select_limits(is_leased, defaults_w, charges_w))
+        rows.calibrate_gains(grant.allowance_pu, np.maximum(limits_w, charges_w))
+        masks = [is_leased]
+        if Horizon.SLOW in self._classes:
+            masks.append(is_leased & ~self._is_polled)
+            fetched_w = self._telemetry.fetched_limits_w
+            previous_w = np.where(
+                fetched_w == UNKNOWN, previous_w, np.minimum(previous_w, fetched_w)
+            )
+        for is_free in masks:
+            yield
+            floors_w = [
+                np.where(is_free, floor_w, charges_w) for floor_w in (defaults_w, NO_POWER_W)
+            ]
+            fitted_w = rows.reduce_limits(
+                usable, floors_w, select_limits(is_free, limits_w, charges_w)
+            )
+            limits_w = select_limits(is_free, fitted_w, limits_w)
+        yield
+        return proposal._replace(limits=rows.limit_growth(grant, charges_w, previous_w, limits_w))
+
+    def _evaluate_defaults(self, defaults_w: Int32Array, cells: Int32Array) -> BoolArray:
+        return self._planned.evaluate_fit(defaults_w, self.grants.default_grants, cells)
+
+    def _compute_default_grants(self) -> Int32Array:
+        """Return the least grants of the charged defaults. Only changed cells cost a check."""
+        (known_w, grants), charges_w = self._default_grants, self.ledger.default_charges
+        if charges_w is not known_w:
+            counts = self._telemetry.count_homes(np.logical_or(*(charges_w != known_w)))
+            cells, grants = np.flatnonzero(counts).astype(np.int32), grants.copy()
+            least_grants = self._planned.compute_least_grants(charges_w, cells)
+            grants[:, cells] = least_grants.clip(-NO_CEILING, NO_CEILING)
+            self._default_grants = charges_w, grants
+        return grants
 
     def _build_frame(
         self,
@@ -249,7 +277,7 @@ class EnvelopeIssuer:
         lease_round: Round,
         is_leased: BoolArray,
         grant_expiry_s: Float64Array,
-        thresholds_mpu: Int32Array | None,
+        var_per_kw: Int32Array,
     ) -> Envelopes:
         timing, durations_s = self._context.timing, {}
         for horizon, (terms, _, lease_s) in self._classes.items():
@@ -259,9 +287,6 @@ class EnvelopeIssuer:
             durations_s[horizon] = longest_s.clip(0, lease_s[gateway.cells]).astype(np.float32)
         limits_w = lease_round.image.limits[:, gateway.homes].copy()
         limits_w[EXPORT, ~is_leased[gateway.homes]] = NO_LEASE
-        reduce_mpu, stop_mpu = (
-            (None, None) if thresholds_mpu is None else thresholds_mpu[:, gateway.homes].copy()
-        )
         return Envelopes(
             *gateway.header,
             request.token,
@@ -270,13 +295,11 @@ class EnvelopeIssuer:
             limits_w[EXPORT],
             limits_w[IMPORT],
             durations_s.get(Horizon.SLOW),
-            *self._select_defaults(gateway, is_leased),
-            export_reduce_mpu=reduce_mpu,
-            export_stop_mpu=stop_mpu,
-            absorbed_var_per_kw=self._measured.absorption.list_sent_ratios(gateway.homes),
+            *self._list_outdated_defaults(gateway, is_leased),
+            absorbed_var_per_kw=var_per_kw if var_per_kw.any() else None,
         )
 
-    def _select_defaults(
+    def _list_outdated_defaults(
         self, gateway: Gateway, is_leased: BoolArray
     ) -> tuple[Int32Array | None, Int32Array | None]:
         """Return the defaults if a home may have others, because any release acknowledges them."""

@@ -1,14 +1,15 @@
-"""What homes ask of their envelopes, and whether that has changed enough to optimise again.
+"""What homes ask of their envelopes, and the most that their devices can do.
 
-Demand ignores the dispatch and, but for `subtract_load`, the load, which may switch off:
+    export need    = available solar - battery charge rate, or what covers the load if that is more
+    export request = recent peak of available solar + battery discharge rate
+    import need    = EV charging power
+    import request = all charge rates
 
-    export need    = available solar - battery charge rate     import need    = EV charging power
-    export request = available solar + battery discharge rate  import request = all charge rates
-
-A request is at most `MAX_HOME_POWER_W`, the largest limit that an envelope can carry.
+A need is device power. A request is a limit, which ignores the load because that may switch off.
 """
 
-from typing import Final
+import math
+from typing import Final, NamedTuple
 
 import numpy as np
 
@@ -16,97 +17,104 @@ from cellvpp.arrays import (
     BATTERY,
     EV_CHARGER,
     EXPORT,
-    IMPORT,
     KIND_COUNT,
     MAX_HOME_POWER_W,
     SOLAR,
     BoolArray,
+    Float32Array,
     Int32Array,
     UInt8Array,
 )
 from cellvpp.compiler import kernel
-from cellvpp.envelopes.models import Demand
+from cellvpp.control.cell.telemetry_store import TelemetryStore
+from cellvpp.control.shard_model import ShardModel
+from cellvpp.envelopes.safety.grants import Demand
+from cellvpp.envelopes.safety.trees import ABSORBED_VAR_PER_W
 from cellvpp.market.devices import DeviceRanges, DeviceTable
 from cellvpp.protocol.gateway_frames import OFFLINE
 from cellvpp.vectorisation import get_span
 
-# A cell's demand is replaced when it has moved by this fraction in all, or by this much at a home.
-MATERIAL_FRACTION: Final = 0.01
-MATERIAL_HOME_CHANGE_W: Final = 1000
+# The time constant with which a peak of solar power is forgotten. Limits stay put through a cloud.
+_PEAK_MEMORY_S: Final = 1200.0
+# The brightest roof of a shard has at least this fraction of any roof's clear-sky power.
+_LEAST_TRANSMITTANCE: Final = 0.1
+_DAWN_RISE: Final = 0.05  # of a solar rating, while a polled lease lives
 
 
-def create_demand(home_count: int) -> Demand:
-    return Demand(np.zeros((2, home_count), np.int32), np.zeros((2, home_count), np.int32))
+class HomeDevices(NamedTuple):
+    """The telemetry's device ranges by kind and home, and zero for a home that is offline."""
+
+    preferred_w: Int32Array
+    minimum_w: Int32Array
+    maximum_w: Int32Array
+
+
+class DemandTracker:
+    """Its public arrays have shape (2, homes), and are replaced by each update."""
+
+    def __init__(self, model: ShardModel, now_s: float) -> None:
+        register = self._register = model.register
+        self._updated_s = now_s
+        self._largest_w = np.minimum(register.cap_w, MAX_HOME_POWER_W)
+        if model.bounded_state:
+            self._largest_w *= model.cells.withholding.is_allowed
+        self._peak_w = np.zeros(len(register.solar_w), np.float32)
+        self._absorbing_w = (
+            register.installed_w[EXPORT] / math.hypot(1, ABSORBED_VAR_PER_W)
+        ).astype(np.int32)
+        self.solar_margin = 0.0  # the fraction of the solar peak that requests add
+        self.demand = Demand(*np.zeros((2, *register.cap_w.shape), np.int32))
+        self.capacity_w: Float32Array = register.installed_w.astype(np.float32)
+
+    def update_demand(self, telemetry: TelemetryStore, now_s: float) -> Float32Array:
+        """Return each home's preferred device power. An offline one has its cell's sunlight."""
+        register, status = self._register, telemetry.status
+        devices = HomeDevices(*_scatter_devices(telemetry.table, telemetry.powers, status))
+        solar_w, discharge_w = devices.maximum_w[SOLAR], np.maximum(devices.maximum_w[BATTERY], 0)
+        charge_w, charger_w = np.maximum(-devices.minimum_w[[BATTERY, EV_CHARGER]], 0)
+        self._peak_w *= np.float32(math.exp((self._updated_s - now_s) / _PEAK_MEMORY_S))
+        self._peak_w, self._updated_s = np.maximum(self._peak_w, solar_w, dtype=np.float32), now_s
+
+        supply_w = np.minimum(solar_w + discharge_w, telemetry.load_w)
+        charging_w = np.minimum(np.maximum(-devices.preferred_w[EV_CHARGER], 0), charger_w)
+        peak_w = (self._peak_w * np.float32(1 + self.solar_margin)).astype(np.int32)
+        request_w = np.stack([peak_w + discharge_w, charge_w + charger_w])
+        self.demand = Demand(
+            np.stack([np.maximum(solar_w - charge_w, supply_w), charging_w]), request_w
+        )
+
+        rating_w = register.solar_w.astype(np.float32)
+        brightest = float((self._peak_w / np.maximum(rating_w, 1)).max())
+        is_dark = brightest < _LEAST_TRANSMITTANCE and rating_w[status != OFFLINE].any()
+        self.capacity_w = register.installed_w.astype(np.float32)
+        if is_dark:
+            clear_sky = brightest / _LEAST_TRANSMITTANCE + _DAWN_RISE * register.is_polled
+            self.capacity_w[EXPORT] -= rating_w * np.maximum(1 - clear_sky, 0)
+        first_homes, is_offline = telemetry.table.home_start[:-1], status == OFFLINE
+        online_w = np.add.reduceat(rating_w * ~is_offline, first_homes)
+        sunlight = np.add.reduceat(solar_w, first_homes, dtype=np.float32) / np.maximum(online_w, 1)
+        surplus_w = rating_w * sunlight.repeat(telemetry.home_counts) - register.battery_w.astype(
+            "f4"
+        )
+        preferred_w = devices.preferred_w.sum(axis=0, dtype=np.float32)
+        return np.asarray(np.where(is_offline, np.maximum(surplus_w, 0), preferred_w))
+
+    def limit_requests(self, is_absorbing: BoolArray) -> Demand:
+        """Return `demand`, inside the contracts and what inverters can carry while they absorb."""
+        request_w = np.minimum(self.demand.request_w, self._largest_w)
+        np.minimum(request_w[EXPORT], self._absorbing_w, out=request_w[EXPORT], where=is_absorbing)
+        return self.demand._replace(request_w=request_w)
 
 
 @kernel
-def add_demand(
-    table: DeviceTable,
-    powers: DeviceRanges,
-    status: UInt8Array,
-    demand: Demand,
-    solar_margin: float,
-) -> None:
-    """Add the demand of each home that is online to `demand`, which starts at zero."""
-    export_need_w, import_need_w = demand.need_w[EXPORT], demand.need_w[IMPORT]
-    export_request_w, import_request_w = demand.request_w[EXPORT], demand.request_w[IMPORT]
+def _scatter_devices(table: DeviceTable, powers: DeviceRanges, status: UInt8Array) -> Int32Array:
+    power_w = np.zeros((3, KIND_COUNT, len(status)), np.int32)
     for band in range(len(table.band_start) - 1):
-        kind = band % KIND_COUNT
+        kind = np.uint32(band % KIND_COUNT)
         for device in get_span(table.band_start, band):
             home = np.uint32(table.home[device])
-            if status[home] == OFFLINE:
-                continue
-            export_w = max(powers.maximum_w[device], 0)
-            import_w = -min(powers.minimum_w[device], 0)
-            export_request_w[home] += export_w
-            import_request_w[home] += import_w
-            if kind == SOLAR:
-                export_need_w[home] += export_w
-                export_request_w[home] += int(solar_margin * export_w)
-            elif kind == BATTERY:
-                export_need_w[home] -= import_w
-            elif kind == EV_CHARGER:
-                import_need_w[home] = min(max(-powers.preferred_w[device], 0), import_w)
-    for index in range(len(export_need_w)):
-        export_need_w[index] = max(export_need_w[index], 0)
-        export_request_w[index] = min(export_request_w[index], MAX_HOME_POWER_W)
-        import_request_w[index] = min(import_request_w[index], MAX_HOME_POWER_W)
-
-
-@kernel
-def subtract_load(
-    home_start: Int32Array, load_w: Int32Array, unmet_w: Int32Array, demand: Demand
-) -> None:
-    """Ask only for the net export in each cell with unmet need, which can use what that frees."""
-    for cell in range(len(home_start) - 1):
-        if (unmet_w[EXPORT, home_start[cell] : home_start[cell + 1]] > 0).any():
-            for home in get_span(home_start, cell):
-                for power_w in demand:
-                    power_w[EXPORT, home] = max(power_w[EXPORT, home] - load_w[home], 0)
-
-
-@kernel
-def adopt_material_changes(
-    home_start: Int32Array, new: Demand, current: Demand, is_changed: BoolArray
-) -> None:
-    """Copy `new` into `current` for each cell where they differ materially, and mark the cell."""
-    for cell in range(len(is_changed)):
-        homes = get_span(home_start, cell)
-        for direction in range(2):
-            new_need_w, new_request_w = new.need_w[direction], new.request_w[direction]
-            need_w, request_w = current.need_w[direction], current.request_w[direction]
-            total_w = total_change_w = largest_change_w = 0
-            for home in homes:
-                change_w = max(
-                    abs(new_need_w[home] - need_w[home]), abs(new_request_w[home] - request_w[home])
-                )
-                total_w += request_w[home]
-                total_change_w += change_w
-                largest_change_w = max(largest_change_w, change_w)
-            if (
-                total_change_w > MATERIAL_FRACTION * total_w
-                or largest_change_w > MATERIAL_HOME_CHANGE_W
-            ):
-                is_changed[cell] = True
-                for home in homes:
-                    need_w[home], request_w[home] = new_need_w[home], new_request_w[home]
+            if status[home] != OFFLINE:
+                power_w[0, kind, home] = powers.preferred_w[device]
+                power_w[1, kind, home] = powers.minimum_w[device]
+                power_w[2, kind, home] = powers.maximum_w[device]
+    return power_w

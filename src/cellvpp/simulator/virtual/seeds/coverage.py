@@ -8,6 +8,8 @@ from cellvpp.audit.records import Lapses
 from cellvpp.audit.run_records import RunRecords
 from cellvpp.consensus.membership import Membership
 from cellvpp.consensus.messages import Append, AppendRejected, InstallChunk, TimeoutNow
+from cellvpp.control.feeder.head import FeederHead
+from cellvpp.envelopes.safety.grants import BAND
 from cellvpp.model.topology import get_role
 from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.protocol.messages import PrepareCommand, Summary
@@ -27,8 +29,8 @@ COUNTER_NAMES: Final = (
     "sealed group re-formed",
     *("dispatcher snapshot sent", "feeder snapshot sent", "cell snapshot sent"),
     *("envelopes sent while a group has two heads", "envelopes sent after a newer head's"),
-    *("lease shortened by its grant", "grant not released", "lease lapsed"),
-    *("defaults sent", "default grant not released", "polled leases sent"),
+    *("lease shortened by its grant", "residual above its grant", "lease lapsed"),
+    *("defaults sent", "defaults above their grant", "polled leases sent"),
     *("model change active", "model change aborted", "model change refused"),
     "home fenced to change shard",
     *("post without a report", "report stored that the desk never received"),
@@ -89,10 +91,14 @@ class CoverageCounter:
 
     def _count_summary(self, packet: Packet) -> None:
         request = packet.message.grant_request
-        if request and request.held_id.sequence:
-            default, slow, fast = request.has_released
-            self._counters["grant not released"] += not fast.all()
-            self._counters["default grant not released"] += bool((slow & ~default).any())
+        for head in self._cluster.list_heads(packet.message.group):
+            if request and request.held_id.sequence and isinstance(head, FeederHead):
+                ledger = head.grants.ledger
+                for name, reported, granted in (
+                    ("residual above its grant", request.residuals, ledger.limits),
+                    ("defaults above their grant", request.default_grants, ledger.defaults),
+                ):
+                    self._counters[name] += bool((reported[:BAND] > granted[:BAND]).any())
 
     def _count_snapshot(self, packet: Packet) -> None:
         self._counters[f"{get_role(packet.message.group)} snapshot sent"] += 1

@@ -46,4 +46,4 @@ def scale_defaults(cluster: VirtualCluster, group: int, factors: ArrayLike) -> N
         else:
             cells = np.arange(len(head.model.shard.cells), dtype=np.int32)
             grants = model.compute_least_grants(defaults_w, cells)
-            head.grants.ledger.target_defaults = grants.astype(np.int32)
+            head.grants.target_defaults = grants.astype(np.int32)

@@ -1,10 +1,12 @@
 import numpy as np
+import pytest
 
 from cellvpp.arrays import EXPORT
 from cellvpp.audit.records import Violation
 from cellvpp.envelopes.planning import ChangeBound, Planning
+from cellvpp.envelopes.plans.solver import allocate_claims
 from cellvpp.grid.spec import GridSpec
-from tests.control.cell.backstop.support import CELL_GROUP, Plant
+from tests.control.cell.leasing.plant import CELL_GROUP, Plant
 from tests.envelopes.cable import prepare_cable
 
 WEAK_CELL = GridSpec(seed=3, homes=150, cells=1, feeders=1, phases=3, batteries=0, ev_chargers=0)
@@ -19,7 +21,7 @@ def start_weak_cell():
 
 def test_homes_with_zero_defaults_get_leases_and_keep_them_through_a_failover():
     plant = start_weak_cell()
-    assert not plant.shard.homes.leases.state.default_w.any()
+    assert plant.shard.homes.leases.state.default_w.max() == 0
     assert plant.get_limits_w()[EXPORT, plant.grid.homes.solar_w > 0].mean() > 2000
     assert plant.network.extremes_pu[-1][1] > 1.07
     total_w = plant.get_limits_w().sum()
@@ -30,7 +32,7 @@ def test_homes_with_zero_defaults_get_leases_and_keep_them_through_a_failover():
     assert not [record for _, record in records if isinstance(record, Violation)]
 
 
-def test_two_lapsed_phases_cause_no_overvoltage_and_homes_end_one_from_a_second_change(tmp_path):
+def test_two_lapsed_phases_cause_no_overvoltage(tmp_path):
     spec, planning = prepare_cable(tmp_path)
     plant = Plant(3, spec, start_time="12:00", planning=planning)
     assert plant.run_for(40) == 0
@@ -41,26 +43,34 @@ def test_two_lapsed_phases_cause_no_overvoltage_and_homes_end_one_from_a_second_
     plant.shard.homes.reboot_homes(np.flatnonzero(phases != highest_phase))
     plant.cluster.run_for(1)
     assert max(highest_pu for _, highest_pu in plant.network.extremes_pu) <= 1.10
-    plant.step_source_to(1.11)
-    plant.cluster.run_for(0.5)
-    assert max(highest_pu for _, highest_pu in plant.network.extremes_pu) > 1.10
-    plant.cluster.run_for(1)
-    assert 1.08 < plant.network.extremes_pu[-1][1] <= 1.10
 
 
-def test_every_replica_has_the_conditions_of_the_newest_round():
-    plant = Plant()
-    plant.run_for(8)
-    head = plant.cluster.list_heads(CELL_GROUP)[-1]
-    assumed = np.concatenate(head.envelopes.measured.list_assumptions())
-    np.testing.assert_array_equal(head.state.conditions, assumed)
-    load_w = np.add.reduceat(head.telemetry.load_w, plant.grid.lv.connection_start[:-1])
-    assert (load_w <= assumed[0]).all() and (assumed[0] < load_w + 10_000).all()
+def test_absorption_survives_a_failover_and_ends_with_the_leases():
+    plant = start_weak_cell()
+    plant.cluster.kill_node(plant.cluster.find_head_node(CELL_GROUP))
+    equipment = plant.shard.homes.equipment
+
+    def measure_absorption():
+        load_var = plant.cluster.scenario.planning.reactive_ratio * equipment.powers.load_w.sum()
+        return -equipment.export_var.sum() - load_var
+
+    for _ in range(3):
+        plant.run_for(4)
+        export_w = plant.network.net_export_w[-1].clip(0).sum()
+        assert measure_absorption() == pytest.approx(0.5 * export_w, rel=0.01)
+    for process in plant.cluster.list_running_processes():
+        plant.cluster.kill_node(process.machine.settings.node_id)
+    plant.cluster.run_for(plant.cluster.scenario.timing.lease_expiry_s)
+    assert abs(measure_absorption()) < 10
 
 
-def test_most_changes_of_load_leave_a_cells_model_unchanged():
-    plant = Plant(start_time="19:00")
-    measured = plant.cluster.list_heads(CELL_GROUP)[-1].envelopes.measured.fast
-    first_revision = measured.revision.copy()
+def test_most_rounds_renew_a_cell_without_planning_it(monkeypatch):
+    plant, counts = Plant(start_time="19:00"), []
+
+    def count_cells(trees, claims, policy, selected, *outputs):
+        counts.append(len(selected) * (claims.span_w.shape[1] == plant.grid.home_count))
+        allocate_claims(trees, claims, policy, selected, *outputs)
+
+    monkeypatch.setattr("cellvpp.envelopes.plans.planner.allocate_claims", count_cells)
     plant.run_for(120)
-    assert 0 < (measured.revision - first_revision).mean() < 4  # in 30 rounds
+    assert 0 < sum(counts) / plant.grid.cell_count < 6  # in 30 rounds

@@ -90,9 +90,6 @@ class Plant:
         self.cluster.start_scenario()
         self.cluster.run_for(12)
 
-    def get_backstop(self):
-        return self.cluster.list_heads(CELL_GROUP)[-1].envelopes.backstop
-
     def get_limits_w(self):
         return self.shard.homes.leases.state.held_w.copy()
 

@@ -1,1 +1,0 @@
-"""Feedback from measured voltage to the homes' ceilings."""

@@ -1,1 +1,0 @@
-"""Models whose uncontrolled power is the measured state plus a change bound."""
