@@ -10,6 +10,7 @@ from contextlib import ExitStack
 from unittest.mock import patch
 
 import numpy as np
+from checks.envelopes.quality_response import TrueState
 
 from cellvpp.control.cell.planning.planner import EnvelopePlanner
 from cellvpp.control.host.context import HeadContext
@@ -17,7 +18,6 @@ from cellvpp.envelopes.models import FeederModel
 from cellvpp.leases.ledger import Ledger, finish_round
 from cellvpp.protocol.entries import LeaseRound
 from cellvpp.simulator.virtual.disk import VirtualDisk
-from checks.envelopes.quality_response import TrueState
 from checks.workloads.quality_runs import create_scenario, require_no_violation
 
 WARM_UP_S = 40

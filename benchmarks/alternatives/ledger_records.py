@@ -12,6 +12,7 @@ from unittest.mock import patch
 
 import numpy as np
 import zstandard
+from checks.envelopes.quality_response import CLOUD
 
 from cellvpp.control.cell import state as cell_state
 from cellvpp.control.cell.leasing import issuer
@@ -19,7 +20,6 @@ from cellvpp.control.feeder import grant_loop
 from cellvpp.control.feeder import state as feeder_state
 from cellvpp.leases.image import apply_change, encode_change
 from cellvpp.simulator.virtual.run import run_virtual
-from checks.envelopes.quality_response import CLOUD
 from checks.workloads.quality_runs import create_scenario, require_no_violation
 
 DURATION_S = 400

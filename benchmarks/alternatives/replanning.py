@@ -9,6 +9,8 @@ from unittest.mock import patch
 
 import numba
 import numpy as np
+from cellvpp.control.feeder.planner import GrantPlanner
+from checks.envelopes.quality_response import CASES, measure_case
 
 from benchmarks.quality_cost import measure_cost
 from cellvpp.arrays import EXPORT, IMPORT
@@ -16,9 +18,7 @@ from cellvpp.control.cell.planning import demand
 from cellvpp.control.cell.planning import planner as cell_planner
 from cellvpp.control.cell.planning.planner import EnvelopePlanner
 from cellvpp.control.feeder import planner as feeder_planner
-from cellvpp.control.feeder.planner import GrantPlanner
 from cellvpp.leases.scaling import LimitScaler
-from checks.envelopes.quality_response import CASES, measure_case
 
 
 def wrap_method(owner, name, wrapper):

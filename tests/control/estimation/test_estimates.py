@@ -104,12 +104,11 @@ def test_new_dispatcher_head_estimates_a_shard_that_was_lost_with_the_old_one():
 @pytest.mark.parametrize("target_mw", [-0.1, 0, 0.3])
 def test_range_includes_the_previous_setpoints_of_single_homes_that_miss_a_dispatch(target_mw):
     cluster = start_cluster([FieldLink(at_s=0.1, offline=0.1)])
-    baseline_mw = measure_net_export_mw(cluster)
     cluster.post_target(-3.0)
     cluster.run_for(0.1)
     for _ in range(2):  # before and after the homes are known to be offline
         report = cluster.post_target(target_mw)
-        check_range(report, measure_net_export_mw(cluster) - baseline_mw)
+        check_range(report, measure_change_mw(cluster))
         cluster.run_for(5)
 
 

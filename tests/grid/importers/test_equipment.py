@@ -275,9 +275,9 @@ def test_measured_undervoltage_takes_import_but_not_export_behind_a_reactance(tm
         branches.read_text().replace("0.01,0.3", "0,60").replace("bay,0.4", "bay,0.05")
     )
     planning = Planning(load_kw=50.0, load_diversity_kw=0.0)
-    tiers, request_w = Tiers(import_grid(tmp_path), planning), np.int32([[0, 80_000], [0, 5_000]])
+    tiers, request_w = Tiers(import_grid(tmp_path), planning), np.int32([[0, 80_000], [0, 80_000]])
 
     limits_w = allocate_limits(tiers, Readings.from_load(tiers, np.int32([48_000, 0])), request_w)
 
     assert limits_w[EXPORT, 1] > 79_000
-    assert limits_w[IMPORT, 1] == 0
+    assert limits_w[IMPORT, 1] < 30_000  # for 0.002 pu

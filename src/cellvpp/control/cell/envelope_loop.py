@@ -43,12 +43,13 @@ from cellvpp.envelopes.safety.rows import CellRows, Gains
 from cellvpp.leases.image import is_empty
 from cellvpp.leases.terms import LeaseRequest
 from cellvpp.leases.transition import Caps
-from cellvpp.protocol.gateway_frames import LEASED
+from cellvpp.protocol.gateway_frames import LAPSED, LEASED
 from cellvpp.protocol.grid_health import GridHealth
 from cellvpp.protocol.messages import GrantRequest, Grants, Summary
 
 # Grants that move this fraction of a shard's totals get a round at once, not in the next period.
-_URGENT_GRANT_CHANGE: Final = 0.01
+_URGENT_GRANT_CHANGE: Final = 0.04
+_URGENT_LAPSED_FRACTION: Final = 0.02
 
 
 class Sample(NamedTuple):
@@ -75,6 +76,7 @@ class EnvelopeLoop:
         self._telemetry = telemetry
         self._on_offers = on_offers
         self._has_inherited = not is_empty(state.ledger)
+        self._connected_s = -math.inf if self._has_inherited else math.inf
         self._summary_sent_s = self._granted_token_s = self._requested_s = -math.inf
         self._refresh_duration_s = 0.0
         self.alarms = AlarmTable(context, model)
@@ -98,10 +100,19 @@ class EnvelopeLoop:
         self._replanning = CoalescingTask(context, self._plan_cells, Priority.REPLANNING)
         self.refresh = CoalescingTask(context, self._run_refresh)
 
+    def handle_poll(self, *, is_early: bool) -> None:
+        """A poll in mid-period only updates the offers, unless many homes need a lease."""
+        if is_early and (self._telemetry.status == LAPSED).mean() < _URGENT_LAPSED_FRACTION:
+            self.refresh.start_if_idle(self._publish_offers())
+        else:
+            self.refresh.request()
+
     def handle_grants(self, message: Grants) -> None:
         grants = self.issuer.grants
-        # Refresh at once if a cell could not have issued a full lease until now.
-        deadline_s = self._context.now_s + self.issuer.direct_lease_s
+        # Refresh at once if a cell could not have issued a full lease until now. Under overload
+        # every grant is that late, and a round with old tokens would delay one with new tokens.
+        is_overloaded = self._context.is_shed(Priority.METER_FEEDBACK)
+        deadline_s = self._context.now_s + (0.0 if is_overloaded else self.issuer.direct_lease_s)
         was_valid = grants.is_valid_at(deadline_s)
         previous_w = grants.get_grants(self._context.now_s)[:BAND]
         grants.accept(message)
@@ -155,9 +166,12 @@ class EnvelopeLoop:
 
     def _take_sample(self) -> Generator[None, None, Sample]:
         ledger, now_s = self.issuer.ledger, self._context.now_s
+        self._connected_s = min(self._connected_s, now_s + self._context.timing.renewal_s)
         preferred_w = self.demand.update_demand(self._telemetry, now_s)
         charges_w = ledger.compute_charges(now_s)
-        readings = self._sampler.sample_readings(preferred_w, ledger.limits, charges_w)
+        readings = self._sampler.sample_readings(
+            preferred_w, ledger.limits, charges_w, is_starting=now_s < self._connected_s
+        )
         yield
         state = yield from self._state_estimator.estimate_state(readings)
         if bounded := self._model.bounded_state:

@@ -72,11 +72,11 @@ class CellHead:
             self.envelopes.issuer.ledger, state.ledger, context.topology.index, model.register
         )
         self._monitor = GatewayMonitor(context, lambda _: self.envelopes.refresh.request())
-        self._poller = Poller(
+        self._poller: Poller = Poller(
             context,
             self.telemetry,
             self.envelopes.alarms,
-            self.envelopes.refresh.request,
+            lambda: self.envelopes.handle_poll(is_early=self._poller.is_early),
         )
         self.tracker = Tracker(
             context, state, model, self.telemetry, self.envelopes.offering, self._poller

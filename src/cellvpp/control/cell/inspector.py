@@ -81,6 +81,7 @@ class CellInspector:
             lease=self._describe_lease(grant_id, grants.expiry_s[Horizon.FAST, cell]),
             export_charged_w=int(charged_w[EXPORT]),
             import_charged_w=int(charged_w[IMPORT]),
+            lacks_reserve=self._envelopes.planner.cells.lacks_reserve(cell),
             dispatch_sequence=active.shares.sequence if active else 0,
             share_w=int(active.shares.share_w[cell]) if active else 0,
             alarms=[

@@ -44,6 +44,7 @@ class Poller:
         self.is_assessment_due: Callable[[], bool] = lambda: False  # it needs home readings too
         self._unanswered: dict[int, Gateway] = {}
         self._is_overdue = False
+        self.is_early = False  # the newest poll was made in mid-period
         self._poll_count = 0
         # By gateway id, since the newest poll of all gateways:
         self._changed_home_counts: dict[int, int] = {}
@@ -58,6 +59,7 @@ class Poller:
         """Poll one gateway now. That delays no other, and adds at most one refresh per poll."""
         if gateway.id not in self._repolled_ids | self._unanswered.keys():
             self._repolled_ids.add(gateway.id)
+            self.is_early = False
             self._is_overdue |= not self._unanswered
             self._unanswered[gateway.id] = gateway
         self._send_poll(gateway)
@@ -101,9 +103,10 @@ class Poller:
     def _poll_if_changed(self) -> None:
         changed_home_count = sum(self._changed_home_counts.values())
         if changed_home_count > _EARLY_POLL_FRACTION * len(self._telemetry.status):
-            self._context.call_after_pause(self._start_poll)
+            self._context.call_after_pause(lambda: self._start_poll(is_early=True))
 
-    def _start_poll(self) -> None:
+    def _start_poll(self, *, is_early: bool = False) -> None:
+        self.is_early = is_early
         self._poll_count += 1
         self._changed_home_counts.clear()
         self._repolled_ids.clear()

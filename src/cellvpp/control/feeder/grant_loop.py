@@ -117,7 +117,7 @@ class GrantLoop:
         desired = np.maximum(self.planner.create_grant(rows).to_rows(bands), ledger.default_charges)
         target = add_leased_rows(self.target_defaults), desired
         proposal = ledger.start_round(target, present, self._evaluate_defaults, now_s)
-        held = (np.maximum(grants, residuals) for grants in (proposal.charges, proposal.previous))
+        held = np.maximum(proposal.charges, residuals), proposal.previous
         grant = rows.limit_round(
             *(Grant.from_rows(grants, self._phase_count) for grants in (proposal.limits, *held))
         )

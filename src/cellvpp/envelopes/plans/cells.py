@@ -17,6 +17,9 @@ from cellvpp.grid.model import POLLED_CLASS
 # A polled home is charged its largest limit for minutes, so its plan must ride out more noise.
 _POLLED_NOISE_PU: Final = 0.002
 _GRANT_DEADBAND_PU: Final = 0.001  # of the expected voltage at a cell's terminal
+# A token bucket limits how often a cell is planned for a change of its rows alone.
+_PLANS_PER_ROUND: Final = 0.15
+_MAX_PLAN_BURST: Final = 6.0
 
 
 class CellPlanner:
@@ -31,11 +34,16 @@ class CellPlanner:
             TreePlanner(tiers.cells.trees, tiers.planning, inherited_w, noise_pu) for _ in range(2)
         )
         self._expected_pu = np.zeros((len(noise_pu), tiers.cells.trees.phase_count, 2), np.float32)
+        self._tokens = _MAX_PLAN_BURST - np.linspace(0, 1, len(noise_pu))  # staggered
         self.limits_w = inherited_w  # replaced, never changed
 
     def discard_plans(self, cells: Int32Array) -> None:
         self._unbudgeted.discard_plans(cells)
         self._budgeted.discard_plans(cells)
+
+    def lacks_reserve(self, cell: int) -> bool:
+        """Return whether the minimum headroom takes part of the cell's reserve."""
+        return bool(self._unbudgeted.lacks_reserve[cell])
 
     def get_prices(self, cell: int) -> Float32Array:
         """Return the prices of the shard's rows, from the plan that `cell` follows."""
@@ -52,8 +60,11 @@ class CellPlanner:
         expected_pu = grant.allowance_pu - unused_pu
         unused_pu = rows.trees.expand_to_buses(unused_pu * self._tiers.ratio[:, None, None])
         problem = Problem(rows.trees, room, state, reach, requests, None, unused_pu)
-        is_outdated = self._unbudgeted.find_outdated_trees(problem)
-        is_outdated |= (abs(expected_pu - self._expected_pu) > _GRANT_DEADBAND_PU).any(axis=(1, 2))
+        self._tokens = np.minimum(self._tokens + _PLANS_PER_ROUND, _MAX_PLAN_BURST)
+        has_token = self._tokens >= 1
+        is_outdated = self._unbudgeted.find_outdated_trees(problem, has_token)
+        has_moved = (abs(expected_pu - self._expected_pu) > _GRANT_DEADBAND_PU).any(axis=(1, 2))
+        is_outdated |= has_moved & has_token
         self._expected_pu[is_outdated] = expected_pu[is_outdated]
         yield from self._unbudgeted.plan_trees(problem, is_outdated)
         limits_w = self._unbudgeted.limits_w
@@ -68,11 +79,14 @@ class CellPlanner:
             change_w = state.flow_change_w - (problem.room - room)[FLOW]
             state = state._replace(flow_change_w=np.maximum(change_w, 0))
             problem = problem._replace(room=room, state=state)
-            is_outdated = is_limited & self._budgeted.find_outdated_trees(problem)
-            yield from self._budgeted.plan_trees(problem, is_outdated)
+            is_due = is_limited & self._budgeted.find_outdated_trees(
+                problem, has_token & is_limited
+            )
+            yield from self._budgeted.plan_trees(problem, is_due)
+            is_outdated |= is_due
             is_budgeted = rows.trees.expand_to_connections(is_limited)
             limits_w = np.where(is_budgeted, self._budgeted.limits_w, limits_w)
-        self.limits_w = limits_w
+        self.limits_w, self._tokens = limits_w, (self._tokens - is_outdated).clip(0)
 
     def describe_demand(self, rows: CellRows, requests: Requests) -> CellDemand:
         """A cell keeps room for its defaults, but leaves at least half of it to its feeder."""

@@ -19,8 +19,8 @@ from cellvpp.envelopes.safety.trees import COLUMN_COUNT
 _SPARE_BUDGET_W: Final = 11_000
 _SPARE_BUDGET_FRACTION: Final = 0.02
 _SPARE_ALLOWANCE_FRACTION: Final = 0.01
-# A smaller budget needs less allowance, under which its cell asks for more. To damp that loop, a round
-# follows a change of request only by the LV part of its effect on the voltage, within this range.
+# A smaller budget needs less allowance, under which its cell asks for more. To damp that loop, a
+# round follows a change of request only by the LV part of its effect on voltage, within this range.
 _STEP_FRACTIONS: Final = (0.1, 0.5)
 _DAMPED_RISE_FRACTIONS: Final = np.array([[0.5], [0]], np.float32)  # more is new demand
 
@@ -60,7 +60,7 @@ class FeederPlanner:
         problem = Problem(
             trees, rows.compute_room(demand.tolerance_pu), state, rows.reach, requests
         )
-        is_outdated = self._planner.find_outdated_trees(problem)
+        is_outdated = self._planner.find_outdated_trees(problem, self._planner.is_planned)
         if not is_outdated.any():
             return
         slots, phases = (

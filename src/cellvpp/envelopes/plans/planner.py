@@ -10,7 +10,7 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Float32Array, Int32Array
+from cellvpp.arrays import IMPORT, BoolArray, Float32Array, Int32Array, Int64Array
 from cellvpp.compiler import kernel
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.plans.solver import POLICIES, STEP, Claims, allocate_claims
@@ -73,7 +73,10 @@ class TreePlanner:
         self, trees: Trees, planning: Planning, limits_w: Int32Array, noise_pu: Float32Array
     ) -> None:
         """Each tree's `noise_pu` widens the margin and the deadband of its voltage rows."""
-        self._planning, self._noise_pu = planning, trees.expand_to_buses(noise_pu)[:, None, None]
+        self._planning = planning
+        self._noise_pu = np.tile(
+            trees.expand_to_buses(noise_pu)[:, None, None], (trees.phase_count, 2)
+        )
         self.is_planned = np.zeros(len(trees.bus_start) - 1, np.bool_)
         # As of each tree's plan:
         self._demand_w = np.zeros((3, *limits_w.shape), np.int32)
@@ -88,12 +91,14 @@ class TreePlanner:
     def find_lowered_defaults(self) -> BoolArray:
         return np.asarray(self.floors_w < self._demand_w[0])
 
-    def find_outdated_trees(self, problem: Problem) -> BoolArray:
+    def find_outdated_trees(self, problem: Problem, is_checked: BoolArray) -> BoolArray:
+        """Only the rows of the trees that `is_checked` marks count, but all trees' demand does."""
         trees, room, _, reach, requests, *_ = problem
-        is_outdated = ~self.is_planned
-        slack = room - compute_usage(trees, reach.compute_power_w(self.limits_w))
+        is_outdated, checked = ~self.is_planned, np.flatnonzero(is_checked).astype(np.int32)
+        slack = room - compute_usage(trees, reach.compute_power_w(self.limits_w), checked)
         lowest, highest = self._slack_band
-        is_outdated[find_trees(trees, (slack < lowest) | (slack > highest))] = True
+        moved = find_trees(trees, (slack < lowest) | (slack > highest))
+        is_outdated[moved] |= is_checked[moved]
         _mark_new_demand(trees.connection_start, requests, self._demand_w, is_outdated)
         return is_outdated
 
@@ -107,25 +112,17 @@ class TreePlanner:
             _MAX_MARGIN_FRACTION * room[VOLTAGE], _MARGIN_PU + self._noise_pu
         )
         floors_w = yield from self._fit_defaults(problem, usable, selected)
-        start_w = np.maximum(floors_w, -reach.load_w.astype(np.int32))
-        span_w = (np.maximum(requests.request_w - start_w, 0) * (requests.request_w > 0)).astype(
-            "f4"
-        )
-        need_w, floor_w = requests.need_w.astype(np.float32), reach.compute_power_w(floors_w)
+        floor_w = reach.compute_power_w(floors_w)
         reserved, free = self._subtract_reserves(problem, floor_w, selected, room - usable)
         waived = free - reserved
-        minimum_w = ((requests.minimum_w - start_w) * (requests.minimum_w > 0)).astype(np.float32)
-        need_w = np.minimum(np.maximum(need_w - floor_w, 0), span_w)
+        holders = np.flatnonzero(trees.expand_to_connections(is_selected))
         priced = trees if priced_slots is None else trees._replace(slots=priced_slots)
-        claims = Claims(need_w, span_w, minimum_w, requests.weights, floor_w)
+        claims = _create_claims(requests, reach, floors_w, floor_w, holders)
         growth_w = yield from self._allocate(priced, claims, selected, (free, self.prices))
-        limits_w = np.where(growth_w > 0, start_w + growth_w.astype(np.int32), floors_w)
 
-        is_holder = trees.expand_to_connections(is_selected)
-        self.limits_w = np.where(is_holder, limits_w, self.limits_w)
-        self.floors_w = np.where(is_holder, floors_w, self.floors_w)
-        demand_w = requests.defaults_w, requests.need_w, requests.request_w
-        np.copyto(self._demand_w, demand_w, where=is_holder)
+        self.limits_w, self.floors_w = self.limits_w.copy(), self.floors_w.copy()
+        plan = self.limits_w, self.floors_w, self._demand_w
+        _store_plan(requests, reach, (floors_w, growth_w), holders, plan)
         self._record_slack(problem, free, is_selected)
         self.is_planned |= is_selected
         is_weak = np.isin(selected, find_trees(trees, waived > free + _LEAST_ROOM))
@@ -189,25 +186,69 @@ class TreePlanner:
 
     def _record_slack(self, problem: Problem, free: Float32Array, is_selected: BoolArray) -> None:
         """Store the band of each box row's slack inside which the plan stays."""
-        trees, room, selected = problem.trees, problem.room, np.flatnonzero(is_selected)
-        power_w = problem.reach.compute_power_w(self.limits_w)
-        slack = room - compute_usage(trees, power_w, selected.astype(np.int32))
-        deadband = room * np.float32(_DEADBAND_FRACTION)
-        deadband[VOLTAGE] = _DEADBAND_PU + self._noise_pu
+        trees, selected = problem.trees, np.flatnonzero(is_selected).astype(np.int32)
+        buses = np.flatnonzero(trees.expand_to_buses(is_selected))
+        usage = compute_usage(trees, problem.reach.compute_power_w(self.limits_w), selected)
+        room, free, usage = (rows.take(buses, axis=1) for rows in (problem.room, free, usage))
+        slack, deadband = room - usage, room * np.float32(_DEADBAND_FRACTION)
+        deadband[VOLTAGE] = _DEADBAND_PU + self._noise_pu[buses]
         spare = np.stack([np.minimum(free[VOLTAGE], free[STEP]), free[FLOW]])
         lowest = np.maximum(slack - spare - deadband, np.minimum(slack, 0) - deadband * (slack < 0))
-        is_paused = np.logical_or(*(np.maximum(self.limits_w, 0) < problem.requests.minimum_w))
+        is_paused = self.limits_w[IMPORT] < problem.requests.minimum_w[IMPORT]
         has_paused = np.logical_or.reduceat(is_paused, trees.connection_start[:-1])
-        is_limiting = (spare < deadband) | trees.expand_to_buses(has_paused)[:, None, None]
-        highest = np.where(is_limiting, slack + deadband, np.inf)
-        is_own = trees.expand_to_buses(is_selected)[:, None, None]
-        np.copyto(self._slack_band, (lowest, highest), where=is_own)
+        is_limiting = (spare < deadband) | trees.expand_to_buses(has_paused)[buses, None, None]
+        self._slack_band[:, :, buses] = lowest, np.where(is_limiting, slack + deadband, np.inf)
 
 
 def sum_expected_pu(effects: Float32Array, needs: Float32Array) -> Float32Array:
     """Return the usage of the step rows, from the effects of all power and of the needs alone."""
     relief_pu = (needs[ALIGNED] + needs[OPPOSED])[..., ::-1]
     return np.asarray(effects[ALIGNED] + needs[OPPOSED] - relief_pu)
+
+
+@kernel
+def _create_claims(
+    requests: Requests,
+    reach: Reach,
+    floors_w: Int32Array,
+    floor_w: Float32Array,
+    holders: Int64Array,
+) -> Claims:
+    """Return what `holders` ask for above the limits `floors_w`, whose reach is `floor_w`."""
+    power_w = np.zeros((3, *floors_w.shape), np.float32)
+    for direction in range(2):
+        for holder in holders:
+            node = direction, holder
+            start_w = max(floors_w[node], -np.int32(reach.load_w[node]))
+            span_w = max(requests.request_w[node] - start_w, 0) * (requests.request_w[node] > 0)
+            minimum_w = (requests.minimum_w[node] - start_w) * (requests.minimum_w[node] > 0)
+            power_w[0, direction, holder] = min(
+                max(requests.need_w[node] - floor_w[node], 0), span_w
+            )
+            power_w[1, direction, holder], power_w[2, direction, holder] = span_w, minimum_w
+    return Claims(power_w[0], power_w[1], power_w[2], requests.weights, floor_w)
+
+
+@kernel
+def _store_plan(
+    requests: Requests,
+    reach: Reach,
+    result: tuple[Int32Array, Float32Array],
+    holders: Int64Array,
+    plan: tuple[Int32Array, Int32Array, Int32Array],
+) -> None:
+    """`result` has the floors and the growth. `plan` has the limits, the floors and the demand."""
+    (floors_w, growth_w), demand_w = result, plan[2]
+    for direction in range(2):
+        for holder in holders:
+            node = direction, holder
+            plan[0][node] = plan[1][node] = floors_w[node]
+            if growth_w[node] > 0:
+                start_w = max(floors_w[node], -np.int32(reach.load_w[node]))
+                plan[0][node] = start_w + np.int32(growth_w[node])
+            demand_w[0, direction, holder] = requests.defaults_w[node]
+            demand_w[1, direction, holder] = requests.need_w[node]
+            demand_w[2, direction, holder] = requests.request_w[node]
 
 
 @kernel

@@ -100,8 +100,10 @@ def compute_usage(
 
 def find_trees(trees: Trees, is_marked: BoolArray) -> Int32Array:
     """Return the trees that have a marked row."""
-    buses = np.flatnonzero(is_marked) // (2 * trees.phase_count) % len(trees.branches)
-    return np.unique(trees.bus_start.searchsorted(buses, side="right") - 1).astype(np.int32)
+    starts = trees.bus_start[:-1] * (2 * trees.phase_count)
+    by_kind = is_marked.reshape(-1, 2 * trees.phase_count * len(trees.branches))
+    has_mark = np.logical_or.reduceat(by_kind.any(axis=0), starts)
+    return np.flatnonzero(has_mark).astype(np.int32)
 
 
 @kernel

@@ -35,9 +35,17 @@ class ReadingSampler:
         self.has_reactive_control = np.zeros(len(telemetry.status), np.bool_)  # when last online
 
     def sample_readings(
-        self, preferred_w: Float32Array, limits_w: Int32Array, charges_w: Int32Array
+        self,
+        preferred_w: Float32Array,
+        limits_w: Int32Array,
+        charges_w: Int32Array,
+        *,
+        is_starting: bool,
     ) -> Readings:
-        """`preferred_w` is each home's device power with no envelope and no dispatch."""
+        """`preferred_w` is each home's device power with no envelope and no dispatch.
+
+        While the cluster `is_starting`, a home that has yet to connect has an unknown load.
+        """
         telemetry, planning = self._telemetry, self._tiers.planning
         is_online = telemetry.status != OFFLINE
         is_online &= telemetry.reading_age_ms <= 1000 * self._timing.slow_grant_lease_s
@@ -45,7 +53,7 @@ class ReadingSampler:
             telemetry.reading_age_ms > 1000 * self._timing.envelope_lease_s
         )
         has_load = is_online & telemetry.has_load_reading & planning.measured_state
-        is_unknown = is_online & ~has_load
+        is_unknown = (is_online | is_starting) & ~has_load
         load_w = self._update_loads(has_load) * ~is_unknown
 
         has_power = is_online & (telemetry.net_export_w != UNKNOWN)

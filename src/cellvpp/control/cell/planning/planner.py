@@ -86,7 +86,7 @@ class EnvelopePlanner:
         if self.planned_s == -math.inf:
             rows.calibrate_gains(grant.allowance_pu, self.desired_w)
         self.planned_s = context.now_s
-        unused_pu = self._issuer.grants.unused_pu * (grant.allowance_pu > 0)
+        unused_pu = self._issuer.grants.unused_pu.clip(0, grant.allowance_pu)
         yield from self.cells.plan_cells(rows, requests, grant, unused_pu)
         if entry := self._curtailment.record_plan(requests.need_w, self.desired_w, context.now_s):
             context.commit(entry, lambda: None)
