@@ -28,10 +28,16 @@ class StoredDefaults:
     def save_defaults(self, shard: Shard, default_w: Int32Array) -> None:
         """Call this before sending telemetry, which may acknowledge a new default."""
         saved = self._saved.get(shard.id)
-        if not (saved and saved[0] is shard and np.array_equal(saved[1], default_w)):
+        if not (saved and saved[0] is shard):
             np.save(content := io.BytesIO(), np.vstack([np.asarray(shard.homes), default_w]))
             write_file_atomically(self._get_path(shard), content.getvalue())
             self._saved[shard.id] = shard, default_w.copy()
+        elif not np.array_equal(saved[1], default_w):
+            # Homes are independent, so an interrupted update in place leaves a valid state.
+            rows = np.load(self._get_path(shard), mmap_mode="r+")
+            is_changed = saved[1] != default_w
+            rows[1:][is_changed] = saved[1][is_changed] = default_w[is_changed]
+            rows.flush()
 
     def _get_path(self, shard: Shard) -> Path:
         return self._directory / f"shard-{shard.id}.npy"
