@@ -4,6 +4,7 @@ from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
 import numba
+from numba.core.compiler import Compiler
 
 from cellvpp.kernel_cache import LOCATOR_CLASSES
 
@@ -50,7 +51,21 @@ def borrowing_kernel(function: _Function) -> _Function:
     return _compile_cached(function, _nrt=False)
 
 
-def _compile_cached(function: _Function, **options: bool) -> _Function:
+def noalias_kernel(function: _Function) -> _Function:
+    """Compile a `borrowing_kernel` whose caller guarantees that no output overlaps another array.
+
+    LLVM otherwise checks each pair of arrays at run time, and does not vectorise a loop with many.
+    """
+    return _compile_cached(function, _nrt=False, pipeline_class=_NoAliasCompiler)
+
+
+class _NoAliasCompiler(Compiler):  # type: ignore[misc]
+    def define_pipelines(self) -> Any:
+        self.state.flags.noalias = True
+        return super().define_pipelines()
+
+
+def _compile_cached(function: _Function, **options: object) -> _Function:
     # The setting is global, and other libraries in this process must keep their own.
     previous_classes = numba.config.CACHE_LOCATOR_CLASSES
     numba.config.CACHE_LOCATOR_CLASSES = LOCATOR_CLASSES

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from cellvpp.arrays import KIND_COUNT, BoolArray, Int32Array, Int64Array
 from cellvpp.compiler import kernel
 from cellvpp.market.devices import DeviceTable
+from cellvpp.narrowing import encode_narrow
 from cellvpp.protocol.gateway_frames import ARRAY_AXES, Telemetry
 from cellvpp.vectorisation import get_span
 
@@ -27,19 +28,18 @@ class Answers(NamedTuple):
 
     def copy_into(self, target: TelemetryArrays, table: DeviceTable, is_new: BoolArray) -> bool:
         """Update the homes in `is_new` in the whole shard's arrays. Return whether that was all."""
-        is_copied = is_new.take(self.homes)
-        if is_copied.any():
-            is_device_copied = is_new.take(table.home.take(self.devices))
+        copied = _find_marked(is_new, None, self.homes)
+        if len(copied):
             selections = {
-                "homes": (np.flatnonzero(is_copied), self.homes),
-                "devices": (np.flatnonzero(is_device_copied), self.devices),
+                "homes": (copied, self.homes),
+                "devices": (_find_marked(is_new, table.home, self.devices), self.devices),
             }
             for name in self.arrays.keys() & target:
                 dtype = np.result_type(self.arrays[name], target[name])
                 target[name] = target[name].astype(dtype, copy=False)
                 values = self.arrays[name].astype(dtype, copy=False)
                 _scatter_values(values, *selections[AXES[name]], target[name])
-        return bool(is_copied.all())
+        return len(copied) == len(self.homes)
 
 
 @cache
@@ -52,13 +52,10 @@ def compile_answer_kernels() -> None:
 
 def narrow_arrays(arrays: TelemetryArrays) -> TelemetryArrays:
     """Convert each int32 array to int16 if its values fit."""
-    limits = np.iinfo(np.int16)
     return arrays | {
-        name: values.astype(np.int16)
+        name: np.frombuffer(payload, np.int16)
         for name, values in arrays.items()
-        if values.dtype == np.int32
-        and limits.min <= values.min(initial=0)
-        and values.max(initial=0) <= limits.max
+        if values.dtype == np.int32 and (payload := encode_narrow(values)) is not None
     }
 
 
@@ -83,6 +80,17 @@ def gather_values(values: NDArray[Any], indices: Int64Array) -> NDArray[Any]:
     for index in range(len(indices)):
         selected[index] = values[np.uint64(indices[index])]
     return selected
+
+
+@kernel
+def _find_marked(is_marked: BoolArray, homes: Int32Array | None, indices: Int32Array) -> Int64Array:
+    """Return `flatnonzero(is_marked[homes[indices]])`. Without `homes`, `indices` are homes."""
+    positions, count = np.empty(len(indices), np.int64), np.uint64(0)
+    for position in range(len(indices)):
+        home = indices[position] if homes is None else homes[np.uint32(indices[position])]
+        positions[count] = position
+        count += np.uint64(is_marked[np.uint32(home)])
+    return positions[:count]
 
 
 @kernel

@@ -5,9 +5,7 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from cellvpp.arrays import (
-    EV_CHARGER,
     KIND_COUNT,
-    SOLAR,
     BoolArray,
     Float32Array,
     Int32Array,
@@ -151,36 +149,50 @@ def _to_unsigned(index: int) -> int:
 
 
 @inline_kernel
+def _locate_reading(row: int, column: int) -> int:
+    """A block is flat, so that its rows need constant offsets instead of a register each."""
+    return _to_unsigned(row * _BLOCK_LENGTH) + _to_unsigned(column)
+
+
+@inline_kernel
+def _locate_total(bucket: int, row: int) -> int:
+    return _to_unsigned(bucket * _ROW_COUNT + row)
+
+
+@inline_kernel
 def _read_totals(
-    measured: HomePowers, state: ControllerState, home: int, readings: Int32Array, column: int
+    measured: HomePowers, state: ControllerState, home: int, block: Int32Array, column: int
 ) -> None:
     total_w = sum_devices(measured.actual_w, home)
-    readings[_CHANGE, column] = total_w - compute_baseline_w(measured, state, home)
-    readings[_NET_EXPORT, column] = total_w - measured.load_w[home]
-    readings[_HOME_COUNT, column] = 1
+    block[_locate_reading(_CHANGE, column)] = total_w - compute_baseline_w(measured, state, home)
+    block[_locate_reading(_NET_EXPORT, column)] = total_w - measured.load_w[home]
+    block[_locate_reading(_HOME_COUNT, column)] = 1
 
 
 @inline_kernel
 def _read_devices(
-    measured: HomePowers, state: ControllerState, home: int, readings: Int32Array, column: int
+    measured: HomePowers, state: ControllerState, home: int, block: Int32Array, column: int
 ) -> None:
     baseline_w = compute_baseline(measured, state.remembered_w, home).power_w
     battery_w, ev_charger_w, solar_w = get_devices(measured.actual_w, home)
     rounding_w = measured.rounding_w[REMEMBERED, home]
-    readings[_FIRST_KIND, column] = battery_w
-    readings[_FIRST_KIND + 1, column] = ev_charger_w
-    readings[_FIRST_KIND + 2, column] = solar_w
-    readings[_FIRST_KIND + 3, column] = battery_w - baseline_w[0]
-    readings[_FIRST_KIND + 4, column] = ev_charger_w - baseline_w[1] - rounding_w
-    readings[_FIRST_KIND + 5, column] = solar_w - baseline_w[2]
+    block[_locate_reading(_FIRST_KIND, column)] = battery_w
+    block[_locate_reading(_FIRST_KIND + 1, column)] = ev_charger_w
+    block[_locate_reading(_FIRST_KIND + 2, column)] = solar_w
+    block[_locate_reading(_FIRST_KIND + 3, column)] = battery_w - baseline_w[0]
+    block[_locate_reading(_FIRST_KIND + 4, column)] = ev_charger_w - baseline_w[1] - rounding_w
+    block[_locate_reading(_FIRST_KIND + 5, column)] = solar_w - baseline_w[2]
 
 
 @kernel
 def _read_meters(measured: HomePowers, state: ControllerState, homes: Int64Array) -> Int32Array:
     readings = np.empty((_ROW_COUNT, len(homes)), np.int32)
+    block = np.empty(_ROW_COUNT * _BLOCK_LENGTH, np.int32)
     for column, home in enumerate(homes):
-        _read_totals(measured, state, home, readings, column)
-        _read_devices(measured, state, home, readings, column)
+        _read_totals(measured, state, _to_unsigned(home), block, 0)
+        _read_devices(measured, state, _to_unsigned(home), block, 0)
+        for row in range(_ROW_COUNT):
+            readings[row, column] = block[_locate_reading(row, 0)]
     return readings
 
 
@@ -191,45 +203,46 @@ def _sum_readings(
     """Return the sums of the reachable homes' readings, of shape (buckets, rows, cells)."""
     home_start, bucket_count = senders.home_start, senders.bucket_count
     sums = np.empty((bucket_count, _ROW_COUNT, len(home_start) - 1), np.int32)
-    totals = np.zeros((bucket_count + 1, _ROW_COUNT), np.int32)  # the last is of unreachable homes
-    readings = np.zeros((_ROW_COUNT, _BLOCK_LENGTH), np.int32)
+    totals = np.zeros((bucket_count + 1) * _ROW_COUNT, np.int32)  # unreachable homes come last
+    block = np.zeros(_ROW_COUNT * _BLOCK_LENGTH, np.int32)
     cell = 0
     for start in range(0, home_start[-1], _BLOCK_LENGTH):
         length = min(home_start[-1] - start, _BLOCK_LENGTH)
         for column in range(length):
-            _read_totals(measured, state, _to_unsigned(start + column), readings, column)
+            _read_totals(measured, state, _to_unsigned(start + column), block, column)
         for column in range(length * has_kinds):
-            _read_devices(measured, state, _to_unsigned(start + column), readings, column)
+            _read_devices(measured, state, _to_unsigned(start + column), block, column)
         while cell < sums.shape[2]:
             first, stop = max(home_start[cell] - start, 0), home_start[cell + 1] - start
             columns = range(_to_unsigned(first), _to_unsigned(min(stop, length)))
-            _add_readings(readings, columns, _to_unsigned(start), senders, totals)
+            _add_readings(block, columns, _to_unsigned(start), senders, totals)
             if stop > length:
                 break
             for bucket in range(bucket_count):
                 for row in range(_ROW_COUNT):
-                    sums[bucket, row, cell], totals[bucket, row] = totals[bucket, row], 0
+                    sums[bucket, row, _to_unsigned(cell)] = totals[_locate_total(bucket, row)]
+            totals.fill(0)
             cell += 1
     return sums
 
 
 @inline_kernel
 def _add_readings(
-    readings: Int32Array, columns: range, first_home: int, senders: _Senders, totals: Int32Array
+    block: Int32Array, columns: range, first_home: int, senders: _Senders, totals: Int32Array
 ) -> None:
     if senders.bucket_count == 1:
         for row in range(_ROW_COUNT):
-            total = totals[0, row]
+            total = totals[row]
             for column in columns:  # this loop vectorises
-                reading = readings[row, column] * senders.is_reachable[first_home + column]
-                total = narrow_int32(total + reading)
-            totals[0, row] = total
+                reading = block[_locate_reading(row, column)]
+                total = narrow_int32(total + reading * senders.is_reachable[first_home + column])
+            totals[row] = total
         return
     for column in columns:
         home = first_home + column
-        bucket = senders.buckets[home] if senders.is_reachable[home] else senders.bucket_count
+        bucket = max(senders.buckets[home], senders.bucket_count * (not senders.is_reachable[home]))
         for row in range(_ROW_COUNT):
-            totals[_to_unsigned(bucket), row] += readings[row, column]
+            totals[_locate_total(bucket, row)] += block[_locate_reading(row, column)]
 
 
 @kernel
@@ -237,14 +250,18 @@ def _count_changes(measured: HomePowers, senders: _Senders, noticed_w: Int32Arra
     """Count the homes whose solar plus EV demand has left `noticed_w`, as (buckets, 1, cells)."""
     has_changed = np.empty_like(senders.is_reachable)
     for home in range(len(noticed_w)):
-        power_w = measured.preferred_w[SOLAR, home] + measured.preferred_w[EV_CHARGER, home]
-        previous_w = noticed_w[home]
-        is_notified = senders.is_reachable[home] & (abs(power_w - previous_w) > CHANGE_THRESHOLD_W)
+        _, ev_charger_w, solar_w = get_devices(measured.preferred_w, home)
+        power_w, previous_w = narrow_int32(solar_w + ev_charger_w), noticed_w[home]
+        distance_w = abs(narrow_int32(power_w - previous_w))
+        is_notified = senders.is_reachable[home] & (distance_w > CHANGE_THRESHOLD_W)
         noticed_w[home] = power_w if is_notified else previous_w
         has_changed[home] = is_notified
     counts = np.zeros((senders.bucket_count, 1, len(senders.home_start) - 1), np.int32)
     for cell in range(counts.shape[2]):
-        for index in get_span(senders.home_start, cell):
-            if has_changed[index]:
-                counts[senders.buckets[index], 0, cell] += 1
+        has_any_changed = False
+        for index in get_span(senders.home_start, cell):  # this loop vectorises
+            has_any_changed |= has_changed[index]
+        if has_any_changed:
+            for index in get_span(senders.home_start, cell):
+                counts[senders.buckets[index], 0, cell] += has_changed[index]
     return counts

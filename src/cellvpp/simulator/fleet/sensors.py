@@ -2,13 +2,24 @@
 
 import numpy as np
 
-from cellvpp.arrays import BATTERY, SOLAR, BoolArray, Float32Array, Int32Array, Int64Array
+from cellvpp.arrays import (
+    BATTERY,
+    EV_CHARGER,
+    SOLAR,
+    BoolArray,
+    Float32Array,
+    Int32Array,
+    Int64Array,
+)
 from cellvpp.audit.power_flow import Injections
-from cellvpp.audit.true_state import HomePowers
-from cellvpp.compiler import kernel
+from cellvpp.audit.true_state import APPLIED, REMEMBERED, HomePowers
+from cellvpp.compiler import inline_kernel, noalias_kernel
+from cellvpp.market.home import DevicePowers
 from cellvpp.simulator.field_settings import FieldModel
+from cellvpp.simulator.fleet.actuation import get_devices, narrow_devices
 from cellvpp.simulator.fleet.batteries import sum_energy_by_cell
 from cellvpp.simulator.fleet.equipment import Equipment
+from cellvpp.vectorisation import narrow_int32
 
 
 class Sensors:
@@ -79,33 +90,42 @@ class Sensors:
         }
 
 
-@kernel
-def _apply_gain(true_w: Int32Array, gain: Float32Array, measured_w: Int32Array) -> None:
-    for home in range(len(gain)):
-        measured_w[home] = np.int32(np.rint(np.float32(true_w[home]) * gain[home]))
+@inline_kernel
+def _apply_gain(true_w: int, gain: np.float32) -> np.int32:
+    return np.int32(np.rint(np.float32(true_w) * gain))
 
 
-@kernel
+@inline_kernel
+def _measure_devices(
+    true_w: DevicePowers, gain: np.float32, measured_w: Int32Array, home: int
+) -> None:
+    measured_w[BATTERY, home] = _apply_gain(true_w[BATTERY], gain)
+    measured_w[EV_CHARGER, home] = _apply_gain(true_w[EV_CHARGER], gain)
+    measured_w[SOLAR, home] = _apply_gain(true_w[SOLAR], gain)
+
+
+@noalias_kernel
 def _measure_powers(
     true: HomePowers,
     availability_error_w: Int32Array,
-    gain: Float32Array,
+    gains: Float32Array,
     measured: HomePowers,
 ) -> None:
     """measured = gain * true, with the estimate of available solar in place of its true value."""
-    available_w, battery_w = np.empty_like(true.actual_w[0]), np.empty_like(true.actual_w[0])
-    for home in range(len(gain)):
-        error_w, true_w = availability_error_w[home], true.preferred_w[BATTERY, home]
-        available_w[home] = estimate_w = true.maximum_w[SOLAR, home] + error_w
-        deficit_w = max(np.int32(true.load_w[home] - estimate_w), true.minimum_w[BATTERY, home])
-        deficit_w = min(deficit_w, true.maximum_w[BATTERY, home])
-        battery_w[home] = deficit_w if error_w else true_w
-    _apply_gain(true.load_w, gain, measured.load_w)
-    for kind, preferred_w in enumerate((battery_w, true.preferred_w[1], available_w)):
-        maximum_w = available_w if kind == SOLAR else true.maximum_w[kind]
-        _apply_gain(preferred_w, gain, measured.preferred_w[kind])
-        _apply_gain(true.minimum_w[kind], gain, measured.minimum_w[kind])
-        _apply_gain(maximum_w, gain, measured.maximum_w[kind])
-        _apply_gain(true.actual_w[kind], gain, measured.actual_w[kind])
-    for row in range(len(true.rounding_w)):
-        _apply_gain(true.rounding_w[row], gain, measured.rounding_w[row])
+    for home in range(len(gains)):
+        gain, error_w = gains[home], availability_error_w[home]
+        battery_w, ev_charger_w, _ = get_devices(true.preferred_w, home)
+        minimum_w, maximum_w = get_devices(true.minimum_w, home), get_devices(true.maximum_w, home)
+        available_w = narrow_int32(maximum_w[SOLAR] + error_w)
+        deficit_w = max(narrow_int32(true.load_w[home] - available_w), minimum_w[BATTERY])
+        balancing_w = min(deficit_w, maximum_w[BATTERY]) if error_w else battery_w
+        preferred_w = narrow_devices((balancing_w, ev_charger_w, available_w))
+        highest_w = narrow_devices((maximum_w[BATTERY], maximum_w[EV_CHARGER], available_w))
+        _measure_devices(preferred_w, gain, measured.preferred_w, home)
+        _measure_devices(highest_w, gain, measured.maximum_w, home)
+        _measure_devices(get_devices(true.actual_w, home), gain, measured.actual_w, home)
+        measured.minimum_w[BATTERY, home] = _apply_gain(minimum_w[BATTERY], gain)
+        measured.minimum_w[EV_CHARGER, home] = _apply_gain(minimum_w[EV_CHARGER], gain)
+        measured.load_w[home] = _apply_gain(true.load_w[home], gain)
+        measured.rounding_w[APPLIED, home] = _apply_gain(true.rounding_w[APPLIED, home], gain)
+        measured.rounding_w[REMEMBERED, home] = _apply_gain(true.rounding_w[REMEMBERED, home], gain)

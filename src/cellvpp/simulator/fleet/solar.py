@@ -36,7 +36,7 @@ class SolarSystems:
     ) -> None:
         self._profiles = profiles
         azimuth = generator.normal(0, math.radians(40), len(rating_w))  # east of the equator
-        self._rating_w = rating_w.astype(np.int32)
+        self._rating_w = rating_w
         self._eastward = np.sin(azimuth).astype(np.float32)
         self._home_start = home_start
         self._wave_phase = _WAVE_VECTORS @ position_km.T
