@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, BoolArray, Float32Array, Int32Array, Int64Array
+from cellvpp.arrays import EXPORT, BoolArray, Float32Array, Int32Array, Int64Array, Selection
 from cellvpp.audit import records
 from cellvpp.audit.binding import find_binding_elements
 from cellvpp.audit.curtailment import CurtailmentMeter
@@ -85,9 +85,9 @@ class FieldAudit:
         for failure in self._steps.check_feeders(solution, injections, feeders):
             self._record_failure(failure)
 
-    def observe_held_envelopes(self) -> None:
-        """Record the sums if they changed, and keep the largest limits for the next check."""
-        self._worst_case.observe_limits()
+    def observe_held_envelopes(self, homes: Selection = slice(None)) -> None:
+        """Record the sums after a change at `homes`, and keep the largest limits for a check."""
+        self._worst_case.observe_limits(homes)
         sums_w = _sum_by_feeder(self._state.held_w, self._feeder_home_start)
         if (sums_w != self._held_sums_w).any():
             self._held_sums_w = sums_w

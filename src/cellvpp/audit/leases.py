@@ -7,6 +7,7 @@ the frame alone, and compares those with the power that the devices really excha
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from cellvpp.arrays import (
     EXPORT,
@@ -50,7 +51,7 @@ class LeaseChecker:
         self._lowered: list[LoweredLimits] = []
         home_count = default_w.shape[1]
         self._slowest_rate = 1 - timing.margins.clock_drift
-        self._sequences = np.zeros(home_count, np.int64)
+        self._sequences = np.zeros(home_count, np.uint32)  # as in a packed lease id
         self._envelopes_live_until_s = self._setpoints_live_until_s = -np.inf  # at every home
         self.polled_s = -np.inf  # the time of the token in the newest envelopes
         self._permissions = _Permissions(
@@ -191,7 +192,7 @@ def _record_deadlines(
 
 @kernel
 def _record_setpoints(
-    sequences: Int64Array,
+    sequences: NDArray[np.uint32],
     deadlines_s: Float64Array,
     is_accepted: BoolArray,
     sequence: int,

@@ -33,7 +33,7 @@ from cellvpp.audit.sweeps import (
     sweep_forward,
 )
 from cellvpp.audit.taps import TappedGrid
-from cellvpp.compiler import inline_kernel, kernel
+from cellvpp.compiler import inline_kernel, kernel, noalias_kernel
 from cellvpp.grid.model import (
     Forest,
     Grid,
@@ -196,7 +196,7 @@ def _measure_voltage_pu(
     return float(mean_pu)
 
 
-@kernel
+@noalias_kernel
 def _solve_feeders(
     mv: Forest,
     lv: Forest,

@@ -33,9 +33,12 @@ def check_default_box(
     """Yield each kind's first failure for `limits_w`, of shape (2, homes), and None to pause."""
     box, failed_kinds = Box.from_ratings(feeder.grid, limits_w), set()
     context = f"in the worst case of the {box_name}"
+    limit_values = np.where(feeder.is_voltage, feeder.get_voltage_limits_pu(limits.normal), 1)
     for corner, conditions, is_checked in iterate_planning_cases(feeder, limits, box):
         yield None
         case = feeder.measure_constraints(box.build_corner(corner, conditions))
+        if (case.values <= limit_values).all():
+            continue
         load_alone = feeder.measure_constraints(conditions.load_alone)
         is_violated = is_checked & feeder.find_violated(case, load_alone, limits.normal)
         for failure in feeder.describe_failures(is_violated, case, load_alone, context):

@@ -8,15 +8,16 @@ from typing import Final, NamedTuple
 
 import numpy as np
 
-from cellvpp.arrays import Float32Array, Float64Array, Int32Array, UInt8Array
+from cellvpp.arrays import BoolArray, Float32Array, Float64Array, Int32Array, UInt8Array
 from cellvpp.audit.network.conditions import HISTORY_S, ConditionHistory, Conditions, LoadChanges
 from cellvpp.audit.network.feeder import Feeder
 from cellvpp.audit.sweeps import get_phase_share
 from cellvpp.audit.voltage import ChangeBound, NetworkLimits
-from cellvpp.compiler import inline_kernel, kernel
+from cellvpp.compiler import allocating_kernel, inline_kernel, kernel
 from cellvpp.grid.model import Grid
 
 _EXIT_CHECK_PERIOD_S: Final = 4.0  # each check covers every physics step of `HISTORY_S`
+_ROUNDING_FACTOR: Final = 1.001  # covers the error of float32 sums in another order
 
 
 class BranchTree(NamedTuple):
@@ -158,6 +159,29 @@ def _is_beyond_bound(tree: BranchTree, bound: ChangeBound, sums_w: Float32Array,
     return max(rise_w, fall_w) > bound.step_w
 
 
+@allocating_kernel
+def _screen_buses(
+    tree: BranchTree, bound: ChangeBound, log: LoadChanges, load_w: Float32Array, since_s: float
+) -> BoolArray:
+    """Mark each bus at or below one where the magnitudes of all changes sum to beyond `bound`."""
+    sums_w, is_suspect = np.zeros_like(tree.home_counts), np.empty(len(tree.parent), np.bool_)
+    phase_count, index = sums_w.shape[1], len(log.home) - 1
+    while index >= 0 and log.time_s[index] > since_s:
+        home = log.home[index]
+        change_w = abs(load_w[home] - log.load_w[index]) * _ROUNDING_FACTOR
+        load_w[home], index = log.load_w[index], index - 1
+        for phase in range(phase_count):
+            share = get_phase_share(tree.home_phases[home], phase, phase_count)
+            sums_w[tree.home_bus[home], phase] += share * change_w
+    for bus in range(len(is_suspect) - 1, -1, -1):
+        is_suspect[bus] = _is_beyond_bound(tree, bound, sums_w, bus)
+        for phase in range(phase_count * (tree.parent[bus] >= 0)):
+            sums_w[tree.parent[bus], phase] += sums_w[bus, phase]
+    for bus in range(len(is_suspect)):
+        is_suspect[bus] |= tree.parent[bus] >= 0 and is_suspect[tree.parent[bus]]
+    return is_suspect
+
+
 @kernel
 def _find_exit_times_s(
     tree: BranchTree, bound: ChangeBound, log: LoadChanges, load_w: Float32Array, since_s: float
@@ -165,6 +189,7 @@ def _find_exit_times_s(
     """Undo `log` on `load_w`. Return, by bus, the newest step that takes it beyond `bound`."""
     sums_w, exit_s = np.zeros_like(tree.home_counts), np.full(len(tree.parent), -np.inf)
     phase_count, stop = sums_w.shape[1], len(log.home)
+    is_suspect = _screen_buses(tree, bound, log, load_w.copy(), since_s)
     while stop and log.time_s[stop - 1] > since_s:
         start, time_s = stop, log.time_s[stop - 1]
         while start and log.time_s[start - 1] == time_s:
@@ -174,12 +199,12 @@ def _find_exit_times_s(
             for phase in range(phase_count):
                 bus = tree.home_bus[home]
                 share = get_phase_share(tree.home_phases[home], phase, phase_count)
-                while share and bus >= 0:
+                while share and bus >= 0 and is_suspect[bus]:
                     sums_w[bus, phase] += share * change_w
                     bus = tree.parent[bus]
         for home in log.home[start:stop]:
             bus = tree.home_bus[home]
-            while bus >= 0:
+            while bus >= 0 and is_suspect[bus]:
                 if _is_beyond_bound(tree, bound, sums_w, bus):
                     exit_s[bus] = max(exit_s[bus], time_s)
                 bus = tree.parent[bus]

@@ -7,7 +7,7 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import UNKNOWN, Int32Array
+from cellvpp.arrays import UNKNOWN, Int32Array, Selection
 from cellvpp.audit.network.default_box import check_default_box
 from cellvpp.audit.network.feeder import Failure, Feeder
 from cellvpp.audit.network.live_box import (
@@ -47,8 +47,9 @@ class WorstCaseChecker:
         self._needs_check = True
         self._reserve_due_s = -np.inf
 
-    def observe_limits(self) -> None:
-        np.maximum(self._peak_w, self._state.held_w, out=self._peak_w)
+    def observe_limits(self, homes: Selection = slice(None)) -> None:
+        peak_w = self._peak_w[:, homes]  # a view for a slice, which NumPy does not copy onto itself
+        self._peak_w[:, homes] = np.maximum(peak_w, self._state.held_w[:, homes], out=peak_w)
 
     def request_full_check(self) -> None:
         """Treat every limit as grown, because the network has changed."""

@@ -6,7 +6,7 @@ from typing import Final
 
 import numpy as np
 
-from cellvpp.arrays import BoolArray, Int32Array
+from cellvpp.arrays import BoolArray, Int32Array, Selection
 from cellvpp.audit.field import FieldAudit
 from cellvpp.leases.terms import LeaseId
 from cellvpp.protocol.gateway_frames import Envelopes, Setpoints
@@ -65,7 +65,7 @@ class SimulatedHomes:
             if self.churn:
                 was_offline = self.churn.find_recently_offline() | self.polled.find_unserved_homes()
             self.audit.record_lapses(has_lapsed, was_offline)
-            self._observe_envelope_change()
+            self._observe_envelope_change(np.flatnonzero(has_lapsed))
 
     def actuate_devices(self, is_step: bool = False) -> None:
         self.expire_leases()
@@ -173,10 +173,10 @@ class SimulatedHomes:
         )
         self.audit.check_setpoint_order(frame, is_accepted)
 
-    def _observe_envelope_change(self) -> None:
+    def _observe_envelope_change(self, homes: Selection = slice(None)) -> None:
         scheduler = self._scheduler
         self.update_change_range()
-        self.audit.observe_held_envelopes()
+        self.audit.observe_held_envelopes(homes)
         # With churn some lease is always about to lapse, and the physics steps record it.
         if not self.churn and self.leases.next_lapse_s not in (self._lapse_timer_s, np.inf):
             self._lapse_timer_s = self.leases.next_lapse_s
