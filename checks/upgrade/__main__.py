@@ -1,4 +1,4 @@
-"""Upgrade a running cluster of 0.3.0 to this checkout. One case takes about ten minutes.
+"""Upgrade a running cluster of 0.3.0 to this checkout. One case takes about 15 minutes.
 
     python -m checks.upgrade OLD_VENV/bin/python checks/upgrade/cases/balanced.toml OUTPUT
 

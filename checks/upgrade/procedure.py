@@ -10,6 +10,8 @@ from checks.upgrade.stored_state import list_differences, read_stored_state
 from checks.upgrade.workload import HISTORY_PERIOD_S, format_start_time
 
 SETTLE_S = 90  # for limits to reach their level
+# Reports count a lapse for 300 s, but a new fleet does not know that its offline homes lapsed.
+FLEET_RESTART_DELAY_S = 360
 HISTORY_DELAY_S = 30  # from the end of a period until its rows and reports are final
 MIN_LEASED_FRACTION = 0.95  # of the homes that held a lease before
 
@@ -64,15 +66,13 @@ def _run_main_job(cluster):
     """Upgrade the fleet, activate the held model change, and audit the case's targets."""
     case_path, desk_directory = cluster.directory / "case.toml", cluster.directory / "desk"
     cluster.stop_hosts(FIELD_HOST)
-    cluster.start_fleet()
+    start_options = "--start-at", format_start_time(FLEET_RESTART_DELAY_S)
+    cluster.start_fleet("--scenario", case_path, *start_options)
     cluster.wait_until_ready()
     cluster.run_command("model", "confirm")
     for limit in cluster.call_api("/v1/limits")["limits"]:
         cluster.run_command("limit", "lift", limit["name"])
     cluster.call_api("/v1/feeders/0/derate", {"factor": 1.0})
-    cluster.stop_hosts(FIELD_HOST)
-    start_options = "--start-at", format_start_time(SETTLE_S)
-    cluster.start_fleet("--scenario", case_path, *start_options)
     cluster.run_command("desk", case_path, *start_options, "--output", desk_directory)
     _report_capacity(cluster, "end")
     cluster.stop_hosts(FIELD_HOST, *NODE_HOSTS)

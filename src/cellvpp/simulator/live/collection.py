@@ -57,7 +57,7 @@ def collect_records(
         dispatch_count=scenario.dispatch_count,
         desk=entries[DeskRecord],
         stored_reports=entries[StoredReports][0].reports if entries[StoredReports] else None,
-        field=_read_field_records(directories, origin_s),
+        field=read_field_records(directories, origin_s),
         headroom=_read_records(directories, NODE_PREFIX, HeadroomRecord),
         replica_logs=list(_read_replica_logs(directories, config)),
         outages=list(outages.values()),
@@ -120,15 +120,17 @@ def _read_records(
     return sorted(records, key=lambda item: item[0])
 
 
-def _read_field_records(
+def read_field_records(
     directories: Sequence[Path], origin_s: float
 ) -> list[tuple[float, FieldRecord]]:
-    """Leave out what a fleet recorded with an earlier origin: it belongs to an earlier run."""
-    return [
-        (time_s, record)
-        for time_s, record in _read_records(directories, GATEWAY_PREFIX, FieldRecord)
-        if record.time_s <= 0 or time_s - record.time_s > origin_s - ORIGIN_TOLERANCE_S
-    ]
+    """Leave out each shard's earlier runs: all up to its last record with an earlier origin."""
+    records = _read_records(directories, GATEWAY_PREFIX, FieldRecord)
+    earlier_end_s = {
+        record.shard: time_s
+        for time_s, record in records
+        if record.time_s > 0 and time_s - record.time_s <= origin_s - ORIGIN_TOLERANCE_S
+    }
+    return [(time_s, each) for time_s, each in records if time_s > earlier_end_s.get(each.shard, 0)]
 
 
 def _read_replica_logs(directories: Sequence[Path], config: ClusterConfig) -> Iterator[ReplicaLog]:
