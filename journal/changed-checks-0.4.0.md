@@ -19,7 +19,7 @@ from 208175d. Each figure is one run.
 | A poll and a ramp replace the 48 s where only polled homes can relieve | Accepted. A wrong limit at a steady load still fails at once |
 | The live box accepts any load since three renewals before the token | Accepted. A reading needs a poll, a round to the feeder and one back. Tests pin 12 s, and 172 s with polled homes |
 | Relief is power toward zero | Accepted: no envelope can command more |
-| Means are over consecutive windows | Accepted. A mean that only a sliding window would find needs a relievable excursion, which has its own 30 s |
+| Means are over consecutive windows | Accepted. Any pattern that lasts 20 minutes fills a window, and each excursion in it has its own 30 s |
 | Over 1% of skipped checks changes the verdict, and not the exit code | Accepted: the specification asks for the verdict |
 | Ratings are checked without the change bound, and an overload after a load step has 30 s | Accepted, but it is **a weaker promise than 0.3.0's.** The box must fit the rating, so the excess is at most the load step, for a time far below a conductor's thermal time constant |
 
@@ -45,4 +45,79 @@ one either. The cause is the reserve, which keeps most boxes far from the limits
 | the same with `minimum_headroom_fraction = 1` | 6 |
 
 So `cellvpp seeds --no-reserve` now exists. It is an option, so that no fixed seed changes its workload. Its first 60 seeds
-found one true failure, which the same seed hides with the reserve: seed 7, at 1.0838 pu for a limit of 1.08.
+found one true failure, which the same seed hides with the reserve: seed 7, at 1.0838 pu for a limit of 1.08. Before the new
+controller landed, 7 of 240 such seeds broke P1 or P2. Seeds 7, 120 and 183 still do on d0cb5b5.
+
+## The simulator and the score
+
+I found no change of the realistic field's values, the generated grid, the tolerance or the meaning of "on target".
+
+| change | verdict |
+| --- | --- |
+| A meter's net power is now that of the physics step that gave its voltage | Accepted, although it helps the controller. The contract needs one sample, so a real gateway must provide it too |
+| A returning home's lapse is forced for 18 s instead of 12 | Accepted: a poll, its answer and an envelope each cross a 2 s link |
+| A cell whose homes are all offline misses no deadline | Accepted. Events had that exemption, and the score still counts those homes |
+| A polled class settles in at least the field's 15 s | Accepted. A shorter time would be a false assumption |
+| The scorecard's 99% of an infeasible target applies to the ideal field | Accepted. A tenth of realistic devices never move, and that figure is still printed. The row now includes the steps |
+| The recovery checker reads true leases, and the seeds keep negative limits | Stricter |
+| A cap may belong to either of the last two dispatches | Accepted: it is still bounded by a committed target's validity |
+| The audit skips load alone where a default box is inside every limit, and screens branches for exits from the change bound | As strict: both skip only results that are implied |
+| Realistic seeds recover at 50% of the feasible power, or one charger's step | New, and weak: it shows only that control resumes. Ideal seeds keep 2% |
+
+## The envelope contract
+
+| change | verdict |
+| --- | --- |
+| The tests of credit, thresholds, ceilings, the fit cache and the backstop's control law were deleted | Accepted: those mechanisms are gone |
+| Four of their properties had no successor: an unknown load, a load beyond the bound, and growth in another direction or cell beside a full row | **Restored** in `test_row_properties.py`. It also solves every bus's own worst vertex, which the audit's corners only sample |
+| Under heavy load, export limits stayed at 95% | **Weaker:** only the device power stays. At 6 kW a home, limits average -1.2 kW |
+| Self-supply returned within 12 s of a source step of -0.075 pu | **Weaker:** it does not return. A reading improves N only within the source's planned band |
+| An aborted change named only removed homes as blocking | **Restored** |
+| A low voltage cancelled a dispatched curtailment; a high reading among frozen ones stopped its cell | Accepted. Load alone is the reference, and a lone extreme reading is no reading |
+| No device power in an overvoltage of load alone became 0.002 pu | Accepted: that is the contract |
+| Relief settles within 0.045 pu of the limit (was 0.01 or 0.03) and at 1.08 pu or more (1.09); polled limits are 85% of direct ones in total (95% each); fairness gains 7% (10%) | Accepted as less service. No safety limit moved |
+| The flaws' scenario curtails until the failover, at a limit of 1.08 pu | Accepted. It shows the true overvoltage without disabling anything |
+| The lease model lost its weakenings of ceilings and nested horizons | Accepted. Residuals and lowered defaults have five new ones |
+| A failover books 4% of an operator limit's loss to the network (was 2%); `offline-failover` allows an error of 1.2% (1%); an outage's `expected_mw` may miss by 0.05 MW (0.04) | **Weaker:** these are limits of fault tests |
+| Three estimator tests compare with the true change, not with a fixed baseline | Accepted: limits now grow during them, and the true change is what a report states |
+| A study's transformer reaches 93% (95%), and `max-total` 85% (90%); an undervoltage behind a regulator leaves the import of 0.002 pu | Accepted as less service, and as the contract |
+| Rules 7 and 9 require at least the held charge, instead of the same total | Accepted, with their mutants aimed at the new code |
+
+## One dispatch loop
+
+| change | verdict |
+| --- | --- |
+| `after-infeasible` let true power leave the range; staggered lapses could overshoot by 100 kW instead of 50; two tests had no upper bound on the shortfall | **Restored** by their author before they landed |
+| `after-infeasible` allows a shortfall of 4.1 MW (was 1.5), and an error of 56% (50%) | The shortfall is pessimistic by design. The error is **weaker** |
+| After lost acknowledgements, `expected_mw` assumes the earlier setpoints, and `overshoot_mw` is 0 | **Weaker:** 0.3.0 inferred the answer from telemetry. The range still covers both cases |
+| `offline-failover` is scored from 48 s (was 44) | Accepted: the longest lease is in doubt until then |
+| The tests of allowances, revisions and returning homes were deleted | Accepted. Two tests of true power replace them |
+| One report of a stalled shard may miss, if true power is on target | Accepted: every range still covers the truth |
+| `report_arithmetic` accepts a shortfall up to the range's end | Accepted, by design. The lower bound is as exact |
+| `setpoints_fit_target` sums the frames in force once a correction has reached all shards | Accepted. It ignores 0.25 s, and replaces a bound of megawatts |
+
+## Other tests
+
+| change | verdict |
+| --- | --- |
+| History, meter data, importers, CSIP-AUS and the scheduler | As strict, or a refusal became a feature with its own test |
+| A stated load bound withholds capacity instead of refusing the network | Accepted. `--keep-load-bound` keeps the refusal and its tests, and OpenDSS checks the newly accepted case |
+| `max-total` on Melbourne reaches 80% of the linear program (was 90%), and `test_refinement.py` was deleted | **Weaker:** a study now has a cluster's margins. Its safety is still checked in other engines |
+
+## What the earlier reviews left weaker
+
+| check | now |
+| --- | --- |
+| No check of negative limits; 30 kW of understated shortfall; `delivered_mw` in closed loop; a fraction of the corners behind a regulator; a whole exemption while a tap waits; skipped checks outside the verdict | Restored by the new audit |
+| Credit's promise, and the corner that was narrowed at 1.106 pu | Gone with credit. The box has every corner |
+| `test_measured_leases` at 65% | **Restored** to 85%. It falls to 89% after the activation |
+| Shortfall and overshoot do not bound true power, and one false report does not fail a run | Accepted. A report is a prediction, and the summary now counts each such report |
+| A derate's deadline is that of the slowest home; its floor includes stored defaults; published headroom is not compared across model versions | Accepted. Each is the documented promise, and held envelopes and stored defaults are checked against the ratings in AC |
+| A corner that also diverges under load alone; CSIRO's and CIGRE's large loads | Accepted: no envelope can change either |
+| Half of the seeds have no lease extension; three cases are scored after their leases' doubt | Accepted, for the reasons given there |
+| The live check's `baseline_estimate`, `reports_continue`, `published_headroom`, absorption and import mutation | **Tightened** as proposed ([promise-check.md](promise-check.md#the-check-of-040)) |
+| Its `lease_terms`, `feeder_ratings`, `zero_targets`, `net_export_estimate` and `shortfall_is_explicit` | Not tightened. Each tests the documented promise |
+
+My own changes that let something pass: a branch that load alone overloads is compared [at equal
+power](load-alone-audit.md#one-looser-rule), which a second reader accepted; and the live check's voltage rules, which follow the
+new contract and have had no second reader.

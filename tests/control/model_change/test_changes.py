@@ -152,7 +152,7 @@ def test_offline_removed_home_blocks_until_it_is_confirmed_disconnected():
     cluster = start_cluster(CutCells(at_s=0, cells=6, link="devices"))
     index = compile_change(cluster, removed_homes=3)
     start_change(cluster, index, timeout_s=25)
-    assert any(home.is_removed for home in wait_for_stage(cluster, "aborted").blocking_homes)
+    assert {home.is_removed for home in wait_for_stage(cluster, "aborted").blocking_homes} == {True}
     start_change(cluster, index, are_removed_homes_disconnected=True)
     wait_for_stage(cluster, "active")
 

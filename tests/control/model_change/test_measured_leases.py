@@ -43,7 +43,7 @@ def sum_export_limits_w(cluster):
     [
         ({"added_homes": 1}, 0.9),
         ({"replaced_transformers": 1}, 0.9),
-        ({"replaced_transformers": 1, "added_solar_systems": 30}, 0.65),
+        ({"replaced_transformers": 1, "added_solar_systems": 30}, 0.85),
     ],
 )
 def test_changed_and_unchanged_feeders_keep_their_leases(edits, fraction):

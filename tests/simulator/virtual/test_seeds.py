@@ -1,5 +1,6 @@
 import subprocess
 import sys
+from itertools import islice
 
 import pytest
 
@@ -108,6 +109,12 @@ def test_seed_replays_the_same_trace_in_another_process():
     assert len(lines) > 500
     assert output.startswith("\n".join(lines))
     assert "1 of 1 seeds passed" in output
+
+
+def test_seeds_without_a_reserve_often_catch_nominal_neighbours():
+    results = (run_seed(seed, FLAWS["nominal-neighbours"], has_reserve=False) for seed in range(12))
+    caught = (result for result in results if "in the worst case" in "".join(result.failures))
+    assert len(list(islice(caught, 3))) == 3
 
 
 def test_failing_seed_exits_with_1_and_a_replay_command(monkeypatch, capsys):
