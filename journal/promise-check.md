@@ -350,3 +350,26 @@ second reader. The other two are unchanged.
 | `metered_power` | 1 of 124 | it keeps a gateway's first reading, but a new head got a second | the sum with the second matches to the watt |
 | `setpoints_are_logged` | vacuous | the mutation moved a retry to the time of the same revision's first frame | it detects a mutation of a revision's first frame |
 | `baseline_estimate`, polled | 12 of 12 | it compares with the last reading, -7.1 MW, but the true value rose to 3.7 | `baseline_mw` followed, up to 5.9 MW too low |
+
+## The check of 0.4.0
+
+I wrote none of the system. `docs/guarantees.md` lists the promises and their checks.
+
+| promise | check | why this way |
+| --- | --- | --- |
+| the box | At each round, the buses that its growth worsened must be inside the band or within 0.002 pu of load alone. Three phases add one mixed corner per round | The old check had whole limits, no load and the highest source, which is no longer promised. Each side now has its own mutation |
+| absorption | It counts only where every larger live limit commands it | The old check applied the newest lease's ratio to all |
+| true voltages and ratings | the fleets' own findings | No frame has the true load. Three-phase readings may use the emergency band |
+| CSIP-AUS | A negative limit must arrive as a generation cap of zero | Comparing magnitudes would pass a client that covers its own load |
+| the operator log | A client sets and lifts limits under a personal token through every fault. Each answer must match the log and the final limits | The run had two such requests, both on a healthy cluster |
+| history | Five reads a second. A complete answer may not shrink, and observed time must match the outages | The energies have `checks/history` |
+
+### Checks that were wrong
+
+| check | failure | why | now |
+| --- | --- | --- | --- |
+| `baseline_estimate` | ratios of -5 to -7 | a ratio to a last reading near zero means nothing, and it had passed 185 MW for 51 | within 10% of the run's peak, against the true baseline. The same record still fails |
+| `upper_voltages` | 3 of 2,146, up to 0.003 pu, all at one bus | a home there was never online, so its load and volt-var response counted as zero. The fleet's audit, at the true load, found nothing | a bus must also fail with the planned load at offline homes |
+| `delivered_power` | vacuous | a report no longer waits for slow homes, so `confirmed_mw` is almost always 0 | only acknowledgements before the answer count, which is stricter |
+| `shortfall_is_explicit` | 1 of 70 | a correction left 10 ms before the report, and the check took its partial acknowledgement | the change before a correction in the last 0.5 s also counts |
+| the CSIP-AUS client | never registered | it did not retry a 503 from before the first register | it retries |

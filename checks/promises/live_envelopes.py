@@ -86,6 +86,10 @@ class ShardEnvelopes:
     def get_measured_load_w(self, time_s: float) -> np.ndarray:
         return _get_newest_values(self.telemetry, "load_w", time_s).clip(0)
 
+    def find_offline_homes(self, time_s: float) -> np.ndarray:
+        newest = {frame["gateway"]: frame for frame in self.telemetry if frame.sent_s <= time_s}
+        return np.all([frame["status"] == OFFLINE for frame in newest.values()], axis=0)
+
     def get_measured_var(self, time_s: float) -> np.ndarray:
         return _get_newest_values(self.telemetry, "net_export_var", time_s)
 

@@ -50,7 +50,8 @@ def raise_voltages(record: Record) -> None:
 def lower_voltages(record: Record) -> None:
     """At the load of noon, the ratings of all devices do not reach the lower limit."""
     for frame in record.list_frames("Envelopes"):
-        frame["import_limit_w"][frame["import_limit_w"] > 0] *= 2
+        if frame.sent_s > record.phases[-1].started_s:
+            frame["import_limit_w"][frame["import_limit_w"] != UNKNOWN] = 30_000
     for frame in record.list_frames("Telemetry"):
         frame["load_w"][frame["load_w"] != UNKNOWN] += 1500
 
@@ -166,7 +167,7 @@ def misstate_cause(record: Record) -> None:
 
 def overstate_delivery(record: Record) -> None:
     for report in record.history:
-        report["confirmed_mw"] *= 1.0001
+        report["confirmed_mw"] = 1.0001 * report["confirmed_mw"] or report["delivered_mw"]
 
 
 def narrow_ranges(record: Record) -> None:

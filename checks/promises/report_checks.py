@@ -50,10 +50,12 @@ def check_report_arithmetic(record: Record) -> Results:
 
 
 def check_delivered_power(record: Record) -> Results:
-    """P4: `confirmed_mw` counts only what homes confirmed."""
+    """P4: `confirmed_mw` counts only what homes had confirmed by the time of the report."""
     confirmed_w = defaultdict(lambda: defaultdict(lambda: [0]))
+    answered_s = record.get_answer_times()
     for frame in record.list_frames("Acknowledgement"):
-        confirmed_w[frame["lease_id"][1]][frame["shard"]].append(frame["total_w"])
+        if frame.sent_s < answered_s.get(sequence := frame["lease_id"][1], np.inf):
+            confirmed_w[sequence][frame.link].append(frame["total_w"])
     for report in record.history:
         shards_w, reported_w = (
             confirmed_w[report["sequence"]].values(),
@@ -274,7 +276,15 @@ def _list_changes_in_force_w(
     if shard.has_lapsed(frames[-1].sent_s, answered_s):
         return {0}
     first_s = next(each.sent_s for each in frames if each["lease_id"] == frames[-1]["lease_id"])
-    return {frames[-1]["total_w"]} | {
+    # A correction can overtake the report.
+    corrected_w = {
+        frame["total_w"]
+        for frame, following in pairwise(frames)
+        if frame["is_final"]
+        and frame["lease_id"][1] == sequence
+        and following.sent_s > answered_s - REORDERING_S
+    }
+    return {frames[-1]["total_w"], *corrected_w} | {
         frames[-1]["confirmed_w"].clip(*shard.compute_capacity_w(frame.sent_s)).sum()
         for frame in shard.rounds + shard.telemetry
         if first_s - REORDERING_S < frame.sent_s < answered_s + REORDERING_S

@@ -102,10 +102,10 @@ def _check_growth(record: Record, side: int) -> Results:
 def _check_live_box(
     shard: ShardEnvelopes, side: int, corner: int, time_s: float, is_all_growth: bool = False
 ) -> tuple[bool, str]:
-    """Fail the buses that growth at `time_s` worsened, and that every recent reading condemns."""
+    """Fail the buses that growth at `time_s` worsened, if they fail under every recent reading."""
     limits_w = shard.compute_live_limits(time_s, time_s)
     cases = (_create_live_case(shard, limits_w, side, time_s, age_s) for age_s in READING_AGES_S)
-    case = next(cases)
+    case = newest = next(cases)
     voltages_pu, is_violated = _evaluate_case(shard, case, side, corner, time_s)
     if is_violated.any():
         earlier_s = np.nextafter(time_s, 0)
@@ -115,7 +115,18 @@ def _check_live_box(
         is_violated &= worsening_pu > MIN_WORSENING_PU
     while is_violated.any() and (case := next(cases, None)):
         is_violated &= _evaluate_case(shard, case, side, corner, time_s)[1]
+    if is_violated.any():  # no frame has an offline home's load, but its neighbours' voltages do
+        case = _vary_offline_loads(shard, newest, corner, time_s)
+        is_violated &= _evaluate_case(shard, case, side, corner, time_s)[1]
     return _describe_result(shard, voltages_pu, is_violated, side, time_s)
+
+
+def _vary_offline_loads(shard: ShardEnvelopes, case: Case, corner: int, time_s: float) -> Case:
+    """Give offline homes the planned load on the exporting phases, and none on the others."""
+    offline_w = PLANNING_LOAD_W * _find_exporting_homes(shard, corner)
+    change_w = (offline_w - case.load_w) * shard.find_offline_homes(time_s)
+    export_var = case.export_var - LOAD_VAR_PER_W * change_w
+    return case._replace(load_w=case.load_w + change_w, export_var=export_var)
 
 
 def _create_live_case(
