@@ -26,6 +26,8 @@ RETAINED_ENTRY_COUNT: Final = 64
 # add at most a quarter to the bytes written.
 LOG_TO_CHECKPOINT_RATIO: Final = 4
 MIN_LOG_BYTES: Final = 16 << 20
+# A group's replicas reach the limit together. Without spare capacity, a fast pass would stall all.
+BUSY_TICKS_PER_CHUNK: Final = 4
 
 
 class Checkpointer:
@@ -46,7 +48,7 @@ class Checkpointer:
         self._peers = peers
         self._outbox = outbox
         self._log_bytes = log_bytes
-        self._checkpoint_bytes = 0
+        self._checkpoint_bytes = self._tick_count = 0
         self._pass: Iterator[int] = iter(())
         self._group_being_written: int | None = None
         for replica in replicas.values():
@@ -61,6 +63,10 @@ class Checkpointer:
         self.active_groups.clear()
         self._log_bytes += sum(map(_estimate_log_bytes, self.written_batches))
         self.written_batches.clear()
+        self._tick_count += 1
+        load = self._peers.get_load(self._peers.identity.node)
+        if self._tick_count % BUSY_TICKS_PER_CHUNK and not load.has_spare_capacity:
+            return
         limit_bytes = max(MIN_LOG_BYTES, LOG_TO_CHECKPOINT_RATIO * self._checkpoint_bytes)
         if self._group_being_written is None and self._log_bytes > limit_bytes:
             self._pass = self._write_checkpoints()

@@ -1,6 +1,18 @@
-from cellvpp.audit.records import Lapses
+import pytest
+
+from cellvpp.audit.records import Lapses, Violation
+from cellvpp.cli.status import format_load_shedding
+from cellvpp.grid.spec import GridSpec
 from cellvpp.model.topology import DISPATCHER_GROUP
+from cellvpp.protocol.requests import GetCell
+from cellvpp.protocol.views import Report
+from cellvpp.simulator.field_settings import FieldSettings
+from cellvpp.simulator.scenario import Scenario
+from cellvpp.simulator.virtual.cluster import VirtualCluster
+from tests.control.model_change.support import list_faults
 from tests.control.support import start_cluster
+
+INTERVAL_S = 4
 
 
 def count_lapse_records(cluster):
@@ -34,3 +46,75 @@ def test_head_that_cannot_renew_hands_off_before_a_lease_lapses(monkeypatch):
     assert cluster.find_head_node(group) != node_id
     cluster.run_for(55)
     assert cluster.find_head_node(group) == node_id
+
+
+def start_twelve_shards(field_model):
+    grid = GridSpec(homes=1200, cells=24, feeders=12)
+    cluster = VirtualCluster(Scenario(grid=grid, field=FieldSettings(field_model)), shard_count=12)
+    cluster.wait_until_ready()
+    cluster.run_for(12)
+    cluster.start_scenario()
+    return cluster
+
+
+def post_targets(cluster, count):
+    """Return the reports, each of which must arrive within its interval."""
+    reports = []
+    for index in range(count):
+        end_s = cluster.loop.now_s + INTERVAL_S
+        reports.append(cluster.post_target(-0.2 - 0.1 * (index % 2)))
+        assert isinstance(reports[-1], Report)
+        assert cluster.loop.now_s < end_s
+        cluster.loop.run_until(end_s)
+    return reports
+
+
+def set_load(cluster, processes, load):
+    """Slow `processes` until their usual work would take `load` times all of their time."""
+    initial_counts = [process.pass_count for process in processes]
+    post_targets(cluster, 3)
+    for process, initial_count in zip(processes, initial_counts, strict=True):
+        process.pass_duration_s = load * 3 * INTERVAL_S / (process.pass_count - initial_count)
+
+
+def check_recovery(cluster):
+    """Check that no lease has lapsed, and that the service is normal after 28 s."""
+    assert post_targets(cluster, 7)[-1].unavailable_cell_count == 0
+    status = cluster.get_status()
+    assert status.load_shedding == {0: [], 1: [], 2: []}
+    assert all(group.state == "healthy" for group in status.groups)
+    assert not any(record.unforced_count for record in list_faults(cluster, Lapses))
+    assert list_faults(cluster, Violation) == []
+
+
+@pytest.mark.parametrize("field_model", ["ideal", "realistic"])
+@pytest.mark.parametrize("part", ["every node", "one node", "fleet"])
+def test_twice_the_capacity_costs_no_lease_and_no_report(part, field_model):
+    cluster = start_twelve_shards(field_model)
+    nodes = [node.process for node in cluster.nodes]
+    processes = {"every node": nodes, "one node": nodes[1:2], "fleet": [cluster.fleet]}[part]
+    initial_groups = cluster.get_status().groups
+    set_load(cluster, processes, 2.0)
+    post_targets(cluster, 15)
+    status = cluster.get_status()
+    if part == "every node":
+        assert format_load_shedding(status).count("sheds history_and_views, replanning") == 3
+    if part != "one node":
+        assert status.groups == initial_groups
+    for process in processes:
+        process.pass_duration_s = 0.0
+    check_recovery(cluster)
+
+
+def test_reads_at_twice_the_capacity_cost_no_lease_and_no_report():
+    cluster = start_twelve_shards("ideal")
+    processes = [node.process for node in cluster.nodes]
+    set_load(cluster, processes, 0.4)
+    gap_s = processes[0].pass_duration_s / 2 / len(processes)
+    cluster.loop.call_at_each(
+        [cluster.loop.now_s + index * gap_s for index in range(round(24 / gap_s))],
+        lambda index: cluster.submit_request(index % 3, GetCell(index % 23), lambda _: None),
+    )
+    assert not any(report.unavailable_cell_count for report in post_targets(cluster, 6))
+    assert list(cluster.get_status().load_shedding.values()) == [["history_and_views"]] * 3
+    check_recovery(cluster)

@@ -34,6 +34,13 @@ def test_busy_process_sheds_nothing_and_has_no_spare_capacity():
     assert not shedder.has_spare_capacity
 
 
+def test_process_that_is_always_busy_also_restores_everything():
+    shedder = LoadShedder(0.0)
+    apply_load(shedder, range(20), 0.95)
+    apply_load(shedder, range(20, 53), 0.7)
+    assert shedder.shed_count == 0
+
+
 def test_stall_is_remembered_for_at_most_two_windows():
     shedder = LoadShedder(0.0)
     apply_load(shedder, range(1, 6), 0.0)

@@ -1,4 +1,6 @@
-"""The frame rate limit of a gateway's connection."""
+"""The frame rate limit and the keepalive of a gateway's connection."""
+
+from unittest.mock import Mock
 
 import pytest
 
@@ -84,3 +86,12 @@ async def test_gateway_that_stays_above_the_limit_is_closed(port, short_timeouts
         await wait_until(lambda: server.disconnects)
     [failure] = [record for record in caplog.records if record.msg == "connection failed"]
     assert "above the frame rate limit" in failure.reason
+
+
+def test_late_liveness_check_sends_a_keepalive_and_does_not_count_against_the_peer():
+    socket = Mock(is_closing=lambda: False, get_write_buffer_size=lambda: 0)
+    link = connection.Connection(Mock(), connection.TrafficCounters())
+    link.connection_made(socket)
+    link.check_liveness(delay_s=2 * connection.SILENCE_TIMEOUT_S)
+    socket.write.assert_called_once_with(KEEPALIVE_FRAME)
+    socket.abort.assert_not_called()

@@ -272,4 +272,4 @@ class EnvelopeLoop:
             if self._granted_token_s < sent_s == self._summary_sent_s:
                 self._send_summary()
 
-        context.call_later(2 * context.timing.retry_s, resend_unless_answered)
+        context.call_later(context.compute_backoff_s(1), resend_unless_answered)

@@ -44,6 +44,7 @@ class LoadShedder:
         self._due_priority: int = Priority.RENEWAL
         self._delays_s = dict.fromkeys(Priority, 0.0)  # in the present window
         self._was_busy = False  # in the previous window
+        self._has_margin = False  # the highest shed priority was not overloaded in that window
         self._stall_s = self._previous_stall_s = 0.0
 
     @property
@@ -83,7 +84,8 @@ class LoadShedder:
             for fraction in (_OVERLOAD_FRACTION, _SPARE_FRACTION)
         )
         self._was_busy = busy_count > 0
+        had_margin, self._has_margin = self._has_margin, overloaded_count < self.shed_count
         if overloaded_count > self.shed_count:
             self.shed_count = max(overloaded_count - 1, self.shed_count + 1)
-        elif busy_count < self.shed_count:
-            self.shed_count -= 1
+        elif busy_count < self.shed_count or (had_margin and self._has_margin):
+            self.shed_count, self._has_margin = self.shed_count - 1, False

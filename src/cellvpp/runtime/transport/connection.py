@@ -110,14 +110,14 @@ class Connection(asyncio.BufferedProtocol):
             self.silence_s = 0.0
         self._keepalive_interval_s = interval_s
 
-    def check_liveness(self) -> None:
+    def check_liveness(self, delay_s: float = 0.0) -> None:
         """Send a keepalive if idle, and close if silent or throttled for too long.
 
-        Call it every `LIVENESS_CHECK_INTERVAL_S`. Time is counted in calls, so a stall of this
-        process does not count against the peer.
+        Call it every `LIVENESS_CHECK_INTERVAL_S`. Silence is counted in calls, so a stall of this
+        process does not count against the peer. Only the keepalive counts this call's `delay_s`.
         """
         elapsed_s = LIVENESS_CHECK_INTERVAL_S
-        self._idle_s += elapsed_s
+        self._idle_s += elapsed_s + delay_s
         if self._idle_s >= self._keepalive_interval_s:
             self.send_messages(())
         self.silence_s += elapsed_s

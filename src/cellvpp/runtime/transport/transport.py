@@ -150,9 +150,11 @@ class Transport:
                 self.dial_node(node)
             try:
                 while True:
+                    due_s = time.monotonic() + LIVENESS_CHECK_INTERVAL_S
                     await asyncio.sleep(LIVENESS_CHECK_INTERVAL_S)
+                    delay_s = max(time.monotonic() - due_s, 0.0)
                     for connection in self._list_connections():
-                        connection.check_liveness()
+                        connection.check_liveness(delay_s)
             finally:
                 for connection in self._list_connections():
                     connection.abort()
