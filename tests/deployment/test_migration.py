@@ -163,3 +163,9 @@ def test_node_marks_an_older_log_and_refuses_a_newer_one(tmp_path):
     replace_text(identity_path, "format_version = 3", "format_version = 4")
     with pytest.raises(InputError, match="install the release that wrote it"):
         directory.claim_node_directory(config, 0)
+
+
+def test_audit_ignores_the_copies_from_before_the_migration(tmp_path, capsys):
+    migrate_directory(extract_directory("preset-0.2.0", tmp_path), print)
+    assert run_cli("audit", "town", tmp_path, "--output", tmp_path / "audit") == 2
+    assert "no desk record" in capsys.readouterr().err

@@ -17,7 +17,7 @@ from cellvpp.audit.run_records import (
     ReplicaLog,
     RunRecords,
 )
-from cellvpp.deployment.cluster_directory import ClusterDirectory, NodeIdentity
+from cellvpp.deployment.cluster_directory import BACKUP_NAME, ClusterDirectory, NodeIdentity
 from cellvpp.deployment.cluster_file import ClusterConfig, read_toml_file
 from cellvpp.errors import InputError
 from cellvpp.model.topology import Topology
@@ -87,9 +87,8 @@ async def wait_for_summaries(directory: ClusterDirectory, timeout_s: float) -> N
 
 
 def _find_files(directories: Sequence[Path], pattern: str) -> list[Path]:
-    return sorted(
-        {path.resolve() for directory in directories for path in directory.rglob(pattern)}
-    )
+    paths = (path for directory in directories for path in directory.rglob(pattern))
+    return sorted({path.resolve() for path in paths if BACKUP_NAME not in path.parts})
 
 
 def _find_cluster(directories: Sequence[Path]) -> ClusterDirectory:
