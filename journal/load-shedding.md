@@ -53,7 +53,7 @@ and none with one task per shard, below them.
 Not built: giving every cell the whole lease extension under overload. The dispatcher derives an unreachable shard's
 lapse from each cell's fixed extension, so its reports would be false.
 
-## Live: the goals are missed
+## Live: twice the capacity is met, one core is missed
 
 Single runs on a shared 32-core machine; *load* is its load average. The first rows have 1.5 million homes on two cores,
 overloaded for 60 s. From 30 s after that, every target was answered in every run, and on target except in the two runs at a load of 65.
@@ -66,10 +66,15 @@ overloaded for 60 s. From 30 s after that, every target was answered in every ru
 | nodes; slower checkpoints | new | 3 to 4 | 65 | 14 | 84,000 |
 | fleet | old | 2.3; 2.0 | 28; 24 | 15 | 37,000; 7,000 |
 | fleet; keepalives by the clock | new | 3.2 | 65 | 15 | 727,000 |
+| **nodes, at 4725e96** | new | 2.0 to 2.2 | 35 | 15 | 0 |
+| **fleet, at 4725e96** | new | 2.0 | 36 | 15 | 0 |
+
+In the last two runs, 6 and 10 of those 15 intervals were on target, and all 13 after them. The fleet skipped 43% of its steps or
+checks. None of the 6 intervals before the load was on target; the cause was not traced.
 
 The three unanswered targets came while all nodes stalled together, probably in a checkpoint, so a busy node now writes a chunk every
 fourth tick. Nodes also closed the slow fleet's bulk lane, because it counted its keepalive interval in iterations of its own
-loop. Neither change was measured at a factor of 2, and at 3.2 connections still closed. Letting a busy gateway ignore
+loop. Neither change was measured alone, and at a factor of 3.2 connections still closed. Letting a busy gateway ignore
 repeated polls and probes gave 44,000 lapses against 7,000, and was dropped.
 
 | `make run` on one core | cores that it needs | load | on target of 30 | unanswered | lapses |
