@@ -3,6 +3,9 @@ import pytest
 
 from cellvpp.arrays import BATTERY, EV_CHARGER, EXPORT, SOLAR
 from cellvpp.audit.records import CellSummary, Lapses, Violation
+from cellvpp.envelopes.planning import Planning
+from cellvpp.grid.spec import GridSpec
+from cellvpp.model.build.preparation import prepare_grid
 from cellvpp.protocol.gateway_frames import (
     LEASED,
     NO_ANSWER,
@@ -27,6 +30,7 @@ from cellvpp.simulator.fleet import shard
 from cellvpp.simulator.fleet.churn import OfflineChurn
 from cellvpp.simulator.fleet.daily import HOUR_S
 from cellvpp.simulator.fleet.response import DeviceResponse
+from tests.grid.support import copy_example
 from tests.simulator.fleet.scripted_head import ScriptedHead
 
 WIDE_W = 20_000
@@ -137,6 +141,24 @@ def test_charging_current_is_zero_or_whole_amperes_from_six_throughout_a_dispatc
         currents_a |= set(head.powers.actual_w[EV_CHARGER] / -230)
 
     assert len(currents_a) > 10 and currents_a <= {0, *range(6, 100)}
+
+
+@pytest.mark.parametrize(("import_w", "expected_w"), [(3000, 0), (5000, 7 * 690)])
+def test_three_phase_charger_draws_whole_amperes_from_six_on_each_phase(
+    tmp_path, import_w, expected_w
+):
+    network = copy_example(tmp_path)
+    rows = "name,bus,phases,ev_charger_kw\ngarage,mill-1,ABC,11\nflat,mill-1,A,0"
+    (network / "homes.csv").write_text(rows)
+    grid, _ = prepare_grid(GridSpec(network=str(network)), Planning(), tmp_path)
+    field = FieldSettings("realistic", unresponsive_fraction=0)
+    timing, surge = field.extend_timing(Timing()), EvSurge(at_s=0, ev_chargers=1, ramp_s=1)
+    head = ScriptedHead(surge, grid=grid, field=field, timing=timing)
+
+    grant_leases(head, import_w=import_w)
+    head.run_for(20)
+
+    assert -head.powers.actual_w[EV_CHARGER].sum() == expected_w
 
 
 @pytest.mark.parametrize("factor", [0.5, 1, 2])

@@ -5,7 +5,7 @@ import pytest
 
 from cellvpp.arrays import BATTERY, EXPORT, IMPORT, SOLAR
 from cellvpp.audit.records import CellSummary, TraceStep, Violation
-from cellvpp.grid.model import Homes
+from cellvpp.model.register import Register
 from cellvpp.simulator.field_events import CloudEdge, HeatWave, SourceVoltage
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.fleet.true_network import build_true_grid
@@ -125,7 +125,7 @@ def test_wrong_phase_moves_a_single_phase_lateral_as_a_whole():
 
 def test_response_settles_on_the_australian_curves_or_on_a_home_s_own_thresholds():
     voltage_mpu = np.rint(np.array([200, 213.5, 230, 249, 256.5, 265, 230]) / 0.23).astype(np.int32)
-    response = VoltageResponse(Homes(*np.full((4, 7), 5000, np.int32)), True, True)
+    response = VoltageResponse(Register(*np.full((9, 7), 5000, np.int32)), True, True)
     response.state.thresholds_pu[REDUCE_OUTPUT, :, 6] = 0.99, 1.01
 
     for step in range(80):

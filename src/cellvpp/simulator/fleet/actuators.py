@@ -10,8 +10,8 @@ from cellvpp.arrays import (
 )
 from cellvpp.audit.true_state import APPLIED, REMEMBERED, ControllerState, HomePowers
 from cellvpp.compiler import borrowing_kernel, inline_kernel, kernel
-from cellvpp.grid.model import Homes
 from cellvpp.market.home import DevicePowers
+from cellvpp.model.register import Register
 from cellvpp.simulator.field_settings import FieldModel
 from cellvpp.simulator.fleet.actuation import (
     Baseline,
@@ -24,7 +24,7 @@ from cellvpp.simulator.fleet.actuation import (
     sum_powers,
 )
 from cellvpp.simulator.fleet.response import DeviceResponse, compute_decay_s
-from cellvpp.simulator.fleet.vehicles import CURRENT_STEP_W, round_down_charging
+from cellvpp.simulator.fleet.vehicles import round_down_charging
 from cellvpp.sparse_arrays import create_sparse_zeros
 from cellvpp.vectorisation import narrow_int32
 
@@ -33,10 +33,11 @@ class Actuators:
     """Sets `powers.actual_w` for one shard."""
 
     def __init__(
-        self, homes: Homes, model: FieldModel, step_s: float, generator: np.random.Generator
+        self, homes: Register, model: FieldModel, step_s: float, generator: np.random.Generator
     ) -> None:
         ratings_w = (homes.battery_w, homes.ev_charger_w, homes.solar_w)
         self._model, self._ev_homes = model, np.flatnonzero(homes.ev_charger_w).astype(np.int32)
+        self._charger_step_w = homes.charger_step_w
         self._responses = [
             DeviceResponse(rating_w, span_s, step_s, generator)
             for rating_w, span_s in zip(ratings_w, model.response_s, strict=True)
@@ -89,9 +90,9 @@ class Actuators:
             response.follow_commands(row_w, now_s, is_step)
         has_steps = self._model.has_ev_current_steps
         errors = self._availability_error, self.availability_error_w
-        _apply_changes(powers, state, change_w, *errors, has_steps)
+        _apply_changes(powers, state, change_w, *errors, self._charger_step_w, has_steps)
         if has_steps:
-            _round_lapsed_baselines(powers, state, self._ev_homes)
+            _round_lapsed_baselines(powers, state, self._ev_homes, self._charger_step_w)
 
 
 @kernel
@@ -113,13 +114,15 @@ def _clip_magnitude(power_w: int, bound_w: int) -> int:
 
 
 @inline_kernel
-def enforce_envelope(baseline: Baseline, power_w: DevicePowers, has_steps: bool) -> DevicePowers:
+def enforce_envelope(
+    baseline: Baseline, power_w: DevicePowers, step_w: int, has_steps: bool
+) -> DevicePowers:
     """Shift `power_w` into the envelope, with the EV charger at its nearest permitted current."""
     _, minimum_w, maximum_w, envelope = baseline
     battery_w, ev_w, solar_w = shift_towards(baseline, power_w, sum_powers(power_w))
-    nearest_w = narrow_int32(CURRENT_STEP_W // 2 - ev_w)
+    nearest_w = narrow_int32(step_w // 2 - ev_w)
     charging_w = round_down_charging(
-        min(nearest_w, narrow_int32(envelope[2] + battery_w + solar_w))
+        min(nearest_w, narrow_int32(envelope[2] + battery_w + solar_w)), step_w
     )
     ev_w = narrow_int32(-charging_w) if has_steps else ev_w
     power_w = (battery_w, ev_w, solar_w)
@@ -136,6 +139,7 @@ def _apply_changes(
     change_w: Int32Array,
     availability_error: Float32Array,
     errors_w: Int32Array,
+    step_w: Int32Array,
     has_steps: bool,
 ) -> None:
     """Set `powers.actual_w`, `powers.rounding_w` of leased homes, and the availability `errors_w`.
@@ -155,10 +159,10 @@ def _apply_changes(
         limited_w = min(narrow_int32(excess_w + clipped_w), narrow_int32(0))
         solar_w += _clip_magnitude(limited_w if excess_w > 0 else clipped_w, solar_w)
         actual_w[0, home], actual_w[1, home], actual_w[2, home] = enforce_envelope(
-            baseline, (battery_w, ev_w, narrow_int32(solar_w)), has_steps
+            baseline, (battery_w, ev_w, narrow_int32(solar_w)), step_w[home], has_steps
         )
         is_connected = has_steps & (powers.minimum_w[EV_CHARGER, home] != 0)
-        rounding_w[home] = _compute_rounding_w(baseline) * is_connected
+        rounding_w[home] = _compute_rounding_w(baseline, step_w[home]) * is_connected
     _copy_row(rounding_w, powers.rounding_w[APPLIED])
     _copy_row(rounding_w, powers.rounding_w[REMEMBERED])
     _copy_row(actual_w.ravel(), powers.actual_w.ravel())
@@ -171,17 +175,17 @@ def _copy_row(source_w: Int32Array, target_w: Int32Array) -> None:
 
 
 @inline_kernel
-def _compute_rounding_w(baseline: Baseline) -> int:
-    rounded_w = enforce_envelope(baseline, baseline.power_w, True)
+def _compute_rounding_w(baseline: Baseline, step_w: int) -> int:
+    rounded_w = enforce_envelope(baseline, baseline.power_w, step_w, True)
     return narrow_int32(sum_powers(rounded_w) - sum_powers(baseline.power_w))
 
 
 @borrowing_kernel
 def _round_lapsed_baselines(
-    powers: HomePowers, state: ControllerState, ev_homes: Int32Array
+    powers: HomePowers, state: ControllerState, ev_homes: Int32Array, step_w: Int32Array
 ) -> None:
     """Only a lapsed home remembers other limits than its applied ones."""
     for home in ev_homes:
         if not state.is_leased[home] and powers.minimum_w[EV_CHARGER, home]:
             baseline = compute_baseline(powers, state.remembered_w, home)
-            powers.rounding_w[REMEMBERED, home] = _compute_rounding_w(baseline)
+            powers.rounding_w[REMEMBERED, home] = _compute_rounding_w(baseline, step_w[home])

@@ -22,7 +22,7 @@ _STATEFUL_PACKAGES: Final = ("cellvpp.simulator.fleet", "cellvpp.audit", "cellvp
 _FROM_MODEL: Final = frozenset(
     {
         *("home", "cell", "indices", "home_start", "feeder_home_start", "rating_w", "capacity_wh"),
-        *("is_own", "is_polled", "is_direct", "noncompliant_homes", "profiles"),
+        *("charger_step_w", "is_own", "is_polled", "is_direct", "noncompliant_homes", "profiles"),
         *("settle_s", "decay_s", "recovery_s", "slowest_rate", "reactive_ratio"),
         *("network", "limits", "slices", "settings", "scheduler", "recorder", "homes", "link"),
         *("model_default_w", "lapse_timer_s", "reserved", "time_constant_s"),

@@ -18,6 +18,7 @@ from cellvpp.audit.true_state import HomePowers, create_compact_zeros
 from cellvpp.compiler import kernel
 from cellvpp.grid.model import Grid, Homes
 from cellvpp.market.devices import build_device_table
+from cellvpp.model.register import get_register
 from cellvpp.simulator.field_settings import FieldModel, FieldSettings
 from cellvpp.simulator.fleet.batteries import TAPER_S, create_batteries, step_batteries
 from cellvpp.simulator.fleet.daily import DAY_S, HOUR_S
@@ -69,6 +70,7 @@ class Equipment:
         self._departure_count = self._undercharged_count = 0
         self._ev_requested_wh = self._ev_delivered_wh = self._ev_withheld_wh = 0.0
         batteries = self.batteries
+        self._charger_step_w = get_register(grid).charger_step_w
         self._has_ev_current_steps = model.has_ev_current_steps
         if field.battery_state_of_charge is not None:
             energy_wh = field.battery_state_of_charge * batteries.capacity_wh
@@ -95,6 +97,7 @@ class Equipment:
             surge_fraction,
             solar_time_s,
             elapsed_s,
+            self._charger_step_w,
             self._has_ev_current_steps,
         )
         self._departure_count += counts[0]

@@ -4,14 +4,16 @@ import numpy as np
 
 from cellvpp.arrays import SOLAR, Float32Array, Int32Array
 from cellvpp.audit.true_state import ControllerState, HomePowers
-from cellvpp.grid.model import Homes
+from cellvpp.model.register import Register
 from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.fleet.voltage_response import VoltageResponse
 from cellvpp.sparse_arrays import create_sparse_zeros
 
 
 class Inverters:
-    def __init__(self, homes: Homes, field: FieldSettings, generator: np.random.Generator) -> None:
+    def __init__(
+        self, homes: Register, field: FieldSettings, generator: np.random.Generator
+    ) -> None:
         self._has_ev_steps = field.create_model().has_ev_current_steps
         self.response: VoltageResponse | None = None
         if field.volt_var or field.volt_watt:

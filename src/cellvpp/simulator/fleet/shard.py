@@ -323,10 +323,10 @@ def _create_homes(
     equipment = Equipment(
         true_grid, position_km, settings.start_time_s, settings.field, profiles, generator
     )
-    inverters = Inverters(grid.homes, settings.field, world_generator)
+    inverters = Inverters(get_register(grid), settings.field, world_generator)
     model, timing = settings.field.create_model(), settings.timing
     field_generator = np.random.default_rng([settings.seed, grid.first_cell, 3])
-    actuators = Actuators(grid.homes, model, settings.physics_step_s, field_generator)
+    actuators = Actuators(get_register(grid), model, settings.physics_step_s, field_generator)
     sensors = Sensors(equipment, model, field_generator)
     settle_delay_s = churn = None
     if model.settle_s is not None:

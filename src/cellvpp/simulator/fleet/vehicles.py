@@ -12,12 +12,10 @@ import numpy as np
 from cellvpp.arrays import EV_CHARGER, BoolArray, Float32Array, Float64Array, Int32Array
 from cellvpp.audit.true_state import HomePowers
 from cellvpp.compiler import inline_kernel, kernel
+from cellvpp.model.register import MINIMUM_CHARGING_A
 from cellvpp.simulator.fleet.batteries import TAPER_S
 from cellvpp.simulator.fleet.daily import DAY_S, HOUR_S
 from cellvpp.vectorisation import narrow_int32
-
-CURRENT_STEP_W: Final = 230  # 1 A
-MINIMUM_CHARGING_W: Final = 6 * CURRENT_STEP_W
 
 _OVERNIGHT_SHARE: Final = 0.8
 _OPTIONAL_WH: Final = 8_000.0
@@ -77,10 +75,10 @@ def create_vehicles(
 
 
 @inline_kernel
-def round_down_charging(power_w: int) -> int:
+def round_down_charging(power_w: int, step_w: int) -> int:
     """Return the highest power up to `power_w` that is 0, or at least 6 A in whole amperes."""
-    amperes = np.int32((np.float32(power_w) + np.float32(0.5)) * np.float32(1 / CURRENT_STEP_W))
-    return narrow_int32(int(amperes) * CURRENT_STEP_W * (power_w >= MINIMUM_CHARGING_W))
+    amperes = np.int32((np.float32(power_w) + np.float32(0.5)) / np.float32(step_w))
+    return narrow_int32(int(amperes) * step_w * (int(amperes) >= MINIMUM_CHARGING_A))
 
 
 @kernel
@@ -90,6 +88,7 @@ def step_vehicles(
     surge_fraction: Float32Array,
     solar_time_s: float,
     elapsed_s: float,
+    charger_step_w: Int32Array,
     has_current_steps: bool,
 ) -> tuple[int, int]:
     """Integrate the power over `elapsed_s`, connect and disconnect, and set each charger's range.
@@ -122,9 +121,10 @@ def step_vehicles(
         deadline_s = _SURGE_STAY_S if is_surging else max(remaining_s - _DEPARTURE_MARGIN_S, 1.0)
         paced_w = int(np.ceil(max(required_wh, 0.0) * HOUR_S / deadline_s))
         if has_current_steps:
-            full_w = round_down_charging(full_w)
-            can_pause = paced_w < MINIMUM_CHARGING_W
-            paced_w = 0 if can_pause else round_down_charging(paced_w + CURRENT_STEP_W - 1)
+            step_w = charger_step_w[home]
+            full_w = round_down_charging(full_w, step_w)
+            can_pause = paced_w < MINIMUM_CHARGING_A * step_w
+            paced_w = 0 if can_pause else round_down_charging(paced_w + step_w - 1, step_w)
         powers.minimum_w[EV_CHARGER, home] = -full_w
         powers.maximum_w[EV_CHARGER, home] = -min(paced_w, full_w)
         powers.preferred_w[EV_CHARGER, home] = -full_w if required_wh > 0 else 0

@@ -12,7 +12,7 @@ import numpy as np
 from cellvpp.arrays import BATTERY, SOLAR, Float32Array, Int32Array
 from cellvpp.audit.true_state import ControllerState, HomePowers
 from cellvpp.compiler import inline_kernel, kernel
-from cellvpp.grid.model import Homes
+from cellvpp.model.register import Register
 from cellvpp.simulator.fleet.actuation import (
     Baseline,
     compute_baseline,
@@ -44,12 +44,13 @@ class InverterState(NamedTuple):
     effects: Float32Array  # (ramps, homes) the lag's output, as a fraction of the rating
     solar_limit_w: Int32Array  # (homes,)
     reactive_var: Float32Array  # (homes,) exported
+    charger_step_w: Int32Array  # (homes,)
 
 
 class VoltageResponse:
     """The inverters of one shard. `state.thresholds_pu` may change at any time."""
 
-    def __init__(self, homes: Homes, has_volt_var: bool, has_volt_watt: bool) -> None:
+    def __init__(self, homes: Register, has_volt_var: bool, has_volt_watt: bool) -> None:
         home_count = len(homes.solar_w)
         self.state = InverterState(
             homes.solar_w,
@@ -58,6 +59,7 @@ class VoltageResponse:
             np.zeros((len(_FULL_EFFECTS), home_count), np.float32),
             homes.solar_w.astype(np.int32),
             np.zeros(home_count, np.float32),
+            homes.charger_step_w,
         )
         self._time_s = -math.inf
         self._ramps = [SUPPLY_VAR, ABSORB_VAR] * has_volt_var
@@ -124,5 +126,6 @@ def _limit_powers(
             ),
             envelope,
         )
-        power_w = enforce_envelope(limited, limited.power_w, has_ev_steps)
+        step_w = inverters.charger_step_w[home]
+        power_w = enforce_envelope(limited, limited.power_w, step_w, has_ev_steps)
         powers.actual_w[0, home], powers.actual_w[1, home], powers.actual_w[2, home] = power_w
