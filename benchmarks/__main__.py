@@ -16,7 +16,6 @@ options = parser.parse_args()
 commands = [
     ["floor"],
     ["etcd_peer"],
-    ["envelope_refresh", "--seed", options.seed],
     *(["cluster", case, "--seed", options.seed] for case in options.cases),
     ["stages", "calm", "--seed", options.seed],
 ]

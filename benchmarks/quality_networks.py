@@ -68,7 +68,7 @@ def list_net_exports(records):
 def compute_reserved_load_va(path, lv, planning):
     """Return the part of each home's load in the file that `lv` has as fixed power."""
     no_load = replace(planning, load_kw=0.0, load_diversity_kw=0.0)
-    unreserved = import_network(read_network(path), no_load, ImportOptions(), 0).source.grid.lv
+    unreserved = import_network(read_network(path), no_load, ImportOptions()).source.grid.lv
     bus_va = np.zeros(lv.resistance_pu.shape[:2], complex)
     for sign, power in ((1, lv.fixed_power), (-1, unreserved.fixed_power)):
         if power.size:

@@ -104,7 +104,7 @@ def main():
     arguments = parser.parse_args()
     planning, records = run_scenario(arguments)
     findings = audit_run(records).findings
-    print(Counter(finding.kind for finding in findings), *findings[:4], sep="\n", flush=True)
+    print(Counter(finding.counter for finding in findings), *findings[:4], sep="\n", flush=True)
 
     grid = import_grid(arguments.script)
     names = np.strings.decode(grid.list_names("homes")).tolist()

@@ -48,3 +48,5 @@ and 3972 did not recur in other random states. The engine also crashed in three 
 Two generated feeders of 1,100 homes, built like IEEE 8500 and EPRI's ckt5, pass the reader and the comparison with OpenDSS.
 When this was written, the check at no load then refused them: it bounded them at 0.774 to 1.273 pu and at 1.134 pu, where
 OpenDSS gives 1.036 to 1.110 and 1.078.
+Both import now, because that check no longer adds the bound on imbalance. At the default load bound every default is
+withheld, so they get capacity only from readings or a forecast. See [defaults](defaults.md).

@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 PERTURBATION_W = 200.0
+LOAD_ONLY_ALLOWANCE_PU = 0.002  # that devices may add where load alone is at a limit or beyond
 SOLVER_TOLERANCE = 1e-6
 
 # The points at which sensitivities are measured.
@@ -94,7 +95,7 @@ def measure_excess(solver, study, max_corner_count=None):
     """Return the extremes, and how far devices take a voltage or a loading beyond its limit.
 
     Where the study withholds capacity, each bus and phase may be as far beyond each limit as it is
-    in its own worst corner with no device power. So may each branch.
+    in its own worst corner with no device power, plus the allowance. So may each branch, with none.
     """
     planning, (export_w, import_w) = study.planning, get_limits_w(study)
     corners = solve_corners(solver, export_w, import_w, planning, max_corner_count)
@@ -106,16 +107,20 @@ def measure_excess(solver, study, max_corner_count=None):
             compute_excess(remove_device_power(solver, each, import_w), planning)
             for each in corners
         ]
-        excess = subtract_load_only_excess(solver, planning, excess, np.max(load_only, axis=0))
+        is_voltage = np.arange(len(excess)) < 2 * len(corners[0].voltage_v)
+        allowance = np.where(is_voltage, LOAD_ONLY_ALLOWANCE_PU, SOLVER_TOLERANCE)
+        excess = subtract_load_only_excess(
+            solver, planning, excess, np.max(load_only, 0), allowance
+        )
     return summarise_solutions(corners, planning), np.nanmax(excess)
 
 
-def subtract_load_only_excess(solver, planning, excess, load_only):
+def subtract_load_only_excess(solver, planning, excess, load_only, allowance):
     """Subtract `load_only`, raised by the worst spread of load for each home still beyond it."""
     zero_w = np.zeros(len(solver.file_load_va))
     search, searched_homes = CornerSearch(solver, zero_w, zero_w, planning, is_high=False), set()
     while True:
-        remaining = excess - (load_only + SOLVER_TOLERANCE).clip(0)
+        remaining = excess - (load_only + allowance).clip(0)
         if not solver.is_balanced or np.nanmax(remaining) <= 0:
             return remaining
         if (home := remaining[solver.home_nodes].argmax()) in searched_homes:

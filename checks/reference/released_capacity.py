@@ -6,8 +6,8 @@ import numpy as np
 
 from cellvpp.arrays import BATTERY, EV_CHARGER, MAX_HOME_POWER_W, SOLAR
 from cellvpp.audit.records import FeederSample
-from cellvpp.envelopes.models import Demand
 from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.safety.grants import Demand
 from cellvpp.grid.source import GridSource
 from checks.reference.central_lp import solve_central_lp
 
@@ -47,7 +47,7 @@ def find_equal_limits(models, request_w):
     def check_safety(limits_w):
         grants = cell_model.compute_least_grants(limits_w, cells)
         grants = grants.clip(cell_model.default_grants, np.iinfo(np.int32).max).astype(np.int32)
-        return feeder_model.evaluate_fit(grants, np.ones(1, np.float32), np.zeros(1, np.int32))[0]
+        return feeder_model.evaluate_fit(grants, np.zeros(1, np.int32))[0]
 
     cap_w = np.zeros(2, np.int32)
     for bit in reversed(range(MAX_HOME_POWER_W.bit_length())):

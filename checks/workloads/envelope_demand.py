@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from cellvpp.envelopes.models import Demand
+from cellvpp.envelopes.safety.grants import Demand
 
 # Irradiance, and the fraction of EVs that are plugged in.
 CASES = {"noon": (0.9, 0.2), "evening": (0.0, 0.8)}

@@ -7,8 +7,12 @@ from cellvpp.audit.headroom import find_headroom_violations
 from cellvpp.audit.power_flow import Injections, PowerFlow
 from cellvpp.audit.records import HeldEnvelopes, Violation
 from cellvpp.audit.run import audit_run
-from cellvpp.envelopes.models import CURVE_SIZE, Demand
 from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.plans.offline import converge_limits, estimate_state
+from cellvpp.envelopes.safety.estimation import Readings
+from cellvpp.envelopes.safety.grants import Demand
+from cellvpp.envelopes.safety.rows import FeederRows
+from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.errors import InputError
 from cellvpp.grid.selection import select_feeders
 from cellvpp.grid.source import open_grid
@@ -16,7 +20,6 @@ from cellvpp.grid.spec import GridSpec
 from cellvpp.grid.stored import StoredGrid
 from cellvpp.grid.substations import join_feeders
 from cellvpp.model.build.preparation import prepare_grid
-from cellvpp.model.bundle import load_bundle
 from cellvpp.model.compiler import compile_in_memory, compile_next_version, export_grid
 from cellvpp.model.tables.assembly import assemble_grid
 from cellvpp.model.tables.files import read_tables, write_tables
@@ -135,24 +138,17 @@ def test_feeders_share_the_reverse_rating_through_a_failover_a_limit_and_a_derat
 
 
 def test_derate_below_the_load_leaves_the_other_feeder_its_budgets(tmp_path):
-    index, store = compile_in_memory(open_grid(prepare_substation(tmp_path)), Planning(), Timing())
-    feeders, cells = load_bundle(store, index.shards[0].bundle_digest).create_models()
-    request_w, curves = np.full((2, 30), 5000, np.int32), np.empty((3, CURVE_SIZE), np.float32)
-    cells.compute_curves(Demand(request_w, request_w), np.int32([0, 1, 2]), curves)
-    grants, rating_factor, trees = (
-        feeders.default_grants.copy(),
-        np.float32([1, 0.01]),
-        np.int32([0]),
-    )
+    grid = open_grid(prepare_substation(tmp_path)).build(range(2))
+    tiers, request_w = Tiers(grid, Planning()), np.full((2, 30), 5000, np.int32)
+    state = estimate_state(tiers, Readings.from_load(tiers, np.full(30, 1000, np.int32)))
+    full = converge_limits(tiers, state, Demand(request_w, request_w), 0 * request_w, request_w)
+    floor, base_w = full.feeder_rows.floor, tiers.feeders.trees.base_w
+    rows = FeederRows(tiers, state.feeders, np.float32([1, 0.01]), floor, floor.total_w, base_w)
 
-    feeders.allocate(curves, rating_factor, trees, grants)
+    before_w, after_w = full.grant.total_w, rows.reduce_grant(full.grant).total_w
 
-    assert grants[:2, 0].min() >= 50_000
-    np.testing.assert_array_equal(grants[:2, 1:], feeders.default_grants[:2, 1:])
-    assert feeders.evaluate_fit(grants, rating_factor, trees)
-    grants[:2, :2] += [[-20_000, 100]]
-    assert not feeders.evaluate_fit(grants, rating_factor, trees)
-    assert feeders.evaluate_fit(grants, feeders.full_rating_factor, trees)
+    assert after_w[:, 0].min() > 25_000 and (after_w[:, 0] == before_w[:, 0]).all()
+    assert after_w[:, 1:].sum() < 0.2 * before_w[:, 1:].sum()
 
 
 def test_feeder_has_its_own_view_after_a_model_change(tmp_path):

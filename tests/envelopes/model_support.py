@@ -2,12 +2,17 @@
 
 import numpy as np
 
-from cellvpp.envelopes.models import Demand
 from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.plans.offline import converge_limits
+from cellvpp.envelopes.safety.grants import Demand
+from cellvpp.envelopes.safety.planned_state import bound_state
+from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.grid.ids import create_ids
 from cellvpp.grid.model import Forest, Grid, Homes
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
+from cellvpp.model.build.assembly import build_models
+from cellvpp.study.refinement import allocate_study
 
 
 def create_planning(**changes):
@@ -27,6 +32,19 @@ def list_indices(count):
 def create_demand(grid, request_w, need_w=0):
     shape = (2, grid.home_count)
     return Demand(np.full(shape, need_w, np.int32), np.full(shape, request_w, np.int32))
+
+
+def plan_limits(grid, planning, demand):
+    """Return a cluster's limits at the planning bounds."""
+    tiers, (feeders, cells) = Tiers(grid, planning), build_models(grid, planning)
+    networks = feeders.arrays.network, cells.arrays.network
+    state = bound_state(tiers, *networks, feeders.arrays.source_squares)
+    return converge_limits(tiers, state, demand, cells.default_limits_w, demand.request_w).limits_w
+
+
+def study_limits(grid, planning, request_w):
+    request_w = create_demand(grid, request_w).request_w
+    return allocate_study(Tiers(grid, planning), build_models(grid, planning), request_w).limits_w
 
 
 def build_forest(parent, impedance_pu, rating_va, connection_bus, phases):

@@ -19,6 +19,6 @@ def test_load_alone_excuses_only_its_own_violations(voltage_pu, loading, expecte
     load_only = compute_excess(Solution(np.array([230 * 0.90]), np.array([1.5, 0.5])), planning)
     excess = compute_excess(Solution(np.array([230 * voltage_pu]), np.array(loading)), planning)
 
-    remaining = subtract_load_only_excess(solver, planning, excess, load_only)
+    remaining = subtract_load_only_excess(solver, planning, excess, load_only, 0)
 
     assert remaining.max() == pytest.approx(expected, abs=1e-5)

@@ -3,13 +3,14 @@ import pytest
 
 from cellvpp.arrays import EXPORT, MAX_HOME_POWER_W
 from cellvpp.audit.power_flow import MAXIMUM, MINIMUM, Injections, PowerFlow
-from cellvpp.envelopes.models import Demand, allocate_hierarchy
 from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.safety.grants import Demand
 from cellvpp.grid.design_rules import LV_DESIGN, MV_DESIGN
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
 from cellvpp.grid.stored import compute_layout
 from cellvpp.model.build.assembly import build_models
+from tests.envelopes.model_support import plan_limits
 from tests.grid.support import assert_parts_equal_whole, build_whole_grid
 
 
@@ -98,9 +99,9 @@ def test_uncontrolled_devices_break_both_voltage_limits(city):
 
 def test_most_defaults_are_full_and_envelopes_release_over_twice_as_much(city):
     request_w = get_device_ratings_w(city.homes)
-    feeder_model, cell_model = build_models(city, Planning())
+    _, cell_model = build_models(city, Planning())
 
-    limits_w, _ = allocate_hierarchy(feeder_model, cell_model, Demand(0 * request_w, request_w))
+    limits_w = plan_limits(city, Planning(), Demand(0 * request_w, request_w))
 
     can_export = request_w[EXPORT] > 0
     assert np.percentile(cell_model.default_limits_w[EXPORT, can_export], 30) > 1400

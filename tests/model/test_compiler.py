@@ -92,14 +92,15 @@ def test_only_the_changed_shard_of_an_exported_preset_gets_a_new_bundle(tmp_path
     grid = export_grid(first, store).grid
     grid.homes.solar_w[first.shards[1].homes[0]] += 1000
     built = []
-    build_bundle = shard_compiler._build_bundle
+    build_bundle = shard_compiler.build_bundle
     monkeypatch.setattr(
         shard_compiler,
-        "_build_bundle",
-        lambda grid, job: built.append(job.shard_id) or build_bundle(grid, job),
+        "build_bundle",
+        lambda grid, planning: built.append(grid.first_home) or build_bundle(grid, planning),
     )
     second = compile_change(first, store, StoredGrid.load(StoredGrid(grid).save(tmp_path)))
-    assert built == list_changed_shards(first, second) == [1]
+    assert built == [first.shards[1].homes[0]]
+    assert list_changed_shards(first, second) == [1]
     assert (second.version, second.ids) == (2, first.ids)
     assert second.directory_digest == first.directory_digest
     assert np.array_equal(second.layout.position_km, first.layout.position_km)

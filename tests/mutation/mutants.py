@@ -266,8 +266,8 @@ MUTANTS = {
     ),
     "default-grant-fits-the-present-rating": Mutant(
         "control.feeder.grant_loop",
-        "np.zeros_like(self._state.rating_factor)",
-        "self._state.rating_factor",
+        "return fits & model.feeders",
+        "return model.feeders",
         DEFAULT_TESTS + "test_default_moves_to_another_cell_only_after_a_confirmed_disconnection",
     ),
     "unacknowledged-default-is-not-sent": Mutant(

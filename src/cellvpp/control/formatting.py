@@ -4,7 +4,7 @@ import math
 from typing import SupportsFloat
 
 from cellvpp.arrays import EXPORT, IMPORT, Int32Array
-from cellvpp.envelopes.models import get_voltage_band_pu
+from cellvpp.envelopes.safety.grants import get_voltage_band_pu
 from cellvpp.protocol.views import GrantView
 
 

@@ -24,7 +24,6 @@ _RANGES = {
     "load_kw": (0.0, 1000.0),
     "load_diversity_kw": (0.0, 1000.0),
     "power_factor": (0.5, 1.0),
-    "export_stop_fraction": (0.0, 1.0),
     "default_export_kw": (0.0, MAX_HOUSEHOLD_POWER_W / 1000),
     "default_import_kw": (0.0, MAX_HOUSEHOLD_POWER_W / 1000),
 }
@@ -44,14 +43,6 @@ class ChangeBound(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     def __post_init__(self) -> None:
         _check_ranges(self, _CHANGE_RANGES)
-
-
-class PolledChangeBound(ChangeBound, frozen=True):
-    """The same for leases that last minutes."""
-
-    load_step_kw: float = 20.0
-    load_drift_kw: float = 0.5
-    source_step_pu: float = 0.0125
 
 
 def _check_ranges(table: msgspec.Struct, ranges: dict[str, tuple[float, float]]) -> None:
@@ -85,17 +76,11 @@ class Planning(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     policy: str = "proportional"  # a `Policy`; msgspec's own error would not list the values
     thermal_limits: bool = True
     # False: leases keep to the planning bounds, as defaults always do. Set that where gateways
-    # report no true load. See journal/measured-state.md for the gains of both switches.
+    # report no true load. See journal/measured-state.md for its gain.
     measured_state: bool = True
-    # False: no home gets credit for the export of other phases, or voltage thresholds.
-    voltage_credit: bool = True
     # False: devices stay at unity power factor. See journal/reactive-power.md for the gain.
     reactive_power: bool = True
-    # The part of a phase's export that may stop unforeseen while its load rises by the whole change
-    # bound. All of it may stop at a steady load. See journal/lost-credit.md for what 1 costs.
-    export_stop_fraction: float = 0.5
     direct_change: ChangeBound = ChangeBound()
-    polled_change: PolledChangeBound = PolledChangeBound()
 
     def __post_init__(self) -> None:
         _check_ranges(self, _RANGES)

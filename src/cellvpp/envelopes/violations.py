@@ -7,9 +7,7 @@ from typing import Final, Literal, NamedTuple
 import numpy as np
 
 from cellvpp.arrays import BoolArray, Float64Array, Int32Array
-from cellvpp.envelopes.allocation.cells import CellArrays
-from cellvpp.envelopes.allocation.feeders import FeederArrays
-from cellvpp.envelopes.allocation.problem import THERMAL, VOLTAGE
+from cellvpp.envelopes.safety.defaults import CellArrays, FeederArrays
 from cellvpp.envelopes.safety.extremes import Extremes, compute_extremes
 from cellvpp.envelopes.safety.grants import BAND_UNIT_PU
 from cellvpp.envelopes.safety.network import Network, RecordArray, get_branches
@@ -18,6 +16,9 @@ from cellvpp.grid.model import Grid
 
 Level = Literal["mv", "lv"]
 Kind = Literal["undervoltage", "overvoltage", "overload"]
+
+VOLTAGE: Final = 0
+THERMAL: Final = 1
 
 _MASK_BY_KIND: Final[dict[Kind, BoolArray]] = {  # over the last three axes of a `TreeCheck`
     "overvoltage": np.array([[[True, False]], [[False, False]]]),

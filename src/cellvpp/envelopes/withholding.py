@@ -1,8 +1,9 @@
 """Zero limits for the homes that would worsen a violation that uncontrolled power can cause.
 
-No allocation can keep such a constraint, so the models relax it. In exchange, every home whose
-power moves it toward violation gets no capacity in that direction. Under a zero export limit a home
-still supplies its own load, which moves voltages as export does, so its default forbids that too.
+No default can keep such a constraint, so the models relax it. In exchange, every home of its tree
+whose power worsens it gets no default in that direction. Under a zero export limit a home still
+supplies its own load, which moves voltages as export does, so its default forbids that too. No
+limit bounds self-supply, so an overvoltage withholds export in the feeder's other cells as well.
 """
 
 from collections.abc import Sequence
@@ -11,18 +12,16 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from cellvpp.arrays import EXPORT, IMPORT, BoolArray, Int32Array
-from cellvpp.envelopes.allocation.problem import THERMAL, VOLTAGE
 from cellvpp.envelopes.safety.network import PHASE_SHARE, Network, get_branches
 from cellvpp.envelopes.safety.paths import mark_ancestors, mark_descendants
-from cellvpp.envelopes.violations import TreeCheck, Violation
+from cellvpp.envelopes.violations import THERMAL, VOLTAGE, TreeCheck, Violation
 
 _MIN_COUPLING: Final = 1e-5  # of a branch's largest impedance; less is float32 rounding
 _MIN_IMPEDANCE_PU: Final = 1e-15  # 1e-6 pu per GW; an ideal source has rounding errors below this
 # Radians by which load can turn the phases, and so reverse a nearly reactive mutual impedance.
 _MAX_ANGLE_SWING: Final = 0.2
-# Squared voltage by which the loss margins of the remaining limits may move a relaxed bound. With
-# none, those margins alone block a whole feeder's export: see journal/imported-load-bound.md.
-_LOSS_RELAXATION: Final = 0.01
+# Squared voltage, about 0.002 pu, by which all remaining limits together may move a relaxed bound.
+_RELAXATION: Final = 0.0036
 
 
 class Withholding(NamedTuple):
@@ -51,12 +50,14 @@ def withhold_capacity(
         tree, is_violated = violation.tree, violation.is_violated.copy()
         # The current of an overloaded branch rises as its voltage falls.
         is_violated[:, VOLTAGE, :, IMPORT] |= is_violated[:, THERMAL].any(axis=2)
-        if violation.level == "lv":
-            _assign_cause(cause, index, lv, tree, is_violated)
-            if violation.kind == "overload":  # other cells add no power to it
-                continue
-            tree, is_violated = _refer_to_feeder(mv, tree, is_violated)
-        _assign_cause(cell_cause, index, mv, tree, is_violated)
+        if violation.level == "mv":
+            _assign_cause(cell_cause, index, mv, tree, is_violated)
+            continue
+        _assign_cause(cause, index, lv, tree, is_violated)
+        if violation.kind == "overvoltage":
+            import_cause = cell_cause[IMPORT].copy()
+            _assign_cause(cell_cause, index, mv, *_refer_to_feeder(mv, tree, is_violated))
+            cell_cause[IMPORT] = import_cause
     inherited = cell_cause.repeat(np.diff(lv.connection_start), axis=1)
     return Withholding((*previous.violations, *violations), np.where(cause < 0, inherited, cause))
 
@@ -75,21 +76,12 @@ def mark_withheld_generation(withholding: Withholding, mv: Network, lv: Network)
     return np.asarray(~cause.is_allowed[EXPORT])
 
 
-def relax_constraints(check: TreeCheck, withholding: Withholding, mv: Network, lv: Network) -> None:
-    """Move the limit of each constraint whose homes are withheld to beyond its present bound."""
-    is_relaxed = check.is_violated
-    if is_relaxed.shape[2] == 1:  # only import lowers a balanced voltage
-        home_start = lv.connection_start[mv.connection_start if check.level == "mv" else ...]
-        homes = slice(*home_start[check.tree : check.tree + 2])
-        is_relaxed[..., IMPORT] |= not withholding.is_allowed[IMPORT, homes].any()
-    # Allocation constrains only the leaves, so no bus above one may have less slack.
-    is_on_path = is_relaxed[:, VOLTAGE].copy()
-    mark_ancestors(
-        check.branches["parent"].astype(np.int32), is_on_path.reshape(len(is_on_path), -1)
-    )
-    shortfall = (check.excess[:, VOLTAGE] + _LOSS_RELAXATION).clip(0)
-    check.branches["relaxation"] += shortfall * is_on_path
-    check.branches["is_rating_waived"] |= is_relaxed[:, THERMAL]
+def relax_constraints(check: TreeCheck) -> None:
+    """Waive each violated rating, and give all buses some slack on a side that is violated."""
+    is_side_violated = check.is_violated[:, VOLTAGE].any(axis=(0, 1))
+    shortfall = (check.excess[:, VOLTAGE] + _RELAXATION).clip(0)
+    check.branches["relaxation"] += shortfall * is_side_violated
+    check.branches["is_rating_waived"] |= check.is_violated[:, THERMAL]
 
 
 def _refer_to_feeder(mv: Network, cell: int, is_violated: BoolArray) -> tuple[int, BoolArray]:

@@ -2,19 +2,16 @@
 
 from typing import NamedTuple
 
-from cellvpp.arrays import Int32Array, UInt8Array
-from cellvpp.envelopes.allocation.cells import CellArrays
-from cellvpp.envelopes.allocation.feeders import FeederArrays
+from cellvpp.arrays import Int32Array
 from cellvpp.envelopes.hierarchy import CellModel, FeederModel
-from cellvpp.envelopes.outlets import Outlets
 from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.safety.defaults import CellArrays, FeederArrays
 from cellvpp.envelopes.withholding import Withholding
 from cellvpp.errors import InputError
 from cellvpp.grid.model import Grid
 from cellvpp.grid.substations import join_feeders
 from cellvpp.model.build.assembly import build_models
 from cellvpp.model.build.defaults import compute_signed_defaults
-from cellvpp.model.build.margin_cache import MarginCache
 from cellvpp.model.container import decode_container
 from cellvpp.model.index import COMPILER_VERSION
 from cellvpp.model.store import ModelStore, load_record
@@ -26,7 +23,6 @@ class BundleSource(NamedTuple):
     compiler_version: int
     grid: Grid
     planning: Planning
-    calibrations: UInt8Array  # valid for the same `compiler_version` only
 
 
 class Bundle(NamedTuple):
@@ -38,7 +34,6 @@ class Bundle(NamedTuple):
     feeder_arrays: FeederArrays
     cell_arrays: CellArrays
     withholding: Withholding
-    calibrations: UInt8Array  # of a `MarginCache`, for the next version
 
     def compute_signed_defaults_w(self) -> Int32Array:
         return compute_signed_defaults(
@@ -46,19 +41,13 @@ class Bundle(NamedTuple):
         )
 
     def create_models(self) -> tuple[FeederModel, CellModel]:
-        cap_w, defaults_w = self.grid.get_contracts().cap_w, self.compute_signed_defaults_w()
-        return (
-            FeederModel(
-                self.feeder_arrays, self.planning, Outlets.from_grid(self.grid, self.planning)
-            ),
-            CellModel(self.cell_arrays, self.planning, self.withholding, cap_w, defaults_w),
-        )
+        cells = CellModel(self.cell_arrays, self.withholding, self.compute_signed_defaults_w())
+        return FeederModel(self.feeder_arrays), cells
 
 
-def build_bundle(grid: Grid, planning: Planning, margins: MarginCache) -> Bundle:
-    feeders, cells = build_models(join_feeders(grid), planning, margins=margins)
-    arrays = feeders.arrays, cells.arrays, cells.withholding
-    return Bundle(COMPILER_VERSION, grid, planning, *arrays, margins.encode_results())
+def build_bundle(grid: Grid, planning: Planning) -> Bundle:
+    feeders, cells = build_models(join_feeders(grid), planning)
+    return Bundle(COMPILER_VERSION, grid, planning, feeders.arrays, cells.arrays, cells.withholding)
 
 
 def load_bundle(store: ModelStore, digest: str) -> Bundle:
@@ -66,7 +55,7 @@ def load_bundle(store: ModelStore, digest: str) -> Bundle:
     content = store.read(digest)
     source = decode_container(content, BundleSource)
     if source.compiler_version < COMPILER_VERSION:
-        return build_bundle(source.grid, source.planning, MarginCache())
+        return build_bundle(source.grid, source.planning)
     if source.compiler_version > COMPILER_VERSION:
         raise InputError(
             f"bundle {digest} has compiler version {source.compiler_version}, "

@@ -20,7 +20,7 @@ from cellvpp.model.store import ModelStore, compute_digest, load_record, save_re
 from cellvpp.protocol.timing import Timing
 
 # Raise this when a change makes the same grid compile to other coefficients.
-COMPILER_VERSION: Final = 2
+COMPILER_VERSION: Final = 3
 FIRST_VERSION: Final = 1
 
 _GOLDEN_RATIO: Final = (1 + math.sqrt(5)) / 2

@@ -11,13 +11,12 @@ from cellvpp.errors import InputError
 from cellvpp.grid.ids import AXES
 from cellvpp.grid.model import NO_GATEWAY, POLLED_CLASS, Grid
 from cellvpp.grid.names import Names, omit_default_names, trim_names
-from cellvpp.model.build.margin_cache import MarginCache
-from cellvpp.model.bundle import Bundle, BundleSource, build_bundle
+from cellvpp.model.bundle import build_bundle
 from cellvpp.model.container import encode_container
 from cellvpp.model.directory import NameTable, create_name_table
 from cellvpp.model.index import COMPILER_VERSION, GatewayRange, Shard
 from cellvpp.model.physics_digest import compute_physics_digests
-from cellvpp.model.store import ModelStore, compute_digest, load_record, save_record
+from cellvpp.model.store import ModelStore, compute_digest, save_record
 
 
 class ShardJob(NamedTuple):
@@ -49,7 +48,7 @@ def compile_shard(job: ShardJob) -> CompiledShard:
     if job.previous and job.previous.input_digest == input_digest:
         bundle_digest = job.previous.bundle_digest
     else:
-        bundle_digest = save_record(job.store, _build_bundle(grid, job))
+        bundle_digest = save_record(job.store, build_bundle(grid, job.planning))
     homes = grid.homes
     shard = Shard(
         job.shard_id,
@@ -67,15 +66,6 @@ def compile_shard(job: ShardJob) -> CompiledShard:
         create_name_table(grid.ids.homes, grid.names.homes),
         int(np.count_nonzero(contracts.lease_class == POLLED_CLASS)),
     )
-
-
-def _build_bundle(grid: Grid, job: ShardJob) -> Bundle:
-    margins = MarginCache()
-    if job.previous and grid.lv.resistance_pu.shape[1] > 1:
-        previous = load_record(job.store, job.previous.bundle_digest, BundleSource)
-        if previous.compiler_version == COMPILER_VERSION:
-            margins = MarginCache(previous.calibrations)
-    return build_bundle(grid, job.planning, margins)
 
 
 def _compact_names(grid: Grid) -> Names:

@@ -33,7 +33,6 @@ LAPSED: Final = 1  # holds no lease and follows its default
 LEASED: Final = 2  # holds a lease
 
 # Bits of `Telemetry.capabilities`.
-VOLTAGE_RESPONSE: Final = 1  # follows the voltage thresholds of its envelope
 REACTIVE_CONTROL: Final = 2  # follows `Envelopes.absorbed_var_per_kw`
 
 NO_LEASE: Final = UNKNOWN  # in `Envelopes.export_limit_w`: the frame has nothing for this home
@@ -152,9 +151,6 @@ class Envelopes(GatewayFrame, frozen=True):
     generation_cap_w: OptionalPerHome = None
     load_cap_w: OptionalPerHome = None
     cap_validity_s: float = 0.0  # from the token; a home that fetches the lease later gets no caps
-    # A limit falls linearly to zero as the home's own voltage goes from `reduce` to `stop`.
-    export_reduce_mpu: OptionalPerHome = None
-    export_stop_mpu: OptionalPerHome = None
     absorbed_var_per_kw: OptionalPerHome = None  # of net export; it has priority in the inverters
 
 

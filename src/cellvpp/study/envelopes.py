@@ -158,7 +158,7 @@ def _import_requests(
     imbalance_pu = max((source.imbalance_pu for source in network.sources), default=0.0)
     tolerance_pu = max(planning.source_tolerance_pu, float(imbalance_pu))
     planning = msgspec.structs.replace(planning, source_tolerance_pu=tolerance_pu)
-    imported = import_network(network, planning, options, climb_count=0)
+    imported = import_network(network, planning, options)
     request = f"assumed: each home requests {export_kw:g} kW export and {import_kw:g} kW import"
     imported.notes.insert(0, request)
     grid, request_kw = imported.source.grid, (export_kw, import_kw)
@@ -166,7 +166,7 @@ def _import_requests(
     no_device = np.zeros_like(request_w[EXPORT])
     homes = Homes(request_w[EXPORT], no_device, no_device, request_w[IMPORT])
     grid = grid._replace(homes=homes)
-    tiers, models = Tiers(grid, imported.planning), build_models(grid, imported.planning, 0)
+    tiers, models = Tiers(grid, imported.planning), build_models(grid, imported.planning)
     cover_tap_changes(tiers, models[0].arrays.network)
     return _Requests(imported, planning, tiers, models, request_w)
 

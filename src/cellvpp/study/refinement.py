@@ -45,7 +45,7 @@ def allocate_study(
             unused_pu = (slack_pu[verifier.buses].min(axis=0) - _PLANNED_SLACK_PU).clip(0)
             change_pu = _CORRECTION_GAIN * np.nan_to_num(margin_pu - unused_pu, posinf=0)
             change_pu = change_pu.clip(-_MAX_CORRECTION_PU, _MAX_CORRECTION_PU)
-            state.cells.voltage_room_pu[verifier.buses] += change_pu * verifier.is_checked
+            state.cells.voltage_room_pu[verifier.buses] += change_pu * verifier.has_room
     for verifier in verifiers:
         box_w, fraction = limits_w[:, verifier.homes], _INITIAL_REDUCTION
         while box_w.any() and not verifier.is_box_safe(limits_w, slack_pu, allowance_pu):
@@ -71,4 +71,4 @@ def _compute_reactive_drop_pu(tiers: Tiers, export_w: Float32Array) -> Float32Ar
     _, flow_va = solve_flows(cells, export_w.astype(np.complex64), tiers.refer_to_cells(no_load_pu))
     loss_va = np.complex64(1j) * flow_va[cells.bus_start[:-1]].imag.ravel()
     voltage_pu, _ = solve_flows(feeders, loss_va, tiers.source_pu)
-    return np.asarray((no_load_pu - voltage_pu)[tiers.port_buses].clip(0))
+    return np.asarray((no_load_pu - voltage_pu)[tiers.port_nodes].clip(0))

@@ -8,6 +8,7 @@ import numpy as np
 from cellvpp.arrays import Float32Array, Float64Array, Int32Array
 from cellvpp.envelopes.ac.corners import Corner, CornerSearch, Target
 from cellvpp.envelopes.safety.estimation import State
+from cellvpp.envelopes.safety.rows import LEAST_ROOM_PU
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.envelopes.safety.trees import SIDE_SIGNS
 
@@ -20,27 +21,27 @@ _NEAR_SLACK_PU: Final = {1: 0.005, 3: 0.05}  # by phase count
 
 
 class CellVerifier:
-    """It omits the voltages and ratings that load alone can violate in `state`."""
+    """A voltage that load alone takes to its limit is compared with its worst case under that."""
 
     def __init__(self, tiers: Tiers, state: State, cell: int) -> None:
         lv, planning, self._cell = tiers.grid.lv, tiers.planning, cell
         self.buses = buses = slice(*lv.bus_start[cell : cell + 2])
         self.homes = slice(*lv.connection_start[cell : cell + 2])
-        self.is_checked = state.cells.voltage_room_pu[buses] > 0  # (buses, P, 2)
-        self._max_reserve_pu = state.cells.voltage_room_pu[buses] / 2
+        room_pu = state.cells.voltage_room_pu[buses]  # (buses, P, 2)
+        self.has_room, self._is_violated = room_pu > LEAST_ROOM_PU, (room_pu <= 0).any(axis=(0, 1))
         self._search, self._ratio = CornerSearch(lv, cell, planning), tiers.ratio[cell]
-        self._is_leaf = ~np.isin(np.arange(len(self.is_checked)), lv.parent[buses])
+        self._is_leaf = ~np.isin(np.arange(len(self.has_room)), lv.parent[buses])
         self._edges_pu = np.array([planning.voltage_max_pu, planning.voltage_min_pu])
         self._terminal_room_pu = state.feeders.voltage_room_pu[tiers.port_buses[cell]]
         rating_va = np.broadcast_to(tiers.cell_rating_va, state.cells.flow_w.shape)[buses, :, 0]
         load_va = np.hypot(state.cells.flow_w[buses], state.cells.flow_var[buses]).max(axis=2)
-        is_rated = (load_va < rating_va * planning.voltage_min_pu) & self.is_checked.all()
+        is_rated = (load_va < rating_va * planning.voltage_min_pu) & self.has_room.all()
         self._rating_va = np.where(is_rated, rating_va, np.inf)
 
     def is_box_safe(
         self, limits_w: Int32Array, slack_pu: Float32Array, allowance_pu: Float32Array
     ) -> bool:
-        for near_pu in (0.0, _NEAR_SLACK_PU[self.is_checked.shape[1]]):
+        for near_pu in (0.0, _NEAR_SLACK_PU[self.has_room.shape[1]]):
             margin_pu, loading = self.measure_box(limits_w, slack_pu, allowance_pu, near_pu)
             if margin_pu.min() < 0 or loading > 1:
                 return False
@@ -57,26 +58,40 @@ class CellVerifier:
 
         It solves the row with the least `slack_pu`, and those of the leaves within `near_pu` of it.
         """
-        slack_pu = np.where(self.is_checked, slack_pu[self.buses], np.inf)
+        slack_pu = slack_pu[self.buses]
         room_pu = self._terminal_room_pu - allowance_pu[self._cell]
         no_load_pu = self._ratio * (self._edges_pu - SIDE_SIGNS * room_pu)
         margin_pu, loading = np.full(no_load_pu.shape, np.inf), 0.0
         for phase, side in np.argwhere(slack_pu.min(axis=0) < _MAX_SLACK_PU).tolist():
             by_bus_pu, source_pu = slack_pu[:, phase, side], float(no_load_pu[phase, side])
             buses = by_bus_pu.argsort()
-            is_near = (self._is_leaf & (by_bus_pu < by_bus_pu.min() + near_pu))[buses]
+            is_near = self._is_leaf[buses] & (by_bus_pu[buses] < by_bus_pu.min() + near_pu)
             is_near[0] = True
             targets = [Target(side, bus, phase) for bus in buses[is_near].tolist()]
-            for corner in self._search_corners(limits_w[:, self.homes], source_pu, targets):
-                voltage_pu, node = corner.voltage_pu[:, phase], (slice(None), phase, side)
-                reserve_pu = _RESERVE_PU + _RELATIVE_RESERVE * abs(voltage_pu - source_pu)
-                inside_pu = SIDE_SIGNS[side] * (self._edges_pu[side] - voltage_pu)
-                inside_pu -= np.minimum(reserve_pu, self._max_reserve_pu[node])
-                is_solved = corner.deviation < np.inf
-                least_pu = inside_pu[self.is_checked[node]].min() if is_solved else -1.0
+            corners = self._search_corners(limits_w[:, self.homes], source_pu, targets)
+            own_room_pu = LEAST_ROOM_PU - self._ratio * allowance_pu[self._cell, phase, side]
+            own_room_pu = max(own_room_pu * self._is_violated[side], _RESERVE_PU)
+            for target, corner in zip(targets, corners, strict=True):
+                least_pu = self._measure_corner(corner, target, source_pu, own_room_pu)
                 margin_pu[phase, side] = min(margin_pu[phase, side], least_pu)
                 loading = max(loading, float((corner.current_va / self._rating_va).max()))
         return margin_pu, loading
+
+    def _measure_corner(
+        self, corner: Corner, target: Target, no_load_pu: float, own_room_pu: float
+    ) -> float:
+        """A target with no room may be `own_room_pu` beyond its worst case with no device power."""
+        (side, bus, phase), search = target, self._search
+        voltage_pu, sign = corner.voltage_pu[:, phase], SIDE_SIGNS[side]
+        inside_pu = sign * (self._edges_pu[side] - voltage_pu) - _RESERVE_PU
+        inside_pu -= _RELATIVE_RESERVE * abs(voltage_pu - no_load_pu)
+        least_pu = inside_pu[self.has_room[:, phase, side]].min(initial=np.inf)
+        if not self.has_room[bus, phase, side]:
+            no_limits_w = np.zeros((2, len(search.arrays.home_bus)), np.int32)
+            alone = search.find_worst_corner(no_limits_w, no_load_pu, target, [corner.effect])
+            added_pu = sign * (voltage_pu[bus] - alone.voltage_pu[bus, phase])
+            least_pu = min(least_pu, max(inside_pu[bus], own_room_pu - added_pu))
+        return float(least_pu) if corner.deviation < np.inf else -1.0
 
     def _search_corners(
         self, box_w: Int32Array, no_load_pu: float, targets: list[Target]

@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 from cellvpp.arrays import EXPORT, IMPORT
-from cellvpp.envelopes.models import allocate_hierarchy
 from cellvpp.envelopes.safety.extremes import compute_extremes
 from cellvpp.model.build.assembly import build_models
 from checks.reference.balanced_ac import BalancedAcModel
@@ -14,6 +13,7 @@ from tests.envelopes.model_support import (
     build_single_cell,
     create_demand,
     create_planning,
+    study_limits,
 )
 
 
@@ -44,7 +44,7 @@ def test_whole_feeder_is_safe_in_ac_and_reaches_a_limit(policy, thermal_limits):
     planning = create_planning(load_kw=1.0, policy=policy, thermal_limits=thermal_limits)
     models = build_models(grid, planning)
     tree = JoinedTree(grid, 0, *models)
-    limits_w = allocate_hierarchy(*models, create_demand(grid, 30_000))[0][:, tree.homes]
+    limits_w = study_limits(grid, planning, 30_000)[:, tree.homes]
     model = BalancedAcModel(tree.parent, tree.impedance_pu.real, tree.impedance_pu.imag, 1.0)
     export_w, import_w, home_counts = (
         np.bincount(tree.home_bus, values, len(tree.parent)) for values in (*limits_w, None)
@@ -65,8 +65,7 @@ def test_whole_feeder_is_safe_in_ac_and_reaches_a_limit(policy, thermal_limits):
 def test_export_through_a_reactance_cannot_pull_a_neighbour_under_the_limit():
     impedance_pu = np.array([1e-8 + 4e-6j, 1e-6 + 2e-6j, 4e-6])
     grid = build_single_cell([-1, 0, 0], impedance_pu, home_bus=[1, 2])
-    demand = create_demand(grid, [[30_000, 0], [0, 30_000]])
-    limits_w, _ = allocate_hierarchy(*build_models(grid, create_planning()), demand)
+    limits_w = study_limits(grid, create_planning(), [[30_000, 0], [0, 30_000]])
     model = BalancedAcModel(grid.lv.parent, impedance_pu.real, impedance_pu.imag, 1.0)
     alone_pu = model.solve(np.array([0, 0, limits_w[IMPORT, 1]]))[0][2]
     together_pu = model.solve(np.array([0, -limits_w[EXPORT, 0], limits_w[IMPORT, 1]]))[0][2]

@@ -8,10 +8,10 @@ from pandapower.control import DiscreteTapControl
 from cellvpp.arrays import EXPORT, IMPORT
 from cellvpp.audit.power_flow import Injections, PowerFlow
 from cellvpp.audit.ratings import scale_reverse_currents
-from cellvpp.envelopes.models import Demand
 from cellvpp.envelopes.planning import ChangeBound, Planning
 from cellvpp.envelopes.plans.offline import converge_limits, estimate_state
 from cellvpp.envelopes.safety.estimation import Readings
+from cellvpp.envelopes.safety.grants import Demand
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.errors import InputError
 from cellvpp.grid.equipment import EQUIPMENT_RECORDS

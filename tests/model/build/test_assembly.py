@@ -2,16 +2,16 @@ import numpy as np
 import pytest
 
 from cellvpp.arrays import EXPORT
-from cellvpp.envelopes.models import UnsafeNetworkError, allocate_hierarchy
 from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.violations import UnsafeNetworkError
 from cellvpp.grid.model import FIXED_GENERATION_W, FIXED_ROW_COUNT
 from cellvpp.model.build.assembly import assemble_arrays, build_models
 from cellvpp.model.register import get_register
 from tests.envelopes.model_support import (
     build_preset,
     build_single_cell,
-    create_demand,
     create_planning,
+    study_limits,
 )
 
 
@@ -33,10 +33,8 @@ def test_fixed_generation_takes_export_capacity():
     fixed_power = np.zeros((FIXED_ROW_COUNT, 1, 1), np.float32)
     fixed_power[FIXED_GENERATION_W] = 4000
     grid = grid._replace(lv=grid.lv._replace(fixed_power=fixed_power))
-    limits_w, _ = allocate_hierarchy(
-        *build_models(grid, create_planning()), create_demand(grid, 30_000)
-    )
-    assert 6300 < limits_w[EXPORT, 0] <= 10_500 - 4000
+    limits_w = study_limits(grid, create_planning(), 30_000)
+    assert 6700 < limits_w[EXPORT, 0] <= 1.1 * 0.1 / 1e-5 - 4000
 
 
 @pytest.mark.parametrize(

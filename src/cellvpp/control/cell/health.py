@@ -11,7 +11,7 @@ from cellvpp.compiler import kernel
 from cellvpp.control.cell.alarms import AlarmTable
 from cellvpp.control.cell.load_bound import find_excess_load
 from cellvpp.control.cell.telemetry_store import TelemetryStore
-from cellvpp.envelopes.models import CellModel
+from cellvpp.envelopes.hierarchy import CellModel
 from cellvpp.envelopes.planning import Planning
 from cellvpp.protocol.gateway_frames import LAPSED, OFFLINE
 from cellvpp.protocol.grid_health import MAX_LISTED_ALARM_COUNT, GridHealth

@@ -52,7 +52,6 @@ from cellvpp.protocol.gateway_frames import (
     LEASED,
     OFFLINE,
     REACTIVE_CONTROL,
-    VOLTAGE_RESPONSE,
     Acknowledgement,
     ChangeNotice,
     FieldFrame,
@@ -190,7 +189,7 @@ class FrameValidator:
             for name, valid in _select_ranges(gateway, frame, ranges)
         }
         if frame.capabilities is not None:
-            readings["capabilities"] = frame.capabilities & (VOLTAGE_RESPONSE | REACTIVE_CONTROL)
+            readings["capabilities"] = frame.capabilities & REACTIVE_CONTROL
         return readings
 
     def _validate_powers(

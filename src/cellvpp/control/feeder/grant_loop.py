@@ -126,14 +126,19 @@ class GrantLoop:
         return ledger.finish_round(proposal, self._is_slow, now_s, residuals)
 
     def _evaluate_defaults(self, grants: Int32Array, feeders: Int32Array) -> BoolArray:
-        """Default grants outlast any derate, so they must fit the least rating that one leaves."""
-        rating_factor = np.zeros_like(self._state.rating_factor)
-        return self._model.feeders.evaluate_fit(grants[:GRANT_ROW_COUNT], rating_factor, feeders)
+        """Default grants outlast any derate, which leaves a feeder the model's default totals."""
+        model = self._model
+        is_inside = (
+            self.sum_budgets(grants) <= self.sum_budgets(model.feeders.default_grants)
+        ).all(1)
+        is_inside = is_inside.repeat(np.diff(model.grid.mv.connection_start))
+        fits: BoolArray = np.logical_and.reduceat(is_inside, self._tree_start[:-1])[feeders]
+        return fits & model.feeders.evaluate_fit(grants[:GRANT_ROW_COUNT], feeders)
 
     def _describe_bands(self, rows: FeederRows, grant: Grant) -> Int32Array:
         """Return the band rows of N plus the allowances, which record what the round assumed."""
         planning = self._context.settings.planning
-        slack_pu = rows.state.voltage_room_pu[rows.tiers.port_buses] - grant.allowance_pu
+        slack_pu = rows.state.voltage_room_pu[rows.tiers.port_nodes] - grant.allowance_pu
         band_pu = slack_pu.min(axis=1) + np.array(
             [-planning.voltage_max_pu, planning.voltage_min_pu]
         )

@@ -52,13 +52,13 @@ class PlannedBounds:
         return grants
 
     def evaluate_fit(
-        self, rating_factor: Float32Array, limits_w: Int32Array, feeders: Int32Array
+        self, _rating_factor: Float32Array, limits_w: Int32Array, feeders: Int32Array
     ) -> BoolArray:
         grants = self.compute_needed_grants(limits_w, self.list_cells(feeders))
         default_w = self.cells.signed_defaults_w
         may_generate = ((default_w < 0) & (limits_w > default_w)).any(axis=0)
         is_unsafe: BoolArray = np.logical_or.reduceat(may_generate, self._first_homes)[feeders]
-        return self._feeders.evaluate_fit(grants, rating_factor, feeders) & ~is_unsafe
+        return self._feeders.evaluate_fit(grants, feeders) & ~is_unsafe
 
 
 class MeasuredBounds:

@@ -91,13 +91,6 @@ class CornerSearch:
         ]
         return max(corners, key=lambda corner: corner.deviation)
 
-    def estimate_worst_corner(
-        self, limits_w: Int32Array, no_load_pu: float, target: Target
-    ) -> Corner:
-        """Return the local worst corner that one climb from full export reaches."""
-        limits_w = np.ascontiguousarray(limits_w)
-        return climb_gradient(self.arrays, limits_w, no_load_pu, target, self.uniform_starts[0])
-
 
 @kernel
 def climb_gradient(

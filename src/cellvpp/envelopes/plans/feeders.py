@@ -63,10 +63,13 @@ class FeederPlanner:
         is_outdated = self._planner.find_outdated_trees(problem, self._planner.is_planned)
         if not is_outdated.any():
             return
-        slots, phases = (
-            trees.slots.copy(),
-            np.arange(len(trees.connection_slot)) % trees.phase_count,
-        )
+        # Both halves of a centre-tapped winding have one slot.
+        slots, indices = trees.slots.copy(), trees.connection_slot
+        phases, spans_w = self._tiers.port_nodes[1].ravel(), request_w - demand.floor_w
+        growth_pu = np.zeros((len(slots), 2))
+        np.maximum.at(growth_pu, indices, demand.growth_pu.reshape(-1, 2))
+        slot_w = np.array([np.bincount(indices, span_w)[indices] for span_w in spans_w])
+        own_effect = growth_pu[indices].T / np.maximum(slot_w, 1)
         for column in range(COLUMN_COUNT):
             side = int(column == IMPORT)
             slots["effect"][trees.connection_slot, column, phases, side] += own_effect[side]
@@ -79,7 +82,7 @@ class FeederPlanner:
             compute_effects(trees, w, trees.list_trees())
             for w in (used_w, np.minimum(used_w, need_w))
         )
-        expected_pu = sum_expected_pu(*effects)[port_buses]
+        expected_pu = sum_expected_pu(*effects)[self._tiers.port_nodes]
         is_planned = trees.expand_to_buses(is_outdated)[port_buses, None, None]
         self.expected_pu = np.where(is_planned, expected_pu, self.expected_pu)
 

@@ -21,7 +21,7 @@ from cellvpp.grid.model import (
     FIXED_LOAD_W,
 )
 
-_NO_REQUIREMENT: Final = -0.6  # a headroom of squared voltage, for about 0.53 to 1.35 pu
+_NO_REQUIREMENT: Final = -4.0  # a headroom of squared voltage that admits any band
 _MIN_GROWTH_MARGIN: Final = 0.25  # of a deviation beyond the limits that were solved in AC
 
 
@@ -32,9 +32,6 @@ class Tree(NamedTuple):
     buses: RecordArray  # one more than `branches`: the last is the source
     cell_losses: RecordArray
     zones: RecordArray
-    credits: RecordArray
-    has_credit: bool
-    absorption: float  # the most var per exported watt
     rating_voltage_pu: float
     unbalance_margin: tuple[float, float]
     loss_factor: float
@@ -54,15 +51,11 @@ def load_tree(network: Network, index: int, limits_w: Int32Array) -> Tree:
         power_w = buses[np.uint32(network.connection_bus[connection])].power_w
         power_w[network.connection_set[connection], EXPORT] += limits_w[EXPORT, connection]
         power_w[network.connection_set[connection], IMPORT] += limits_w[IMPORT, connection]
-    credits = network.credits[start:stop]
     return Tree(
         network.branches[start:stop],
         buses,
         network.cell_losses[start:stop],
         network.zones[start:stop],
-        credits,
-        len(credits) > 0 and credits[0].has_credit > 0,
-        1.0 * credits[0].absorption[1] if len(credits) else 0.0,
         network.rating_voltage_pu[index],
         (network.unbalance_margin[index, EXPORT], network.unbalance_margin[index, IMPORT]),
         network.loss_factor,
@@ -73,34 +66,19 @@ def load_tree(network: Network, index: int, limits_w: Int32Array) -> Tree:
 @inner_kernel
 def compute_bounds(tree: Tree) -> None:
     """Compute each bus's `deviation` and `squared_flow` from the `power_w` at each bus."""
-    sum_deviations(tree)
-    if len(tree.buses[0].deviation) > 1:
-        for index in range(len(tree.branches)):
-            if tree.has_credit:
-                _apply_credit(tree.credits[index], tree.buses[index], tree.unbalance_margin)
-            else:
-                _apply_phase_coupling(tree.buses[index], tree.unbalance_margin)
-
-
-@inner_kernel
-def sum_deviations(tree: Tree) -> None:
-    """`compute_bounds` without credit, and without margins for the coupling of phases."""
     branches, buses = tree.branches, tree.buses
     for bus in buses:
         for phase in range(len(bus.loss_w)):
             bus.loss_w[phase] = bus.loss_var[phase] = 0.0
-            bus.export_loss_var[phase] = bus.export_angle[phase] = bus.export_slope[phase] = 0.0
+            bus.export_loss_var[phase] = bus.export_angle[phase] = 0.0
     for index in range(len(tree.cell_losses)):
         _add_cell_losses(tree.cell_losses[index], buses[index])
     for index in range(len(branches) - 1, -1, -1):
         branch, bus = branches[index], buses[index]
         parent = buses[branch.parent]
         for phase in range(len(bus.deviation)):
-            if len(bus.deviation) > 1 and len(tree.credits):
-                flows_w = _apply_export_effects(branch, tree.credits[index], bus, phase)
-            else:
-                flows_w = _apply_linear_model(branch, bus, phase)
-            _add_losses(branch, bus, parent, phase, flows_w, (tree.loss_factor, tree.absorption))
+            flows_w = _apply_linear_model(branch, bus, phase)
+            _add_losses(branch, bus, parent, phase, flows_w, tree.loss_factor)
         for phase_set in range(len(bus.power_w)):
             parent.power_w[phase_set, EXPORT] += bus.power_w[phase_set, EXPORT]
             parent.power_w[phase_set, IMPORT] += bus.power_w[phase_set, IMPORT]
@@ -108,6 +86,8 @@ def sum_deviations(tree: Tree) -> None:
         _add_upstream_deviations(buses[index], buses[branches[index].parent])
         if len(tree.zones) and tree.zones[index].is_regulated:
             regulate_bus(branches, buses, tree.zones, index)
+    for index in range(len(branches) if len(buses[0].deviation) > 1 else 0):
+        _apply_phase_coupling(buses[index], tree.unbalance_margin)
 
 
 @inline_kernel
@@ -115,8 +95,6 @@ def _add_upstream_deviations(bus: Record, above: Record) -> None:
     for phase in range(len(bus.deviation)):
         for direction in range(2):
             bus.deviation[phase, direction] += above.deviation[phase, direction]
-            if len(bus.deviation) > 1 or direction == IMPORT:
-                bus.export_deviation[phase, direction] += above.export_deviation[phase, direction]
 
 
 @inline_kernel
@@ -144,7 +122,6 @@ def _apply_linear_model(branch: Record, bus: Record, phase: int) -> tuple[float,
     import_w = 1.0 * branch.flow[phase, FIXED_LOAD_W]
     rise = 1.0 * branch.deviation[phase, EXPORT]
     drop = 1.0 * branch.deviation[phase, IMPORT]
-    export_rise = export_drop = 0.0
     for phase_set in range(len(bus.power_w)):
         set_export_w, set_import_w = bus.power_w[phase_set, EXPORT], bus.power_w[phase_set, IMPORT]
         sensitivity = 2.0 * branch.resistance_pu[phase, phase_set]
@@ -154,42 +131,9 @@ def _apply_linear_model(branch: Record, bus: Record, phase: int) -> tuple[float,
         import_w += PHASE_SHARE[phase_set, phase] * set_import_w
         if len(bus.deviation) > 1:
             aligned, opposed = branch.imbalance_pu[0], branch.imbalance_pu[1]
-            unbalanced_w = 0.0 if branch.is_export_balanced else set_export_w
-            rise += aligned * unbalanced_w + opposed * set_import_w
-            drop += aligned * set_import_w + opposed * unbalanced_w
-            export_rise += get_larger(sensitivity, 0.0) * set_export_w
-            export_drop += get_larger(-sensitivity, 0.0) * set_export_w
+            rise += aligned * set_export_w + opposed * set_import_w
+            drop += aligned * set_import_w + opposed * set_export_w
     bus.deviation[phase, EXPORT], bus.deviation[phase, IMPORT] = rise, drop
-    bus.export_deviation[phase, EXPORT] = export_rise
-    bus.export_deviation[phase, IMPORT] = export_drop
-    return export_w, import_w
-
-
-@inline_kernel
-def _apply_export_effects(
-    branch: Record, credit: Record, bus: Record, phase: int
-) -> tuple[float, float]:
-    """`_apply_linear_model` for an LV branch, with the effects of export that `credit` stores."""
-    export_w = 1.0 * branch.flow[phase, FIXED_GENERATION_W]
-    import_w = 1.0 * branch.flow[phase, FIXED_LOAD_W]
-    rise, drop = 1.0 * branch.deviation[phase, EXPORT], 1.0 * branch.deviation[phase, IMPORT]
-    export_rise = 1.0 * credit.default_effect[phase, EXPORT]
-    export_drop = 1.0 * credit.default_effect[phase, IMPORT]
-    for phase_set in range(len(bus.power_w)):
-        set_export_w, set_import_w = bus.power_w[phase_set, EXPORT], bus.power_w[phase_set, IMPORT]
-        sensitivity = 2.0 * branch.resistance_pu[phase, phase_set]
-        rise += get_larger(-sensitivity, 0.0) * set_import_w
-        drop += get_larger(sensitivity, 0.0) * set_import_w
-        export_rise += credit.export_effect[phase, phase_set, EXPORT] * set_export_w
-        export_drop += credit.export_effect[phase, phase_set, IMPORT] * set_export_w
-        export_w += PHASE_SHARE[phase_set, phase] * set_export_w
-        import_w += PHASE_SHARE[phase_set, phase] * set_import_w
-    bus.deviation[phase, EXPORT], bus.deviation[phase, IMPORT] = (
-        rise + export_rise,
-        drop + export_drop,
-    )
-    bus.export_deviation[phase, EXPORT] = export_rise
-    bus.export_deviation[phase, IMPORT] = export_drop
     return export_w, import_w
 
 
@@ -200,21 +144,21 @@ def _add_losses(
     parent: Record,
     phase: int,
     flows_w: tuple[float, float],
-    factors: tuple[float, float],
+    loss_factor: float,
 ) -> None:
     """Complete one branch's bounds by DistFlow, and pass its losses to `parent`.
 
     With S = P + jQ drawn at the lower end, the squared voltage falls by 2 (R P + X Q) + |Z I|^2,
     and the branch consumes Z |I|^2, where |I| <= |S| / V_min and Z is the positive sequence.
     """
-    (export_w, import_w), (loss_factor, absorption) = flows_w, factors
+    export_w, import_w = flows_w
     resistance = abs(1.0 * branch.resistance_pu[phase, -1]) * len(bus.loss_w)
     reactance = abs(1.0 * branch.reactance_pu[phase, -1]) * len(bus.loss_w)
     loss_w, loss_var, angle = bus.loss_w[phase], bus.loss_var[phase], bus.export_angle[phase]
     load_var = 1.0 * branch.flow[phase, FIXED_LOAD_VAR]
     generation_var = 1.0 * branch.flow[phase, FIXED_GENERATION_VAR]
     import_var = get_larger(load_var + loss_var, generation_var)
-    export_var = get_larger(load_var + (angle + absorption) * export_w, generation_var)
+    export_var = get_larger(load_var + angle * export_w, generation_var)
     squared_import = (import_w + loss_w) ** 2 + import_var**2
     squared_export = export_w**2 + export_var**2
     squared_current = squared_import * loss_factor
@@ -226,14 +170,7 @@ def _add_losses(
     loss_slope = reactance * (angle + 0.5 * own_angle)
     if loss_slope > resistance:
         excess = 2.0 * reactance * bus.export_loss_var[phase] + squared_impedance * excess_current
-        export_drop = excess * (1.0 - resistance / loss_slope)
-        drop += export_drop
-        bus.export_deviation[phase, IMPORT] += export_drop
-        # Prices use a smoothed slope: the true one jumps where export overtakes import.
-        dominance = squared_export**2 / (squared_export**2 + squared_import**2 + 1.0)
-        bus.export_slope[phase] = get_larger(
-            4.0 * (loss_slope - resistance) * dominance, export_drop / (export_w + 1.0)
-        )
+        drop += excess * (1.0 - resistance / loss_slope)
     bus.deviation[phase, IMPORT] += drop
     bus.squared_flow[phase, EXPORT], bus.squared_flow[phase, IMPORT] = (
         squared_export,
@@ -248,55 +185,13 @@ def _add_losses(
 @inline_kernel
 def _apply_phase_coupling(bus: Record, margin: tuple[float, float]) -> None:
     """Add second-order margins, with factors from `calibration`."""
-    idle_peak, peak = 0.0, get_peak_deviation(bus)
-    for phase in range(len(bus.deviation)):
-        for direction in range(2):
-            node = phase, direction
-            bus.idle_deviation[node] = bus.deviation[node] - bus.export_deviation[node]
-            idle_peak = get_larger(idle_peak, bus.idle_deviation[node])
-    for phase in range(len(bus.deviation)):
-        for direction in range(2):
-            node = phase, direction
-            bus.idle_deviation[node] += margin[direction] * idle_peak**2
-            bus.deviation[node] += margin[direction] * peak**2
-            bus.credited_deviation[node] = bus.deviation[node]
-
-
-@inline_kernel
-def _apply_credit(credit: Record, bus: Record, margin: tuple[float, float]) -> None:
-    """A credit includes the AC error at the solved limits, so only growth needs a margin.
-
-    The linear model overstates the rise from more export.
-    """
-    for phase in range(len(bus.deviation)):
-        for direction in range(2):
-            node, factor = (phase, direction), margin[direction]
-            total = bus.deviation[node]
-            idle = total - bus.export_deviation[node]
-            added = _compute_growth_margin(idle, credit.solved_idle[node], factor)
-            bus.idle_deviation[node] = idle + added - credit.idle_credit[node]
-            if direction == IMPORT:
-                added = get_larger(
-                    added, _compute_growth_margin(total, credit.solved_drop[phase], factor)
-                )
-            bus.credited_deviation[node] = total + added - credit.credit[node]
-            bus.deviation[node] = get_larger(bus.credited_deviation[node], bus.idle_deviation[node])
-
-
-@inline_kernel
-def _compute_growth_margin(deviation: float, solved: float, factor: float) -> float:
-    slope = get_larger(factor * (deviation + solved), _MIN_GROWTH_MARGIN)
-    return slope * get_larger(deviation - solved, 0.0)
-
-
-@inline_kernel
-def get_peak_deviation(bus: Record) -> float:
-    """Return the bus's largest deviation on any phase, in either direction."""
     peak = 0.0
     for phase in range(len(bus.deviation)):
         for direction in range(2):
             peak = get_larger(peak, bus.deviation[phase, direction])
-    return peak
+    for phase in range(len(bus.deviation)):
+        for direction in range(2):
+            bus.deviation[phase, direction] += margin[direction] * peak**2
 
 
 @inline_kernel
@@ -332,14 +227,13 @@ def compute_required_headroom(tree: Tree) -> tuple[float, float]:
         bus, branch = tree.buses[index], tree.branches[index]
         squared_rating = (1.0 * branch.rating_va) ** 2
         for phase in range(len(bus.deviation)):
-            rise = get_larger(rise, _get_requirement(branch, bus, (phase, EXPORT)))
-            drop = get_larger(drop, _get_requirement(branch, bus, (phase, IMPORT)))
+            rise = get_larger(rise, bus.deviation[phase, EXPORT] - branch.relaxation[phase, EXPORT])
+            drop = get_larger(drop, bus.deviation[phase, IMPORT] - branch.relaxation[phase, IMPORT])
             for direction in range(2):
                 flow = bus.squared_flow[phase, direction]
                 if (
                     flow <= squared_rating * tree.min_squared_pu
                     or branch.is_rating_waived[phase, direction]
-                    or flow < branch.exempt_flow[phase, direction]
                 ):
                     continue
                 above_minimum = (
@@ -354,31 +248,6 @@ def compute_required_headroom(tree: Tree) -> tuple[float, float]:
 
 
 @inline_kernel
-def get_idle_deviation(bus: Record, node: tuple[int, int]) -> float:
-    if len(bus.deviation) > 1:
-        return float(bus.idle_deviation[node])
-    return float(bus.deviation[node] - bus.export_deviation[node])
-
-
-@inline_kernel
-def get_credited_deviation(bus: Record, node: tuple[int, int]) -> float:
-    return float(bus.credited_deviation[node] if len(bus.deviation) > 1 else bus.deviation[node])
-
-
-@inline_kernel
-def _get_requirement(branch: Record, bus: Record, node: tuple[int, int]) -> float:
-    """Return the headroom that one phase and direction needs, unless it is exempt."""
-    idle, credited = get_idle_deviation(bus, node), get_credited_deviation(bus, node)
-    required = _NO_REQUIREMENT
-    if not idle < branch.exempt_deviation[node]:
-        # In a balanced tree, export lowers a voltage only by a margin, which is exempt too.
-        required = (idle if len(bus.deviation) > 1 else credited) - branch.relaxation[node]
-    if len(bus.deviation) > 1 and not credited < branch.exempt_credited_deviation[node]:
-        required = get_larger(required, credited - branch.relaxation[node])
-    return required
-
-
-@inline_kernel
 def _get_loaded_drop(tree: Tree, index: int, phase: int, direction: int) -> float:
     """Return the largest drop at a bus while its branch carries its largest flow in `direction`."""
     branch, bus = tree.branches[index], tree.buses[index]
@@ -386,9 +255,7 @@ def _get_loaded_drop(tree: Tree, index: int, phase: int, direction: int) -> floa
     if direction == EXPORT:
         swing_w = 1.0 * branch.flow[phase, FIXED_GENERATION_W] + branch.min_load_share_w[phase]
         for phase_set in range(len(bus.power_w)):
-            # Export that absorbs reactive power may not raise the voltage.
-            width_w = bus.power_w[phase_set, EXPORT] * (tree.absorption == 0.0)
-            width_w += bus.power_w[phase_set, IMPORT]
+            width_w = bus.power_w[phase_set, EXPORT] + bus.power_w[phase_set, IMPORT]
             swing_w += PHASE_SHARE[phase_set, phase] * width_w
         drop -= 2.0 * branch.path_resistance_pu * swing_w
     return drop

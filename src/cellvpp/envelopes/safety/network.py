@@ -1,4 +1,4 @@
-"""The coefficients of the voltage model, derived once from an MV or an LV forest.
+"""The voltage model at the planning bounds, derived once from an MV or an LV forest.
 
 A forest has `P` phases and `K = 2**P - 1` phase sets. Both are part of the record types, so Numba
 compiles each kernel for constant loop counts, and balanced grids pay nothing for three phases.
@@ -57,46 +57,12 @@ CELL_LOSSES: Final = np.dtype(
     ]
 )
 
-EXEMPTION_FIELDS: Final = ["exempt_deviation", "exempt_credited_deviation", "exempt_flow"]
-
-# The calibration, at light load, of a three-phase cell that withholds capacity at planning load.
-MEASURED_MARGINS: Final = np.dtype(
-    [
-        ("cell", np.int32),
-        ("unbalance_margin", np.float32, (2,)),
-        ("added_deviation", np.float32, (2,)),  # on the first branch
-        ("rating_factor", np.float32),
-    ]
-)
-
-
-# One for each LV bus of a three-phase model that follows readings; see `measured.credit`.
-CREDIT: Final = np.dtype(
-    [
-        # The same for all buses of a cell:
-        ("has_credit", np.uint32),
-        ("absorption", np.float32, (2,)),  # the least and the most var per exported watt
-        ("feeder_reactance_pu", np.float32),  # through which it lowers a lone cell's terminal
-        # The branch's deviation per exported watt, by phase, phase set and direction:
-        ("export_effect", np.float32, (3, 7, 2)),
-        ("mean_export_effect", np.float32, (3, 7, 2)),  # over both ends of `absorption`
-        ("default_effect", np.float32, (3, 2)),  # what the defaults add by not absorbing
-        # With credit, for the bus:
-        ("credit", np.float32, (3, 2)),  # taken off its deviation
-        ("idle_credit", np.float32, (3, 2)),  # taken off its deviation with no export
-        ("solved_idle", np.float32, (3, 2)),  # that deviation at the limits that were solved in AC
-        ("solved_drop", np.float32, (3,)),  # likewise its drop with export
-        ("max_exempt_drop", np.float32, (3,)),
-    ]
-)
-
 
 @cache
 def _get_branch_dtype(phase_count: int) -> np.dtype[Any]:
     return np.dtype(
         [
             ("parent", np.uint32),  # of the first bus: the tree's bus count, for its source
-            ("is_leaf", np.uint16),  # or, with credit, no child's voltage bounds imply its own
             # By phase and direction, where uncontrolled power alone can violate a constraint:
             ("is_rating_waived", np.uint8, (phase_count, 2)),
             ("relaxation", np.float32, (phase_count, 2)),  # squared voltage beyond the limit
@@ -108,17 +74,10 @@ def _get_branch_dtype(phase_count: int) -> np.dtype[Any]:
             ("min_load_share_w", np.float32, (phase_count,)),  # of any bound that has its homes
             # Other cells' rise per watt of a cell's export, and of its import; see `imbalance`.
             ("imbalance_pu", np.float32, (2,)),
-            ("is_export_balanced", np.uint32),  # its measured imbalance is in `deviation` instead
             # Bounds on the uncontrolled flow, and on the deviation that it causes on this branch.
             ("flow", np.float32, (phase_count, FIXED_ROW_COUNT)),
             ("deviation", np.float32, (phase_count, 2)),
-            # Their parts that readings replace.
-            ("metered_flow", np.float32, (phase_count, FIXED_ROW_COUNT)),
-            ("metered_deviation", np.float32, (phase_count, 2)),
-            # Below these, no limit causes the deviation or the squared flow, so it is not checked.
-            ("exempt_deviation", np.float32, (phase_count, 2)),
-            ("exempt_credited_deviation", np.float32, (phase_count, 2)),
-            ("exempt_flow", np.float32, (phase_count, 2)),
+            ("metered_deviation", np.float32, (phase_count, 2)),  # its part from homes' load
         ]
     )
 
@@ -128,24 +87,13 @@ def _get_bus_dtype(phase_count: int) -> np.dtype[Any]:
     by_set = (2**phase_count - 1, 2)
     return np.dtype(
         [
-            ("default_w", np.float64, by_set),
             ("power_w", np.float64, by_set),  # limits at the bus; after the sweeps, also below it
             ("loss_w", np.float64, (phase_count,)),  # below the bus
             ("loss_var", np.float64, (phase_count,)),
             ("export_loss_var", np.float64, (phase_count,)),  # how much more export can cause
             ("export_angle", np.float64, (phase_count,)),  # the most of that per exported watt
-            ("export_slope", np.float64, (phase_count,)),  # of the branch's drop, per watt
             ("deviation", np.float64, (phase_count, 2)),  # the rise and drop of squared voltage
-            ("export_deviation", np.float64, (phase_count, 2)),  # its linear part from export
-            ("export_price", np.float64, (phase_count, 2)),  # of that part
-            # With three phases, `deviation` is the larger of that with credit and with no export.
-            ("credited_deviation", np.float64, (phase_count, 2)),
-            ("idle_deviation", np.float64, (phase_count, 2)),
             ("squared_flow", np.float64, (phase_count, 2)),
-            ("deviation_price", np.float64, (phase_count, 2)),
-            ("flow_price", np.float64, (phase_count, 2)),
-            ("power_price", np.float64, by_set),
-            ("merged_claim", np.int32, (*by_set, 2)),  # by tier
         ]
     )
 
@@ -166,7 +114,6 @@ class Network(NamedTuple):
     min_squared_pu: float
     max_squared_pu: float
     zones: RecordArray = np.zeros(0, ZONE)  # (buses,) or empty if there is no regulator
-    credits: RecordArray = np.zeros(0, CREDIT)  # (buses,) or empty
 
 
 def build_network(
@@ -180,11 +127,8 @@ def build_network(
     bus_counts = np.diff(forest.bus_start)
     connection_set = (forest.connection_phases - 1) * np.uint8(phase_count > 1)
     branches = np.zeros(bus_count, _get_branch_dtype(phase_count))
-    branches[EXEMPTION_FIELDS] = -np.inf
     branches["parent"] = forest.parent
     branches["parent"][forest.bus_start[:-1]] = bus_counts
-    parents = np.repeat(forest.bus_start[:-1], bus_counts) + forest.parent
-    branches["is_leaf"] = np.bincount(parents[forest.parent >= 0], minlength=bus_count) == 0
     branches["rating_va"] = (
         compute_phase_rating_va(forest) if planning.thermal_limits else UNLIMITED
     )
@@ -197,7 +141,6 @@ def build_network(
     if forest.metered_power.size:
         _add_fixed_power(branches, forest, forest.metered_power)
         unmetered_power = unmetered_power - forest.metered_power
-    branches["metered_flow"] = branches["flow"]
     branches["metered_deviation"] = branches["deviation"]
     if unmetered_power.size:
         _add_fixed_power(branches, forest, unmetered_power)

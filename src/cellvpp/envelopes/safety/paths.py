@@ -1,26 +1,10 @@
-"""The path to one bus, and that bus's row of the sensitivity matrix."""
+"""The buses above and below given buses of one tree."""
 
 import numpy as np
 from numpy.typing import NDArray
 
-from cellvpp.arrays import BoolArray, ComplexArray, Int32Array
+from cellvpp.arrays import BoolArray, Int32Array
 from cellvpp.compiler import kernel
-from cellvpp.envelopes.safety.network import Network, get_branches
-
-
-def compute_sensitivity_row(network: Network, tree: int, bus: int) -> ComplexArray:
-    """Return the rise of each phase's voltage at `bus`, in per unit, of shape (P, connections).
-
-    The real part is per watt that a connection of `tree` exports, and the imaginary part per var.
-    """
-    branches = get_branches(network, tree)
-    connections = slice(network.connection_start[tree], network.connection_start[tree + 1])
-    path, junctions = trace_path(branches["parent"].astype(np.int32), bus)
-    on_path = branches[path]
-    impedance_pu = on_path["resistance_pu"] + 1j * on_path["reactance_pu"]
-    shared_pu: ComplexArray = np.cumsum(impedance_pu, axis=0, dtype=np.complex128)
-    junction = junctions[network.connection_bus[connections]]
-    return shared_pu[junction, :, network.connection_set[connections]].T
 
 
 def trace_path(parent: Int32Array, bus: int) -> tuple[NDArray[np.intp], Int32Array]:

@@ -142,7 +142,7 @@ class CellRows:
         """Return how far the box of all cells' `limits_w` moves each cell's MV bus from N."""
         trees = self.create_feeder_trees(limits_w)
         port_w = self.tiers.sum_ports(self.reach.compute_power_w(limits_w))
-        return np.asarray(compute_usage(trees, port_w)[VOLTAGE, self.tiers.port_buses])
+        return np.asarray(compute_usage(trees, port_w)[VOLTAGE][self.tiers.port_nodes])
 
     def sum_limits(self, limits_w: Int32Array) -> Int32Array:
         first_homes = self.trees.connection_start[:-1]
@@ -235,12 +235,13 @@ class FeederRows:
 
     def compute_room(self, allowance_pu: Float32Array | float) -> Float32Array:
         room: Float32Array = self._room.copy()
-        room[VOLTAGE, self.tiers.port_buses] = np.maximum(allowance_pu, 0)
+        room[VOLTAGE, self.tiers.port_buses] = UNLIMITED
+        np.minimum.at(room[VOLTAGE], self.tiers.port_nodes, np.maximum(allowance_pu, 0))
         return room
 
     def compute_allowance_pu(self, budget_w: Float32Array) -> Float32Array:
         """Return how far any powers inside `budget_w` move each cell's MV bus from N."""
-        return np.asarray(compute_usage(self.trees, budget_w)[VOLTAGE, self.tiers.port_buses])
+        return np.asarray(compute_usage(self.trees, budget_w)[VOLTAGE][self.tiers.port_nodes])
 
     def evaluate_fit(self, grant: Grant) -> BoolArray:
         """Return, for each tree, whether `grant` fits the rows of the MV buses and branches."""

@@ -39,6 +39,8 @@ class Tiers:
         self.ratio, self.feeder_count = grid.lv.voltage_ratio, grid.feeder_count
         forest, phase_count = self.feeders.forest, self.cells.trees.phase_count
         self.port_buses = get_connection_buses(forest)[::phase_count]  # (cells,)
+        port_phases = (forest.connection_phases >> 1).reshape(-1, phase_count)
+        self.port_nodes = self.port_buses[:, None], port_phases  # selects (cells, P) of MV rows
         self.mv_buses = np.setdiff1d(np.arange(len(forest.parent)), self.port_buses)
         # Each feeder's first branch, which a derate applies to.
         self._outlet_buses = forest.bus_start[:-1].repeat(np.diff(find_source_start(grid)))
@@ -59,7 +61,7 @@ class Tiers:
 
     def refer_to_cells(self, feeder_pu: Float32Array) -> Float32Array:
         """Return the value of `feeder_pu`, of shape (MV buses, ...), at each cell's LV source."""
-        return np.ascontiguousarray((feeder_pu[self.port_buses].T * self.ratio).T)
+        return np.ascontiguousarray((feeder_pu[self.port_nodes].T * self.ratio).T)
 
     def compute_usage(self, power_w: Float32Array) -> tuple[Float32Array, Float32Array]:
         """Return the rows of each tier that the homes' box uses, through both tiers."""

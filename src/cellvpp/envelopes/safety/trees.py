@@ -32,6 +32,7 @@ from cellvpp.envelopes.safety.network import (
     sum_paths,
     sum_subtrees,
 )
+from cellvpp.envelopes.safety.ports import Coupling, assign_port_phases
 from cellvpp.grid.model import FIXED_ROW_COUNT, UNRATED_VA, Forest, Grid
 
 # Kinds of effect: on a side's voltage from the direction that has its index, from the other
@@ -112,15 +113,15 @@ def build_cell_tier(grid: Grid, planning: Planning) -> Tier:
     lv = grid.lv
     phase_count = lv.resistance_pu.shape[1]
     impedance_pu = (lv.resistance_pu + 1j * lv.reactance_pu) * _ROTATION[:phase_count, :phase_count]
-    return _build_tier(lv, impedance_pu, np.zeros(len(lv.parent)), 1.0, planning)
+    return _build_tier(lv, impedance_pu, None, 1.0, planning)
 
 
 def build_feeder_tier(grid: Grid, planning: Planning) -> Tier:
     """Model the joined `grid`'s MV trees, with one more bus for each cell's ports.
 
-    Cells exchange positive and negative sequence. A cell's first branch already has the path of its
-    own negative sequence, so the branch to its ports subtracts that path. Where transformers shift
-    the phases, the negative sequence counts by its magnitude.
+    Cells exchange all three sequences. A cell's first branch already has the path of its own
+    negative sequence, so the branch to its ports subtracts that path. A grid stores a shared zero
+    sequence as the excess of the negative sequence's magnitude over the positive's.
     """
     mv, phase_count = grid.mv, grid.mv.resistance_pu.shape[1]
     rotation = _ROTATION[:phase_count, :phase_count]
@@ -129,18 +130,20 @@ def build_feeder_tier(grid: Grid, planning: Planning) -> Tier:
     positive_pu = (matrix_pu * rotation).sum(axis=(1, 2)) / conductor_counts**2
     negative_pu = (matrix_pu * rotation.T).sum(axis=(1, 2)) / 9 * (phase_count > 1)
 
-    forest, buses, port_buses = _add_port_buses(grid)
-    sequences_pu = np.zeros((2, len(forest.parent)), complex)
-    sequences_pu[:, buses] = positive_pu, negative_pu
-    sequences_pu[1, port_buses] = -accumulate_paths(mv, negative_pu)[get_connection_buses(mv)]
-    positive_pu, negative_pu = sequences_pu
-    shifts_deg = [np.resize(shift, grid.cell_count) for shift in grid.supplies.get_shifts_deg()]
-    is_shifted = np.logical_or.reduceat(np.any(shifts_deg, axis=0), mv.connection_start[:-1])
-    is_shifted = is_shifted.repeat(np.diff(forest.bus_start))
-    impedance_pu = np.multiply.outer(negative_pu * ~is_shifted, rotation**2)
+    port_phases, is_mixed = assign_port_phases(grid)
+    forest, buses, port_buses = _add_port_buses(grid, port_phases)
+    zero_pu = negative_pu * (1 - abs(positive_pu) / abs(negative_pu).clip(1e-30)).clip(0)
+    sequences_pu = np.zeros((3, len(forest.parent)), complex)
+    sequences_pu[:, buses] = positive_pu, negative_pu - zero_pu, zero_pu
+    own_pu = accumulate_paths(mv, negative_pu - zero_pu)[get_connection_buses(mv)]
+    sequences_pu[1, port_buses] = -own_pu
+    positive_pu, negative_pu, zero_pu = sequences_pu
+    is_mixed = is_mixed.repeat(np.diff(forest.bus_start))
+    impedance_pu = np.multiply.outer(negative_pu * ~is_mixed, rotation**2)
     impedance_pu += positive_pu[:, None, None]
-    spread_pu = abs(accumulate_paths(forest, negative_pu)) * is_shifted
-    tier = _build_tier(forest, impedance_pu, spread_pu, IMPORT_VA_PER_W, planning)
+    spread_pu = abs(accumulate_paths(forest, negative_pu)) * is_mixed
+    coupling = Coupling(accumulate_paths(forest, zero_pu), spread_pu, is_mixed)
+    tier = _build_tier(forest, impedance_pu, coupling, IMPORT_VA_PER_W, planning)
 
     slots = tier.trees.slots
     slots["effect"][..., IMPORT] /= planning.voltage_min_pu
@@ -160,7 +163,7 @@ def accumulate_paths(forest: Forest, values: Any) -> Any:
     return np.ascontiguousarray(columns.T).reshape(values.shape)
 
 
-def _add_port_buses(grid: Grid) -> tuple[Forest, Int64Array, Int64Array]:
+def _add_port_buses(grid: Grid, port_phases: Int64Array) -> tuple[Forest, Int64Array, Int64Array]:
     """Return the forest whose connections are ports, and its indices of the MV and port buses."""
     mv, phase_count = grid.mv, grid.mv.resistance_pu.shape[1]
     bus_start, cell_counts = mv.bus_start + mv.connection_start, np.diff(mv.connection_start)
@@ -170,7 +173,9 @@ def _add_port_buses(grid: Grid) -> tuple[Forest, Int64Array, Int64Array]:
     parent[buses], parent[port_buses], rating_va[buses] = mv.parent, mv.connection_bus, mv.rating_va
     power = np.zeros((FIXED_ROW_COUNT, bus_start[-1], phase_count), np.float32)
     power[:, buses] = _get_unmetered_power(mv)
-    power[:, port_buses] = np.add.reduceat(_get_unmetered_power(grid.lv), grid.lv.bus_start[:-1], 1)
+    cell_power = np.add.reduceat(_get_unmetered_power(grid.lv), grid.lv.bus_start[:-1], 1)
+    for row, cell_row in zip(power, cell_power, strict=True):
+        np.add.at(row, (port_buses[:, None], port_phases), cell_row)
     local_buses = (port_buses - bus_start[:-1].repeat(cell_counts)).astype(np.int32)
     no_impedance = np.zeros((0, phase_count, phase_count), np.float32)
     forest = Forest(
@@ -182,7 +187,7 @@ def _add_port_buses(grid: Grid) -> tuple[Forest, Int64Array, Int64Array]:
         mv.voltage_ratio,
         phase_count * mv.connection_start,
         local_buses.repeat(phase_count),
-        np.tile(1 << np.arange(phase_count, dtype=np.uint8), grid.cell_count),
+        (1 << port_phases.ravel()).astype(np.uint8),
         power,
     )
     return forest, buses, port_buses
@@ -196,11 +201,10 @@ def _get_unmetered_power(forest: Forest) -> Float32Array:
 def _build_tier(
     forest: Forest,
     impedance_pu: ComplexArray,
-    spread_pu: Float64Array,
+    coupling: Coupling | None,
     import_va_per_w: complex,
     planning: Planning,
 ) -> Tier:
-    """`spread_pu` is the impedance of each bus's path that can act with either sign."""
     bus_count, phase_count, _ = impedance_pu.shape
     set_count = 2**phase_count - 1
     branch_dtype, slot_dtype = _get_dtypes(phase_count)
@@ -223,7 +227,8 @@ def _build_tier(
 
     def split_signs(injected_va: complex) -> Float64Array:
         effect = (path_pu * np.conj(injected_va)).real[..., None] * SIDE_SIGNS
-        effect += spread_pu[buses, None, None]
+        if coupling and phase_count > 1:
+            effect += coupling.bound_effect(buses, shares @ _ROTATION.T, injected_va)
         return np.asarray(effect * (effect > noise_pu))
 
     def subtract_parents(effect: Float64Array) -> Float64Array:

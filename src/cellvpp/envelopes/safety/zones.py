@@ -23,7 +23,6 @@ ZONE: Final = np.dtype(
         ("last_tap_deviation", np.float32, (2,)),  # with no deviation at the input
         ("imbalance_gain", np.float32),  # the part of the input's imbalance that remains
         ("compensation_per_w", np.float32, (2, 2)),  # by the directions of the bound and the budget
-        ("is_at_last_tap", np.uint16, (3, 2)),  # by phase and direction, at the last evaluation
     ]
 )
 
@@ -57,5 +56,4 @@ def regulate_bus(
                     per_w = zone.compensation_per_w[direction, flow]
                     in_band += per_w * bus.power_w[phase_set, flow]
             at_last_tap = zone.last_tap_deviation[direction] + gain * bus.deviation[node]
-            bus.deviation[node], bus.export_deviation[node] = max(in_band, at_last_tap), 0.0
-            zone.is_at_last_tap[node] = at_last_tap > in_band
+            bus.deviation[node] = max(in_band, at_last_tap)

@@ -1,17 +1,21 @@
 """The limits that homes fall back to when their leases lapse."""
 
-import msgspec
+from collections.abc import Callable
+from typing import Final
+
 import numpy as np
 
-from cellvpp.arrays import EXPORT, NO_GENERATION_W, Int32Array
-from cellvpp.envelopes.allocation.cells import CellArrays
-from cellvpp.envelopes.allocation.curves import EXTENT, HALF_SIZE, POINT_COUNT, POINT_FRACTIONS
-from cellvpp.envelopes.allocation.feeders import FeederArrays
+from cellvpp.arrays import EXPORT, IMPORT, NO_GENERATION_W, BoolArray, Float64Array, Int32Array
 from cellvpp.envelopes.hierarchy import CellModel, FeederModel
 from cellvpp.envelopes.planning import Planning
-from cellvpp.envelopes.safety.grants import BAND, BAND_UNIT_PU, Demand
+from cellvpp.envelopes.safety.defaults import CellArrays, FeederArrays
+from cellvpp.envelopes.safety.grants import BAND
 from cellvpp.envelopes.withholding import Withholding, mark_withheld_generation
 from cellvpp.grid.model import Homes
+
+_BISECTION_STEP_COUNT: Final = 8
+_MAX_REFILL: Final = 1.25
+_OTHER_DIRECTION_FRACTION: Final = 0.9  # leaves slack for the losses of the direction that rises
 
 
 def compute_signed_defaults(
@@ -38,32 +42,58 @@ def compute_defaults(
     limits cost `max-total` the most, so it reserves the least. The arrays must have no defaults.
     """
     divisor = 20 if planning.policy == "max-total" else 2
-    ceiling_kw = np.array([[planning.default_export_kw], [planning.default_import_kw]])
-    request_w = divisor * np.minimum(installed_w, np.rint(1000 * ceiling_kw).astype(np.int32))
-    equal = msgspec.structs.replace(planning, policy="equal")
-    feeder_model, cell_model = FeederModel(feeder_arrays, equal), CellModel(cell_arrays, equal)
-    cells = np.arange(len(cell_arrays.squared_ratio), dtype=np.int32)
-    feeders = np.arange(len(feeder_arrays.root_rating_va), dtype=np.int32)
+    ceiling_w = np.rint([[1000 * planning.default_export_kw], [1000 * planning.default_import_kw]])
+    request_w = divisor * np.minimum(installed_w, ceiling_w.astype(np.int32))
+    feeder_model, cell_model = FeederModel(feeder_arrays), CellModel(cell_arrays)
+    cell_counts, home_counts = (
+        np.diff(arrays.network.connection_start) for arrays in (feeder_arrays, cell_arrays)
+    )
+    feeders, cells = (
+        np.arange(len(counts), dtype=np.int32) for counts in (cell_counts, home_counts)
+    )
 
-    # Each cell's limits if it had its feeder to itself.
-    grants = np.full_like(cell_arrays.default_grants, np.iinfo(np.int32).max)
-    grants[BAND:] = cell_arrays.narrowest_bands
-    limits_w: Int32Array = np.empty_like(request_w)
-    cell_model.allocate(Demand(request_w, request_w), grants, cells, limits_w)
+    def compute_limits_w(level_w: Float64Array) -> Int32Array:
+        return level_w.astype(np.int32).repeat(home_counts, axis=1).clip(max=request_w)
 
-    # A fraction of those limits needs about that fraction of their grant: a linear curve.
-    full_grants = cell_model.compute_least_grants(limits_w, cells)
-    zero_grants = cell_arrays.default_grants
-    curves = np.zeros((len(cells), 2, HALF_SIZE), np.float32)
-    curves[..., :POINT_COUNT] = full_grants[:BAND].T[..., None] * POINT_FRACTIONS
-    squares = (BAND_UNIT_PU * np.stack([full_grants[BAND:], zero_grants[BAND:]])) ** 2
-    curves[..., EXTENT] = abs(squares[0] - squares[1]).T
-    rating_factor = np.ones(len(feeders), np.float32)
-    feeder_model.allocate(curves.reshape(len(cells), -1), rating_factor, feeders, grants)
+    def compute_grants(level_w: Float64Array) -> Int32Array:
+        return cell_model.compute_least_grants(compute_limits_w(level_w), cells).astype(np.int32)
 
-    granted = (grants - zero_grants + 1e-9) / (full_grants - zero_grants + 1e-9)
-    fraction = np.minimum(granted[:BAND], granted[BAND:]).round(3).astype(np.float32)
-    home_counts = np.diff(cell_arrays.network.connection_start)
-    np.multiply(limits_w, fraction.repeat(home_counts, axis=1), out=limits_w, casting="unsafe")
-    limits_w //= divisor
-    return limits_w
+    def evaluate_cells(level_w: Float64Array) -> BoolArray:
+        return np.asarray((compute_grants(level_w)[BAND:] <= bands).all(0))
+
+    # Each cell's level if it had its feeder to itself. That of a strong cell is beyond its request,
+    # so it loses nothing to a fraction that only a weak neighbour needs.
+    bands = cell_arrays.narrowest_bands
+    level_w = _maximise_levels(np.outer(2 * divisor * ceiling_w, cells >= 0), evaluate_cells)
+
+    def evaluate_feeders(fraction: Float64Array) -> BoolArray:
+        grants = compute_grants(level_w * fraction.repeat(cell_counts, axis=1))
+        return feeder_model.evaluate_fit(grants, feeders)
+
+    fraction = _maximise_levels(np.ones((2, len(feeders))), evaluate_feeders)
+    level_w *= fraction.repeat(cell_counts, axis=1)
+    # Each cell then fills the band that all leave it, while its share stays within its fraction.
+    bands = feeder_model.compute_loading(compute_grants(level_w), feeders).narrowest_bands
+    return compute_limits_w(_maximise_levels(_MAX_REFILL * level_w, evaluate_cells)) // divisor
+
+
+def _maximise_levels(
+    highest: Float64Array, evaluate_fit: Callable[[Float64Array], BoolArray]
+) -> Float64Array:
+    """Raise both directions of each tree from zero as far as they fit, and then each alone."""
+
+    def bisect_levels(levels: Float64Array, upper: Float64Array) -> Float64Array:
+        step = upper - levels
+        for _ in range(_BISECTION_STEP_COUNT + 1):
+            if np.array_equal(trial := np.minimum(levels + step, upper), levels):
+                break
+            levels, step = np.where(evaluate_fit(trial), trial, levels), step / 2
+        return levels
+
+    levels = bisect_levels(np.zeros_like(highest), highest)
+    start = _OTHER_DIRECTION_FRACTION * levels
+    for direction in (EXPORT, IMPORT):
+        upper = start.copy()
+        upper[direction] = highest[direction]
+        levels[direction] = bisect_levels(start, upper)[direction]
+    return levels

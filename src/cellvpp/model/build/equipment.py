@@ -3,6 +3,7 @@
 from typing import Final
 
 import numpy as np
+from msgspec.structs import astuple
 
 from cellvpp.arrays import EXPORT, IMPORT, Float32Array, Float64Array
 from cellvpp.envelopes.planning import Planning
@@ -16,7 +17,6 @@ from cellvpp.model.build.imbalance import sum_cells_below
 # One tap for all phases doubles it. Three taps equalise the magnitudes, but not the angles.
 _GANGED_IMBALANCE_GAIN: Final = 2.0
 _PER_PHASE_IMBALANCE_GAIN: Final = 0.5
-_MAX_DIRECT_DELAY_S: Final = 30.0  # a slower tap gets the change bound of polled leases
 _SIGNS: Final = np.array([[1], [-1]])
 
 
@@ -48,8 +48,6 @@ def add_zones(
     zones["is_regulated"][buses], zones["imbalance_gain"][buses] = 1, gain
     zones["band_deviation"][buses], zones["last_tap_gain"][buses] = band_deviation.T, tap_squares.T
     zones["last_tap_deviation"][buses] = (_SIGNS * (tap_squares - 1) * source_squares).T
-    # No bound in a zone implies one at its input.
-    network.branches["is_leaf"][mv.bus_start[feeders] + mv.parent[buses].clip(0)] = 1
     return network._replace(zones=zones)
 
 
@@ -72,13 +70,7 @@ def _bound_delayed_change(
     for term in terms:
         sum_paths(mv.bus_start, mv.parent, term)
     per_step_w, per_drift_w, tap_steps = terms[:, buses]
-    step_kw, drift_kw, source_step_pu = np.where(
-        regulators.delay_s[:, None] <= _MAX_DIRECT_DELAY_S,
-        *(
-            (change.load_step_kw, change.load_drift_kw, change.source_step_pu)
-            for change in (planning.direct_change, planning.polled_change)
-        ),
-    ).T
+    step_kw, drift_kw, source_step_pu = astuple(planning.direct_change)
     source_step_pu = np.minimum(source_step_pu, source_pu[EXPORT] - source_pu[IMPORT])
     may_change = step_kw + drift_kw + source_step_pu + planning.compute_load_bound_w(1) > 0
     upstream_step_pu = (tap_steps - abs(regulators.tap_step)) * may_change

@@ -46,7 +46,11 @@ def add_cell_imbalance(branches: RecordArray, grid: Grid, planning: Planning) ->
     by_cell = [np.ones(grid.cell_count), phase_counts.max(axis=1), cell_va]
     cell_count, home_count, fixed_va = sum_cells_below(mv, np.stack(by_cell, axis=1)).T
     if any(shift_deg.size for shift_deg in grid.supplies.get_shifts_deg()):
-        home_count = np.minimum(home_count, _count_aligned_homes(grid))
+        home_cells = np.arange(grid.cell_count).repeat(np.diff(lv.connection_start))
+        counts = np.zeros((grid.cell_count, len(PHASE_SHARE)))
+        np.add.at(counts, (home_cells, lv.connection_phases - 1), 1)
+        home_count = np.minimum(home_count, _sum_aligned_power(grid, counts, PHASE_SHARE))
+        fixed_va = sum(_sum_aligned_power(grid, power, np.eye(3)) for power in cell_power)
 
     _, positive_pu, negative_pu = compute_sequence_impedances(
         mv.resistance_pu + 1j * mv.reactance_pu
@@ -66,25 +70,21 @@ def add_cell_imbalance(branches: RecordArray, grid: Grid, planning: Planning) ->
     per_load_w = np.stack([opposed + ratio * opposed_var, (1 + ratio) * aligned])
     deviation = per_load_w * load_w + aligned * fixed_va + rise_per_va * feeder_va
     branches["deviation"] += deviation.T[:, None]
-    branches["metered_deviation"] += (per_load_w * load_w).T[:, None]
     return np.asarray(rise_per_va * (np.hypot(1, ratio) * load_w + fixed_va + feeder_va))
 
 
-def _count_aligned_homes(grid: Grid) -> Float32Array:
-    """Return the most negative-sequence current below each MV branch, in homes of equal load.
+def _sum_aligned_power(grid: Grid, power: Float64Array, shares: Float64Array) -> Float32Array:
+    """Return the most negative-sequence power below each MV branch, from any part of `power`.
 
-    Transformers on different phases cancel, so the worst load is on the homes whose current has a
-    component in one direction. The load bound is concave, so it also holds for a weighted count.
+    `power` has shape (cells, K), and `shares` (K, 3). Transformers on different phases cancel, so
+    the worst part is that whose current has a component in one direction. The load bound is
+    concave, so it also holds for such a weighted count of homes.
     """
-    lv = grid.lv
     shifts_deg = [np.resize(shift, grid.cell_count) for shift in grid.supplies.get_shifts_deg()]
     by_phase = (PHASORS * np.exp(1j * np.radians(shifts_deg).T)) ** 2  # (cells, 3)
-    home_cells = np.arange(grid.cell_count).repeat(np.diff(lv.connection_start))
-    counts = np.zeros((grid.cell_count, len(PHASE_SHARE)))
-    np.add.at(counts, (home_cells, lv.connection_phases - 1), 1)
     directions = np.exp(2j * np.pi * np.arange(_DIRECTION_COUNT) / _DIRECTION_COUNT)
-    components = np.multiply.outer(by_phase @ PHASE_SHARE.T, directions).real.clip(0)
-    below = sum_cells_below(grid.mv, np.einsum("ck,ckd->cd", counts, components))
+    components = np.multiply.outer(by_phase @ shares.T, directions).real.clip(0)
+    below = sum_cells_below(grid.mv, np.einsum("ck,ckd->cd", power, components))
     return np.asarray(below.max(axis=1) / np.cos(np.pi / _DIRECTION_COUNT), np.float32)
 
 

@@ -4,7 +4,7 @@ from typing import Final, NamedTuple
 
 from msgspec.structs import replace
 
-from cellvpp.envelopes.planning import ChangeBound, Planning, PolledChangeBound
+from cellvpp.envelopes.planning import ChangeBound, Planning
 
 _DEFAULT_BOUND_KW: Final = (Planning().load_kw, Planning().load_diversity_kw)
 _MEAN_LOAD_KW: Final = 0.5
@@ -42,7 +42,6 @@ def assume_mean_load(planning: Planning) -> LoadAssumption:
         load_kw=min(planning.load_kw, _MEAN_LOAD_KW),
         load_diversity_kw=0.0,
         direct_change=ChangeBound(0.0, 0.0, 0.0),
-        polled_change=PolledChangeBound(0.0, 0.0, 0.0),
         voltage_min_pu=min(planning.voltage_min_pu, 0.85),
         voltage_max_pu=1.2,
         emergency_voltage_min_pu=0.8,

@@ -23,7 +23,6 @@ from cellvpp.grid.spec import GridSpec
 from cellvpp.grid.stored import StoredGrid
 from cellvpp.grid.substations import split_feeders
 from cellvpp.model.build.assembly import assemble_arrays
-from cellvpp.model.build.calibration import CLIMB_COUNT
 from cellvpp.model.build.import_messages import (
     group_violations,
     list_notes,
@@ -78,11 +77,9 @@ def import_cluster_grid(path: Path, spec: GridSpec, planning: Planning) -> Impor
     return imported._replace(source=StoredGrid(split_feeders(grid)), notes=notes)
 
 
-def import_network(
-    network: Network, planning: Planning, options: ImportOptions, climb_count: int = CLIMB_COUNT
-) -> ImportedGrid:
+def import_network(network: Network, planning: Planning, options: ImportOptions) -> ImportedGrid:
     """Return the grid with its notes, or raise `InputError`."""
-    importer = _Importer(network, planning.nominal_voltage_v, options, climb_count)
+    importer = _Importer(network, planning.nominal_voltage_v, options)
     planning = _widen_source_band(planning, network, importer.radial)
     load = assume_load(planning)
     connections, source, withholding = importer.build_grid(load)
@@ -109,11 +106,9 @@ def _widen_source_band(planning: Planning, network: Network, radial: RadialNetwo
 class _Importer:
     """Builds the grid of one validated network, and keeps the set of skipped cells."""
 
-    def __init__(
-        self, network: Network, nominal_v: float, options: ImportOptions, climb_count: int
-    ) -> None:
+    def __init__(self, network: Network, nominal_v: float, options: ImportOptions) -> None:
         self._network, self._nominal_v = network, nominal_v
-        self._options, self._climb_count = options, climb_count
+        self._options = options
         self.radial, self._skipped_roots = validate_network(
             network, nominal_v, options.skip_invalid_cells
         )
@@ -140,7 +135,7 @@ class _Importer:
                 self._network, self.radial, self._sort_connections(load), self._nominal_v
             )
             try:
-                assemble_arrays(source.grid, load.planning, climb_count=None)
+                assemble_arrays(source.grid, load.planning, has_margins=False)
                 return
             except UnsafeNetworkError as error:
                 if 2 * len(error.violations) < source.grid.cell_count:
@@ -156,7 +151,7 @@ class _Importer:
             source = assemble_grid(self._network, self.radial, connections, self._nominal_v)
             try:
                 _, withholding = assemble_arrays(
-                    source.grid, load.planning, self._climb_count, may_withhold=may_withhold
+                    source.grid, load.planning, may_withhold=may_withhold
                 )
                 return _Candidate(connections, source, withholding)
             except UnsafeNetworkError as error:

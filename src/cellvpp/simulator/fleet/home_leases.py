@@ -34,8 +34,8 @@ from cellvpp.protocol.gateway_frames import (
     Setpoints,
 )
 from cellvpp.protocol.timing import Timing
+from cellvpp.simulator.fleet.absorption import Absorption
 from cellvpp.simulator.fleet.settling import Settling, settle_homes
-from cellvpp.simulator.fleet.thresholds import ThresholdResponse
 from cellvpp.vectorisation import get_span
 
 # Keeps the drawn clock rates inside the drift bound after rounding to float32.
@@ -59,7 +59,7 @@ class HomeLeases:
         now_s: float,
         generator: np.random.Generator,
         settle_delay_s: Float32Array | None,
-        follows_thresholds: bool = False,
+        can_absorb: bool = False,
     ) -> None:
         """Without `settle_delay_s`, each home draws a delay of up to `settle_s`."""
         count: int = default_w.shape[1]
@@ -84,11 +84,11 @@ class HomeLeases:
             settle_delay_s = generator.random(count, np.float32) * np.float32(
                 timing.margins.settle_s
             )
-        self.response: ThresholdResponse | None = None
-        self._settled = self.state  # without the response to voltage
-        if follows_thresholds:
-            self.response = ThresholdResponse(self.state, timing.margins.settle_s)
-            self._settled = self.state._replace(applied_w=self.response.settled_w)
+        self.absorption: Absorption | None = None
+        self._settled = self.state  # without the cap that absorption needs
+        if can_absorb:
+            self.absorption = Absorption(self.state)
+            self._settled = self.state._replace(applied_w=self.absorption.settled_w)
         self._settling = Settling.from_delays(settle_delay_s)
         self._last_boot_s = now_s
         self._oldest_token_s = -np.inf  # among the leased homes
@@ -131,8 +131,8 @@ class HomeLeases:
         ):
             if new_w is not None:
                 _copy_limits(new_w, minimum_w, is_accepted, self.state.default_w[direction])
-        if self.response:
-            self.response.accept_thresholds(frame, is_accepted)
+        if self.absorption:
+            self.absorption.accept_ratios(frame, is_accepted)
         if len(new_homes := np.flatnonzero(is_accepted > self.state.is_leased)):
             self.state.is_leased[new_homes] = True
             self._oldest_token_s = min(self._oldest_token_s, self._clocks.token_s[new_homes].min())
@@ -221,8 +221,8 @@ class HomeLeases:
             return
         state, leases, self.has_new_commands = self._settled, self._envelopes, True
         self._is_settling |= settle_homes(self._settling, state, leases, homes, now_s)
-        if self.response:
-            self.response.apply_limits()
+        if self.absorption:
+            self.absorption.apply_limits()
 
 
 @kernel

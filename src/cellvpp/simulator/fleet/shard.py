@@ -46,7 +46,6 @@ from cellvpp.simulator.fleet.scheduler import ScenarioScheduler
 from cellvpp.simulator.fleet.sensors import Sensors
 from cellvpp.simulator.fleet.settings import FleetSettings
 from cellvpp.simulator.fleet.tap_changers import TapChangers
-from cellvpp.simulator.fleet.thresholds import VAR_PER_KW
 from cellvpp.simulator.fleet.true_network import FIXED_SHARES, build_true_grid, divide_fixed_power
 
 # Samples are staggered from 1.5 to 0.5 times this long before each scheduled post.
@@ -92,7 +91,6 @@ class ShardSimulation:
         self._skipped_step_count = 0  # since the first dispatch
         self._next_interval: int | None = None  # to sample
         self._started_s = -math.inf  # in scenario time; a predecessor played what came before
-        self._injections: Injections | None = None  # of the previous step
         self._start_step()
 
     def take_over(self, predecessor: "ShardSimulation") -> None:
@@ -180,12 +178,11 @@ class ShardSimulation:
         )
         load_var = reactive_var.copy()
         homes.inverters.add_reactive_power(reactive_var)
-        if homes.leases.response:
-            reactive_var -= homes.leases.response.compute_absorbed_var(active_w)
+        if homes.leases.absorption:
+            reactive_var -= homes.leases.absorption.compute_absorbed_var(active_w)
         homes.equipment.export_var = reactive_var
         injections = Injections(active_w, reactive_var, self._source_pu, FIXED_SHARES)
         injections = self._tap_changers.advance_to(self._scheduler.now_s, injections)
-        self._injections = injections
         homes.audit.start_step(injections, load_var, self._scheduler.now_s)
         row_time_s = self._get_trace_time_s()
         export_limit_w = homes.leases.state.held_w[EXPORT].copy()  # can change between slices
@@ -258,24 +255,16 @@ class ShardSimulation:
             self._update_links()
         if response := homes.inverters.response:
             response.follow_voltages(homes.sensors.measure_voltages_mpu(), scheduler.now_s)
-        if homes.leases.response and self._injections:
-            homes.leases.response.follow_voltages(
-                equipment.network,
-                self.grid.lv.connection_start[self._joined_grid.mv.connection_start],
-                self._injections,
-                homes.sensors.measure_voltages_mpu,
-                self._settings.physics_step_s,
-            )
         equipment.loads.factor = self._conditions.compute_load_factor(event_time_s)
         equipment.advance_to(
             solar_time_s,
             self._conditions.compute_irradiance(event_time_s),
             self._conditions.compute_surge_fraction(event_time_s),
         )
-        if homes.leases.response:
+        if homes.leases.absorption:
             rating_va = self.grid.homes.solar_w + self.grid.homes.battery_w
-            homes.leases.response.update_export_caps(rating_va, equipment.powers)
-            homes.leases.response.apply_limits()
+            homes.leases.absorption.update_export_caps(rating_va, equipment.powers)
+            homes.leases.absorption.apply_limits()
         homes.actuate_devices(is_step=True)
         homes.audit.record_step()
         homes.update_change_range()
@@ -346,7 +335,7 @@ def _create_homes(
         scheduler.now_s,
         generator,
         settle_delay_s,
-        follows_thresholds=grid.lv.resistance_pu.shape[1] > 1,
+        can_absorb=grid.lv.resistance_pu.shape[1] > 1,
     )
     world = TrueWorld(
         equipment.grid,
@@ -356,7 +345,7 @@ def _create_homes(
         inverters.response.state.reactive_var
         if inverters.response and settings.field.volt_var
         else None,
-        leases.response.terms[VAR_PER_KW] if leases.response else None,
+        leases.absorption.var_per_kw if leases.absorption else None,
     )
     audit = FieldAudit(
         grid,

@@ -15,7 +15,6 @@ from cellvpp.protocol.gateway_frames import (
     LAPSED,
     OFFLINE,
     REACTIVE_CONTROL,
-    VOLTAGE_RESPONSE,
     Poll,
     Telemetry,
 )
@@ -188,10 +187,10 @@ class TelemetryCollector:
             energy_wh[batteries] = sensors.measure_usable_energy_wh(is_read)
         if self._needs_home_readings:
             arrays["net_export_w"], arrays["net_export_var"] = sensors.measure_net_export(indices)
-            is_responsive = homes.polled.is_direct[indices] & bool(homes.leases.response)
             # An inverter has one reactive mode at a time.
-            capabilities = VOLTAGE_RESPONSE | REACTIVE_CONTROL * (not homes.inverters.response)
-            arrays["capabilities"] = is_responsive * np.uint8(capabilities)
+            can_absorb = bool(homes.leases.absorption) and not homes.inverters.response
+            capabilities = np.uint8(REACTIVE_CONTROL * can_absorb)
+            arrays["capabilities"] = homes.polled.is_direct[indices] * capabilities
         if self._needs_device_readings or self._needs_home_readings:
             arrays[READ_TIME] = np.full(len(indices), sensors.measured_s)
         return Answers(indices.astype(np.int32), devices, arrays)

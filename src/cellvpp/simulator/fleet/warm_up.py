@@ -78,12 +78,12 @@ def compile_model_kernels(
         scheduler.advance_to(0.0)
     scheduler.advance_to(settings.interval_s)
     scheduler.finish_tasks()
-    # A lease with thresholds that any voltage exceeds, a lower one, and its lapse.
+    # A lease with absorption, a lower one, and its lapse.
     for sequence, export_w in enumerate((1, 0), 2):
         simulation.homes.leases.record_tokens(limit_w == 0, scheduler.now_s, None)
         lease = (*header, Token(settings.boot_id, scheduler.now_s), LeaseId(1, sequence))
         arrays = np.ones(1, np.float32), limit_w + export_w, limit_w
-        envelopes = Envelopes(*lease, *arrays, export_stop_mpu=limit_w + 1)
+        envelopes = Envelopes(*lease, *arrays, absorbed_var_per_kw=limit_w + 1)
         simulation.homes.deliver_envelopes(envelopes, limit_w == 0)
     simulation.homes.actuate_devices()
     scheduler.advance_to(2 * settings.interval_s)

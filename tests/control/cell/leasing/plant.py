@@ -64,8 +64,8 @@ def split_phases(grid, seed):
 
 
 @cache
-def open_source(spec, phase_count):
-    source = copy(open_grid(spec))
+def open_source(spec, phase_count, polled_fraction=0.0):
+    source = copy(open_grid(spec, polled_fraction))
     grid = source.build(range(1))
     if phase_count > source.phase_count:
         grid = split_phases(grid, spec.seed)
@@ -77,13 +77,14 @@ class Plant:
     """One shard with converged envelopes."""
 
     def __init__(self, phase_count=1, grid=GRID, **scenario_options):
-        source = open_source(grid, phase_count)
+        scenario = Scenario(grid=grid, **scenario_options)
+        source = open_source(grid, phase_count, scenario.field.polled_fraction)
         self.grid = source.build(range(1))
         with (
             patch("cellvpp.simulator.virtual.cluster.open_grid", return_value=source),
             patch("cellvpp.simulator.virtual.cluster.compile_in_memory", compile_cached_model),
         ):
-            self.cluster = VirtualCluster(Scenario(grid=grid, **scenario_options))
+            self.cluster = VirtualCluster(scenario)
             self.cluster.wait_until_ready()
         (self.shard,) = self.cluster.fleet.machine.simulations.values()
         self.replace_lv_network()

@@ -10,9 +10,9 @@ from cellvpp.audit.false_report import describe_inaccuracy
 from cellvpp.audit.records import Lapses
 from cellvpp.audit.run_records import DeskRecord, RunRecords
 from cellvpp.audit.scoring import IntervalScore
+from cellvpp.market.charger_rotation import MINIMUM_CHARGING_W
 from cellvpp.protocol.gateway_frames import Envelopes
 from cellvpp.protocol.views import Status
-from cellvpp.simulator.fleet.vehicles import MINIMUM_CHARGING_W
 from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.network import Packet
 

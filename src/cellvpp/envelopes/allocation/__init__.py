@@ -1,1 +1,0 @@
-"""The untrusted optimiser, whose results must pass the safety check."""
