@@ -17,7 +17,13 @@ from cellvpp.envelopes.safety.estimation import State, TierState
 from cellvpp.envelopes.safety.flows import calibrate_gains
 from cellvpp.envelopes.safety.grants import Grant
 from cellvpp.envelopes.safety.network import UNLIMITED
-from cellvpp.envelopes.safety.sweeps import FLOW, VOLTAGE, compute_usage, find_trees
+from cellvpp.envelopes.safety.sweeps import (
+    FLOW,
+    VOLTAGE,
+    compute_usage,
+    find_trees,
+    minimise_over_rows,
+)
 from cellvpp.envelopes.safety.tiers import Tiers, add_absorption
 from cellvpp.envelopes.safety.trees import IMPORT_VA_PER_W, Trees
 
@@ -161,7 +167,8 @@ class CellRows:
         """Move `limits_w` toward each of `floors_w` in turn, until they fit by themselves."""
         room = self.apply_budgets(self.compute_room(grant.allowance_pu), grant.budget_w)
         limits_w = self._scale_totals(np.minimum(floors_w[0], limits_w), limits_w, grant.total_w)
-        return reduce_to_fit(self.trees, room, self.reach, floors_w, limits_w)
+        limits_w = reduce_to_fit(self.trees, room, self.reach, floors_w, limits_w)
+        return self._stop_self_supply(floors_w[-1], limits_w)
 
     def limit_growth(
         self, grant: Grant, charges_w: Int32Array, previous_w: Int32Array, limits_w: Int32Array
@@ -180,6 +187,23 @@ class CellRows:
         if (is_exceeded := self.sum_limits(charges_w) > grant.total_w).any():
             np.copyto(upper_w, previous_w, where=self.trees.expand_to_connections(is_exceeded))
         return np.minimum(limits_w, upper_w)
+
+    def _stop_self_supply(self, lowest_w: Int32Array, limits_w: Int32Array) -> Int32Array:
+        """Under any other limit a home covers a rise of its load, which N above its limit needs.
+
+        That stops the homes of the cell that worsen such a row, and its feeder's partial suppliers.
+        """
+        has_room = self.state.cells.voltage_room_pu[..., EXPORT] >= 0
+        if has_room.all():
+            return limits_w
+        values = np.ones((2, *self._voltage_room_pu.shape), np.float32)
+        values[VOLTAGE, ..., EXPORT] = has_room
+        is_stopped = minimise_over_rows(self.trees, values, self.trees.list_trees())[EXPORT] < 1
+        cell_start = self.tiers.grid.mv.connection_start
+        is_outside = np.logical_or.reduceat(~has_room.all(axis=1), self._roots[cell_start[:-1]])
+        is_outside = is_outside.repeat(np.diff(self.trees.connection_start[cell_start]))
+        is_stopped |= is_outside & (limits_w[EXPORT] < 0)
+        return np.where(np.outer([1, 0], is_stopped), np.minimum(lowest_w, limits_w), limits_w)
 
     def _subtract_allowance(self, allowance_pu: Float32Array) -> Float32Array:
         terminal_pu = self.trees.expand_to_buses(allowance_pu * self.tiers.ratio[:, None, None])
