@@ -41,3 +41,9 @@ At 07:00 and 16:30 an excess of up to 0.007 pu remained. We blamed the control l
 different taps inside the band, and both changes left it as it was. The simulator itself was 0.012 pu below OpenDSS: it ran
 all fixed power at half its bound, which is 72% of a capacitor's rating. That had not mattered while no limit rested on a
 measured voltage. With capacitors at their rating, the two agree within 0.0011 pu under load alone.
+
+## Later
+
+Lapsed and polled homes no longer keep their self-supply: see [defaults.md](defaults.md). A leased limit of the allowed power less
+the present load was not enough either, because the home supplies any later rise of its load. On `smr8` that left 0.007 pu.
+Where a bus is above its limit with no device power, the homes that worsen it now get the lowest limit, which leaves 0.0001 pu.

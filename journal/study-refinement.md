@@ -77,3 +77,10 @@ study from 33 to 67 s. Two generated feeders gained 2 to 5%, and five small LV n
   behind a transformer that raises the voltage. The MV tree now has its own leaves and offset.
 - **Correcting the MV tree by its measured excess.** One divergent corner gives every node an excess,
   and the resulting offset left CSIRO J with 1.4 kW. Only an MV bound near its limit is corrected.
+
+## On the cluster's rows
+
+The optimiser above is gone. A study now uses the cluster's rows and planner, on a state made from the planning bounds.
+Five rounds correct each row by its AC error, and each cell is then scaled until its own corners are safe.
+That costs width: 69 to 100% of the LP at 10 kW requests, and 38 to 100% at 30 kW, where the old optimiser had 93% or more.
+We accepted that for one set of rows instead of two. [math.md](../docs/math.md#studies) has each network.

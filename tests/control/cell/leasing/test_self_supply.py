@@ -72,7 +72,7 @@ def test_devices_add_almost_nothing_to_an_overvoltage_of_load_alone_through_a_fa
 
     assert not list_violations(plant)
     home = plant.cluster.send_request(GetHome(0), HomeView)
-    assert home.envelope.export_limit_w < 0
+    assert home.envelope.export_limit_w < -50_000  # it supplies no later rise of its load either
     assert home.binding_constraint.startswith("export: maximum voltage")
 
 
