@@ -21,7 +21,7 @@ from cellvpp.envelopes.safety.trees import (
     build_cell_tier,
     build_feeder_tier,
 )
-from cellvpp.grid.model import Grid
+from cellvpp.grid.model import FIXED_LOAD_W, Forest, Grid
 from cellvpp.grid.substations import find_outlets, find_source_start, join_feeders
 from cellvpp.vectorisation import get_span
 
@@ -49,6 +49,7 @@ class Tiers:
         home_counts = np.diff(grid.lv.connection_start)
         share_w = planning.compute_load_bound_w(home_counts) / home_counts.clip(1)
         self.planned_load_w = share_w.astype(np.float32).repeat(home_counts)
+        self.reserved_load_w = _divide_reserved_load(grid.lv)
         self.cell_unmetered_pu = accumulate_paths(self.cells.forest, self.cells.unmetered_pu)
         self._set_source_bands()
         self._set_ratings()
@@ -185,6 +186,13 @@ class Tiers:
         )
         # By LV and by MV bus, and phase:
         self.export_va_per_w = [1 + np.float32(_ABSORBING_VA_PER_W - 1) * share for share in shares]
+
+
+def _divide_reserved_load(lv: Forest) -> Float32Array:
+    """Return each home's load in the network file beyond the planning bound."""
+    buses = get_connection_buses(lv)
+    bus_w = np.resize(lv.metered_power[FIXED_LOAD_W].sum(axis=1), len(lv.parent))
+    return np.asarray(bus_w[buses] / np.bincount(buses)[buses], np.float32)
 
 
 def add_absorption(trees: Trees, base_w: Float32Array | None) -> Trees:

@@ -97,9 +97,12 @@ class ReadingSampler:
 
         has_voltage = is_online & (telemetry.voltage_mpu != UNKNOWN)
         voltage_pu = np.float32(0.001) * telemetry.voltage_mpu.astype(np.float32)
+        unknown_w = self._tiers.planned_load_w * is_unknown
+        # The shard's mean says nothing about a large customer that has no reading.
+        unknown_w += self._tiers.reserved_load_w * ~has_load
         return Readings(
             load_w,
-            self._tiers.planned_load_w * (is_unknown & planning.measured_state) + excess_import_w,
+            unknown_w * planning.measured_state + excess_import_w,
             uncontrolled_va,
             device_w - np.complex64(1j) * commanded_var,
             absorbed_var,
