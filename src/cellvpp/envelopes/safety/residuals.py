@@ -6,10 +6,10 @@ import numpy as np
 
 from cellvpp.arrays import BoolArray, Float32Array
 from cellvpp.compiler import kernel
+from cellvpp.envelopes.assumed_errors import METER_ERROR_PU
 from cellvpp.envelopes.safety.network import PHASE_SHARE
 from cellvpp.envelopes.safety.trees import Trees
 
-METER_ERROR_PU: Final = 0.002
 _OUTLIER_GAP_PU: Final = 0.02
 _MIN_OUTLIER_READING_COUNT: Final = 3
 

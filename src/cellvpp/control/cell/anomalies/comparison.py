@@ -6,11 +6,13 @@ import numpy as np
 
 from cellvpp.arrays import EXPORT, IMPORT, UNKNOWN, BoolArray, Float64Array, Int32Array, Int64Array
 from cellvpp.control.cell.anomalies.prediction import CellRange
+from cellvpp.envelopes.assumed_errors import (
+    IMPEDANCE_ERROR,
+    MAX_GAIN_ERROR,
+    READING_ERROR_PU,
+    READING_ERROR_W,
+)
 
-READING_ERROR_PU: Final = 0.0025  # of the meter, and of rounding to 0.001 pu
-_GAIN_TOLERANCE: Final = 0.05  # of a power reading
-_POWER_TOLERANCE_W: Final = 100
-_IMPEDANCE_TOLERANCE: Final = 0.1
 _MIN_READING_COUNT: Final = 3
 
 
@@ -30,7 +32,7 @@ def compare_with_envelopes(
     is_export = export_w > 0
     power_w = np.where(is_export, export_w, np.minimum(device_w, 0))
     limit_w = np.where(is_export, charges_w[EXPORT].clip(0), -charges_w[IMPORT])
-    tolerance_w = _GAIN_TOLERANCE * abs(export_w) + _POWER_TOLERANCE_W
+    tolerance_w = MAX_GAIN_ERROR * abs(export_w) + READING_ERROR_W
     is_anomalous = abs(power_w) > abs(limit_w) + tolerance_w
     return Observation(is_anomalous, np.stack([power_w - limit_w, limit_w, power_w]))
 
@@ -58,7 +60,7 @@ def compare_with_records(
     reading_pu = voltage_mpu / 1000
     error_pu, spread_pu = subtract_mean(reading_pu - solved_pu), subtract_mean(solved_pu)
     # A wrong phase, bus or service line shows at one home.
-    tolerance_pu = 2 * READING_ERROR_PU + _IMPEDANCE_TOLERANCE * abs(spread_pu) + uncertainty_pu
+    tolerance_pu = 2 * READING_ERROR_PU + IMPEDANCE_ERROR * abs(spread_pu) + uncertainty_pu
     margin_pu = np.where(is_known, tolerance_pu - abs(error_pu), np.inf)
     worst: Int64Array = cells.find_minimum(margin_pu)
     # A wrong conductor scales the whole spread. Meter errors average out of that regression.
@@ -66,7 +68,7 @@ def compare_with_records(
     slope = compute_mean(error_pu * spread_pu) / deviation_pu**2
     noise_pu = 2 * READING_ERROR_PU / np.sqrt(counts.clip(1))
     noise_pu += np.sqrt(compute_mean(subtract_mean(uncertainty_pu) ** 2))
-    is_scaled = abs(slope) > np.maximum(_IMPEDANCE_TOLERANCE, noise_pu / deviation_pu)
+    is_scaled = abs(slope) > np.maximum(IMPEDANCE_ERROR, noise_pu / deviation_pu)
     observation = Observation(
         ((margin_pu[worst] < 0) | is_scaled) & (counts >= _MIN_READING_COUNT),
         np.stack([error_pu[worst], cells.homes.start + worst, reading_pu[worst], 1 + slope]),

@@ -17,6 +17,7 @@ from cellvpp.arrays import (
 )
 from cellvpp.compiler import inline_kernel, kernel
 from cellvpp.control.cell.telemetry_store import TelemetryStore
+from cellvpp.envelopes.assumed_errors import CONFIRMING_GAIN_ERROR
 from cellvpp.market.devices import DeviceRanges, DeviceTable
 from cellvpp.market.home import DevicePowers, clip_change, clip_to_envelope, shift_in_merit_order
 from cellvpp.protocol.gateway_frames import LAPSED, OFFLINE
@@ -24,7 +25,6 @@ from cellvpp.protocol.history import Cause, Column
 from cellvpp.vectorisation import get_span
 
 _NO_DEVICE: Final = -1
-_METER_TOLERANCE: Final = 0.03  # a connection meter this close to a power confirms that power
 
 
 class HomeLimits(NamedTuple):
@@ -206,7 +206,7 @@ def _divide_net_export(home: _Home, expected_w: DevicePowers, net_export_w: int)
 
 @inline_kernel
 def _is_meter_error(difference_w: int, net_export_w: int) -> bool:
-    return abs(difference_w) <= _METER_TOLERANCE * abs(net_export_w)
+    return abs(difference_w) <= CONFIRMING_GAIN_ERROR * abs(net_export_w)
 
 
 @inline_kernel

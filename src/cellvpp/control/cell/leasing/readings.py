@@ -6,6 +6,7 @@ import numpy as np
 
 from cellvpp.arrays import EXPORT, IMPORT, UNKNOWN, BoolArray, Float32Array, Int32Array
 from cellvpp.control.cell.telemetry_store import TelemetryStore
+from cellvpp.envelopes.assumed_errors import READING_ERROR_VAR
 from cellvpp.envelopes.safety.box import Reach
 from cellvpp.envelopes.safety.estimation import Readings
 from cellvpp.envelopes.safety.tiers import Tiers
@@ -19,7 +20,6 @@ _LOAD_REVERSION: Final = 0.01
 # Standard volt-var response absorbs above this voltage, up to this fraction of a rating.
 _ABSORPTION_START_MPU: Final = 1035
 _MAX_ABSORPTION: Final = 0.6
-_VAR_ERROR: Final = 50  # of a reading
 
 
 class ReadingSampler:
@@ -83,7 +83,9 @@ class ReadingSampler:
         absorbed_var = np.minimum(
             lagging_var, np.float32(_MAX_ABSORPTION) * self._installed_w[EXPORT]
         )
-        absorbed_var *= (lagging_var > _VAR_ERROR) & (telemetry.voltage_mpu > _ABSORPTION_START_MPU)
+        absorbed_var *= (lagging_var > READING_ERROR_VAR) & (
+            telemetry.voltage_mpu > _ABSORPTION_START_MPU
+        )
         # An inverter has one reactive mode at a time. Commanded absorption ends with its export.
         np.copyto(
             self.has_reactive_control,
