@@ -7,7 +7,7 @@ vary by up to 2x.
 
 ## Full or incremental records
 
-`python -m benchmarks.alternatives.ledger_records` runs each format through a failover, audited.
+A benchmark, since removed, ran each format through a failover, audited.
 
 | record | calm B/home/s | continuous cloud edges | encode ns/limit | apply ns/limit |
 | --- | --- | --- | --- | --- |
