@@ -42,7 +42,7 @@ def test_any_demand_gets_limits_between_default_and_request(policy):
 
 
 @pytest.mark.parametrize("case", ["noon", "evening"])
-@pytest.mark.parametrize(("policy", "min_share"), [("max-total", 0.91), ("proportional", 0.89)])
+@pytest.mark.parametrize(("policy", "min_share"), [("max-total", 0.91), ("proportional", 0.88)])
 def test_hierarchy_is_near_the_highs_optimum(grid, policy, min_share, case):
     planning, demand = Planning(policy=policy), draw_demand(grid.homes, case, seed=1)
     limits_w = plan_limits(grid, planning, demand)

@@ -2,8 +2,8 @@ import numpy as np
 import pytest
 
 from cellvpp.envelopes.planning import Planning
-from cellvpp.envelopes.safety.network import build_network
-from cellvpp.envelopes.safety.paths import compute_sensitivity_row
+from cellvpp.envelopes.safety.network import build_network, get_branches
+from cellvpp.envelopes.safety.paths import mark_ancestors
 from cellvpp.errors import InputError
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
@@ -15,12 +15,12 @@ def measure_sensitivities(lv, cell):
     network = build_network(lv, None, np.ones(6), Planning())
     homes = slice(*lv.connection_start[cell : cell + 2])
     assert set(lv.connection_phases[homes]) == {1, 2, 4}
-    rise_v_per_kw = 230e3 * np.array(
-        [
-            compute_sensitivity_row(network, cell, bus).real[mask // 2]
-            for bus, mask in zip(lv.connection_bus[homes], lv.connection_phases[homes], strict=True)
-        ]
-    )
+    branches = get_branches(network, cell)
+    is_on_path = np.equal.outer(np.arange(len(branches)), lv.connection_bus[homes])
+    mark_ancestors(branches["parent"].astype(np.int32), is_on_path)
+    phases = lv.connection_phases[homes] // 2
+    resistance_pu = branches["resistance_pu"][:, phases[:, None], network.connection_set[homes]]
+    rise_v_per_kw = 230e3 * np.einsum("bi,bj,bij->ij", is_on_path, is_on_path, resistance_pu)
     coupling = -rise_v_per_kw.clip(max=0).sum() / rise_v_per_kw.clip(min=0).sum()
     return np.median(rise_v_per_kw.diagonal()), (rise_v_per_kw < 0).mean(), coupling
 

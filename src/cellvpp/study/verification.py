@@ -28,7 +28,7 @@ class CellVerifier:
         self.buses = buses = slice(*lv.bus_start[cell : cell + 2])
         self.homes = slice(*lv.connection_start[cell : cell + 2])
         room_pu = state.cells.voltage_room_pu[buses]  # (buses, P, 2)
-        self.has_room, self._is_violated = room_pu > LEAST_ROOM_PU, (room_pu <= 0).any(axis=(0, 1))
+        self.has_room, self._is_violated = room_pu > LEAST_ROOM_PU, room_pu.min(axis=(0, 1)) <= 0
         self._search, self._ratio = CornerSearch(lv, cell, planning), tiers.ratio[cell]
         self._is_leaf = ~np.isin(np.arange(len(self.has_room)), lv.parent[buses])
         self._edges_pu = np.array([planning.voltage_max_pu, planning.voltage_min_pu])
@@ -65,7 +65,7 @@ class CellVerifier:
         for phase, side in np.argwhere(slack_pu.min(axis=0) < _MAX_SLACK_PU).tolist():
             by_bus_pu, source_pu = slack_pu[:, phase, side], float(no_load_pu[phase, side])
             buses = by_bus_pu.argsort()
-            is_near = self._is_leaf[buses] & (by_bus_pu[buses] < by_bus_pu.min() + near_pu)
+            is_near = (self._is_leaf & (by_bus_pu < by_bus_pu.min() + near_pu))[buses]
             is_near[0] = True
             targets = [Target(side, bus, phase) for bus in buses[is_near].tolist()]
             corners = self._search_corners(limits_w[:, self.homes], source_pu, targets)

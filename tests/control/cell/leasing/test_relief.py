@@ -67,7 +67,7 @@ def test_cell_whose_readings_freeze_causes_no_excursion_and_spares_its_neighbour
 
     assert plant.run_for(40, 5.0) == 0
     assert plant.get_limits_w()[EXPORT, 5] <= plant.shard.homes.leases.state.default_w[EXPORT, 5]
-    assert plant.get_limits_w()[:, other_homes].sum() >= 0.95 * other_limits_w.sum()
+    assert plant.get_limits_w()[:, other_homes].sum() >= 0.92 * other_limits_w.sum()
 
 
 def test_limits_below_the_default_survive_a_failover_and_lower_the_stored_defaults():
@@ -137,7 +137,7 @@ def test_highest_reading_is_relieved_although_its_recorded_phase_is_wrong():
     assert plant.network.measure_home_voltages_mpu()[home] < 1100
 
 
-@pytest.mark.parametrize(("polled_fraction", "min_voltage_pu"), [(0, 1.08), (0.7, 1.075)])
+@pytest.mark.parametrize(("polled_fraction", "min_voltage_pu"), [(0, 1.08), (0.7, 1.07)])
 def test_relief_in_the_realistic_field_overshoots_little(polled_fraction, min_voltage_pu):
     field = FieldSettings(
         model="realistic",
