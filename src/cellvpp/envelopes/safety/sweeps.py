@@ -10,7 +10,7 @@ from typing import Final
 import numpy as np
 
 from cellvpp.arrays import EXPORT, IMPORT, BoolArray, Float32Array, Int32Array
-from cellvpp.compiler import inner_kernel, kernel
+from cellvpp.compiler import inline_kernel, inner_kernel, kernel
 from cellvpp.envelopes.safety.trees import (
     ABSORBING,
     ALIGNED,
@@ -20,48 +20,71 @@ from cellvpp.envelopes.safety.trees import (
     THROUGH,
     Trees,
 )
+from cellvpp.simd import (
+    Vector,
+    blend_pairs,
+    create_vector,
+    create_zeros,
+    load_vector,
+    repeat_lanes,
+    store_vector,
+)
 from cellvpp.vectorisation import get_span
 
 VOLTAGE: Final = 0
 FLOW: Final = 1
+NO_COLUMNS: Final = (np.float32(0),) * COLUMN_COUNT
+
+
+@inline_kernel
+def create_bus_zeros(trees: Trees) -> Vector:
+    """Return a vector with a lane for each phase and side of one bus."""
+    return create_zeros(trees.slots[0].load_effect)
+
+
+@inline_kernel
+def add_vector(array: Float32Array, index: tuple[int, ...], vector: Vector) -> None:
+    store_vector(array, index, load_vector(array, index, vector) + vector)
 
 
 @inner_kernel
-def clear_effects(trees: Trees, tree: int, effects: Float32Array) -> None:
-    for kind in range(3):
-        for bus in get_span(trees.bus_start, tree):
-            for phase in range(len(trees.slots[0].load_effect)):
-                effects[kind, bus, phase, 0] = effects[kind, bus, phase, 1] = 0.0
+def count_largest_span(starts: Int32Array, selected: Int32Array) -> int:
+    largest = 0
+    for tree in selected:
+        largest = max(largest, starts[tree + 1] - starts[tree])
+    return largest
 
 
 @inner_kernel
 def sweep_effects(trees: Trees, tree: int, slot_w: Float32Array, effects: Float32Array) -> None:
-    """Write one tree's `effects`. `slot_w`, by slot and column, becomes the sums below."""
-    slots, phase_count = trees.slots, len(trees.slots[0].load_effect)
-    clear_effects(trees, tree, effects)
-    for position in range(trees.slot_start[tree + 1] - 1, trees.slot_start[tree] - 1, -1):
-        index = np.uint32(position)
-        slot, own_bus = slots[index], slots[index].bus
-        power_w = slot_w[index, 0], slot_w[index, 1], slot_w[index, 2], slot_w[index, 3]
-        for column in range(COLUMN_COUNT if slot.parent != index else 0):
-            slot_w[slot.parent, column] += slot_w[index, column]
-        export_w = power_w[EXPORT] + power_w[ABSORBING] + power_w[EITHER]
-        for phase in range(phase_count):
-            effects[THROUGH, own_bus, phase, EXPORT] += slot.share[phase] * export_w
-            effects[THROUGH, own_bus, phase, IMPORT] += slot.share[phase] * power_w[IMPORT]
-            for side in range(2):
-                by_import = slot.effect[IMPORT, phase, side] * power_w[IMPORT]
-                by_export = slot.effect[EXPORT, phase, side] * power_w[EXPORT]
-                by_export += slot.effect[ABSORBING, phase, side] * power_w[ABSORBING]
-                by_export += slot.effect[EITHER, phase, side] * power_w[EITHER]
-                effects[ALIGNED, own_bus, phase, side] += by_import if side else by_export
-                effects[OPPOSED, own_bus, phase, side] += by_export if side else by_import
-    for bus in get_span(trees.bus_start, tree):
-        parent = trees.branches[bus].parent
+    """Write one tree's `effects` from `slot_w`, by slot and column, and reset `slot_w` to zero.
+
+    Both arrays count from the tree's first slot or bus.
+    """
+    slots, zeros = trees.slots, create_bus_zeros(trees)
+    first_slot, first_bus = trees.slot_start[tree], trees.bus_start[tree]
+    bus_count, no_power_w = trees.bus_start[tree + 1] - first_bus, create_vector(NO_COLUMNS)
+    for bus in range(bus_count):
+        for kind in range(3):
+            store_vector(effects, (kind, bus), zeros)
+    for index in range(trees.slot_start[tree + 1] - first_slot - 1, -1, -1):
+        slot = slots[np.uint32(first_slot + index)]
+        own_bus, power_w = slot.bus - first_bus, load_vector(slot_w, (index,), no_power_w)
+        add_vector(slot_w, (slot.parent - first_slot,), power_w)
+        store_vector(slot_w, (index,), no_power_w)
+        by_import = load_vector(slot.effect, (IMPORT,), zeros) * power_w[IMPORT]
+        by_export = load_vector(slot.effect, (EXPORT,), zeros) * power_w[EXPORT]
+        by_export += load_vector(slot.effect, (ABSORBING,), zeros) * power_w[ABSORBING]
+        by_export += load_vector(slot.effect, (EITHER,), zeros) * power_w[EITHER]
+        share = repeat_lanes(load_vector(slot.share, (0,), slot.share))
+        export_w = share * (power_w[EXPORT] + power_w[ABSORBING] + power_w[EITHER])
+        add_vector(effects, (ALIGNED, own_bus), blend_pairs(by_export, by_import))
+        add_vector(effects, (OPPOSED, own_bus), blend_pairs(by_import, by_export))
+        add_vector(effects, (THROUGH, own_bus), blend_pairs(export_w, share * power_w[IMPORT]))
+    for bus in range(1, bus_count):
+        parent = trees.branches[np.uint32(first_bus + bus)].parent - first_bus
         for kind in range(THROUGH if parent != bus else 0):
-            for phase in range(phase_count):
-                for side in range(2):
-                    effects[kind, bus, phase, side] += effects[kind, parent, phase, side]
+            add_vector(effects, (kind, bus), load_vector(effects, (kind, parent), zeros))
 
 
 @kernel
@@ -69,19 +92,24 @@ def compute_effects(trees: Trees, power_w: Float32Array, selected: Int32Array) -
     """Return the worst effects of any powers up to `power_w`, or zero outside `selected` trees."""
     phase_count = len(trees.slots[0].load_effect)
     effects = np.zeros((3, len(trees.branches), phase_count, 2), np.float32)
-    slot_w = np.zeros((len(trees.slots), COLUMN_COUNT), np.float32)
+    slot_w = np.zeros((count_largest_span(trees.slot_start, selected), COLUMN_COUNT), np.float32)
     for tree in selected:
-        for connection in get_span(trees.connection_start, tree):
-            slot, export_w = (
-                np.uint32(trees.connection_slot[connection]),
-                power_w[EXPORT, connection],
-            )
-            base_w = min(export_w, trees.base_w[connection])
-            slot_w[slot, trees.base_column[connection]] += base_w
-            slot_w[slot, ABSORBING] += export_w - base_w
-            slot_w[slot, IMPORT] += power_w[IMPORT, connection]
-        sweep_effects(trees, tree + 0, slot_w, effects)
+        _sum_slots(trees, tree + 0, power_w, slot_w)
+        sweep_effects(trees, tree + 0, slot_w, effects[:, trees.bus_start[tree] :])
     return effects
+
+
+@inner_kernel
+def _sum_slots(trees: Trees, tree: int, power_w: Float32Array, slot_w: Float32Array) -> None:
+    first_slot, zero_w = trees.slot_start[tree], np.float32(0)
+    for connection in get_span(trees.connection_start, tree):
+        export_w, import_w = power_w[EXPORT, connection], power_w[IMPORT, connection]
+        columns_w = export_w, import_w, zero_w, zero_w
+        if trees.base_column[connection] == EITHER:
+            base_w = min(export_w, trees.base_w[connection])
+            columns_w = zero_w, import_w, export_w - base_w, base_w
+        slot = trees.connection_slot[connection] - first_slot
+        add_vector(slot_w, (slot,), create_vector(columns_w))
 
 
 def merge_effects(effects: Float32Array) -> Float32Array:

@@ -23,6 +23,7 @@ from cellvpp.envelopes.safety.trees import (
 )
 from cellvpp.grid.model import FIXED_LOAD_W, Forest, Grid
 from cellvpp.grid.substations import find_outlets, find_source_start, join_feeders
+from cellvpp.simd import load_vector
 from cellvpp.vectorisation import get_span
 
 # The flow per watt of export that absorbs: 1.12 by itself, and more beside the load's own var.
@@ -206,11 +207,15 @@ def add_absorption(trees: Trees, base_w: Float32Array | None) -> Trees:
 def _sum_ports(trees: Trees, power_w: Float32Array) -> Float32Array:
     phase_count, tree_count = len(trees.slots[0].load_effect), len(trees.bus_start) - 1
     port_w = np.empty((2, tree_count * phase_count), np.float32)
-    for port in range(port_w.shape[1]):
-        export_w = import_w = 0.0
-        for home in get_span(trees.connection_start, port // phase_count):
-            share = PHASE_SHARE[np.uint32(trees.connection_set[home]), port % phase_count]
-            export_w += share * power_w[EXPORT, home]
-            import_w += share * power_w[IMPORT, home]
-        port_w[EXPORT, port], port_w[IMPORT, port] = export_w, import_w
+    template = trees.slots[0].share
+    for tree in range(tree_count):
+        export_w = import_w = 0 * load_vector(PHASE_SHARE, (0,), template)
+        for home in get_span(trees.connection_start, tree):
+            phase_set = trees.connection_set[home] * (phase_count > 1)
+            shares = load_vector(PHASE_SHARE, (phase_set,), template)
+            export_w += shares * power_w[EXPORT, home]
+            import_w += shares * power_w[IMPORT, home]
+        for phase in range(phase_count):
+            port = tree * phase_count + phase
+            port_w[EXPORT, port], port_w[IMPORT, port] = export_w[phase], import_w[phase]
     return port_w

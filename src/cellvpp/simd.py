@@ -1,0 +1,183 @@
+"""Short floating-point vectors for kernels, which LLVM keeps in SIMD registers.
+
+A tree sweep depends on its previous step, so no loop over buses vectorises, and Numba does not
+vectorise the few values of one bus. A `Vector` holds them. It supports `+`, `-`, `*` and `/` with
+a vector or a scalar, `len` and indexing. Each lane rounds like scalar code on every processor.
+
+An `index` is a tuple of an array's leading indices, which are not checked. The remaining axes must
+be contiguous. A `template` is a vector or a record's array field, whose size is the lane count.
+"""
+
+import operator
+from collections.abc import Callable
+from typing import Any
+
+from llvmlite import ir
+from numba import types
+from numba.core import cgutils
+from numba.extending import intrinsic, lower_builtin, models, register_model, type_callable
+
+Vector = Any  # exists only inside kernels
+_define_intrinsic: Callable[[Callable[..., Any]], Callable[..., Vector]] = intrinsic
+
+
+class _VectorType(types.Type):  # type: ignore[misc]
+    def __init__(self, dtype: Any, nitems: int) -> None:
+        self.dtype, self.nitems = dtype, nitems  # as in the type of an array field
+        super().__init__(f"Vector({dtype}, {nitems})")
+
+
+@register_model(_VectorType)
+class _VectorModel(models.PrimitiveModel):  # type: ignore[misc]
+    def __init__(self, manager: Any, vector_type: _VectorType) -> None:
+        lane_type = manager.lookup(vector_type.dtype).get_value_type()
+        super().__init__(manager, vector_type, ir.VectorType(lane_type, vector_type.nitems))
+
+
+def _pack_lanes(builder: Any, lanes: list[Any]) -> Any:
+    vector = ir.VectorType(lanes[0].type, len(lanes))(None)
+    for index, lane in enumerate(lanes):
+        vector = builder.insert_element(vector, lane, cgutils.int32_t(index))
+    return vector
+
+
+def _get_pointer(context: Any, builder: Any, signature: Any, values: Any, vector_type: Any) -> Any:
+    """Return the address of the vector at the first two arguments: an array and an index."""
+    array_type, index_type, _ = signature.args
+    array = context.make_array(array_type)(context, builder, values[0])
+    pointer = builder.bitcast(array.data, cgutils.voidptr_t)
+    for axis, each_type in enumerate(index_type):
+        index = context.cast(builder, builder.extract_value(values[1], axis), each_type, types.intp)
+        stride = builder.extract_value(array.strides, axis)
+        pointer = builder.gep(pointer, [builder.mul(index, stride)])
+    return builder.bitcast(pointer, context.get_value_type(vector_type).as_pointer())
+
+
+@_define_intrinsic
+def create_vector(_context: Any, lanes: Any) -> Any:
+    """Return the vector of the tuple `lanes`."""
+
+    def generate_code(_context: Any, builder: Any, _signature: Any, values: Any) -> Any:
+        return _pack_lanes(builder, cgutils.unpack_tuple(builder, values[0]))
+
+    return _VectorType(lanes.dtype, len(lanes))(lanes), generate_code
+
+
+@_define_intrinsic
+def create_zeros(_context: Any, template: Any) -> Any:
+    result = _VectorType(template.dtype, template.nitems)
+    return result(template), lambda context, *_: context.get_constant_null(result)
+
+
+@_define_intrinsic
+def load_vector(_context: Any, array: Any, index: Any, template: Any) -> Any:
+    result = _VectorType(array.dtype, template.nitems)
+
+    def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        return builder.load(_get_pointer(context, builder, signature, values, result), align=1)
+
+    return result(array, index, template), generate_code
+
+
+@_define_intrinsic
+def store_vector(_context: Any, array: Any, index: Any, vector: Any) -> Any:
+    def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> None:
+        builder.store(values[2], _get_pointer(context, builder, signature, values, vector), align=1)
+
+    return (
+        (types.void(array, index, vector), generate_code) if array.dtype == vector.dtype else None
+    )
+
+
+def _define_operation(function: Any, emit: Callable[..., Any]) -> None:
+    """Compile calls of `function` as `emit(builder, *vectors)`. A scalar fills every lane."""
+
+    def infer_type(first: Any, second: Any, third: Any = None) -> Any:
+        return next((t for t in (first, second, third) if isinstance(t, _VectorType)), None)
+
+    def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        result = signature.return_type
+        vectors = [
+            value
+            if each == result
+            else _pack_lanes(
+                builder, [context.cast(builder, value, each, result.dtype)] * result.nitems
+            )
+            for value, each in zip(values, signature.args, strict=True)
+        ]
+        return emit(builder, *vectors)
+
+    type_callable(function)(lambda _: infer_type)
+    lower_builtin(function, _VectorType, types.VarArg(types.Any))(generate_code)
+    lower_builtin(function, types.Number, _VectorType)(generate_code)
+
+
+def _create_operation(emit: Callable[..., Any]) -> Callable[..., Vector]:
+    _define_operation(emit, emit)
+    return emit
+
+
+def _shuffle_lanes(builder: Any, first: Any, second: Any, indices: list[int]) -> Any:
+    mask = ir.Constant(ir.VectorType(cgutils.int32_t, len(indices)), indices)
+    return builder.shuffle_vector(first, second, mask)
+
+
+@_create_operation
+def select_larger(builder: Any, first: Any, second: Any) -> Any:
+    return builder.select(builder.fcmp_ordered(">", first, second), first, second)
+
+
+@_create_operation
+def select_smaller(builder: Any, first: Any, second: Any) -> Any:
+    return builder.select(builder.fcmp_ordered("<", first, second), first, second)
+
+
+@_create_operation
+def select_by_sign(builder: Any, signs: Any, positive: Any, other: Any) -> Any:
+    return builder.select(builder.fcmp_ordered(">", signs, signs.type(None)), positive, other)
+
+
+@_create_operation
+def blend_pairs(builder: Any, even: Any, odd: Any) -> Any:
+    """Return the even lanes of `even` with the odd lanes of `odd`."""
+    size = even.type.count
+    return _shuffle_lanes(builder, even, odd, [lane + lane % 2 * size for lane in range(size)])
+
+
+def _create_permutation(list_indices: Callable[[int], list[int]]) -> Callable[..., Vector]:
+    def permute_lanes(_context: Any, vector: Any) -> Any:
+        indices = list_indices(vector.nitems)
+
+        def generate_code(_context: Any, builder: Any, _signature: Any, values: Any) -> Any:
+            return _shuffle_lanes(builder, values[0], values[0], indices)
+
+        return _VectorType(vector.dtype, len(indices))(vector), generate_code
+
+    return _define_intrinsic(permute_lanes)
+
+
+swap_pairs = _create_permutation(lambda size: [lane ^ 1 for lane in range(size)])
+repeat_lanes = _create_permutation(lambda size: [lane // 2 for lane in range(2 * size)])
+
+
+def _define_operators() -> None:
+    instructions = {"add": "fadd", "sub": "fsub", "mul": "fmul", "truediv": "fdiv"}
+    for name, instruction in instructions.items():
+        for prefix in ("", "i"):
+            _define_operation(getattr(operator, prefix + name), getattr(ir.IRBuilder, instruction))
+
+    def infer_length(vector: Any) -> Any:
+        return types.intp if isinstance(vector, _VectorType) else None
+
+    def infer_lane(vector: Any, _index: Any) -> Any:
+        return vector.dtype if isinstance(vector, _VectorType) else None
+
+    type_callable(len)(lambda _: infer_length)
+    lower_builtin(len, _VectorType)(lambda _c, _b, call, _v: cgutils.intp_t(call.args[0].nitems))
+    type_callable(operator.getitem)(lambda _: infer_lane)
+    lower_builtin(operator.getitem, _VectorType, types.Integer)(
+        lambda _context, builder, _signature, values: builder.extract_element(*values)
+    )
+
+
+_define_operators()

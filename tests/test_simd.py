@@ -1,0 +1,40 @@
+import numba
+import numpy as np
+import pytest
+
+from cellvpp import simd
+
+
+@numba.njit
+def apply_operations(records, inputs, outputs):
+    zeros = simd.create_zeros(records[0].lanes)
+    first, second = simd.load_vector(inputs, (0,), zeros), simd.load_vector(inputs, (1,), zeros)
+    results = (
+        (first + second) * first - 0.1 / second,
+        simd.select_larger(first, second),
+        simd.select_smaller(first, 0),
+        simd.select_by_sign(first, second, 7),
+        simd.blend_pairs(first, second),
+        simd.swap_pairs(first),
+        zeros + simd.repeat_lanes(simd.create_vector((first[0], second[len(second) - 1])))[2],
+    )
+    for index, result in enumerate(results):
+        simd.store_vector(outputs, (index,), result)
+
+
+@pytest.mark.parametrize("lane_count", [2, 6])
+def test_vectors_round_like_numpy_and_write_only_their_own_lanes(lane_count):
+    first, second = inputs = np.random.default_rng(1).standard_normal((2, lane_count), np.float32)
+    outputs = np.full((7, 8), 99, np.float32)
+    apply_operations(np.zeros(1, [("lanes", np.float32, (lane_count,))]), inputs, outputs)
+    expected = [
+        (first + second) * first - 0.1 / second,
+        np.maximum(first, second),
+        np.minimum(first, 0),
+        np.where(first > 0, second, 7),
+        np.where(np.arange(lane_count) % 2, second, first),
+        first[np.arange(lane_count) ^ 1],
+        np.full(lane_count, second[-1]),
+    ]
+    np.testing.assert_array_equal(outputs[:, :lane_count], expected)
+    assert (outputs[:, lane_count:] == 99).all()
