@@ -34,6 +34,11 @@ class _VectorModel(models.PrimitiveModel):  # type: ignore[misc]
         super().__init__(manager, vector_type, ir.VectorType(lane_type, vector_type.nitems))
 
 
+def _get_lane_type(array: Any) -> Any:
+    """A complex element is two lanes."""
+    return getattr(array.dtype, "underlying_float", array.dtype)
+
+
 def _pack_lanes(builder: Any, lanes: list[Any]) -> Any:
     vector = ir.VectorType(lanes[0].type, len(lanes))(None)
     for index, lane in enumerate(lanes):
@@ -71,7 +76,7 @@ def create_zeros(_context: Any, template: Any) -> Any:
 
 @_define_intrinsic
 def load_vector(_context: Any, array: Any, index: Any, template: Any) -> Any:
-    result = _VectorType(array.dtype, template.nitems)
+    result = _VectorType(_get_lane_type(array), template.nitems)
 
     def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> Any:
         return builder.load(_get_pointer(context, builder, signature, values, result), align=1)
@@ -84,9 +89,8 @@ def store_vector(_context: Any, array: Any, index: Any, vector: Any) -> Any:
     def generate_code(context: Any, builder: Any, signature: Any, values: Any) -> None:
         builder.store(values[2], _get_pointer(context, builder, signature, values, vector), align=1)
 
-    return (
-        (types.void(array, index, vector), generate_code) if array.dtype == vector.dtype else None
-    )
+    is_valid = _get_lane_type(array) == vector.dtype
+    return (types.void(array, index, vector), generate_code) if is_valid else None
 
 
 def _define_operation(function: Any, emit: Callable[..., Any]) -> None:

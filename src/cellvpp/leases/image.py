@@ -46,8 +46,8 @@ class Arrivals(NamedTuple):
 
 def create_empty_image(shape: tuple[int, ...]) -> LedgerImage:
     """Return the image of a ledger that has issued nothing."""
-    values = (_NO_LIMIT, _NO_LIMIT, NO_CEILING)
-    return LedgerImage(*(np.full(shape, value, np.int32) for value in values))
+    limits, charges = np.full((2, *shape), _NO_LIMIT, np.int32)
+    return LedgerImage(limits, charges, np.broadcast_to(np.int32(NO_CEILING), shape))
 
 
 def is_empty(image: LedgerImage) -> bool:

@@ -15,6 +15,7 @@ from cellvpp.arrays import BoolArray, Int32Array
 from cellvpp.compiler import inline_kernel, kernel
 
 SLOT_COUNT: Final = 4
+_BLOCK_LENGTH: Final = 2048  # holders whose charges stay in the L1 cache through all slots
 _UNUSED: Final = -1  # below every sequence
 
 
@@ -70,15 +71,16 @@ class LiveLeases:
 def _raise_to_live(
     slots: Slots, first_sequence: int, first_holder: int, charges: Int32Array
 ) -> None:
-    held_sequences = slots.held_sequences[first_holder:]
-    for slot in range(len(slots.limits)):
-        for row in range(len(charges)):
-            limits, row_charges = slots.limits[slot, row, first_holder:], charges[row]
-            sequences = slots.sequences[slot, row, first_holder:]
-            for index in range(len(row_charges)):
-                is_live = sequences[index] >= max(held_sequences[index], np.int32(first_sequence))
-                charge, limit = row_charges[index], limits[index]
-                row_charges[index] = limit if is_live & (limit > charge) else charge
+    for start in range(0, charges.shape[1], _BLOCK_LENGTH):
+        first = first_holder + start
+        held = slots.held_sequences[first:]
+        for slot, row in np.ndindex(slots.limits.shape[:2]):
+            limits, sequences = slots.limits[slot, row, first:], slots.sequences[slot, row, first:]
+            block = charges[row, start : start + _BLOCK_LENGTH]
+            for index in range(len(block)):
+                is_live = sequences[index] >= max(held[index], np.int32(first_sequence))
+                charge, limit = block[index], limits[index]
+                block[index] = limit if is_live & (limit > charge) else charge
 
 
 @kernel

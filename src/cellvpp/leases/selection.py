@@ -8,10 +8,14 @@ from cellvpp.compiler import kernel
 
 @kernel
 def select_limits(is_selected: BoolArray, limits: Int32Array, others: Int32Array) -> Int32Array:
-    """Return `np.where(is_selected, limits, others)`, which NumPy does not vectorise."""
-    result = np.empty(limits.shape, np.int32)
+    """Return `np.where(is_selected, limits, others)`, which NumPy does not vectorise.
+
+    `limits` may have one column for all holders.
+    """
+    result = np.empty(others.shape, np.int32)
     for row in range(len(limits)):
         for holder in range(len(is_selected)):
-            limit, other = limits[row, holder], others[row, holder]
+            limit = limits[row, holder] if limits.shape[1] > 1 else limits[row, 0]
+            other = others[row, holder]
             result[row, holder] = limit if is_selected[holder] else other
     return result

@@ -13,6 +13,7 @@ from cellvpp.control.cell.load_bound import find_excess_load
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.envelopes.hierarchy import CellModel
 from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.safety.rows import sum_limits
 from cellvpp.protocol.gateway_frames import LAPSED, OFFLINE
 from cellvpp.protocol.grid_health import MAX_LISTED_ALARM_COUNT, GridHealth
 
@@ -48,7 +49,8 @@ def assess_cells(
         "voltage is above the limit": voltage_pu[:, 1] > planning.voltage_max_pu + tolerance_pu,
         "uncontrolled load is above the planning bound": has_excess_load,
     }
-    return CellHealth(voltage_pu, _sum_limits(home_start, limits_w), alarms)
+    leased_w = sum_limits(home_start, limits_w).T.astype(np.int64, order="C")
+    return CellHealth(voltage_pu, leased_w, alarms)
 
 
 def summarise_health(
@@ -96,13 +98,3 @@ def compute_voltage_extremes_pu(
         scale = _VOLTAGE_RESOLUTION_PU if highest else np.nan
         extremes_pu[cell, 0], extremes_pu[cell, 1] = lowest * scale, highest * scale
     return extremes_pu
-
-
-@kernel
-def _sum_limits(home_start: Int32Array, limits_w: Int32Array) -> Int64Array:
-    totals_w = np.empty((len(home_start) - 1, 2), np.int64)
-    for cell in range(len(totals_w)):
-        for direction in range(2):
-            homes_w = limits_w[direction][home_start[cell] : home_start[cell + 1]]
-            totals_w[cell, direction] = np.maximum(homes_w, 0).sum()
-    return totals_w

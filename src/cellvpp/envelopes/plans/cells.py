@@ -6,10 +6,18 @@ from typing import Final
 import numpy as np
 
 from cellvpp.arrays import Float32Array, Int32Array
+from cellvpp.compiler import kernel
 from cellvpp.envelopes.plans.planner import Problem, Requests, TreePlanner
 from cellvpp.envelopes.safety.grants import CellDemand, Grant
 from cellvpp.envelopes.safety.rows import LEAST_ROOM_PU, CellRows
-from cellvpp.envelopes.safety.sweeps import FLOW, VOLTAGE, compute_effects, compute_usage
+from cellvpp.envelopes.safety.sweeps import (
+    FLOW,
+    VOLTAGE,
+    Reach,
+    compute_effects,
+    compute_usage,
+    get_power_w,
+)
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.envelopes.safety.trees import ALIGNED, OPPOSED
 from cellvpp.grid.model import POLLED_CLASS
@@ -68,7 +76,7 @@ class CellPlanner:
         self._expected_pu[is_outdated] = expected_pu[is_outdated]
         yield from self._unbudgeted.plan_trees(problem, is_outdated)
         limits_w = self._unbudgeted.limits_w
-        is_over = self._tiers.sum_ports(reach.compute_power_w(limits_w)) > grant.budget_w + 1
+        is_over = self._tiers.sum_ports(limits_w, reach) > grant.budget_w + 1
         is_limited = np.asarray(is_over.reshape(2, len(is_outdated), -1).any(axis=(0, 2)))
         is_limited |= (rows.sum_limits(limits_w) > grant.total_w).any(axis=0)
         self._budgeted.discard_plans(~is_limited)
@@ -91,26 +99,43 @@ class CellPlanner:
     def describe_demand(self, rows: CellRows, requests: Requests) -> CellDemand:
         """A cell keeps room for its defaults, but leaves at least half of it to its feeder."""
         tiers, trees, reach = self._tiers, rows.trees, rows.reach
-        lowest_w = reach.compute_power_w(requests.lowest_w)
         floors_w = np.maximum(self._unbudgeted.floors_w, requests.lowest_w)
-        floors_w = np.minimum(floors_w, requests.defaults_w)
-        floor_w = reach.compute_power_w(floors_w)
-        start_w = np.maximum(floors_w.astype(np.float32), -reach.load_w)
-        growth_w = np.maximum(self._unbudgeted.limits_w.astype(np.float32) - start_w, 0)
-        need_w = (requests.need_w.astype(np.float32) - floor_w).clip(0, growth_w)
+        np.minimum(floors_w, requests.defaults_w, out=floors_w)
+        *parts, grown_w = _divide_growth(requests, reach, floors_w, self._unbudgeted.limits_w)
         floor, grown = (
-            compute_effects(trees, w, trees.list_trees()) for w in (floor_w, floor_w + growth_w)
+            compute_effects(trees, floors_w, reach=reach),
+            compute_effects(trees, grown_w),
         )
+        lowest_pu = compute_usage(trees, requests.lowest_w, reach=reach)[VOLTAGE]
         floor_pu, grown_pu = floor[ALIGNED] + floor[OPPOSED], grown[ALIGNED] + floor[OPPOSED]
         idle_pu, default_pu, planned_pu = map(
-            rows.compute_tolerance_pu, (compute_usage(trees, lowest_w)[VOLTAGE], floor_pu, grown_pu)
+            rows.compute_tolerance_pu, (lowest_pu, floor_pu, grown_pu)
         )
-        unused_w: Float32Array = np.maximum(reach.capacity_w - floor_w - growth_w, 0)
-        weights = requests.weights * (growth_w > 0)
-        ports = map(tiers.sum_ports, (lowest_w, floor_w, need_w, growth_w, unused_w, weights))
+        ports = [tiers.sum_ports(limits_w, reach) for limits_w in (requests.lowest_w, floors_w)]
+        ports += map(tiers.sum_ports, parts)
         least_pu = np.maximum(idle_pu / 2, LEAST_ROOM_PU / tiers.ratio[:, None, None])
         tolerances_pu = np.maximum(default_pu, least_pu), default_pu - planned_pu
         base_w = rows.sum_unabsorbed_export(np.maximum(self._unbudgeted.limits_w, floors_w))
         return CellDemand._make(
             [rows.sum_limits(requests.defaults_w), *ports, *tolerances_pu, base_w]
         )
+
+
+@kernel
+def _divide_growth(
+    requests: Requests, reach: Reach, floors_w: Int32Array, limits_w: Int32Array
+) -> tuple[Float32Array, ...]:
+    """Return the homes' `need_w`, `growth_w`, `unused_w` and `weights`, and their planned reach."""
+    grown_w = np.empty(floors_w.shape, np.float32)
+    need_w, growth_w = np.empty_like(grown_w), np.empty_like(grown_w)
+    unused_w, weights = np.empty_like(grown_w), np.empty_like(grown_w)
+    for direction in range(2):
+        for home in range(floors_w.shape[1]):
+            node, zero_w = (direction, home), np.float32(0)
+            floor_w = get_power_w(floors_w, reach, direction, home)
+            start_w = max(np.float32(floors_w[node]), -reach.load_w[node])
+            growth_w[node] = own_w = max(np.float32(limits_w[node]) - start_w, zero_w)
+            need_w[node] = min(max(np.float32(requests.need_w[node]) - floor_w, zero_w), own_w)
+            unused_w[node] = max(reach.capacity_w[node] - floor_w - own_w, zero_w)
+            weights[node], grown_w[node] = requests.weights[node] * (own_w > 0), floor_w + own_w
+    return need_w, growth_w, unused_w, weights, grown_w

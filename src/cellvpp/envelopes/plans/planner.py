@@ -14,12 +14,13 @@ from cellvpp.arrays import IMPORT, BoolArray, Float32Array, Int32Array, Int64Arr
 from cellvpp.compiler import kernel
 from cellvpp.envelopes.planning import Planning
 from cellvpp.envelopes.plans.solver import POLICIES, STEP, Claims, allocate_claims
-from cellvpp.envelopes.safety.box import Reach, find_exceeded_trees
+from cellvpp.envelopes.safety.box import find_exceeded_trees
 from cellvpp.envelopes.safety.estimation import TierState
 from cellvpp.envelopes.safety.network import RecordArray
 from cellvpp.envelopes.safety.sweeps import (
     FLOW,
     VOLTAGE,
+    Reach,
     compute_effects,
     compute_usage,
     find_trees,
@@ -95,7 +96,7 @@ class TreePlanner:
         """Only the rows of the trees that `is_checked` marks count, but all trees' demand does."""
         trees, room, _, reach, requests, *_ = problem
         is_outdated, checked = ~self.is_planned, np.flatnonzero(is_checked).astype(np.int32)
-        slack = room - compute_usage(trees, reach.compute_power_w(self.limits_w), checked)
+        slack = room - compute_usage(trees, self.limits_w, checked, reach)
         lowest, highest = self._slack_band
         moved = find_trees(trees, (slack < lowest) | (slack > highest))
         is_outdated[moved] |= is_checked[moved]
@@ -132,11 +133,10 @@ class TreePlanner:
         self, problem: Problem, usable: Float32Array, selected: Int32Array
     ) -> Generator[None, None, Int32Array]:
         trees, room, _, reach, requests, *_ = problem
-        default_w = reach.compute_power_w(requests.defaults_w)
-        selected = find_exceeded_trees(trees, room, compute_usage(trees, default_w, selected))
-        if not len(selected):
+        usage = compute_usage(trees, requests.defaults_w, selected, reach)
+        if not len(selected := find_exceeded_trees(trees, room, usage)):
             return requests.defaults_w
-        lowest_w = reach.compute_power_w(requests.lowest_w)
+        lowest_w, default_w = map(reach.compute_power_w, (requests.lowest_w, requests.defaults_w))
         free, span_w = usable - compute_usage(trees, lowest_w, selected), default_w - lowest_w
         free = np.stack([*free, np.ones_like(free[VOLTAGE])])  # with no step row
         need_w = np.minimum(requests.need_w.astype(np.float32), span_w)
@@ -188,7 +188,7 @@ class TreePlanner:
         """Store the band of each box row's slack inside which the plan stays."""
         trees, selected = problem.trees, np.flatnonzero(is_selected).astype(np.int32)
         buses = np.flatnonzero(trees.expand_to_buses(is_selected))
-        usage = compute_usage(trees, problem.reach.compute_power_w(self.limits_w), selected)
+        usage = compute_usage(trees, self.limits_w, selected, problem.reach)
         room, free, usage = (rows.take(buses, axis=1) for rows in (problem.room, free, usage))
         slack, deadband = room - usage, room * np.float32(_DEADBAND_FRACTION)
         deadband[VOLTAGE] = _DEADBAND_PU + self._noise_pu[buses]

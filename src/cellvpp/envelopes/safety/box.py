@@ -4,7 +4,7 @@ Each function moves a connection only for the rows that it worsens. It needs no 
 because a row is linear in the connections' reach.
 """
 
-from typing import Final, NamedTuple
+from typing import Final
 
 import numpy as np
 
@@ -12,6 +12,7 @@ from cellvpp.arrays import Float32Array, Int32Array
 from cellvpp.compiler import kernel
 from cellvpp.envelopes.safety.sweeps import (
     VOLTAGE,
+    Reach,
     compute_usage,
     find_trees,
     minimise_over_rows,
@@ -27,20 +28,6 @@ _STEP_FRACTIONS: Final = (0.999, 0.9, 0.7, 0.3, 0.0)  # of the free slack, that 
 _TOLERANCES: Final = np.array([2e-6, 1.0], np.float32).reshape(2, 1, 1, 1)
 
 
-class Reach(NamedTuple):
-    """The most device power under a limit: clip(limit + load, 0, capacity). Shape (2, holders)."""
-
-    load_w: Float32Array  # that devices may cover besides the limit; zero for import
-    capacity_w: Float32Array
-
-    @classmethod
-    def from_load(cls, load_w: Float32Array, capacity_w: Float32Array) -> "Reach":
-        return cls(np.stack([load_w, np.zeros_like(load_w)]), capacity_w)
-
-    def compute_power_w(self, limits_w: Int32Array) -> Float32Array:
-        return _compute_reach(self, limits_w)
-
-
 def find_exceeded_trees(trees: Trees, room: Float32Array, usage: Float32Array) -> Int32Array:
     return find_trees(trees, usage > room + _TOLERANCES)
 
@@ -51,11 +38,11 @@ def reduce_to_fit(
     """Move `limits_w` toward each of `floors_w` in turn, as far as the rows with `room` require."""
     selected = trees.list_trees()
     for floor_w in floors_w:
-        usage = compute_usage(trees, reach.compute_power_w(limits_w), selected)
+        usage = compute_usage(trees, limits_w, selected, reach)
         if not len(selected := find_exceeded_trees(trees, room, usage)):
             break
         lower_w = np.minimum(floor_w, limits_w)
-        base = compute_usage(trees, reach.compute_power_w(lower_w), selected)
+        base = compute_usage(trees, lower_w, selected, reach)
         limits_w = _scale_growth(trees, (base, room - base), reach, lower_w, limits_w, selected)
     return limits_w
 
@@ -80,7 +67,7 @@ def limit_growth(
     )
     if not len(selected := np.flatnonzero(is_growing).astype(np.int32)):
         return limits_w
-    base = compute_usage(trees, reach.compute_power_w(charges_w), selected)
+    base = compute_usage(trees, charges_w, selected, reach)
     free = room - base
     if len(exceeded := find_exceeded_trees(trees, room, base)):
         shares = minimise_over_rows(trees, (free >= -_TOLERANCES).astype(np.float32), exceeded)
@@ -109,24 +96,13 @@ def _scale_growth(
     """
     base, free = rows[0], np.maximum(rows[1], 0)
     for fraction in _STEP_FRACTIONS:
-        growth = compute_usage(trees, reach.compute_power_w(upper_w), selected) - base
+        growth = compute_usage(trees, upper_w, selected, reach) - base
         if not len(selected := find_exceeded_trees(trees, free, growth)):
             break
         is_over = growth > free + _TOLERANCES
         ratios = np.divide(fraction * free, growth, out=np.ones_like(free), where=is_over)
         upper_w = _interpolate(reach, lower_w, upper_w, minimise_over_rows(trees, ratios, selected))
     return upper_w
-
-
-@kernel
-def _compute_reach(reach: Reach, limits_w: Int32Array) -> Float32Array:
-    power_w = np.empty(limits_w.shape, np.float32)
-    for direction in range(2):
-        load_w, capacity_w = reach.load_w[direction], reach.capacity_w[direction]
-        for holder in range(len(load_w)):
-            unclipped_w = np.float32(limits_w[direction, holder]) + load_w[holder]
-            power_w[direction, holder] = min(max(unclipped_w, np.float32(0)), capacity_w[holder])
-    return power_w
 
 
 @kernel

@@ -8,11 +8,14 @@ from numpy.typing import NDArray
 from cellvpp.arrays import EXPORT, IMPORT, Float32Array, Int32Array
 from cellvpp.compiler import inline_kernel, inner_kernel, kernel
 from cellvpp.envelopes.safety.network import PHASE_SHARE
+from cellvpp.envelopes.safety.sweeps import add_vector, create_bus_zeros
 from cellvpp.envelopes.safety.trees import ABSORBED_VAR_PER_W, ABSORBING, Trees
+from cellvpp.simd import Vector, blend_pairs, load_vector, select_larger, store_vector, swap_pairs
 from cellvpp.vectorisation import get_span
 
 Phasors = NDArray[np.complex64]  # (buses, P) unless stated
 
+_PHASOR_SHARE: Final = PHASE_SHARE.astype(np.float32).repeat(2, axis=1)
 _MAX_SWEEP_COUNT: Final = 16
 _TOLERANCE_PU: Final = 4e-4  # of one sweep's change; the remaining error is a tenth of that
 _MIN_SQUARED_PU: Final = np.float32(0.25)  # keeps the currents of a collapsed voltage finite
@@ -24,27 +27,35 @@ def _square_magnitude(value: complex) -> float:
     return value.real * value.real + value.imag * value.imag
 
 
-@inner_kernel
-def _add_power(trees: Trees, connection: int, injected_va: complex, bus_va: Phasors) -> None:
-    bus = trees.slots[np.uint32(trees.connection_slot[connection])].bus
-    for phase in range(len(trees.slots[0].load_effect)):
-        share = PHASE_SHARE[np.uint32(trees.connection_set[connection]), phase]
-        bus_va[bus, phase] += complex(share * injected_va.real, share * injected_va.imag)
+@inline_kernel
+def _multiply_by_j(phasors: Vector) -> Vector:
+    """A vector of phasors has the real and the imaginary part of each phase."""
+    return swap_pairs(blend_pairs(phasors, -1 * phasors))
+
+
+@inline_kernel
+def _add_power(
+    trees: Trees, tree: int, connection: int, injected_va: complex, bus_va: Phasors
+) -> None:
+    shares = load_vector(
+        _PHASOR_SHARE, (trees.connection_set[connection],), create_bus_zeros(trees)
+    )
+    bus = trees.bus_start[tree] + trees.connection_bus[connection]
+    add_vector(bus_va, (bus,), blend_pairs(shares * injected_va.real, shares * injected_va.imag))
 
 
 @inline_kernel
 def _sum_currents(trees: Trees, tree: int, flow: tuple[Phasors, Phasors, Phasors]) -> None:
-    (bus_va, voltage_pu, current), branches = flow, trees.branches
-    phase_count, buses = len(branches[0].impedance_pu), get_span(trees.bus_start, tree)
-    for bus in buses:
-        for phase in range(phase_count):
-            product = bus_va[bus, phase].conjugate() * voltage_pu[bus, phase]
-            squared_pu = max(_square_magnitude(voltage_pu[bus, phase]), _MIN_SQUARED_PU)
-            current[bus, phase] = complex(product.real / squared_pu, product.imag / squared_pu)
-    for index in range(trees.bus_start[tree + 1] - 1, trees.bus_start[tree], -1):
-        child = np.uint32(index)
-        for phase in range(phase_count):
-            current[branches[child].parent, phase] += current[child, phase]
+    (bus_va, voltage_pu, current), zeros = flow, create_bus_zeros(trees)
+    for bus in get_span(trees.bus_start, tree):
+        own_va, own_pu = load_vector(bus_va, (bus,), zeros), load_vector(voltage_pu, (bus,), zeros)
+        product = blend_pairs(own_va, swap_pairs(own_va)) * own_pu
+        product -= blend_pairs(swap_pairs(own_va), own_va) * _multiply_by_j(own_pu)
+        squared_pu = own_pu * own_pu + swap_pairs(own_pu * own_pu)
+        store_vector(current, (bus,), product / select_larger(squared_pu, _MIN_SQUARED_PU))
+    for bus in range(trees.bus_start[tree + 1] - 1, trees.bus_start[tree], -1):
+        parent = trees.branches[np.uint32(bus)].parent
+        add_vector(current, (parent,), load_vector(current, (bus,), zeros))
 
 
 @inner_kernel
@@ -56,25 +67,31 @@ def _solve_tree(
     max_sweep_count: int,
 ) -> None:
     """Iterate V = V_0 + Z conj(S / V) from V_0. `flow` has S, and receives V and the currents."""
-    (_, voltage_pu, current), branches = flow, trees.branches
-    phase_count, buses = len(branches[0].impedance_pu), get_span(trees.bus_start, tree)
+    (_, voltage_pu, current), zeros = flow, create_bus_zeros(trees)
+    phase_count, buses = len(zeros) // 2, get_span(trees.bus_start, tree)
+    for phase in range(phase_count):
+        voltage_pu[buses.start, phase] = source_pu[tree, phase]
+    start_pu = load_vector(voltage_pu, (buses.start,), zeros)
     for bus in buses:
-        for phase in range(phase_count):
-            voltage_pu[bus, phase] = source_pu[tree, phase]
+        store_vector(voltage_pu, (bus,), start_pu)
     for _ in range(max_sweep_count):
         _sum_currents(trees, tree, flow)
-        has_converged = True
+        changes, has_converged = zeros, True
         for bus in buses:
-            branch = branches[bus]
-            for phase in range(phase_count):
-                new_pu = voltage_pu[branch.parent, phase]
-                if branch.parent == bus:
-                    new_pu = np.complex64(source_pu[tree, phase])
-                for other in range(phase_count):
-                    new_pu += branch.impedance_pu[phase, other] * current[bus, other]
-                change = _square_magnitude(new_pu - voltage_pu[bus, phase])
-                has_converged &= change < _TOLERANCE_PU**2
-                voltage_pu[bus, phase] = new_pu
+            branch = trees.branches[bus]
+            new_pu = load_vector(voltage_pu, (branch.parent,), zeros)
+            new_pu = start_pu if branch.parent == bus else new_pu
+            for other in range(phase_count):
+                per_unit, own = (
+                    load_vector(branch.impedance_pu, (other,), zeros),
+                    current[bus, other],
+                )
+                new_pu += per_unit * own.real + _multiply_by_j(per_unit) * own.imag
+            change = new_pu - load_vector(voltage_pu, (bus,), zeros)
+            changes = select_larger(change * change + swap_pairs(change * change), changes)
+            store_vector(voltage_pu, (bus,), new_pu)
+        for phase in range(phase_count):
+            has_converged &= changes[2 * phase] < _TOLERANCE_PU**2
         if has_converged:
             return
 
@@ -92,7 +109,7 @@ def solve_flows(
     magnitude_pu = np.empty(bus_va.shape, np.float32)
     for tree in range(len(source_pu)):
         for connection in get_span(trees.connection_start, tree):
-            _add_power(trees, connection, injected_va[connection] + 0j, bus_va)
+            _add_power(trees, tree + 0, connection, injected_va[connection] + 0j, bus_va)
         _solve_tree(trees, tree, source_pu, (bus_va, voltage_pu, current), _MAX_SWEEP_COUNT + 0)
         for bus in get_span(trees.bus_start, tree):
             parent = trees.branches[bus].parent
@@ -137,13 +154,13 @@ def calibrate_gains(
     for tree in selected:
         buses, sweep_count = get_span(trees.bus_start, tree), _MAX_SWEEP_COUNT + 0
         for connection in get_span(trees.connection_start, tree):
-            _add_power(trees, connection, uncontrolled_va[connection] + 0j, base_va)
+            _add_power(trees, tree + 0, connection, uncontrolled_va[connection] + 0j, base_va)
         _solve_tree(trees, tree + 0, source_pu, (base_va, base_pu, current), sweep_count)
         for corner in range(2 * phase_count):
             phase, side = corner // 2, corner % 2
             for connection in get_span(trees.connection_start, tree):
                 injected_va = _select_corner_va(trees, connection, reach_w, phase, side)
-                _add_power(trees, connection, injected_va, bus_va)
+                _add_power(trees, tree + 0, connection, injected_va, bus_va)
             _solve_tree(
                 trees, tree + 0, source_pu, (bus_va, linear_pu, current), min(sweep_count, 1)
             )

@@ -12,7 +12,8 @@ from cellvpp.arrays import (
     Float32Array,
     Int32Array,
 )
-from cellvpp.envelopes.safety.box import Reach, find_exceeded_trees, limit_growth, reduce_to_fit
+from cellvpp.compiler import kernel
+from cellvpp.envelopes.safety.box import find_exceeded_trees, limit_growth, reduce_to_fit
 from cellvpp.envelopes.safety.estimation import State, TierState
 from cellvpp.envelopes.safety.flows import calibrate_gains
 from cellvpp.envelopes.safety.grants import Grant
@@ -20,12 +21,14 @@ from cellvpp.envelopes.safety.network import UNLIMITED
 from cellvpp.envelopes.safety.sweeps import (
     FLOW,
     VOLTAGE,
+    Reach,
     compute_usage,
     find_trees,
     minimise_over_rows,
 )
 from cellvpp.envelopes.safety.tiers import Tiers, add_absorption
 from cellvpp.envelopes.safety.trees import IMPORT_VA_PER_W, Trees
+from cellvpp.vectorisation import get_span
 
 # What all devices together may add at a bus that load alone takes to its limit or beyond.
 LEAST_ROOM_PU: Final = 0.0018
@@ -124,19 +127,21 @@ class CellRows:
     def find_overloaded_cells(self, floors_w: Int32Array, limits_w: Int32Array) -> BoolArray:
         """Mark the cells where `limits_w` exceed a rating by more than `floors_w` do."""
         floor_w, flow_w = (
-            compute_usage(self.trees, self.reach.compute_power_w(each_w))[FLOW]
+            compute_usage(self.trees, each_w, reach=self.reach)[FLOW]
             for each_w in (floors_w, limits_w)
         )
         is_over = (flow_w > np.maximum(self._flow_room_w, floor_w) + 1).any(axis=(1, 2))
         return np.asarray(np.logical_or.reduceat(is_over, self._roots))
 
     def compute_least_grant(self, limits_w: Int32Array) -> Grant:
-        usage = compute_usage(self.trees, self.reach.compute_power_w(limits_w))
+        usage = compute_usage(self.trees, limits_w, reach=self.reach)
         budget_w = np.ceil(usage[FLOW, self._roots].reshape(-1, 2).T, order="C")
         return Grant(self.sum_limits(limits_w), budget_w, self.compute_tolerance_pu(usage[VOLTAGE]))
 
     def sum_unabsorbed_export(self, limits_w: Int32Array) -> Float32Array:
         """Return each port's reach with no sure absorption, or infinity if no home absorbs."""
+        if not self.trees.base_column.any():
+            return np.full(len(self._roots) * self.trees.phase_count, np.inf, np.float32)
         base_w = np.minimum(self.reach.compute_power_w(limits_w)[EXPORT], self.trees.base_w)
         total_w, counts = self.tiers.sum_ports(np.stack([base_w, self.trees.base_column]))
         return np.where(counts > 0, total_w, np.float32(np.inf))
@@ -147,12 +152,11 @@ class CellRows:
     def compute_terminal_effect_pu(self, limits_w: Int32Array) -> Float32Array:
         """Return how far the box of all cells' `limits_w` moves each cell's MV bus from N."""
         trees = self.create_feeder_trees(limits_w)
-        port_w = self.tiers.sum_ports(self.reach.compute_power_w(limits_w))
+        port_w = self.tiers.sum_ports(limits_w, self.reach)
         return np.asarray(compute_usage(trees, port_w)[VOLTAGE][self.tiers.port_nodes])
 
     def sum_limits(self, limits_w: Int32Array) -> Int32Array:
-        first_homes = self.trees.connection_start[:-1]
-        return np.asarray(np.add.reduceat(np.maximum(limits_w, 0), first_homes, 1, np.int32))
+        return sum_limits(self.trees.connection_start, limits_w)
 
     def calibrate_gains(self, allowance_pu: Float32Array, limits_w: Int32Array) -> None:
         room_pu, power_w = (
@@ -213,12 +217,7 @@ class CellRows:
         self, lower_w: Int32Array, upper_w: Int32Array, total_w: Int32Array
     ) -> Int32Array:
         """Move `upper_w` toward `lower_w` until each cell's sum is at most `total_w`."""
-        if ((sums_w := self.sum_limits(upper_w)) <= total_w).all():
-            return upper_w
-        base_w, lower_w = self.sum_limits(lower_w), np.maximum(lower_w, 0)
-        shares = ((total_w - base_w) / np.maximum(sums_w - base_w, 1)).clip(0, 1)
-        growth_w = self.trees.expand_to_connections(shares) * (upper_w - lower_w)
-        return np.asarray(np.minimum(upper_w, lower_w + growth_w.astype(np.int32)))
+        return _scale_cells(self.trees.connection_start, lower_w, upper_w, total_w.copy())
 
 
 class FeederRows:
@@ -322,3 +321,35 @@ class FeederRows:
 def _compute_flow_room(state: TierState, rating_va: Float32Array) -> Float32Array:
     active_w = np.sqrt(np.maximum(rating_va**2 - state.flow_var**2, 0))
     return np.asarray(np.maximum(active_w - state.flow_w, 0))
+
+
+@kernel
+def sum_limits(home_start: Int32Array, limits_w: Int32Array) -> Int32Array:
+    """Return the sums of the positive limits, of shape (2, cells)."""
+    totals_w = np.empty((2, len(home_start) - 1), np.int32)
+    for direction in range(2):
+        for cell in range(len(home_start) - 1):
+            total_w = 0
+            for home in get_span(home_start, cell):
+                total_w += max(limits_w[direction, home], 0)
+            totals_w[direction, cell] = total_w
+    return totals_w
+
+
+@kernel
+def _scale_cells(
+    home_start: Int32Array, lower_w: Int32Array, upper_w: Int32Array, total_w: Int32Array
+) -> Int32Array:
+    limits_w, sums_w = upper_w.copy(), sum_limits(home_start, upper_w)
+    for direction in range(2):
+        for cell in range(len(home_start) - 1):
+            if sums_w[direction, cell] <= total_w[direction, cell]:
+                continue
+            base_w = sum_limits(home_start[cell : cell + 2], lower_w)[direction, 0]
+            share = max(total_w[direction, cell] - base_w, 0) / max(
+                sums_w[direction, cell] - base_w, 1
+            )
+            for home in get_span(home_start, cell):
+                start_w, end_w = max(lower_w[direction, home], 0), upper_w[direction, home]
+                limits_w[direction, home] = min(end_w, start_w + int(share * (end_w - start_w)))
+    return limits_w

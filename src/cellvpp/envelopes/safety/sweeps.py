@@ -5,9 +5,10 @@ kinds of `trees`. *Rows* have shape (2, buses, P, 2): each side of a bus's volta
 direction of its branch's flow.
 """
 
-from typing import Final
+from typing import Any, Final, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from cellvpp.arrays import EXPORT, IMPORT, BoolArray, Float32Array, Int32Array
 from cellvpp.compiler import inline_kernel, inner_kernel, kernel
@@ -36,6 +37,23 @@ FLOW: Final = 1
 NO_COLUMNS: Final = (np.float32(0),) * COLUMN_COUNT
 
 
+Box = NDArray[Any]  # the largest powers or, together with a `Reach`, the limits
+
+
+class Reach(NamedTuple):
+    """The most device power under a limit: clip(limit + load, 0, capacity). Shape (2, holders)."""
+
+    load_w: Float32Array  # that devices may cover besides the limit; zero for import
+    capacity_w: Float32Array
+
+    @classmethod
+    def from_load(cls, load_w: Float32Array, capacity_w: Float32Array) -> "Reach":
+        return cls(np.stack([load_w, np.zeros_like(load_w)]), capacity_w)
+
+    def compute_power_w(self, limits_w: Int32Array) -> Float32Array:
+        return _compute_reach(self, limits_w)
+
+
 @inline_kernel
 def create_bus_zeros(trees: Trees) -> Vector:
     """Return a vector with a lane for each phase and side of one bus."""
@@ -43,7 +61,7 @@ def create_bus_zeros(trees: Trees) -> Vector:
 
 
 @inline_kernel
-def add_vector(array: Float32Array, index: tuple[int, ...], vector: Vector) -> None:
+def add_vector(array: NDArray[Any], index: tuple[int, ...], vector: Vector) -> None:
     store_vector(array, index, load_vector(array, index, vector) + vector)
 
 
@@ -87,23 +105,52 @@ def sweep_effects(trees: Trees, tree: int, slot_w: Float32Array, effects: Float3
             add_vector(effects, (kind, bus), load_vector(effects, (kind, parent), zeros))
 
 
+@inline_kernel
+def get_power_w(box_w: Box, reach: Reach | None, direction: int, holder: int) -> Any:
+    node = np.uint64(direction), np.uint64(holder)
+    power_w = np.float32(box_w[node])
+    if reach is None:
+        return power_w
+    return min(max(power_w + reach.load_w[node], np.float32(0)), reach.capacity_w[node])
+
+
 @kernel
-def compute_effects(trees: Trees, power_w: Float32Array, selected: Int32Array) -> Float32Array:
-    """Return the worst effects of any powers up to `power_w`, or zero outside `selected` trees."""
+def _compute_reach(reach: Reach, limits_w: Int32Array) -> Float32Array:
+    power_w = np.empty(limits_w.shape, np.float32)
+    for direction in range(2):
+        for holder in range(limits_w.shape[1]):
+            power_w[direction, holder] = get_power_w(limits_w, reach, direction, holder)
+    return power_w
+
+
+def compute_effects(
+    trees: Trees, box_w: Box, selected: Int32Array | None = None, reach: Reach | None = None
+) -> Float32Array:
+    """Return the worst effects of any powers in the box, or zero outside `selected` trees."""
+    return _sweep_trees(trees, box_w, reach, trees.list_trees() if selected is None else selected)
+
+
+@kernel
+def _sweep_trees(
+    trees: Trees, box_w: Box, reach: Reach | None, selected: Int32Array
+) -> Float32Array:
     phase_count = len(trees.slots[0].load_effect)
     effects = np.zeros((3, len(trees.branches), phase_count, 2), np.float32)
     slot_w = np.zeros((count_largest_span(trees.slot_start, selected), COLUMN_COUNT), np.float32)
     for tree in selected:
-        _sum_slots(trees, tree + 0, power_w, slot_w)
+        _sum_slots(trees, tree + 0, box_w, reach, slot_w)
         sweep_effects(trees, tree + 0, slot_w, effects[:, trees.bus_start[tree] :])
     return effects
 
 
 @inner_kernel
-def _sum_slots(trees: Trees, tree: int, power_w: Float32Array, slot_w: Float32Array) -> None:
+def _sum_slots(
+    trees: Trees, tree: int, box_w: Box, reach: Reach | None, slot_w: Float32Array
+) -> None:
     first_slot, zero_w = trees.slot_start[tree], np.float32(0)
     for connection in get_span(trees.connection_start, tree):
-        export_w, import_w = power_w[EXPORT, connection], power_w[IMPORT, connection]
+        export_w = get_power_w(box_w, reach, EXPORT, connection)
+        import_w = get_power_w(box_w, reach, IMPORT, connection)
         columns_w = export_w, import_w, zero_w, zero_w
         if trees.base_column[connection] == EITHER:
             base_w = min(export_w, trees.base_w[connection])
@@ -119,11 +166,10 @@ def merge_effects(effects: Float32Array) -> Float32Array:
 
 
 def compute_usage(
-    trees: Trees, power_w: Float32Array, selected: Int32Array | None = None
+    trees: Trees, box_w: Box, selected: Int32Array | None = None, reach: Reach | None = None
 ) -> Float32Array:
-    """Return how much of each row the box of `power_w` uses."""
-    selected = trees.list_trees() if selected is None else selected
-    return merge_effects(compute_effects(trees, power_w, selected))
+    """Return how much of each row the box uses."""
+    return merge_effects(compute_effects(trees, box_w, selected, reach))
 
 
 def find_trees(trees: Trees, is_marked: BoolArray) -> Int32Array:

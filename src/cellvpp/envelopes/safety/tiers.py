@@ -13,7 +13,15 @@ from cellvpp.envelopes.safety.network import (
     compute_phase_rating_va,
     get_connection_buses,
 )
-from cellvpp.envelopes.safety.sweeps import FLOW, VOLTAGE, bound_load_effect, compute_usage
+from cellvpp.envelopes.safety.sweeps import (
+    FLOW,
+    VOLTAGE,
+    Box,
+    Reach,
+    bound_load_effect,
+    compute_usage,
+    get_power_w,
+)
 from cellvpp.envelopes.safety.trees import (
     EITHER,
     Trees,
@@ -57,9 +65,9 @@ class Tiers:
         self._set_change_bounds()
         self._choose_absorbing_cells()
 
-    def sum_ports(self, power_w: Float32Array) -> Float32Array:
-        """Sum the homes' `power_w` to shape (2, ports)."""
-        return _sum_ports(self.cells.trees, power_w)
+    def sum_ports(self, box_w: Box, reach: Reach | None = None) -> Float32Array:
+        """Sum the homes' powers to shape (2, ports)."""
+        return _sum_ports(self.cells.trees, box_w, reach)
 
     def refer_to_cells(self, feeder_pu: Float32Array) -> Float32Array:
         """Return the value of `feeder_pu`, of shape (MV buses, ...), at each cell's LV source."""
@@ -204,7 +212,7 @@ def add_absorption(trees: Trees, base_w: Float32Array | None) -> Trees:
 
 
 @kernel
-def _sum_ports(trees: Trees, power_w: Float32Array) -> Float32Array:
+def _sum_ports(trees: Trees, box_w: Box, reach: Reach | None) -> Float32Array:
     phase_count, tree_count = len(trees.slots[0].load_effect), len(trees.bus_start) - 1
     port_w = np.empty((2, tree_count * phase_count), np.float32)
     template = trees.slots[0].share
@@ -213,8 +221,8 @@ def _sum_ports(trees: Trees, power_w: Float32Array) -> Float32Array:
         for home in get_span(trees.connection_start, tree):
             phase_set = trees.connection_set[home] * (phase_count > 1)
             shares = load_vector(PHASE_SHARE, (phase_set,), template)
-            export_w += shares * power_w[EXPORT, home]
-            import_w += shares * power_w[IMPORT, home]
+            export_w += shares * get_power_w(box_w, reach, EXPORT, home)
+            import_w += shares * get_power_w(box_w, reach, IMPORT, home)
         for phase in range(phase_count):
             port = tree * phase_count + phase
             port_w[EXPORT, port], port_w[IMPORT, port] = export_w[phase], import_w[phase]

@@ -78,8 +78,9 @@ class Trees(NamedTuple):
     slot_start: Int32Array
     connection_start: Int32Array
     connection_slot: Int32Array
-    connection_set: Int32Array  # the row of `PHASE_SHARE`
-    branches: RecordArray  # (buses,)
+    connection_bus: Int32Array  # counts from the first bus of its tree
+    connection_set: UInt8Array  # the row of `PHASE_SHARE`
+    branches: RecordArray  # (buses,) an impedance's first index is the phase of the current
     slots: RecordArray
     # A connection's export is in its `base_column` up to its `base_w`, and ABSORBING above that.
     base_column: UInt8Array
@@ -210,7 +211,7 @@ def _build_tier(
     branch_dtype, slot_dtype = _get_dtypes(phase_count)
     branches = np.zeros(bus_count, branch_dtype)
     parents = forest.bus_start[:-1].repeat(np.diff(forest.bus_start)) + forest.parent.clip(0)
-    branches["parent"], branches["impedance_pu"] = parents, impedance_pu
+    branches["parent"], branches["impedance_pu"] = parents, impedance_pu.mT
 
     connection_set = (forest.connection_phases.astype(np.int32) - 1) * (phase_count > 1)
     connection_keys = get_connection_buses(forest) * set_count + connection_set
@@ -244,7 +245,8 @@ def _build_tier(
         buses.searchsorted(forest.bus_start).astype(np.int32),
         forest.connection_start,
         keys.searchsorted(connection_keys).astype(np.int32),
-        connection_set,
+        forest.connection_bus,
+        connection_set.astype(np.uint8),
         branches,
         slots,
         np.full(len(connection_set), EXPORT, np.uint8),

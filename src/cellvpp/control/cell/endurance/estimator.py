@@ -40,7 +40,7 @@ class EnduranceEstimator:
             np.diff(table.band_start)
         )
         solar = np.flatnonzero(kinds == SOLAR)
-        self._solar_devices = solar[:: len(solar) // MAX_SAMPLE_COUNT + 1]
+        self._solar_devices = solar[:: len(solar) // MAX_SAMPLE_COUNT + 1].copy()
         self._solar_homes = table.home[self._solar_devices]
         self._solar_rating_w = register.solar_w[self._solar_homes].astype(np.float64)
         self._batteries, self._profile = BatterySample(telemetry, register), DailyProfile()

@@ -160,7 +160,7 @@ class EnvelopeIssuer:
         The reach of the defaults grows with the load. That lowers none, unless the feeder says so.
         """
         grant = self.grants.get_planned_grant(self._context.now_s)
-        floor_w = rows.tiers.sum_ports(rows.reach.compute_power_w(floors_w))
+        floor_w = rows.tiers.sum_ports(floors_w, rows.reach)
         budget_w = np.maximum(grant.budget_w, (floor_w + 1) * ~self.grants.is_below_defaults)
         return grant._replace(budget_w=budget_w)
 
@@ -247,7 +247,7 @@ class EnvelopeIssuer:
         for is_free in masks:
             yield
             floors_w = [
-                np.where(is_free, floor_w, charges_w) for floor_w in (defaults_w, NO_POWER_W)
+                select_limits(is_free, floor_w, charges_w) for floor_w in (defaults_w, NO_POWER_W)
             ]
             fitted_w = rows.reduce_limits(
                 usable, floors_w, select_limits(is_free, limits_w, charges_w)

@@ -7,8 +7,8 @@ import numpy as np
 from cellvpp.arrays import EXPORT, IMPORT, UNKNOWN, BoolArray, Float32Array, Int32Array
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.envelopes.assumed_errors import READING_ERROR_VAR
-from cellvpp.envelopes.safety.box import Reach
 from cellvpp.envelopes.safety.estimation import Readings
+from cellvpp.envelopes.safety.sweeps import Reach
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.model.register import Register
 from cellvpp.protocol.gateway_frames import OFFLINE, REACTIVE_CONTROL

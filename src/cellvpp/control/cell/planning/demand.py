@@ -15,8 +15,8 @@ import numpy as np
 
 from cellvpp.arrays import (
     BATTERY,
-    EV_CHARGER,
     EXPORT,
+    IMPORT,
     KIND_COUNT,
     MAX_HOME_POWER_W,
     SOLAR,
@@ -41,12 +41,13 @@ _LEAST_TRANSMITTANCE: Final = 0.1
 _DAWN_RISE: Final = 0.05  # of a solar rating, while a polled lease lives
 
 
-class HomeDevices(NamedTuple):
-    """The telemetry's device ranges by kind and home, and zero for a home that is offline."""
-
-    preferred_w: Int32Array
-    minimum_w: Int32Array
-    maximum_w: Int32Array
+class _Homes(NamedTuple):
+    status: UInt8Array
+    load_w: Int32Array
+    solar_rating_w: Int32Array
+    battery_rating_w: Int32Array
+    peak_w: Float32Array
+    preferred_w: Float32Array
 
 
 class DemandTracker:
@@ -64,40 +65,33 @@ class DemandTracker:
         ).astype(np.int32)
         self.solar_margin = 0.0  # the fraction of the solar peak that requests add
         self.demand = Demand(*np.zeros((2, *register.cap_w.shape), np.int32))
-        self.capacity_w: Float32Array = register.installed_w.astype(np.float32)
+        self.capacity_w = self.installed_w = register.installed_w.astype(np.float32)
 
     def update_demand(self, telemetry: TelemetryStore, now_s: float) -> Float32Array:
         """Return each home's preferred device power. An offline one has its cell's sunlight."""
         register, status = self._register, telemetry.status
-        devices = HomeDevices(*_scatter_devices(telemetry.table, telemetry.powers, status))
-        solar_w, discharge_w = devices.maximum_w[SOLAR], np.maximum(devices.maximum_w[BATTERY], 0)
-        charge_w, charger_w = np.maximum(-devices.minimum_w[[BATTERY, EV_CHARGER]], 0)
         self._peak_w *= np.float32(math.exp((self._updated_s - now_s) / _PEAK_MEMORY_S))
-        self._peak_w, self._updated_s = np.maximum(self._peak_w, solar_w, dtype=np.float32), now_s
-
-        supply_w = np.minimum(solar_w + discharge_w, telemetry.load_w)
-        charging_w = np.minimum(np.maximum(-devices.preferred_w[EV_CHARGER], 0), charger_w)
-        peak_w = (self._peak_w * np.float32(1 + self.solar_margin)).astype(np.int32)
-        request_w = np.stack([peak_w + discharge_w, charge_w + charger_w])
-        self.demand = Demand(
-            np.stack([np.maximum(solar_w - charge_w, supply_w), charging_w]), request_w
+        self._updated_s, preferred_w = now_s, np.zeros_like(self._peak_w)
+        self.demand = Demand._make(map(np.zeros_like, self.demand))
+        homes = _Homes(
+            status,
+            telemetry.load_w,
+            register.solar_w,
+            register.battery_w,
+            self._peak_w,
+            preferred_w,
+        )
+        _sum_devices(
+            telemetry.table, telemetry.powers, homes, np.float32(1 + self.solar_margin), self.demand
         )
 
-        rating_w = register.solar_w.astype(np.float32)
+        rating_w, self.capacity_w = register.solar_w.astype(np.float32), self.installed_w
         brightest = float((self._peak_w / np.maximum(rating_w, 1)).max())
-        is_dark = brightest < _LEAST_TRANSMITTANCE and rating_w[status != OFFLINE].any()
-        self.capacity_w = register.installed_w.astype(np.float32)
-        if is_dark:
+        if brightest < _LEAST_TRANSMITTANCE and rating_w[status != OFFLINE].any():
             clear_sky = brightest / _LEAST_TRANSMITTANCE + _DAWN_RISE * register.is_polled
+            self.capacity_w = self.installed_w.copy()
             self.capacity_w[EXPORT] -= rating_w * np.maximum(1 - clear_sky, 0)
-        first_homes, is_offline = telemetry.table.home_start[:-1], status == OFFLINE
-        online_w = np.add.reduceat(rating_w * ~is_offline, first_homes)
-        sunlight = np.add.reduceat(solar_w, first_homes, dtype=np.float32) / np.maximum(online_w, 1)
-        surplus_w = rating_w * sunlight.repeat(telemetry.home_counts) - register.battery_w.astype(
-            "f4"
-        )
-        preferred_w = devices.preferred_w.sum(axis=0, dtype=np.float32)
-        return np.asarray(np.where(is_offline, np.maximum(surplus_w, 0), preferred_w))
+        return preferred_w
 
     def limit_requests(self, is_absorbing: BoolArray) -> Demand:
         """Return `demand`, inside the contracts and what inverters can carry while they absorb."""
@@ -107,14 +101,37 @@ class DemandTracker:
 
 
 @kernel
-def _scatter_devices(table: DeviceTable, powers: DeviceRanges, status: UInt8Array) -> Int32Array:
-    power_w = np.zeros((3, KIND_COUNT, len(status)), np.int32)
+def _sum_devices(
+    table: DeviceTable, powers: DeviceRanges, homes: _Homes, peak_factor: np.float32, demand: Demand
+) -> None:
+    """Raise `homes.peak_w`, and fill `homes.preferred_w` and `demand`, which must be zero."""
+    (need_w, request_w), solar_w = demand, np.zeros(len(homes.status), np.int32)
     for band in range(len(table.band_start) - 1):
-        kind = np.uint32(band % KIND_COUNT)
+        kind = band % KIND_COUNT
         for device in get_span(table.band_start, band):
             home = np.uint32(table.home[device])
-            if status[home] != OFFLINE:
-                power_w[0, kind, home] = powers.preferred_w[device]
-                power_w[1, kind, home] = powers.minimum_w[device]
-                power_w[2, kind, home] = powers.maximum_w[device]
-    return power_w
+            if homes.status[home] == OFFLINE:
+                continue
+            homes.preferred_w[home] += powers.preferred_w[device]
+            charge_w = max(-powers.minimum_w[device], 0) * (kind != SOLAR)
+            request_w[IMPORT, home] += charge_w
+            if kind == SOLAR:
+                solar_w[home] = powers.maximum_w[device]
+            elif kind == BATTERY:
+                need_w[EXPORT, home] = -charge_w
+                request_w[EXPORT, home] = max(powers.maximum_w[device], 0)
+            else:
+                need_w[IMPORT, home] = min(max(-powers.preferred_w[device], 0), charge_w)
+    for cell in range(len(table.home_start) - 1):
+        available_w = rated_w = 0
+        for index in get_span(table.home_start, cell):
+            supply_w = min(solar_w[index] + request_w[EXPORT, index], homes.load_w[index])
+            need_w[EXPORT, index] = max(need_w[EXPORT, index] + solar_w[index], supply_w)
+            homes.peak_w[index] = peak_w = max(homes.peak_w[index], np.float32(solar_w[index]))
+            request_w[EXPORT, index] += np.int32(peak_w * peak_factor)
+            available_w += solar_w[index]
+            rated_w += homes.solar_rating_w[index] * (homes.status[index] != OFFLINE)
+        for index in get_span(table.home_start, cell):
+            if homes.status[index] == OFFLINE:
+                own_w = homes.solar_rating_w[index] * available_w / max(rated_w, 1)
+                homes.preferred_w[index] = max(own_w - homes.battery_rating_w[index], 0)

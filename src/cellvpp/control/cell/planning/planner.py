@@ -67,7 +67,7 @@ class EnvelopePlanner:
         minimum_w = np.zeros_like(need_w)
         minimum_w[IMPORT] = (self._least_w - request_w[EXPORT]) * (need_w[IMPORT] >= self._least_w)
         return Requests(
-            np.where(is_reachable, NO_POWER_W, charges_w),
+            select_limits(is_reachable, NO_POWER_W, charges_w),
             select_limits(is_reachable, np.maximum(self._issuer.target_defaults_w, 0), charges_w),
             need_w,
             request_w,
