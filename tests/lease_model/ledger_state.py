@@ -46,7 +46,7 @@ def restore_leases(state, shape, slot_count):
     live._slots = live._slots._replace(limits=limits, sequences=sequences)
     live._expiries.extend(state.expiries)
     for row, holder, slot, limit, sequence in state.leases:
-        limits[slot, row, holder], sequences[slot, row, holder] = limit, sequence
+        limits[slot, row, holder], sequences[slot, row, holder] = limit, sequence + 1
     return live
 
 
@@ -66,7 +66,7 @@ def dump_leases(live, now_s):
     leases = []
     for row, holder in np.ndindex(limits.shape[1:]):
         first_live, kept = max(held_sequences[holder], live._first_sequence), []
-        for lease in zip(limits[:, row, holder], sequences[:, row, holder], strict=True):
+        for lease in zip(limits[:, row, holder], sequences[:, row, holder] - 1, strict=True):
             if lease[1] >= first_live and (not kept or lease[0] > kept[-1][0]):
                 kept.append(tuple(map(int, lease)))
         leases += [(row, holder, slot, *lease) for slot, lease in enumerate(kept)]

@@ -13,17 +13,20 @@ import numpy as np
 
 from cellvpp.arrays import BoolArray, Int32Array
 from cellvpp.compiler import inline_kernel, kernel
+from cellvpp.sparse_arrays import create_sparse_zeros
 
 SLOT_COUNT: Final = 4
 _BLOCK_LENGTH: Final = 2048  # holders whose charges stay in the L1 cache through all slots
-_UNUSED: Final = -1  # below every sequence
 
 
 class Slots(NamedTuple):
-    """A slot is live unless its sequence has expired, or is below its holder's `held_sequences`."""
+    """A slot is live unless its last round has expired, or is below its holder's `held_sequences`.
+
+    An unused slot is zero, so a page of them is not resident.
+    """
 
     limits: Int32Array  # (slots, rows, holders)
-    sequences: Int32Array  # (slots, rows, holders) of the last round that leased the limit
+    sequences: Int32Array  # (slots, rows, holders) of the round after the last with the limit
     held_sequences: Int32Array  # (holders,)
 
 
@@ -32,8 +35,8 @@ class LiveLeases:
 
     def __init__(self, shape: tuple[int, ...]) -> None:
         self._slots = Slots(
-            np.zeros((SLOT_COUNT, *shape), np.int32),
-            np.full((SLOT_COUNT, *shape), _UNUSED, np.int32),
+            create_sparse_zeros((SLOT_COUNT, *shape), np.int32),
+            create_sparse_zeros((SLOT_COUNT, *shape), np.int32),
             np.zeros(shape[1], np.int32),
         )
         self._first_sequence = 0  # all earlier ones have expired
@@ -59,7 +62,7 @@ class LiveLeases:
         return bool(self._expiries)
 
     def discard_leases(self, holders: Int32Array) -> None:
-        self._slots.sequences[:, :, holders] = _UNUSED
+        self._slots.sequences[:, :, holders] = 0
 
     def raise_charges(self, charges: Int32Array, first_holder: int = 0) -> Int32Array:
         """Raise `charges` in place to every live lease of their holders, and return them."""
@@ -78,7 +81,7 @@ def _raise_to_live(
             limits, sequences = slots.limits[slot, row, first:], slots.sequences[slot, row, first:]
             block = charges[row, start : start + _BLOCK_LENGTH]
             for index in range(len(block)):
-                is_live = sequences[index] >= max(held[index], np.int32(first_sequence))
+                is_live = sequences[index] > max(held[index], np.int32(first_sequence))
                 charge, limit = block[index], limits[index]
                 block[index] = limit if is_live & (limit > charge) else charge
 
@@ -96,7 +99,7 @@ def _add_leases(
                 first_live = max(held_sequences[holder], first_sequence)
                 _free_first_slot(slot_limits, slot_sequences, row, holder, first_live)
             slot_limits[0, row, holder] = limits[row, holder]
-            slot_sequences[0, row, holder] = max(sequence, slot_sequences[0, row, holder])
+            slot_sequences[0, row, holder] = max(sequence + 1, slot_sequences[0, row, holder])
 
 
 @inline_kernel
@@ -106,7 +109,7 @@ def _free_first_slot(
     """Shift the slots into the first one that no longer matters, or else merge the first two."""
     for free in range(1, len(limits)):
         is_covered = limits[free, row, holder] <= limits[free - 1, row, holder]
-        if is_covered or sequences[free, row, holder] < first_live:
+        if is_covered or sequences[free, row, holder] <= first_live:
             for slot in range(free, 0, -1):
                 limits[slot, row, holder] = limits[slot - 1, row, holder]
                 sequences[slot, row, holder] = sequences[slot - 1, row, holder]

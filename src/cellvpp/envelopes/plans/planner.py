@@ -27,6 +27,7 @@ from cellvpp.envelopes.safety.sweeps import (
     merge_effects,
 )
 from cellvpp.envelopes.safety.trees import ALIGNED, OPPOSED, Trees
+from cellvpp.sparse_arrays import create_sparse_zeros
 from cellvpp.vectorisation import get_span
 
 # A plan leaves this much of each box row unused, so that noise does not make the check lower it.
@@ -80,9 +81,13 @@ class TreePlanner:
         )
         self.is_planned = np.zeros(len(trees.bus_start) - 1, np.bool_)
         # As of each tree's plan:
-        self._demand_w = np.zeros((3, *limits_w.shape), np.int32)
-        self._slack_band = np.zeros((2, 2, len(trees.branches), trees.phase_count, 2), np.float32)
-        self.prices = np.zeros((3, *self._slack_band.shape[2:]), np.float32)
+        self._demand_w = create_sparse_zeros((3, *limits_w.shape), np.int32)
+        self._slack_band = create_sparse_zeros(
+            (2, 2, len(trees.branches), trees.phase_count, 2), np.float32
+        )
+        self.prices: Float32Array = create_sparse_zeros(
+            (3, *self._slack_band.shape[2:]), np.float32
+        )
         self.limits_w = self.floors_w = limits_w
         self.lacks_reserve = np.zeros_like(self.is_planned)  # the minimum headroom binds
 

@@ -31,7 +31,7 @@ class ReadingSampler:
         self._tiers, self._telemetry, self._timing = tiers, telemetry, timing
         self._is_polled, self._installed_w = register.is_polled, register.installed_w.astype("f4")
         self._load_w = np.full(len(telemetry.status), np.nan, np.float32)
-        self._read_s = np.full(len(telemetry.status), -np.inf)
+        self._read_s = np.array(-np.inf)  # by home, once a reading is stale
         self.has_reactive_control = np.zeros(len(telemetry.status), np.bool_)  # when last online
 
     def sample_readings(
