@@ -1,14 +1,14 @@
 """Turns a shard's telemetry into the sample from which a round's state is estimated."""
 
-from typing import Final
+from typing import Any, Final, NamedTuple
 
 import numpy as np
 
 from cellvpp.arrays import EXPORT, IMPORT, UNKNOWN, BoolArray, Float32Array, Int32Array
+from cellvpp.compiler import inline_kernel, noalias_kernel
 from cellvpp.control.cell.telemetry_store import TelemetryStore
 from cellvpp.envelopes.assumed_errors import READING_ERROR_VAR
 from cellvpp.envelopes.safety.estimation import Readings
-from cellvpp.envelopes.safety.sweeps import Reach
 from cellvpp.envelopes.safety.tiers import Tiers
 from cellvpp.model.register import Register
 from cellvpp.protocol.gateway_frames import OFFLINE, REACTIVE_CONTROL
@@ -19,7 +19,25 @@ from cellvpp.protocol.timing import Timing
 _LOAD_REVERSION: Final = 0.01
 # Standard volt-var response absorbs above this voltage, up to this fraction of a rating.
 _ABSORPTION_START_MPU: Final = 1035
-_MAX_ABSORPTION: Final = 0.6
+_MAX_ABSORPTION: Final = np.float32(0.6)
+_ZERO: Final[Any] = np.float32(0)
+
+
+class _Meters(NamedTuple):
+    is_online: BoolArray
+    has_load: BoolArray
+    has_reactive_control: BoolArray
+    load_w: Int32Array
+    net_export_w: Int32Array
+    net_export_var: Int32Array
+    voltage_mpu: Int32Array
+
+
+class _Devices(NamedTuple):
+    preferred_w: Float32Array
+    installed_w: Int32Array
+    limits_w: Int32Array
+    charges_w: Int32Array
 
 
 class ReadingSampler:
@@ -29,7 +47,7 @@ class ReadingSampler:
         self, tiers: Tiers, register: Register, telemetry: TelemetryStore, timing: Timing
     ) -> None:
         self._tiers, self._telemetry, self._timing = tiers, telemetry, timing
-        self._is_polled, self._installed_w = register.is_polled, register.installed_w.astype("f4")
+        self._register, self._is_polled = register, register.is_polled
         self._load_w = np.full(len(telemetry.status), np.nan, np.float32)
         self._read_s = np.array(-np.inf)  # by home, once a reading is stale
         self.has_reactive_control = np.zeros(len(telemetry.status), np.bool_)  # when last online
@@ -56,63 +74,38 @@ class ReadingSampler:
         is_unknown = (is_online | is_starting) & ~has_load
         load_w = self._update_loads(has_load) * ~is_unknown
 
-        has_power = is_online & (telemetry.net_export_w != UNKNOWN)
-        read_w = telemetry.load_w.astype(np.float32) * has_load
-        measured_w = (telemetry.net_export_w.astype(np.float32) + read_w) * has_power
-        device_w = self._clip_to_limits(measured_w, read_w, charges_w)
-        uncontrolled_va = np.empty(len(load_w), np.complex64)
-        uncontrolled_va.real = np.maximum(measured_w - device_w, 0) - load_w
-        # Import beyond an envelope may end at any time, so it makes no room for export.
-        excess_import_w = np.maximum(device_w - measured_w, 0) * ~is_stale
-        device_w -= excess_import_w
-        error_w = np.zeros(charges_w.shape, np.float32)
-        if (is_estimated := is_stale | ~has_power).any():
-            if self._is_polled.any():
-                fetched_w = telemetry.fetched_limits_w
-                limits_w = np.where(
-                    fetched_w == UNKNOWN, limits_w, np.minimum(fetched_w, charges_w)
-                )
-            expected_w = self._clip_to_limits(preferred_w, load_w, limits_w)
-            np.copyto(device_w, expected_w, where=is_estimated)
-            reach_w = Reach.from_load(load_w, self._installed_w).compute_power_w(charges_w)
-            error_w = np.maximum(reach_w[::-1] + np.stack([device_w, -device_w]), 0) * is_estimated
-
-        var_per_w = np.float32(-planning.reactive_ratio)
-        has_var = is_online & (telemetry.net_export_var != UNKNOWN)
-        lagging_var = (var_per_w * read_w - telemetry.net_export_var.astype(np.float32)) * has_var
-        absorbed_var = np.minimum(
-            lagging_var, np.float32(_MAX_ABSORPTION) * self._installed_w[EXPORT]
-        )
-        absorbed_var *= (lagging_var > READING_ERROR_VAR) & (
-            telemetry.voltage_mpu > _ABSORPTION_START_MPU
-        )
-        # An inverter has one reactive mode at a time. Commanded absorption ends with its export.
-        np.copyto(
-            self.has_reactive_control,
-            telemetry.capabilities & REACTIVE_CONTROL > 0,
-            where=is_online,
-        )
-        absorbed_var *= ~self.has_reactive_control
-        commanded_var = np.maximum(device_w - load_w, 0) * self.has_reactive_control
-        commanded_var = np.minimum(np.maximum(lagging_var, 0), _MAX_ABSORPTION * commanded_var)
-        uncontrolled_va.imag = var_per_w * load_w - lagging_var + absorbed_var + commanded_var
-
-        has_voltage = is_online & (telemetry.voltage_mpu != UNKNOWN)
-        voltage_pu = np.float32(0.001) * telemetry.voltage_mpu.astype(np.float32)
-        unknown_w = self._tiers.planned_load_w * is_unknown
+        if self._is_polled.any():
+            fetched_w = telemetry.fetched_limits_w
+            limits_w = np.where(fetched_w == UNKNOWN, limits_w, np.minimum(fetched_w, charges_w))
+        has_control = telemetry.capabilities & REACTIVE_CONTROL > 0
+        np.copyto(self.has_reactive_control, has_control, where=is_online)
         # The shard's mean says nothing about a large customer that has no reading.
-        unknown_w += self._tiers.reserved_load_w * ~has_load
-        return Readings(
-            load_w,
-            unknown_w * planning.measured_state + excess_import_w,
-            uncontrolled_va,
-            device_w - np.complex64(1j) * commanded_var,
-            absorbed_var,
-            np.where(has_voltage, voltage_pu, np.float32(np.nan)),
-            error_w,
-            is_stale,
-            self._find_repeated_readings() if is_stale.any() else is_stale,
+        unknown_w = (
+            self._tiers.planned_load_w * is_unknown + self._tiers.reserved_load_w * ~has_load
         )
+        readings = Readings(
+            load_w,
+            unknown_w * planning.measured_state,
+            uncontrolled_va=np.empty(len(load_w), np.complex64),
+            device_va=np.empty(len(load_w), np.complex64),
+            absorbed_var=np.empty_like(load_w),
+            voltage_pu=np.empty_like(load_w),
+            error_w=np.empty(charges_w.shape, np.float32),
+            is_stale=is_stale,
+            is_repeated=self._find_repeated_readings() if is_stale.any() else is_stale,
+        )
+        meters = _Meters(
+            is_online,
+            has_load,
+            self.has_reactive_control,
+            telemetry.load_w,
+            telemetry.net_export_w,
+            telemetry.net_export_var,
+            telemetry.voltage_mpu,
+        )
+        devices = _Devices(preferred_w, self._register.installed_w, limits_w, charges_w)
+        _divide_power(meters, devices, np.float32(-planning.reactive_ratio), readings)
+        return readings
 
     def _update_loads(self, has_load: BoolArray) -> Float32Array:
         load_w = self._telemetry.load_w.astype(np.float32)
@@ -129,8 +122,68 @@ class ReadingSampler:
         previous_s, self._read_s = self._read_s, self._telemetry.compute_reading_times_s()
         return ~np.asarray(self._read_s > previous_s + self._timing.renewal_s)
 
-    def _clip_to_limits(
-        self, power_w: Float32Array, load_w: Float32Array, limits_w: Int32Array
-    ) -> Float32Array:
-        reach_w = Reach.from_load(load_w, self._installed_w).compute_power_w(limits_w)
-        return np.asarray(np.maximum(np.minimum(power_w, reach_w[EXPORT]), -reach_w[IMPORT]))
+
+@inline_kernel
+def _get_reach_w(
+    devices: _Devices, limits_w: Int32Array, home: int, load_w: Any
+) -> tuple[Any, Any]:
+    export_w, import_w = (
+        np.float32(limits_w[EXPORT, home]) + load_w,
+        np.float32(limits_w[IMPORT, home]),
+    )
+    return (
+        min(max(export_w, _ZERO), np.float32(devices.installed_w[EXPORT, home])),
+        min(max(import_w, _ZERO), np.float32(devices.installed_w[IMPORT, home])),
+    )
+
+
+@noalias_kernel
+def _divide_power(
+    meters: _Meters, devices: _Devices, var_per_w: np.float32, readings: Readings
+) -> None:
+    """Complete `readings`: attribute each home's net power to its devices, or else to its load."""
+    for home in range(len(readings.load_w)):
+        is_online, is_stale, load_w = (
+            meters.is_online[home],
+            readings.is_stale[home],
+            readings.load_w[home],
+        )
+        net_w, net_var, voltage_mpu = (
+            meters.net_export_w[home],
+            meters.net_export_var[home],
+            meters.voltage_mpu[home],
+        )
+        has_power, has_control = is_online & (net_w != UNKNOWN), meters.has_reactive_control[home]
+        read_w = np.float32(meters.load_w[home] * meters.has_load[home])
+        measured_w = np.float32(net_w) + read_w if has_power else _ZERO
+        export_w, import_w = _get_reach_w(devices, devices.charges_w, home, read_w)
+        device_w = max(min(measured_w, export_w), -import_w)
+        uncontrolled_w = max(measured_w - device_w, _ZERO) - load_w
+        # Import beyond an envelope may end at any time, so it makes no room for export.
+        excess_import_w = _ZERO if is_stale else max(device_w - measured_w, _ZERO)
+        readings.unknown_load_w[home] += excess_import_w
+        device_w, error_w = device_w - excess_import_w, (_ZERO, _ZERO)
+        if is_stale or not has_power:
+            export_w, import_w = _get_reach_w(devices, devices.limits_w, home, load_w)
+            device_w = max(min(devices.preferred_w[home], export_w), -import_w)
+            export_w, import_w = _get_reach_w(devices, devices.charges_w, home, load_w)
+            error_w = max(import_w + device_w, _ZERO), max(export_w - device_w, _ZERO)
+        readings.error_w[EXPORT, home], readings.error_w[IMPORT, home] = error_w
+
+        has_var = is_online & (net_var != UNKNOWN)
+        lagging_var = var_per_w * read_w - np.float32(net_var) if has_var else _ZERO
+        absorbed_var = commanded_var = _ZERO
+        # An inverter has one reactive mode at a time. Commanded absorption ends with its export.
+        if has_control:
+            commanded_var = min(
+                max(lagging_var, _ZERO), _MAX_ABSORPTION * max(device_w - load_w, _ZERO)
+            )
+        elif lagging_var > READING_ERROR_VAR and voltage_mpu > _ABSORPTION_START_MPU:
+            rating_w = np.float32(devices.installed_w[EXPORT, home])
+            absorbed_var = min(lagging_var, _MAX_ABSORPTION * rating_w)
+        uncontrolled_var = var_per_w * load_w - lagging_var + absorbed_var + commanded_var
+        readings.uncontrolled_va[home] = complex(uncontrolled_w, uncontrolled_var)
+        readings.device_va[home] = complex(device_w, -commanded_var)
+        readings.absorbed_var[home] = absorbed_var
+        scale = np.float32(0.001 if is_online & (voltage_mpu != UNKNOWN) else np.nan)
+        readings.voltage_pu[home] = scale * np.float32(voltage_mpu)
