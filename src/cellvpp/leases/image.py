@@ -78,21 +78,22 @@ def remap_image(image: LedgerImage, old_indices: Int32Array, arrivals: Arrivals)
 
 def encode_change(old: LedgerImage, new: LedgerImage) -> bytes:
     """Return the bytes with which `apply_change` turns `old` into `new`."""
-    indices, differences = [np.empty(0, np.int64)], [np.empty(0, np.int32)]
-    for block, (old_array, new_array) in enumerate(zip(old[2:], new[2:], strict=True)):
-        if old_array is not new_array:
-            difference = np.subtract(_fill_absent(new_array), _fill_absent(old_array)).ravel()
-            changed = np.flatnonzero(difference != 0)
-            indices.append(block * old.limits.size + changed)
-            differences.append(difference[changed])
-    planes = _list_residuals(
-        old.limits.ravel(),
-        new.limits.ravel(),
-        new.charges.ravel(),
-        np.concatenate(indices),
-        np.concatenate(differences),
+    planes, last_index = _list_residuals(
+        old.limits.ravel(), new.limits.ravel(), new.charges.ravel(), 0
     )
-    return _COMPRESSOR.compress(planes.tobytes())
+    parts, shape = [planes], old.limits.shape
+    for arrays in zip(old[2:], new[2:], strict=True):
+        last_index -= old.limits.size
+        if arrays[0] is not arrays[1]:
+            before, after = (
+                np.full(shape, _NO_LIMIT, np.int32) if each is None else each for each in arrays
+            )
+            before, after = before.ravel(), after.ravel()
+            planes, last_index = _list_residuals(
+                before, after, np.maximum(before, after), last_index
+            )
+            parts.append(planes)
+    return _COMPRESSOR.compress(np.hstack(parts).ravel().data)
 
 
 def apply_change(image: LedgerImage, change: bytes) -> LedgerImage:
@@ -136,12 +137,13 @@ def _list_residuals(
     old_limits: Int32Array,
     limits: Int32Array,
     charges: Int32Array,
-    other_indices: Int64Array,
-    other_differences: Int32Array,
-) -> UInt8Array:
-    """Return the planes of (index gap, limit residual, charge residual) where either is not 0."""
-    values = np.empty((3, len(limits) + len(other_indices)), np.int32)
-    count = previous_index = 0
+    previous_index: int,
+) -> tuple[UInt8Array, int]:
+    """Return the planes of (index gap, limit residual, charge residual) where either is not 0.
+
+    The first gap counts from `previous_index`. The second result is the last index.
+    """
+    values, count = np.empty((3, len(limits)), np.int32), 0
     for start in range(0, len(limits), _BLOCK_LENGTH):
         block = range(np.uint64(start), np.uint64(min(start + _BLOCK_LENGTH, len(limits))))
         changed_bits = 0
@@ -156,16 +158,12 @@ def _list_residuals(
                 values[0, count] = np.int64(index) - previous_index
                 values[1, count], values[2, count] = limit_residual, charge_residual
                 count, previous_index = count + 1, int(np.int64(index))
-    for position in range(len(other_indices)):
-        other_index = len(limits) + other_indices[position]
-        values[0, count] = other_index - previous_index
-        values[1, count], values[2, count] = other_differences[position], 0
-        count, previous_index = count + 1, other_index
     planes = np.empty((_PLANE_COUNT, count), np.uint8)
     for plane in range(_PLANE_COUNT):
+        row, shift = values[plane // 4], plane % 4 * 8
         for column in range(count):
-            planes[plane, column] = values[plane // 4, column] >> plane % 4 * 8 & 0xFF
-    return planes
+            planes[plane, column] = row[column] >> shift & 0xFF
+    return planes, previous_index
 
 
 @inline_kernel

@@ -110,15 +110,14 @@ def _interpolate(
     reach: Reach, lower_w: Int32Array, upper_w: Int32Array, shares: Float32Array
 ) -> Int32Array:
     """Return the limits whose reach is at most `shares` of the way from `lower_w` to `upper_w`."""
-    limits_w = upper_w.copy()
+    limits_w = np.empty_like(upper_w)
     for direction in range(2):
         for holder in range(limits_w.shape[1]):
-            node = direction, holder
-            if shares[node] < 1:
-                load_w, capacity_w = reach.load_w[node], reach.capacity_w[node]
-                start_w = min(max(lower_w[node] + load_w, 0.0), capacity_w)
-                span_w = min(max(upper_w[node] + load_w, 0.0), capacity_w) - start_w
-                if span_w > 0:
-                    limit_w = np.floor(start_w + max(shares[node], 0.0) * span_w - load_w)
-                    limits_w[node] = max(limit_w, lower_w[node])
+            node = np.uint64(direction), np.uint64(holder)
+            load_w, capacity_w = reach.load_w[node], reach.capacity_w[node]
+            start_w = min(max(lower_w[node] + load_w, 0.0), capacity_w)
+            span_w = min(max(upper_w[node] + load_w, 0.0), capacity_w) - start_w
+            limit_w = np.int32(np.floor(start_w + max(shares[node], 0.0) * span_w - load_w))
+            is_lowered = (shares[node] < 1) & (span_w > 0)
+            limits_w[node] = max(limit_w, lower_w[node]) if is_lowered else upper_w[node]
     return limits_w
