@@ -78,6 +78,7 @@ async def launch_cluster(
     consensus_timing = choose_consensus_timing(
         int(plan.layout.home_start[-1]), plan.phase_count, measure_machine()
     )
+    await compile_kernels(plan.phase_count, directory.logs, report_progress)
     async with AsyncExitStack() as resources:
         spec = replace(scenario.create_cluster_spec(), external_home_count=plan.external_home_count)
         config = resources.enter_context(
@@ -94,7 +95,6 @@ async def launch_cluster(
         release_memory()  # of the model's compilation
         directory.client_file.unlink(missing_ok=True)
         resources.callback(directory.client_file.unlink, missing_ok=True)
-        await compile_kernels(plan.phase_count, directory.logs, report_progress)
 
         client_config = ClientConfig(config.urls, directory.load_tokens().operate)
         supervisor = resources.enter_context(Supervisor(directory.logs))
