@@ -8,7 +8,7 @@ know whether real delays or the larger size cost anything.
 ## Method
 
 Commit 8797710 played each case of `benchmarks.tracking --preset ruvela --duration-s 3600` once, with seed 1 and the public
-signal. Each case had its own machine with 8 cores. [The manual](../docs/dispatch.md#measured) has the main table.
+signal. Each case had its own machine with 8 cores. [The page for 0.3.0](results-0.3.0.md#tracking) has the main table.
 
 | case | on target | `town`, virtual time | missed deadlines | unforced lapses | cores: nodes, fleet | peak memory, GB |
 | --- | --- | --- | --- | --- | --- | --- |
