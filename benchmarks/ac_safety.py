@@ -12,8 +12,8 @@ from typing import get_args
 import msgspec
 
 from cellvpp.envelopes.planning import Policy
+from cellvpp.envelopes.study import DEFAULT_PLANNING, study_network
 from cellvpp.errors import InputError
-from cellvpp.study.envelopes import DEFAULT_PLANNING, study_network
 from checks.reference.ac_corners import get_limits_w, measure_excess
 from checks.reference.ac_optimum import find_widest_box_w
 from checks.reference.ac_solvers import open_solver

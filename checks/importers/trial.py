@@ -13,8 +13,8 @@ from typing import NamedTuple
 import numpy as np
 
 from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.study import study_network
 from cellvpp.errors import InputError
-from cellvpp.study.envelopes import study_network
 from checks.reference.ac_corners import get_limits_w, measure_excess
 from checks.reference.ac_solvers import DivergenceError
 

@@ -7,12 +7,12 @@ from cellvpp.envelopes.plans.offline import converge_limits
 from cellvpp.envelopes.safety.grants import Demand
 from cellvpp.envelopes.safety.planned_state import bound_state
 from cellvpp.envelopes.safety.tiers import Tiers
+from cellvpp.envelopes.study.refinement import allocate_study
 from cellvpp.grid.ids import create_ids
 from cellvpp.grid.model import Forest, Grid, Homes
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.build.assembly import build_models
-from cellvpp.study.refinement import allocate_study
 
 
 def create_planning(**changes):

@@ -7,12 +7,12 @@ import numpy as np
 import pytest
 
 from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.study.sensitivities import compute_sensitivities
 from cellvpp.grid.importers.formats import read_network
 from cellvpp.grid.importers.network import ImportOptions
 from cellvpp.grid.source import open_grid
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.build.network_import import import_network
-from cellvpp.study.sensitivities import compute_sensitivities
 from checks.reference.ac_corners import CornerSearch
 from checks.reference.ac_solvers import open_solver
 

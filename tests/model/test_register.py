@@ -1,5 +1,6 @@
 import pytest
 
+from cellvpp.envelopes.study import study_network
 from cellvpp.errors import InputError
 from cellvpp.grid.model import NO_CAP
 from cellvpp.grid.spec import GridSpec
@@ -8,7 +9,6 @@ from cellvpp.protocol.requests import GetCell, GetFeeder, GetHome, ListFeeders
 from cellvpp.protocol.views import CellView, FeederTable, FeederView, HomeView
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.cluster import VirtualCluster
-from cellvpp.study.envelopes import study_network
 from tests.model.networks import import_tables, write_tables
 
 CAPS = {"export_limit_kw": {"ash": 2, "birch": 0}, "import_limit_kw": {"ash": 0.4}}

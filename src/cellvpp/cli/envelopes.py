@@ -14,10 +14,7 @@ from rich.console import Console
 
 from cellvpp.cli.output import print_next_command
 from cellvpp.envelopes.planning import Planning, Policy
-from cellvpp.errors import InputError
-from cellvpp.grid.importers.formats import list_network_files
-from cellvpp.spreadsheets import escape_formula
-from cellvpp.study.envelopes import (
+from cellvpp.envelopes.study import (
     DEFAULT_PLANNING,
     DEFAULT_REQUEST_KW,
     Envelope,
@@ -26,6 +23,9 @@ from cellvpp.study.envelopes import (
     forecast_network,
     study_network,
 )
+from cellvpp.errors import InputError
+from cellvpp.grid.importers.formats import list_network_files
+from cellvpp.spreadsheets import escape_formula
 
 MAX_SENSITIVITY_COUNT: Final = 20_000_000
 

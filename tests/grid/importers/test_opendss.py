@@ -1,12 +1,12 @@
 import pytest
 
 from cellvpp.envelopes.planning import Planning
+from cellvpp.envelopes.study import study_network
 from cellvpp.errors import InputError
 from cellvpp.grid.importers.network import ImportOptions
 from cellvpp.grid.importers.opendss import read_network
 from cellvpp.grid.model import FIXED_GENERATION_VAR, FIXED_LOAD_W
 from cellvpp.model.build.network_import import import_network
-from cellvpp.study.envelopes import study_network
 from checks.reference.ac_corners import check_study, get_limits_w
 from checks.reference.ac_solvers import open_solver
 from tests.grid.support import LIGHT_LOAD, assert_matches_power_flow, import_file

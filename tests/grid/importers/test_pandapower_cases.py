@@ -5,8 +5,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from cellvpp.envelopes.study import study_network
 from cellvpp.errors import InputError
-from cellvpp.study.envelopes import study_network
 from checks.importers.pandapower_files import open_solver
 from checks.reference.ac_corners import get_limits_w, measure_excess
 

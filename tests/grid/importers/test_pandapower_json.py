@@ -8,11 +8,11 @@ import pytest
 from pandapower.control import ConstControl, DiscreteTapControl
 from pandapower.timeseries import DFData
 
+from cellvpp.envelopes.study import study_network
 from cellvpp.errors import InputError
 from cellvpp.grid.importers.formats import read_network
 from cellvpp.grid.importers.pandapower.schema import MODELLED_COLUMNS, list_known_columns
 from cellvpp.grid.model import FIXED_GENERATION_W, FIXED_LOAD_W
-from cellvpp.study.envelopes import study_network
 from checks.importers.pandapower_files import list_columns
 from checks.reference.ac_corners import get_limits_w
 from tests.grid.support import LIGHT_LOAD, assert_matches_power_flow, import_file

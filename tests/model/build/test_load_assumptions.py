@@ -2,11 +2,11 @@ from pathlib import Path
 
 import pytest
 
+from cellvpp.envelopes.study import study_network
 from cellvpp.errors import InputError
 from cellvpp.grid.model import FIXED_GENERATION_W, FIXED_LOAD_W
 from cellvpp.grid.spec import GridSpec
 from cellvpp.model.build.network_import import import_cluster_grid
-from cellvpp.study.envelopes import study_network
 from checks.reference.ac_corners import get_limits_w
 from tests.grid.support import LIGHT_LOAD, copy_example
 

@@ -16,7 +16,7 @@ from cellvpp.envelopes.safety.grants import Demand
 from cellvpp.envelopes.safety.planned_state import bound_state
 from cellvpp.envelopes.safety.sweeps import VOLTAGE, compute_usage
 from cellvpp.envelopes.safety.tiers import Tiers
-from cellvpp.study.verification import CellVerifier
+from cellvpp.envelopes.study.verification import CellVerifier
 
 _ROUND_COUNT: Final = 6
 _CORRECTION_GAIN: Final = 0.6

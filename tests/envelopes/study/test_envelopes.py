@@ -2,8 +2,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from cellvpp.envelopes.study import DEFAULT_PLANNING, study_network
 from cellvpp.errors import InputError
-from cellvpp.study.envelopes import DEFAULT_PLANNING, study_network
 from checks.reference.ac_corners import find_extremes, get_limits_w, measure_excess
 from checks.reference.ac_optimum import find_widest_box_w
 from checks.reference.ac_solvers import open_solver

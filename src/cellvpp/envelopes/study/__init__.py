@@ -16,6 +16,9 @@ from cellvpp.envelopes.plans.binding import describe_binding_constraints, descri
 from cellvpp.envelopes.plans.offline import Allocation
 from cellvpp.envelopes.safety.planned_state import cover_tap_changes
 from cellvpp.envelopes.safety.tiers import Tiers
+from cellvpp.envelopes.study.forecast import LoadForecast
+from cellvpp.envelopes.study.refinement import allocate_study
+from cellvpp.envelopes.study.sensitivities import Sensitivities, compute_sensitivities, find_feeder
 from cellvpp.envelopes.withholding import NO_WITHHOLDING, Withholding
 from cellvpp.errors import InputError
 from cellvpp.grid.importers.formats import read_network
@@ -27,9 +30,6 @@ from cellvpp.grid.stored import StoredGrid
 from cellvpp.model.build.assembly import build_models
 from cellvpp.model.build.import_messages import list_withholding_notes, name_violations
 from cellvpp.model.build.network_import import ImportedGrid, import_network
-from cellvpp.study.forecast import LoadForecast
-from cellvpp.study.refinement import allocate_study
-from cellvpp.study.sensitivities import Sensitivities, compute_sensitivities, find_feeder
 
 DEFAULT_REQUEST_KW: Final = 10.0
 MAX_REQUEST_KW: Final = 1000.0

@@ -1,1 +1,0 @@
-"""Offline limits, their refinement by AC power flow, and sensitivities."""
