@@ -24,9 +24,10 @@ def check_upgrade(cluster):
     records = RecordReader(cluster.get_host_directory(FIELD_HOST) / "records", "gateway-0", dict)
     _check_true_voltages(records, "before")
 
+    cluster.python = sys.executable
+    cluster.run_command("migrate", cluster.get_host_directory(NODE_HOSTS[0]))
     start_s = time.monotonic()
     cluster.stop_hosts(*NODE_HOSTS)
-    cluster.python = sys.executable
     cluster.start_nodes()
     cluster.wait_until_ready()
     print(f"ready after {time.monotonic() - start_s:.0f} s")
@@ -70,6 +71,7 @@ def _run_main_job(cluster):
     cluster.start_fleet("--scenario", case_path, *start_options)
     cluster.wait_until_ready()
     cluster.run_command("model", "confirm")
+    cluster.run_command("model", "apply", "--yes")
     for limit in cluster.call_api("/v1/limits")["limits"]:
         cluster.run_command("limit", "lift", limit["name"])
     cluster.call_api("/v1/feeders/0/derate", {"factor": 1.0})
