@@ -119,8 +119,14 @@ class TreePlanner:
         )
         floors_w = yield from self._fit_defaults(problem, usable, selected)
         floor_w = reach.compute_power_w(floors_w)
-        reserved, free = self._subtract_reserves(problem, floor_w, selected, room - usable)
-        waived = free - reserved
+        buses = np.flatnonzero(trees.expand_to_buses(is_selected))
+        waived, free = np.zeros((2, *self.prices.shape), np.float32)
+        for rows, values in zip(
+            (waived, free),
+            self._subtract_reserves(problem, floor_w, (selected, buses), usable),
+            strict=True,
+        ):
+            _put_buses(rows, buses, values)
         holders = np.flatnonzero(trees.expand_to_connections(is_selected))
         priced = trees if priced_slots is None else trees._replace(slots=priced_slots)
         claims = _create_claims(requests, reach, floors_w, floor_w, holders)
@@ -151,26 +157,35 @@ class TreePlanner:
         return np.where(growth_w < span_w, lowered_w, requests.defaults_w)
 
     def _subtract_reserves(
-        self, problem: Problem, floor_w: Float32Array, selected: Int32Array, margin: Float32Array
+        self,
+        problem: Problem,
+        floor_w: Float32Array,
+        selection: tuple[Int32Array, Int64Array],
+        usable: Float32Array,
     ) -> tuple[Float32Array, Float32Array]:
-        """Return what the voltage, flow and step rows leave above `floor_w`.
+        """Return the reserve that the minimum headroom waives, and the room above `floor_w`.
 
-        The first result has the whole reserve, and the second the minimum headroom and `margin`.
+        Both have the voltage, flow and step rows of `selection`: some trees, and their buses.
         """
-        (trees, room, state, _, requests, *_), planning = problem, self._planning
-        effects = compute_effects(trees, floor_w, selected)
-        need_w = np.minimum(requests.need_w.astype(np.float32), floor_w)
-        expected_pu = sum_expected_pu(effects, compute_effects(trees, need_w, selected))
+        (trees, room, state, _, requests, _, unused_pu), planning = problem, self._planning
+        (selected, buses), need_w = selection, np.minimum(requests.need_w, floor_w, dtype="f4")
+        effects, needs = (compute_effects(trees, w, selected) for w in (floor_w, need_w))
+        arrays = room, usable, effects, needs, state.voltage_change_pu, state.flow_change_w
+        room, usable, effects, needs, change_pu, change_w = (
+            each.take(buses, -3) for each in arrays
+        )
+        expected_pu = sum_expected_pu(effects, needs)
         box = room - merge_effects(effects)
         lowest_pu, highest_pu = planning.emergency_band_pu
         emergency_pu = [highest_pu - planning.voltage_max_pu, planning.voltage_min_pu - lowest_pu]
-        coincidence_pu = np.maximum(state.voltage_change_pu - np.array(emergency_pu, np.float32), 0)
-        step_pu = room[VOLTAGE] - state.voltage_change_pu - expected_pu + problem.unused_pu
-        free = np.stack([box[VOLTAGE] - coincidence_pu, box[FLOW] - state.flow_change_w, step_pu])
+        coincidence_pu = np.maximum(change_pu - np.array(emergency_pu, np.float32), 0)
+        step_pu = room[VOLTAGE] - change_pu - expected_pu
+        step_pu += np.broadcast_to(np.asarray(unused_pu, "f4"), state.flow_w.shape).take(buses, 0)
+        free = np.stack([box[VOLTAGE] - coincidence_pu, box[FLOW] - change_w, step_pu])
         least = box[[VOLTAGE, FLOW, VOLTAGE]] * np.float32(planning.minimum_headroom_fraction)
         least = np.maximum(free, least)
-        np.minimum(least[:STEP], box - margin, out=least[:STEP])
-        return free, least
+        np.minimum(least[:STEP], box - (room - usable), out=least[:STEP])
+        return least - free, least
 
     def _allocate(
         self,
@@ -202,7 +217,15 @@ class TreePlanner:
         is_paused = self.limits_w[IMPORT] < problem.requests.minimum_w[IMPORT]
         has_paused = np.logical_or.reduceat(is_paused, trees.connection_start[:-1])
         is_limiting = (spare < deadband) | trees.expand_to_buses(has_paused)[buses, None, None]
-        self._slack_band[:, :, buses] = lowest, np.where(is_limiting, slack + deadband, np.inf)
+        highest = np.where(is_limiting, slack + deadband, np.inf)
+        _put_buses(self._slack_band, buses, np.stack([lowest, highest]))
+
+
+def _put_buses(rows: Float32Array, buses: Int64Array, values: Float32Array) -> None:
+    """Assign `rows[..., buses, :, :]`. NumPy is much faster with one element for each bus."""
+    bus_dtype = np.dtype((np.void, rows.strides[-3]))
+    target = rows.reshape(-1).view(bus_dtype).reshape(-1, rows.shape[-3])
+    target[:, buses] = values.reshape(-1).view(bus_dtype).reshape(-1, len(buses))
 
 
 def sum_expected_pu(effects: Float32Array, needs: Float32Array) -> Float32Array:
