@@ -2,11 +2,24 @@
 
 import numpy as np
 
-from cellvpp.arrays import EXPORT, IMPORT, MAX_HOME_POWER_W, BoolArray, Float32Array, Int32Array
+from cellvpp.arrays import (
+    BATTERY,
+    EV_CHARGER,
+    EXPORT,
+    IMPORT,
+    MAX_HOME_POWER_W,
+    SOLAR,
+    BoolArray,
+    Float32Array,
+    Int32Array,
+    Int64Array,
+)
 from cellvpp.audit.true_state import ControllerState, HomePowers
-from cellvpp.compiler import kernel
+from cellvpp.compiler import inline_kernel, kernel, noalias_kernel
+from cellvpp.grid.model import Homes
 from cellvpp.protocol.gateway_frames import Envelopes
-from cellvpp.simulator.fleet.inverter_capacity import InverterState
+from cellvpp.simulator.fleet.link import select_answers
+from cellvpp.vectorisation import narrow_int32
 
 
 class Absorption:
@@ -19,28 +32,79 @@ class Absorption:
         self._cap_w = np.full(len(state.is_leased), MAX_HOME_POWER_W, np.int32)
 
     def accept_ratios(self, frame: Envelopes, is_accepted: BoolArray) -> None:
-        ratios = 0 if frame.absorbed_var_per_kw is None else frame.absorbed_var_per_kw.clip(0)
-        np.copyto(self.var_per_kw, ratios, where=is_accepted)
+        if frame.absorbed_var_per_kw is None:
+            self.var_per_kw *= ~is_accepted
+        else:
+            ratios = select_answers(is_accepted, frame.absorbed_var_per_kw, self.var_per_kw)
+            np.maximum(ratios, 0, out=self.var_per_kw)
 
-    def update_export_caps(self, rating_va: Int32Array, powers: HomePowers) -> None:
+    def update_export_caps(self, homes: Homes, powers: HomePowers) -> None:
         """A home that has settled on its default absorbs nothing."""
-        state, ratios = self._state, self.var_per_kw
-        if ratios.any() or self._cap_w.min() < MAX_HOME_POWER_W:
-            ratios *= state.is_leased | (self.settled_w[EXPORT] > state.default_w[EXPORT])
-            inverters = InverterState.from_devices(
-                rating_va, powers.maximum_w.astype(np.int32), powers.actual_w, powers.load_w
-            )
-            self._cap_w[:] = inverters.compute_export_cap_w(ratios)
+        _update_caps(homes, powers, self._state, self.settled_w, self.var_per_kw, self._cap_w)
 
     def compute_absorbed_var(self, net_export_w: Float32Array) -> Float32Array:
         """An inverter that ignores its limit ignores this too."""
         return _compute_absorbed_var(net_export_w, self.settled_w[EXPORT], self.var_per_kw)
 
-    def apply_limits(self) -> None:
-        state = self._state
-        np.minimum(self.settled_w[EXPORT], self._cap_w, out=state.applied_w[EXPORT])
-        state.applied_w[IMPORT] = self.settled_w[IMPORT]
-        np.copyto(state.remembered_w, state.applied_w, where=state.is_leased)
+    def apply_limits(self, homes: Int64Array | None) -> None:
+        """Call this when `settled_w` has changed for `homes`. None selects every home."""
+        _apply_limits(self._state, self.settled_w, self._cap_w, homes)
+
+
+@inline_kernel
+def _compute_export_cap_w(powers: HomePowers, home: int, rating_va: int, var_per_kw: int) -> int:
+    """Return the largest export x with min(x + consumed, available)^2 + (k x)^2 <= spare^2.
+
+    `spare` is what charging leaves of `rating_va`, the sum of the solar and battery ratings.
+    """
+    zero = np.float32(0)
+    charging_w = max(narrow_int32(-powers.actual_w[BATTERY, home]), narrow_int32(0))
+    discharge_w = powers.maximum_w[BATTERY, home] * (charging_w == 0)
+    available_w = np.float32(narrow_int32(powers.maximum_w[SOLAR, home] + discharge_w))
+    devices_w = charging_w - powers.actual_w[EV_CHARGER, home]
+    consumed_w = np.float32(narrow_int32(powers.load_w[home] + devices_w))
+    spare_va = np.float32(narrow_int32(rating_va - charging_w))
+    ratio = np.float32(var_per_kw) / np.float32(1000)
+    squared_va, gain = spare_va * spare_va, np.float32(1) + ratio * ratio
+    root = np.sqrt(max(gain * squared_va - (ratio * consumed_w) * (ratio * consumed_w), zero))
+    spare_var = np.sqrt(max(squared_va - available_w * available_w, zero))
+    cap_w = max((root - consumed_w) / gain, spare_var / max(ratio, np.float32(1e-3)))
+    highest_w = np.float32(MAX_HOME_POWER_W)
+    return int(np.int32(min(cap_w, highest_w) if var_per_kw > 0 else highest_w))
+
+
+@inline_kernel
+def _apply_limit(state: ControllerState, settled_w: Int32Array, cap_w: int, home: int) -> None:
+    state.applied_w[EXPORT, home] = export_w = min(settled_w[EXPORT, home], cap_w)
+    state.applied_w[IMPORT, home] = import_w = settled_w[IMPORT, home]
+    if state.is_leased[home]:
+        state.remembered_w[EXPORT, home], state.remembered_w[IMPORT, home] = export_w, import_w
+
+
+@noalias_kernel
+def _update_caps(
+    homes: Homes,
+    powers: HomePowers,
+    state: ControllerState,
+    settled_w: Int32Array,
+    var_per_kw: Int32Array,
+    cap_w: Int32Array,
+) -> None:
+    for home in range(len(cap_w)):
+        is_above_default = settled_w[EXPORT, home] > state.default_w[EXPORT, home]
+        var_per_kw[home] *= state.is_leased[home] | is_above_default
+        rating_va = homes.solar_w[home] + homes.battery_w[home]
+        cap_w[home] = _compute_export_cap_w(powers, home, rating_va, var_per_kw[home])
+        _apply_limit(state, settled_w, cap_w[home], home)
+
+
+@noalias_kernel
+def _apply_limits(
+    state: ControllerState, settled_w: Int32Array, cap_w: Int32Array, homes: Int64Array | None
+) -> None:
+    for index in range(len(cap_w) if homes is None else len(homes)):
+        home = index if homes is None else homes[index]
+        _apply_limit(state, settled_w, cap_w[home], home)
 
 
 @kernel

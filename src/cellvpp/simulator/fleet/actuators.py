@@ -9,7 +9,7 @@ from cellvpp.arrays import (
     Int32Array,
 )
 from cellvpp.audit.true_state import APPLIED, REMEMBERED, ControllerState, HomePowers
-from cellvpp.compiler import borrowing_kernel, inline_kernel, kernel
+from cellvpp.compiler import borrowing_kernel, inline_kernel, kernel, noalias_kernel
 from cellvpp.market.home import DevicePowers
 from cellvpp.model.register import Register
 from cellvpp.simulator.field_settings import FieldModel
@@ -132,7 +132,7 @@ def enforce_envelope(
     return shift_towards(fixed, power_w, sum_powers(power_w))
 
 
-@kernel
+@noalias_kernel
 def _apply_changes(
     powers: HomePowers,
     state: ControllerState,
@@ -147,8 +147,7 @@ def _apply_changes(
     A controller curtails from its estimate of the available power, so the estimate's error is also
     in the output. That error is at most the curtailment, so an uncurtailed inverter has none.
     """
-    # New arrays cannot alias the inputs. The loop would need too many checks to vectorise.
-    actual_w, rounding_w = np.empty_like(powers.actual_w), np.empty_like(powers.rounding_w[0])
+    actual_w = powers.actual_w
     for home in range(len(errors_w)):
         baseline = compute_baseline(powers, state.applied_w, home)
         available_w = powers.maximum_w[SOLAR, home]
@@ -162,16 +161,8 @@ def _apply_changes(
             baseline, (battery_w, ev_w, narrow_int32(solar_w)), step_w[home], has_steps
         )
         is_connected = has_steps & (powers.minimum_w[EV_CHARGER, home] != 0)
-        rounding_w[home] = _compute_rounding_w(baseline, step_w[home]) * is_connected
-    _copy_row(rounding_w, powers.rounding_w[APPLIED])
-    _copy_row(rounding_w, powers.rounding_w[REMEMBERED])
-    _copy_row(actual_w.ravel(), powers.actual_w.ravel())
-
-
-@inline_kernel
-def _copy_row(source_w: Int32Array, target_w: Int32Array) -> None:
-    for index in range(len(source_w)):
-        target_w[index] = source_w[index]
+        rounding_w = _compute_rounding_w(baseline, step_w[home]) * is_connected
+        powers.rounding_w[APPLIED, home] = powers.rounding_w[REMEMBERED, home] = rounding_w
 
 
 @inline_kernel

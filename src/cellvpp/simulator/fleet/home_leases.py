@@ -21,7 +21,7 @@ from cellvpp.arrays import (
     UInt8Array,
 )
 from cellvpp.audit.true_state import BASELINE_MEMORY_S, ControllerState
-from cellvpp.compiler import kernel
+from cellvpp.compiler import kernel, noalias_kernel
 from cellvpp.leases.holder import Holders, accept_lease, create_holders
 from cellvpp.leases.terms import LeaseId
 from cellvpp.market.devices import DeviceTable
@@ -103,6 +103,9 @@ class HomeLeases:
     ) -> None:
         """Each home that has answered took its token at `polled_s` plus its `delay_s`."""
         _record_tokens(self._clocks.token_s, has_answered, polled_s, delay_s)
+
+    def update_oldest_token(self) -> None:
+        """Call this after a series of `record_tokens`."""
         self._oldest_token_s = _find_oldest_token_s(self._clocks.token_s, self.state.is_leased)
 
     def reboot_homes(self, homes: Int32Array, now_s: float) -> None:
@@ -136,7 +139,7 @@ class HomeLeases:
         if len(new_homes := np.flatnonzero(is_accepted > self.state.is_leased)):
             self.state.is_leased[new_homes] = True
             self._oldest_token_s = min(self._oldest_token_s, self._clocks.token_s[new_homes].min())
-        self.next_lapse_s = _find_earliest_s(self._envelopes.expiry_s, now_s)
+        _, self.next_lapse_s = _find_due(self._envelopes.expiry_s, now_s, now_s)
         self._settle_devices(None, now_s)
         return is_accepted
 
@@ -155,7 +158,7 @@ class HomeLeases:
         is_accepted = self._offer_lease(self._setpoints, frame, duration_s, is_offered, now_s)
         _copy_setpoints(table, frame.change_w, is_accepted, self.state.setpoint_w)
         self.has_new_commands = True
-        expiry_s = _find_earliest_s(self._setpoints.expiry_s, now_s)
+        _, expiry_s = _find_due(self._setpoints.expiry_s, now_s, now_s)
         self._next_setpoint_expiry_s = min(self._next_setpoint_expiry_s, expiry_s)
         self._expire_setpoints(now_s)
         return is_accepted
@@ -169,24 +172,24 @@ class HomeLeases:
         state, has_lapsed = self.state, None
         if now_s >= self.next_lapse_s:
             self._next_forget_s = min(self._next_forget_s, self.next_lapse_s + BASELINE_MEMORY_S)
-            has_lapsed = state.is_leased & (self._envelopes.expiry_s <= now_s)
+            has_lapsed, self.next_lapse_s = _find_due(self._envelopes.expiry_s, -np.inf, now_s)
+            has_lapsed &= state.is_leased
             homes = np.flatnonzero(has_lapsed)
             state.is_leased[homes] = state.setpoint_w[:, homes] = 0
             state.held_w[:, homes] = state.default_w[:, homes]
-            self.next_lapse_s = _find_earliest_s(self._envelopes.expiry_s, now_s)
             self._settle_devices(homes, now_s)
         self._expire_setpoints(now_s)
         if now_s >= self._next_forget_s:
             self._forget_envelopes(now_s)
         if self._is_settling and now_s > self._settled_s:
-            self._settled_s, due_s = now_s, self._settling.settled_at_s
-            self._settle_devices(np.flatnonzero(due_s <= now_s), now_s)
-            self._is_settling = bool(due_s.min() < np.inf)
+            is_due, next_due_s = _find_due(self._settling.settled_at_s, -np.inf, now_s)
+            self._settled_s, self._is_settling = now_s, next_due_s < np.inf
+            self._settle_devices(np.flatnonzero(is_due), now_s)
         return has_lapsed
 
     def report_leases(self, homes: Int64Array) -> tuple[UInt8Array, Int32Array, Int32Array]:
         """Return each home's status, and the epoch and sequence of its newest settled lease."""
-        return _report_leases(self.state.is_leased[homes], self._settling.settled_ids[homes])
+        return _report_leases(self.state.is_leased, self._settling.settled_ids, homes)
 
     def _offer_lease(
         self,
@@ -196,25 +199,26 @@ class HomeLeases:
         is_offered: BoolArray,
         now_s: float,
     ) -> BoolArray:
-        """Return the homes that accept."""
+        """Reduce `is_offered` to the homes that accept, and return it."""
         packed_id = frame.lease_id.pack()
         if isinstance(frame, Setpoints):
             packed_id = packed_id * REVISION_COUNT + frame.revision
         lease = (packed_id, float(frame.token.time_s))
-        duration_s = duration_s.repeat(np.diff(self._clocks.home_start))
-        return _offer_lease(self._clocks, holders, lease, duration_s, is_offered, now_s)
+        _offer_lease(self._clocks, holders, lease, duration_s.copy(), is_offered, now_s)
+        return is_offered
 
     def _expire_setpoints(self, now_s: float) -> None:
         if now_s >= self._next_setpoint_expiry_s:
-            expiry_s = self._setpoints.expiry_s
-            has_expired = (self._next_setpoint_expiry_s <= expiry_s) & (expiry_s <= now_s)
+            has_expired, self._next_setpoint_expiry_s = _find_due(
+                self._setpoints.expiry_s, self._next_setpoint_expiry_s, now_s
+            )
             self.state.setpoint_w[:, np.flatnonzero(has_expired)], self.has_new_commands = 0, True
-            self._next_setpoint_expiry_s = _find_earliest_s(expiry_s, now_s)
 
     def _forget_envelopes(self, now_s: float) -> None:
-        memory_s, expiry_s = BASELINE_MEMORY_S, self._envelopes.expiry_s
-        np.copyto(self.state.remembered_w, self.state.default_w, where=expiry_s <= now_s - memory_s)
-        self._next_forget_s = _find_earliest_s(expiry_s, now_s - memory_s) + memory_s
+        is_old, expiry_s = _find_due(self._envelopes.expiry_s, -np.inf, now_s - BASELINE_MEMORY_S)
+        homes = np.flatnonzero(is_old)
+        self.state.remembered_w[:, homes] = self.state.default_w[:, homes]
+        self._next_forget_s = expiry_s + BASELINE_MEMORY_S
 
     def _settle_devices(self, homes: Int64Array | None, now_s: float) -> None:
         if homes is not None and not len(homes):
@@ -222,10 +226,10 @@ class HomeLeases:
         state, leases, self.has_new_commands = self._settled, self._envelopes, True
         self._is_settling |= settle_homes(self._settling, state, leases, homes, now_s)
         if self.absorption:
-            self.absorption.apply_limits()
+            self.absorption.apply_limits(homes)
 
 
-@kernel
+@noalias_kernel
 def _offer_lease(
     clocks: _Clocks,
     holders: Holders,
@@ -233,17 +237,20 @@ def _offer_lease(
     duration_s: Float32Array,
     is_offered: BoolArray,
     now_s: float,
-) -> BoolArray:
+) -> None:
     """Each home times the lease from its own token, and ignores one that has already expired."""
     lease_id, gateway_token_s = lease
-    is_accepted = np.empty_like(is_offered)
-    for home in range(len(is_offered)):
-        token_s = min(clocks.token_s[home], gateway_token_s)
-        true_s = np.float64(duration_s[home]) * clocks.true_s_per_local_s[home]
-        is_valid = (token_s >= clocks.booted_at_s[home]) & (now_s < token_s + true_s)
-        is_valid &= is_offered[home]
-        is_accepted[home] = accept_lease(holders, home, lease_id, is_valid, token_s, true_s)
-    return is_accepted
+    first_cell, home_start = 0, clocks.home_start
+    for cell in range(len(duration_s)):
+        if cell + 1 < len(duration_s) and duration_s[cell + 1] == duration_s[cell]:
+            continue  # one long loop has fewer scalar remainders
+        for home in range(np.uint64(home_start[first_cell]), np.uint64(home_start[cell + 1])):
+            token_s = min(clocks.token_s[home], gateway_token_s)
+            true_s = np.float64(duration_s[cell]) * clocks.true_s_per_local_s[home]
+            is_valid = (token_s >= clocks.booted_at_s[home]) & (now_s < token_s + true_s)
+            is_valid &= is_offered[home]
+            is_offered[home] = accept_lease(holders, home, lease_id, is_valid, token_s, true_s)
+        first_cell = cell + 1
 
 
 @kernel
@@ -280,15 +287,19 @@ def _find_holders(holders: Holders, lease_id: int, setpoint_w: Int32Array) -> Bo
 
 
 @kernel
-def _find_earliest_s(times_s: Float64Array, after_s: float) -> float:
-    """Keep many running minima, because LLVM does not vectorise a reduction of floats."""
-    minima_s = np.full(_BLOCK_LENGTH, np.inf)
+def _find_due(times_s: Float64Array, start_s: float, now_s: float) -> tuple[BoolArray, float]:
+    """Mark the times from `start_s` to `now_s`, and return the earliest time after those.
+
+    It keeps many running minima, because LLVM does not vectorise a reduction of floats.
+    """
+    is_due, minima_s = np.empty(len(times_s), np.bool_), np.full(_BLOCK_LENGTH, np.inf)
     for start in range(0, len(times_s), _BLOCK_LENGTH):
-        block_s = times_s[start : start + _BLOCK_LENGTH]
-        for index in range(len(block_s)):
-            is_earlier = (block_s[index] > after_s) & (block_s[index] < minima_s[index])
-            minima_s[index] = block_s[index] if is_earlier else minima_s[index]
-    return float(minima_s.min())
+        for index in range(min(_BLOCK_LENGTH, len(times_s) - start)):
+            home = np.uint64(start + index)
+            time_s, minimum_s = times_s[home], minima_s[index]
+            is_due[home] = (start_s <= time_s) & (time_s <= now_s)
+            minima_s[index] = time_s if (now_s < time_s) & (time_s < minimum_s) else minimum_s
+    return is_due, float(minima_s.min())
 
 
 @kernel
@@ -312,11 +323,12 @@ def _find_oldest_token_s(tokens_s: Float64Array, is_leased: BoolArray) -> float:
 
 @kernel
 def _report_leases(
-    is_leased: BoolArray, settled_ids: Int64Array
+    is_leased: BoolArray, settled_ids: Int64Array, homes: Int64Array
 ) -> tuple[UInt8Array, Int32Array, Int32Array]:
-    statuses = np.empty(len(settled_ids), np.uint8)
+    statuses = np.empty(len(homes), np.uint8)
     epochs, sequences = np.empty(len(statuses), np.int32), np.empty(len(statuses), np.int32)
-    for home in range(len(statuses)):
-        statuses[home] = LEASED if is_leased[home] else LAPSED
-        epochs[home], sequences[home] = settled_ids[home] >> 32, settled_ids[home] & 0x7FFF_FFFF
+    for index in range(len(homes)):
+        home = np.uint64(homes[index])
+        statuses[index] = LEASED if is_leased[home] else LAPSED
+        epochs[index], sequences[index] = settled_ids[home] >> 32, settled_ids[home] & 0x7FFF_FFFF
     return statuses, epochs, sequences

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from cellvpp.arrays import SOLAR, Float32Array, Int32Array
+from cellvpp.arrays import SOLAR, Int32Array
 from cellvpp.audit.true_state import ControllerState, HomePowers
 from cellvpp.model.register import Register
 from cellvpp.simulator.field_settings import FieldSettings
@@ -39,7 +39,3 @@ class Inverters:
 
     def get_solar_limit_w(self, powers: HomePowers) -> Int32Array:
         return self.response.state.solar_limit_w if self.response else powers.maximum_w[SOLAR]
-
-    def add_reactive_power(self, export_var: Float32Array) -> None:
-        if self.response:
-            export_var += self.response.state.reactive_var

@@ -176,16 +176,19 @@ class ShardSimulation:
         homes.equipment.loads.set_reactive_power(
             homes.equipment.solar_time_s, reactive_var, float(reactive_ratio)
         )
-        load_var = reactive_var.copy()
-        homes.inverters.add_reactive_power(reactive_var)
+        load_var = reactive_var
+        if response := homes.inverters.response:
+            reactive_var = reactive_var + response.state.reactive_var
         if homes.leases.absorption:
-            reactive_var -= homes.leases.absorption.compute_absorbed_var(active_w)
+            reactive_var = reactive_var - homes.leases.absorption.compute_absorbed_var(active_w)
         homes.equipment.export_var = reactive_var
         injections = Injections(active_w, reactive_var, self._source_pu, FIXED_SHARES)
         injections = self._tap_changers.advance_to(self._scheduler.now_s, injections)
         homes.audit.start_step(injections, load_var, self._scheduler.now_s)
         row_time_s = self._get_trace_time_s()
-        export_limit_w = homes.leases.state.held_w[EXPORT].copy()  # can change between slices
+        export_limit_w = homes.leases.state.held_w[EXPORT]
+        if row_time_s is not None:
+            export_limit_w = export_limit_w.copy()  # it can change between slices
         for feeders in self._slices:
             yield
             solution = homes.equipment.network.try_solve_feeders(injections, feeders)
@@ -262,9 +265,7 @@ class ShardSimulation:
             self._conditions.compute_surge_fraction(event_time_s),
         )
         if homes.leases.absorption:
-            rating_va = self.grid.homes.solar_w + self.grid.homes.battery_w
-            homes.leases.absorption.update_export_caps(rating_va, equipment.powers)
-            homes.leases.absorption.apply_limits()
+            homes.leases.absorption.update_export_caps(self.grid.homes, equipment.powers)
         homes.actuate_devices(is_step=True)
         homes.audit.record_step()
         homes.update_change_range()

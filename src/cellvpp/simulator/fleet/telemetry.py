@@ -109,6 +109,7 @@ class TelemetryCollector:
             is_online = self.has_report | (is_online & polled.is_direct)
             # The gateway turns its own token into the end time that such a home is given.
             self._homes.leases.record_tokens(polled.is_polled & self.is_own, token.time_s, None)
+        self._homes.leases.update_oldest_token()
         offline = np.full_like(arrays["status"], OFFLINE)
         arrays["status"] = select_answers(is_online, arrays["status"], offline)
         if (read_s := arrays.pop(READ_TIME, None)) is not None:
@@ -190,7 +191,7 @@ class TelemetryCollector:
             # An inverter has one reactive mode at a time.
             can_absorb = bool(homes.leases.absorption) and not homes.inverters.response
             capabilities = np.uint8(REACTIVE_CONTROL * can_absorb)
-            arrays["capabilities"] = homes.polled.is_direct[indices] * capabilities
+            arrays["capabilities"] = homes.polled.is_direct.take(indices) * capabilities
         if self._needs_device_readings or self._needs_home_readings:
             arrays[READ_TIME] = np.full(len(indices), sensors.measured_s)
         return Answers(indices.astype(np.int32), devices, arrays)

@@ -95,8 +95,15 @@ def step_vehicles(
 
     Return the number of departures, and the number of those that lacked required energy.
     """
-    departure_count = undercharged_count = 0
+    departure_count = undercharged_count = active_count = 0
+    active = np.empty(len(vehicles.home), np.int64)
     for index in range(len(vehicles.home)):
+        is_surging = vehicles.surge_rank[index] < surge_fraction[np.uint32(vehicles.cell[index])]
+        was_connected = vehicles.is_scheduled[index] | vehicles.is_surging[index]
+        is_due = vehicles.departure_s[index] - solar_time_s <= vehicles.stay_s[index]
+        active[active_count] = index
+        active_count += was_connected | is_due | is_surging
+    for index in active[:active_count]:  # the others keep their powers of zero
         home = np.uint32(vehicles.home[index])
         required_wh = vehicles.required_wh[index]
         required_wh += powers.actual_w[EV_CHARGER, home] * (elapsed_s / HOUR_S)
