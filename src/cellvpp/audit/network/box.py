@@ -58,7 +58,8 @@ class Box(NamedTuple):
         active_w += load_alone.active_w
         reactive_var = load_alone.reactive_var
         if self.absorbed_var_per_kw is not None:
-            reactive_var = _subtract_absorption(reactive_var, active_w, self.absorbed_var_per_kw)
+            var_per_w = np.multiply(self.absorbed_var_per_kw, 1e-3, dtype=np.float32)
+            reactive_var = reactive_var - var_per_w * active_w.clip(min=0)
         if self.curve_var is not None:
             reactive_var = reactive_var + self.curve_var
         return load_alone._replace(active_w=active_w, reactive_var=reactive_var)
@@ -100,14 +101,3 @@ def _compute_device_power_w(
         lower_w = max(-np.float32(import_limit_w[home]), np.float32(minimum_w[home]))
         power_w[home] = upper_w if home_bit[home] & corner else lower_w
     return power_w
-
-
-@kernel
-def _subtract_absorption(
-    reactive_var: Float32Array, active_w: Float32Array, var_per_kw: Int32Array
-) -> Float32Array:
-    net_var = np.empty_like(reactive_var)
-    for home in range(len(net_var)):
-        var_per_w = np.float32(var_per_kw[home]) * np.float32(1e-3)
-        net_var[home] = reactive_var[home] - var_per_w * max(active_w[home], np.float32(0))
-    return net_var
