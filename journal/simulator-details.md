@@ -89,3 +89,8 @@ If no node fails in it, it also uses slow heartbeats and as few shards as possib
 
 Its order is lease and dispatch frames, meter readings, physics steps, and then the audit's worst cases. The
 verdict counts every skipped step and check.
+
+## Cost
+
+On a busy AMD EPYC, a million realistic homes and their audit take 0.25 to 0.4 cores and 560 MB of arrays, or 0.4 to
+0.5 cores and 690 MB with three phases (`python -m benchmarks.fleet_cost`, scaled from one shard).
