@@ -17,6 +17,7 @@ TUNED_ENVIRONMENT: Final = {
     # glibc: reuse the memory of large arrays instead of unmapping it and faulting it in again.
     "MALLOC_MMAP_THRESHOLD_": str(8 << 20),
     "MALLOC_TRIM_THRESHOLD_": str(32 << 20),
+    "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",  # transparent huge pages, for fewer TLB misses
 }
 
 _SWITCH_INTERVAL_S: Final = 50e-6
