@@ -22,6 +22,8 @@ from cellvpp.protocol.gateway_frames import (
 )
 from cellvpp.protocol.requests import GetCapacity, GetCell, GetHome, GetReport, ListFeeders
 from cellvpp.protocol.views import Capacity, CellView, FeederTable, HomeView, Report
+from cellvpp.simulator.field_events import CutCells
+from cellvpp.simulator.field_settings import FieldSettings
 from cellvpp.simulator.scenario import Scenario
 from cellvpp.simulator.virtual.checkers.promises import watch_promises
 from cellvpp.simulator.virtual.cluster import VirtualCluster
@@ -283,6 +285,18 @@ def test_random_values_cost_only_their_gateway(seed):
         and (limits_w[:, 1] >= 0).all()
         and (limits_w <= largest_w[:, : limits_w.shape[2]]).all()
     )
+
+
+def test_homes_that_return_over_slow_links_raise_no_alarm():
+    event = CutCells(at_s=0, cells=1, link="devices", duration_s=50)
+    field = FieldSettings(model="realistic")
+    cluster = VirtualCluster(Scenario(grid=GRID, field=field, events=(event,)))
+    cluster.wait_until_ready()
+    cluster.start_scenario()
+    cluster.run_for(50)
+    for _ in range(8):
+        cluster.run_for(2)
+        assert list_alarms(cluster) == []
 
 
 def test_homes_that_refuse_their_leases_count_as_lapsed_and_offer_nothing():

@@ -191,7 +191,7 @@ class CellHead:
         issuer = self.envelopes.issuer
         self.telemetry.store(gateway, frame, self.context.now_s)
         issuer.record_telemetry(gateway)
-        refusing_homes = gateway.home_indices[issuer.is_refusing[gateway.homes]]
+        refusing_homes = gateway.home_indices[issuer.find_alarm_homes(gateway)]
         self.envelopes.alarms.set_alarm(
             gateway, "home", refusing_homes, "holds no lease, although it was sent one"
         )

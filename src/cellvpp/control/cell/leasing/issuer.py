@@ -42,6 +42,7 @@ from cellvpp.protocol.gateway_frames import (
 from cellvpp.protocol.messages import GrantRequest
 
 _MAX_AWAITING_COUNT: Final = 1024  # earlier confirmations take effect, but get no answer
+_MAX_LINK_ROUND_TRIP_S: Final = 4.0
 
 
 class _HomeClass(NamedTuple):
@@ -109,6 +110,11 @@ class EnvelopeIssuer:
         since_s[telemetry.status[homes] != LAPSED] = np.inf
         self._unconfirmed_since_s[homes] = since_s  # a copy if `homes` is an index array
         self.is_refusing[homes] = since_s < context.now_s - context.timing.renewal_s / 2
+
+    def find_alarm_homes(self, gateway: Gateway) -> BoolArray:
+        """Mark the homes that have refused for longer than a slow link and two polls explain."""
+        timeout_s = 2 * self._context.timing.renewal_s + _MAX_LINK_ROUND_TRIP_S
+        return self._unconfirmed_since_s[gateway.homes] < self._context.now_s - timeout_s
 
     def find_reachable_homes(self) -> BoolArray:
         """Mark the homes that get a lease in the next round, if their cell has a grant."""
