@@ -3,16 +3,16 @@
 from typing import Final
 
 import numpy as np
+from numpy.typing import ArrayLike
 
-from cellvpp.arrays import KIND_COUNT, Int32Array, Int64Array
+from cellvpp.arrays import KIND_COUNT, Float64Array, Int32Array, Int64Array
 from cellvpp.compiler import kernel
 from cellvpp.market.offers import DOWN, UP
 
 CORRECTION_PERIOD_S: Final = 1.0  # at which meters are read and a target is cleared again
-# A correction is worth its frames from this fraction of the power, plus a power per home. They are
-# a quarter and a half of the tolerances of a target.
-_MATERIAL_FRACTION: Final = 0.005
-_MATERIAL_HOME_W: Final = 1.0
+# The tolerance of a target. Every comparison of two powers is a multiple of it.
+RELATIVE_TOLERANCE: Final = 0.02
+HOME_TOLERANCE_W: Final = 2.0
 
 
 @kernel
@@ -49,4 +49,11 @@ def clip_to_offers(change_w: int, available_w: Int64Array) -> int:
 
 
 def is_material_change(change_w: float, power_w: float, home_count: int) -> bool:
-    return abs(change_w) > _MATERIAL_FRACTION * abs(power_w) + _MATERIAL_HOME_W * home_count
+    """A correction is worth its frames well before the error reaches the tolerance."""
+    return bool(abs(change_w) > compute_tolerance_w(power_w / 2, home_count) / 2)
+
+
+def compute_tolerance_w(power_w: ArrayLike, home_count: ArrayLike) -> Float64Array:
+    return np.asarray(
+        RELATIVE_TOLERANCE * np.abs(power_w) + np.multiply(HOME_TOLERANCE_W, home_count)
+    )

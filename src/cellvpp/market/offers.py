@@ -4,9 +4,9 @@ from collections.abc import Callable
 from typing import Any, Final, NamedTuple, TypeVar
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
-from cellvpp.arrays import KIND_COUNT, Int32Array, Int64Array
+from cellvpp.arrays import KIND_COUNT, Float64Array, Int32Array, Int64Array
 
 UP: Final = 0  # more export
 DOWN: Final = 1
@@ -49,6 +49,11 @@ def create_offers(row_count: int) -> Offers:
 def compute_default_export_w(offers: Offers) -> Int64Array:
     """Return the net export of each row's known homes on their default limits."""
     return offers.baseline_w + offers.fallback_w + offers.lapse_change_w
+
+
+def split_by_side(change_w: ArrayLike) -> Float64Array:
+    """Return each of `change_w` as its magnitudes up and down, in shape (changes, 2)."""
+    return np.outer(np.asarray(change_w), (1.0, -1.0)).clip(0)
 
 
 def map_fields(function: Callable[..., NDArray[Any]], *records: _Record) -> _Record:

@@ -85,10 +85,10 @@ class AcceptedRevision(Entry, frozen=True, tag=14):
 
 
 class TrackingState(Entry, frozen=True, tag=15):
-    """What a new cell head needs to continue the closed loop. Ages count from this entry."""
+    """What a new cell head needs to continue learning. Ages count from this entry."""
 
     response: Float64Array  # (kinds, knots)
-    covariance: Float64Array  # (kinds, knots, knots)
+    retired_covariance: Float64Array | None  # stored by 0.3.0
     link_delay_s: float
     residual_w: float
     command_age_s: Float64Array  # (commands,)
@@ -97,7 +97,7 @@ class TrackingState(Entry, frozen=True, tag=15):
 
 
 class OpenLoop(Entry, frozen=True, tag=17):
-    """Discards the `TrackingState`."""
+    """Discards the `TrackingState`, because the field is exact."""
 
 
 class UnresponsiveDevices(Entry, frozen=True, tag=16):

@@ -3,9 +3,11 @@
 from msgspec.structs import replace
 
 from cellvpp.model.topology import DISPATCHER_GROUP
-from cellvpp.protocol.messages import MeteredBaseline, Summary
+from cellvpp.protocol.messages import MeteredBaseline, Shares, Summary
 from cellvpp.protocol.views import Report
+from cellvpp.simulator.field_events import CloudEdge
 from tests.control.support import hold_messages, start_cluster
+from tests.simulator.virtual.clusters import record_messages
 
 
 def test_head_survives_correcting_a_dispatch_that_addressed_no_shard():
@@ -18,3 +20,19 @@ def test_head_survives_correcting_a_dispatch_that_addressed_no_shard():
     assert cluster.send_request(target, Report).accepted_mw == 0
     cluster.run_for(2)
     assert cluster.list_heads(DISPATCHER_GROUP) == [head]
+
+
+def test_corrections_of_a_new_head_follow_those_of_the_previous_one():
+    cluster = start_cluster([CloudEdge(at_s=0, solar_systems=1400, ramp_s=30)])
+    messages, numbers = record_messages(cluster, Shares), []
+    for _ in range(2):
+        node_id = cluster.find_head_node(DISPATCHER_GROUP)
+        messages.clear()
+        target = replace(cluster.create_target(0), export_change_mw=None, net_export_mw=1.0)
+        cluster.send_request(target, Report, node_id)
+        cluster.run_for(6)
+        numbers.append({message.terms.correction for message in messages} - {0})
+        cluster.kill_node(node_id)
+        cluster.nodes[node_id].start()
+        cluster.run_for(4)
+    assert max(numbers[0]) < min(numbers[1])

@@ -13,17 +13,17 @@ from cellvpp.simulator.virtual.cluster import VirtualCluster
 from cellvpp.simulator.virtual.run import VirtualRun
 
 
-def play_cut(target_mw, duration_s):
-    """Return the excess over the target in kW, from 16 s on: at each interval's end, and step."""
+def play_cut(target_mw, duration_s, at_s=2, *events):
+    """Return the excess over the target in kW, 14 s after the cut: by interval, and by step."""
     scenario = Scenario(
-        duration_s=56,
+        duration_s=at_s + 54,
         grid=GridSpec(homes=3600, cells=18, feeders=3),
         desk=DeskTable(targets=(Target(0, target_mw),)),
-        events=(FieldLink(at_s=2, duration_s=duration_s, offline=0.2),),
+        events=(FieldLink(at_s=at_s, duration_s=duration_s, offline=0.2), *events),
     )
     cluster = VirtualCluster(scenario)
     watch_promises(cluster)
-    intervals = list_true_intervals(VirtualRun(cluster).play_to_end())[4:]
+    intervals = list_true_intervals(VirtualRun(cluster).play_to_end())[at_s // 4 + 4 :]
     end_w = np.array([interval.tracking.true_w for interval in intervals])
     step_w = np.concatenate([interval.change_w for interval in intervals])
     return [np.sign(target_mw) * (true_w / 1000 - 1000 * target_mw) for true_w in (end_w, step_w)]
@@ -41,3 +41,9 @@ def test_helping_lapses_leave_a_shortfall_while_the_last_lease_is_in_doubt():
     end_kw, step_kw = play_cut(-3, 60)
     assert end_kw.min() > -130
     assert max(end_kw.max(), step_kw.max()) < 25
+
+
+def test_earlier_slow_link_does_not_bring_the_offset_forward():
+    slow_link = FieldLink(at_s=2, duration_s=14, cells=3, delay_s=2)
+    _, step_kw = play_cut(0.2, 27, 42, slow_link)
+    assert step_kw.max() < play_cut(0.2, 27, 42)[1].max() + 10

@@ -8,7 +8,7 @@ from cellvpp.control.formatting import convert_to_mega
 from cellvpp.control.host.context import HeadContext
 from cellvpp.market.clearing import is_material_change
 from cellvpp.market.endurance import compute_exhaustion_s
-from cellvpp.market.offers import BAND_NAMES, DOWN, UP, Offers, sum_rows
+from cellvpp.market.offers import BAND_NAMES, DOWN, UP, Offers, split_by_side, sum_rows
 from cellvpp.market.setpoints import split_shares
 from cellvpp.market.shortfall import (
     attribute_shortfall,
@@ -56,8 +56,8 @@ def build_report(
     # A cell that returns within the interval is corrected towards the target.
     lost_w = offers.lost_w[unavailable_count > 0]
     lost_w = np.where(lost_w.any(axis=1, keepdims=True), lost_w, np.inf).sum(axis=0)
-    corrections_w = np.outer([-pending_w, target_w - expected_w], (1, -1)).clip(0)
-    doubt_w = np.maximum(estimate.common_w, np.minimum(corrections_w[1], lost_w)) + corrections_w[0]
+    uncorrected_w, missing_w = split_by_side([-pending_w, target_w - expected_w])
+    doubt_w = np.maximum(estimate.common_w, np.minimum(missing_w, lost_w)) + uncorrected_w
     doubt_w += combine_spans_w(estimate.squared_spans_w2, estimate.independent_w)
     doubt_w += estimate.bias_w + combine_spans_w(estimate.saturation_w2)
     kind_w = split_shares(execution.share_w, offers.available_w).sum(axis=0)

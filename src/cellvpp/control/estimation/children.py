@@ -5,12 +5,11 @@ change. A child without a valid offer is unreachable, and is estimated cell by c
 shard renew together, and each one's leases end its own extension after the child's *base* expiry.
 """
 
-from typing import Final
-
 import numpy as np
 
 from cellvpp.arrays import SOLAR, BoolArray, Float64Array, Int32Array, Int64Array
 from cellvpp.control.estimation.spans import Holders, estimate_holders, forecast_holders
+from cellvpp.market.clearing import RELATIVE_TOLERANCE
 from cellvpp.market.offers import (
     DOWN,
     UP,
@@ -25,8 +24,6 @@ from cellvpp.model.index import ModelIndex
 from cellvpp.protocol.entries import UnreachableChildren
 from cellvpp.protocol.forecast import Estimate, Forecast, compute_leads_s, create_forecast
 from cellvpp.protocol.messages import Summary
-
-MATERIAL_BASELINE_CHANGE: Final = 0.02  # relative; the tolerance of a target
 
 
 class OfferTable:
@@ -174,7 +171,7 @@ class OfferTable:
         if logged_w is None or logged_w.shape != baselines_w.shape:
             return baselines_w
         change_w = np.abs(baselines_w - logged_w)
-        has_moved = change_w.sum() > MATERIAL_BASELINE_CHANGE * np.abs(baselines_w).sum()
+        has_moved = change_w.sum() > RELATIVE_TOLERANCE * np.abs(baselines_w).sum()
         return baselines_w if has_moved or change_w[~self.find_reachable(now_s)].any() else None
 
     def inherit_estimates(

@@ -1,7 +1,12 @@
 import numpy as np
 import pytest
 
-from cellvpp.control.cell.endurance.daily_profile import COLUMN_COUNT, IRRADIANCE, DailyProfile
+from cellvpp.control.cell.endurance.daily_profile import (
+    COLUMN_COUNT,
+    IRRADIANCE,
+    LOAD,
+    DailyProfile,
+)
 
 LEADS_H = np.array([0, 0.5, 1, 2])
 
@@ -33,3 +38,15 @@ def test_cloud_scales_the_profile():
 @pytest.mark.parametrize("hour", [8, 12, 16])
 def test_forecast_without_history_does_not_overstate_solar(hour):
     assert (forecast_irradiance(hour, 0) <= compute_irradiance(hour + LEADS_H) + 1e-6).all()
+
+
+@pytest.mark.parametrize("history_s", [310, 620, 3000])
+def test_step_of_a_dispatch_is_not_extended_over_hours(history_s):
+    profile = DailyProfile()
+    for time_s in range(0, history_s, 15):
+        sample = np.full(COLUMN_COUNT, 0.5 if time_s > history_s - 40 else 0.9)
+        sample[[IRRADIANCE, LOAD]] = 0.8, 500 + 20 * (time_s > history_s - 40)
+        profile.record_sample(sample, time_s)
+    forecast = profile.compute_forecast(3600 * LEADS_H[:3])
+    assert forecast[:, LOAD + 1 :] == pytest.approx(0.5)
+    assert forecast[:, LOAD] == pytest.approx(520, rel=0.1)

@@ -8,6 +8,7 @@ from cellvpp.audit.false_report import find_false_reports
 from cellvpp.audit.true_power import list_true_intervals
 from cellvpp.consensus.messages import GroupMessage
 from cellvpp.grid.spec import GridSpec
+from cellvpp.protocol import entries
 from cellvpp.protocol.gateway_frames import Setpoints
 from cellvpp.protocol.requests import ListUnresponsive
 from cellvpp.protocol.unresponsive import UnresponsivePage
@@ -152,3 +153,18 @@ def test_lapse_without_a_quorum_is_no_residual():
     cluster.run_for(76)
     assert not cluster.fleet.machine.simulations[0].homes.leases.state.is_leased.any()
     assert abs(head.tracker.observer.compute_residual_w(head.context.now_s)) < 50_000
+
+
+def test_new_head_tests_and_readmits_devices_that_were_logged_as_unresponsive():
+    run = start_run(700, (Target(0, -0.8),), model="ideal")
+    old = get_cell_head(run)
+    flags = np.zeros(3000, np.uint8)
+    flags[old.telemetry.table.home[:20]] = 1 << BATTERY
+    old.context.commit(entries.UnresponsiveDevices(flags), lambda: None)
+    run.cluster.run_for(1)
+    run.cluster.kill_node(old.context.settings.node_id)
+    run.cluster.run_for(4)
+    compliance = get_cell_head(run).envelopes.offering.compliance
+    assert len(compliance.unresponsive) == 20
+    run.cluster.run_for(150)
+    assert len(compliance.unresponsive) <= 17

@@ -11,7 +11,7 @@ AVAILABLE_W = np.array([[10**7, 0, 0], [10**7, 0, 0]])
 
 @pytest.mark.parametrize("meter_gain", [0, -1])
 def test_undetected_meter_fault_has_a_bounded_effect(meter_gain):
-    observer = PlantObserver(np.array([False]))
+    observer = PlantObserver(1)
     law, zeros = ControlLaw(observer, HOME_COUNT), np.zeros(1)
     for now_s in range(200):
         law.record_share(SHARE_W, now_s)

@@ -9,7 +9,7 @@ import numpy as np
 
 from cellvpp.arrays import Float64Array, Int32Array, Int64Array
 from cellvpp.control.cell.telemetry_store import TelemetryStore
-from cellvpp.control.estimation.children import MATERIAL_BASELINE_CHANGE
+from cellvpp.market.clearing import RELATIVE_TOLERANCE
 from cellvpp.protocol.entries import HomeDigest
 
 MAX_COHORT_COUNT: Final = 64  # about one for each round of `baseline_memory_s`
@@ -41,9 +41,7 @@ def has_changed(digest: HomeDigest, logged: HomeDigest | None) -> bool:
     totals_w, logged_w = np.array(
         [(entry.default_export_w, entry.lapse_change_w) for entry in (digest, logged)]
     )
-    has_moved = (
-        np.abs(totals_w - logged_w).sum() > MATERIAL_BASELINE_CHANGE * np.abs(totals_w).sum()
-    )
+    has_moved = np.abs(totals_w - logged_w).sum() > RELATIVE_TOLERANCE * np.abs(totals_w).sum()
     return bool(has_moved or (digest.expired_counts != logged.expired_counts).any())
 
 

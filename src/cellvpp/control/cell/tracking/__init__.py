@@ -1,1 +1,1 @@
-"""The closed loop that makes a shard's true change follow its shares. See `docs/dispatch.md`."""
+"""The feedback that makes a shard's true change follow its shares. See `docs/dispatch.md`."""

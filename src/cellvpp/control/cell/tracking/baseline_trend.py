@@ -8,11 +8,10 @@ import numpy as np
 from cellvpp.arrays import BoolArray, Float64Array, Int64Array
 from cellvpp.control.cell.tracking.readings import ShardReading
 
-_SLOPE_TIME_CONSTANT_S: Final = 0.5
 # A slope is limited to the larger of these; `journal/dispatcher-reports.md` compares other values.
 _MAX_SLOPE_GROWTH: Final = 4.0  # times the slope before the readings' delay spread
 _MAX_NEW_SLOPE_HOME_W_PER_S: Final = 25.0
-_SLOPE_HISTORY_LENGTH: Final = 12
+_SLOPE_HISTORY_LENGTH: Final = 6  # readings; about the lead of a report
 
 
 class BaselineTrend:
@@ -30,10 +29,8 @@ class BaselineTrend:
         mean_w[~is_usable] = np.nan
         if (elapsed_s := reading.time_s - age_s - self._measured_s) > 0:
             raw_slope_w_per_s = self._sum_homes(mean_w - self._mean_w) / elapsed_s
-            slope_w_per_s = self._limit_slope(raw_slope_w_per_s, round(2 * age_s / elapsed_s))
+            self.slope_w_per_s = self._limit_slope(raw_slope_w_per_s, round(2 * age_s / elapsed_s))
             self._raw_slopes_w_per_s.appendleft(raw_slope_w_per_s)
-            weight = -np.expm1(-elapsed_s / _SLOPE_TIME_CONSTANT_S)
-            self.slope_w_per_s += float(weight * (slope_w_per_s - self.slope_w_per_s))
         self._measured_s, self._mean_w = reading.time_s - age_s, mean_w
 
     def compute_drift_w(self, offered_mean_w: Float64Array, now_s: float) -> float:
@@ -43,12 +40,12 @@ class BaselineTrend:
     def predict_step_w(self, time_s: float) -> float:
         """Return the movement from the newest reading to `time_s`, or 0 if that is out of date."""
         lead_s = time_s - self._measured_s
-        return self.slope_w_per_s * lead_s if lead_s < _SLOPE_HISTORY_LENGTH else 0.0
+        return self.slope_w_per_s * lead_s if lead_s < 2 * _SLOPE_HISTORY_LENGTH else 0.0
 
     def compute_error_w(self, time_s: float) -> float:
         """Return the error at `time_s` if the slope changes as much as it recently has."""
-        slopes_w_per_s = list(self._raw_slopes_w_per_s)[:5]
-        return float(np.ptp(slopes_w_per_s) * min(time_s - self._measured_s, 5) / 2)
+        lead_s = min(time_s - self._measured_s, _SLOPE_HISTORY_LENGTH)
+        return float(np.ptp(self._raw_slopes_w_per_s) * lead_s / 2)
 
     def _limit_slope(self, slope_w_per_s: float, spread_count: int) -> float:
         """Link delays spread a step over `spread_count` readings; only a ramp lasts longer."""

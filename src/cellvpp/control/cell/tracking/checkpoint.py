@@ -1,4 +1,4 @@
-"""Carries the state of the closed loop through a failover, in the cell group's log."""
+"""Carries what a shard has learnt through a failover, in the cell group's log."""
 
 from typing import Final
 
@@ -12,9 +12,6 @@ from cellvpp.control.cell.tracking.observer import PlantObserver
 from cellvpp.control.host.context import HeadContext
 from cellvpp.protocol.entries import OpenLoop, TrackingState, UnresponsiveDevices
 
-# Clocks differ between nodes, so a new head assumes this age of the newest `TrackingState`.
-_ASSUMED_AGE_S: Final = 2.0
-_LEARNING_PAUSE_S: Final = 8.0  # until the error of that assumption has decayed
 # `UnresponsiveDevices` has a byte per home, so a small change waits for this period.
 _FLAG_PERIOD_S: Final = 120.0
 _URGENT_FLAG_FRACTION: Final = 0.005  # of the homes
@@ -39,7 +36,7 @@ class TrackingCheckpoints:
         observer, now_s = self._observer, self._context.now_s
         entry = TrackingState(
             observer.model.values,
-            observer.model.covariance,
+            None,
             observer.model.link_delay_s,
             observer.compute_residual_w(now_s),
             now_s - observer.commands.sent_s,
@@ -61,10 +58,12 @@ class TrackingCheckpoints:
             self._logged_devices = self._compliance.unresponsive
         if not (entry := self._state.tracking):
             return
-        observer, logged_s = self._observer, self._context.now_s - _ASSUMED_AGE_S
-        observer.model.restore_moments(entry.response, entry.covariance)
+        # Clocks differ, so assume the entry's mean age. Learning waits for that error to decay.
+        observer, interval_s = self._observer, self._context.timing.dispatch_interval_s
+        logged_s = self._context.now_s - interval_s / 2
+        observer.model.restore_values(entry.response)
         observer.model.link_delay_s = entry.link_delay_s
-        observer.learns_from_s = self._context.now_s + _LEARNING_PAUSE_S
+        observer.learns_from_s = self._context.now_s + 2 * interval_s
         observer.restore_residual(entry.residual_w, logged_s)
         weights = home_counts / max(home_counts.sum(), 1)
         for age_s, kind_w in zip(entry.command_age_s, entry.commands_w, strict=True):

@@ -15,7 +15,7 @@ from cellvpp.market.offers import DOWN, UP
 
 # By kind, the part of a step that is achieved at the horizon. Its inverse is the overdrive.
 _HORIZON_FRACTIONS: Final = np.array([0.7, 0.9, 0.5])
-_SHARE_WINDOW_S: Final = 120.0
+_SHARE_WINDOW_S: Final = 120.0  # about one swing of a regulation signal
 # Feedback is bounded by this fraction of the largest share in the window, plus a power per home.
 _MAX_FEEDBACK_FRACTION: Final = 0.35
 _MAX_FEEDBACK_HOME_W: Final = 20.0
@@ -24,10 +24,8 @@ _MAX_COMMAND_RATIO: Final = 2.0  # of one kind's command to that share, whatever
 _HEADROOM_HORIZON_COUNT: Final = 2.5
 _MAX_HEADROOM_FRACTION: Final = 0.03  # of the solar power on offer
 _PROBE_FRACTION: Final = 0.1  # of the batteries' unused upward offer, which covers the probe
-_PROBE_HOME_W: Final = 25.0
-_PROBE_DURATION_S: Final = 30.0
-_PROBE_RAMP_S: Final = 16.0
-_PROBE_START_SCALE: Final = 0.05
+_PROBE_HOME_W: Final = 25.0  # well above the noise of the meters
+_PROBE_DURATION_S: Final = 30.0  # twice the slowest response; it rises for the first half
 
 
 class ControlLaw:
@@ -87,7 +85,7 @@ class ControlLaw:
         self.probe_end_s = min(self.probe_end_s, now_s + _PROBE_DURATION_S)
         # It starts small, because batteries can cover it only as well as the response is known.
         elapsed_s = now_s + _PROBE_DURATION_S - self.probe_end_s
-        scale = np.interp(elapsed_s, (0, _PROBE_RAMP_S), (_PROBE_START_SCALE, 1))
+        scale = np.interp(elapsed_s, (0, _PROBE_DURATION_S / 2), (0, 1))
         return float(-probe_w * scale * (now_s < self.probe_end_s))
 
     def _compute_feedback_w(self, share_w: float, now_s: float) -> float:

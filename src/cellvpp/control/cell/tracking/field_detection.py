@@ -6,13 +6,11 @@ import numpy as np
 
 from cellvpp.arrays import BoolArray, Float64Array, Int32Array
 from cellvpp.control.cell.tracking.readings import ShardReading
+from cellvpp.market.clearing import compute_tolerance_w
 from cellvpp.market.offers import sum_spans
 from cellvpp.model.gateway_scope import GatewayScope
 from cellvpp.protocol.gateway_frames import NO_ANSWER, MeterReading
 
-# A reading matches a command within this fraction, plus a power per home.
-_TOLERANCE_FRACTION: Final = 0.02
-_TOLERANCE_HOME_W: Final = 2.0
 _MIN_STEP_TOLERANCE_COUNT: Final = 3  # a smaller step could match in spite of a lag
 _MIN_MATCH_COUNT: Final = 3  # of consecutive periodic readings
 
@@ -30,7 +28,7 @@ class FieldDetector:
     ) -> bool:
         """Return whether most of `gateway` has missed its confirmed change in two dispatches."""
         confirmed_w = sum_spans(answers_w * (answers_w != NO_ANSWER), gateway.home_start)
-        tolerance_w = _TOLERANCE_FRACTION * abs(confirmed_w) + _TOLERANCE_HOME_W * frame.home_count
+        tolerance_w = compute_tolerance_w(confirmed_w, frame.home_count)
         is_mismatch = np.abs(frame.change_w - confirmed_w) > tolerance_w
         is_mismatch &= frame.home_count == sum_spans(
             (answers_w != NO_ANSWER).astype(np.int32), gateway.home_start
@@ -46,8 +44,7 @@ class FieldDetector:
     def detect_instant_response(self, reading: ShardReading, band_w: Float64Array) -> bool:
         """Return whether the newest readings have matched the commands `band_w` across a step."""
         command_w, change_w = band_w.sum(axis=1), reading.change_w
-        tolerance_w = _TOLERANCE_FRACTION * np.abs(command_w).sum()
-        tolerance_w += _TOLERANCE_HOME_W * reading.home_count.sum()
+        tolerance_w = float(compute_tolerance_w(command_w, reading.home_count).sum())
         if not np.abs(change_w - command_w).sum() <= tolerance_w:
             if not self._is_step_partly_read(change_w, command_w, tolerance_w):
                 self._matched_commands_w = []

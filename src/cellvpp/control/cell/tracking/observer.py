@@ -16,28 +16,18 @@ from cellvpp.arrays import KIND_COUNT, BoolArray, Float64Array
 from cellvpp.control.cell.tracking.commands import CommandHistory
 from cellvpp.control.cell.tracking.readings import ShardReading
 from cellvpp.control.cell.tracking.response import ResponseModel, compute_knot_weights
+from cellvpp.market.clearing import HOME_TOLERANCE_W
 
-_RESIDUAL_TIME_CONSTANT_S: Final = 1.5
-_RESIDUAL_TIMEOUT_S: Final = 12.0  # without a usable reading, after which the residual is halved
-_COARSE_SAMPLING_S: Final = 1.0
-_SAMPLE_COUNT: Final = 12
+_RESIDUAL_TIME_CONSTANT_S: Final = 1.0  # about one reading, because large sums have little noise
+_SAMPLE_COUNT: Final = 12  # after as many seconds without a usable reading, the residual is halved
 _MAX_EXTRAPOLATION: Final = 1.5  # from the homes with usable readings to all offering homes
 # The response is fitted to `reading - _WHITENING * previous reading`, which removes slow errors.
 _WHITENING: Final = 0.8
-_HOME_NOISE_W: Final = 10.0  # of one home's reading; independent between homes
-_HOME_DISTURBANCE_W: Final = 0.15  # the same in all homes, so it dominates in a large shard
-_RELATIVE_NOISE: Final = 0.005  # of a kind's change
-_SHAPE_NOISE: Final = 0.15  # of its movement since the previous reading
-_GAIN_ADAPTATION: Final = 0.2  # of a reading's relative error
-_GAIN_FLOOR_HOME_W: Final = 30.0  # a smaller change says little about the gain
-_HOME_TIMING_ERROR_W: Final = 3.0  # at which a reading has half of its weight in the residual
-
-# Terms of the error bound. All but the first are independent, and add in quadrature.
-_HOME_BIAS_W: Final = 2.0
-_HOME_ERROR_W: Final = 50.0  # independent between homes
-_TRANSIENT_ERROR: Final = 0.12  # of the movement that no reading has shown yet
-_RELATIVE_ERROR: Final = 0.012
-_HOME_CORRECTION_W: Final = 4.5  # of the corrections that are predicted to follow a report
+_HOME_NOISE_W: Final = 10.0  # of one home's reading from one second to the next; independent
+_RELATIVE_NOISE: Final = 0.005  # of a kind's change, by which no candidate fits the true response
+_GAIN_ADAPTATION: Final = 0.2  # of a reading's relative error, so a gain follows in five readings
+_SMALL_CHANGE_HOME_W: Final = 30.0  # a smaller change says little about the response
+_HOME_ERROR_W: Final = 50.0  # independent; a meter's 2% of a few kilowatts
 
 
 class _Sample(NamedTuple):
@@ -50,13 +40,9 @@ class _Sample(NamedTuple):
 class PlantObserver:
     """Learns `model` from the readings and from `commands`, to which the tracker appends."""
 
-    def __init__(self, has_polled_homes: BoolArray) -> None:
-        self.has_polled_homes, cell_count = has_polled_homes, len(has_polled_homes)
+    def __init__(self, cell_count: int) -> None:
         self.model = ResponseModel()
-        self.model.assume_instant_response()
         self.commands = CommandHistory(cell_count)
-        # The change that meters show and no setpoint has caused.
-        self.uncommanded_w = np.zeros((cell_count, KIND_COUNT))
         self.learns_from_s = -np.inf
         self._samples: deque[_Sample] = deque(maxlen=_SAMPLE_COUNT)
         self._previous: tuple[ShardReading, BoolArray, float] | None = None
@@ -65,19 +51,15 @@ class PlantObserver:
         self, reading: ShardReading, is_usable: BoolArray, age_s: float, offering_count: int
     ) -> None:
         """Update the response and the residual from the cells in `is_usable`."""
-        reading = reading._replace(
-            change_w=reading.change_w - self.uncommanded_w.sum(axis=1),
-            kind_change_w=reading.kind_change_w - self.uncommanded_w,
-        )
         has_kinds = is_usable & np.isfinite(reading.kind_change_w).all(axis=1)
-        timing_errors_w = self._compute_timing_errors_w(reading.time_s, age_s)
         if reading.time_s >= self.learns_from_s and has_kinds.any():
-            self._learn_response(reading, has_kinds, age_s, timing_errors_w)
+            self._learn_response(reading, has_kinds, age_s)
         self._previous = reading, has_kinds, age_s
         scale = min(offering_count / reading.home_count[is_usable].sum(), _MAX_EXTRAPOLATION)
         regressors_w = self._compute_regressors_w(reading.time_s, age_s, is_usable)
         change_w = reading.change_w[is_usable].sum()
-        weight = 1 / (1 + (timing_errors_w.sum() / (_HOME_TIMING_ERROR_W * offering_count)) ** 2)
+        error_w = np.vdot(self._compute_timing_errors_w(reading.time_s, age_s), self.model.values)
+        weight = 1 / (1 + (float(error_w) / (HOME_TOLERANCE_W * offering_count)) ** 2)
         self._samples.append(
             _Sample(reading.time_s, scale * regressors_w, scale * change_w, weight)
         )
@@ -85,7 +67,6 @@ class PlantObserver:
     def reset_response(self) -> None:
         """Assume an instant response, until readings contradict it."""
         self.model = ResponseModel()
-        self.model.assume_instant_response()
         self._samples.clear()
 
     def restore_residual(self, residual_w: float, now_s: float) -> None:
@@ -102,7 +83,7 @@ class PlantObserver:
     def compute_residual_w(self, now_s: float) -> float:
         """Compare recent readings with the present response, so that no error counts twice."""
         ages_s = np.array([now_s - sample.time_s for sample in self._samples])
-        weights = np.exp((_RESIDUAL_TIMEOUT_S - ages_s) / _RESIDUAL_TIME_CONSTANT_S)
+        weights = np.exp((_SAMPLE_COUNT - ages_s) / _RESIDUAL_TIME_CONSTANT_S)
         weights *= [sample.weight for sample in self._samples]
         return float(weights @ self._compute_residuals_w() / (weights.sum() + 1))
 
@@ -118,26 +99,20 @@ class PlantObserver:
         kind_w: Float64Array = (regressors_w * self.model.values).sum(axis=1)
         return kind_w
 
-    def compute_bias_w(
-        self, time_s: float, now_s: float, offering_count: int, has_corrections: bool
-    ) -> Float64Array:
+    def compute_bias_w(self, time_s: float, offering_count: int) -> Float64Array:
         """Return how far the true change at `time_s` may be above and below the prediction."""
         model, kind_w = self.model, self.predict_kinds_w(time_s)
-        transient_w = kind_w - self.predict_kinds_w(now_s - model.link_delay_s)
         residuals_w = self._compute_residuals_w()[-_SAMPLE_COUNT // 3 :]
         margins_w = (
             np.ptp(residuals_w) if len(residuals_w) else 0,
-            _RELATIVE_ERROR * np.abs(kind_w).sum(),
-            _HOME_CORRECTION_W * offering_count * has_corrections,
             _HOME_ERROR_W * offering_count**0.5,
         )
-        deviations_w = model.compute_deviations_w(self._compute_regressors_w(time_s))
-        errors_w = np.hypot(deviations_w, _TRANSIENT_ERROR * transient_w)
+        errors_w = model.compute_deviations_w(self._compute_regressors_w(time_s))
         # Whatever its response, a kind stays between its lowest and its highest command.
         commands_w = self.commands.sum_steps_w().cumsum(axis=0)
         low_w = np.maximum(-errors_w, commands_w.min(axis=0, initial=0) - kind_w)
         high_w = np.minimum(errors_w, commands_w.max(axis=0, initial=0) - kind_w)
-        bias_w = _HOME_BIAS_W * offering_count
+        bias_w = HOME_TOLERANCE_W * offering_count
         return np.array([bias_w + hypot(end_w.sum(), *margins_w) for end_w in (high_w, low_w)])
 
     def _compute_residuals_w(self) -> Float64Array:
@@ -157,17 +132,10 @@ class PlantObserver:
     def _compute_timing_errors_w(self, time_s: float, age_s: float) -> Float64Array:
         """The part of `age_s` that is no link delay comes from sampling, at unknown instants."""
         error_s = max(age_s - self.model.link_delay_s, 0)
-        change_w = self._compute_regressors_w(time_s + error_s, age_s)
-        change_w -= self._compute_regressors_w(time_s - error_s, age_s)
-        errors_w: Float64Array = np.abs((change_w * self.model.values).sum(axis=1)) / 2
-        if error_s > _COARSE_SAMPLING_S:
-            # The response may be faster than the model, at worst instant.
-            errors_w = np.maximum(errors_w, np.abs(change_w.sum(axis=1)) / 2)
-        return errors_w
+        late_w = self._compute_regressors_w(time_s + error_s, age_s)
+        return (late_w - self._compute_regressors_w(time_s - error_s, age_s)) / 2
 
-    def _learn_response(
-        self, reading: ShardReading, cells: BoolArray, age_s: float, timing_errors_w: Float64Array
-    ) -> None:
+    def _learn_response(self, reading: ShardReading, cells: BoolArray, age_s: float) -> None:
         terms = [(1.0, reading, age_s)]
         if self._previous and (cells & self._previous[1]).any():
             previous, previous_cells, previous_age_s = self._previous
@@ -178,14 +146,13 @@ class PlantObserver:
             regressors_w += weight * self._compute_regressors_w(term.time_s, term_age_s, cells)
             measured_w += weight * term.kind_change_w[cells].sum(axis=0)
         change_w = reading.kind_change_w[cells].sum(axis=0)
-        noise_w = _RELATIVE_NOISE * np.abs(change_w)
-        noise_w += timing_errors_w + _SHAPE_NOISE * np.abs(measured_w - (1 - _WHITENING) * change_w)
         home_count = reading.home_count[cells].sum()
-        noise_w += _HOME_NOISE_W * home_count**0.5 + _HOME_DISTURBANCE_W * home_count
         # Whitening hides a lasting error, which shows that devices have stopped or resumed.
         level_w = self._compute_regressors_w(reading.time_s, age_s, cells)
         predicted_w = (level_w * self.model.values).sum(axis=1)
-        scale_w = np.abs(predicted_w) + _GAIN_FLOOR_HOME_W * home_count
+        scale_w = np.abs(predicted_w) + _SMALL_CHANGE_HOME_W * home_count
         errors = (np.abs(change_w - predicted_w) / scale_w).clip(max=1)
         self.model.widen_gains(_GAIN_ADAPTATION * errors * np.abs(predicted_w) / scale_w)
+        noise_w = _RELATIVE_NOISE * scale_w + _HOME_NOISE_W * home_count**0.5
+        noise_w += np.abs(self._compute_timing_errors_w(reading.time_s, age_s).sum(axis=1))
         self.model.update_values(regressors_w, measured_w, noise_w)

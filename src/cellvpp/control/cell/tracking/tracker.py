@@ -29,6 +29,7 @@ from cellvpp.control.cell.offering import CellOffering
 from cellvpp.control.cell.polling import Poller
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cell.telemetry_store import Gateway, TelemetryStore
+from cellvpp.control.cell.tracking import doubt
 from cellvpp.control.cell.tracking.baseline_trend import BaselineTrend
 from cellvpp.control.cell.tracking.checkpoint import TrackingCheckpoints
 from cellvpp.control.cell.tracking.compliance import DeviceReadings
@@ -44,7 +45,7 @@ from cellvpp.control.cell.tracking.readings import (
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.market.clearing import CORRECTION_PERIOD_S
-from cellvpp.market.offers import DOWN, UP, sum_spans
+from cellvpp.market.offers import DOWN, UP, split_by_side, sum_spans
 from cellvpp.model.topology import DISPATCHER_GROUP
 from cellvpp.protocol.forecast import Estimate
 from cellvpp.protocol.gateway_frames import LAPSED, NO_ANSWER, OFFLINE, MeterReading
@@ -52,9 +53,6 @@ from cellvpp.protocol.messages import MeteredBaseline
 
 _MAX_LATE_FRACTION: Final = 0.1  # of the homes; fewer late answers are losses, not slow links
 _SOLAR_MARGIN: Final = 0.04  # most of a curtailed inverter's error of 5% in its available power
-_SATURATION_FRACTION: Final = 0.5  # of the offered solar, above which some inverters reach zero
-_SATURATION_BIAS: Final = 0.01  # by which the sun and the envelopes move an offer in an interval
-_APPLIANCE_W: Final = 2000.0  # a usual step of one home's load
 _TYPICAL_LINK_DELAY_S: Final = 1.0  # of slow links, until a final acknowledgement measures it
 _MAX_LINK_DELAY_S: Final = 5.0  # a gateway takes a slower home for offline
 
@@ -75,8 +73,8 @@ class Tracker:
         self._context, self._shard = context, model.shard
         self._telemetry, self._offering = telemetry, offering
         home_counts = telemetry.home_counts.astype(np.int64)
-        has_polled_homes = telemetry.count_homes(model.register.is_polled) > 0
-        self.observer = PlantObserver(has_polled_homes)
+        self._has_polled_homes = telemetry.count_homes(model.register.is_polled) > 0
+        self.observer = PlantObserver(len(home_counts))
         self._law = ControlLaw(self.observer, len(model.shard.homes))
         self._trend = BaselineTrend(home_counts)
         self._checkpoints = TrackingCheckpoints(
@@ -91,7 +89,7 @@ class Tracker:
         self._request_readings()
         # (cells,) how far the readings that feedback cannot use are from the prediction.
         self._unexplained_w = np.zeros(len(home_counts))
-        self._detector = FieldDetector(has_polled_homes)
+        self._detector = FieldDetector(self._has_polled_homes)
         self._link_delays_s: dict[int, float] = {}  # by gateway id
         self._timed_dispatches_s: dict[int, float] = {}  # the start of their dispatches
         self._expiry_s = context.now_s + context.timing.target_validity_s  # of the newest command
@@ -228,57 +226,55 @@ class Tracker:
         self, estimate: Estimate, answers: Answers, end_s: float, moving_goal_w: int | None
     ) -> None:
         """Add the reachable homes' change at `end_s`, with corrections towards any moving goal."""
-        observer, offers = self.observer, self._offering.offers
+        offers, commands = self._offering.offers, self.observer.commands
         fractions = answers.reachable_count / offers.leased_home_count.clip(1)
-        delivered_w = answers.reachable_w.astype(np.float64)
         if self.is_learning:
-            sent, observer.commands = observer.commands, copy(observer.commands)
+            self.observer.commands = copy(commands)
             if moving_goal_w is not None:
                 self._assume_corrections(moving_goal_w, end_s)
-            home_count, now_s = int(offers.leased_home_count.sum()), self._context.now_s
-            weights = answers.reachable_count / max(home_count, 1)
-            saturation = self._compute_solar_saturation()
-            loss_w = -saturation * self._trend.predict_step_w(end_s)
-            delivered_w = observer.predict_bands_w(end_s).sum(axis=1) * fractions
-            delivered_w += weights * (observer.compute_residual_w(now_s) + max(loss_w, 0))
-            bias_w = observer.compute_bias_w(end_s, now_s, home_count, moving_goal_w is not None)
-            exposure = saturation if moving_goal_w is None else 1
-            bias_w += abs(loss_w) + exposure * self._trend.compute_error_w(end_s)
-            estimate.bias_w[:] += np.outer(weights, bias_w)
-            if not self._link_delays_s and answers.unacknowledged_count.any():
-                # Until the delay is measured, the newest commands may not have arrived at all.
-                late_w = observer.predict_bands_w(end_s - _MAX_LINK_DELAY_S).sum(axis=1) * fractions
-                estimate.bias_w[:] += np.outer(late_w - delivered_w, (1, -1)).clip(0)
-            estimate.bias_w[:] += np.outer(self._unexplained_w * fractions, (1, -1)).clip(0)
-            observer.commands = sent
-            estimate.common_w[:] += self._bound_unreported_w(answers, delivered_w)
-        estimate.delivered_w[:] += delivered_w
-        estimate.expected_w[:] += delivered_w
-        # Load and sun move a device's range, which takes more of a setpoint the nearer its end is.
-        band_w = observer.commands.band_w * fractions[:, None]
-        offered_w = np.where(band_w > 0, offers.available_w[:, UP], offers.available_w[:, DOWN])
-        usage = np.minimum(np.abs(band_w) / offered_w.clip(1), 1)
-        exposed_w = np.abs(band_w) * usage**2
-        spans_w = np.minimum(exposed_w, _APPLIANCE_W * self._device_counts)
-        estimate.saturation_w2[:] += (spans_w**2 / self._device_counts.clip(1)).sum(axis=1)
-        estimate.bias_w[:] += _SATURATION_BIAS * exposed_w.sum(axis=1)[:, None]
+            self._predict_response(estimate, answers, fractions, end_s, moving_goal_w is not None)
+            self.observer.commands = commands
+        else:
+            estimate.delivered_w[:] = answers.reachable_w
+        estimate.expected_w[:] += estimate.delivered_w
+        band_w = commands.band_w * fractions[:, None]
+        doubt.add_saturation(estimate, band_w, offers.available_w, self._device_counts)
+        if reading := self._get_fresh_reading():
+            offline_counts = self._totals.offline_count
+            missing = fractions - reading.home_count / offers.leased_home_count.clip(1)
+            returned = 1 - (self._telemetry.home_counts - reading.home_count) / offline_counts.clip(
+                1
+            )
+            doubt.add_unreported_homes(
+                estimate, offers, missing.clip(0), returned.clip(0, offline_counts)
+            )
 
-    def _bound_unreported_w(self, answers: Answers, delivered_w: Float64Array) -> Float64Array:
-        """Return the spans of the homes that have left or returned by the meters' counts alone."""
-        offers, reading = self._offering.offers, self._get_fresh_reading()
-        if not reading:
-            return np.zeros(2)
-        offering_counts, offline_counts = offers.leased_home_count, self._totals.offline_count
-        missing = (answers.reachable_count - reading.home_count).clip(0) / offering_counts.clip(1)
-        returned = (reading.home_count + offline_counts - self._telemetry.home_counts).clip(0)
-        changes_w = np.array(
-            [
-                missing * (offers.lapse_change_w - offers.unreachable_lapse_change_w),
-                missing * -delivered_w,
-                returned / offline_counts.clip(1) * -offers.fallback_w,
-            ]
+    def _predict_response(
+        self,
+        estimate: Estimate,
+        answers: Answers,
+        fractions: Float64Array,
+        end_s: float,
+        follows_baseline: bool,
+    ) -> None:
+        """`fractions` are the reachable parts of the cells' offering homes."""
+        observer, offers = self.observer, self._offering.offers
+        home_count = int(offers.leased_home_count.sum())
+        weights = answers.reachable_count / max(home_count, 1)
+        stopped = doubt.compute_stopped_fraction(observer.commands.band_w, offers.available_w)
+        loss_w = -stopped * self._trend.predict_step_w(end_s)
+        delivered_w = observer.predict_bands_w(end_s).sum(axis=1) * fractions
+        delivered_w += weights * (observer.compute_residual_w(self._context.now_s) + max(loss_w, 0))
+        bias_w = observer.compute_bias_w(end_s, home_count) + abs(loss_w)
+        bias_w += max(stopped, follows_baseline) * self._trend.compute_error_w(end_s)
+        estimate.delivered_w[:] = delivered_w
+        estimate.bias_w[:] += np.outer(weights, bias_w) + split_by_side(
+            self._unexplained_w * fractions
         )
-        return np.transpose([changes_w.clip(0).sum(axis=0), (-changes_w).clip(0).sum(axis=0)])
+        if not self._link_delays_s and answers.unacknowledged_count.any():
+            # Until the delay is measured, the newest commands may not have arrived at all.
+            late_w = observer.predict_bands_w(end_s - _MAX_LINK_DELAY_S).sum(axis=1) * fractions
+            estimate.bias_w[:] += split_by_side(late_w - delivered_w)
 
     def _get_fresh_reading(self) -> ShardReading | None:
         oldest_s = self._context.now_s - 2 * CORRECTION_PERIOD_S
@@ -294,16 +290,10 @@ class Tracker:
             kind_w = self._law.compute_commands_w(moved_w, available_w.sum(axis=0), time_s, time_s)
             self.observer.commands.record_command(_divide_commands(kind_w, available_w), time_s)
 
-    def _compute_solar_saturation(self) -> float:
-        """An inverter at zero curtails its whole baseline, so its change follows the weather."""
-        offered_w = max(int(self._offering.offers.available_w[:, DOWN, SOLAR].sum()), 1)
-        fraction = -float(self.observer.commands.band_w[:, SOLAR].sum()) / offered_w
-        return min(max(fraction - _SATURATION_FRACTION, 0) / (1 - _SATURATION_FRACTION), 1)
-
     def _update_estimates(self, all_homes: ShardReading) -> None:
         self._record_expiry()
         # Only `kind_change_w` omits the polled homes, whose readings are minutes old.
-        direct_w, has_polled_homes = all_homes.kind_change_w.sum(1), self.observer.has_polled_homes
+        direct_w, has_polled_homes = all_homes.kind_change_w.sum(1), self._has_polled_homes
         change_w = np.where(has_polled_homes, direct_w, all_homes.change_w)
         reading = all_homes._replace(change_w=change_w)
         offering_counts, now_s = self._totals.offering_count, reading.time_s
@@ -316,14 +306,14 @@ class Tracker:
             self._reset_response()
             return
         predicted_w = self.observer.predict_bands_w(now_s - self.observer.model.link_delay_s)
-        error_w = reading.change_w - (predicted_w + self.observer.uncommanded_w).sum(axis=1)
+        error_w = reading.change_w - predicted_w.sum(axis=1)
         self._unexplained_w = np.nan_to_num(error_w) * (
             ~is_usable & (reading.home_count >= offering_counts.clip(1))
         )
         if not is_usable.any():
             return
         age_s = self.observer.model.link_delay_s
-        if (weights := reading.home_count * is_usable * ~self.observer.has_polled_homes).any():
+        if (weights := reading.home_count * is_usable * ~self._has_polled_homes).any():
             age_s = float(np.average(reading.age_s, weights=weights))
         self.observer.record_reading(reading, is_usable, age_s, int(offering_counts.sum()))
         self._trend.record_reading(all_homes, is_usable, age_s)

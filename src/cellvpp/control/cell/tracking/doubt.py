@@ -1,0 +1,47 @@
+"""The doubt about reachable homes that does not come from the learnt response. Rows are cells."""
+
+from typing import Final
+
+import numpy as np
+
+from cellvpp.arrays import SOLAR, Float64Array, Int32Array, Int64Array
+from cellvpp.market.offers import DOWN, UP, Offers, split_by_side
+from cellvpp.protocol.forecast import Estimate
+
+_SATURATION_BIAS: Final = 0.01  # by which the sun and the envelopes move an offer in an interval
+_APPLIANCE_W: Final = 2000.0  # a usual step of one home's load
+
+
+def add_saturation(
+    estimate: Estimate, band_w: Float64Array, available_w: Int64Array, device_counts: Int32Array
+) -> None:
+    """Load and sun move a device's range, which takes more of a command the nearer its end is."""
+    offered_w = np.where(band_w > 0, available_w[:, UP], available_w[:, DOWN])
+    exposed_w = np.abs(band_w) * np.minimum(np.abs(band_w) / offered_w.clip(1), 1) ** 2
+    spans_w = np.minimum(exposed_w, _APPLIANCE_W * device_counts)
+    estimate.saturation_w2[:] += (spans_w**2 / device_counts.clip(1)).sum(axis=1)
+    estimate.bias_w[:] += _SATURATION_BIAS * exposed_w.sum(axis=1)[:, None]
+
+
+def compute_stopped_fraction(band_w: Float64Array, available_w: Int64Array) -> float:
+    """Return the part of the solar whose change follows the weather, because it is at zero.
+
+    Inverters start to reach zero once half of the offered solar is curtailed.
+    """
+    usage = -float(band_w[:, SOLAR].sum()) / max(int(available_w[:, DOWN, SOLAR].sum()), 1)
+    return min(max(2 * usage - 1, 0), 1)
+
+
+def add_unreported_homes(
+    estimate: Estimate, offers: Offers, missing: Float64Array, returned: Float64Array
+) -> None:
+    """Meters count the homes that leave or return seconds before telemetry names them.
+
+    `missing` is a fraction of the offering homes, and `returned` one of the offline homes.
+    """
+    for change_w in (
+        missing * (offers.lapse_change_w - offers.unreachable_lapse_change_w),
+        missing * -estimate.delivered_w,
+        returned * -offers.fallback_w,
+    ):
+        estimate.common_w[:] += split_by_side(change_w)
