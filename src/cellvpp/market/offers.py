@@ -23,6 +23,7 @@ class Offers(NamedTuple):
 
     available_w: Int64Array  # (rows, 2, KIND_COUNT) magnitudes, up and down, by price band
     sustained_w: Int64Array  # (rows, 2, horizons) the part that lasts for each of `HORIZONS_S`
+    weather_sums: Int64Array  # (rows, 2, 2) numerators and denominators of the sun and EV charging
     lost_w: Int64Array  # (rows, 2) what unreachable homes would offer
     polled_w: Int64Array  # (rows, 2) what polled homes offer through caps
     lapse_range_w: Int64Array  # (rows, 2) the most that a lapse of all homes adds, and removes
@@ -41,7 +42,14 @@ class Offers(NamedTuple):
 
 def create_offers(row_count: int) -> Offers:
     """Return offers of nothing."""
-    shapes: list[tuple[int, ...]] = [(2, KIND_COUNT), (2, len(HORIZONS_S)), (2,), (2,), (2,)]
+    shapes: list[tuple[int, ...]] = [
+        (2, KIND_COUNT),
+        (2, len(HORIZONS_S)),
+        (2, 2),
+        (2,),
+        (2,),
+        (2,),
+    ]
     shapes += [()] * (len(Offers._fields) - len(shapes))
     return Offers._make(np.zeros((row_count, *shape), np.int64) for shape in shapes)
 

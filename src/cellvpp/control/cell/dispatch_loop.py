@@ -86,6 +86,7 @@ class DispatchLoop:
         deadlines = read_deadlines(self._context, message)
         if deadlines is None or message.sequence < self._proposed_sequence:
             return
+        self._offering.record.weather.surroundings[:] = message.terms.surroundings or np.nan
         accepted, active = self._state.shares, self.active
         if message.sequence > self._proposed_sequence:
             self._accept_shares(message, deadlines)

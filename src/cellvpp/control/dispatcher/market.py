@@ -12,7 +12,14 @@ from cellvpp.control.host.context import HeadContext
 from cellvpp.control.share_link import Deadlines, ShareLink
 from cellvpp.market.clearing import CORRECTION_PERIOD_S, clear_offers
 from cellvpp.market.endurance import limit_to_horizon
-from cellvpp.market.offers import BAND_NAMES, DOWN, UP, sum_rows
+from cellvpp.market.offers import (
+    BAND_NAMES,
+    DOWN,
+    UP,
+    compute_default_export_w,
+    map_fields,
+    sum_rows,
+)
 from cellvpp.market.shortfall import PlanTerms, compute_offset_w
 from cellvpp.model.topology import Shard
 from cellvpp.protocol.entries import Plan
@@ -132,6 +139,7 @@ class Market:
                 is_absolute=plan.request.net_export_mw is not None,
                 correction=correction,
                 cap_fraction=plan.cap_fraction,
+                surroundings=self._describe_surroundings(feeders),
             )
             present = np.ones_like(share_w[feeders], np.bool_)
             self.links[shard].send_shares(
@@ -201,6 +209,19 @@ class Market:
             alarms=health.alarms,
             voltage_limits_pu=(planning.voltage_min_pu, planning.voltage_max_pu),
         )
+
+    def _describe_surroundings(self, feeders: slice) -> tuple[float, float, float] | None:
+        """Return the weather of the other feeders, if `feeders` have none of their own."""
+        is_observed = self.offers.find_observed(self._context.now_s)
+        if is_observed[feeders].any() or not is_observed.any():
+            return None
+        offers = self.offers.get_offers(self._context.now_s)
+        totals = map_fields(lambda values: values[is_observed].sum(axis=0), offers)
+        irradiance, charging = (
+            totals.weather_sums[:, 0] / totals.weather_sums[:, 1].clip(1)
+        ).tolist()
+        home_count = self.offers.home_counts[is_observed].sum()
+        return irradiance, charging, float(compute_default_export_w(totals) / home_count)
 
     def _list_metered_baselines(self) -> list[tuple[MeteredBaseline, float]]:
         """Return the valid ones of available shards, each with its age."""

@@ -32,7 +32,7 @@ class OfferTable:
     def __init__(self, index: ModelIndex, cells: slice, cell_start: Int32Array) -> None:
         """`cell_start` divides the positions `cells` among the children."""
         self._timing, self.cell_counts = index.timing, np.diff(cell_start)
-        self._home_counts = sum_by_parent(np.diff(index.layout.home_start)[cells], cell_start)
+        self.home_counts = sum_by_parent(np.diff(index.layout.home_start)[cells], cell_start)
         self._extension_s = index.lease_extensions_s[cells]
         # A child's power is divided among its cells by their numbers of solar systems.
         sizes = np.maximum(index.layout.device_counts[cells, SOLAR], 1.0)
@@ -99,6 +99,10 @@ class OfferTable:
         """Mark the reachable children that have a cell with a leased home."""
         return self.find_reachable(now_s) & (self._offers.unavailable_cell_count < self.cell_counts)
 
+    def find_observed(self, now_s: float) -> BoolArray:
+        """Mark the reachable children in which a home reports its solar power."""
+        return self.find_reachable(now_s) & self._offers.weather_sums[:, 0].any(axis=1)
+
     def get_available_w(self, now_s: float) -> Int64Array:
         return self._offers.available_w * self.find_reachable(now_s)[:, None, None]
 
@@ -125,7 +129,7 @@ class OfferTable:
             unreachable_lapse_change_w=lapse_change_w,
             recovery_wh=last.recovery_wh,
             unknown_home_count=np.where(
-                is_known, last.unknown_home_count, self._home_counts[is_unreachable]
+                is_known, last.unknown_home_count, self.home_counts[is_unreachable]
             ),
             unavailable_cell_count=self.cell_counts[is_unreachable].astype(np.int64),
         )

@@ -28,7 +28,7 @@ def test_home_that_lapses_between_polls_returns_one_poll_after_its_last_fetch():
     is_polled, now_s = head.model.register.is_polled, head.context.now_s
     return_s = head.envelopes.offering.estimator._list_holders(
         is_polled, ~is_polled, now_s
-    ).return_s
+    )[0].return_s
     assert len(homes)
     np.testing.assert_allclose(return_s - head.telemetry.fetched_s[homes], 60)
 
@@ -40,7 +40,7 @@ def test_lapse_change_uses_the_reported_default_if_the_ledger_charges_more():
     def estimate_lapse_changes_w():
         list(head.envelopes._publish_offers())
         record, cells = offering.record, head.telemetry.find_cells(homes)
-        return record.weather.estimate_lapse_changes_w(record.evidence, homes, cells)
+        return np.diff(record.weather.estimate_powers_w(record.evidence, homes, cells), axis=0)[0]
 
     previous_w = estimate_lapse_changes_w()
     index = previous_w.argmin()

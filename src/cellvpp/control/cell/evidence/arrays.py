@@ -21,7 +21,6 @@ from cellvpp.arrays import (
 from cellvpp.compiler import borrowing_kernel, inline_kernel
 from cellvpp.market.devices import DeviceRanges, DeviceTable
 from cellvpp.market.flexibility import HomeLimits
-from cellvpp.market.home import clip_to_envelope
 from cellvpp.market.offers import DOWN, UP
 from cellvpp.protocol.gateway_frames import LAPSED, LEASED, NO_ANSWER, OFFLINE
 from cellvpp.vectorisation import get_span
@@ -107,17 +106,6 @@ def create_evidence(default_w: Int32Array) -> Evidence:
         ),
         np.ones(count, np.bool_),
     )
-
-
-@inline_kernel
-def compute_lapse_change_w(evidence: Evidence, home: int, preferred_w: int, load_w: int) -> int:
-    """Return the home's power on its defaults, less that under its lease."""
-    default_w, margin_w = evidence.readings.default_w, evidence.leases.margin_w
-    export_w, import_w = default_w[EXPORT, home], default_w[IMPORT, home]
-    leased_w = clip_to_envelope(
-        preferred_w, load_w, export_w + margin_w[EXPORT, home], import_w + margin_w[IMPORT, home]
-    )
-    return clip_to_envelope(preferred_w, load_w, export_w, import_w) - leased_w
 
 
 @borrowing_kernel

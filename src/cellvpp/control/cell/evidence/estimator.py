@@ -50,17 +50,28 @@ class HomeEstimator:
     def complete_offers(self, offers: Offers, now_s: float) -> tuple[Forecast, HomeDigest]:
         """Add the unreachable homes to `offers`, which cover the others.
 
-        Such a home's baseline is its neighbours' export on their defaults, less its lapse change.
+        Such a home's baseline is its export on its defaults, less its lapse change. Without a
+        recent reading of its own, that export is its neighbours'.
         """
         telemetry, leases = self._telemetry, self._record.evidence.leases
         cell_count, leased_counts = len(telemetry.home_counts), offers.leased_home_count
-        holders = self._list_holders(~self._record.is_offering, self._record.is_offering, now_s)
+        holders, own_w = self._list_holders(
+            ~self._record.is_offering, self._record.is_offering, now_s
+        )
         times_s = now_s + compute_leads_s(self._timing)
         forecast = forecast_holders(holders, cell_count, self._timing, times_s)
         unreachable_counts, mean = telemetry.home_counts - leased_counts, self._default_export_w
-        mean.update_values(offers.baseline_w + offers.lapse_change_w, leased_counts)
+        offers.weather_sums[:], outside_w = (
+            self._record.weather.sums,
+            self._record.weather.surroundings[-1],
+        )
+        mean.update_values(offers.baseline_w + offers.lapse_change_w, leased_counts, outside_w)
         if leased_counts.any() or len(holders.rows):
-            offers.baseline_w[:] += (unreachable_counts * mean.values).astype(np.int64)
+            excess_w = np.nan_to_num(own_w - mean.values[holders.rows])
+            export_w = unreachable_counts * mean.values + np.bincount(
+                holders.rows, excess_w, cell_count
+            )
+            offers.baseline_w[:] += export_w.astype(np.int64)
         else:
             offers.unknown_home_count[:] = unreachable_counts
         change_w = np.bincount(holders.rows, holders.lapse_change_w, cell_count).astype(np.int64)
@@ -104,7 +115,7 @@ class HomeEstimator:
             due_s = record.round_s + self._telemetry.reading_age_ms.clip(0) / 500
         may_lapse = record.evidence.leases.latest_expiry_s < due_s
         may_lapse |= record.evidence.readings.status == LAPSED
-        holders = self._list_holders(~is_reachable | may_lapse, is_reachable, now_s)
+        holders, _ = self._list_holders(~is_reachable | may_lapse, is_reachable, now_s)
         return estimate_holders(holders, len(self._telemetry.home_counts), self._timing, end_s)
 
     def _find_recent(self, now_s: float) -> BoolArray:
@@ -112,8 +123,13 @@ class HomeEstimator:
         expiry_s = self._record.evidence.leases.latest_expiry_s
         return expiry_s > now_s - self._timing.baseline_memory_s
 
-    def _list_holders(self, is_listed: BoolArray, is_reachable: BoolArray, now_s: float) -> Holders:
-        """The setpoints of a reachable home are left to the tracker."""
+    def _list_holders(
+        self, is_listed: BoolArray, is_reachable: BoolArray, now_s: float
+    ) -> tuple[Holders, Float64Array]:
+        """Also return each holder's export on its defaults, or NaN if it has no reading.
+
+        The setpoints of a reachable home are left to the tracker.
+        """
         record, telemetry, timing = self._record, self._telemetry, self._timing
         commands, leases, readings, is_common = evidence = record.evidence
         homes = np.flatnonzero(is_listed & self._find_recent(now_s))
@@ -128,14 +144,15 @@ class HomeEstimator:
             # A poll that is less than a round overdue is still expected.
             poll_counts = np.ceil((age_s - timing.renewal_s) / interval_s).clip(1)
             return_s[polled] = now_s - age_s + poll_counts * interval_s
-        return Holders(
+        leased_w, default_w = record.weather.estimate_powers_w(evidence, homes, cells)
+        holders = Holders(
             rows=cells,
             setpoint_w=commands.held_w[homes] * weights,
             setpoint_expiry_s=commands.held_expiry_s[homes],
             low_w=commands.low_w[homes] * weights,
             high_w=commands.high_w[homes] * weights,
             range_expiry_s=commands.sent_expiry_s[homes],
-            lapse_change_w=record.weather.estimate_lapse_changes_w(evidence, homes, cells),
+            lapse_change_w=default_w - leased_w,
             lapse_low_w=-leases.lapse_range_w[DOWN, homes].astype(np.float64),
             lapse_high_w=leases.lapse_range_w[UP, homes].astype(np.float64),
             earliest_expiry_s=np.minimum(
@@ -149,6 +166,7 @@ class HomeEstimator:
             is_common=is_common[homes] | is_offering | (online_counts[cells] == 0),
             may_have_rebooted=status == OFFLINE,
         )
+        return holders, np.where(record.has_shown_lease[homes], default_w, np.nan)
 
 
 @borrowing_kernel

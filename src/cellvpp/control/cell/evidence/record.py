@@ -52,7 +52,7 @@ class EvidenceRecord:
         self.lease_s = context.timing.envelope_lease_s + extension_s  # (cells,)
         self.evidence = arrays.create_evidence(model.cells.default_limits_w)
         self.weather = Weather(model.register, telemetry.table.home_start)
-        self.is_offering, self._has_offered = np.zeros((2, len(telemetry.status)), np.bool_)
+        self.is_offering, self.has_shown_lease = np.zeros((2, len(telemetry.status)), np.bool_)
         self.link_delay_s = 0.0  # the mean, one way
         # When a home that reports a lapse was first sent a new lease.
         self._renewed_s = np.full(len(telemetry.status), np.inf)
@@ -88,7 +88,11 @@ class EvidenceRecord:
             state = self._apply_fetches(state)
         self._record_departures(state)
         # Gateways answer a new head one by one, so the set that the digest describes can shrink.
-        if self._inherited_digest and self.round_s < self._started_s + timing.offer_validity_s:
+        new_count = np.count_nonzero((status == LEASED) > self.has_shown_lease)
+        self.has_shown_lease |= self.is_offering | (status == LEASED)
+        if self._inherited_digest and (
+            self.round_s == -np.inf or new_count > self._compute_max_churn()
+        ):
             self._inherit_leases(self._inherited_digest, leases, status)
         times = arrays.RoundTimes(
             *map(
@@ -162,13 +166,16 @@ class EvidenceRecord:
         np.copyto(leases.expected_expiry_s, expiry_s, where=is_dated)
         np.copyto(leases.latest_expiry_s, expiry_s, where=is_dated)
 
+    def _compute_max_churn(self) -> float:
+        """Return the quantile of the homes that leave, or return, independently in one round."""
+        return float((self._usual_churn**0.5 + _CHURN_QUANTILE / 2) ** 2)
+
     def _record_departures(self, state: arrays.Round) -> None:
-        """Homes leave independently up to the quantile of the usual churn, which is Poisson."""
         readings = self.evidence.readings
         homes = np.flatnonzero((readings.status != OFFLINE) & (state.status == OFFLINE))
         readings.weather[:, homes] = self.weather.values[:, self._telemetry.find_cells(homes)]
         if len(homes := np.flatnonzero(self.is_offering > state.limits.is_offering)):
-            max_count = (self._usual_churn**0.5 + _CHURN_QUANTILE / 2) ** 2
+            max_count = self._compute_max_churn()
             self.evidence.is_common[homes] = len(homes) > max_count
             self._usual_churn += _CHURN_WEIGHT * (min(len(homes), max_count) - self._usual_churn)
 
@@ -195,8 +202,7 @@ class EvidenceRecord:
     def _inherit_leases(self, digest: HomeDigest, sent: SentLeases, status: UInt8Array) -> None:
         """Give each home that has not shown a lease a reading with the logged lapse change."""
         leases, readings = self.evidence.leases, self.evidence.readings
-        self._has_offered |= self.is_offering | (status == LEASED)
-        homes = np.flatnonzero(~self._has_offered)
+        homes = np.flatnonzero(~self.has_shown_lease)
         change_w, earliest_s, latest_s = expand_digest(
             digest, self._telemetry, self._register.solar_w, self.lease_s, homes
         )

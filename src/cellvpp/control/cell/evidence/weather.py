@@ -7,6 +7,8 @@ import numpy as np
 from cellvpp.arrays import (
     BATTERY,
     EV_CHARGER,
+    EXPORT,
+    IMPORT,
     SOLAR,
     BoolArray,
     Float64Array,
@@ -14,8 +16,9 @@ from cellvpp.arrays import (
     Int64Array,
 )
 from cellvpp.compiler import inline_kernel, kernel
-from cellvpp.control.cell.evidence.arrays import Evidence, Readings, compute_lapse_change_w
+from cellvpp.control.cell.evidence.arrays import Evidence, Readings
 from cellvpp.control.cell.evidence.neighbours import NeighbourMean
+from cellvpp.market.home import clip_to_envelope
 from cellvpp.market.offers import DOWN, UP
 from cellvpp.model.register import Register
 from cellvpp.protocol.gateway_frames import OFFLINE
@@ -35,18 +38,20 @@ class Weather:
         self._is_counted = ~register.is_polled | register.is_polled.all()
         self._means = NeighbourMean(cell_count), NeighbourMean(cell_count)
         self.values = np.full((2, cell_count), np.nan)  # NaN until a home has been online
+        self.surroundings = np.full(3, np.nan)  # see `PlanTerms`
 
     def record_readings(self, readings: Readings) -> None:
         sums = _sum_readings(self._home_start, self._ratings_w, self._is_counted, readings)
+        self.sums = sums.transpose(2, 0, 1)
         for row, mean in enumerate(self._means):
-            mean.update_values(*sums[row])
+            mean.update_values(sums[row, 0], sums[row, 1], self.surroundings[row])
             self.values[row] = np.where(mean.is_known, mean.values.clip(0, 1), np.nan)
 
-    def estimate_lapse_changes_w(
+    def estimate_powers_w(
         self, evidence: Evidence, homes: Int64Array, cells: Int64Array
     ) -> Float64Array:
-        """Return the expected change from a lapse of each of `homes`, which are in `cells`."""
-        return _estimate_lapse_changes_w(evidence, self._ratings_w, self.values, homes, cells)
+        """Return the net export of `homes`, in `cells`, leased and on defaults: (2, homes)."""
+        return _estimate_powers_w(evidence, self._ratings_w, self.values, homes, cells)
 
 
 @kernel
@@ -72,7 +77,7 @@ def _sum_readings(
 
 
 @kernel
-def _estimate_lapse_changes_w(
+def _estimate_powers_w(
     evidence: Evidence,
     ratings_w: tuple[Int32Array, Int32Array],
     weather: Float64Array,
@@ -80,7 +85,8 @@ def _estimate_lapse_changes_w(
     cells: Int64Array,
 ) -> Float64Array:
     """A charger has switched as often as the neighbours' chargers have left its last state."""
-    changes_w, readings = np.empty(len(homes)), evidence.readings
+    powers_w, readings = np.zeros((2, len(homes))), evidence.readings
+    default_w, margin_w = readings.default_w, evidence.leases.margin_w
     for index, home in enumerate(homes):
         solar_step_w = probability = 0.0
         charger_w = readings.preferred_w[EV_CHARGER, home]
@@ -92,18 +98,22 @@ def _estimate_lapse_changes_w(
             probability = 1 - ratio if ratio < 1 else 0.0
         step_w = max(int(solar_step_w), min(-readings.preferred_w[SOLAR, home], 0))
         switch_w = -charger_w if charger_w < 0 else -ratings_w[1][home]
-        changes_w[index] = (1 - probability) * _compute_stepped_change_w(evidence, home, step_w)
-        changes_w[index] += probability * _compute_stepped_change_w(
-            evidence, home, step_w + switch_w
-        )
-    return changes_w
+        for weight, added_w in ((1 - probability, step_w), (probability, step_w + switch_w)):
+            preferred_w, load_w = _apply_step(readings, home, added_w), readings.load_w[home]
+            for row, is_leased in enumerate((1, 0)):
+                export_w = default_w[EXPORT, home] + margin_w[EXPORT, home] * is_leased
+                import_w = default_w[IMPORT, home] + margin_w[IMPORT, home] * is_leased
+                powers_w[row, index] += weight * (
+                    clip_to_envelope(preferred_w, load_w, export_w, import_w) - load_w
+                )
+    return powers_w
 
 
 @inline_kernel
-def _compute_stepped_change_w(evidence: Evidence, home: int, step_w: int) -> int:
+def _apply_step(readings: Readings, home: int, step_w: int) -> int:
     """A battery in self-consumption opposes `step_w` while that brings net export nearer to 0."""
-    _, load_w, preferred_w, range_w, _, _ = evidence.readings
+    _, load_w, preferred_w, range_w, _, _ = readings
     total_w = preferred_w[BATTERY, home] + preferred_w[EV_CHARGER, home] + preferred_w[SOLAR, home]
     opposing_w = -min(max(total_w + step_w - load_w[home], min(step_w, 0)), max(step_w, 0))
     opposing_w = min(max(opposing_w, -range_w[DOWN, home]), range_w[UP, home])
-    return compute_lapse_change_w(evidence, home, total_w + step_w + opposing_w, load_w[home])
+    return int(total_w + step_w + opposing_w)

@@ -85,7 +85,7 @@ class ControlLaw:
         self.probe_end_s = min(self.probe_end_s, now_s + _PROBE_DURATION_S)
         # It starts small, because batteries can cover it only as well as the response is known.
         elapsed_s = now_s + _PROBE_DURATION_S - self.probe_end_s
-        scale = np.interp(elapsed_s, (0, _PROBE_DURATION_S / 2), (0, 1))
+        scale = np.interp(elapsed_s, (-1, _PROBE_DURATION_S / 2), (0, 1))
         return float(-probe_w * scale * (now_s < self.probe_end_s))
 
     def _compute_feedback_w(self, share_w: float, now_s: float) -> float:

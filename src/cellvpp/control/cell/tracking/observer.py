@@ -16,7 +16,7 @@ from cellvpp.arrays import KIND_COUNT, BoolArray, Float64Array
 from cellvpp.control.cell.tracking.commands import CommandHistory
 from cellvpp.control.cell.tracking.readings import ShardReading
 from cellvpp.control.cell.tracking.response import ResponseModel, compute_knot_weights
-from cellvpp.market.clearing import HOME_TOLERANCE_W
+from cellvpp.market.clearing import CORRECTION_PERIOD_S, HOME_TOLERANCE_W
 
 _RESIDUAL_TIME_CONSTANT_S: Final = 1.0  # about one reading, because large sums have little noise
 _SAMPLE_COUNT: Final = 12  # after as many seconds without a usable reading, the residual is halved
@@ -130,8 +130,8 @@ class PlantObserver:
         return self.commands.sum_steps_w(is_counted).T @ weights
 
     def _compute_timing_errors_w(self, time_s: float, age_s: float) -> Float64Array:
-        """The part of `age_s` that is no link delay comes from sampling, at unknown instants."""
-        error_s = max(age_s - self.model.link_delay_s, 0)
+        """An age beyond the link delay and the meter period shows samples at unknown instants."""
+        error_s = max(age_s - self.model.link_delay_s - CORRECTION_PERIOD_S / 2, 0)
         late_w = self._compute_regressors_w(time_s + error_s, age_s)
         return (late_w - self._compute_regressors_w(time_s - error_s, age_s)) / 2
 

@@ -261,7 +261,10 @@ class Tracker:
         observer, offers = self.observer, self._offering.offers
         home_count = int(offers.leased_home_count.sum())
         weights = answers.reachable_count / max(home_count, 1)
-        stopped = doubt.compute_stopped_fraction(observer.commands.band_w, offers.available_w)
+        present_w = observer.predict_bands_w(self._context.now_s)
+        stopped = doubt.compute_stopped_fraction(
+            present_w / observer.model.gains, offers.available_w
+        )
         loss_w = -stopped * self._trend.predict_step_w(end_s)
         delivered_w = observer.predict_bands_w(end_s).sum(axis=1) * fractions
         delivered_w += weights * (observer.compute_residual_w(self._context.now_s) + max(loss_w, 0))
