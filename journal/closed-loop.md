@@ -20,7 +20,7 @@ first order, and a curve is linear in its values, so a Kalman filter fits it and
 
 ## Each change's own gain
 
-`python -m benchmarks.alternatives.tracking_controllers --seed 202 --duration-s 400`. Cells give intervals on target,
+`python -m benchmarks.alternatives.tracking_controllers --seed 202 --duration-s 400` at 208175d. Cells give intervals on target,
 then the error in MW at the interval's end and over time.
 
 | controller | batteries at 60% | full | absolute, under cloud |

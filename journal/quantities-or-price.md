@@ -7,7 +7,7 @@ and the fraction of it that clears. A price is one number, and it is what market
 
 ## Measurement
 
-`benchmarks/alternatives/clearing_price.py` runs both in virtual time: three towns, a cloud over a third
+`benchmarks/alternatives/clearing_price.py` at 208175d runs both in virtual time: three towns, a cloud over a third
 of the solar systems that arrives and clears, and a target that curtails solar. The figure is accepted
 power against the target, over the dispatches in which every cell was available.
 

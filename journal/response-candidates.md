@@ -1,0 +1,38 @@
+# Learning a response as a gain and a rise time
+
+It simplifies the loop of [closed-loop.md](closed-loop.md).
+
+## The problem
+
+A cell must know how fast each kind of device follows a setpoint, or it corrects an error that is about to vanish.
+The response was learnt by a mixture of Kalman filters with many constants, most without a stated reason.
+
+## Method
+
+The scorecard's regulation signal in the realistic field, in virtual time: 30,000 homes, seeds 11 to 14, 480 s, without
+the first 60 s. MW are scaled to 3 million homes. Each pair is for batteries at 60% and full.
+
+| model | intervals on target | error at the interval's end, MW | error over time, MW |
+| --- | --- | --- | --- |
+| mixture of Kalman filters | 96.7 / 93.8% | 2.6 / 2.6 | 14.7 / 14.8 |
+| weighted log-logistic candidates (chosen) | 97.6 / 95.5% | | |
+| the same, on the envelopes of d0cb5b5 | 97.4 / 95.0% | 2.3 / 2.8 | 15.0 / 15.1 |
+
+In the first minute, while the loop learns, 87 / 70% of intervals are on target.
+
+## What each part gains
+
+| removed or changed | effect | decision |
+| --- | --- | --- |
+| the probe signal | +0.6 MW at the end, +0.7 MW over time | kept |
+| whitening of residuals | 0.7 points fewer on target | kept |
+| the weight for sample timing | 0.19 MW against under 0.1 in the test with 4 s sampling | kept |
+| the solar margin and the correction for clipping | 82% on target with full batteries | kept |
+| noise on the shape; three terms of the range | none | removed |
+| overdriving batteries by half | none | not adopted |
+
+## Clouds
+
+Under a cloud front one shard is on target in 62% of intervals, with 30.9 MW of error. A second-order predictor of the
+baseline, fitted offline, cut its prediction error from 22.4 to 18.8 MW. That is too little to reach the tolerance, so it
+was not built.
