@@ -19,6 +19,7 @@ from cellvpp.control.cell.head import CellHead
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.cluster.connectivity import Connectivity
 from cellvpp.control.cluster.directory import Cluster
+from cellvpp.control.cluster.model_activation import ModelActivator
 from cellvpp.control.cluster.overload import OverloadMonitor
 from cellvpp.control.cluster.rebalancing import RebalancingWindow
 from cellvpp.control.cluster.recovery import RecoveryGuard
@@ -28,6 +29,8 @@ from cellvpp.control.feeder.head import FeederHead
 from cellvpp.control.feeder.state import FeederState
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.frame_queue import FrameQueue
+from cellvpp.control.host.model_catalog import ModelCatalog
+from cellvpp.control.host.model_transfer import FileTransfers, JobRunner, run_job_now
 from cellvpp.control.host.outbox import Outbox
 from cellvpp.control.host.read_queue import MAX_QUEUED_CALL_COUNT, ReadQueue
 from cellvpp.control.host.replica import Head, RoleReplica
@@ -36,9 +39,6 @@ from cellvpp.control.host.scheduler import Scheduler
 from cellvpp.control.host.settings import NodeInfo, NodeSettings
 from cellvpp.control.host.shedding import Priority
 from cellvpp.control.host.token_refresh import schedule_token_refresh
-from cellvpp.control.model_change.activation import ModelActivator
-from cellvpp.control.model_change.catalog import ModelCatalog
-from cellvpp.control.model_change.transfer import FileTransfers, JobRunner, run_job_now
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.errors import ProtocolError
 from cellvpp.leases.terms import LeaseRequest

@@ -5,9 +5,9 @@ from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Final
 
+from cellvpp.control.host.model_transfer import FileTransfers
 from cellvpp.control.host.outbox import Outbox
 from cellvpp.control.host.scheduler import Scheduler
-from cellvpp.control.model_change.transfer import FileTransfers
 from cellvpp.model.index import load_index
 from cellvpp.model.store import ModelStore
 from cellvpp.protocol.messages import FileRequest

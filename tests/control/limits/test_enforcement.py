@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from cellvpp.arrays import EXPORT, IMPORT, UNKNOWN
 from cellvpp.audit.run import audit_run
-from cellvpp.control.limits import enforcement
+from cellvpp.control.cell import limit_enforcement
 from cellvpp.grid.spec import GridSpec
 from cellvpp.protocol.entries import LimitTable
 from cellvpp.protocol.gateway_frames import Telemetry
@@ -235,7 +235,7 @@ def test_scenario_limit_binds_in_time(options):
 
 
 def test_audit_finds_a_limit_that_is_not_enforced(monkeypatch):
-    monkeypatch.setattr(enforcement, "cap_homes", lambda homes, _: homes.target)
+    monkeypatch.setattr(limit_enforcement, "cap_homes", lambda homes, _: homes.target)
     records, (finding,) = audit_limit(export_limit_mw=0.05)
     assert "was due, true export" in finding
     period = replace(records.limit_periods[0], met_s=0.0, is_delayed_by_fault=True)

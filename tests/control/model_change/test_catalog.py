@@ -7,8 +7,8 @@ import pytest
 
 from cellvpp.consensus.messages import Append
 from cellvpp.consensus.storage import RecoveredState
+from cellvpp.control.host import model_catalog
 from cellvpp.control.host.settings import NodeInfo
-from cellvpp.control.model_change import catalog
 from cellvpp.control.node import ControlNode
 from cellvpp.control.shard_model import load_shard_model
 from cellvpp.control.warm_up import create_node
@@ -42,7 +42,7 @@ def test_replica_is_created_only_after_its_model_is_loaded_once(added_node, monk
         loaded_shards.append(shard_id)
         return load_shard_model(index, shard_id, store)
 
-    monkeypatch.setattr(catalog, "load_shard_model", load_slowly)
+    monkeypatch.setattr(model_catalog, "load_shard_model", load_slowly)
     assert not any(send_probe(added_node, group) for group in (FEEDER_GROUP, CELL_GROUP))
     assert send_probe(added_node, DISPATCHER_GROUP)
     with pytest.raises(ProtocolError, match="no group"):
@@ -54,6 +54,6 @@ def test_replica_is_created_only_after_its_model_is_loaded_once(added_node, monk
 
 
 def test_error_of_a_load_is_raised_on_the_polling_thread(added_node, monkeypatch):
-    monkeypatch.setattr(catalog, "load_shard_model", lambda *_: 1 / 0)
+    monkeypatch.setattr(model_catalog, "load_shard_model", lambda *_: 1 / 0)
     with pytest.raises(InputError, match="version 1: division by zero"):
         block_until(lambda: send_probe(added_node, CELL_GROUP))

@@ -22,6 +22,8 @@ from cellvpp.control.cell.evidence.record import SentLeases
 from cellvpp.control.cell.health import assess_cells, summarise_health
 from cellvpp.control.cell.leasing.issuer import EnvelopeIssuer
 from cellvpp.control.cell.leasing.readings import ReadingSampler
+from cellvpp.control.cell.limit_enforcement import LimitEnforcer
+from cellvpp.control.cell.model_preparation import ModelPreparation
 from cellvpp.control.cell.offering import CellOffering
 from cellvpp.control.cell.planning.demand import DemandTracker
 from cellvpp.control.cell.planning.planner import EnvelopePlanner
@@ -31,9 +33,7 @@ from cellvpp.control.host.coalescing_task import CoalescingTask
 from cellvpp.control.host.context import HeadContext
 from cellvpp.control.host.scheduler import Task
 from cellvpp.control.host.shedding import Priority
-from cellvpp.control.limits.enforcement import LimitEnforcer
 from cellvpp.control.model_change.next_bounds import Observation
-from cellvpp.control.model_change.preparation import ModelPreparation
 from cellvpp.control.shard_model import ShardModel
 from cellvpp.envelopes.plans.planner import Requests
 from cellvpp.envelopes.safety.estimation import Readings, StateEstimator

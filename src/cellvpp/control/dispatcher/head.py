@@ -6,13 +6,13 @@ from typing import Final
 import numpy as np
 
 from cellvpp.control.dispatcher.lease_probe import LeaseProbe
+from cellvpp.control.dispatcher.limit_coordinator import LimitCoordinator
 from cellvpp.control.dispatcher.market import Market
 from cellvpp.control.dispatcher.metering import MeteringLog
+from cellvpp.control.dispatcher.model_coordinator import ChangeCoordinator
 from cellvpp.control.dispatcher.sequencer import Sequencer
 from cellvpp.control.dispatcher.state import DispatcherState
 from cellvpp.control.host.context import HeadContext, Respond
-from cellvpp.control.limits.coordinator import LimitCoordinator
-from cellvpp.control.model_change.coordinator import ChangeCoordinator
 from cellvpp.protocol.entries import LoggedOperation
 from cellvpp.protocol.messages import (
     Beacon,

@@ -7,11 +7,11 @@ from msgspec.structs import replace
 
 from cellvpp.codec import ENCODER
 from cellvpp.consensus.host import ReplicaHost
+from cellvpp.control.host.model_catalog import ModelCatalog
 from cellvpp.control.host.outbox import Outbox
 from cellvpp.control.host.scheduler import Callback, Scheduler, Task
 from cellvpp.control.host.settings import NodeSettings
 from cellvpp.control.host.shedding import SHED_PERIOD_FACTOR, Priority
-from cellvpp.control.model_change.catalog import ModelCatalog
 from cellvpp.leases.terms import LeaseRequest, Token
 from cellvpp.protocol.entries import Entry
 from cellvpp.protocol.messages import HeadToken, RoleMessage, Summary

@@ -9,8 +9,8 @@ from typing import Any, Final
 
 from cellvpp.consensus.messages import Heartbeat
 from cellvpp.consensus.storage import WriteBatch
+from cellvpp.control.host.model_transfer import read_chunk
 from cellvpp.control.host.settings import NodeInfo
-from cellvpp.control.model_change.transfer import read_chunk
 from cellvpp.control.node import ControlNode, Output
 from cellvpp.errors import ProtocolError
 from cellvpp.model.directory import NameSearch

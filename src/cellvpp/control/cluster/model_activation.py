@@ -16,12 +16,12 @@ from cellvpp.codec import ENCODER
 from cellvpp.consensus.host import ReplicaHost
 from cellvpp.control.cell.state import CellState
 from cellvpp.control.dispatcher.state import DispatcherState
+from cellvpp.control.feeder.model_ledger import derive_grant_ledger, merge_grant_ledgers
 from cellvpp.control.feeder.state import FeederState
+from cellvpp.control.host.model_catalog import ModelCatalog
 from cellvpp.control.host.outbox import Outbox
 from cellvpp.control.host.replica import RoleReplica
 from cellvpp.control.host.scheduler import Scheduler
-from cellvpp.control.model_change.catalog import ModelCatalog
-from cellvpp.control.model_change.grant_ledger import derive_grant_ledger, merge_grant_ledgers
 from cellvpp.control.model_change.state import find_old_positions
 from cellvpp.envelopes.safety.grants import LEASED_ROW_COUNT
 from cellvpp.errors import InputError

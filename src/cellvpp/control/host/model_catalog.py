@@ -4,9 +4,9 @@ from collections.abc import Callable
 from concurrent.futures import Future, wait
 from typing import Any, Final, TypeVar
 
+from cellvpp.control.host.model_transfer import FileTransfers, JobRunner
 from cellvpp.control.host.scheduler import Scheduler
 from cellvpp.control.host.settings import NodeSettings
-from cellvpp.control.model_change.transfer import FileTransfers, JobRunner
 from cellvpp.control.shard_model import ShardModel, load_shard_model
 from cellvpp.model.index import ModelIndex, load_index
 from cellvpp.model.store import MissingObjectError
