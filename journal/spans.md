@@ -53,9 +53,16 @@ of latency from 1,787 to 403 ms on the same two sizes.
 - **Putting each home's delay into its expiry** made the plan worse. It now only widens the range.
 - **Taking a cut home's weather from its own shard.** Live, a shard without readings had no weather, and `baseline_mw`
   missed in 2 of 13 checks. A cut home now starts from its own last reading and follows the other shards' weather.
+- **Taking a lapse's reach as limit minus default.** A default can be -1 MW, which only means "generate nothing". On three
+  phases the range was 3,082 MW wide and the mean shortfall 69 MW, scaled to 3 million homes. Bounded by the devices, they
+  are 75 and 22 MW.
+- **Reporting the mean as delivered on a plant of 50 homes.** One device is a tenth of such a target. Of 40 wide seeds that
+  failed, 31 still did with one device added to the common doubt, and 6 with it taken from `delivered_mw`.
 
 ## Not solved
 
-- Basic seeds 2485, 4238 and 4369 fail: events after the report make too many intervals inaccurate.
-- Wide seeds 27, 34 and 48 of 0 to 59 had false reports. Their fleets are so small that plant noise is about 10% of the target.
+- Basic seeds 2485 and 4238 fail: events after the report make too many intervals inaccurate.
+- Live on the city, the median error of `expected_mw` was 13.5% upward, against a limit of 10%.
+- While limits still grow after start-up, a report can miss its range.
+- On three phases 82% of intervals are on target, against 49% before.
 - A report describes the end of its interval, so it counts corrections not yet sent. A newer target can replace them.

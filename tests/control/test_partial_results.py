@@ -155,7 +155,8 @@ def test_later_reports_cover_setpoints_without_an_acknowledgement(lost_type, pre
 
 
 @pytest.mark.parametrize(
-    "target_mw", [pytest.param(-7.0, marks=pytest.mark.xfail(reason="understated by 3.5%")), 2.0]
+    "target_mw",
+    [pytest.param(-7.0, marks=pytest.mark.xfail(reason="understated by 3.5%", strict=True)), 2.0],
 )
 def test_report_omits_power_that_envelopes_clipped_while_it_waited_for_another_shard(target_mw):
     cluster = start_cluster()

@@ -66,7 +66,9 @@ def compute_measures(records, net_export_mw=None, from_s=0):
 @pytest.mark.parametrize("directory", CASES, ids=lambda path: path.name)
 def test_case_gives_its_expected_values(directory, request):
     if directory.name in ("after-infeasible", "intermittent-lapses"):
-        request.applymarker(pytest.mark.xfail(reason="wider envelopes make the lapses larger"))
+        request.applymarker(
+            pytest.mark.xfail(reason="wider envelopes make the lapses larger", strict=True)
+        )
     expected = tomllib.loads((directory / "expected.toml").read_text())
     options = expected.pop("run", {})
     records = play_scenario(

@@ -38,13 +38,7 @@ def test_fixed_seeds_pass_and_reach_the_rare_states():
     assert reached | RAREST_STATES | WORLDS == set(COUNTER_NAMES)
 
 
-@pytest.mark.parametrize(
-    "seed",
-    [
-        *(0, 1, 2, 3, 4, 5, 6, 78),
-        *expect_failures("48 slow homes miss the prediction by 1 kW too often", 24),
-    ],
-)
+@pytest.mark.parametrize("seed", [0, 1, 2, 3, 4, 5, 6, 24, 78])
 def test_seed_passes_in_its_own_world(seed):
     assert run_seed(seed).failures == []
 
@@ -52,9 +46,9 @@ def test_seed_passes_in_its_own_world(seed):
 @pytest.mark.parametrize(
     "seed",
     [
-        *(2376, 9991, 500839, 2625, 7823, 500541),
+        *(2376, 9991, 500839, 2625, 7823, 500541, 4369),
         *expect_failures(
-            "events within their intervals make too many reports inaccurate", 2485, 4238, 4369
+            "events within their intervals make too many reports inaccurate", 2485, 4238
         ),
     ],
 )

@@ -66,7 +66,8 @@ def test_polled_homes_fetch_their_part_and_direct_homes_offset_it_when_the_targe
 
 
 @pytest.mark.parametrize(
-    "sign", [-1, pytest.param(1, marks=pytest.mark.xfail(reason="a cell is planned again"))]
+    "sign",
+    [-1, pytest.param(1, marks=pytest.mark.xfail(reason="a cell is planned again", strict=True))],
 )
 def test_capacity_is_what_an_infeasible_target_gets_at_once_and_after_a_poll_interval(sign):
     run = start_run({0: 0, 80: 9 * sign}, 124, EvSurge(at_s=0, ev_chargers=30, ramp_s=0))

@@ -2,7 +2,9 @@ import numpy as np
 import pytest
 
 from cellvpp.arrays import EXPORT
+from cellvpp.control.cell.evidence.record import SentLeases
 from cellvpp.grid.spec import GridSpec
+from cellvpp.market.offers import DOWN
 from cellvpp.protocol.gateway_frames import LAPSED
 from cellvpp.simulator.field_events import FieldLink
 from cellvpp.simulator.field_settings import FieldSettings
@@ -26,11 +28,9 @@ def test_home_that_lapses_between_polls_returns_one_poll_after_its_last_fetch():
     head, homes = create_head_with_lapsed_homes()
     list(head.envelopes._publish_offers())
     is_polled, now_s = head.model.register.is_polled, head.context.now_s
-    return_s = head.envelopes.offering.estimator._list_holders(is_polled, ~is_polled, now_s)[
-        0
-    ].return_s
+    holders, _ = head.envelopes.offering.estimator._list_holders(is_polled, ~is_polled, now_s)
     assert len(homes)
-    np.testing.assert_allclose(return_s - head.telemetry.fetched_s[homes], 60)
+    np.testing.assert_allclose(holders.return_s - head.telemetry.fetched_s[homes], 60)
 
 
 def test_lapse_change_uses_the_reported_default_if_the_ledger_charges_more():
@@ -48,6 +48,21 @@ def test_lapse_change_uses_the_reported_default_if_the_ledger_charges_more():
     assert previous_w[index] < 0 < default_w
     head.telemetry.default_w[EXPORT, homes[index]] = 0
     assert estimate_lapse_changes_w()[index] == previous_w[index] - default_w
+
+
+def test_negative_default_takes_at_most_the_rated_generation():
+    cluster = VirtualCluster(Scenario(grid=GridSpec(homes=60, cells=3, feeders=1)))
+    cluster.wait_until_ready()
+    head = cluster.list_heads(cluster.topology.shards[0].cell_group)[-1]
+    issuer, record = head.envelopes.issuer, head.envelopes.offering.record
+    default_w, register = issuer.ledger.default_charges.copy(), head.model.register
+    default_w[EXPORT] = -1_000_000
+    record.record_round(
+        SentLeases(issuer.ledger.limits, default_w, issuer.is_leased, issuer.expiry_s)
+    )
+    range_w = record.evidence.leases.lapse_range_w[DOWN]
+    assert range_w.any()
+    assert (range_w <= register.solar_w + register.battery_w).all()
 
 
 @pytest.mark.parametrize(("offline", "is_common"), [(0.002, False), (0.1, True)])

@@ -134,7 +134,7 @@ def test_learning_stops_once_the_links_are_fast():
     assert get_cell_head(run).state.tracking is None
 
 
-@pytest.mark.xfail(reason="the first step is overstated while limits still grow")
+@pytest.mark.xfail(reason="the first step is overstated while limits still grow", strict=True)
 def test_new_cluster_reports_its_first_steps_truly():
     targets = (Target(0, -0.6), Target(8, -1.6), Target(32, 0.4), Target(44, -1.6))
     for interval in list_true_intervals(start_run(60, targets).play_to_end())[2:]:

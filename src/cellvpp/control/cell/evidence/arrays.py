@@ -171,6 +171,8 @@ def _store_lapse_range(state: Round, evidence: Evidence, home: int, keeps_range:
     )
     up_w = min(-lowest_w, limits_w[IMPORT, home]) - default_w[IMPORT, home]
     down_w = min(highest_w, limits_w[EXPORT, home]) - default_w[EXPORT, home]
+    # A negative default stops devices, and takes no more than their whole power.
+    up_w, down_w = min(up_w, -lowest_w), min(down_w, highest_w)
     range_w[UP, home] = max(up_w, range_w[UP, home] * keeps_range)
     range_w[DOWN, home] = max(down_w, range_w[DOWN, home] * keeps_range)
 

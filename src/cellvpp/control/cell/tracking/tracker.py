@@ -237,6 +237,8 @@ class Tracker:
         else:
             estimate.delivered_w[:] = answers.reachable_w
         estimate.expected_w[:] += estimate.delivered_w
+        if self.is_learning:
+            doubt.discount_single_device(estimate)
         band_w = commands.band_w * fractions[:, None]
         doubt.add_saturation(estimate, band_w, offers.available_w, self._device_counts)
         if reading := self._get_fresh_reading():
