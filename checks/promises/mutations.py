@@ -201,7 +201,8 @@ def deliver_for_zero_target(record: Record) -> None:
 
 
 def overstate_net_export(record: Record) -> None:
-    error_mw = (1e-6 if record.settings.is_ideal else 50e-6) * record.count_elements("status")
+    home_mw = 1e-6 if record.settings.is_ideal else 50e-6 * record.settings.phase_count
+    error_mw = home_mw * record.count_elements("status")
     for report in record.history:
         if report["metered_net_export_mw"] is not None:
             report["metered_net_export_mw"] += error_mw

@@ -74,3 +74,21 @@ def test_check_of_defaults_is_monotone_and_refuses_a_multiple(models):
         assert (smaller <= grants).all() and feeder_model.evaluate_fit(smaller, FEEDERS).all()
     larger = cell_model.compute_least_grants(20 * defaults_w, CELLS).astype(np.int32)
     assert not feeder_model.evaluate_fit(larger, FEEDERS).any()
+
+
+def test_need_is_served_before_flexibility():
+    grid = build_single_cell([-1], [1e-8], home_bus=[0, 0, 0], rating_va=9000)
+    demand = create_demand(grid, 7000, need_w=[7000, 0, 0])
+
+    limits_w = plan_limits(grid, create_planning(default_export_kw=0), demand)
+
+    assert limits_w[EXPORT] == pytest.approx([7000, 1000, 1000], abs=200)
+
+
+def test_small_change_of_demand_moves_the_allocation_little(grid):
+    demand = draw_demand(grid.homes, "noon", seed=1)
+    limits_w = plan_limits(grid, Planning(), demand)
+
+    new_limits_w = plan_limits(grid, Planning(), demand._make(w + w // 200 for w in demand))
+
+    assert abs(new_limits_w - limits_w).sum() < 0.02 * limits_w.sum()
