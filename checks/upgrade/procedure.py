@@ -4,15 +4,18 @@ import sys
 import time
 from datetime import UTC, datetime
 
+import msgspec
+
 from cellvpp.runtime.records import RecordReader
 from checks.upgrade.cluster import FIELD_HOST, NODE_HOSTS
 from checks.upgrade.stored_state import list_differences, read_stored_state
-from checks.upgrade.workload import HISTORY_PERIOD_S, format_start_time
+from checks.upgrade.workload import HISTORY_PERIOD_S, format_start_time, write_toml
 
 SETTLE_S = 90  # for limits to reach their level
 # Reports count a lapse for 300 s, but a new fleet does not know that its offline homes lapsed.
 FLEET_RESTART_DELAY_S = 360
 HISTORY_DELAY_S = 30  # from the end of a period until its rows and reports are final
+REMOVED_PLANNING_KEYS = ("voltage_credit", "export_stop_fraction", "polled_change")
 MIN_LEASED_FRACTION = 0.95  # of the homes that held a lease before
 
 
@@ -66,6 +69,10 @@ def _check_true_voltages(reader, label):
 def _run_main_job(cluster):
     """Upgrade the fleet, activate the held model change, and audit the case's targets."""
     case_path, desk_directory = cluster.directory / "case.toml", cluster.directory / "desk"
+    case = msgspec.toml.decode(case_path.read_bytes())
+    for key in REMOVED_PLANNING_KEYS:
+        case.get("planning", {}).pop(key, None)
+    write_toml(case_path, case)
     cluster.stop_hosts(FIELD_HOST)
     start_options = "--start-at", format_start_time(FLEET_RESTART_DELAY_S)
     cluster.start_fleet("--scenario", case_path, *start_options)
